@@ -1,0 +1,43 @@
+cmake_minimum_required(VERSION 3.25)
+project(fairfs VERSION 0.1.0 LANGUAGES C CXX)
+
+option(FAIRFS_BUILD_TESTS "Build the tests, the simulator and the tools" ON)
+set(FAIRFS_SANITIZE "" CACHE STRING "Value for -fsanitize, such as address,undefined or thread")
+
+if(NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release)
+endif()
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_POSITION_INDEPENDENT_CODE ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
+set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/lib)
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -Werror=unused-result
+                    -fno-omit-frame-pointer $<$<COMPILE_LANGUAGE:CXX>:-fno-semantic-interposition>)
+if(FAIRFS_SANITIZE)
+  add_compile_options(-fsanitize=${FAIRFS_SANITIZE} -fno-sanitize-recover=all)
+  add_link_options(-fsanitize=${FAIRFS_SANITIZE})
+endif()
+
+find_package(PkgConfig REQUIRED)
+if(FAIRFS_BUILD_TESTS)
+  enable_testing()
+  find_package(GTest REQUIRED)
+endif()
+include(cmake/FairfsComponent.cmake)
+
+# In dependency order: a component may use only those before it.
+set(directories src/common src/rpc src/protocol src/disk src/scheduler src/store src/replication
+                src/metadata src/storage_server src/client src/fuse src/cluster src/bench src/cli)
+if(FAIRFS_BUILD_TESTS)
+  list(APPEND directories tests/simulation tests/fairness tests/faults tests/integration tests/fuzz
+                          tools examples)
+endif()
+foreach(directory IN LISTS directories)
+  file(GLOB list_file CONFIGURE_DEPENDS ${directory}/CMakeLists.txt)
+  if(list_file)
+    add_subdirectory(${directory})
+  endif()
+endforeach()

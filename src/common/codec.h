@@ -1,0 +1,143 @@
+// The binary encoding of wire messages and disk records.
+//
+// An aggregate is its fields in declaration order. Numbers, enums, durations and time points are
+// fixed-width little-endian. A string or vector is a 32-bit count and its elements. A bool is one byte.
+// An optional is a bool and its value. A variant is a one-byte index and its value.
+#pragma once
+
+#include <bit>
+#include <boost/pfr/core.hpp>
+#include <cstring>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "common/result.h"
+#include "common/units.h"
+
+namespace fairfs {
+namespace codec_internal {
+
+static_assert(std::endian::native == std::endian::little);
+
+template <typename T, template <typename...> class Template>
+inline constexpr bool kIsInstance = false;
+template <template <typename...> class Template, typename... Args>
+inline constexpr bool kIsInstance<Template<Args...>, Template> = true;
+
+template <typename T>
+concept FixedWidth = (std::is_arithmetic_v<T> && !std::is_same_v<T, bool>) || std::is_enum_v<T> ||
+    kIsInstance<T, std::chrono::duration> || kIsInstance<T, std::chrono::time_point>;
+
+template <typename T>
+concept Sequence = std::is_same_v<T, std::string> || kIsInstance<T, std::vector>;
+
+template <typename T>
+inline constexpr bool kIsArray = false;
+template <typename T, size_t Size>
+inline constexpr bool kIsArray<std::array<T, Size>> = true;
+
+inline bool ConsumeBytes(std::string_view& input, void* destination, size_t size) {
+  if (input.size() < size) return false;
+  if (size != 0) std::memcpy(destination, input.data(), size);
+  input.remove_prefix(size);
+  return true;
+}
+
+}  // namespace codec_internal
+
+template <typename T>
+void AppendEncoded(const T& value, std::string& output) {
+  using namespace codec_internal;
+  if constexpr (FixedWidth<T> || std::is_same_v<T, bool>) {
+    output.append(reinterpret_cast<const char*>(&value), sizeof(value));
+  } else if constexpr (Sequence<T> || kIsArray<T>) {
+    if constexpr (Sequence<T>) AppendEncoded(static_cast<uint32_t>(value.size()), output);
+    if constexpr (FixedWidth<typename T::value_type>) {
+      if (value.empty()) return;
+      output.append(reinterpret_cast<const char*>(value.data()), value.size() * sizeof(value[0]));
+    } else {
+      for (const auto& element : value) AppendEncoded(element, output);
+    }
+  } else if constexpr (kIsInstance<T, std::optional>) {
+    AppendEncoded(value.has_value(), output);
+    if (value) AppendEncoded(*value, output);
+  } else if constexpr (kIsInstance<T, std::variant>) {
+    AppendEncoded(static_cast<uint8_t>(value.index()), output);
+    std::visit([&](const auto& alternative) { AppendEncoded(alternative, output); }, value);
+  } else if constexpr (!std::is_empty_v<T>) {
+    boost::pfr::for_each_field(value, [&](const auto& field) { AppendEncoded(field, output); });
+  }
+}
+
+// Decodes `value` from the front of `input` and removes those bytes. Returns false if `input` is
+// malformed. Memory use is proportional to the bytes consumed. Enum values are not range-checked.
+template <typename T>
+[[nodiscard]] bool ConsumeEncoded(std::string_view& input, T& value) {
+  using namespace codec_internal;
+  if constexpr (FixedWidth<T>) {
+    return ConsumeBytes(input, &value, sizeof(value));
+  } else if constexpr (std::is_same_v<T, bool>) {
+    uint8_t byte = 0;
+    if (!ConsumeEncoded(input, byte) || byte > 1) return false;
+    value = byte == 1;
+    return true;
+  } else if constexpr (kIsArray<T>) {
+    static_assert(FixedWidth<typename T::value_type>);
+    return ConsumeBytes(input, value.data(), sizeof(value));
+  } else if constexpr (Sequence<T>) {
+    using Element = typename T::value_type;
+    uint32_t count = 0;
+    if (!ConsumeEncoded(input, count) || count > input.size()) return false;
+    if constexpr (FixedWidth<Element>) {
+      if (count > input.size() / sizeof(Element)) return false;
+      value.resize(count);
+      return ConsumeBytes(input, value.data(), count * sizeof(Element));
+    } else {
+      value.clear();
+      while (value.size() < count) {
+        if (!ConsumeEncoded(input, value.emplace_back())) return false;
+      }
+      return true;
+    }
+  } else if constexpr (kIsInstance<T, std::optional>) {
+    bool has_value = false;
+    value.reset();
+    return ConsumeEncoded(input, has_value) && (!has_value || ConsumeEncoded(input, value.emplace()));
+  } else if constexpr (kIsInstance<T, std::variant>) {
+    uint8_t index = 0;
+    return ConsumeEncoded(input, index) && [&]<size_t... Index>(std::index_sequence<Index...>) {
+      return ((index == Index && ConsumeEncoded(input, value.template emplace<Index>())) || ...);
+    }(std::make_index_sequence<std::variant_size_v<T>>());
+  } else if constexpr (std::is_empty_v<T>) {
+    return true;
+  } else {
+    bool is_valid = true;
+    boost::pfr::for_each_field(value, [&](auto& field) { is_valid = is_valid && ConsumeEncoded(input, field); });
+    return is_valid;
+  }
+}
+
+template <typename T>
+std::string Encode(const T& value) {
+  std::string output;
+  output.reserve(256);
+  AppendEncoded(value, output);
+  return output;
+}
+
+// Returns kProtocolError unless `input` is exactly one encoded T.
+template <typename T>
+Result<T> Decode(std::string_view input) {
+  const size_t input_size = input.size();
+  T value{};
+  if (!ConsumeEncoded(input, value) || !input.empty()) {
+    return MakeError(ErrorCode::kProtocolError, "malformed encoding at byte {} of {}", input_size - input.size(),
+                     input_size);
+  }
+  return value;
+}
+
+}  // namespace fairfs

@@ -1,0 +1,24 @@
+// Asynchronous access to one disk.
+#pragma once
+
+#include "common/buffer.h"
+#include "common/result.h"
+
+namespace fairfs {
+
+// Offsets, lengths and buffer addresses are multiples of kBlockSize. Callbacks run on the device's
+// executor, never before the call returns. Reads and writes may complete in any order.
+class BlockDevice {
+ public:
+  static constexpr uint64_t kBlockSize = 4096;
+
+  virtual ~BlockDevice() = default;
+
+  virtual uint64_t GetSize() const = 0;
+  virtual void Read(uint64_t offset, uint64_t length, Callback<Buffer> done) = 0;
+  virtual void Write(uint64_t offset, Buffer data, Callback<void> done) = 0;
+  // Makes every write that was submitted before this call durable, including those still in progress.
+  virtual void Flush(Callback<void> done) = 0;
+};
+
+}  // namespace fairfs

@@ -1,0 +1,1 @@
+fairfs_add_component(protocol DEPENDS fairfs_common)

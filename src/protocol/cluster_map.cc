@@ -1,0 +1,60 @@
+#include "protocol/cluster_map.h"
+
+#include <algorithm>
+
+namespace fairfs {
+namespace {
+
+template <typename Entry>
+void UpsertEntries(const std::vector<Entry>& changes, std::vector<Entry>& entries) {
+  for (const Entry& entry : changes) {
+    FAIRFS_CHECK(entry.id.value <= entries.size());
+    if (entry.id.value == entries.size()) entries.emplace_back();
+    entries[entry.id.value] = entry;
+  }
+}
+
+}  // namespace
+
+const GroupMember* GroupInfo::FindMember(DiskId disk) const {
+  const auto member = std::ranges::find(members, disk, &GroupMember::disk);
+  return member == members.end() ? nullptr : &*member;
+}
+
+size_t GroupInfo::CountSyncedMembers() const {
+  return std::ranges::count(members, true, &GroupMember::is_synced);
+}
+
+ClusterMapUpdate ClusterMap::GetChangesSince(uint64_t known_version) const {
+  ClusterMapUpdate update{.version = version};
+  if (known_version >= version) return update;
+  const auto is_newer = [&](const auto& entry) { return entry.modified_version > known_version; };
+  std::ranges::copy_if(disks, std::back_inserter(update.disks), is_newer);
+  std::ranges::copy_if(groups, std::back_inserter(update.groups), is_newer);
+  return update;
+}
+
+bool ClusterMap::ApplyUpdate(const ClusterMapUpdate& update) {
+  if (update.version <= version) return false;
+  version = update.version;
+  UpsertEntries(update.disks, disks);
+  UpsertEntries(update.groups, groups);
+  return true;
+}
+
+void ClusterMap::CommitChanges(ClusterMapUpdate changes) {
+  changes.version = version + 1;
+  for (DiskInfo& disk : changes.disks) disk.modified_version = changes.version;
+  for (GroupInfo& group : changes.groups) group.modified_version = changes.version;
+  ApplyUpdate(changes);
+}
+
+GroupInfo ClusterMap::BuildGroup(GroupId id, DiskId primary, DiskId secondary) const {
+  GroupInfo group{.id = id, .epoch = Epoch{1}};
+  for (const DiskId disk : {primary, secondary}) {
+    group.members.push_back({.disk = disk, .incarnation = disks.at(disk.value).incarnation, .is_synced = true});
+  }
+  return group;
+}
+
+}  // namespace fairfs

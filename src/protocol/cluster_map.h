@@ -1,0 +1,80 @@
+// The replicated description of disks and replica groups.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/ids.h"
+#include "rpc/transport.h"
+
+namespace fairfs {
+
+enum class DiskMode : uint8_t {
+  kActive,
+  kDraining,  // Takes no new groups or segments; its groups move to other disks.
+  kRemoved,   // Drained, or replaced by a newly formatted disk in the same slot.
+};
+
+struct DiskInfo {
+  DiskId id;
+  uint64_t uuid = 0;  // Random; chosen at format time.
+  ServerId server;
+  uint32_t slot = 0;           // The index in the server's list of disks.
+  std::string failure_domain;  // The rack, else the host. Members of a group never share one.
+  Address address;
+  uint64_t capacity_bytes = 0;
+  uint64_t incarnation = 0;     // Random for each time that the disk is opened.
+  uint64_t sequence_floor = 0;  // A disk that opens with a lower log sequence is an old image.
+  bool is_up = false;
+  DiskMode mode = DiskMode::kActive;
+  uint64_t modified_version = 0;
+
+  bool IsPlaceable() const { return is_up && mode == DiskMode::kActive; }
+};
+
+struct GroupMember {
+  DiskId disk;
+  uint64_t incarnation = 0;  // Only this incarnation of the disk may take part in the epoch.
+  bool is_synced = false;    // Holds every committed write; otherwise it is being backfilled.
+};
+
+// Two disks, or three while data moves, that hold the same objects. A write commits on all members.
+struct GroupInfo {
+  GroupId id;
+  Epoch epoch;
+  std::vector<GroupMember> members;  // Never empty. The first is the primary.
+  uint64_t modified_version = 0;
+
+  const GroupMember* FindMember(DiskId disk) const;
+  size_t CountSyncedMembers() const;
+};
+
+// The entries that changed after some version of the map, in order of id.
+struct ClusterMapUpdate {
+  uint64_t version = 0;
+  std::vector<DiskInfo> disks;
+  std::vector<GroupInfo> groups;
+
+  bool empty() const { return disks.empty() && groups.empty(); }
+};
+
+// Entries are never deleted, and an id is the index of its entry.
+struct ClusterMap {
+  uint64_t version = 0;
+  std::vector<DiskInfo> disks;
+  std::vector<GroupInfo> groups;
+
+  const DiskInfo* FindDisk(DiskId id) const { return id.value < disks.size() ? &disks[id.value] : nullptr; }
+  const GroupInfo* FindGroup(GroupId id) const { return id.value < groups.size() ? &groups[id.value] : nullptr; }
+
+  ClusterMapUpdate GetChangesSince(uint64_t known_version) const;
+  // Applies the result of GetChangesSince(v), where v <= version. Returns false if `update` is not newer.
+  bool ApplyUpdate(const ClusterMapUpdate& update);
+  // Applies new or changed entries as the next version. Used on the authoritative copy.
+  void CommitChanges(ClusterMapUpdate changes);
+  // Returns a new group with the id `id` on the current incarnations of two disks.
+  GroupInfo BuildGroup(GroupId id, DiskId primary, DiskId secondary) const;
+};
+
+}  // namespace fairfs

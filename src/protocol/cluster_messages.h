@@ -1,0 +1,85 @@
+// Messages about membership, which the metadata leader serves. Types 400 to 449.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/cluster_map.h"
+#include "protocol/scheduling_messages.h"
+#include "rpc/typed_rpc.h"
+
+namespace fairfs {
+
+inline constexpr Duration kHeartbeatInterval = 200ms;
+
+struct GroupEpoch {
+  GroupId group;
+  Epoch epoch;
+};
+
+struct SilentPeer {
+  DiskId disk;
+  Duration silence{};
+};
+
+struct DiskReport {
+  uint64_t uuid = 0;
+  uint32_t slot = 0;
+  uint64_t incarnation = 0;
+  // The incarnation that the sender's map has for `uuid`, or 0. A new incarnation is registered only if
+  // this is current, so a delayed report of a dead process cannot replace a live one.
+  uint64_t replaced_incarnation = 0;
+  uint64_t opened_sequence = 0;  // The durable log sequence when this incarnation began.
+  uint64_t log_sequence = 0;     // The durable log sequence now.
+  bool has_lost_records = false;  // Recovery found damage, so acknowledged writes may be missing.
+  std::string failure;            // If not empty, the disk is offline for this reason.
+  uint64_t capacity_bytes = 0;
+  uint64_t free_bytes = 0;
+  DiskLoad load;
+  std::vector<GroupEpoch> backfilled_groups;  // This disk has caught up in these groups.
+  std::vector<GroupEpoch> damaged_groups;     // This disk has lost index entries of these groups.
+  std::vector<SilentPeer> silent_peers;       // Members of this disk's groups that do not answer it.
+};
+
+struct HeartbeatReply {
+  ClusterMapUpdate map_update;
+  std::optional<JobTable> job_table;  // Present if newer than `job_table_version`.
+};
+
+// Sent by each storage shard every kHeartbeatInterval. Also registers its disks.
+struct HeartbeatRequest {
+  static constexpr MessageType kType = 400;
+  static constexpr Access kAccess = Access::kServerOnly;
+  using Reply = HeartbeatReply;
+
+  ServerId server;
+  std::string failure_domain;
+  Address address;
+  uint64_t map_version = 0;
+  uint64_t job_table_version = 0;
+  std::vector<DiskReport> disks;
+};
+
+struct GetClusterMapRequest {
+  static constexpr MessageType kType = 401;
+  static constexpr Access kAccess = Access::kAnyPeer;
+  using Reply = ClusterMapUpdate;
+
+  uint64_t known_version = 0;
+};
+
+struct FindDeletedFilesReply {
+  std::vector<FileId> files;
+};
+
+// Returns those of `files` that once existed and have been deleted. Used to collect orphaned objects.
+struct FindDeletedFilesRequest {
+  static constexpr MessageType kType = 402;
+  static constexpr Access kAccess = Access::kServerOnly;
+  using Reply = FindDeletedFilesReply;
+
+  std::vector<FileId> files;
+};
+
+}  // namespace fairfs

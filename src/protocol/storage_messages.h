@@ -1,0 +1,144 @@
+// Messages that clients and metadata servers send to storage servers. Types 100 to 199.
+#pragma once
+
+#include <vector>
+
+#include "protocol/capability.h"
+#include "protocol/object.h"
+#include "protocol/scheduling_messages.h"
+#include "rpc/typed_rpc.h"
+
+namespace fairfs {
+
+// The part that is common to all requests for an object.
+struct ObjectTarget {
+  ObjectId object;
+  DiskId disk;
+  Epoch epoch;
+  // The number of completed truncations of the file that the sender knows of. An object with a higher
+  // generation refuses the request with kStaleGeneration.
+  uint64_t generation = 0;
+  Capability capability;
+};
+
+struct WriteReply {
+  ServiceReceipt receipt;
+  uint64_t data_end = 0;  // The end of the object's committed data, which bounds the file size from below.
+};
+
+// Writes the payload, which lies inside one stripe unit, at `offset`. Sent to the primary.
+// A retryable error means that this attempt was not started. kOutcomeUnknown means that it was. After
+// either, the client may send the same `id` again and the write takes effect at most once.
+struct WriteRequest {
+  static constexpr MessageType kType = 100;
+  static constexpr Access kAccess = Access::kAnyPeer;
+  using Reply = WriteReply;
+
+  ObjectTarget target;
+  RequestTag tag;
+  RequestId id;
+  uint64_t offset = 0;
+  std::vector<uint32_t> checksums;  // ComputeBlockChecksums of the payload.
+};
+
+struct ReadReply {
+  ServiceReceipt receipt;
+  // The payload has the requested length, with zeros where nothing is stored. The file is known to extend
+  // over its first `valid_length` bytes. The rest is a hole or lies past the end of the file.
+  uint32_t valid_length = 0;
+  uint32_t checksum = 0;  // ComputeChecksum of the payload.
+};
+
+// Reads a range inside one stripe unit. Sent to any synced member; a secondary may return kUsePrimary.
+struct ReadRequest {
+  static constexpr MessageType kType = 101;
+  static constexpr Access kAccess = Access::kAnyPeer;
+  using Reply = ReadReply;
+
+  ObjectTarget target;
+  RequestTag tag;
+  uint64_t offset = 0;
+  uint32_t length = 0;
+  // Nonzero if the sender chooses replicas with GetPreferredReplica(offset, replica_run_size), which lets
+  // each replica read ahead only its own part of the file.
+  uint64_t replica_run_size = 0;
+};
+
+// Returns the index (0 or 1), among a group's synced members, of the one that streams `offset`.
+constexpr uint32_t GetPreferredReplica(uint64_t offset, uint64_t replica_run_size) {
+  return offset / replica_run_size % 2;
+}
+
+struct DataEndReply {
+  uint64_t data_end = 0;  // The file offset after the object's last committed byte; 0 if it has none.
+};
+
+// Sent to the primary.
+struct DataEndRequest {
+  static constexpr MessageType kType = 102;
+  static constexpr Access kAccess = Access::kAnyPeer;
+  using Reply = DataEndReply;
+
+  ObjectTarget target;
+};
+
+// Removes the object's bytes from `size` on and raises its generation to `target.generation`. Creates the
+// object if necessary. Idempotent. Sent to the primary.
+struct TruncateObjectRequest {
+  static constexpr MessageType kType = 103;
+  static constexpr Access kAccess = Access::kServerOnly;
+  using Reply = EmptyReply;
+
+  ObjectTarget target;
+  uint64_t size = 0;
+};
+
+// Durably deletes every object of `files` on one disk. Idempotent. Sent to each member of their groups.
+struct DeleteFilesRequest {
+  static constexpr MessageType kType = 104;
+  static constexpr Access kAccess = Access::kServerOnly;
+  using Reply = EmptyReply;
+
+  DiskId disk;
+  std::vector<FileId> files;
+};
+
+struct ObjectSummary {
+  ObjectId object;
+  uint64_t generation = 0;
+  uint64_t data_end = 0;
+  uint64_t data_bytes = 0;
+  uint64_t digest = 0;  // Equal for two copies if each byte has the same version in both.
+};
+
+struct ListObjectsReply {
+  std::vector<ObjectSummary> objects;  // In order of id; empty at the end of the group.
+};
+
+// Lists one page of the objects of `first.group` on `disk`, starting at `first`.
+struct ListObjectsRequest {
+  static constexpr MessageType kType = 105;
+  static constexpr Access kAccess = Access::kServerOnly;
+  using Reply = ListObjectsReply;
+
+  DiskId disk;
+  ObjectId first;
+};
+
+struct ScrubReply {
+  uint64_t verified_bytes = 0;
+  uint32_t repaired_count = 0;    // Damaged ranges that were restored from another member.
+  uint32_t unrepaired_count = 0;  // Damaged ranges with no reachable good copy.
+};
+
+// Verifies the checksums of one copy of an object, and repairs it from another member.
+struct ScrubRequest {
+  static constexpr MessageType kType = 106;
+  static constexpr Access kAccess = Access::kServerOnly;
+  using Reply = ScrubReply;
+
+  DiskId disk;
+  ObjectId object;
+};
+
+}  // namespace fairfs

@@ -1,0 +1,26 @@
+// Decides which disks are up and which disks form each group. Runs on the metadata leader.
+#pragma once
+
+#include <map>
+
+#include "protocol/cluster_messages.h"
+
+namespace fairfs {
+
+// Holds only soft state: a new leader constructs a new controller. Performs no I/O.
+class MembershipController {
+ public:
+  explicit MembershipController(TimePoint start_time);
+
+  void HandleHeartbeat(const ClusterMap& map, const HeartbeatRequest& heartbeat, TimePoint now);
+
+  // Returns the changes that `map` needs; usually none. The caller invokes this every 50 ms and applies
+  // the result with ClusterMap::CommitChanges before any other change to `map`. It must not publish a
+  // version of the map before that version is durable.
+  ClusterMapUpdate PlanChanges(const ClusterMap& map, TimePoint now);
+
+  // Returns the latest report of the disk's registered incarnation, or nullptr.
+  const DiskReport* FindReport(const DiskInfo& disk) const;
+};
+
+}  // namespace fairfs

@@ -1,0 +1,50 @@
+// Request and reply messaging between processes.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "common/buffer.h"
+#include "common/result.h"
+#include "common/units.h"
+
+namespace fairfs {
+
+using Address = std::string;  // "host:port"
+
+inline constexpr size_t kMaxMessageBodySize = 16 * kMiB;
+inline constexpr size_t kMaxMessagePayloadSize = 4 * kMiB;
+
+struct Message {
+  uint16_t type = 0;
+  std::string body;  // An encoded struct (common/codec.h).
+  Buffer payload;    // File data, which is never copied into `body`.
+};
+
+// Each lane has its own connection, so that control messages and small reads do not queue behind data.
+enum class Lane : uint8_t { kControl, kData };
+
+// The authenticated sender of a request.
+struct Peer {
+  bool is_server = false;  // Holds the cluster key: a fairfs daemon or an administrator.
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+};
+
+using RequestHandler = absl::AnyInvocable<void(const Peer&, Message, Callback<Message>)>;
+
+// Bound to one executor; not thread-safe. Messages may be lost, duplicated or reordered.
+class Transport {
+ public:
+  virtual ~Transport() = default;
+
+  // Invokes `done` once, never before Call returns. The error is the handler's own, kUnavailable if no
+  // byte of the request was sent, or kOutcomeUnknown after a timeout or a lost connection.
+  virtual void Call(const Address& address, Lane lane, Message request, Duration timeout,
+                    Callback<Message> done) = 0;
+
+  // Accepts requests on `address` and returns it with the chosen port if its port was 0.
+  virtual Result<Address> Listen(const Address& address, RequestHandler handler) = 0;
+};
+
+}  // namespace fairfs

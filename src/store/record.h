@@ -1,0 +1,77 @@
+// The changes that can be appended to a store. Each record takes effect atomically and in log order.
+#pragma once
+
+#include <variant>
+#include <vector>
+
+#include "protocol/object.h"
+
+namespace fairfs {
+
+// A range of an object that one write produced, or that one truncation emptied.
+struct Extent {
+  uint64_t offset = 0;
+  uint64_t length = 0;  // A truncation's extent ends at kMaxFileSize.
+  Version version;
+  bool is_hole = false;
+
+  uint64_t end() const { return offset + length; }
+};
+
+struct Piece {
+  Extent extent;
+  std::vector<uint32_t> checksums;  // ComputeBlockChecksums of the piece's data; empty for a hole.
+};
+
+// States that the write `id` was given `version`.
+struct RequestEntry {
+  RequestId id;
+  Version version;
+};
+
+// Each byte of a piece replaces the stored byte unless that has a higher version, so these records
+// commute and are idempotent. An equal version replaces the stored copy, which repairs damage. The
+// record's payload is the concatenated data of its pieces, at most kMaxStripeUnit bytes.
+struct WriteRecord {
+  ObjectId object;
+  uint64_t generation = 0;  // The object's generation becomes at least this.
+  std::vector<Piece> pieces;
+  std::vector<RequestEntry> requests;
+};
+
+// Removes the stored bytes that lie in one of `extents` and have its version.
+struct DiscardRecord {
+  ObjectId object;
+  std::vector<Extent> extents;
+};
+
+// Removes an object, also if its index page is damaged. A later WriteRecord creates it again.
+struct DropObjectRecord {
+  ObjectId object;
+};
+
+// Removes all objects and request entries of a group.
+struct DropGroupRecord {
+  GroupId group;
+};
+
+// Removes all objects of `files`. Their WriteRecords are ignored from then on for at least an hour.
+struct DeleteFilesRecord {
+  std::vector<FileId> files;
+};
+
+// Forgets the group's request entries from epochs below `discard_below`, then adds `requests`. For each
+// request the higher version is kept, and for each client the higher `completed_below`.
+struct RequestsRecord {
+  GroupId group;
+  Epoch discard_below;
+  std::vector<RequestEntry> requests;
+};
+
+// Resets Store::HasLostRecords, once the cluster map accounts for the loss.
+struct AcknowledgeLossRecord {};
+
+using Record = std::variant<WriteRecord, DiscardRecord, DropObjectRecord, DropGroupRecord, DeleteFilesRecord,
+                            RequestsRecord, AcknowledgeLossRecord>;
+
+}  // namespace fairfs
