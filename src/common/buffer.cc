@@ -9,7 +9,8 @@ namespace fairfs {
 
 Buffer Buffer::Allocate(size_t size) {
   if (size == 0) return {};
-  void* memory = size < kAlignment ? std::malloc(size) : std::aligned_alloc(kAlignment, AlignUp(size, kAlignment));
+  void* memory =
+      size < kAlignment ? std::malloc(size) : std::aligned_alloc(kAlignment, AlignUp(size, kAlignment));
   FAIRFS_CHECK(memory != nullptr);
   return {std::shared_ptr<char>(static_cast<char*>(memory), std::free), size};
 }

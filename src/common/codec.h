@@ -29,7 +29,7 @@ inline constexpr bool kIsInstance<Template<Args...>, Template> = true;
 
 template <typename T>
 concept FixedWidth = (std::is_arithmetic_v<T> && !std::is_same_v<T, bool>) || std::is_enum_v<T> ||
-    kIsInstance<T, std::chrono::duration> || kIsInstance<T, std::chrono::time_point>;
+                     kIsInstance<T, std::chrono::duration> || kIsInstance<T, std::chrono::time_point>;
 
 template <typename T>
 concept Sequence = std::is_same_v<T, std::string> || kIsInstance<T, std::vector>;
@@ -108,14 +108,16 @@ template <typename T>
     return ConsumeEncoded(input, has_value) && (!has_value || ConsumeEncoded(input, value.emplace()));
   } else if constexpr (kIsInstance<T, std::variant>) {
     uint8_t index = 0;
-    return ConsumeEncoded(input, index) && [&]<size_t... Index>(std::index_sequence<Index...>) {
+    return ConsumeEncoded(input, index)&& [&]<size_t... Index>(std::index_sequence<Index...>) {
       return ((index == Index && ConsumeEncoded(input, value.template emplace<Index>())) || ...);
-    }(std::make_index_sequence<std::variant_size_v<T>>());
+    }
+    (std::make_index_sequence<std::variant_size_v<T>>());
   } else if constexpr (std::is_empty_v<T>) {
     return true;
   } else {
     bool is_valid = true;
-    boost::pfr::for_each_field(value, [&](auto& field) { is_valid = is_valid && ConsumeEncoded(input, field); });
+    boost::pfr::for_each_field(value,
+                               [&](auto& field) { is_valid = is_valid && ConsumeEncoded(input, field); });
     return is_valid;
   }
 }
@@ -134,8 +136,8 @@ Result<T> Decode(std::string_view input) {
   const size_t input_size = input.size();
   T value{};
   if (!ConsumeEncoded(input, value) || !input.empty()) {
-    return MakeError(ErrorCode::kProtocolError, "malformed encoding at byte {} of {}", input_size - input.size(),
-                     input_size);
+    return MakeError(ErrorCode::kProtocolError, "malformed encoding at byte {} of {}",
+                     input_size - input.size(), input_size);
   }
   return value;
 }

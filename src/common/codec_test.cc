@@ -22,7 +22,8 @@ struct Outer {
   bool operator==(const Outer&) const = default;
 };
 
-const Outer kSample{"name", {{FileId{7}, true}, {FileId{8}, false}}, 5ms, std::vector<uint16_t>{1, 2}, {4, 5, 6}};
+const Outer kSample{
+    "name", {{FileId{7}, true}, {FileId{8}, false}}, 5ms, std::vector<uint16_t>{1, 2}, {4, 5, 6}};
 
 TEST(CodecTest, RoundTripPreservesEveryField) {
   const Result<Outer> decoded = Decode<Outer>(Encode(kSample));

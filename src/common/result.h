@@ -38,7 +38,7 @@ tl::unexpected<Error> MakeSystemError(int error_number, std::string_view context
 #define FAIRFS_CHECK(condition) \
   ((condition) ? static_cast<void>(0) : ::fairfs::AbortOnFailedCheck(#condition, __FILE__, __LINE__))
 
-#define FAIRFS_RETURN_IF_ERROR(expression)                                                   \
-  do {                                                                                       \
+#define FAIRFS_RETURN_IF_ERROR(expression)                                                    \
+  do {                                                                                        \
     if (const auto& checked = (expression); !checked) return ::fairfs::ForwardError(checked); \
   } while (false)

@@ -17,13 +17,17 @@ inline constexpr uint64_t kMiB = 1024 * kKiB;
 inline constexpr uint64_t kGiB = 1024 * kMiB;
 inline constexpr uint64_t kTiB = 1024 * kGiB;
 
-constexpr double ConvertToSeconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+constexpr double ConvertToSeconds(Duration duration) {
+  return std::chrono::duration<double>(duration).count();
+}
 
 constexpr Duration ConvertFromSeconds(double seconds) {
   return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
 }
 
-constexpr uint64_t DivideRoundingUp(uint64_t value, uint64_t divisor) { return (value + divisor - 1) / divisor; }
+constexpr uint64_t DivideRoundingUp(uint64_t value, uint64_t divisor) {
+  return (value + divisor - 1) / divisor;
+}
 constexpr uint64_t AlignDown(uint64_t value, uint64_t alignment) { return value / alignment * alignment; }
 constexpr uint64_t AlignUp(uint64_t value, uint64_t alignment) {
   return DivideRoundingUp(value, alignment) * alignment;

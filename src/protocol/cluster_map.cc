@@ -52,7 +52,8 @@ void ClusterMap::CommitChanges(ClusterMapUpdate changes) {
 GroupInfo ClusterMap::BuildGroup(GroupId id, DiskId primary, DiskId secondary) const {
   GroupInfo group{.id = id, .epoch = Epoch{1}};
   for (const DiskId disk : {primary, secondary}) {
-    group.members.push_back({.disk = disk, .incarnation = disks.at(disk.value).incarnation, .is_synced = true});
+    group.members.push_back(
+        {.disk = disk, .incarnation = disks.at(disk.value).incarnation, .is_synced = true});
   }
   return group;
 }

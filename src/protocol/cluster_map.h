@@ -66,7 +66,9 @@ struct ClusterMap {
   std::vector<GroupInfo> groups;
 
   const DiskInfo* FindDisk(DiskId id) const { return id.value < disks.size() ? &disks[id.value] : nullptr; }
-  const GroupInfo* FindGroup(GroupId id) const { return id.value < groups.size() ? &groups[id.value] : nullptr; }
+  const GroupInfo* FindGroup(GroupId id) const {
+    return id.value < groups.size() ? &groups[id.value] : nullptr;
+  }
 
   ClusterMapUpdate GetChangesSince(uint64_t known_version) const;
   // Applies the result of GetChangesSince(v), where v <= version. Returns false if `update` is not newer.

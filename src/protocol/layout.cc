@@ -45,7 +45,8 @@ GroupId StripeMap::GetGroup(uint64_t file_offset) const {
   const uint64_t unit = file_offset / layout_.stripe_unit;
   const uint64_t width = layout_.targets.size();
   const uint64_t stripe = unit / width;
-  const uint64_t position = stripe * width + PermuteIndex(unit % width, width, MixBits(layout_.seed + stripe));
+  const uint64_t position =
+      stripe * width + PermuteIndex(unit % width, width, MixBits(layout_.seed + stripe));
   return cycle_[position % cycle_.size()];
 }
 

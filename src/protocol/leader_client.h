@@ -19,11 +19,12 @@ class LeaderClient {
 
   template <typename Request>
   void Send(const Request& request, Duration timeout, Callback<typename Request::Reply> done) {
-    SendRequest(transport_, addresses_[leader_index_], request, timeout,
-                [this, index = leader_index_, done = std::move(done)](Result<typename Request::Reply> reply) mutable {
-                  if (!reply && index == leader_index_) HandleFailure(reply.error());
-                  done(std::move(reply));
-                });
+    SendRequest(
+        transport_, addresses_[leader_index_], request, timeout,
+        [this, index = leader_index_, done = std::move(done)](Result<typename Request::Reply> reply) mutable {
+          if (!reply && index == leader_index_) HandleFailure(reply.error());
+          done(std::move(reply));
+        });
   }
 
  private:

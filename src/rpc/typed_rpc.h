@@ -27,8 +27,8 @@ template <typename Request>
 using ReplyCallback = Callback<WithPayload<typename Request::Reply>>;
 
 template <typename Request>
-void SendRequest(Transport& transport, const Address& address, Lane lane, const Request& request, Buffer payload,
-                 Duration timeout, ReplyCallback<Request> done) {
+void SendRequest(Transport& transport, const Address& address, Lane lane, const Request& request,
+                 Buffer payload, Duration timeout, ReplyCallback<Request> done) {
   using Reply = typename Request::Reply;
   transport.Call(address, lane, Message{Request::kType, Encode(request), std::move(payload)}, timeout,
                  [done = std::move(done)](Result<Message> message) mutable {
@@ -56,9 +56,11 @@ class Dispatcher {
   // `handler` is called as (const Peer&, Request, Buffer payload, ReplyCallback<Request>).
   template <typename Request, typename Handler>
   void RegisterWithPayload(Handler handler) {
-    auto route = [handler = std::move(handler)](const Peer& peer, Message message, Callback<Message> done) mutable {
+    auto route = [handler = std::move(handler)](const Peer& peer, Message message,
+                                                Callback<Message> done) mutable {
       if (Request::kAccess == Access::kServerOnly && !peer.is_server) {
-        return done(MakeError(ErrorCode::kNotPermitted, "message type {} requires the cluster key", message.type));
+        return done(
+            MakeError(ErrorCode::kNotPermitted, "message type {} requires the cluster key", message.type));
       }
       Result<Request> request = Decode<Request>(message.body);
       if (!request) return done(ForwardError(request));
@@ -76,9 +78,11 @@ class Dispatcher {
   template <typename Request, typename Handler>
   void Register(Handler handler) {
     using Reply = typename Request::Reply;
-    RegisterWithPayload<Request>([handler = std::move(handler)](const Peer& peer, Request request, const Buffer&,
+    RegisterWithPayload<Request>([handler = std::move(handler)](const Peer& peer, Request request,
+                                                                const Buffer&,
                                                                 ReplyCallback<Request> done) mutable {
-      handler(peer, std::move(request), Callback<Reply>([done = std::move(done)](Result<Reply> reply) mutable {
+      handler(peer, std::move(request),
+              Callback<Reply>([done = std::move(done)](Result<Reply> reply) mutable {
                 if (!reply) return done(ForwardError(reply));
                 done(WithPayload<Reply>{std::move(*reply), Buffer()});
               }));
