@@ -21,4 +21,13 @@ class BlockDevice {
   virtual void Flush(Callback<void> done) = 0;
 };
 
+constexpr bool IsValidBlockRange(uint64_t offset, uint64_t length, uint64_t device_size) {
+  return (offset | length) % BlockDevice::kBlockSize == 0 && offset <= device_size &&
+         length <= device_size - offset;
+}
+
+// Every device applies these two checks, because tmpfs accepts misaligned requests that disks reject.
+Result<void> CheckBlockRange(uint64_t offset, uint64_t length, uint64_t device_size);
+Result<void> CheckBufferAlignment(const Buffer& data);
+
 }  // namespace fairfs

@@ -21,6 +21,14 @@ struct Message {
   Buffer payload;    // File data, which is never copied into `body`.
 };
 
+inline Result<void> CheckMessageSize(const Message& message) {
+  if (message.body.size() <= kMaxMessageBodySize && message.payload.size() <= kMaxMessagePayloadSize)
+    return {};
+  return MakeError(ErrorCode::kLimitExceeded,
+                   "message type {} has body size {} (limit {}) and payload size {} (limit {})", message.type,
+                   message.body.size(), kMaxMessageBodySize, message.payload.size(), kMaxMessagePayloadSize);
+}
+
 // Each lane has its own connection, so that control messages and small reads do not queue behind data.
 enum class Lane : uint8_t { kControl, kData };
 

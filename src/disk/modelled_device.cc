@@ -1,0 +1,77 @@
+#include "disk/modelled_device.h"
+
+#include <algorithm>
+
+namespace fairfs {
+
+Duration ModelledDevice::GetTransferTime(uint64_t length) const {
+  if (model_.bandwidth_bytes_per_s == 0) return 0ns;
+  return ConvertFromSeconds(static_cast<double>(length) / static_cast<double>(model_.bandwidth_bytes_per_s));
+}
+
+Duration ModelledDevice::MoveHead(uint64_t offset, uint64_t length) {
+  Duration positioning_time = model_.seek_time;
+  if (offset >= head_offset_) {
+    positioning_time = std::min(positioning_time, GetTransferTime(offset - head_offset_));
+  }
+  if (offset != head_offset_ && positioning_time == model_.seek_time) ++seek_count_;
+  head_offset_ = offset + length;
+  return positioning_time + GetTransferTime(length);
+}
+
+template <typename T>
+Callback<T> ModelledDevice::QueueOperation(Duration cost, Callback<T> done) {
+  cost = std::chrono::duration_cast<Duration>(cost * slow_factor_);
+  busy_time_ += cost;
+  idle_time_ = std::max(idle_time_, executor_.GetTime()) + cost;
+  // A deque keeps references valid, and an operation stays queued until it has a completion.
+  Operation& operation = operations_.emplace_back(Operation{.end_time = idle_time_});
+  return [this, lifetime = std::weak_ptr(lifetime_), &operation,
+          done = std::move(done)](Result<T> result) mutable {
+    if (lifetime.expired()) return;
+    operation.completion = [result = std::move(result), done = std::move(done)]() mutable {
+      done(std::move(result));
+    };
+    CompleteDueOperations();
+  };
+}
+
+void ModelledDevice::CompleteDueOperations() {
+  const std::weak_ptr lifetime = lifetime_;
+  while (!is_timer_pending_ && !operations_.empty() && operations_.front().completion) {
+    if (operations_.front().end_time > executor_.GetTime()) {
+      is_timer_pending_ = true;
+      executor_.ScheduleAt(operations_.front().end_time, [this, lifetime] {
+        if (lifetime.expired()) return;
+        is_timer_pending_ = false;
+        CompleteDueOperations();
+      });
+      return;
+    }
+    Task completion = std::move(operations_.front().completion);
+    operations_.pop_front();
+    completion();
+    if (lifetime.expired()) return;
+  }
+}
+
+void ModelledDevice::Read(uint64_t offset, uint64_t length, Callback<Buffer> done) {
+  device_->Read(offset, length, QueueOperation(MoveHead(offset, length), std::move(done)));
+}
+
+void ModelledDevice::Write(uint64_t offset, Buffer data, Callback<void> done) {
+  Callback<void> on_written = QueueOperation(MoveHead(offset, data.size()), std::move(done));
+  device_->Write(offset, std::move(data), std::move(on_written));
+}
+
+void ModelledDevice::Flush(Callback<void> done) {
+  // The real flush waits for its modelled start, so that a power loss can drop the writes before it.
+  const TimePoint start_time = idle_time_;
+  executor_.ScheduleAt(start_time,
+                       [this, lifetime = std::weak_ptr(lifetime_),
+                        on_flushed = QueueOperation(model_.flush_time, std::move(done))]() mutable {
+                         if (!lifetime.expired()) device_->Flush(std::move(on_flushed));
+                       });
+}
+
+}  // namespace fairfs

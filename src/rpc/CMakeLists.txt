@@ -1,0 +1,1 @@
+fairfs_add_component(rpc DEPENDS fairfs_common)
