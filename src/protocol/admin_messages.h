@@ -1,0 +1,135 @@
+// Metadata requests about jobs, quotas, disks and the state of the cluster. Types 600 to 649.
+// Mutations need the cluster key (kNotPermitted).
+#pragma once
+
+#include <optional>
+
+#include "protocol/cluster_messages.h"
+#include "protocol/metadata_context.h"
+
+namespace fairfs {
+
+// Creates the job or changes the given settings.
+struct SetJobRequest {
+  FAIRFS_METADATA_REQUEST(600, JobSettings, true);
+
+  RequestContext context;
+  std::string name;
+  std::optional<double> weight;
+  std::optional<uint64_t> reservation_bytes_per_s;
+  std::optional<uint64_t> limit_bytes_per_s;
+  std::optional<std::string> account;
+  std::optional<uint32_t> owner_uid;  // If set, only this user may charge requests to the job.
+};
+
+struct RemoveJobRequest {
+  FAIRFS_METADATA_REQUEST(601, EmptyReply, true);
+
+  RequestContext context;
+  std::string name;
+};
+
+struct SetAccountRequest {
+  FAIRFS_METADATA_REQUEST(602, EmptyReply, true);
+
+  RequestContext context;
+  std::string name;
+  std::optional<double> weight;  // Absent: remove the account.
+};
+
+struct JobInfo {
+  JobSettings settings;
+  bool is_configured = false;  // False if the job is known only from its requests and has the defaults.
+  std::optional<uint32_t> owner_uid;
+  Duration idle_time{};  // Since its last metadata request, or since the leader was elected.
+};
+
+struct ListJobsReply {
+  uint64_t job_table_version = 0;
+  std::vector<JobInfo> jobs;  // In order of name.
+  std::vector<AccountSettings> accounts;
+};
+
+struct ListJobsRequest {
+  FAIRFS_METADATA_REQUEST(603, ListJobsReply, false);
+
+  RequestContext context;
+};
+
+struct GetUsageRequest {
+  FAIRFS_METADATA_REQUEST(604, FileSystemUsage, false);
+
+  RequestContext context;
+};
+
+struct DiskStatus {
+  DiskId disk;
+  uint64_t free_bytes = 0;
+  DiskLoad load;
+  std::string failure;
+  std::optional<Duration> heartbeat_age;  // Absent if this leader has had no report.
+  uint64_t job_table_version = 0;         // The version that the disk's shard has.
+};
+
+struct MetadataServerStatus {
+  Address address;
+  bool is_leader = false;
+  bool is_up = false;
+  uint64_t applied_index = 0;
+};
+
+struct ClusterStatus {
+  ClusterMap map;
+  std::vector<DiskStatus> disks;  // Parallel to `map.disks`.
+  std::vector<MetadataServerStatus> metadata_servers;
+  FileSystemUsage usage;
+  uint64_t job_table_version = 0;
+  uint64_t session_count = 0;
+  uint64_t pending_truncation_count = 0;
+  uint64_t pending_deletion_count = 0;  // Deleted files whose objects may still occupy disks.
+};
+
+struct GetClusterStatusRequest {
+  FAIRFS_METADATA_REQUEST(605, ClusterStatus, false);
+
+  RequestContext context;
+};
+
+struct SetDiskModeRequest {
+  FAIRFS_METADATA_REQUEST(606, EmptyReply, true);
+
+  RequestContext context;
+  DiskId disk;
+  DiskMode mode = DiskMode::kActive;
+};
+
+// Bytes are the sizes in the inodes that the user owns, holes included.
+struct UserQuota {
+  uint32_t uid = 0;
+  uint64_t byte_limit = 0;  // 0 is unlimited.
+  uint64_t file_limit = 0;  // 0 is unlimited.
+  uint64_t used_bytes = 0;
+  uint64_t file_count = 0;
+};
+
+struct SetQuotaRequest {
+  FAIRFS_METADATA_REQUEST(607, UserQuota, true);
+
+  RequestContext context;
+  uint32_t uid = 0;
+  std::optional<uint64_t> byte_limit;
+  std::optional<uint64_t> file_limit;
+};
+
+struct ListQuotasReply {
+  std::vector<UserQuota> quotas;
+};
+
+// A peer without the cluster key gets only its own entry.
+struct ListQuotasRequest {
+  FAIRFS_METADATA_REQUEST(608, ListQuotasReply, false);
+
+  RequestContext context;
+};
+
+}  // namespace fairfs

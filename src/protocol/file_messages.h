@@ -1,0 +1,159 @@
+// Metadata requests about open files, sizes, segments, locks and sessions. Types 550 to 599.
+//
+// While a truncation of a file is in progress, the leader delays that file's requests for attributes and
+// layouts. It answers kUnavailable if the delay is long.
+#pragma once
+
+#include <optional>
+
+#include "protocol/capability.h"
+#include "protocol/layout.h"
+#include "protocol/metadata_context.h"
+
+namespace fairfs {
+
+inline constexpr uint32_t kMaxSegmentsPerRequest = 64;
+inline constexpr Duration kKeepAliveInterval = 2s;
+// A session expires after this long without any request. Time without a leader does not count.
+inline constexpr Duration kSessionTimeout = 20s;
+
+// A consistent view of a regular file. A layout may name a group that is newer than the client's cluster
+// map; the client then fetches the map.
+struct FileView {
+  FileAttributes attributes;
+  uint64_t generation = 0;
+  uint64_t segment_size = 0;
+  std::vector<SegmentLayout> segments;
+  Capability capability;
+};
+
+struct OpenReply {
+  HandleId handle = 0;
+  bool is_created = false;
+  FileView file;  // With the first few allocated segments. Segment 0 is absent if no disk was available.
+};
+
+// Opens a regular file (kIsDirectory for a directory). The handle keeps an unlinked file alive. While a
+// writable handle exists, the file's size is inexact.
+struct OpenRequest {
+  FAIRFS_METADATA_REQUEST(550, OpenReply, true);
+
+  RequestContext context;
+  PathReference path;
+  bool is_readable = true;
+  bool is_writable = false;
+  bool is_for_execution = false;  // Requires execute permission in place of read permission.
+  bool create = false;
+  bool exclusive = false;
+  bool truncate = false;  // The reply is sent once the truncation is complete.
+  bool follow_symlink = true;
+  uint32_t mode = 0644;                // For a new file; the client has applied the umask.
+  std::optional<LayoutPolicy> policy;  // For a new file, in place of its directory's.
+};
+
+// What a handle has written.
+struct WriteReport {
+  uint64_t generation = 0;  // `data_end` is ignored unless this is the file's generation.
+  uint64_t data_end = 0;    // The highest WriteReply::data_end seen in `generation`.
+  // The time of the last write. Ignored if the modification time was set explicitly after it.
+  std::optional<FileTime> modification_time;
+  bool has_unknown_outcome = false;  // A write may still take effect, so the size stays inexact.
+};
+
+// Succeeds also if the handle or the file no longer exists.
+struct CloseRequest {
+  FAIRFS_METADATA_REQUEST(551, EmptyReply, true);
+
+  RequestContext context;
+  FileId file;
+  HandleId handle = 0;
+  WriteReport report;
+  bool keep_open = false;  // Only record `report`, as for fsync.
+};
+
+struct TruncateReply {
+  FileAttributes attributes;
+  uint64_t generation = 0;
+};
+
+// Sets the size. The reply is sent once the truncation is complete.
+struct TruncateRequest {
+  FAIRFS_METADATA_REQUEST(552, TruncateReply, true);
+
+  RequestContext context;
+  PathReference path;
+  HandleId handle = 0;  // A writable handle replaces the permission check.
+  uint64_t size = 0;
+  bool grow_only = false;  // As for fallocate: never shrinks the file and keeps the generation.
+};
+
+// Returns the allocated segments among `count` indexes from `first_index` on, in order, with a fresh
+// capability. The others are holes at this moment. Idempotent, so it needs no request sequence.
+// Returns kStaleHandle if the session has lost the handle; the client may then open the file again by id.
+struct GetSegmentsRequest {
+  FAIRFS_METADATA_REQUEST(553, FileView, false);
+
+  RequestContext context;
+  FileId file;
+  HandleId handle = 0;
+  uint32_t first_index = 0;
+  uint32_t count = 1;       // At most kMaxSegmentsPerRequest; 0 only renews the capability.
+  bool allocate = false;    // Allocates the missing ones first. Needs a writable handle.
+  uint64_t write_size = 0;  // The size of the application's write, which selects the stripe unit.
+};
+
+// For size queries: returns up to `count` allocated segments with indexes below `end_index`, last first,
+// without those that end at or below `attributes.size`. Fewer than `count` means that there are no more.
+// Needs no handle; the capability is meant only for DataEndRequest.
+struct GetLastSegmentsRequest {
+  FAIRFS_METADATA_REQUEST(554, FileView, false);
+
+  RequestContext context;
+  FileId file;
+  uint32_t end_index = UINT32_MAX;
+  uint32_t count = 4;  // At most kMaxSegmentsPerRequest.
+};
+
+// Acquires, converts or releases a lock, as F_SETLK does. Returns kWouldBlock on a conflict; a client that
+// wants to wait sends a new request later. CloseRequest releases no lock, but the end of the session does.
+struct SetLockRequest {
+  FAIRFS_METADATA_REQUEST(555, EmptyReply, true);
+
+  RequestContext context;
+  FileId file;
+  HandleId handle = 0;  // Not needed to unlock.
+  FileLock lock;
+};
+
+struct TestLockReply {
+  std::optional<FileLock> conflict;
+};
+
+struct TestLockRequest {
+  FAIRFS_METADATA_REQUEST(556, TestLockReply, false);
+
+  RequestContext context;
+  FileId file;
+  FileLock lock;
+};
+
+struct KeepAliveReply {
+  // The number of times that the session has expired and lost its handles and locks.
+  uint32_t expiry_count = 0;
+};
+
+// Sent every kKeepAliveInterval by a client that has handles or locks.
+struct KeepAliveRequest {
+  FAIRFS_METADATA_REQUEST(557, KeepAliveReply, false);
+
+  RequestContext context;
+};
+
+// Releases the session's handles and locks. The client id must not be used again. Idempotent.
+struct CloseSessionRequest {
+  FAIRFS_METADATA_REQUEST(558, EmptyReply, false);
+
+  RequestContext context;
+};
+
+}  // namespace fairfs

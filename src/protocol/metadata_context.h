@@ -1,0 +1,55 @@
+// The fields that all metadata requests share.
+//
+// Only the leader answers; other servers return kNotLeader (see LeaderClient). After a retryable error or
+// kOutcomeUnknown the client sends the identical request again, and it takes effect exactly once.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "fairfs/types.h"
+#include "protocol/object.h"
+#include "rpc/typed_rpc.h"
+
+namespace fairfs {
+
+inline constexpr FileId kRootDirectory{kRootInode};
+inline constexpr size_t kMaxSupplementaryGroupCount = 1024;
+// The limit on `sequence - completed_below`. Beyond it, a request gets kUnavailable.
+inline constexpr uint64_t kMaxMetadataRequestWindow = 65536;
+
+// Only a peer that holds the cluster key may claim a uid other than its own.
+struct Credentials {
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+  std::vector<uint32_t> groups;
+};
+
+struct RequestContext {
+  Credentials credentials;
+  std::string job;  // The name of the job that is charged; its id is MakeJobId(job). Empty: "user.<uid>".
+  // Needed by requests with `kIsMutation`; the others need only `id.client`. A client's first mutation
+  // starts its session. The sequence is independent of the one for writes to storage servers.
+  RequestId id;
+};
+
+// A path relative to the directory `base`, as in openat. An absolute path starts at the root, and an empty
+// one means `base` itself, which may then have any type (kStaleHandle if it has been deleted).
+// Symlinks in all components but the last are followed.
+struct PathReference {
+  FileId base = kRootDirectory;
+  std::string path;
+};
+
+// The `id.sequence` of the OpenRequest that created the handle, so a client that abandons an open can still
+// close it. Zero is no handle.
+using HandleId = uint64_t;
+
+// Declares what Dispatcher needs of a request struct. `Body` is the reply.
+#define FAIRFS_METADATA_REQUEST(type, Body, is_mutation) \
+  static constexpr MessageType kType = type;             \
+  static constexpr Access kAccess = Access::kAnyPeer;    \
+  static constexpr bool kIsMutation = is_mutation;       \
+  using Reply = Body
+
+}  // namespace fairfs

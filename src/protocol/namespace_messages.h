@@ -1,0 +1,159 @@
+// Metadata requests about names and attributes. Types 500 to 549.
+#pragma once
+
+#include <optional>
+
+#include "protocol/layout.h"
+#include "protocol/metadata_context.h"
+
+namespace fairfs {
+
+inline constexpr uint32_t kMaxListPageSize = 1024;
+inline constexpr size_t kMaxExtendedAttributeSize = 64 * kKiB;
+inline constexpr size_t kMaxExtendedAttributeCount = 128;
+
+// Serves lookup, getattr, stat, lstat and access.
+struct StatRequest {
+  FAIRFS_METADATA_REQUEST(500, FileAttributes, false);
+
+  RequestContext context;
+  PathReference path;
+  bool follow_symlink = false;
+  uint32_t access_mask = 0;  // R_OK, W_OK and X_OK bits that the caller must have.
+};
+
+// Serves mkdir, symlink and mknod. The client has applied the umask to `mode`.
+struct MakeNodeRequest {
+  FAIRFS_METADATA_REQUEST(501, FileAttributes, true);
+
+  RequestContext context;
+  PathReference path;
+  FileType type = FileType::kDirectory;
+  uint32_t mode = 0;
+  std::string symlink_target;
+};
+
+// Serves unlink and rmdir.
+struct RemoveRequest {
+  FAIRFS_METADATA_REQUEST(502, EmptyReply, true);
+
+  RequestContext context;
+  PathReference path;
+  bool is_directory = false;
+};
+
+struct RenameRequest {
+  FAIRFS_METADATA_REQUEST(503, EmptyReply, true);
+
+  RequestContext context;
+  PathReference source;
+  PathReference destination;
+  RenameMode mode = RenameMode::kReplace;
+};
+
+// Creates a hard link. A symlink at `source` is not followed.
+struct LinkRequest {
+  FAIRFS_METADATA_REQUEST(504, FileAttributes, true);
+
+  RequestContext context;
+  PathReference source;
+  PathReference destination;
+};
+
+struct ReadLinkReply {
+  std::string target;
+};
+
+struct ReadLinkRequest {
+  FAIRFS_METADATA_REQUEST(505, ReadLinkReply, false);
+
+  RequestContext context;
+  PathReference path;
+};
+
+struct TimeUpdate {
+  bool is_now = false;  // Use the leader's clock, which needs only write permission.
+  FileTime time;
+};
+
+// Serves chmod, chown and utimens. See TruncateRequest for the size.
+struct SetAttributesRequest {
+  FAIRFS_METADATA_REQUEST(506, FileAttributes, true);
+
+  RequestContext context;
+  PathReference path;
+  bool follow_symlink = false;
+  std::optional<uint32_t> mode;
+  std::optional<uint32_t> uid;
+  std::optional<uint32_t> gid;
+  std::optional<TimeUpdate> access_time;
+  std::optional<TimeUpdate> modification_time;
+};
+
+struct ListReply {
+  FileId directory;
+  FileId parent;
+  std::vector<DirectoryEntry> entries;  // In order of cookie, not of name; without "." and "..".
+  bool is_last_page = false;
+};
+
+struct ListRequest {
+  FAIRFS_METADATA_REQUEST(507, ListReply, false);
+
+  RequestContext context;
+  PathReference path;
+  uint64_t cookie = 0;  // Returns entries with greater cookies, so 0, 1 and 2 start at the beginning.
+  uint32_t max_entry_count = kMaxListPageSize;
+};
+
+struct ExtendedAttributeReply {
+  std::string value;
+};
+
+// Names must begin with "user."; others give kUnsupported. These requests follow symlinks.
+struct GetExtendedAttributeRequest {
+  FAIRFS_METADATA_REQUEST(508, ExtendedAttributeReply, false);
+
+  RequestContext context;
+  PathReference path;
+  std::string name;
+};
+
+struct SetExtendedAttributeRequest {
+  FAIRFS_METADATA_REQUEST(509, EmptyReply, true);
+
+  RequestContext context;
+  PathReference path;
+  std::string name;
+  std::optional<std::string> value;  // Absent: remove the attribute.
+  ExtendedAttributeMode mode = ExtendedAttributeMode::kCreateOrReplace;
+};
+
+struct ExtendedAttributeNames {
+  std::vector<std::string> names;
+};
+
+struct ListExtendedAttributesRequest {
+  FAIRFS_METADATA_REQUEST(510, ExtendedAttributeNames, false);
+
+  RequestContext context;
+  PathReference path;
+};
+
+struct GetLayoutPolicyRequest {
+  FAIRFS_METADATA_REQUEST(511, LayoutPolicy, false);
+
+  RequestContext context;
+  PathReference path;
+};
+
+// Applies to a file's future segments, or to a directory's future entries.
+struct SetLayoutPolicyRequest {
+  FAIRFS_METADATA_REQUEST(512, EmptyReply, true);
+
+  RequestContext context;
+  PathReference path;
+  LayoutPolicy policy;
+};
+
+}  // namespace fairfs
