@@ -18,6 +18,7 @@ add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -Werror=unused
                     -fno-omit-frame-pointer $<$<COMPILE_LANGUAGE:CXX>:-fno-semantic-interposition>)
 if(FAIRFS_SANITIZE)
   add_compile_options(-fsanitize=${FAIRFS_SANITIZE} -fno-sanitize-recover=all)
+  add_compile_definitions(FAIRFS_SANITIZED)
   add_link_options(-fsanitize=${FAIRFS_SANITIZE})
 endif()
 

@@ -1,18 +1,127 @@
 #include "common/buffer.h"
 
+#include <pthread.h>
+
 #include <algorithm>
+#include <array>
+#include <atomic>
+#include <bit>
 #include <cstdlib>
+#include <mutex>
+#include <vector>
 
 #include "common/units.h"
 
 namespace fairfs {
+namespace {
+
+// Sanitizers must see every release.
+#ifdef FAIRFS_SANITIZED
+constexpr size_t kMaxPooledSize = 0;
+#else
+constexpr size_t kMaxPooledSize = 16 * kMiB;
+#endif
+
+char* AllocateAligned(size_t size) {
+  void* memory = std::aligned_alloc(Buffer::kAlignment, AlignUp(size, Buffer::kAlignment));
+  FAIRFS_CHECK(memory != nullptr);
+  return static_cast<char*>(memory);
+}
+
+// Keeps released blocks for reuse, because malloc returns large blocks to the kernel, and faulting them in
+// again costs more than copying data into them. A block returns to the shard of the thread that allocated
+// it, and the most recently released block, which is probably still in the CPU cache, is reused first.
+class BlockPool {
+ public:
+  // Never destroyed, because buffers may outlive static destructors.
+  static BlockPool& GetInstance() {
+    static auto* const kPool = new BlockPool();
+    return *kPool;
+  }
+
+  std::shared_ptr<char> Allocate(size_t size) {
+    // Each power of two has four size classes, so rounding wastes under a quarter of a large block.
+    const size_t last_page = (size - 1) / Buffer::kAlignment;
+    const size_t shift = std::max<size_t>(std::bit_width(last_page), 3) - 3;
+    const size_t size_class = 4 * shift + (last_page >> shift);
+
+    thread_local Shard& shard = shards_[next_shard_++ % shards_.size()];
+    char* block = TakeBlock(shard, size_class);
+    return {
+        block != nullptr ? block : AllocateAligned(GetCapacity(size_class)),
+        [this, owner = &shard, size_class](char* released) { ReturnBlock(*owner, size_class, released); }};
+  }
+
+ private:
+  static constexpr size_t kMaxIdleBytes = 512 * kMiB;
+  static constexpr size_t kSizeClassCount = 44;
+
+  struct alignas(64) Shard {
+    std::mutex mutex;
+    std::array<std::vector<char*>, kSizeClassCount> idle_blocks;
+  };
+
+  BlockPool() {
+    // A forked child must not inherit a mutex that another thread holds.
+    const auto lock_shards = [] {
+      for (Shard& shard : GetInstance().shards_) shard.mutex.lock();
+    };
+    const auto unlock_shards = [] {
+      for (Shard& shard : GetInstance().shards_) shard.mutex.unlock();
+    };
+    pthread_atfork(lock_shards, unlock_shards, unlock_shards);
+  }
+
+  char* TakeBlock(Shard& shard, size_t size_class) {
+    const std::lock_guard lock(shard.mutex);
+    std::vector<char*>& blocks = shard.idle_blocks[size_class];
+    if (blocks.empty()) return nullptr;
+    char* block = blocks.back();
+    blocks.pop_back();
+    idle_bytes_ -= GetCapacity(size_class);
+    return block;
+  }
+
+  void ReturnBlock(Shard& shard, size_t size_class, char* block) {
+    std::unique_lock lock(shard.mutex);
+    shard.idle_blocks[size_class].push_back(block);
+    const bool is_full = (idle_bytes_ += GetCapacity(size_class)) > kMaxIdleBytes;
+    lock.unlock();
+    if (is_full) FreeOldestBlocks();
+  }
+
+  // Halves every list, so that sizes that are no longer in use do not keep the pool full.
+  void FreeOldestBlocks() {
+    for (Shard& shard : shards_) {
+      const std::lock_guard lock(shard.mutex);
+      for (size_t size_class = 0; size_class < kSizeClassCount; ++size_class) {
+        std::vector<char*>& blocks = shard.idle_blocks[size_class];
+        const size_t count = (blocks.size() + 1) / 2;
+        std::for_each_n(blocks.begin(), count, std::free);
+        blocks.erase(blocks.begin(), blocks.begin() + static_cast<ptrdiff_t>(count));
+        idle_bytes_ -= count * GetCapacity(size_class);
+      }
+    }
+  }
+
+  static constexpr size_t GetCapacity(size_t size_class) {
+    const size_t shift = std::max<size_t>(size_class / 4, 1) - 1;
+    return ((size_class - 4 * shift + 1) << shift) * Buffer::kAlignment;
+  }
+
+  std::array<Shard, 16> shards_;
+  std::atomic<size_t> next_shard_ = 0;
+  std::atomic<size_t> idle_bytes_ = 0;
+};
+
+}  // namespace
 
 Buffer Buffer::Allocate(size_t size) {
   if (size == 0) return {};
-  void* memory =
-      size < kAlignment ? std::malloc(size) : std::aligned_alloc(kAlignment, AlignUp(size, kAlignment));
+  if (size >= kAlignment && size <= kMaxPooledSize) return {BlockPool::GetInstance().Allocate(size), size};
+  char* memory = size < kAlignment ? static_cast<char*>(std::malloc(size)) : AllocateAligned(size);
   FAIRFS_CHECK(memory != nullptr);
-  return {std::shared_ptr<char>(static_cast<char*>(memory), std::free), size};
+  return {std::shared_ptr<char>(memory, std::free), size};
 }
 
 Buffer Buffer::CopyFrom(std::string_view bytes) {

@@ -1,0 +1,26 @@
+// A file or block device, accessed with io_uring and O_DIRECT.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "common/file_descriptor.h"
+#include "disk/block_device.h"
+#include "rpc/event_loop.h"
+
+namespace fairfs {
+
+struct DiskFileOptions {
+  std::string path;
+  uint64_t create_size = 0;  // If nonzero, a missing or empty file is created durably with this size.
+  bool is_sparse = false;    // Whether a created file allocates its space only as it is written.
+};
+
+// Opens the file for direct I/O, with a lock that excludes other processes until the descriptor closes.
+Result<FileDescriptor> OpenDiskFile(const DiskFileOptions& options);
+
+// The device runs on `loop`, and must be destroyed before it. After a failed flush every later flush fails,
+// because the kernel reports lost writes only once.
+Result<std::unique_ptr<BlockDevice>> OpenUringDevice(EventLoop& loop, const DiskFileOptions& options);
+
+}  // namespace fairfs
