@@ -33,8 +33,8 @@ include(cmake/FairfsComponent.cmake)
 set(directories src/common src/rpc src/protocol src/disk src/scheduler src/store src/replication
                 src/metadata src/storage_server src/client src/fuse src/cluster src/bench src/cli)
 if(FAIRFS_BUILD_TESTS)
-  list(APPEND directories tests/simulation tests/fairness tests/faults tests/integration tests/fuzz
-                          tools examples)
+  list(APPEND directories tests/history tests/simulation tests/fairness tests/faults tests/integration
+                          tests/fuzz tools examples)
 endif()
 foreach(directory IN LISTS directories)
   file(GLOB list_file CONFIGURE_DEPENDS ${directory}/CMakeLists.txt)

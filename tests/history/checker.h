@@ -1,0 +1,31 @@
+// Verifies a history against the promises in docs/guarantees.md.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "history/history.h"
+
+namespace fairfs {
+
+// Aligned ranges of this size are linearizable. Every stripe unit is a multiple of it.
+inline constexpr uint64_t kAtomicUnitSize = 64 * kKiB;
+
+enum class ViolationKind : uint8_t {
+  kInvalidData,         // A read returned bytes that no earlier write stored at that offset.
+  kFailedWriteVisible,  // A read returned the data of a write that failed with a retryable error.
+  kNotLinearizable,     // No order of the operations on one unit explains its reads.
+  kWrongSize,           // A file size or the length of a read is too small or too large.
+  kWrongExistence,      // A file was opened after its unlink, or was reported missing before it.
+  kUnexpectedError,     // An operation failed with a permanent error.
+};
+
+struct Violation {
+  ViolationKind kind = ViolationKind::kInvalidData;
+  std::string description;
+};
+
+// Returns the violations in `history`: at most one for each unit, and a few for each file.
+std::vector<Violation> CheckHistory(const History& history);
+
+}  // namespace fairfs
