@@ -37,6 +37,7 @@ struct GroupMember {
   DiskId disk;
   uint64_t incarnation = 0;  // Only this incarnation of the disk may take part in the epoch.
   bool is_synced = false;    // Holds every committed write; otherwise it is being backfilled.
+  bool is_leaving = false;   // Is removed from the group as soon as a replacement is synced.
 };
 
 // Two disks, or three while data moves, that hold the same objects. A write commits on all members.

@@ -39,6 +39,7 @@ struct DiskReport {
   DiskLoad load;
   std::vector<GroupEpoch> backfilled_groups;  // This disk has caught up in these groups.
   std::vector<GroupEpoch> damaged_groups;     // This disk has lost index entries of these groups.
+  std::vector<GroupId> retained_groups;       // This disk is not a member of these but has an old copy.
   std::vector<SilentPeer> silent_peers;       // Members of this disk's groups that do not answer it.
 };
 

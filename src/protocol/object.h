@@ -25,6 +25,12 @@ struct ObjectId {
   }
 };
 
+// Returns the lowest id after `id`, for listing objects in pages.
+constexpr ObjectId GetSuccessor(const ObjectId& id) {
+  if (id.segment == UINT32_MAX) return {id.group, FileId{id.file.value + 1}, 0};
+  return {id.group, id.file, id.segment + 1};
+}
+
 // Orders the writes of one group. Each byte of an object holds the write with the highest version.
 struct Version {
   Epoch epoch;

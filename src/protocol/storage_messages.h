@@ -122,6 +122,7 @@ struct ListObjectsRequest {
   using Reply = ListObjectsReply;
 
   DiskId disk;
+  Epoch epoch;
   ObjectId first;
 };
 

@@ -1,16 +1,15 @@
 // Decides which disks are up and which disks form each group. Runs on the metadata leader.
 #pragma once
 
-#include <map>
-
 #include "protocol/cluster_messages.h"
+#include "replication/disk_monitor.h"
 
 namespace fairfs {
 
 // Holds only soft state: a new leader constructs a new controller. Performs no I/O.
 class MembershipController {
  public:
-  explicit MembershipController(TimePoint start_time);
+  explicit MembershipController(TimePoint start_time) : monitor_(start_time) {}
 
   void HandleHeartbeat(const ClusterMap& map, const HeartbeatRequest& heartbeat, TimePoint now);
 
@@ -20,7 +19,10 @@ class MembershipController {
   ClusterMapUpdate PlanChanges(const ClusterMap& map, TimePoint now);
 
   // Returns the latest report of the disk's registered incarnation, or nullptr.
-  const DiskReport* FindReport(const DiskInfo& disk) const;
+  const DiskReport* FindReport(const DiskInfo& disk) const { return monitor_.FindReport(disk); }
+
+ private:
+  DiskMonitor monitor_;
 };
 
 }  // namespace fairfs

@@ -1,0 +1,52 @@
+#include "protocol/layout.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+
+namespace fairfs {
+namespace {
+
+StripeMap BuildStripeMap(const std::vector<uint16_t>& weights) {
+  SegmentLayout layout{.stripe_unit = kMinStripeUnit, .seed = 5};
+  for (uint32_t index = 0; index < weights.size(); ++index)
+    layout.targets.push_back({GroupId{index}, weights[index]});
+  return StripeMap(layout);
+}
+
+std::map<uint32_t, uint64_t> CountUnits(const StripeMap& map, uint64_t first, uint64_t count,
+                                        uint64_t stride = 1) {
+  std::map<uint32_t, uint64_t> counts;
+  for (uint64_t index = 0; index < count; ++index)
+    ++counts[map.GetGroup((first + index * stride) * kMinStripeUnit).value];
+  return counts;
+}
+
+TEST(LayoutTest, SegmentsTileTheFile) {
+  for (uint64_t index = 0; index < 5; ++index) {
+    const ByteRange range = GetSegmentRange(index, 32 * kMiB);
+    EXPECT_EQ(GetSegmentIndex(range.begin, 32 * kMiB), index);
+    EXPECT_EQ(GetSegmentIndex(range.end - 1, 32 * kMiB), index);
+    EXPECT_EQ(GetSegmentRange(index + 1, 32 * kMiB).begin, range.end);
+  }
+}
+
+TEST(LayoutTest, EachStripeVisitsEachGroupOnce) {
+  for (const size_t width : {1, 2, 3, 7, 32, 100}) {
+    const StripeMap map = BuildStripeMap(std::vector<uint16_t>(width, 4));
+    for (uint64_t stripe = 0; stripe < 20; ++stripe)
+      EXPECT_EQ(CountUnits(map, stripe * width, width).size(), width);
+  }
+}
+
+TEST(LayoutTest, UnitsFollowWeights) {
+  const std::map<uint32_t, uint64_t> expected{{0, 300}, {1, 600}, {2, 1500}};
+  EXPECT_EQ(CountUnits(BuildStripeMap({1, 2, 5}), 0, 2400), expected);
+}
+
+TEST(LayoutTest, StrideEqualToWidthReachesEveryGroup) {
+  EXPECT_EQ(CountUnits(BuildStripeMap(std::vector<uint16_t>(8, 1)), 3, 200, /*stride=*/8).size(), 8);
+}
+
+}  // namespace
+}  // namespace fairfs

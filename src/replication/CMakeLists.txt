@@ -1,0 +1,1 @@
+fairfs_add_component(replication DEPENDS fairfs_protocol)

@@ -1,0 +1,135 @@
+#include "replication/disk_monitor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <set>
+
+namespace fairfs {
+namespace {
+
+// Longer than a lease grant, so a failover does not wait for the lease as well. Heartbeats never queue
+// behind disk work, so an overload does not delay them.
+constexpr Duration kFailureTimeout = 1400ms;
+constexpr Duration kLeaderDiscoveryTime = 3s;  // For the shards to find a new leader.
+constexpr Duration kRecentReportAge = 3 * kHeartbeatInterval;
+constexpr Duration kMaxClockStep = 250ms;
+// A link counts against both ends from the first time, and is acted on at the second.
+constexpr Duration kSuspectSilence = 800ms;
+constexpr Duration kBrokenSilence = 1600ms;
+constexpr Duration kSuspensionTime = 10s;
+
+}  // namespace
+
+void DiskMonitor::AdvanceClock(TimePoint now) {
+  clock_ += std::clamp<Duration>(now - last_time_, 1ns, kMaxClockStep);
+  last_time_ = now;
+}
+
+void DiskMonitor::HandleHeartbeat(const ClusterMap& map, const HeartbeatRequest& heartbeat) {
+  for (size_t index = disks_by_uuid_.size(); index < map.disks.size(); ++index) {
+    disks_by_uuid_[map.disks[index].uuid] = map.disks[index].id;
+  }
+  for (const DiskReport& report : heartbeat.disks) {
+    const auto known = disks_by_uuid_.find(report.uuid);
+    const uint64_t incarnation =
+        known == disks_by_uuid_.end() ? 0 : map.disks[known->second.value].incarnation;
+    if (report.incarnation == incarnation) {
+      Observation& observation = observations_[report.uuid];
+      const bool is_reordered =
+          observation.report.incarnation == incarnation &&
+          (report.log_sequence < observation.report.log_sequence || !observation.report.failure.empty());
+      if (!is_reordered) observation.report = report;
+      observation.report_time = clock_;
+    } else if (report.replaced_incarnation == incarnation && report.failure.empty()) {
+      registrations_[report.uuid] = {heartbeat.server, heartbeat.failure_domain, heartbeat.address, report};
+    }
+  }
+}
+
+std::vector<DiskMonitor::Registration> DiskMonitor::TakeRegistrations() {
+  std::vector<Registration> registrations;
+  for (auto& [uuid, registration] : std::exchange(registrations_, {}))
+    registrations.push_back(std::move(registration));
+  std::ranges::sort(registrations, {},
+                    [](const Registration& entry) { return std::pair(entry.server, entry.report.slot); });
+  return registrations;
+}
+
+void DiskMonitor::RecordRegistration(const DiskReport& report) {
+  observations_[report.uuid] = {.report = report, .report_time = clock_, .registration_time = clock_};
+}
+
+void DiskMonitor::SuspendUnreachableDisks(const ClusterMap& map) {
+  const auto is_reporting = [&](const DiskInfo* disk) {
+    return disk != nullptr && IsConfirmedAfter(*disk, {});
+  };
+  std::map<DiskId, std::set<DiskId>> unreachable;
+  std::vector<std::pair<DiskId, DiskId>> broken_links;
+  for (const DiskInfo& disk : map.disks) {
+    if (!is_reporting(&disk)) continue;
+    for (const SilentPeer& peer : FindReport(disk)->silent_peers) {
+      const DiskInfo* other = map.FindDisk(peer.disk);
+      // The silence of a peer that has restarted or resumed is over; it then reports no silence itself.
+      if (peer.silence < kSuspectSilence || !is_reporting(other)) continue;
+      const auto& reverse = FindReport(*other)->silent_peers;
+      const auto is_mutual = [&](const SilentPeer& entry) {
+        return entry.disk == disk.id && entry.silence >= kSuspectSilence;
+      };
+      if (std::ranges::none_of(reverse, is_mutual) && peer.silence < 2 * kBrokenSilence) continue;
+      unreachable[disk.id].insert(peer.disk);
+      unreachable[peer.disk].insert(disk.id);
+      if (peer.silence >= kBrokenSilence) broken_links.emplace_back(disk.id, peer.disk);
+    }
+  }
+  // Suspending the only synced member of a group would not let that group continue.
+  const auto get_blame = [&](DiskId disk, DiskId other) {
+    const bool is_only_copy = std::ranges::any_of(map.groups, [&](const GroupInfo& group) {
+      return group.members.front().disk == disk && group.CountSyncedMembers() == 1 &&
+             group.FindMember(other) != nullptr;
+    });
+    return std::tuple(!is_only_copy, unreachable[disk].size(), disk);
+  };
+  for (const auto& [first, second] : broken_links) {
+    if (!IsUp(map.disks[first.value]) || !IsUp(map.disks[second.value])) continue;
+    const DiskId suspended = get_blame(first, second) > get_blame(second, first) ? first : second;
+    spdlog::warn("disks {} and {} cannot reach each other; suspending disk {}", first, second, suspended);
+    observations_.at(map.disks[suspended.value].uuid).suspension_end = clock_ + kSuspensionTime;
+  }
+}
+
+const DiskMonitor::Observation* DiskMonitor::FindObservation(const DiskInfo& disk) const {
+  const auto entry = observations_.find(disk.uuid);
+  return entry != observations_.end() && entry->second.report.incarnation == disk.incarnation ? &entry->second
+                                                                                              : nullptr;
+}
+
+const DiskReport* DiskMonitor::FindReport(const DiskInfo& disk) const {
+  const Observation* observation = FindObservation(disk);
+  return observation == nullptr ? nullptr : &observation->report;
+}
+
+uint64_t DiskMonitor::GetHighestSequence(const DiskInfo& disk) const {
+  const DiskReport* report = FindReport(disk);
+  return std::max(disk.sequence_floor, report == nullptr ? 0 : report->log_sequence);
+}
+
+bool DiskMonitor::IsUp(const DiskInfo& disk) const {
+  const Observation* observation = FindObservation(disk);
+  if (observation == nullptr) return disk.is_up && clock_ < kLeaderDiscoveryTime;
+  return observation->report.failure.empty() && clock_ - observation->report_time < kFailureTimeout &&
+         clock_ >= observation->suspension_end;
+}
+
+bool DiskMonitor::IsConfirmedAfter(const DiskInfo& disk, Duration time) const {
+  const Observation* observation = FindObservation(disk);
+  return observation != nullptr && IsUp(disk) &&
+         observation->report_time > std::max(time, clock_ - kRecentReportAge);
+}
+
+Duration DiskMonitor::GetRegistrationTime(const DiskInfo& disk) const {
+  const Observation* observation = FindObservation(disk);
+  return observation == nullptr ? Duration() : observation->registration_time;
+}
+
+}  // namespace fairfs

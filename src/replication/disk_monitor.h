@@ -1,0 +1,58 @@
+// The metadata leader's view of which disks are working.
+#pragma once
+
+#include <map>
+
+#include "protocol/cluster_messages.h"
+
+namespace fairfs {
+
+// Times are on an observation clock that stands still while this process is paused, so a pause of the
+// leader does not look like a failure of every disk. Performs no I/O.
+class DiskMonitor {
+ public:
+  struct Registration {
+    ServerId server;
+    std::string failure_domain;
+    Address address;
+    DiskReport report;
+  };
+
+  explicit DiskMonitor(TimePoint start_time) : last_time_(start_time) {}
+
+  void AdvanceClock(TimePoint now);
+  void HandleHeartbeat(const ClusterMap& map, const HeartbeatRequest& heartbeat);
+  // Returns the incarnations that have asked to be registered since the last call.
+  std::vector<Registration> TakeRegistrations();
+  void RecordRegistration(const DiskReport& report);
+  // Suspends one end of each link between disks that both reach the leader but not each other.
+  void SuspendUnreachableDisks(const ClusterMap& map);
+
+  const DiskReport* FindReport(const DiskInfo& disk) const;
+  // Returns the highest log sequence that any incarnation of the disk has reported.
+  uint64_t GetHighestSequence(const DiskInfo& disk) const;
+  bool IsUp(const DiskInfo& disk) const;
+  // True if the disk is up and has reported recently, and also after `time`.
+  bool IsConfirmedAfter(const DiskInfo& disk, Duration time) const;
+  // Returns when the disk's incarnation was registered, or zero if an earlier leader did that.
+  Duration GetRegistrationTime(const DiskInfo& disk) const;
+  Duration GetClock() const { return clock_; }
+
+ private:
+  struct Observation {
+    DiskReport report;
+    Duration report_time{};
+    Duration registration_time{};
+    Duration suspension_end{};
+  };
+
+  const Observation* FindObservation(const DiskInfo& disk) const;
+
+  TimePoint last_time_;
+  Duration clock_{};
+  std::map<uint64_t, Observation> observations_;    // By uuid.
+  std::map<uint64_t, Registration> registrations_;  // By uuid.
+  std::map<uint64_t, DiskId> disks_by_uuid_;
+};
+
+}  // namespace fairfs

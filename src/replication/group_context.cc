@@ -1,0 +1,79 @@
+#include "replication/group_context.h"
+
+#include "common/checksum.h"
+
+namespace fairfs {
+
+std::vector<GroupMember> GroupContext::ListPeers() const {
+  std::vector<GroupMember> peers = info.members;
+  std::erase_if(peers, [&](const GroupMember& member) { return member.disk == disk.disk; });
+  return peers;
+}
+
+tl::unexpected<Error> GroupContext::MakeRetiredError() const {
+  return MakeError(ErrorCode::kEpochMismatch, "epoch {} of group {} has ended", info.epoch, info.id);
+}
+
+void GroupContext::AppendRecord(JobId job, Record record, Buffer payload, Callback<void> done) const {
+  if (is_retired) return done(MakeRetiredError());
+  disk.storage.SubmitWrite(MakeTag(job), /*is_replica=*/false, std::move(record), std::move(payload),
+                           [done = std::move(done)](Result<ServiceReceipt> receipt) mutable {
+                             if (!receipt) return done(ForwardError(receipt));
+                             done({});
+                           });
+}
+
+void PlanRange(DiskContext& disk, const ObjectId& object, uint64_t offset, uint64_t length,
+               Callback<ReadPlan> done) {
+  if (std::optional<ReadPlan> plan = disk.GetStore().PlanRead(object, offset, length)) {
+    return done(std::move(*plan));
+  }
+  disk.GetStore().LoadObject(
+      object, [&disk, object, offset, length, done = std::move(done)](Result<void> loaded) mutable {
+        if (loaded) return PlanRange(disk, object, offset, length, std::move(done));
+        if (loaded.error().code == ErrorCode::kCorrupt) disk.damaged_objects.insert(object);
+        done(ForwardError(loaded));
+      });
+}
+
+Result<void> CheckStoredGeneration(const Store& store, const ObjectTarget& target) {
+  const std::optional<ObjectSummary> summary = store.FindObject(target.object);
+  if (!summary && store.IsFileDeleted(target.object.file)) {
+    return MakeError(ErrorCode::kStaleHandle, "file {} has been deleted", target.object.file);
+  }
+  if (summary && summary->generation > target.generation) {
+    return MakeError(ErrorCode::kStaleGeneration, "generation {} of file {} is older than {}",
+                     target.generation, target.object.file, summary->generation);
+  }
+  return {};
+}
+
+Result<void> ValidateRange(uint64_t offset, uint64_t length) {
+  if (length == 0 || offset >= kMaxFileSize || length > kMaxStripeUnit - offset % kMaxStripeUnit) {
+    return MakeError(ErrorCode::kInvalidArgument, "offset {} and length {} are not inside one stripe unit",
+                     offset, length);
+  }
+  return {};
+}
+
+Result<void> VerifyPayload(const std::vector<Piece>& pieces, const Buffer& payload) {
+  std::string_view remaining = payload.view();
+  for (const Piece& piece : pieces) {
+    if (piece.extent.is_hole) continue;
+    if (piece.extent.length > remaining.size() ||
+        piece.checksums.size() != DivideRoundingUp(piece.extent.length, kChecksumBlockSize)) {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "piece of length {} has {} payload bytes and {} checksums", piece.extent.length,
+                       remaining.size(), piece.checksums.size());
+    }
+    if (ComputeBlockChecksums(remaining.substr(0, piece.extent.length)) != piece.checksums) {
+      return MakeError(ErrorCode::kUnavailable, "data at offset {} was damaged in transit",
+                       piece.extent.offset);
+    }
+    remaining.remove_prefix(piece.extent.length);
+  }
+  if (remaining.empty()) return {};
+  return MakeError(ErrorCode::kInvalidArgument, "{} payload bytes belong to no piece", remaining.size());
+}
+
+}  // namespace fairfs

@@ -1,0 +1,59 @@
+// What the parts of one disk's replica of a group share during one epoch.
+#pragma once
+
+#include <set>
+
+#include "common/executor.h"
+#include "protocol/cluster_map.h"
+#include "replication/peer_messages.h"
+#include "replication/replica_storage.h"
+
+namespace fairfs {
+
+// The references outlive every replica on the disk.
+struct DiskContext {
+  Executor& executor;
+  Transport& transport;
+  ReplicaStorage& storage;
+  const ClusterMap& map;
+  DiskId disk;
+  std::set<ObjectId> damaged_objects;  // Their index pages are unreadable; a backfill replaces them.
+
+  Store& GetStore() const { return storage.GetStore(); }
+};
+
+// Held by every operation of the epoch. Once `is_retired` is set, no operation starts further disk writes.
+struct GroupContext {
+  DiskContext& disk;
+  GroupInfo info;
+  bool is_retired = false;
+
+  DiskId GetPrimary() const { return info.members.front().disk; }
+  bool IsPrimary() const { return GetPrimary() == disk.disk; }
+  bool IsSynced() const { return info.FindMember(disk.disk)->is_synced; }
+  std::vector<GroupMember> ListPeers() const;
+  MemberTarget MakeTarget(DiskId member) const { return {member, info.id, info.epoch}; }
+  const Address& GetAddress(DiskId member) const { return disk.map.disks[member.value].address; }
+  RequestTag MakeTag(JobId job) const { return {.job = job, .ordering_key = disk.executor.GetWallTime()}; }
+  tl::unexpected<Error> MakeRetiredError() const;
+
+  // Appends `record` as `job`. Fails if the epoch has ended.
+  void AppendRecord(JobId job, Record record, Buffer payload, Callback<void> done) const;
+};
+
+// Returns a snapshot of a range, loading the object's index page if necessary. Invokes `done` at once if
+// the page is resident. Records a damaged page in `disk.damaged_objects`.
+void PlanRange(DiskContext& disk, const ObjectId& object, uint64_t offset, uint64_t length,
+               Callback<ReadPlan> done);
+
+// Returns kStaleHandle if the file is deleted, and kStaleGeneration if `target` predates a truncation.
+Result<void> CheckStoredGeneration(const Store& store, const ObjectTarget& target);
+
+// Returns kInvalidArgument unless [offset, offset + length) is not empty and lies in one stripe unit window.
+Result<void> ValidateRange(uint64_t offset, uint64_t length);
+
+// Returns an error unless `payload` is the data of `pieces` and matches their checksums. A mismatch is
+// damage in transit, so the error is retryable.
+Result<void> VerifyPayload(const std::vector<Piece>& pieces, const Buffer& payload);
+
+}  // namespace fairfs

@@ -1,0 +1,268 @@
+#include "replication/group_replica.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "common/checksum.h"
+#include "replication/activation.h"
+#include "replication/catch_up.h"
+#include "replication/copy_source.h"
+#include "replication/repair.h"
+
+namespace fairfs {
+namespace {
+
+constexpr Duration kBackfillRetryDelay = 200ms;
+
+}  // namespace
+
+GroupReplica::GroupReplica(DiskContext& disk, const GroupInfo& info, LeaseTable& leases, Task on_active)
+    : group_(std::make_shared<GroupContext>(GroupContext{disk, info})),
+      leases_(leases),
+      on_active_(std::move(on_active)) {}
+
+void GroupReplica::Start() {
+  UpdateInfo(group_->info);
+  group_->disk.storage.FenceGroup(group_->info.id, [this, self = shared_from_this()] {
+    is_fenced_ = true;
+    if (group_->is_retired || !group_->IsPrimary() || !group_->IsSynced()) return;
+    ActivateEpoch(group_, leases_, [this, self] {
+      pipeline_ = std::make_shared<WritePipeline>(group_);
+      on_active_();
+    });
+  });
+}
+
+void GroupReplica::Retire() {
+  group_->is_retired = true;
+  if (pipeline_) pipeline_->AbandonWrites();
+}
+
+void GroupReplica::UpdateInfo(const GroupInfo& info) {
+  group_->info = info;
+  uint32_t synced_index = 0;
+  for (const GroupMember& member : info.members) {
+    if (member.disk == group_->disk.disk) break;
+    synced_index += member.is_synced ? 1 : 0;
+  }
+  group_->disk.storage.SetReplicaIndex(
+      info.id, info.CountSyncedMembers() > 1 ? std::optional(synced_index) : std::nullopt);
+}
+
+bool GroupReplica::IsBackfilled() const {
+  return !group_->IsSynced() && !needs_backfill_pass_ && backfill_barrier_ &&
+         committed_below_ >= *backfill_barrier_;
+}
+
+Result<void> GroupReplica::CheckActive() const {
+  if (group_->is_retired) return group_->MakeRetiredError();
+  if (pipeline_ || (is_fenced_ && committed_below_ != 0)) return {};
+  return MakeError(ErrorCode::kUnavailable, "epoch {} of group {} is not yet active", group_->info.epoch,
+                   group_->info.id);
+}
+
+Result<void> GroupReplica::CheckActivePrimary() const {
+  if (group_->IsPrimary()) return CheckActive();
+  return MakeError(ErrorCode::kUsePrimary, "disk {} is not the primary of group {}", group_->disk.disk,
+                   group_->info.id);
+}
+
+Result<void> GroupReplica::CheckReadable(const ObjectTarget& target) const {
+  FAIRFS_RETURN_IF_ERROR(group_->IsSynced() ? CheckActive() : CheckActivePrimary());
+  if (!leases_.HasAllLeases(group_->info, group_->disk.disk, group_->disk.executor.GetTime())) {
+    return MakeError(ErrorCode::kUnavailable, "disk {} has no read lease for group {}", group_->disk.disk,
+                     group_->info.id);
+  }
+  return pipeline_ ? pipeline_->CheckGeneration(target)
+                   : CheckStoredGeneration(group_->disk.GetStore(), target);
+}
+
+void GroupReplica::Write(WriteRequest request, Buffer payload, Callback<WriteReply> done) {
+  Result<void> checked = CheckActivePrimary();
+  if (checked) checked = ValidateRange(request.offset, payload.size());
+  if (checked) checked = VerifyPayload({{{request.offset, payload.size()}, request.checksums}}, payload);
+  if (!checked) return done(ForwardError(checked));
+  pipeline_->Write(std::move(request), std::move(payload), std::move(done));
+}
+
+void GroupReplica::Truncate(const TruncateObjectRequest& request, Callback<EmptyReply> done) {
+  if (const Result<void> checked = CheckActivePrimary(); !checked) return done(ForwardError(checked));
+  if (request.size >= kMaxFileSize) return done(EmptyReply{});
+  pipeline_->Truncate(request, std::move(done));
+}
+
+Result<DataEndReply> GroupReplica::GetDataEnd(const ObjectTarget& target) const {
+  FAIRFS_RETURN_IF_ERROR(CheckActivePrimary());
+  FAIRFS_RETURN_IF_ERROR(CheckReadable(target));
+  return DataEndReply{pipeline_->GetCommittedDataEnd(target.object)};
+}
+
+void GroupReplica::Read(const ReadRequest& request, ReplyCallback<ReadRequest> done) {
+  if (const Result<void> checked = ValidateRange(request.offset, request.length); !checked) {
+    return done(ForwardError(checked));
+  }
+  StartRead(request, /*is_repaired=*/false, std::move(done));
+}
+
+void GroupReplica::StartRead(const ReadRequest& request, bool is_repaired, ReplyCallback<ReadRequest> done) {
+  PlanRange(group_->disk, request.target.object, request.offset, request.length,
+            [this, self = shared_from_this(), request, is_repaired,
+             done = std::move(done)](Result<ReadPlan> plan) mutable {
+              // The snapshot is the linearization point, so the lease is checked after it is taken.
+              if (const Result<void> checked = CheckReadable(request.target); !checked)
+                return done(ForwardError(checked));
+              if (plan) return ServePlan(request, std::move(*plan), is_repaired, std::move(done));
+              // If another member is synced, the controller demotes this one and the client retries there.
+              const ErrorCode code =
+                  group_->info.CountSyncedMembers() > 1 ? ErrorCode::kUnavailable : plan.error().code;
+              done(MakeError(code, "{}", plan.error().message));
+            });
+}
+
+void GroupReplica::ServePlan(const ReadRequest& request, ReadPlan plan, bool is_repaired,
+                             ReplyCallback<ReadRequest> done) {
+  bool is_committed = true;
+  uint64_t data_length = 0;
+  for (const PlannedExtent& planned : plan.extents) {
+    const Version version = planned.extent.version;
+    is_committed &=
+        pipeline_ ? pipeline_->IsCommitted(version) : version < Version{group_->info.epoch, committed_below_};
+    data_length += planned.extent.is_hole ? 0 : planned.extent.length;
+  }
+  const uint64_t end = request.offset + request.length;
+  if (!pipeline_ && (!is_committed || data_length != request.length)) {
+    return done(MakeError(ErrorCode::kUsePrimary, "the range has a hole or a recent write"));
+  }
+  if (!is_committed) {
+    return pipeline_->WaitForWrites(
+        plan.object, {request.offset, end},
+        [self = weak_from_this(), request, is_repaired, done = std::move(done)]() mutable {
+          self.lock()->StartRead(request, is_repaired, std::move(done));
+        });
+  }
+  const uint64_t valid_end =
+      data_length == request.length
+          ? end
+          : std::clamp(pipeline_->GetCommittedDataEnd(plan.object), request.offset, end);
+  group_->disk.storage.SubmitRead(
+      request.tag, std::move(plan), request.replica_run_size,
+      [self = shared_from_this(), request, is_repaired, valid_end,
+       done = std::move(done)](Result<ServedRead> read) mutable {
+        if (read) {
+          const ReadReply reply{read->receipt, static_cast<uint32_t>(valid_end - request.offset),
+                                ComputeChecksum(read->data.view())};
+          return done(WithPayload<ReadReply>{reply, std::move(read->data)});
+        }
+        if (read.error().code == ErrorCode::kCorrupt && !is_repaired)
+          return self->RepairAndRead(request, std::move(done));
+        // The other member may have a good copy, even if this disk has failed or cannot keep a repair.
+        done(MakeError(
+            read.error().code == ErrorCode::kCorrupt ? ErrorCode::kCorrupt : ErrorCode::kUnavailable, "{}",
+            read.error().message));
+      });
+}
+
+void GroupReplica::RepairAndRead(const ReadRequest& request, ReplyCallback<ReadRequest> done) {
+  PlanRange(group_->disk, request.target.object, request.offset, request.length,
+            [self = shared_from_this(), request, done = std::move(done)](Result<ReadPlan> plan) mutable {
+              if (!plan) return self->StartRead(request, /*is_repaired=*/true, std::move(done));
+              RepairRange(self->group_, *plan,
+                          [self, request, done = std::move(done)](Result<void> repaired) mutable {
+                            if (repaired)
+                              return self->StartRead(request, /*is_repaired=*/true, std::move(done));
+                            const ErrorCode code = repaired.error().code;
+                            done(MakeError(code == ErrorCode::kCorrupt ? code : ErrorCode::kUnavailable, "{}",
+                                           repaired.error().message));
+                          });
+            });
+}
+
+void GroupReplica::Replicate(ReplicateRequest request, Buffer payload, Callback<ReplicateReply> done) {
+  if (const Result<void> verified = VerifyPayload(request.record.pieces, payload); !verified) {
+    return done(ForwardError(verified));
+  }
+  HandleCommitNotice(request.committed_below);
+  Store& store = group_->disk.GetStore();
+  group_->disk.storage.SubmitWrite(request.tag, /*is_replica=*/true, std::move(request.record),
+                                   std::move(payload),
+                                   [&store, done = std::move(done)](Result<ServiceReceipt> receipt) mutable {
+                                     if (!receipt) return done(ForwardError(receipt));
+                                     done(ReplicateReply{store.GetUsage().free_bytes});
+                                   });
+}
+
+void GroupReplica::MergeFromPrimary(Callback<EmptyReply> done) {
+  if (is_merged_) return done(EmptyReply{});
+  merge_callbacks_.push_back(std::move(done));
+  if (merge_callbacks_.size() > 1) return;
+  RunCatchUp(group_, group_->GetPrimary(), CatchUpMode::kMerge,
+             [this, self = shared_from_this()](Result<CatchUpResult> merged) {
+               is_merged_ = merged.has_value();
+               for (Callback<EmptyReply>& callback : std::exchange(merge_callbacks_, {})) {
+                 callback(merged ? Result<EmptyReply>() : ForwardError(merged));
+               }
+             });
+}
+
+void GroupReplica::Fetch(const FetchRequest& request, ReplyCallback<FetchRequest> done) {
+  if (const Result<void> checked = ValidateRange(request.offset, request.length); !checked) {
+    return done(ForwardError(checked));
+  }
+  PlanRange(group_->disk, request.object, request.offset, request.length,
+            [group = group_, job = request.job, done = std::move(done)](Result<ReadPlan> plan) mutable {
+              if (!plan) return done(ForwardError(plan));
+              group->disk.storage.SubmitRead(
+                  group->MakeTag(job), *plan, /*replica_run_size=*/0,
+                  [group, plan = *plan, job, done = std::move(done)](Result<ServedRead> read) mutable {
+                    if (read) return done(BuildFetchReply(GetExtents(plan), plan.offset, read->data));
+                    // A backfill retries, and a third member may have the data. A repair must not start
+                    // another, or two damaged copies would ask each other forever.
+                    if (job == kRepairJob) RepairRange(group, plan, [](const Result<void>&) {});
+                    done(ForwardError(read));
+                  });
+            });
+}
+
+ListRequestsReply GroupReplica::ListRequests(const ListRequestsRequest& request) const {
+  return {ListRequestPage(group_->disk.GetStore(), request), pipeline_ ? pipeline_->GetNextSequence() : 0};
+}
+
+LeaseEntry GroupReplica::BuildLeaseEntry() const {
+  return {group_->info.id, group_->info.epoch, pipeline_ ? pipeline_->GetCommittedBelow() : 0};
+}
+
+void GroupReplica::HandleCommitNotice(uint64_t committed_below) {
+  if (group_->IsPrimary() || !is_fenced_ || committed_below == 0) return;
+  const bool was_active = committed_below_ != 0;
+  committed_below_ = std::max(committed_below_, committed_below);
+  if (!was_active) {
+    on_active_();
+    if (!group_->IsSynced()) backfill_barrier_ = 0;
+  }
+  if (needs_backfill_pass_ && backfill_barrier_ && committed_below_ >= *backfill_barrier_) RunBackfillPass();
+}
+
+void GroupReplica::SetMemberFreeBytes(DiskId member, uint64_t free_bytes) {
+  if (pipeline_) pipeline_->SetMemberFreeBytes(member, free_bytes);
+}
+
+void GroupReplica::RunBackfillPass() {
+  if (group_->is_retired) return;
+  backfill_barrier_.reset();
+  RunCatchUp(group_, group_->GetPrimary(), CatchUpMode::kBackfill,
+             [this, self = shared_from_this()](Result<CatchUpResult> pass) {
+               if (group_->is_retired) return;
+               if (pass) {
+                 needs_backfill_pass_ = pass->needs_another_pass || std::exchange(has_failed_pass_, false);
+                 backfill_barrier_ = pass->commit_barrier;
+                 return;
+               }
+               spdlog::warn("disk {}: backfill of group {} failed: {}", group_->disk.disk, group_->info.id,
+                            pass.error().message);
+               has_failed_pass_ = true;
+               group_->disk.executor.ScheduleAfter(kBackfillRetryDelay, [self] { self->RunBackfillPass(); });
+             });
+}
+
+}  // namespace fairfs

@@ -1,0 +1,72 @@
+// One disk's part in one epoch of one group.
+#pragma once
+
+#include <memory>
+
+#include "replication/group_context.h"
+#include "replication/lease_table.h"
+#include "replication/write_pipeline.h"
+
+namespace fairfs {
+
+// | State   | Meaning                                                | Accepts                             |
+// | ------- | ------------------------------------------------------ | ----------------------------------- |
+// | fencing | Writes of earlier epochs are still in the disk's queue | Lease requests                      |
+// | fenced  | The primary is activating the epoch                    | Also requests from other members    |
+// | active  | The synced members hold the same committed writes      | Also client requests, if synced     |
+// | retired | The epoch has ended, or the disk has failed            | Nothing                             |
+class GroupReplica : public std::enable_shared_from_this<GroupReplica> {
+ public:
+  // `on_active` is invoked when the replica becomes active.
+  GroupReplica(DiskContext& disk, const GroupInfo& info, LeaseTable& leases, Task on_active);
+
+  void Start();
+  void Retire();
+  // `info` has the same epoch, and so the same members, but their flags may differ.
+  void UpdateInfo(const GroupInfo& info);
+
+  const std::shared_ptr<GroupContext>& context() const { return group_; }
+  bool IsFenced() const { return is_fenced_; }
+  // True if this replica is not marked as synced but has caught up.
+  bool IsBackfilled() const;
+
+  void Write(WriteRequest request, Buffer payload, Callback<WriteReply> done);
+  void Truncate(const TruncateObjectRequest& request, Callback<EmptyReply> done);
+  void Read(const ReadRequest& request, ReplyCallback<ReadRequest> done);
+  Result<DataEndReply> GetDataEnd(const ObjectTarget& target) const;
+
+  void Replicate(ReplicateRequest request, Buffer payload, Callback<ReplicateReply> done);
+  void MergeFromPrimary(Callback<EmptyReply> done);
+  void Fetch(const FetchRequest& request, ReplyCallback<FetchRequest> done);
+  ListRequestsReply ListRequests(const ListRequestsRequest& request) const;
+
+  LeaseEntry BuildLeaseEntry() const;
+  void HandleCommitNotice(uint64_t committed_below);
+  void SetMemberFreeBytes(DiskId member, uint64_t free_bytes);
+
+ private:
+  Result<void> CheckActive() const;
+  Result<void> CheckActivePrimary() const;
+  Result<void> CheckReadable(const ObjectTarget& target) const;
+  void StartRead(const ReadRequest& request, bool is_repaired, ReplyCallback<ReadRequest> done);
+  void ServePlan(const ReadRequest& request, ReadPlan plan, bool is_repaired,
+                 ReplyCallback<ReadRequest> done);
+  void RepairAndRead(const ReadRequest& request, ReplyCallback<ReadRequest> done);
+  void RunBackfillPass();
+
+  const std::shared_ptr<GroupContext> group_;
+  LeaseTable& leases_;
+  Task on_active_;
+  bool is_fenced_ = false;
+  std::shared_ptr<WritePipeline> pipeline_;  // Present on an active primary.
+
+  // The rest is used on the other members.
+  uint64_t committed_below_ = 0;  // See LeaseEntry.
+  bool is_merged_ = false;
+  std::vector<Callback<EmptyReply>> merge_callbacks_;
+  std::optional<uint64_t> backfill_barrier_;  // Present between the passes of a backfill and after the last.
+  bool needs_backfill_pass_ = true;
+  bool has_failed_pass_ = false;  // A failed pass may have dropped an object, like CatchUpResult reports.
+};
+
+}  // namespace fairfs

@@ -1,0 +1,47 @@
+// The read leases that one disk holds and has granted.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "protocol/cluster_messages.h"
+
+namespace fairfs {
+
+inline constexpr Duration kLeaseDuration = 1200ms;
+inline constexpr Duration kLeaseRenewalInterval = 200ms;
+// A grant is honoured for longer than its holder uses it, which tolerates clock rates 10% apart.
+inline constexpr Duration kGrantDuration = kLeaseDuration * 11 / 10;
+
+// A member serves reads only while it holds a lease from every other member. Any future primary is one of
+// those, or is backfilled by one, and waits for its grants before it commits a write. Performs no I/O.
+class LeaseTable {
+ public:
+  struct Grant {
+    DiskId holder;
+    TimePoint expiry_time;
+  };
+
+  // `start_time` is when this incarnation began; its predecessor's grants are unknown.
+  explicit LeaseTable(TimePoint start_time) : inherited_expiry_time_(start_time + kGrantDuration) {}
+
+  // `send_time` is when the lease was requested, so the lease expires before the grant does.
+  void RecordLease(GroupEpoch group, DiskId grantor, TimePoint send_time);
+  bool HasAllLeases(const GroupInfo& group, DiskId holder, TimePoint now) const;
+
+  void RecordGrant(GroupId group, DiskId holder, TimePoint now);
+  // Call once `holder` is known to have left the epoch in which it was granted a lease.
+  void RevokeGrant(GroupId group, DiskId holder) { grants_.erase({group, holder}); }
+  // Returns the unexpired grants to disks that are not members of `group`.
+  std::vector<Grant> ListGrantsToFormerMembers(const GroupInfo& group, TimePoint now) const;
+  TimePoint GetInheritedExpiryTime() const { return inherited_expiry_time_; }
+
+ private:
+  using Key = std::pair<GroupId, DiskId>;
+
+  const TimePoint inherited_expiry_time_;
+  std::map<Key, std::pair<Epoch, TimePoint>> leases_;
+  std::map<Key, TimePoint> grants_;
+};
+
+}  // namespace fairfs

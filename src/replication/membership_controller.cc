@@ -1,0 +1,299 @@
+#include "replication/membership_controller.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <set>
+
+namespace fairfs {
+namespace {
+
+constexpr size_t kReplicaCount = 2;
+constexpr size_t kMaxMemberCount = 2 * kReplicaCount;  // Both replicas may be moving at once.
+// After an outage of a whole group, the first member to return waits this long for the others.
+constexpr Duration kRestartGraceTime = 2s;
+
+bool ContainsEpoch(const std::vector<GroupEpoch>& entries, const GroupInfo& group) {
+  return std::ranges::any_of(entries, [&](const GroupEpoch& entry) {
+    return entry.group == group.id && entry.epoch == group.epoch;
+  });
+}
+
+// Computes one version of the map. The rules for a group, in order:
+//
+// | Observation                                             | Change                                       |
+// | ------------------------------------------------------- | -------------------------------------------- |
+// | A member opened an old or damaged image                 | It is no longer synced                       |
+// | A member has caught up                                  | It is synced, in the same epoch              |
+// | A member is down, and a synced member has kept running  | It is removed                                |
+// | A member restarted or is damaged, and the same holds    | It is no longer synced                       |
+// | Every synced member restarted or is down                | Those that restarted continue, and merge     |
+// | Fewer than two members can stay                         | A replacement joins, not synced              |
+// | A former member is back before two members are synced   | It joins too, because it has less to copy    |
+// | Two members that can stay are synced                    | Any others are removed                       |
+class MapPlanner {
+ public:
+  MapPlanner(const ClusterMap& map, DiskMonitor& monitor) : map_(map), monitor_(monitor), disks_(map.disks) {}
+
+  ClusterMapUpdate Plan() {
+    for (const DiskMonitor::Registration& registration : monitor_.TakeRegistrations())
+      RegisterDisk(registration);
+    CountMemberships();
+    for (DiskInfo& disk : disks_) UpdateDisk(disk);
+    ClusterMapUpdate update;
+    for (const GroupInfo& group : map_.groups) {
+      if (IsSettled(group)) continue;
+      if (std::optional<GroupInfo> changed = PlanGroup(group)) update.groups.push_back(std::move(*changed));
+    }
+    for (const DiskId id : changed_disks_) update.disks.push_back(disks_[id.value]);
+    return update;
+  }
+
+ private:
+  struct MembershipCount {
+    uint32_t total = 0;
+    uint32_t backfilling = 0;
+  };
+
+  const DiskInfo& GetDisk(const GroupMember& member) const { return disks_[member.disk.value]; }
+  bool HasRestarted(const GroupMember& member) const {
+    return GetDisk(member).incarnation != member.incarnation;
+  }
+  bool CanStay(const GroupMember& member) const {
+    return GetDisk(member).mode == DiskMode::kActive && !member.is_leaving;
+  }
+
+  bool IsDamaged(const GroupInfo& group, const GroupMember& member) const {
+    const DiskReport* report = monitor_.FindReport(GetDisk(member));
+    return member.is_synced && report != nullptr && ContainsEpoch(report->damaged_groups, group);
+  }
+
+  bool IsHealthy(const GroupInfo& group, const GroupMember& member) const {
+    return GetDisk(member).is_up && !HasRestarted(member) && !IsDamaged(group, member);
+  }
+
+  bool IsSettled(const GroupInfo& group) const {
+    return group.members.size() == kReplicaCount &&
+           GetDisk(group.members[0]).failure_domain != GetDisk(group.members[1]).failure_domain &&
+           std::ranges::all_of(group.members, [&](const GroupMember& member) {
+             return member.is_synced && CanStay(member) && IsHealthy(group, member);
+           });
+  }
+
+  void RegisterDisk(const DiskMonitor::Registration& registration) {
+    const DiskReport& report = registration.report;
+    auto disk = std::ranges::find(disks_, report.uuid, &DiskInfo::uuid);
+    if (report.replaced_incarnation != (disk == disks_.end() ? 0 : disk->incarnation)) return;
+    if (disk == disks_.end()) {
+      disk = disks_.insert(disk, {.id = DiskId{static_cast<uint32_t>(disks_.size())}, .uuid = report.uuid});
+    } else if (report.has_lost_records || report.opened_sequence < monitor_.GetHighestSequence(*disk)) {
+      spdlog::warn("disk {} has lost records: it opened at log sequence {} and had reached {}", disk->id,
+                   report.opened_sequence, monitor_.GetHighestSequence(*disk));
+      incomplete_disks_.insert(disk->id);
+    }
+    disk->server = registration.server;
+    disk->slot = report.slot;
+    disk->failure_domain = registration.failure_domain;
+    disk->address = registration.address;
+    disk->capacity_bytes = report.capacity_bytes;
+    disk->incarnation = report.incarnation;
+    disk->sequence_floor = report.opened_sequence;
+    monitor_.RecordRegistration(report);
+    changed_disks_.insert(disk->id);
+  }
+
+  void CountMemberships() {
+    counts_.resize(disks_.size());
+    for (const GroupInfo& group : map_.groups) {
+      for (const GroupMember& member : group.members) {
+        ++counts_[member.disk.value].total;
+        counts_[member.disk.value].backfilling += member.is_synced ? 0 : 1;
+      }
+    }
+  }
+
+  void UpdateDisk(DiskInfo& disk) {
+    if (const bool is_up = monitor_.IsUp(disk); is_up != disk.is_up) {
+      spdlog::info("disk {} (server {}, slot {}) is {}", disk.id, disk.server, disk.slot,
+                   is_up ? "up" : "down");
+      disk.is_up = is_up;
+      disk.sequence_floor = monitor_.GetHighestSequence(disk);
+      changed_disks_.insert(disk.id);
+    }
+    if (disk.mode == DiskMode::kRemoved || counts_[disk.id.value].total != 0) return;
+    const auto is_successor = [&](const DiskInfo& other) {
+      return other.is_up && other.id > disk.id && other.server == disk.server && other.slot == disk.slot;
+    };
+    if (disk.mode == DiskMode::kDraining || (!disk.is_up && std::ranges::any_of(disks_, is_successor))) {
+      disk.mode = DiskMode::kRemoved;
+      changed_disks_.insert(disk.id);
+    }
+  }
+
+  std::optional<GroupInfo> PlanGroup(GroupInfo group) {
+    bool needs_new_epoch = false;
+    bool is_changed = false;
+    for (GroupMember& member : group.members) {
+      if (incomplete_disks_.contains(member.disk)) {
+        member = {member.disk, GetDisk(member).incarnation, /*is_synced=*/false, member.is_leaving};
+        needs_new_epoch = true;
+      } else {
+        is_changed |= MarkIfBackfilled(group, member);
+      }
+    }
+    needs_new_epoch |= HandleFailedMembers(group);
+    // Only a running synced member can activate an epoch. Without one, every member is worth waiting for.
+    const auto is_running = [&](const GroupMember& member) {
+      return GetDisk(member).is_up && !HasRestarted(member);
+    };
+    if (group.CountSyncedMembers() != 0 && std::ranges::all_of(group.members, is_running)) {
+      needs_new_epoch |= AdjustMemberCount(group);
+    }
+    if (!needs_new_epoch) return is_changed ? std::optional(group) : std::nullopt;
+    std::stable_partition(group.members.begin(), group.members.end(), std::mem_fn(&GroupMember::is_synced));
+    ++group.epoch.value;
+    return group;
+  }
+
+  bool MarkIfBackfilled(const GroupInfo& group, GroupMember& member) {
+    DiskInfo& disk = disks_[member.disk.value];
+    const DiskReport* report = monitor_.FindReport(disk);
+    if (member.is_synced || HasRestarted(member) || report == nullptr ||
+        !ContainsEpoch(report->backfilled_groups, group)) {
+      return false;
+    }
+    member.is_synced = true;
+    // An image from before the backfill must not pass as this disk.
+    disk.sequence_floor = monitor_.GetHighestSequence(disk);
+    changed_disks_.insert(disk.id);
+    return true;
+  }
+
+  bool HandleFailedMembers(GroupInfo& group) const {
+    if (std::ranges::all_of(group.members,
+                            [&](const GroupMember& member) { return IsHealthy(group, member); }))
+      return false;
+    Duration restart_time{};
+    for (const GroupMember& member : group.members) {
+      if (HasRestarted(member))
+        restart_time = std::max(restart_time, monitor_.GetRegistrationTime(GetDisk(member)));
+    }
+    // A survivor must have reported since the failure. Otherwise it may have failed at the same moment,
+    // and relying on it alone would give up a good copy.
+    bool has_survivor = false;
+    bool has_intact_survivor = false;
+    bool has_unconfirmed = false;
+    bool has_restarted = false;
+    bool has_down = false;
+    for (const GroupMember& member : group.members) {
+      if (!member.is_synced) continue;
+      if (!GetDisk(member).is_up) {
+        has_down = true;
+      } else if (HasRestarted(member)) {
+        has_restarted = true;
+      } else if (monitor_.IsConfirmedAfter(GetDisk(member), restart_time)) {
+        has_survivor = true;
+        has_intact_survivor |= !IsDamaged(group, member);
+      } else {
+        has_unconfirmed = true;
+      }
+    }
+    const bool is_waiting =
+        has_unconfirmed || (has_down && monitor_.GetClock() < restart_time + kRestartGraceTime);
+    if (!has_survivor && (!has_restarted || is_waiting)) return false;
+
+    bool is_changed =
+        std::erase_if(group.members, [&](const GroupMember& member) { return !GetDisk(member).is_up; }) != 0;
+    for (GroupMember& member : group.members) {
+      if (!HasRestarted(member) && !(has_intact_survivor && IsDamaged(group, member))) continue;
+      member.incarnation = GetDisk(member).incarnation;
+      member.is_synced = member.is_synced && !has_intact_survivor;
+      is_changed = true;
+    }
+    return is_changed;
+  }
+
+  // Returns up to kReplicaCount members in distinct failure domains that can stay, synced ones first.
+  std::vector<GroupMember> SelectKeptMembers(const GroupInfo& group) const {
+    std::vector<GroupMember> kept;
+    for (const bool is_synced : {true, false}) {
+      for (const GroupMember& member : group.members) {
+        if (member.is_synced == is_synced && CanStay(member) && kept.size() < kReplicaCount &&
+            IsInNewDomain(GetDisk(member), kept)) {
+          kept.push_back(member);
+        }
+      }
+    }
+    return kept;
+  }
+
+  bool IsInNewDomain(const DiskInfo& disk, const std::vector<GroupMember>& members) const {
+    return std::ranges::none_of(members, [&](const GroupMember& member) {
+      return GetDisk(member).failure_domain == disk.failure_domain;
+    });
+  }
+
+  bool AdjustMemberCount(GroupInfo& group) {
+    std::vector<GroupMember> kept = SelectKeptMembers(group);
+    const bool is_short = kept.size() < kReplicaCount;
+    if (!is_short && kept.back().is_synced) {
+      const auto is_confirmed = [&](const GroupMember& member) {
+        return monitor_.IsConfirmedAfter(GetDisk(member), {});
+      };
+      if (group.members.size() == kReplicaCount || !std::ranges::all_of(kept, is_confirmed)) return false;
+      group.members = std::move(kept);
+      return true;
+    }
+    if (group.members.size() >= (is_short ? kMaxMemberCount : kReplicaCount + 1)) return false;
+    if (!is_short) kept.pop_back();
+    const DiskInfo* replacement = ChooseReplacement(group, kept, /*needs_old_copy=*/!is_short);
+    if (replacement == nullptr) return false;
+    group.members.push_back({replacement->id, replacement->incarnation});
+    ++counts_[replacement->id.value].backfilling;
+    return true;
+  }
+
+  // Prefers a disk with an old copy, then spreads backfills evenly, then prefers free space.
+  const DiskInfo* ChooseReplacement(const GroupInfo& group, const std::vector<GroupMember>& kept,
+                                    bool needs_old_copy) const {
+    const DiskInfo* best = nullptr;
+    std::tuple<bool, bool, int64_t, uint64_t> best_score;
+    for (const DiskInfo& disk : disks_) {
+      const DiskReport* report = monitor_.FindReport(disk);
+      if (report == nullptr || !disk.IsPlaceable()) continue;
+      const bool has_old_copy = std::ranges::count(report->retained_groups, group.id) != 0;
+      if ((needs_old_copy && !has_old_copy) || !monitor_.IsConfirmedAfter(disk, {}) ||
+          group.FindMember(disk.id) != nullptr || !IsInNewDomain(disk, kept)) {
+        continue;
+      }
+      const bool has_space = report->free_bytes > report->capacity_bytes / 20;
+      const std::tuple score(has_old_copy, has_space, -int64_t{counts_[disk.id.value].backfilling},
+                             report->free_bytes);
+      if (best == nullptr || score > best_score) std::tie(best, best_score) = std::pair(&disk, score);
+    }
+    return best;
+  }
+
+  const ClusterMap& map_;
+  DiskMonitor& monitor_;
+  std::vector<DiskInfo> disks_;
+  std::vector<MembershipCount> counts_;
+  std::set<DiskId> changed_disks_;
+  std::set<DiskId> incomplete_disks_;
+};
+
+}  // namespace
+
+void MembershipController::HandleHeartbeat(const ClusterMap& map, const HeartbeatRequest& heartbeat,
+                                           TimePoint now) {
+  monitor_.AdvanceClock(now);
+  monitor_.HandleHeartbeat(map, heartbeat);
+}
+
+ClusterMapUpdate MembershipController::PlanChanges(const ClusterMap& map, TimePoint now) {
+  monitor_.AdvanceClock(now);
+  monitor_.SuspendUnreachableDisks(map);
+  return MapPlanner(map, monitor_).Plan();
+}
+
+}  // namespace fairfs

@@ -1,0 +1,150 @@
+#include "replication/membership_controller.h"
+
+#include <gmock/gmock.h>
+
+#include <set>
+
+namespace fairfs {
+namespace {
+
+// Four servers with one disk each, and group 0 on disks 0 and 1.
+class MembershipControllerTest : public testing::Test {
+ protected:
+  MembershipControllerTest() {
+    for (uint64_t index = 0; index < 4; ++index) {
+      reports_.push_back(
+          {.uuid = 100 + index, .incarnation = 1, .capacity_bytes = kGiB, .free_bytes = kGiB - index});
+    }
+    RunFor(1s);
+    map_.CommitChanges({.groups = {map_.BuildGroup(GroupId{0}, DiskId{0}, DiskId{1})}});
+  }
+
+  void RunFor(Duration duration) {
+    for (const TimePoint end = now_ + duration; now_ < end; now_ += 50ms) {
+      for (uint32_t index = 0; index < reports_.size(); ++index) {
+        if (silent_servers_.contains(index)) continue;
+        controller_.HandleHeartbeat(
+            map_,
+            {.server = ServerId{index}, .failure_domain = std::to_string(index), .disks = {reports_[index]}},
+            now_);
+      }
+      if (ClusterMapUpdate changes = controller_.PlanChanges(map_, now_); !changes.empty())
+        map_.CommitChanges(changes);
+    }
+  }
+
+  void Restart(uint32_t index, uint64_t opened_sequence = 0) {
+    DiskReport& report = reports_[index];
+    report.replaced_incarnation = report.incarnation++;
+    report.opened_sequence = report.log_sequence = opened_sequence;
+    silent_servers_.erase(index);
+  }
+
+  void FinishBackfill(uint32_t index) {
+    reports_[index].backfilled_groups = {{GroupId{0}, map_.groups[0].epoch}};
+    RunFor(200ms);
+  }
+
+  // Returns the members' disk ids, with "?" after one that is not synced.
+  std::string DescribeMembers() const {
+    std::string text;
+    for (const GroupMember& member : map_.groups[0].members) {
+      text += fmt::format("{}{}{}", text.empty() ? "" : " ", member.disk, member.is_synced ? "" : "?");
+    }
+    return text;
+  }
+
+  TimePoint now_;
+  ClusterMap map_;
+  MembershipController controller_{now_};
+  std::vector<DiskReport> reports_;
+  std::set<uint32_t> silent_servers_;
+};
+
+TEST_F(MembershipControllerTest, ReplacesSilentPrimaryWithinTwoSeconds) {
+  silent_servers_ = {0};
+  RunFor(1s);
+  EXPECT_EQ(DescribeMembers(), "0 1");
+  RunFor(1s);
+  EXPECT_EQ(DescribeMembers(), "1 2?");
+  FinishBackfill(2);
+  EXPECT_EQ(DescribeMembers(), "1 2");
+  EXPECT_EQ(map_.groups[0].epoch, Epoch{2});
+}
+
+TEST_F(MembershipControllerTest, PauseOfLeaderCausesNoFailover) {
+  now_ += 1min;
+  EXPECT_TRUE(controller_.PlanChanges(map_, now_).empty());
+}
+
+TEST_F(MembershipControllerTest, RestartedMemberMustCatchUp) {
+  Restart(0);
+  RunFor(300ms);
+  EXPECT_EQ(DescribeMembers(), "1 0?");
+}
+
+TEST_F(MembershipControllerTest, MembersThatRestartTogetherStaySynced) {
+  silent_servers_ = {0, 1};
+  RunFor(5s);
+  Restart(0);
+  RunFor(1s);
+  Restart(1);
+  RunFor(300ms);
+  EXPECT_EQ(DescribeMembers(), "0 1");
+  EXPECT_EQ(map_.groups[0].epoch, Epoch{2});
+}
+
+TEST_F(MembershipControllerTest, OldImageIsNeverTheSurvivingCopy) {
+  reports_[0].log_sequence = 50;
+  RunFor(300ms);
+  silent_servers_ = {0, 1};
+  RunFor(5s);
+  Restart(0, /*opened_sequence=*/49);
+  RunFor(10s);
+  EXPECT_EQ(DescribeMembers(), "1 0?");
+}
+
+TEST_F(MembershipControllerTest, DelayedReportOfDeadIncarnationIsIgnored) {
+  const DiskReport dead = reports_[0];
+  Restart(0);
+  RunFor(300ms);
+  controller_.HandleHeartbeat(map_, {.failure_domain = "0", .disks = {dead}}, now_);
+  EXPECT_TRUE(controller_.PlanChanges(map_, now_).empty());
+}
+
+TEST_F(MembershipControllerTest, ReturningMemberRejoinsBesideItsReplacement) {
+  silent_servers_ = {1};
+  RunFor(2s);
+  reports_[1].retained_groups = {GroupId{0}};
+  silent_servers_.clear();
+  RunFor(300ms);
+  EXPECT_EQ(DescribeMembers(), "0 2? 1?");
+  FinishBackfill(1);
+  EXPECT_EQ(DescribeMembers(), "0 1");
+}
+
+TEST_F(MembershipControllerTest, DrainKeepsTwoSyncedCopiesThroughout) {
+  map_.disks[0].mode = DiskMode::kDraining;
+  RunFor(300ms);
+  EXPECT_EQ(DescribeMembers(), "0 1 2?");
+  FinishBackfill(2);
+  EXPECT_EQ(DescribeMembers(), "1 2");
+  EXPECT_EQ(map_.disks[0].mode, DiskMode::kRemoved);
+}
+
+TEST_F(MembershipControllerTest, BrokenLinkSuspendsTheDiskWithMoreSilentPeers) {
+  reports_[0].silent_peers = {{DiskId{1}, 2s}, {DiskId{3}, 2s}};
+  reports_[1].silent_peers = reports_[3].silent_peers = {{DiskId{0}, 2s}};
+  RunFor(300ms);
+  EXPECT_EQ(DescribeMembers(), "1 2?");
+  EXPECT_TRUE(map_.disks[3].is_up);
+}
+
+TEST_F(MembershipControllerTest, FailedDiskIsReplacedAtOnce) {
+  reports_[1].failure = "flush failed";
+  RunFor(100ms);
+  EXPECT_EQ(DescribeMembers(), "0 2?");
+}
+
+}  // namespace
+}  // namespace fairfs

@@ -1,0 +1,128 @@
+// Messages between the members of a replica group. Types 200 to 299.
+#pragma once
+
+#include <vector>
+
+#include "protocol/cluster_messages.h"
+#include "protocol/storage_messages.h"
+#include "store/record.h"
+
+namespace fairfs {
+
+// The receiver refuses the request unless `disk` is a member of `group` and is in exactly this epoch.
+struct MemberTarget {
+  DiskId disk;
+  GroupId group;
+  Epoch epoch;
+};
+
+struct ReplicateReply {
+  uint64_t free_bytes = 0;
+};
+
+// Sent by the primary; answered when `record` is durable. Idempotent.
+struct ReplicateRequest {
+  static constexpr MessageType kType = 200;
+  static constexpr Access kAccess = Access::kServerOnly;
+  using Reply = ReplicateReply;
+
+  MemberTarget target;
+  uint64_t committed_below = 0;  // See LeaseEntry.
+  RequestTag tag;
+  WriteRecord record;
+};
+
+// Answered once the disk has left all earlier epochs of the group and their writes have completed. Unlike
+// the other requests, it is also accepted by a disk that is not a member.
+struct FenceRequest {
+  static constexpr MessageType kType = 201;
+  static constexpr Access kAccess = Access::kServerOnly;
+  using Reply = EmptyReply;
+
+  MemberTarget target;
+};
+
+// Answered once the member has every write that the primary has.
+struct MergeRequest {
+  static constexpr MessageType kType = 202;
+  static constexpr Access kAccess = Access::kServerOnly;
+  using Reply = EmptyReply;
+
+  MemberTarget target;
+};
+
+struct LeaseEntry {
+  GroupId group;
+  Epoch epoch;
+  // Nonzero if the sender is the primary and the epoch is active. Every write of this epoch with a lower
+  // sequence has committed.
+  uint64_t committed_below = 0;
+};
+
+struct LeaseReply {
+  std::vector<GroupEpoch> granted;
+  uint64_t free_bytes = 0;
+};
+
+// Asks for a read lease in each group that the two disks share.
+struct LeaseRequest {
+  static constexpr MessageType kType = 203;
+  static constexpr Access kAccess = Access::kServerOnly;
+  using Reply = LeaseReply;
+
+  DiskId disk;
+  DiskId sender;
+  std::vector<LeaseEntry> entries;
+};
+
+struct ListExtentsReply {
+  uint64_t generation = 0;
+  std::vector<Extent> extents;
+  uint64_t end = 0;  // `extents` describes [ListExtentsRequest::offset, end).
+};
+
+// Lists one page of an object's extents.
+struct ListExtentsRequest {
+  static constexpr MessageType kType = 204;
+  static constexpr Access kAccess = Access::kServerOnly;
+  using Reply = ListExtentsReply;
+
+  MemberTarget target;
+  ObjectId object;
+  uint64_t offset = 0;
+};
+
+// The payload is the concatenated data of `pieces`.
+struct FetchReply {
+  std::vector<Piece> pieces;
+};
+
+// Returns a snapshot of a range of at most kMaxStripeUnit bytes, committed or not, with its versions.
+struct FetchRequest {
+  static constexpr MessageType kType = 205;
+  static constexpr Access kAccess = Access::kServerOnly;
+  using Reply = FetchReply;
+
+  MemberTarget target;
+  JobId job;
+  ObjectId object;
+  uint64_t offset = 0;
+  uint64_t length = 0;
+};
+
+struct ListRequestsReply {
+  std::vector<RequestEntry> requests;  // In order of client and sequence; empty at the end.
+  uint64_t next_sequence = 0;          // From a primary: the sequence of its next write.
+};
+
+// Lists one page of the group's request entries, starting after `after`.
+struct ListRequestsRequest {
+  static constexpr MessageType kType = 206;
+  static constexpr Access kAccess = Access::kServerOnly;
+  using Reply = ListRequestsReply;
+
+  MemberTarget target;
+  RequestId after;
+};
+
+}  // namespace fairfs

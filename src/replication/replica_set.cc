@@ -1,0 +1,148 @@
+#include "replication/replica_set.h"
+
+#include <spdlog/spdlog.h>
+
+namespace fairfs {
+
+ReplicaSet::ReplicaSet(DiskContext context, uint64_t incarnation, TimePoint start_time)
+    : disk_(std::move(context)), incarnation_(incarnation), leases_(start_time) {
+  disk_.executor.SchedulePeriodically(kLeaseRenewalInterval, [this] {
+    RenewLeases(/*is_periodic=*/true);
+    DropObsoleteGroups();
+  });
+  HandleMapChange();
+}
+
+void ReplicaSet::HandleMapChange() {
+  if (is_shut_down_) return;
+  for (const GroupInfo& group : disk_.map.groups) {
+    const GroupMember* member = group.FindMember(disk_.disk);
+    const bool is_member = member != nullptr && member->incarnation == incarnation_;
+    if (const auto entry = replicas_.find(group.id); entry != replicas_.end()) {
+      const std::shared_ptr<GroupReplica> replica = entry->second;
+      if (replica->context()->info.epoch == group.epoch) {
+        replica->UpdateInfo(group);
+        continue;
+      }
+      replicas_.erase(entry);
+      replica->Retire();
+      if (!is_member) disk_.storage.FenceGroup(group.id, [] {});
+    }
+    if (!is_member) continue;
+    spdlog::debug("disk {}: entering epoch {} of group {}", disk_.disk, group.epoch, group.id);
+    auto replica = std::make_shared<GroupReplica>(disk_, group, leases_, [this] { ScheduleLeaseRenewal(); });
+    replicas_.emplace(group.id, replica);
+    replica->Start();
+  }
+}
+
+void ReplicaSet::Shutdown() {
+  is_shut_down_ = true;
+  for (const auto& [group, replica] : std::exchange(replicas_, {})) replica->Retire();
+}
+
+Result<std::shared_ptr<GroupReplica>> ReplicaSet::FindReplica(GroupId group, Epoch epoch) const {
+  const auto entry = replicas_.find(group);
+  if (entry == replicas_.end() || entry->second->context()->info.epoch != epoch) {
+    return MakeError(ErrorCode::kEpochMismatch, "disk {} is not in epoch {} of group {}", disk_.disk, epoch,
+                     group);
+  }
+  if (!entry->second->IsFenced()) {
+    return MakeError(ErrorCode::kUnavailable, "disk {} is entering epoch {} of group {}", disk_.disk, epoch,
+                     group);
+  }
+  return entry->second;
+}
+
+Result<EmptyReply> ReplicaSet::HandleFence(const FenceRequest& request) const {
+  const GroupInfo* group = disk_.map.FindGroup(request.target.group);
+  const bool is_former_member =
+      group != nullptr && group->epoch == request.target.epoch && group->FindMember(disk_.disk) == nullptr;
+  if (!is_former_member) FAIRFS_RETURN_IF_ERROR(FindReplica(request.target.group, request.target.epoch));
+  return EmptyReply{};
+}
+
+LeaseReply ReplicaSet::HandleLeaseRequest(const LeaseRequest& request) {
+  LeaseReply reply{.free_bytes = disk_.GetStore().GetUsage().free_bytes};
+  for (const LeaseEntry& entry : request.entries) {
+    const auto replica = FindReplica(entry.group, entry.epoch);
+    if (!replica) continue;
+    leases_.RecordGrant(entry.group, request.sender, disk_.executor.GetTime());
+    reply.granted.push_back({entry.group, entry.epoch});
+    (*replica)->HandleCommitNotice(entry.committed_below);
+  }
+  return reply;
+}
+
+void ReplicaSet::FillReport(DiskReport& report) const {
+  for (const auto& [group, replica] : replicas_) {
+    const GroupEpoch group_epoch{group, replica->context()->info.epoch};
+    const auto damaged = disk_.damaged_objects.lower_bound({group});
+    if (damaged != disk_.damaged_objects.end() && damaged->group == group) {
+      report.damaged_groups.push_back(group_epoch);
+    }
+    if (replica->IsBackfilled()) report.backfilled_groups.push_back(group_epoch);
+  }
+  for (const GroupId group : disk_.GetStore().ListGroups()) {
+    if (!replicas_.contains(group) && !dropping_groups_.contains(group))
+      report.retained_groups.push_back(group);
+  }
+  for (const auto& [peer, count] : unanswered_renewal_counts_) {
+    if (count > 1) report.silent_peers.push_back({peer, (count - 1) * kLeaseRenewalInterval});
+  }
+}
+
+void ReplicaSet::ScheduleLeaseRenewal() {
+  if (std::exchange(is_renewal_scheduled_, true)) return;
+  disk_.executor.Post([this] {
+    is_renewal_scheduled_ = false;
+    RenewLeases(/*is_periodic=*/false);
+  });
+}
+
+void ReplicaSet::RenewLeases(bool is_periodic) {
+  std::map<DiskId, std::vector<LeaseEntry>> entries_by_peer;
+  for (const auto& [group, replica] : replicas_) {
+    for (const GroupMember& peer : replica->context()->ListPeers()) {
+      entries_by_peer[peer.disk].push_back(replica->BuildLeaseEntry());
+    }
+  }
+  std::erase_if(unanswered_renewal_counts_,
+                [&](const auto& entry) { return !entries_by_peer.contains(entry.first); });
+  const TimePoint send_time = disk_.executor.GetTime();
+  for (auto& [peer, entries] : entries_by_peer) {
+    if (is_periodic) ++unanswered_renewal_counts_[peer];
+    SendRequest(disk_.transport, disk_.map.disks[peer.value].address,
+                LeaseRequest{peer, disk_.disk, std::move(entries)}, kLeaseDuration,
+                [this, grantor = peer, send_time](Result<LeaseReply> reply) {
+                  if (reply) HandleLeaseReply(grantor, send_time, *reply);
+                });
+  }
+}
+
+void ReplicaSet::HandleLeaseReply(DiskId peer, TimePoint send_time, const LeaseReply& reply) {
+  unanswered_renewal_counts_.erase(peer);
+  for (const GroupEpoch& granted : reply.granted) {
+    leases_.RecordLease(granted, peer, send_time);
+    if (const auto replica = FindReplica(granted.group, granted.epoch))
+      (*replica)->SetMemberFreeBytes(peer, reply.free_bytes);
+  }
+}
+
+void ReplicaSet::DropObsoleteGroups() {
+  if (is_shut_down_) return;
+  std::erase_if(disk_.damaged_objects,
+                [&](const ObjectId& object) { return !disk_.GetStore().FindObject(object); });
+  for (const GroupId id : disk_.GetStore().ListGroups()) {
+    const GroupInfo* group = disk_.map.FindGroup(id);
+    // Until the group has two full copies, this one is the second copy of older writes, and it makes a
+    // return to the group incremental.
+    if (group == nullptr || group->FindMember(disk_.disk) != nullptr || group->CountSyncedMembers() < 2)
+      continue;
+    if (!dropping_groups_.insert(id).second) continue;
+    disk_.storage.SubmitWrite({.job = kUrgentJob}, /*is_replica=*/false, DropGroupRecord{id}, Buffer(),
+                              [this, id](const Result<ServiceReceipt>&) { dropping_groups_.erase(id); });
+  }
+}
+
+}  // namespace fairfs

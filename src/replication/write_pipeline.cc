@@ -1,0 +1,256 @@
+#include "replication/write_pipeline.h"
+
+#include <algorithm>
+
+namespace fairfs {
+namespace {
+
+// Twice the longest wait of an admitted request, and longer for each attempt, so that repeated copies do
+// not add to an overload. A dead member ends the epoch before this expires.
+constexpr Duration kReplicateTimeout = 4s;
+constexpr uint32_t kMaxBackoffExponent = 5;
+constexpr Duration kFirstRetryDelay = 10ms;
+
+bool HaveOverlap(ByteRange left, ByteRange right) { return left.begin < right.end && right.begin < left.end; }
+
+}  // namespace
+
+std::vector<uint64_t> WritePipeline::BusyObject::FindOverlappingWrites(ByteRange range) const {
+  // A write never crosses a window boundary, and nothing starts while a truncation is in progress.
+  std::vector<uint64_t> sequences;
+  for (auto write = ends.lower_bound({AlignDown(range.begin, kMaxStripeUnit), 0});
+       write != ends.end() && write->first.first < range.end; ++write) {
+    if (write->second > range.begin) sequences.push_back(write->first.second);
+  }
+  return sequences;
+}
+
+void WritePipeline::Write(WriteRequest request, Buffer payload, Callback<WriteReply> done) {
+  if (group_->is_retired) return done(group_->MakeRetiredError());
+  const ObjectId object = request.target.object;
+  if (const auto pending = sequence_by_request_.find(RequestKey(request.id.client, request.id.sequence));
+      pending != sequence_by_request_.end()) {
+    writes_.at(pending->second).callbacks.push_back(std::move(done));
+    return;
+  }
+  const RequestStatus status = group_->disk.GetStore().FindRequest(object.group, request.id);
+  if (status.is_abandoned) {
+    return done(
+        MakeError(ErrorCode::kOutcomeUnknown, "client has abandoned request {}", request.id.sequence));
+  }
+  Result<void> checked = CheckGeneration(request.target);
+  if (checked) checked = CheckRedundancy();
+  if (checked && !status.version) checked = CheckSpace(payload.size());
+  if (!checked) return done(ForwardError(checked));
+
+  const ByteRange range{request.offset, request.offset + payload.size()};
+  if (const auto busy = busy_objects_.find(object); busy != busy_objects_.end()) {
+    for (Waiter& waiter : busy->second.waiters) {
+      if (!HaveOverlap(waiter.range, range)) continue;
+      waiter.delayed_writes.emplace_back([this, request = std::move(request), payload = std::move(payload),
+                                          done = std::move(done)]() mutable {
+        Write(std::move(request), std::move(payload), std::move(done));
+      });
+      return;
+    }
+  }
+
+  // A retry is written again with its first version: that changes nothing on a member that has it, and
+  // puts it on a member that has joined since.
+  const Version version = status.version.value_or(Version{group_->info.epoch, next_sequence_});
+  WriteRecord record{.object = object, .requests = {{request.id, version}}};
+  record.pieces.push_back({{request.offset, payload.size(), version}, std::move(request.checksums)});
+  sequence_by_request_[RequestKey(request.id.client, request.id.sequence)] = next_sequence_;
+  StartWrite(request.tag, std::move(record), std::move(payload), std::move(done));
+}
+
+void WritePipeline::Truncate(const TruncateObjectRequest& request, Callback<EmptyReply> done) {
+  const ObjectId object = request.target.object;
+  const auto busy = busy_objects_.find(object);
+  if (busy != busy_objects_.end() && busy->second.truncation_generation != 0) {
+    return done(MakeError(ErrorCode::kUnavailable, "a truncation of file {} is in progress", object.file));
+  }
+  const std::optional<ObjectSummary> summary = group_->disk.GetStore().FindObject(object);
+  if ((summary ? summary->generation : 0) >= request.target.generation) return done(EmptyReply{});
+  if (const Result<void> checked = CheckRedundancy(); !checked) return done(ForwardError(checked));
+
+  const Extent hole{request.size, kMaxFileSize - request.size, {group_->info.epoch, next_sequence_}, true};
+  StartWrite(group_->MakeTag(kUrgentJob),
+             {.object = object, .generation = request.target.generation, .pieces = {{hole}}}, Buffer(),
+             [done = std::move(done)](Result<WriteReply> reply) mutable {
+               if (!reply) return done(ForwardError(reply));
+               done(EmptyReply{});
+             });
+}
+
+Result<void> WritePipeline::CheckGeneration(const ObjectTarget& target) const {
+  const auto busy = busy_objects_.find(target.object);
+  if (busy != busy_objects_.end() && busy->second.truncation_generation != 0) {
+    return MakeError(ErrorCode::kStaleGeneration, "file {} is being truncated", target.object.file);
+  }
+  return CheckStoredGeneration(group_->disk.GetStore(), target);
+}
+
+bool WritePipeline::IsCommitted(Version version) const {
+  return version.epoch != group_->info.epoch || !writes_.contains(version.sequence);
+}
+
+uint64_t WritePipeline::GetCommittedDataEnd(const ObjectId& object) const {
+  if (const auto busy = busy_objects_.find(object); busy != busy_objects_.end()) {
+    return busy->second.committed_data_end;
+  }
+  const std::optional<ObjectSummary> summary = group_->disk.GetStore().FindObject(object);
+  return summary ? summary->data_end : 0;
+}
+
+void WritePipeline::WaitForWrites(const ObjectId& object, ByteRange range, Task resume) {
+  busy_objects_.at(object).waiters.push_back({range, std::move(resume)});
+}
+
+void WritePipeline::AbandonWrites() {
+  sequence_by_request_.clear();
+  auto busy_objects = std::exchange(busy_objects_, {});
+  for (auto& [sequence, write] : std::exchange(writes_, {})) {
+    for (Callback<WriteReply>& callback : write.callbacks) {
+      callback(MakeError(ErrorCode::kOutcomeUnknown, "epoch {} of group {} ended during the write",
+                         group_->info.epoch, group_->info.id));
+    }
+  }
+  for (auto& [object, busy] : busy_objects) {
+    for (Waiter& waiter : busy.waiters) {
+      waiter.resume();
+      for (Task& write : waiter.delayed_writes) write();
+    }
+  }
+}
+
+Result<void> WritePipeline::CheckRedundancy() const {
+  const std::vector<DiskInfo>& disks = group_->disk.map.disks;
+  for (const GroupMember& member : group_->info.members) {
+    if (disks[member.disk.value].failure_domain != disks[group_->disk.disk.value].failure_domain) return {};
+  }
+  return MakeError(ErrorCode::kUnavailable, "group {} has no member in a second failure domain",
+                   group_->info.id);
+}
+
+Result<void> WritePipeline::CheckSpace(uint64_t length) const {
+  std::pair<uint64_t, DiskId> fullest(group_->disk.GetStore().GetUsage().free_bytes, group_->disk.disk);
+  for (const auto& [member, free_bytes] : member_free_bytes_)
+    fullest = std::min(fullest, {free_bytes, member});
+  if (fullest.first >= pending_bytes_ + length) return {};
+  // Writes in progress may be overwrites, or may be counted twice, so the answer is not yet certain.
+  return MakeError(fullest.first >= length ? ErrorCode::kUnavailable : ErrorCode::kNoSpace,
+                   "disk {} has {} bytes free for a write of {} bytes", fullest.second, fullest.first,
+                   length);
+}
+
+void WritePipeline::StartWrite(const RequestTag& tag, WriteRecord record, Buffer payload,
+                               Callback<WriteReply> done) {
+  const uint64_t sequence = next_sequence_++;
+  const uint64_t committed_data_end = GetCommittedDataEnd(record.object);
+  BusyObject& busy = busy_objects_[record.object];
+  busy.committed_data_end = committed_data_end;
+  busy.truncation_generation = record.generation;
+
+  PendingWrite& write = writes_.try_emplace(writes_.end(), sequence)->second;
+  write.range = {record.pieces.front().extent.offset, record.pieces.front().extent.end()};
+  // A truncation follows all of the object's writes, because it recomputes the end of its data.
+  const ByteRange conflict_range = record.generation != 0 ? ByteRange{0, kMaxFileSize} : write.range;
+  for (const uint64_t predecessor : busy.FindOverlappingWrites(conflict_range)) {
+    writes_.at(predecessor).successors.push_back(sequence);
+    ++write.predecessor_count;
+  }
+  busy.ends[{write.range.begin, sequence}] = write.range.end;
+  pending_bytes_ += payload.size();
+  write.tag = tag;
+  write.record = std::move(record);
+  write.payload = std::move(payload);
+  write.missing_copy_count = group_->info.members.size();
+  write.callbacks.push_back(std::move(done));
+  // The primary is the first member and goes last, because the others start a network delay later.
+  for (auto member = group_->info.members.rbegin(); member != group_->info.members.rend(); ++member) {
+    WriteCopy(sequence, member->disk, /*attempt=*/0);
+  }
+}
+
+void WritePipeline::WriteCopy(uint64_t sequence, DiskId member, uint32_t attempt) {
+  if (group_->is_retired) return;
+  const PendingWrite& write = writes_.at(sequence);
+  if (member == group_->disk.disk) {
+    group_->disk.storage.SubmitWrite(
+        write.tag, /*is_replica=*/false, write.record, write.payload,
+        [self = shared_from_this(), sequence, member, attempt](Result<ServiceReceipt> receipt) {
+          if (self->group_->is_retired) return;
+          if (receipt) self->writes_.at(sequence).receipt = *receipt;
+          self->HandleCopyResult(sequence, member, attempt, receipt.has_value());
+        });
+    return;
+  }
+  SendRequest(
+      group_->disk.transport, group_->GetAddress(member), Lane::kData,
+      ReplicateRequest{group_->MakeTarget(member), GetCommittedBelow(), write.tag, write.record},
+      write.payload, kReplicateTimeout * (attempt + 1),
+      [self = shared_from_this(), sequence, member, attempt](Result<WithPayload<ReplicateReply>> reply) {
+        if (self->group_->is_retired) return;
+        if (reply) self->SetMemberFreeBytes(member, reply->body.free_bytes);
+        self->HandleCopyResult(sequence, member, attempt, reply.has_value());
+      });
+}
+
+void WritePipeline::HandleCopyResult(uint64_t sequence, DiskId member, uint32_t attempt, bool is_durable) {
+  if (!is_durable) {
+    group_->disk.executor.ScheduleAfter(
+        kFirstRetryDelay * (1 << attempt), [self = shared_from_this(), sequence, member, attempt] {
+          self->WriteCopy(sequence, member, std::min(attempt + 1, kMaxBackoffExponent));
+        });
+    return;
+  }
+  PendingWrite& write = writes_.at(sequence);
+  if (--write.missing_copy_count != 0 || write.predecessor_count != 0) return;
+  std::vector<uint64_t> ready = CommitWrite(sequence);
+  while (!ready.empty()) {
+    const uint64_t successor = ready.back();
+    ready.pop_back();
+    std::ranges::copy(CommitWrite(successor), std::back_inserter(ready));
+  }
+}
+
+std::vector<uint64_t> WritePipeline::CommitWrite(uint64_t sequence) {
+  auto node = writes_.extract(sequence);
+  PendingWrite& write = node.mapped();
+  pending_bytes_ -= write.payload.size();
+  for (const RequestEntry& entry : write.record.requests) {
+    sequence_by_request_.erase(RequestKey(entry.id.client, entry.id.sequence));
+  }
+  std::erase_if(write.successors, [&](uint64_t successor_sequence) {
+    PendingWrite& successor = writes_.at(successor_sequence);
+    return --successor.predecessor_count != 0 || successor.missing_copy_count != 0;
+  });
+
+  const auto entry = busy_objects_.find(write.record.object);
+  BusyObject& busy = entry->second;
+  busy.ends.erase({write.range.begin, sequence});
+  // A retry adds no data, and a truncation may have removed what its first attempt wrote.
+  const bool is_first_attempt =
+      write.record.pieces.front().extent.version == Version{group_->info.epoch, sequence};
+  if (is_first_attempt && write.record.generation == 0) {
+    busy.committed_data_end = std::max(busy.committed_data_end, write.range.end);
+  }
+  const WriteReply reply{write.receipt, busy.committed_data_end};
+  std::list<Waiter> released;
+  for (auto waiter = busy.waiters.begin(); waiter != busy.waiters.end();) {
+    const auto current = waiter++;
+    if (busy.FindOverlappingWrites(current->range).empty())
+      released.splice(released.end(), busy.waiters, current);
+  }
+  if (busy.ends.empty()) busy_objects_.erase(entry);
+
+  for (Callback<WriteReply>& callback : write.callbacks) callback(reply);
+  for (Waiter& waiter : released) waiter.resume();
+  for (Waiter& waiter : released) {
+    for (Task& delayed_write : waiter.delayed_writes) delayed_write();
+  }
+  return std::move(write.successors);
+}
+
+}  // namespace fairfs

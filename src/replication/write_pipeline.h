@@ -1,0 +1,89 @@
+// The primary's side of replicated writes.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <list>
+#include <map>
+#include <memory>
+
+#include "protocol/layout.h"
+#include "replication/group_context.h"
+
+namespace fairfs {
+
+// Assigns versions, writes each record to all members at once, and commits overlapping writes in version
+// order. It repeats a failed copy until it succeeds or the epoch ends.
+class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
+ public:
+  explicit WritePipeline(std::shared_ptr<GroupContext> group) : group_(std::move(group)) {}
+
+  void Write(WriteRequest request, Buffer payload, Callback<WriteReply> done);
+  void Truncate(const TruncateObjectRequest& request, Callback<EmptyReply> done);
+
+  // Returns kStaleGeneration if `target` predates a truncation of its object, finished or not.
+  Result<void> CheckGeneration(const ObjectTarget& target) const;
+  bool IsCommitted(Version version) const;
+  uint64_t GetCommittedDataEnd(const ObjectId& object) const;
+  // Runs `resume` when no write to `range` is in progress, or when the epoch ends. Later writes to `range`
+  // wait until then, so a stream of writes cannot starve a read. Requires a write to `range` in progress.
+  void WaitForWrites(const ObjectId& object, ByteRange range, Task resume);
+
+  uint64_t GetNextSequence() const { return next_sequence_; }
+  uint64_t GetCommittedBelow() const { return writes_.empty() ? next_sequence_ : writes_.begin()->first; }
+  void SetMemberFreeBytes(DiskId member, uint64_t free_bytes) { member_free_bytes_[member] = free_bytes; }
+
+  // Fails the writes in progress with kOutcomeUnknown. The epoch must have been retired.
+  void AbandonWrites();
+
+ private:
+  struct PendingWrite {
+    ByteRange range;
+    RequestTag tag;
+    WriteRecord record;
+    Buffer payload;
+    ServiceReceipt receipt;
+    size_t missing_copy_count = 0;
+    size_t predecessor_count = 0;  // Earlier overlapping writes that have not committed.
+    std::vector<uint64_t> successors;
+    absl::InlinedVector<Callback<WriteReply>, 1> callbacks;
+  };
+
+  struct Waiter {
+    ByteRange range;
+    Task resume;
+    std::vector<Task> delayed_writes;
+  };
+
+  // Exists while an object has writes in progress, because the index then shows uncommitted data.
+  struct BusyObject {
+    uint64_t committed_data_end = 0;
+    uint64_t truncation_generation = 0;                             // Nonzero during a truncation.
+    absl::btree_map<std::pair<uint64_t, uint64_t>, uint64_t> ends;  // By (offset, sequence).
+    std::list<Waiter> waiters;
+
+    std::vector<uint64_t> FindOverlappingWrites(ByteRange range) const;
+  };
+
+  using RequestKey = std::pair<ClientId, uint64_t>;
+
+  Result<void> CheckRedundancy() const;
+  Result<void> CheckSpace(uint64_t length) const;
+  void StartWrite(const RequestTag& tag, WriteRecord record, Buffer payload, Callback<WriteReply> done);
+  void WriteCopy(uint64_t sequence, DiskId member, uint32_t attempt);
+  void HandleCopyResult(uint64_t sequence, DiskId member, uint32_t attempt, bool is_durable);
+  // Commits `sequence` and returns the successors that are ready to commit as a result.
+  std::vector<uint64_t> CommitWrite(uint64_t sequence);
+
+  const std::shared_ptr<GroupContext> group_;
+  uint64_t next_sequence_ = 1;
+  uint64_t pending_bytes_ = 0;
+  std::map<uint64_t, PendingWrite> writes_;
+  absl::flat_hash_map<RequestKey, uint64_t> sequence_by_request_;
+  std::map<ObjectId, BusyObject> busy_objects_;
+  std::map<DiskId, uint64_t> member_free_bytes_;
+};
+
+}  // namespace fairfs

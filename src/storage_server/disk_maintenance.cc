@@ -1,0 +1,77 @@
+#include "storage_server/disk_maintenance.h"
+
+#include <algorithm>
+
+#include "replication/repair.h"
+
+namespace fairfs {
+namespace {
+
+constexpr Duration kScrubPeriod = 7 * 24h;
+// A nearly empty disk is scrubbed more often, so that the delay between objects stays short.
+constexpr double kMinScrubBytesPerSecond = 256 * kKiB;
+constexpr Duration kFirstScrubDelay = 5min;
+constexpr Duration kIdleScrubDelay = 10s;
+constexpr Duration kOrphanScanInterval = 30s;
+constexpr size_t kOrphanScanObjectCount = 1024;
+
+}  // namespace
+
+DiskMaintenance::DiskMaintenance(ReplicaSet& replicas, LeaderClient& leader)
+    : replicas_(replicas), disk_(replicas.context()), leader_(leader) {
+  // A random start lets a disk that restarts often cover all of its groups.
+  const std::vector<GroupId> groups = disk_.GetStore().ListGroups();
+  if (!groups.empty()) scrub_cursor_.group = groups[disk_.executor.GenerateRandom() % groups.size()];
+  disk_.executor.ScheduleAfter(kFirstScrubDelay, [this] { ScrubNextObject(); });
+  disk_.executor.SchedulePeriodically(kOrphanScanInterval, [this] { CollectOrphans(); });
+}
+
+std::vector<ObjectSummary> DiskMaintenance::TakeObjects(ObjectId& cursor, size_t max_count) const {
+  std::vector<ObjectSummary> objects = disk_.GetStore().ListObjects(cursor, max_count);
+  if (objects.empty()) {
+    std::vector<GroupId> groups = disk_.GetStore().ListGroups();
+    if (groups.empty()) return {};
+    std::sort(groups.begin(), groups.end());
+    const auto next = std::upper_bound(groups.begin(), groups.end(), cursor.group);
+    cursor = {next == groups.end() ? groups.front() : *next};
+    objects = disk_.GetStore().ListObjects(cursor, max_count);
+  }
+  if (!objects.empty()) cursor = GetSuccessor(objects.back().object);
+  return objects;
+}
+
+void DiskMaintenance::ScrubNextObject() {
+  const auto continue_after = [this](Duration delay) {
+    disk_.executor.ScheduleAfter(delay, [this] { ScrubNextObject(); });
+  };
+  const std::vector<ObjectSummary> objects = TakeObjects(scrub_cursor_, 1);
+  const GroupInfo* group = objects.empty() ? nullptr : disk_.map.FindGroup(objects.front().object.group);
+  if (group == nullptr) return continue_after(kIdleScrubDelay);
+  const auto replica = replicas_.FindReplica(group->id, group->epoch);
+  if (!replica) return continue_after(kIdleScrubDelay);
+
+  const StoreUsage usage = disk_.GetStore().GetUsage();
+  const double bytes_per_second = std::max(
+      kMinScrubBytesPerSecond, (usage.capacity_bytes - usage.free_bytes) / ConvertToSeconds(kScrubPeriod));
+  const uint64_t cost = std::max<uint64_t>(objects.front().data_bytes, kMinStripeUnit);
+  ScrubObject((*replica)->context(), objects.front().object,
+              [continue_after, delay = ConvertFromSeconds(cost / bytes_per_second)](
+                  const Result<ScrubReply>&) { continue_after(delay); });
+}
+
+void DiskMaintenance::CollectOrphans() {
+  FindDeletedFilesRequest request;
+  for (const ObjectSummary& summary : TakeObjects(orphan_cursor_, kOrphanScanObjectCount)) {
+    if (request.files.empty() || request.files.back() != summary.object.file)
+      request.files.push_back(summary.object.file);
+  }
+  if (request.files.empty()) return;
+  leader_.Send(request, kOrphanScanInterval / 10, [this](Result<FindDeletedFilesReply> reply) {
+    if (!reply || reply->files.empty()) return;
+    disk_.storage.SubmitWrite({.job = kCleanJob}, /*is_replica=*/false,
+                              DeleteFilesRecord{std::move(reply->files)}, Buffer(),
+                              [](const Result<ServiceReceipt>&) {});
+  });
+}
+
+}  // namespace fairfs

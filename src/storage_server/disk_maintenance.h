@@ -1,0 +1,28 @@
+// Slow background passes over one disk.
+#pragma once
+
+#include "protocol/leader_client.h"
+#include "replication/replica_set.h"
+
+namespace fairfs {
+
+// Verifies every object about once a week, and deletes the objects of files that no longer exist. Such
+// orphans come from a write that arrives after its file's tombstone has expired.
+class DiskMaintenance {
+ public:
+  DiskMaintenance(ReplicaSet& replicas, LeaderClient& leader);
+
+ private:
+  // Returns the next objects after `cursor`, wrapping around at the end of the disk, and advances it.
+  std::vector<ObjectSummary> TakeObjects(ObjectId& cursor, size_t max_count) const;
+  void ScrubNextObject();
+  void CollectOrphans();
+
+  ReplicaSet& replicas_;
+  DiskContext& disk_;
+  LeaderClient& leader_;
+  ObjectId scrub_cursor_;
+  ObjectId orphan_cursor_;
+};
+
+}  // namespace fairfs

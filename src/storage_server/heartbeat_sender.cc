@@ -1,0 +1,54 @@
+#include "storage_server/heartbeat_sender.h"
+
+namespace fairfs {
+namespace {
+
+constexpr Duration kLeaderTimeout = 3 * kHeartbeatInterval;
+constexpr Duration kMinRefreshInterval = 2ms;
+constexpr size_t kMaxWaitingTaskCount = 256;
+
+}  // namespace
+
+void HeartbeatSender::Start(HeartbeatRequest identity) {
+  identity_ = std::move(identity);
+  SendHeartbeat();
+  executor_.SchedulePeriodically(kHeartbeatInterval, [this] { SendHeartbeat(); });
+}
+
+bool HeartbeatSender::RunAfterRefresh(Task& task) {
+  if (refresh_tasks_.size() >= kMaxWaitingTaskCount) return false;
+  refresh_tasks_.push_back(std::move(task));
+  if (!is_refreshing_) RefreshMap();
+  return true;
+}
+
+void HeartbeatSender::SendHeartbeat() {
+  HeartbeatRequest request = identity_;
+  request.map_version = map_.version;
+  request.job_table_version = job_table_version_;
+  request.disks = listener_.BuildDiskReports();
+  leader_.Send(request, kLeaderTimeout, [this](Result<HeartbeatReply> reply) {
+    if (!reply) return;
+    ApplyUpdate(reply->map_update);
+    if (reply->job_table && reply->job_table->version > job_table_version_) {
+      job_table_version_ = reply->job_table->version;
+      listener_.HandleJobTable(*reply->job_table);
+    }
+  });
+}
+
+void HeartbeatSender::RefreshMap() {
+  is_refreshing_ = !refresh_tasks_.empty();
+  if (!is_refreshing_) return;
+  leader_.Send(GetClusterMapRequest{map_.version}, kLeaderTimeout, [this](Result<ClusterMapUpdate> update) {
+    if (update) ApplyUpdate(*update);
+    executor_.ScheduleAfter(kMinRefreshInterval, [this] { RefreshMap(); });
+    for (Task& task : std::exchange(refresh_tasks_, {})) task();
+  });
+}
+
+void HeartbeatSender::ApplyUpdate(const ClusterMapUpdate& update) {
+  if (map_.ApplyUpdate(update)) listener_.HandleMapChange();
+}
+
+}  // namespace fairfs

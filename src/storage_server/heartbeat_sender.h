@@ -1,0 +1,50 @@
+// A shard's connection to the metadata leader.
+#pragma once
+
+#include <vector>
+
+#include "common/executor.h"
+#include "protocol/cluster_messages.h"
+#include "protocol/leader_client.h"
+
+namespace fairfs {
+
+// Reports the shard's disks every kHeartbeatInterval, and keeps the cluster map and job table current.
+class HeartbeatSender {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    virtual std::vector<DiskReport> BuildDiskReports() = 0;
+    virtual void HandleMapChange() = 0;
+    virtual void HandleJobTable(const JobTable& table) = 0;
+  };
+
+  HeartbeatSender(Executor& executor, LeaderClient& leader, Listener& listener)
+      : executor_(executor), leader_(leader), listener_(listener) {}
+
+  // `identity` supplies the server, failure domain and address of every heartbeat.
+  void Start(HeartbeatRequest identity);
+
+  const ClusterMap& map() const { return map_; }
+
+  // Fetches the map ahead of the next heartbeat, then runs `task`, whether or not that succeeded. Returns
+  // false, and leaves `task` alone, if too many tasks are waiting.
+  bool RunAfterRefresh(Task& task);
+
+ private:
+  void SendHeartbeat();
+  void RefreshMap();
+  void ApplyUpdate(const ClusterMapUpdate& update);
+
+  Executor& executor_;
+  LeaderClient& leader_;
+  Listener& listener_;
+  HeartbeatRequest identity_;
+  ClusterMap map_;
+  uint64_t job_table_version_ = 0;
+  std::vector<Task> refresh_tasks_;
+  bool is_refreshing_ = false;
+};
+
+}  // namespace fairfs
