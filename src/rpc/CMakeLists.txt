@@ -1,1 +1,1 @@
-fairfs_add_component(rpc DEPENDS fairfs_common)
+fairfs_add_component(rpc DEPENDS fairfs_common absl::random_random)

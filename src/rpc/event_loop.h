@@ -9,14 +9,26 @@
 namespace fairfs {
 
 struct TransportOptions {
+  Duration connect_timeout = 5s;
+
+  // Limits on all incoming connections together. Further connections are refused. If incomplete requests
+  // and unsent replies exceed `max_buffered_bytes`, the connections that have stalled for longest close.
   uint32_t max_connection_count = 100'000;
+  uint64_t max_buffered_bytes = kGiB;
+
+  // Limits on each incoming connection, at which it stops receiving until it is below them again.
+  uint32_t max_request_count = 16'384;
+  uint64_t max_request_bytes = 512 * kMiB;
+  uint64_t max_unsent_reply_bytes = 64 * kMiB;
+  // An incoming connection closes if it makes no progress on a request or reply for this long.
+  Duration stall_timeout = 30s;
 };
 
 class EventLoop : public Executor {
  public:
   static std::unique_ptr<EventLoop> Create();
 
-  // Runs tasks on the calling thread until Stop is called.
+  // Runs tasks on the calling thread until Stop is called. May be called again afterwards.
   virtual void Run() = 0;
   // Thread-safe.
   virtual void Stop() = 0;

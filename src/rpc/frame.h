@@ -1,0 +1,64 @@
+// The framing of messages on a byte stream. See docs/wire-format.md.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <span>
+
+#include "rpc/transport.h"
+
+namespace fairfs {
+
+inline constexpr size_t kFrameHeaderSize = 32;
+inline constexpr uint8_t kWireVersion = 1;
+
+enum class FrameKind : uint8_t {
+  kRequest = 1,
+  kReply = 2,
+  kError = 3,  // The message's type is an ErrorCode, and its body is the error's text.
+  kHandshake = 4,
+};
+
+struct Frame {
+  FrameKind kind = FrameKind::kRequest;
+  uint64_t call_id = 0;
+  Message message;
+};
+
+using EncodedFrameHeader = std::array<char, kFrameHeaderSize>;
+
+// On the wire, the header is followed by the body and the payload of the frame's message.
+EncodedFrameHeader EncodeFrameHeader(const Frame& frame);
+
+// Reassembles frames from a byte stream. Performs no I/O. Must not be used after an error.
+class FrameDecoder {
+ public:
+  // Frames whose body or payload exceeds these sizes are errors.
+  void SetSizeLimits(size_t max_body_size, size_t max_payload_size);
+
+  // Removes bytes from the front of `input` until a frame is complete, and returns it. Returns nullopt if
+  // `input` runs out first.
+  Result<std::optional<Frame>> ConsumeBytes(std::string_view& input);
+
+  // Returns the missing part of the payload if the stream is inside one. The caller may receive into it
+  // directly, and then calls CommitPayloadBytes and ConsumeBytes.
+  std::span<char> GetMissingPayload() const;
+  void CommitPayloadBytes(size_t size) { payload_position_ += size; }
+
+  // Returns the memory that the incomplete frame holds.
+  size_t GetBufferedBytes() const;
+
+ private:
+  Result<void> ParseHeader();
+
+  size_t max_body_size_ = kMaxMessageBodySize;
+  size_t max_payload_size_ = kMaxMessagePayloadSize;
+  EncodedFrameHeader header_{};
+  size_t header_position_ = 0;
+  size_t payload_position_ = 0;
+  uint32_t body_size_ = 0;
+  uint32_t body_checksum_ = 0;
+  Frame frame_;
+};
+
+}  // namespace fairfs

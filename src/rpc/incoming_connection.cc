@@ -1,0 +1,100 @@
+#include "rpc/incoming_connection.h"
+
+namespace fairfs {
+namespace {
+
+constexpr size_t kMaxErrorSize = 16 * kKiB;
+
+}  // namespace
+
+IncomingConnection::IncomingConnection(Reactor& reactor, const TransportOptions& options,
+                                       ConnectionOwner& owner, RequestHandler& handler, Address peer_address)
+    : Connection(reactor),
+      options_(options),
+      owner_(owner),
+      handler_(handler),
+      peer_address_(std::move(peer_address)) {}
+
+IncomingConnection::~IncomingConnection() { reactor().CancelTimer(stall_timer_); }
+
+void IncomingConnection::Start(FileDescriptor socket) { Attach(std::move(socket)); }
+
+void IncomingConnection::HandleFrame(Frame frame) {
+  if (frame.kind != FrameKind::kRequest) {
+    return Close(
+        {ErrorCode::kProtocolError, fmt::format("unexpected frame kind {}", static_cast<int>(frame.kind))});
+  }
+  const size_t size = frame.message.body.size() + frame.message.payload.size();
+  ++request_count_;
+  request_bytes_ += size;
+  handler_(peer_, std::move(frame.message),
+           [connection = weak_from_this(), call_id = frame.call_id, size](Result<Message> reply) {
+             if (const auto self = connection.lock()) {
+               static_cast<IncomingConnection&>(*self).SendReply(call_id, size, std::move(reply));
+             }
+           });
+  SetReceiving(IsWithinLimits());
+}
+
+void IncomingConnection::SendReply(uint64_t call_id, size_t request_size, Result<Message> reply) {
+  if (is_closed()) return;
+  --request_count_;
+  request_bytes_ -= request_size;
+  if (const Result<void> checked = reply ? CheckMessageSize(*reply) : Result<void>(); !checked) {
+    reply = ForwardError(checked);
+  }
+  if (reply) {
+    SendFrame({FrameKind::kReply, call_id, std::move(*reply)});
+  } else {
+    const Error& error = reply.error();
+    SendFrame({FrameKind::kError,
+               call_id,
+               {static_cast<uint16_t>(error.code), error.message.substr(0, kMaxErrorSize)}});
+  }
+  // A backlog grows without any progress on the socket.
+  if (unsent_bytes() > kMiB) ApplyLimits();
+}
+
+bool IncomingConnection::IsWithinLimits() const {
+  return request_count_ < options_.max_request_count && request_bytes_ < options_.max_request_bytes &&
+         unsent_bytes() < options_.max_unsent_reply_bytes;
+}
+
+void IncomingConnection::HandleProgress() {
+  progress_time_ = reactor().GetTime();
+  ApplyLimits();
+}
+
+void IncomingConnection::ApplyLimits() {
+  SetReceiving(IsWithinLimits());
+  const size_t new_size = decoder().GetBufferedBytes() + unsent_bytes();
+  const size_t old_size = std::exchange(buffered_bytes_, new_size);
+  if (new_size == old_size) return;
+  if (old_size == 0) progress_time_ = reactor().GetTime();
+  if (stall_timer_ == 0) CheckForStall();
+  owner_.AdjustBufferedBytes(static_cast<int64_t>(new_size - old_size));
+}
+
+void IncomingConnection::CheckForStall() {
+  stall_timer_ = 0;
+  if (buffered_bytes_ == 0) return;
+  stall_timer_ =
+      reactor().ScheduleAt(progress_time_ + options_.stall_timeout, [this, since = progress_time_] {
+        // While this side has stopped receiving, an incomplete request is not the peer's fault.
+        if (unsent_bytes() == 0 && !IsWithinLimits()) progress_time_ = reactor().GetTime();
+        if (progress_time_ != since) return CheckForStall();
+        Close(MakeError(ErrorCode::kLimitExceeded, "no progress on {} buffered bytes for {} s",
+                        buffered_bytes_, ConvertToSeconds(options_.stall_timeout))
+                  .value());
+      });
+}
+
+void IncomingConnection::HandleClose(const Error& reason) {
+  if (reason.code != ErrorCode::kUnavailable && reason.code != ErrorCode::kIoError) {
+    owner_.LogRejection(fmt::format("closed the connection from {}: {}", peer_address_, reason.message));
+  }
+  reactor().CancelTimer(stall_timer_);
+  owner_.RemoveConnection(*this);
+}
+
+}  // namespace fairfs

@@ -1,0 +1,131 @@
+#include "rpc/outgoing_connection.h"
+
+#include <algorithm>
+
+namespace fairfs {
+namespace {
+
+constexpr size_t kMaxPendingCallCount = 65536;
+
+}  // namespace
+
+OutgoingConnection::OutgoingConnection(Reactor& reactor, const TransportOptions& options, Address address,
+                                       Task on_closed)
+    : Connection(reactor),
+      options_(options),
+      address_(std::move(address)),
+      on_closed_(std::move(on_closed)) {}
+
+OutgoingConnection::~OutgoingConnection() {
+  reactor().CancelTimer(connect_timer_);
+  for (const auto& [call_id, call] : calls_) reactor().CancelTimer(call.timer);
+}
+
+std::weak_ptr<OutgoingConnection> OutgoingConnection::GetWeakPointer() {
+  return std::static_pointer_cast<OutgoingConnection>(shared_from_this());
+}
+
+void OutgoingConnection::Start() {
+  connect_timer_ = reactor().ScheduleAfter(options_.connect_timeout, [this] {
+    Close(MakeError(ErrorCode::kUnavailable, "not established within {} s",
+                    ConvertToSeconds(options_.connect_timeout))
+              .value());
+  });
+  const auto resolve = [connection = GetWeakPointer()](Result<std::vector<SocketAddress>> addresses) -> Task {
+    return [connection, addresses = std::move(addresses)]() mutable {
+      if (const auto self = connection.lock()) self->HandleResolution(std::move(addresses));
+    };
+  };
+  Result<std::vector<SocketAddress>> numeric = ResolveAddress(address_, NameLookup::kNumericOnly);
+  if (numeric || numeric.error().code != ErrorCode::kNotFound)
+    return reactor().Post(resolve(std::move(numeric)));
+  reactor().RunInBackground([resolve, address = address_, connection = weak_from_this()]() -> Task {
+    if (connection.expired()) return [] {};
+    return resolve(ResolveAddress(address, NameLookup::kBlocking));
+  });
+}
+
+void OutgoingConnection::HandleResolution(Result<std::vector<SocketAddress>> addresses) {
+  if (is_closed()) return;
+  if (!addresses) return Close(addresses.error());
+  untried_addresses_.assign(addresses->rbegin(), addresses->rend());
+  ConnectToNextAddress({});
+}
+
+void OutgoingConnection::ConnectToNextAddress(Error last_error) {
+  if (untried_addresses_.empty()) return Close(last_error);
+  Result<FileDescriptor> socket = StartConnecting(untried_addresses_.back());
+  untried_addresses_.pop_back();
+  if (!socket) return ConnectToNextAddress(socket.error());
+  auto watch = reactor().CreateWatch(std::move(*socket), [this](Readiness) {
+    FileDescriptor connected = connect_watch_->ReleaseDescriptor();
+    connect_watch_.reset();
+    if (const int error_number = GetSocketError(connected.get()); error_number != 0) {
+      return ConnectToNextAddress(MakeSystemError(error_number, "connect").value());
+    }
+    reactor().CancelTimer(connect_timer_);
+    untried_addresses_ = {};
+    Attach(std::move(connected));
+  });
+  if (!watch) return Close(watch.error());
+  connect_watch_ = std::move(*watch);
+  connect_watch_->SetInterest(Readiness::kWritable, true);
+}
+
+void OutgoingConnection::Call(Message request, Duration timeout, Callback<Message> done) {
+  Result<void> checked = CheckMessageSize(request);
+  if (calls_.size() >= kMaxPendingCallCount) {
+    checked =
+        MakeError(ErrorCode::kUnavailable, "{} calls to {} are already pending", calls_.size(), address_);
+  }
+  if (!checked) {
+    return reactor().Post([checked, done = std::move(done)]() mutable { done(ForwardError(checked)); });
+  }
+  const uint64_t call_id = ++last_call_id_;
+  const TimePoint now = reactor().GetTime();
+  const TimerId timer = reactor().ScheduleAt(now + std::min(timeout, TimePoint::max() - now),
+                                             [this, call_id] { HandleTimeout(call_id); });
+  calls_.emplace_hint(calls_.end(), call_id, PendingCall{now, timer, std::move(done)});
+  SendFrame({FrameKind::kRequest, call_id, std::move(request)});
+}
+
+void OutgoingConnection::HandleFrame(Frame frame) {
+  if (frame.kind != FrameKind::kReply && frame.kind != FrameKind::kError) {
+    return Close(
+        {ErrorCode::kProtocolError, fmt::format("unexpected frame kind {}", static_cast<int>(frame.kind))});
+  }
+  auto node = calls_.extract(frame.call_id);
+  if (!node) return;  // The call has timed out.
+  reactor().CancelTimer(node.mapped().timer);
+  WithdrawFrame(frame.call_id);
+  CloseIfDrained();
+  if (frame.kind == FrameKind::kReply) return node.mapped().done(std::move(frame.message));
+  node.mapped().done(tl::unexpected(Error{ErrorCode{frame.message.type}, std::move(frame.message.body)}));
+}
+
+void OutgoingConnection::HandleTimeout(uint64_t call_id) {
+  const auto self = shared_from_this();
+  PendingCall call = std::move(calls_.extract(call_id).mapped());
+  const ErrorCode code = WithdrawFrame(call_id) ? ErrorCode::kUnavailable : ErrorCode::kOutcomeUnknown;
+  if (receive_time() < call.start_time) is_retired_ = true;
+  CloseIfDrained();
+  call.done(MakeError(code, "no reply from {} within {:.3f} s", address_,
+                      ConvertToSeconds(reactor().GetTime() - call.start_time)));
+}
+
+void OutgoingConnection::CloseIfDrained() {
+  if (is_retired_ && calls_.empty()) Close({ErrorCode::kUnavailable, "the connection was retired"});
+}
+
+void OutgoingConnection::HandleClose(const Error& reason) {
+  connect_watch_.reset();
+  reactor().CancelTimer(connect_timer_);
+  on_closed_();
+  for (auto& [call_id, call] : std::exchange(calls_, {})) {
+    reactor().CancelTimer(call.timer);
+    const ErrorCode code = WithdrawFrame(call_id) ? ErrorCode::kUnavailable : ErrorCode::kOutcomeUnknown;
+    call.done(MakeError(code, "connection to {}: {}", address_, reason.message));
+  }
+}
+
+}  // namespace fairfs

@@ -1,0 +1,51 @@
+// The calling side of a TCP connection.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "rpc/connection.h"
+#include "rpc/socket.h"
+
+namespace fairfs {
+
+// Multiplexes calls to one address. A connection on which a call times out with no byte received since
+// its start is *retired*: it takes no new calls, and closes when its remaining calls have ended.
+class OutgoingConnection final : public Connection {
+ public:
+  // `options` must outlive the connection. `on_closed` runs before the pending calls fail.
+  OutgoingConnection(Reactor& reactor, const TransportOptions& options, Address address, Task on_closed);
+  ~OutgoingConnection() override;
+
+  void Start();
+  bool AcceptsCalls() const { return !is_retired_ && !is_closed(); }
+  // See Transport::Call.
+  void Call(Message request, Duration timeout, Callback<Message> done);
+
+ private:
+  struct PendingCall {
+    TimePoint start_time;
+    TimerId timer = 0;
+    Callback<Message> done;
+  };
+
+  void HandleFrame(Frame frame) override;
+  void HandleClose(const Error& reason) override;
+
+  std::weak_ptr<OutgoingConnection> GetWeakPointer();
+  void HandleResolution(Result<std::vector<SocketAddress>> addresses);
+  void ConnectToNextAddress(Error last_error);
+  void HandleTimeout(uint64_t call_id);
+  void CloseIfDrained();
+
+  const TransportOptions& options_;
+  Address address_;
+  Task on_closed_;
+  std::vector<SocketAddress> untried_addresses_;
+  std::unique_ptr<DescriptorWatch> connect_watch_;
+  TimerId connect_timer_ = 0;
+  uint64_t last_call_id_ = 0;
+  absl::btree_map<uint64_t, PendingCall> calls_;
+  bool is_retired_ = false;
+};
+
+}  // namespace fairfs

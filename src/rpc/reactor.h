@@ -1,0 +1,34 @@
+// The part of the event loop that only the TCP transport uses.
+#pragma once
+
+#include "common/file_descriptor.h"
+#include "rpc/event_loop.h"
+
+namespace fairfs {
+
+enum class Readiness : uint8_t { kReadable, kWritable };
+
+// Owns a descriptor and reports its readiness, level-triggered, at most once in each direction for each
+// turn of the loop. May be destroyed inside its own callback.
+class DescriptorWatch {
+ public:
+  virtual ~DescriptorWatch() = default;
+
+  virtual int GetDescriptor() const = 0;
+  // Ends the watch and returns its descriptor.
+  virtual FileDescriptor ReleaseDescriptor() = 0;
+  // Initially there is no interest. An error on the descriptor counts as readiness.
+  virtual void SetInterest(Readiness readiness, bool is_interested) = 0;
+};
+
+class Reactor : public EventLoop {
+ public:
+  virtual Result<std::unique_ptr<DescriptorWatch>> CreateWatch(
+      FileDescriptor descriptor, absl::AnyInvocable<void(Readiness)> on_ready) = 0;
+  // Runs `task` after the other work of this turn, before the loop waits again.
+  virtual void PostAtTurnEnd(Task task) = 0;
+  // Runs `work` on a background thread, and then runs the task that it returns on the loop.
+  virtual void RunInBackground(absl::AnyInvocable<Task()> work) = 0;
+};
+
+}  // namespace fairfs

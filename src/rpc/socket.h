@@ -1,0 +1,39 @@
+// Creation of non-blocking TCP sockets.
+#pragma once
+
+#include <sys/socket.h>
+
+#include <vector>
+
+#include "common/file_descriptor.h"
+#include "rpc/transport.h"
+
+namespace fairfs {
+
+struct SocketAddress {
+  sockaddr_storage storage{};
+  socklen_t size = sizeof(sockaddr_storage);
+
+  sockaddr* get() { return reinterpret_cast<sockaddr*>(&storage); }
+};
+
+enum class NameLookup : uint8_t {
+  kNumericOnly,  // Never blocks; a host name gives kNotFound.
+  kBlocking,
+};
+
+// `address` is "host:port" or "[IPv6 address]:port". The result is not empty.
+Result<std::vector<SocketAddress>> ResolveAddress(const Address& address, NameLookup lookup);
+Address FormatAddress(SocketAddress address);
+
+struct ListeningSocket {
+  FileDescriptor descriptor;
+  Address address;  // With the chosen port.
+};
+
+Result<ListeningSocket> OpenListeningSocket(const Address& address);
+// The socket becomes writable when the attempt ends; GetSocketError then gives its result.
+Result<FileDescriptor> StartConnecting(SocketAddress address);
+int GetSocketError(int descriptor);
+
+}  // namespace fairfs

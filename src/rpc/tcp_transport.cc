@@ -1,0 +1,151 @@
+#include "rpc/tcp_transport.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include <list>
+
+#include "rpc/incoming_connection.h"
+#include "rpc/outgoing_connection.h"
+
+namespace fairfs {
+namespace {
+
+constexpr int kMaxAcceptCountPerTurn = 64;
+constexpr Duration kAcceptRetryDelay = 100ms;
+constexpr Duration kMinLogInterval = 1s;
+
+// The usual soft limit of 1,024 descriptors is far below a server's connection count.
+void RaiseDescriptorLimit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+class TcpTransport final : public Transport, private ConnectionOwner {
+ public:
+  TcpTransport(Reactor& reactor, TransportOptions options)
+      : reactor_(reactor), options_(std::move(options)) {}
+
+  ~TcpTransport() override {
+    for (const Listener& listener : listeners_) reactor_.CancelTimer(listener.retry_timer);
+  }
+
+  void Call(const Address& address, Lane lane, Message request, Duration timeout,
+            Callback<Message> done) override {
+    auto& routes = routes_[static_cast<size_t>(lane)];
+    OutgoingConnection*& connection = routes[address];
+    if (connection == nullptr || !connection->AcceptsCalls()) connection = OpenConnection(address, lane);
+    connection->Call(std::move(request), timeout, std::move(done));
+  }
+
+  Result<Address> Listen(const Address& address, RequestHandler handler) override {
+    RaiseDescriptorLimit();
+    Result<ListeningSocket> socket = OpenListeningSocket(address);
+    if (!socket) return ForwardError(socket);
+    Listener& listener = listeners_.emplace_back(Listener{.handler = std::move(handler)});
+    auto watch = reactor_.CreateWatch(std::move(socket->descriptor),
+                                      [this, &listener](Readiness) { AcceptConnections(listener); });
+    if (!watch) return ForwardError(watch);
+    listener.watch = std::move(*watch);
+    listener.watch->SetInterest(Readiness::kReadable, true);
+    return socket->address;
+  }
+
+ private:
+  struct Listener {
+    RequestHandler handler;
+    std::unique_ptr<DescriptorWatch> watch;
+    TimerId retry_timer = 0;
+  };
+
+  OutgoingConnection* OpenConnection(const Address& address, Lane lane) {
+    const auto entry = outgoing_.emplace(outgoing_.end());
+    *entry = std::make_shared<OutgoingConnection>(reactor_, options_, address, [this, entry, address, lane] {
+      auto& routes = routes_[static_cast<size_t>(lane)];
+      const auto route = routes.find(address);
+      if (route != routes.end() && route->second == entry->get()) routes.erase(route);
+      outgoing_.erase(entry);
+    });
+    (*entry)->Start();
+    return entry->get();
+  }
+
+  void AcceptConnections(Listener& listener) {
+    for (int count = 0; count < kMaxAcceptCountPerTurn; ++count) {
+      SocketAddress peer;
+      FileDescriptor socket(
+          accept4(listener.watch->GetDescriptor(), peer.get(), &peer.size, SOCK_NONBLOCK | SOCK_CLOEXEC));
+      if (!socket) {
+        if (errno != EAGAIN && errno != EINTR && errno != ECONNABORTED) PauseListener(listener, errno);
+        return;
+      }
+      if (incoming_.size() >= options_.max_connection_count) {
+        LogRejection(fmt::format("refused a connection from {}: the limit of {} connections is reached",
+                                 FormatAddress(peer), options_.max_connection_count));
+        continue;
+      }
+      ConnectionOwner& owner = *this;
+      auto connection = std::make_shared<IncomingConnection>(reactor_, options_, owner, listener.handler,
+                                                             FormatAddress(peer));
+      incoming_.emplace(connection.get(), connection);
+      connection->Start(std::move(socket));
+    }
+  }
+
+  // Without a free descriptor the listening socket stays readable, and the loop would spin.
+  void PauseListener(Listener& listener, int error_number) {
+    LogRejection(MakeSystemError(error_number, "cannot accept a connection").value().message);
+    listener.watch->SetInterest(Readiness::kReadable, false);
+    listener.retry_timer = reactor_.ScheduleAfter(
+        kAcceptRetryDelay, [&listener] { listener.watch->SetInterest(Readiness::kReadable, true); });
+  }
+
+  void RemoveConnection(IncomingConnection& connection) override {
+    buffered_bytes_ -= connection.buffered_bytes();
+    incoming_.erase(&connection);
+  }
+
+  void AdjustBufferedBytes(int64_t difference) override {
+    buffered_bytes_ += difference;
+    if (buffered_bytes_ <= options_.max_buffered_bytes) return;
+    // Closes the peers that have stalled for longest, and enough of them to make this scan rare.
+    std::vector<std::shared_ptr<IncomingConnection>> candidates;
+    for (const auto& [key, connection] : incoming_) {
+      if (connection->buffered_bytes() != 0) candidates.push_back(connection);
+    }
+    std::ranges::sort(candidates, {}, &IncomingConnection::progress_time);
+    for (const auto& connection : candidates) {
+      if (buffered_bytes_ <= options_.max_buffered_bytes / 8 * 7) break;
+      connection->Close(MakeError(ErrorCode::kLimitExceeded,
+                                  "it holds {} bytes, and the limit for all peers is {}",
+                                  connection->buffered_bytes(), options_.max_buffered_bytes)
+                            .value());
+    }
+  }
+
+  void LogRejection(const std::string& message) override {
+    if (reactor_.GetTime() < next_log_time_) return;
+    next_log_time_ = reactor_.GetTime() + kMinLogInterval;
+    spdlog::warn("{}", message);
+  }
+
+  Reactor& reactor_;
+  const TransportOptions options_;
+  std::list<Listener> listeners_;
+  absl::flat_hash_map<IncomingConnection*, std::shared_ptr<IncomingConnection>> incoming_;
+  std::list<std::shared_ptr<OutgoingConnection>> outgoing_;                  // Retired connections too.
+  std::array<absl::flat_hash_map<Address, OutgoingConnection*>, 2> routes_;  // For each lane.
+  uint64_t buffered_bytes_ = 0;
+  TimePoint next_log_time_;
+};
+
+}  // namespace
+
+std::unique_ptr<Transport> CreateTcpTransport(Reactor& reactor, const TransportOptions& options) {
+  return std::make_unique<TcpTransport>(reactor, options);
+}
+
+}  // namespace fairfs

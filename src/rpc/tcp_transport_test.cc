@@ -1,0 +1,241 @@
+#include <gmock/gmock.h>
+#include <poll.h>
+
+#include <random>
+
+#include "rpc/frame.h"
+#include "rpc/loop_test_support.h"
+#include "rpc/socket.h"
+
+namespace fairfs {
+namespace {
+
+using testing::HasSubstr;
+
+enum RequestType : uint16_t { kEcho = 1, kFail, kHold, kLargeReply };
+
+std::string GenerateBytes(size_t size, uint64_t seed) {
+  std::mt19937_64 random(seed);
+  std::string bytes(size, '\0');
+  for (char& byte : bytes) byte = static_cast<char>(random());
+  return bytes;
+}
+
+std::string EncodeRequest(Message message) {
+  const Frame frame{FrameKind::kRequest, 1, std::move(message)};
+  const EncodedFrameHeader header = EncodeFrameHeader(frame);
+  return std::string(header.data(), header.size()) + frame.message.body +
+         std::string(frame.message.payload.view());
+}
+
+class TcpTransportTest : public testing::Test {
+ protected:
+  void StartServer(const TransportOptions& options = {}, const Address& address = "127.0.0.1:0") {
+    server_ = loop_->CreateTransport(options);
+    const Result<Address> bound =
+        server_->Listen(address, [this](const Peer&, Message request, Callback<Message> done) {
+          ++request_count_;
+          if (request.type == kFail) return done(MakeError(ErrorCode::kNoSpace, "disk 3 is full"));
+          if (request.type == kHold) return held_.push_back(std::move(done));
+          if (request.type == kLargeReply) request.payload = large_payload_;
+          done(std::move(request));
+        });
+    ASSERT_OK(bound);
+    address_ = *bound;
+  }
+
+  Result<Message> Call(Message request, Duration timeout = 30s) {
+    return WaitForResult<Message>(*loop_, [&](Callback<Message> done) {
+      client_->Call(address_, Lane::kData, std::move(request), timeout, std::move(done));
+    });
+  }
+
+  // Connects to the test's server without a transport, and sends `bytes`.
+  FileDescriptor ConnectAndSend(std::string_view bytes) {
+    FileDescriptor socket =
+        StartConnecting(ResolveAddress(address_, NameLookup::kNumericOnly)->front()).value();
+    EXPECT_TRUE(RunUntil(*loop_, [&] {
+      const ssize_t size = send(socket.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+      bytes.remove_prefix(std::max<ssize_t>(size, 0));
+      return bytes.empty();
+    }));
+    return socket;
+  }
+
+  static bool IsClosedByPeer(const FileDescriptor& socket) {
+    pollfd entry{.fd = socket.get(), .events = POLLRDHUP};
+    return poll(&entry, 1, 0) == 1;
+  }
+
+  std::unique_ptr<EventLoop> loop_ = EventLoop::Create();
+  std::unique_ptr<Transport> client_ = loop_->CreateTransport({});
+  std::unique_ptr<Transport> server_;
+  Address address_;
+  size_t request_count_ = 0;
+  std::vector<Callback<Message>> held_;
+  const Buffer large_payload_ = Buffer::CopyFrom(std::string(kMaxMessagePayloadSize, 'x'));
+};
+
+TEST_F(TcpTransportTest, ConcurrentCallsOfMixedSizesGetTheirOwnReplies) {
+  StartServer();
+  std::mt19937_64 random(1);
+  constexpr size_t kCallCount = 600;
+  size_t reply_count = 0;
+  for (size_t index = 0; index < kCallCount; ++index) {
+    const std::string body = GenerateBytes(random() % (1 << random() % 17), index);
+    const Buffer payload = Buffer::CopyFrom(GenerateBytes(random() % (1 << random() % 21), ~index));
+    client_->Call(address_, static_cast<Lane>(index % 2), {kEcho, body, payload}, 60s,
+                  [&, body, payload](Result<Message> reply) {
+                    ++reply_count;
+                    ASSERT_OK(reply);
+                    EXPECT_TRUE(reply->body == body && reply->payload.view() == payload.view());
+                  });
+  }
+  EXPECT_TRUE(RunUntil(*loop_, [&] { return reply_count == kCallCount; }));
+}
+
+TEST_F(TcpTransportTest, CarriesLargestMessageAndRefusesLarger) {
+  StartServer();
+  EXPECT_OK(Call({kEcho, std::string(kMaxMessageBodySize, 'b'), large_payload_}));
+  EXPECT_ERROR(Call({kEcho, "", Buffer::Allocate(kMaxMessagePayloadSize + 1)}), ErrorCode::kLimitExceeded);
+}
+
+TEST_F(TcpTransportTest, ReturnsHandlerError) {
+  StartServer();
+  const Result<Message> reply = Call({kFail});
+  EXPECT_ERROR(reply, ErrorCode::kNoSpace);
+  EXPECT_EQ(reply.error().message, "disk 3 is full");
+}
+
+TEST_F(TcpTransportTest, ResolvesHostNames) {
+  StartServer({}, "localhost:0");
+  EXPECT_THAT(address_, testing::StartsWith("localhost:"));
+  EXPECT_OK(Call({kEcho}));
+}
+
+TEST_F(TcpTransportTest, MalformedAddressIsNamedInError) {
+  address_ = "127.0.0.1:70000";
+  EXPECT_THAT(Call({kEcho}).error().message, HasSubstr("port up to 65535"));
+  EXPECT_ERROR(client_->Listen("no-port", nullptr), ErrorCode::kInvalidArgument);
+}
+
+TEST_F(TcpTransportTest, ServerRestartFailsSentCallAndRefusesUnsentCall) {
+  StartServer();
+  loop_->SchedulePeriodically(1ms, [this] {
+    if (!std::exchange(held_, {}).empty()) server_.reset();
+  });
+  EXPECT_ERROR(Call({kHold}), ErrorCode::kOutcomeUnknown);
+  EXPECT_ERROR(Call({kEcho}), ErrorCode::kUnavailable);
+  StartServer({}, address_);
+  EXPECT_OK(Call({kEcho}));
+}
+
+TEST_F(TcpTransportTest, TimeoutDoesNotFailOtherCallsOnConnection) {
+  StartServer();
+  std::optional<Result<Message>> slow_reply;
+  client_->Call(address_, Lane::kData, {kHold}, 60s,
+                [&](Result<Message> reply) { slow_reply = std::move(reply); });
+  ASSERT_TRUE(RunUntil(*loop_, [&] { return held_.size() == 1; }));
+  EXPECT_ERROR(Call({kHold}, 200ms), ErrorCode::kOutcomeUnknown);
+  held_[0](Message{kHold, "late"});
+  ASSERT_TRUE(RunUntil(*loop_, [&] { return slow_reply.has_value(); }));
+  EXPECT_EQ(slow_reply.value_or(Message{})->body, "late");
+}
+
+TEST_F(TcpTransportTest, SilentConnectionIsReplacedAndReleasesPayloads) {
+  StartServer({.max_request_count = 1});
+  client_->Call(address_, Lane::kData, {kHold}, 60s, [](Result<Message>) {});
+  ASSERT_TRUE(RunUntil(*loop_, [&] { return held_.size() == 1; }));
+
+  // The server no longer receives on this connection, so these calls are sent in part or not at all.
+  std::vector<ErrorCode> codes;
+  constexpr size_t kCallCount = 32;
+  for (size_t index = 0; index < kCallCount; ++index) {
+    auto is_released = std::make_shared<bool>(false);
+    Buffer payload({large_payload_.data(), [is_released](char*) { *is_released = true; }},
+                   large_payload_.size());
+    client_->Call(address_, Lane::kData, {kEcho, "", std::move(payload)}, 300ms,
+                  [&, is_released](Result<Message> reply) {
+                    EXPECT_TRUE(*is_released);
+                    codes.push_back(reply.error().code);
+                  });
+  }
+  ASSERT_TRUE(RunUntil(*loop_, [&] { return codes.size() == kCallCount; }));
+  EXPECT_EQ(codes.front(), ErrorCode::kOutcomeUnknown);
+  EXPECT_EQ(codes.back(), ErrorCode::kUnavailable);
+  EXPECT_EQ(request_count_, 1);
+  EXPECT_OK(Call({kEcho}));
+}
+
+TEST_F(TcpTransportTest, ReceivingResumesBelowRequestLimit) {
+  StartServer({.max_request_count = 2});
+  size_t reply_count = 0;
+  for (int index = 0; index < 6; ++index) {
+    client_->Call(address_, Lane::kData, {kHold, "", large_payload_}, 60s,
+                  [&](Result<Message> reply) { reply_count += reply.has_value(); });
+  }
+  for (int round = 0; round < 3; ++round) {
+    ASSERT_TRUE(RunUntil(*loop_, [&] { return held_.size() >= 2; }));
+    RunFor(*loop_, 20ms);
+    EXPECT_EQ(held_.size(), 2);
+    for (Callback<Message>& done : std::exchange(held_, {})) done(Message{});
+  }
+  EXPECT_TRUE(RunUntil(*loop_, [&] { return reply_count == 6; }));
+}
+
+TEST_F(TcpTransportTest, MalformedFrameClosesOnlyItsConnection) {
+  StartServer();
+  ASSERT_OK(Call({kEcho}));
+  const std::string valid = EncodeRequest({kEcho, "body"});
+  std::vector<std::string> inputs = {
+      EncodeRequest({kEcho, std::string(kMaxMessageBodySize + 1, 'b')}).substr(0, kFrameHeaderSize)};
+  for (size_t index = 0; index < valid.size(); ++index) inputs.emplace_back(valid)[index] ^= 1;
+  for (const std::string& input : inputs) {
+    const FileDescriptor socket = ConnectAndSend(input);
+    EXPECT_TRUE(RunUntil(*loop_, [&] { return IsClosedByPeer(socket); }));
+  }
+  EXPECT_OK(Call({kEcho}));
+  EXPECT_EQ(request_count_, 2);
+}
+
+TEST_F(TcpTransportTest, RefusesConnectionsAboveLimit) {
+  StartServer({.max_connection_count = 1});
+  ASSERT_OK(Call({kEcho}));
+  const FileDescriptor socket = ConnectAndSend("f");
+  EXPECT_TRUE(RunUntil(*loop_, [&] { return IsClosedByPeer(socket); }));
+  EXPECT_OK(Call({kEcho}));
+}
+
+TEST_F(TcpTransportTest, PeerThatReadsNoRepliesIsPausedAndDelaysNobody) {
+  StartServer({.max_unsent_reply_bytes = 8 * kMiB});
+  const std::string request = EncodeRequest({kLargeReply, std::string(2 * kKiB, 'b')});
+  const FileDescriptor socket = ConnectAndSend(request);
+  for (int index = 0; index < 100; ++index) {
+    ASSERT_EQ(send(socket.get(), request.data(), request.size(), MSG_NOSIGNAL), request.size());
+    RunFor(*loop_, 100us);
+  }
+  EXPECT_OK(Call({kEcho}));
+  EXPECT_LT(request_count_, 50);
+}
+
+TEST_F(TcpTransportTest, IncompleteRequestIsClosedAfterStallTimeout) {
+  StartServer({.stall_timeout = 50ms});
+  const FileDescriptor socket = ConnectAndSend(EncodeRequest({kEcho, "body"}).substr(0, kFrameHeaderSize));
+  EXPECT_TRUE(RunUntil(*loop_, [&] { return IsClosedByPeer(socket); }));
+}
+
+TEST_F(TcpTransportTest, MemoryLimitClosesLongestStalledPeer) {
+  StartServer({.max_buffered_bytes = 11 * kMiB, .stall_timeout = 1h});
+  const std::string header = EncodeRequest({kEcho, "", large_payload_}).substr(0, kFrameHeaderSize);
+  std::vector<FileDescriptor> sockets;
+  for (int index = 0; index < 3; ++index) {
+    sockets.push_back(ConnectAndSend(header));
+    ASSERT_OK(Call({kEcho}));
+    ASSERT_OK(Call({kEcho}));
+  }
+  EXPECT_TRUE(RunUntil(*loop_, [&] { return IsClosedByPeer(sockets[0]); }));
+  EXPECT_FALSE(IsClosedByPeer(sockets[1]) || IsClosedByPeer(sockets[2]));
+}
+
+}  // namespace
+}  // namespace fairfs
