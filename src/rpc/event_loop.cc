@@ -92,6 +92,8 @@ class AsioEventLoop final : public Reactor {
   }
 
   TimerId ScheduleAt(TimePoint time, Task task) override {
+    // A timer in the past is ordered after those already due, so a chain of them starves no other timer.
+    time = std::max(time, turn_time_);
     timers_.emplace(std::pair(time, ++last_timer_), std::move(task));
     timer_times_.emplace(last_timer_, time);
     if (time < wakeup_time_) ScheduleTurn();
@@ -163,12 +165,12 @@ class AsioEventLoop final : public Reactor {
   }
 
   void RunDueTimers() {
-    const TimePoint now = GetTime();
+    turn_time_ = GetTime();
     // A timer that a timer schedules waits for the next turn, so a chain of them cannot starve sockets.
     const TimerId last_timer = last_timer_;
     while (!timers_.empty()) {
       const auto [time, timer] = timers_.begin()->first;
-      if (time > now || timer > last_timer) return;
+      if (time > turn_time_ || timer > last_timer) return;
       timer_times_.erase(timer);
       timers_.extract(timers_.begin()).mapped()();
     }
@@ -193,6 +195,7 @@ class AsioEventLoop final : public Reactor {
   std::optional<asio::thread_pool> background_pool_;
   absl::BitGen random_;
   std::vector<std::unique_ptr<DescriptorWatch>> watches_;
+  TimePoint turn_time_;
   TimerId last_timer_ = 0;
   absl::btree_map<std::pair<TimePoint, TimerId>, Task> timers_;
   absl::flat_hash_map<TimerId, TimePoint> timer_times_;

@@ -4,6 +4,7 @@
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <sys/resource.h>
 
 #include <array>
 #include <cstring>
@@ -95,6 +96,13 @@ Result<FileDescriptor> StartConnecting(SocketAddress address) {
     return MakeSystemError(errno, "connect");
   }
   return descriptor;
+}
+
+void RaiseDescriptorLimit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 int GetSocketError(int descriptor) {

@@ -36,4 +36,7 @@ Result<ListeningSocket> OpenListeningSocket(const Address& address);
 Result<FileDescriptor> StartConnecting(SocketAddress address);
 int GetSocketError(int descriptor);
 
+// Raises the process's limit on open descriptors, usually 1,024, to its hard limit.
+void RaiseDescriptorLimit();
+
 }  // namespace fairfs

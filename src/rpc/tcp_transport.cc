@@ -2,7 +2,6 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 
 #include <list>
 
@@ -15,14 +14,6 @@ namespace {
 constexpr int kMaxAcceptCountPerTurn = 64;
 constexpr Duration kAcceptRetryDelay = 100ms;
 constexpr Duration kMinLogInterval = 1s;
-
-// The usual soft limit of 1,024 descriptors is far below a server's connection count.
-void RaiseDescriptorLimit() {
-  rlimit limit{};
-  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
 
 class TcpTransport final : public Transport, private ConnectionOwner {
  public:

@@ -1,0 +1,99 @@
+#include "disk/modelled_device.h"
+
+#include "common/test_support.h"
+#include "disk/memory_device.h"
+
+namespace fairfs {
+namespace {
+
+// Fires every timer late, as a loaded machine does.
+class LateExecutor final : public Executor {
+ public:
+  LateExecutor(Executor& executor, Duration lateness) : executor_(executor), lateness_(lateness) {}
+
+  TimePoint GetTime() const override { return executor_.GetTime(); }
+  WallTime GetWallTime() const override { return executor_.GetWallTime(); }
+  uint64_t GenerateRandom() override { return executor_.GenerateRandom(); }
+  void Post(Task task) override { executor_.Post(std::move(task)); }
+  TimerId ScheduleAt(TimePoint time, Task task) override {
+    return executor_.ScheduleAt(time + lateness_, std::move(task));
+  }
+  void CancelTimer(TimerId timer) override { executor_.CancelTimer(timer); }
+
+ private:
+  Executor& executor_;
+  Duration lateness_;
+};
+
+class ModelledDeviceTest : public testing::Test {
+ protected:
+  // Submits `count` accesses at once, and returns the milliseconds until the last one completes.
+  double TimeAccesses(BlockDevice& device, DiskOperation operation, uint64_t first_offset, uint64_t length,
+                      int count = 1, uint64_t stride = 0) {
+    const TimePoint start_time = executor_.GetTime();
+    const Buffer data = Buffer::CopyFrom(std::string(length, '\0'));
+    int pending_count = count;
+    const auto on_done = [&](auto result) { pending_count -= result.has_value(); };
+    for (int index = 0; index < count; ++index) {
+      if (operation == DiskOperation::kRead) device.Read(first_offset + index * stride, length, on_done);
+      if (operation == DiskOperation::kWrite) device.Write(first_offset + index * stride, data, on_done);
+      if (operation == DiskOperation::kFlush) device.Flush(on_done);
+    }
+    EXPECT_TRUE(executor_.RunUntil([&] { return pending_count == 0; }));
+    return 1000 * ConvertToSeconds(executor_.GetTime() - start_time);
+  }
+
+  ManualExecutor executor_;
+  std::shared_ptr<MemoryDevice> memory_ = std::make_shared<MemoryDevice>(executor_, kTiB);
+  ModelledDevice device_{executor_, memory_};
+};
+
+TEST_F(ModelledDeviceTest, StreamsAtReferenceBandwidth) {
+  EXPECT_NEAR(TimeAccesses(device_, DiskOperation::kWrite, 0, 256 * kKiB, 64, 256 * kKiB), 125, 0.01);
+}
+
+TEST_F(ModelledDeviceTest, SmallReadTakesFiveMilliseconds) {
+  EXPECT_NEAR(TimeAccesses(device_, DiskOperation::kRead, kGiB, 64 * kKiB), 5, 0.02);
+}
+
+TEST_F(ModelledDeviceTest, ScatteredWritesRunAtOneTenthOfStreamingSpeed) {
+  const double streaming = TimeAccesses(device_, DiskOperation::kWrite, 0, 64 * kKiB, 100, 64 * kKiB);
+  const double scattered = TimeAccesses(device_, DiskOperation::kWrite, kGiB, 64 * kKiB, 100, kGiB);
+  EXPECT_NEAR(streaming / scattered, 0.1, 0.005);
+}
+
+TEST_F(ModelledDeviceTest, ForwardGapCostsItsTransferTimeAndBackwardGapCostsSeek) {
+  EXPECT_NEAR(TimeAccesses(device_, DiskOperation::kRead, 128 * kKiB, 128 * kKiB), 1000.0 / 512, 0.001);
+  EXPECT_NEAR(TimeAccesses(device_, DiskOperation::kRead, 252 * kKiB, 128 * kKiB), 4.5 + 1000.0 / 1024,
+              0.001);
+}
+
+TEST_F(ModelledDeviceTest, FlushTakesOneMillisecondTimesSlowFactor) {
+  EXPECT_NEAR(TimeAccesses(device_, DiskOperation::kFlush, 0, 0), 1, 0.001);
+  device_.SetSlowFactor(10);
+  EXPECT_NEAR(TimeAccesses(device_, DiskOperation::kFlush, 0, 0), 10, 0.001);
+}
+
+TEST_F(ModelledDeviceTest, TimerLatenessDoesNotAccumulate) {
+  LateExecutor late_executor(executor_, 300us);
+  ModelledDevice device(late_executor, memory_);
+  EXPECT_NEAR(TimeAccesses(device, DiskOperation::kWrite, 0, 256 * kKiB, 64, 256 * kKiB), 125.3, 0.01);
+}
+
+TEST_F(ModelledDeviceTest, CompletesNoEarlierThanWrappedDevice) {
+  LateExecutor late_executor(executor_, 40ms);
+  ModelledDevice device(executor_, std::make_shared<MemoryDevice>(late_executor, kGiB));
+  EXPECT_NEAR(TimeAccesses(device, DiskOperation::kRead, 0, 4 * kKiB), 40, 0.001);
+}
+
+TEST_F(ModelledDeviceTest, WriteStaysUnflushedUntilFlushReachesHead) {
+  device_.Write(kGiB, Buffer::CopyFrom(std::string(4 * kKiB, 'a')), [](Result<void>) {});
+  device_.Flush([](Result<void>) {});
+  executor_.RunFor(4ms);
+  EXPECT_EQ(memory_->image()->CountUnflushedWrites(), 1);
+  executor_.RunFor(2ms);
+  EXPECT_EQ(memory_->image()->CountUnflushedWrites(), 0);
+}
+
+}  // namespace
+}  // namespace fairfs

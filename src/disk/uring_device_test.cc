@@ -1,0 +1,115 @@
+#include "disk/uring_device.h"
+
+#include <filesystem>
+
+#include "disk/controlled_device.h"
+#include "rpc/loop_test_support.h"
+
+namespace fairfs {
+namespace {
+
+constexpr uint64_t kLength = 16 * kKiB;
+constexpr uint64_t kDiskSize = 16 * kMiB;
+
+Buffer MakeData(char fill) { return Buffer::CopyFrom(std::string(kLength, fill)); }
+
+// The parameter is the parent directory: tmpfs takes the synchronous path, and a disk takes io_uring.
+class UringDeviceTest : public testing::TestWithParam<std::string> {
+ protected:
+  void SetUp() override {
+    ASSERT_NE(mkdtemp(directory_.data()), nullptr);
+    options_ = {.path = directory_ + "/disk", .create_size = kDiskSize};
+    device_ = OpenUringDevice(*loop_, options_).value();
+  }
+  void TearDown() override { std::filesystem::remove_all(directory_); }
+
+  void ReopenWithModel() {
+    device_.reset();
+    device_ = OpenControlledDevice(*loop_, options_, DiskModel{}).value();
+  }
+  Result<void> Write(uint64_t offset, Buffer data) {
+    return WaitForResult<void>(*loop_, [&](auto done) { device_->Write(offset, data, std::move(done)); });
+  }
+  Result<void> Flush() {
+    return WaitForResult<void>(*loop_, [&](auto done) { device_->Flush(std::move(done)); });
+  }
+  Result<Buffer> Read(uint64_t offset) {
+    return WaitForResult<Buffer>(*loop_, [&](auto done) { device_->Read(offset, kLength, std::move(done)); });
+  }
+
+  std::string directory_ = GetParam() + "/fairfs-disk-test-XXXXXX";
+  DiskFileOptions options_;
+  std::unique_ptr<EventLoop> loop_ = EventLoop::Create();
+  std::unique_ptr<BlockDevice> device_;
+};
+
+TEST_P(UringDeviceTest, FlushCompletesAfterEveryEarlierWrite) {
+  constexpr int kWriteCount = 1000;  // More than the ring holds.
+  int written_count = 0;
+  for (int index = 0; index < kWriteCount; ++index) {
+    device_->Write(index * kLength, MakeData(static_cast<char>(index)),
+                   [&](Result<void> result) { written_count += result.has_value(); });
+  }
+  int count_at_flush = -1;
+  device_->Flush([&](Result<void> result) { count_at_flush = result ? written_count : 0; });
+  ASSERT_TRUE(RunUntil(*loop_, [&] { return count_at_flush >= 0; }));
+  EXPECT_EQ(count_at_flush, kWriteCount);
+
+  device_.reset();
+  device_ = OpenUringDevice(*loop_, {.path = options_.path, .create_size = kMiB}).value();
+  EXPECT_EQ(device_->GetSize(), kDiskSize);
+  for (int index = 0; index < kWriteCount; index += 37) {
+    EXPECT_EQ(Read(index * kLength)->view(), MakeData(static_cast<char>(index)).view());
+  }
+}
+
+TEST_P(UringDeviceTest, RejectsMisalignedAndOutOfRangeRequests) {
+  EXPECT_ERROR(Write(512, MakeData('a')), ErrorCode::kInvalidArgument);
+  EXPECT_ERROR(Write(0, MakeData('a').Slice(512, 4096)), ErrorCode::kInvalidArgument);
+  EXPECT_ERROR(Read(kDiskSize), ErrorCode::kInvalidArgument);
+}
+
+TEST_P(UringDeviceTest, ReadPastEndOfTruncatedFileFails) {
+  std::filesystem::resize_file(options_.path, kLength / 2);
+  EXPECT_ERROR(Read(0), ErrorCode::kIoError);
+}
+
+TEST_P(UringDeviceTest, RefusesLockedMissingAndUncreatableDisks) {
+  EXPECT_ERROR(OpenUringDevice(*loop_, options_), ErrorCode::kUnavailable);
+  const std::string path = directory_ + "/other";
+  EXPECT_ERROR(OpenUringDevice(*loop_, {.path = path}), ErrorCode::kNotFound);
+  EXPECT_FALSE(OpenUringDevice(*loop_, {.path = path, .create_size = UINT64_MAX}));
+  EXPECT_FALSE(std::filesystem::exists(path));
+}
+
+TEST_P(UringDeviceTest, PowerLossDropsOnlyUnflushedWrites) {
+  ReopenWithModel();
+  ASSERT_OK(Write(0, MakeData('a')));
+  ASSERT_OK(Flush());
+  ASSERT_OK(Write(kLength, MakeData('b')));
+  EXPECT_ERROR(DropUnflushedWrites(options_.path), ErrorCode::kUnavailable);
+
+  ReopenWithModel();  // A crash without a power loss keeps the write, still unflushed.
+  EXPECT_EQ(Read(kLength)->view(), MakeData('b').view());
+  device_.reset();
+  EXPECT_EQ(DropUnflushedWrites(options_.path).value(), 1);
+  ReopenWithModel();
+  EXPECT_EQ(Read(0)->view(), MakeData('a').view());
+  EXPECT_EQ(Read(kLength)->view(), MakeData(0).view());
+}
+
+TEST_P(UringDeviceTest, SlowFactorAppliesToOpenDevice) {
+  EXPECT_ERROR(SetDiskSlowFactor(options_.path, 50), ErrorCode::kNotFound);
+  ReopenWithModel();
+  EXPECT_ERROR(SetDiskSlowFactor(options_.path, -1), ErrorCode::kInvalidArgument);
+  ASSERT_OK(SetDiskSlowFactor(options_.path, 50));
+  const TimePoint start_time = loop_->GetTime();
+  ASSERT_OK(Flush());
+  EXPECT_GE(loop_->GetTime() - start_time, 50ms);
+  EXPECT_EQ(ReadModelCounters(options_.path)->flush_count, 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(FileSystems, UringDeviceTest, testing::Values("/dev/shm", "/var/tmp"));
+
+}  // namespace
+}  // namespace fairfs

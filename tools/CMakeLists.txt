@@ -1,0 +1,2 @@
+add_executable(transport_benchmark transport_benchmark_main.cc)
+target_link_libraries(transport_benchmark fairfs_rpc)
