@@ -4,13 +4,13 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/random/random.h>
 #include <fcntl.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <sys/timerfd.h>
 
-#include <boost/asio/executor_work_guard.hpp>
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/posix/stream_descriptor.hpp>
 #include <boost/asio/post.hpp>
-#include <boost/asio/steady_timer.hpp>
 #include <boost/asio/thread_pool.hpp>
+#include <mutex>
 #include <optional>
 
 #include "rpc/reactor.h"
@@ -19,59 +19,32 @@
 namespace fairfs {
 namespace {
 
-namespace asio = boost::asio;
-
 constexpr size_t kBackgroundThreadCount = 2;
 // Tasks that post further tasks get this many rounds in a turn, and then the loop polls again.
 constexpr int kMaxTaskRoundCount = 8;
+// Timers and sends wait for at most this many ready descriptors.
+constexpr int kMaxEventCount = 32;
 
-class AsioWatch final : public DescriptorWatch {
+// Calls epoll directly: Asio's reactor needs twice the system calls per message (journal/transport.md).
+class EpollEventLoop final : public Reactor {
  public:
-  struct State {
-    asio::posix::stream_descriptor descriptor;
-    absl::AnyInvocable<void(Readiness)> on_ready;
-    std::array<bool, 2> is_interested{};
-    std::array<bool, 2> is_waiting{};
-  };
-
-  explicit AsioWatch(std::shared_ptr<State> state) : state_(std::move(state)) {}
-  ~AsioWatch() override {
-    state_->is_interested = {};
-    boost::system::error_code ignored;
-    state_->descriptor.close(ignored);
+  EpollEventLoop() {
+    FAIRFS_CHECK(epoll_ && wakeup_event_ && wakeup_timer_);
+    // Edge-triggered and never read: each write and each expiry ends one wait.
+    for (const int descriptor : {wakeup_event_.get(), wakeup_timer_.get()}) {
+      epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.u64 = 0}};
+      FAIRFS_CHECK(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor, &event) == 0);
+    }
   }
 
-  int GetDescriptor() const override { return state_->descriptor.native_handle(); }
-  FileDescriptor ReleaseDescriptor() override {
-    state_->is_interested = {};
-    return FileDescriptor(state_->descriptor.release());
+  ~EpollEventLoop() override {
+    background_pool_.reset();
+    // Destructors of captured values may post tasks and cancel timers, so those containers must be valid.
+    std::exchange(owned_watches_, {}).clear();
+    std::exchange(timers_, {}).clear();
+    for (std::vector<Task>* tasks : {&remote_tasks_, &turn_end_tasks_, &tasks_})
+      std::exchange(*tasks, {}).clear();
   }
-
-  void SetInterest(Readiness readiness, bool is_interested) override {
-    state_->is_interested[static_cast<size_t>(readiness)] = is_interested;
-    StartWait(state_, readiness);
-  }
-
- private:
-  static void StartWait(const std::shared_ptr<State>& state, Readiness readiness) {
-    const auto index = static_cast<size_t>(readiness);
-    if (!state->is_interested[index] || std::exchange(state->is_waiting[index], true)) return;
-    using Descriptor = asio::posix::stream_descriptor;
-    state->descriptor.async_wait(
-        readiness == Readiness::kReadable ? Descriptor::wait_read : Descriptor::wait_write,
-        [state, readiness, index](boost::system::error_code) {
-          if (state->is_interested[index]) state->on_ready(readiness);
-          state->is_waiting[index] = false;
-          StartWait(state, readiness);
-        });
-  }
-
-  std::shared_ptr<State> state_;
-};
-
-class AsioEventLoop final : public Reactor {
- public:
-  ~AsioEventLoop() override { background_pool_.reset(); }
 
   TimePoint GetTime() const override {
     timespec now{};
@@ -81,22 +54,14 @@ class AsioEventLoop final : public Reactor {
   WallTime GetWallTime() const override { return std::chrono::system_clock::now(); }
   uint64_t GenerateRandom() override { return random_(); }
 
-  void Post(Task task) override {
-    tasks_.push_back(std::move(task));
-    ScheduleTurn();
-  }
-
-  void PostAtTurnEnd(Task task) override {
-    turn_end_tasks_.push_back(std::move(task));
-    ScheduleTurn();
-  }
+  void Post(Task task) override { tasks_.push_back(std::move(task)); }
+  void PostAtTurnEnd(Task task) override { turn_end_tasks_.push_back(std::move(task)); }
 
   TimerId ScheduleAt(TimePoint time, Task task) override {
     // A timer in the past is ordered after those already due, so a chain of them starves no other timer.
     time = std::max(time, turn_time_);
     timers_.emplace(std::pair(time, ++last_timer_), std::move(task));
     timer_times_.emplace(last_timer_, time);
-    if (time < wakeup_time_) ScheduleTurn();
     return last_timer_;
   }
 
@@ -105,38 +70,51 @@ class AsioEventLoop final : public Reactor {
   }
 
   void Run() override {
-    const auto work_guard = asio::make_work_guard(context_);
-    context_.run();
-    context_.restart();
+    EpollEventLoop* const outer_loop = std::exchange(current_loop, this);
+    while (!is_stopping_.load(std::memory_order_acquire)) {
+      HandleEvents();
+      RunDueTimers();
+      for (int round = 0; round < kMaxTaskRoundCount && !tasks_.empty(); ++round) RunTasks(tasks_);
+      RunTasks(turn_end_tasks_);
+    }
+    is_stopping_ = false;
+    current_loop = outer_loop;
   }
 
-  void Stop() override { context_.stop(); }
+  void Stop() override {
+    is_stopping_ = true;
+    eventfd_write(wakeup_event_.get(), 1);
+  }
+
   void PostFromAnyThread(Task task) override {
-    if (context_.get_executor().running_in_this_thread()) return Post(std::move(task));
-    asio::post(context_, std::move(task));
+    if (current_loop == this) return Post(std::move(task));
+    std::unique_lock lock(remote_mutex_);
+    remote_tasks_.push_back(std::move(task));
+    const bool is_first = remote_tasks_.size() == 1;
+    lock.unlock();
+    if (is_first) eventfd_write(wakeup_event_.get(), 1);
   }
 
   void RunInBackground(absl::AnyInvocable<Task()> work) override {
     if (!background_pool_) background_pool_.emplace(kBackgroundThreadCount);
-    asio::post(*background_pool_, [this, work = std::move(work)]() mutable { PostFromAnyThread(work()); });
+    boost::asio::post(*background_pool_,
+                      [this, work = std::move(work)]() mutable { PostFromAnyThread(work()); });
   }
 
-  Result<std::unique_ptr<DescriptorWatch>> CreateWatch(
-      FileDescriptor descriptor, absl::AnyInvocable<void(Readiness)> on_ready) override {
-    auto state =
-        std::make_shared<AsioWatch::State>(asio::posix::stream_descriptor(context_), std::move(on_ready));
-    boost::system::error_code error;
-    state->descriptor.assign(descriptor.get(), error);
-    if (error) return MakeSystemError(error.value(), "cannot watch a descriptor");
-    descriptor.Release();
-    return std::make_unique<AsioWatch>(std::move(state));
+  Result<std::unique_ptr<DescriptorWatch>> CreateWatch(FileDescriptor descriptor,
+                                                       ReadinessHandler on_ready) override {
+    epoll_event event{.events = EPOLLONESHOT, .data = {.u64 = ++last_watch_id_}};
+    if (epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor.get(), &event) != 0) {
+      return MakeSystemError(errno, "cannot watch a descriptor");
+    }
+    return std::make_unique<Watch>(*this, last_watch_id_, std::move(descriptor), std::move(on_ready));
   }
 
   void WatchDescriptor(int descriptor, Task on_readable) override {
     auto watch = CreateWatch(FileDescriptor(fcntl(descriptor, F_DUPFD_CLOEXEC, 0)),
                              [on_readable = std::move(on_readable)](Readiness) mutable { on_readable(); });
     FAIRFS_CHECK(watch.has_value());
-    watches_.emplace_back(std::move(*watch))->SetInterest(Readiness::kReadable, true);
+    owned_watches_.emplace_back(std::move(*watch))->SetInterest(Readiness::kReadable, true);
   }
 
   std::unique_ptr<Transport> CreateTransport(const TransportOptions& options) override {
@@ -144,18 +122,87 @@ class AsioEventLoop final : public Reactor {
   }
 
  private:
-  void ScheduleTurn() {
-    if (!std::exchange(is_turn_scheduled_, true)) asio::post(context_, [this] { RunTurn(); });
+  class Watch final : public DescriptorWatch {
+   public:
+    Watch(EpollEventLoop& loop, uint64_t id, FileDescriptor descriptor, ReadinessHandler on_ready)
+        : loop_(loop),
+          id_(id),
+          descriptor_(std::move(descriptor)),
+          on_ready_(std::make_shared<ReadinessHandler>(std::move(on_ready))) {
+      loop_.watches_.emplace(id_, this);
+    }
+    ~Watch() override { ReleaseDescriptor(); }
+
+    int GetDescriptor() const override { return descriptor_.get(); }
+
+    FileDescriptor ReleaseDescriptor() override {
+      // Closing alone would leave the registration if a forked child still has the descriptor.
+      if (loop_.watches_.erase(id_) != 0)
+        epoll_ctl(loop_.epoll_.get(), EPOLL_CTL_DEL, descriptor_.get(), nullptr);
+      return std::move(descriptor_);
+    }
+
+    void SetInterest(Readiness readiness, bool is_interested) override {
+      const uint32_t events =
+          is_interested ? events_ | GetEventMask(readiness) : events_ & ~GetEventMask(readiness);
+      if (std::exchange(events_, events) == events) return;
+      // epoll reports errors even without interest; EPOLLONESHOT keeps that from repeating.
+      epoll_event event{.events = events == 0 ? EPOLLONESHOT : events, .data = {.u64 = id_}};
+      FAIRFS_CHECK(epoll_ctl(loop_.epoll_.get(), EPOLL_CTL_MOD, descriptor_.get(), &event) == 0);
+    }
+
+    void Notify(Readiness readiness) {
+      if ((events_ & GetEventMask(readiness)) == 0) return;
+      const auto on_ready = on_ready_;  // The handler may destroy this watch.
+      (*on_ready)(readiness);
+    }
+
+   private:
+    EpollEventLoop& loop_;
+    uint64_t id_;
+    FileDescriptor descriptor_;
+    std::shared_ptr<ReadinessHandler> on_ready_;
+    uint32_t events_ = 0;
+  };
+
+  static uint32_t GetEventMask(Readiness readiness) {
+    return readiness == Readiness::kReadable ? EPOLLIN : EPOLLOUT;
   }
 
-  void RunTurn() {
-    is_turn_scheduled_ = true;
-    RunDueTimers();
-    for (int round = 0; round < kMaxTaskRoundCount && !tasks_.empty(); ++round) RunTasks(tasks_);
-    RunTasks(turn_end_tasks_);
-    ArmWakeupTimer();
-    is_turn_scheduled_ = false;
-    if (!tasks_.empty() || !turn_end_tasks_.empty()) ScheduleTurn();
+  // Returns false if there is work already. A timerfd, unlike a timeout of epoll, has no timer slack and
+  // counts suspended time. Cancelling a timer leaves it armed, which costs at most one empty turn.
+  bool PrepareToBlock() {
+    if (!tasks_.empty() || !turn_end_tasks_.empty()) return false;
+    if (timers_.empty()) return true;
+    const TimePoint time = timers_.begin()->first.first;
+    const TimePoint now = GetTime();
+    if (time <= now) return false;
+    if (wakeup_time_ <= now || time < wakeup_time_) {
+      wakeup_time_ = time;
+      const Duration value = time.time_since_epoch();
+      const itimerspec setting{.it_value = {.tv_sec = value / 1s, .tv_nsec = (value % 1s).count()}};
+      FAIRFS_CHECK(timerfd_settime(wakeup_timer_.get(), TFD_TIMER_ABSTIME, &setting, nullptr) == 0);
+    }
+    return true;
+  }
+
+  void HandleEvents() {
+    std::array<epoll_event, kMaxEventCount> events;
+    const int count = epoll_wait(epoll_.get(), events.data(), kMaxEventCount, PrepareToBlock() ? -1 : 0);
+    for (int index = 0; index < count; ++index) {
+      const uint64_t id = events[index].data.u64;
+      if (id == 0) TakeRemoteTasks();
+      for (const Readiness readiness : {Readiness::kReadable, Readiness::kWritable}) {
+        if ((events[index].events & (GetEventMask(readiness) | EPOLLERR | EPOLLHUP)) == 0) continue;
+        if (const auto watch = watches_.find(id); watch != watches_.end()) watch->second->Notify(readiness);
+      }
+    }
+  }
+
+  void TakeRemoteTasks() {
+    const std::lock_guard lock(remote_mutex_);
+    std::ranges::move(remote_tasks_, std::back_inserter(tasks_));
+    remote_tasks_.clear();
   }
 
   void RunTasks(std::vector<Task>& tasks) {
@@ -176,37 +223,31 @@ class AsioEventLoop final : public Reactor {
     }
   }
 
-  // Asio waits on a timerfd, which has no timer slack. Cancelling a timer leaves it armed.
-  void ArmWakeupTimer() {
-    if (timers_.empty() || timers_.begin()->first.first >= wakeup_time_) return;
-    const TimePoint now = GetTime();
-    wakeup_time_ = std::clamp(timers_.begin()->first.first, now, now + 1h);
-    wakeup_timer_.expires_after(wakeup_time_ - now);
-    wakeup_timer_.async_wait([this](boost::system::error_code error) {
-      if (error) return;
-      wakeup_time_ = TimePoint::max();
-      if (!is_turn_scheduled_) RunTurn();
-    });
-  }
+  static inline thread_local EpollEventLoop* current_loop = nullptr;
 
-  asio::io_context context_{1};
-  asio::steady_timer wakeup_timer_{context_};
-  TimePoint wakeup_time_ = TimePoint::max();
-  std::optional<asio::thread_pool> background_pool_;
-  absl::BitGen random_;
-  std::vector<std::unique_ptr<DescriptorWatch>> watches_;
+  FileDescriptor epoll_{epoll_create1(EPOLL_CLOEXEC)};
+  FileDescriptor wakeup_event_{eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)};
+  FileDescriptor wakeup_timer_{timerfd_create(CLOCK_BOOTTIME, TFD_NONBLOCK | TFD_CLOEXEC)};
+  TimePoint wakeup_time_;
   TimePoint turn_time_;
+  absl::BitGen random_;
+  uint64_t last_watch_id_ = 0;
+  absl::flat_hash_map<uint64_t, Watch*> watches_;  // Events name watches by id, which is never reused.
+  std::vector<std::unique_ptr<DescriptorWatch>> owned_watches_;
   TimerId last_timer_ = 0;
   absl::btree_map<std::pair<TimePoint, TimerId>, Task> timers_;
   absl::flat_hash_map<TimerId, TimePoint> timer_times_;
   std::vector<Task> tasks_;
   std::vector<Task> turn_end_tasks_;
   std::vector<Task> running_tasks_;
-  bool is_turn_scheduled_ = false;
+  std::optional<boost::asio::thread_pool> background_pool_;
+  std::atomic<bool> is_stopping_ = false;
+  std::mutex remote_mutex_;
+  std::vector<Task> remote_tasks_;  // Guarded by remote_mutex_.
 };
 
 }  // namespace
 
-std::unique_ptr<EventLoop> EventLoop::Create() { return std::make_unique<AsioEventLoop>(); }
+std::unique_ptr<EventLoop> EventLoop::Create() { return std::make_unique<EpollEventLoop>(); }
 
 }  // namespace fairfs

@@ -7,6 +7,7 @@
 namespace fairfs {
 
 enum class Readiness : uint8_t { kReadable, kWritable };
+using ReadinessHandler = absl::AnyInvocable<void(Readiness)>;
 
 // Owns a descriptor and reports its readiness, level-triggered, at most once in each direction for each
 // turn of the loop. May be destroyed inside its own callback.
@@ -23,8 +24,8 @@ class DescriptorWatch {
 
 class Reactor : public EventLoop {
  public:
-  virtual Result<std::unique_ptr<DescriptorWatch>> CreateWatch(
-      FileDescriptor descriptor, absl::AnyInvocable<void(Readiness)> on_ready) = 0;
+  virtual Result<std::unique_ptr<DescriptorWatch>> CreateWatch(FileDescriptor descriptor,
+                                                               ReadinessHandler on_ready) = 0;
   // Runs `task` after the other work of this turn, before the loop waits again.
   virtual void PostAtTurnEnd(Task task) = 0;
   // Runs `work` on a background thread, and then runs the task that it returns on the loop.
