@@ -1,0 +1,1 @@
+fairfs_add_component(client DEPENDS fairfs_protocol fairfs_rpc)

@@ -1,0 +1,100 @@
+// The client's protocol logic. It is single-threaded and performs no I/O of its own.
+//
+// Every operation retries until its timeout. It then fails with a retryable error only if no attempt can
+// have taken effect, and otherwise with kOutcomeUnknown. A callback never runs before the call returns.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "client/metadata_client.h"
+#include "fairfs/client.h"
+#include "protocol/metadata_messages.h"
+
+namespace fairfs {
+
+struct ClientCoreOptions {
+  std::vector<Address> metadata_addresses;
+  Duration timeout = 5min;
+  // Hands the caller's memory to the transport in place of a copy. Valid only for a transport that drops a
+  // payload before the call completes and that implements Transport::DetachPayloads.
+  bool is_zero_copy = false;
+};
+
+// An open regular file. Buffers must stay valid until the callback runs, and are not touched afterwards.
+// The owner must call Close; operations keep the handle alive.
+class FileHandle {
+ public:
+  virtual ~FileHandle() = default;
+
+  // As of the open.
+  virtual const FileAttributes& GetAttributes() const = 0;
+  virtual bool IsCreated() const = 0;
+  virtual FileStatistics GetStatistics() const = 0;
+
+  // Returns the number of bytes read, which is less than `data.size()` only at the end of the file.
+  virtual void Read(uint64_t offset, std::span<char> data, const CallOptions& options,
+                    Callback<size_t> done) = 0;
+  virtual void ReadList(std::span<const ReadExtent> extents, const CallOptions& options,
+                        Callback<std::vector<size_t>> done) = 0;
+  virtual void Write(uint64_t offset, std::span<const char> data, const CallOptions& options,
+                     Callback<void> done) = 0;
+  virtual void WriteList(std::span<const WriteExtent> extents, const CallOptions& options,
+                         Callback<void> done) = 0;
+  // Writes at the end of the file under a LockKind::kAppend lock, and returns the offset.
+  virtual void Append(std::span<const char> data, const CallOptions& options, Callback<uint64_t> done) = 0;
+
+  // Returns the attributes with an exact size.
+  virtual void Stat(const CallOptions& options, Callback<FileAttributes> done) = 0;
+  // With `grow_only` the file never shrinks, as for fallocate.
+  virtual void Truncate(uint64_t size, bool grow_only, const CallOptions& options,
+                        Callback<FileAttributes> done) = 0;
+  // Waits for earlier writes, returns any write-behind error, and records the size and modification time.
+  virtual void Sync(const CallOptions& options, Callback<void> done) = 0;
+
+  // A conflict gives kWouldBlock unless `wait` is set.
+  virtual void SetLock(const FileLock& lock, bool wait, const CallOptions& options, Callback<void> done) = 0;
+  virtual void TestLock(const FileLock& lock, const CallOptions& options,
+                        Callback<std::optional<FileLock>> done) = 0;
+
+  // Does what Sync does and releases the handle, but not the locks that were set through it.
+  virtual void Close(const CallOptions& options, Callback<void> done) = 0;
+};
+
+struct ClientContext;
+
+// In each request the caller sets `context.credentials` and `context.job`; the core sets `context.id`.
+class ClientCore {
+ public:
+  ClientCore(Executor& executor, Transport& transport, ClientCoreOptions options);
+  ~ClientCore();
+
+  // Sends any request of protocol/metadata_messages.h other than those that have a method here or in
+  // FileHandle. Sizes in the reply are lower bounds unless `is_size_exact` is set; see ResolveSize.
+  template <typename Request>
+  void CallMetadata(Request request, const CallOptions& options, Callback<typename Request::Reply> done) {
+    MetadataClient& metadata = GetMetadataClient();
+    metadata.Call(std::move(request), metadata.MakeDeadline(options), std::move(done));
+  }
+
+  // See OpenOptions for `write_behind_bytes`.
+  void Open(OpenRequest request, uint64_t write_behind_bytes, const CallOptions& options,
+            Callback<std::shared_ptr<FileHandle>> done);
+  // Returns the attributes with a size that includes every acknowledged write.
+  void Stat(StatRequest request, const CallOptions& options, Callback<FileAttributes> done);
+  // Returns `attributes` with such a size, asking the storage servers if necessary.
+  void ResolveSize(const RequestContext& caller, const FileAttributes& attributes, const CallOptions& options,
+                   Callback<FileAttributes> done);
+  void Truncate(TruncateRequest request, const CallOptions& options, Callback<FileAttributes> done);
+
+  // Ends the session, which releases all handles and locks. No operation may be started afterwards.
+  void CloseSession(const CallOptions& options, Callback<void> done);
+
+ private:
+  MetadataClient& GetMetadataClient();
+
+  std::unique_ptr<ClientContext> context_;
+};
+
+}  // namespace fairfs

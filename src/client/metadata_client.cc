@@ -1,0 +1,84 @@
+#include "client/metadata_client.h"
+
+namespace fairfs {
+namespace {
+
+// Detects a silent leader. A slow one merely receives the request again.
+constexpr Duration kAttemptTimeout = 1500ms;
+
+}  // namespace
+
+MetadataClient::MetadataClient(Executor& executor, Transport& transport, std::vector<Address> addresses,
+                               Duration default_timeout)
+    : executor_(executor),
+      leader_(transport, std::move(addresses)),
+      default_timeout_(default_timeout),
+      client_id_{executor.GenerateRandom()} {}
+
+Deadline MetadataClient::MakeDeadline(const CallOptions& options) const {
+  const TimePoint now = executor_.GetTime();
+  const Duration timeout = std::max(options.timeout.value_or(default_timeout_), Duration::zero());
+  return {timeout >= TimePoint::max() - now ? TimePoint::max() : now + timeout, options.cancellation};
+}
+
+void MetadataClient::StartCall(std::unique_ptr<PendingCall> call) {
+  call->start_time = executor_.GetTime();
+  calls_.emplace(++last_call_id_, std::move(call));
+  SendAttempt(last_call_id_);
+  ScheduleDeadlineCheck();
+}
+
+void MetadataClient::SendAttempt(uint64_t call_id) {
+  const auto entry = calls_.find(call_id);
+  if (entry == calls_.end() || entry->second->deadline.HasPassed(executor_.GetTime())) return;
+  entry->second->is_in_flight = true;
+  entry->second->Send(*this, call_id, kAttemptTimeout);
+}
+
+void MetadataClient::HandleFailure(uint64_t call_id, Error error) {
+  const auto entry = calls_.find(call_id);
+  if (entry == calls_.end()) return;
+  if (ClassifyError(error.code) == ErrorClass::kPermanent || error.code == ErrorCode::kWouldBlock) {
+    return RemoveCall(call_id)->Fail(std::move(error));
+  }
+  PendingCall& call = *entry->second;
+  call.is_in_flight = false;
+  if (call.sequence != 0 && error.code == ErrorCode::kOutcomeUnknown) call.may_have_taken_effect = true;
+  call.last_failure = error.code == ErrorCode::kNotLeader ? "no leader" : std::move(error.message);
+  executor_.ScheduleAfter(ComputeBackoff(executor_, call.failure_count++),
+                          [this, call_id] { SendAttempt(call_id); });
+}
+
+std::unique_ptr<MetadataClient::PendingCall> MetadataClient::RemoveCall(uint64_t call_id) {
+  auto node = calls_.extract(call_id);
+  if (node.empty()) return nullptr;
+  if (node.mapped()->sequence != 0) sequences_.Complete(node.mapped()->sequence);
+  return std::move(node.mapped());
+}
+
+void MetadataClient::ScheduleDeadlineCheck() {
+  if (is_check_scheduled_ || calls_.empty()) return;
+  is_check_scheduled_ = true;
+  executor_.ScheduleAfter(kDeadlineCheckInterval, [this] { CheckDeadlines(); });
+}
+
+void MetadataClient::CheckDeadlines() {
+  const TimePoint now = executor_.GetTime();
+  std::vector<uint64_t> expired_ids;
+  for (const auto& [call_id, call] : calls_) {
+    const bool is_too_old = call->may_have_taken_effect && now - call->start_time >= kMaxRetryAge;
+    if (is_too_old || call->deadline.HasPassed(now)) expired_ids.push_back(call_id);
+  }
+  for (const uint64_t call_id : expired_ids) {
+    const std::unique_ptr<PendingCall> call = RemoveCall(call_id);
+    const bool may_have_taken_effect =
+        call->may_have_taken_effect || (call->sequence != 0 && call->is_in_flight);
+    call->Fail(
+        call->deadline.MakeExpiryError(may_have_taken_effect, "metadata servers: " + call->last_failure)
+            .value());
+  }
+  is_check_scheduled_ = false;
+  ScheduleDeadlineCheck();
+}
+
+}  // namespace fairfs

@@ -1,0 +1,94 @@
+// Sends requests to the metadata leader, and retries them until their deadlines.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <memory>
+#include <vector>
+
+#include "client/deadline.h"
+#include "client/sequence_window.h"
+#include "protocol/leader_client.h"
+#include "protocol/metadata_context.h"
+
+namespace fairfs {
+
+class MetadataClient {
+ public:
+  MetadataClient(Executor& executor, Transport& transport, std::vector<Address> addresses,
+                 Duration default_timeout);
+
+  ClientId client_id() const { return client_id_; }
+  bool HasSession() const { return sequences_.next_sequence() > 1; }
+  // The `id.sequence` that the next mutation gets.
+  uint64_t GetNextSequence() const { return sequences_.next_sequence(); }
+  Deadline MakeDeadline(const CallOptions& options) const;
+
+  // Sets `request.context.id`. A mutation takes effect at most once, however often it is sent.
+  template <typename Request>
+  void Call(Request request, Deadline deadline, Callback<typename Request::Reply> done) {
+    auto call = std::make_unique<TypedCall<Request>>();
+    call->deadline = std::move(deadline);
+    call->sequence = Request::kIsMutation ? sequences_.Allocate() : 0;
+    call->request = std::move(request);
+    call->request.context.id = {client_id_, call->sequence, sequences_.completed_below()};
+    call->done = std::move(done);
+    StartCall(std::move(call));
+  }
+
+  // Makes one attempt.
+  template <typename Request>
+  void SendOnce(const Request& request, Duration timeout, Callback<typename Request::Reply> done) {
+    leader_.Send(request, timeout, std::move(done));
+  }
+
+ private:
+  struct PendingCall {
+    virtual ~PendingCall() = default;
+    virtual void Send(MetadataClient& client, uint64_t call_id, Duration timeout) = 0;
+    virtual void Fail(Error error) = 0;
+
+    Deadline deadline;
+    uint64_t sequence = 0;  // Zero unless the request is a mutation.
+    TimePoint start_time;
+    uint32_t failure_count = 0;
+    bool is_in_flight = false;
+    bool may_have_taken_effect = false;
+    std::string last_failure = "no reply";
+  };
+
+  template <typename Request>
+  struct TypedCall final : PendingCall {
+    void Send(MetadataClient& client, uint64_t call_id, Duration timeout) override {
+      client.leader_.Send(request, timeout, [&client, call_id](Result<typename Request::Reply> reply) {
+        if (!reply) return client.HandleFailure(call_id, std::move(reply.error()));
+        if (const auto call = client.RemoveCall(call_id)) {
+          static_cast<TypedCall&>(*call).done(std::move(reply));
+        }
+      });
+    }
+    void Fail(Error error) override { done(tl::unexpected(std::move(error))); }
+
+    Request request;
+    Callback<typename Request::Reply> done;
+  };
+
+  void StartCall(std::unique_ptr<PendingCall> call);
+  void SendAttempt(uint64_t call_id);
+  void HandleFailure(uint64_t call_id, Error error);
+  // Returns null if the call has already completed.
+  std::unique_ptr<PendingCall> RemoveCall(uint64_t call_id);
+  void ScheduleDeadlineCheck();
+  void CheckDeadlines();
+
+  Executor& executor_;
+  LeaderClient leader_;
+  const Duration default_timeout_;
+  const ClientId client_id_;
+  SequenceWindow sequences_;
+  uint64_t last_call_id_ = 0;
+  absl::btree_map<uint64_t, std::unique_ptr<PendingCall>> calls_;
+  bool is_check_scheduled_ = false;
+};
+
+}  // namespace fairfs
