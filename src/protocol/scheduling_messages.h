@@ -9,13 +9,12 @@
 
 namespace fairfs {
 
-// The service that the sender's job received from other disks since its previous note to this disk.
+// The service that the sender's job received through this client from all disks. The count is cumulative, so
+// a duplicated, reordered or forwarded note adds nothing at a disk that has seen a later one.
 struct ServiceNote {
-  ClientId client;        // Also the incarnation: a restarted client has a new id.
-  uint64_t sequence = 0;  // Increases with each note, so that a disk consumes a note at most once.
-  uint64_t cost = 0;
-  uint64_t reserved_cost = 0;  // The part of `cost` that was served under the job's reservation.
-  Duration age{};              // The time span that the note covers.
+  ClientId client;          // Also the incarnation: a restarted client has a new id.
+  uint64_t total_cost = 0;  // The sum of ServiceReceipt::cost.
+  Duration age{};           // The time span that `total_cost` covers.
 };
 
 struct RequestTag {
@@ -33,10 +32,9 @@ struct ServiceReceipt {
   bool is_admitted = true;
   Duration retry_delay{};
   uint64_t credit_bytes = 0;  // The bytes that this client may have in flight for the job on this disk.
-  uint64_t cost = 0;
-  bool is_reserved = false;
-  Duration queue_time{};  // From admission to dispatch.
-  Duration disk_time{};   // From dispatch to completion.
+  uint64_t cost = 0;          // Application bytes, or more for a seek-bound read.
+  Duration queue_time{};      // From admission to dispatch.
+  Duration disk_time{};       // From dispatch to completion.
 };
 
 struct JobSettings {
@@ -59,9 +57,20 @@ struct JobTable {
   std::vector<AccountSettings> accounts;
 };
 
+// The load of some jobs on one disk.
+struct LoadClass {
+  float time_fraction = 0;  // Of the disk's time.
+  float level = 0;          // The jobs' cluster-wide cost per second, divided by their weights.
+  // The number of disks that the jobs write to. Zero for reads, which placement cannot move.
+  uint32_t disk_count = 0;
+  bool is_backlogged = false;  // The jobs would use more of this disk.
+};
+
 // What placement knows about the load on a disk.
 struct DiskLoad {
   float utilization = 0;
+  float streaming_bytes_per_s = 0;  // Zero until the disk has measured it.
+  std::vector<LoadClass> classes;
 };
 
 }  // namespace fairfs

@@ -1,0 +1,83 @@
+// Adds up each job's service over all storage shards, as soft state and without a coordinator.
+#pragma once
+
+#include "protocol/cluster_map.h"
+#include "rpc/typed_rpc.h"
+#include "scheduler/fair_queue.h"
+
+namespace fairfs {
+
+struct GetUsageReply {
+  UsageList usage;
+};
+
+// Returns the sum over the receiver's subtree of height `level`, in which level 0 is the receiver alone.
+struct GetUsageRequest {
+  static constexpr MessageType kType = 300;
+  static constexpr Access kAccess = Access::kServerOnly;
+  using Reply = GetUsageReply;
+
+  uint32_t level = 0;
+};
+
+// Cluster-wide, averaged over about a second.
+struct JobStatistics {
+  JobId job;
+  double weight = 1;  // After the division of its account's weight.
+  double bytes_per_s = 0;
+  // Fractions of the cost that all jobs receive.
+  double delivered_share = 0;
+  double entitled_share = 0;
+  uint32_t disk_count = 0;
+};
+
+// One for each shard. The shards form a butterfly of radix 4: at each level a shard asks one member of each
+// of three sibling subtrees for that subtree's sum. Any member can answer, so a dead shard hides only its own
+// service. The cost is 3 log4(shard count) calls in each period. Not thread-safe.
+class CounterExchange {
+ public:
+  // Registers its handler and starts its timer. The arguments must outlive this object; `map` may change.
+  CounterExchange(Executor& executor, Transport& transport, Dispatcher& dispatcher, const ClusterMap& map,
+                  const SchedulerOptions& options = {});
+
+  // Sets this shard's address, as it appears in the cluster map.
+  void SetAddress(Address address);
+  // `queue` must outlive the executor's run.
+  void AddQueue(FairQueue& queue);
+  void SetJobTable(const JobTable& table) { weights_.SetTable(table); }
+  std::vector<JobStatistics> GetJobStatistics() const;
+
+ private:
+  // A sibling subtree: the shards with indexes in [begin, end).
+  struct Sibling {
+    size_t begin = 0;
+    size_t end = 0;
+    size_t peer_index = 0;  // The member to ask.
+    UsageList usage;
+    TimePoint reply_time;
+  };
+
+  void ScheduleRound();
+  void StartRound();
+  void UpdateTopology();
+  void PullLevel(uint32_t level);
+  UsageList SumLevelsBelow(size_t level) const;
+  void PublishUsage();
+
+  Executor& executor_;
+  Transport& transport_;
+  const ClusterMap& map_;
+  const SchedulerOptions options_;
+  Address address_;
+  std::vector<FairQueue*> queues_;
+  JobWeights weights_;
+  std::optional<uint64_t> map_version_;
+  std::vector<Address> shards_;
+  uint32_t disk_count_ = 1;
+  uint64_t topology_version_ = 0;
+  std::vector<std::vector<Sibling>> levels_;
+  UsageList local_usage_;
+  UsageList average_usage_;
+};
+
+}  // namespace fairfs

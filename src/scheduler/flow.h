@@ -1,0 +1,102 @@
+// The state of one job on one disk.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cmath>
+
+#include "protocol/scheduling_messages.h"
+#include "scheduler/job_weights.h"
+
+namespace fairfs {
+
+// A job's work that the disk could start now.
+struct Backlog {
+  TimePoint oldest_arrival_time;
+  // Of the request that the job would serve next.
+  WallTime ordering_key;
+  uint32_t fragment_count = 1;
+  // The work is only a few small reads. Such a job preempts others while it is under its share.
+  bool is_short = false;
+};
+
+// Returns the factor by which an exponential average with `time_constant` decays in `elapsed`.
+inline double ComputeDecay(Duration elapsed, Duration time_constant) {
+  return std::exp(-ConvertToSeconds(elapsed) / ConvertToSeconds(time_constant));
+}
+
+// Converts a job's local cost to cluster-wide cost. dmClock adds all the service since the previous request
+// to the next one; this class spreads it over the local service of the next few hundred milliseconds.
+class ServiceLedger {
+ public:
+  // Adds cluster-wide service, which includes this disk's. Keeps at most `max_unpaid_cost`.
+  void AddService(double cost, double max_unpaid_cost);
+  // Returns the cost in `note` that no earlier note of its client reported.
+  double ConsumeNote(const ServiceNote& note);
+  // Returns the cluster-wide cost to charge for `local_cost`, which is at least `local_cost`.
+  double PayFor(double local_cost);
+  void Decay(Duration elapsed);
+  // Returns the expected ratio of PayFor(local_cost) to `local_cost`.
+  double GetMultiplier(double local_cost) const;
+  // Discards the unpaid service, as if `multiplier` had held so far.
+  void ResetMultiplier(double multiplier) { unpaid_cost_ = multiplier * recent_local_cost_; }
+
+ private:
+  double unpaid_cost_ = 0;
+  double recent_local_cost_ = 0;
+  // The highest total_cost of each client. Replacing the older generation bounds the memory.
+  absl::flat_hash_map<ClientId, uint64_t> totals_;
+  absl::flat_hash_map<ClientId, uint64_t> older_totals_;
+};
+
+// Sums since the last refresh.
+struct FlowInterval {
+  double cost = 0;
+  double bytes = 0;
+  double read_seconds = 0;
+  double write_seconds = 0;
+  double note_cost = 0;
+  Duration backlog_time{};
+};
+
+struct Flow {
+  JobId job;
+  JobShare share;
+  std::optional<Backlog> backlog;
+  TimePoint backlog_time;   // Since when `backlog` has been present and not counted in `interval`.
+  TimePoint start_time;     // The first activity after a long idle period.
+  TimePoint active_time;    // The latest activity.
+  bool is_starting = true;  // The counters do not cover the job yet.
+
+  // dmClock's tags. The weight tag is cluster-wide cost per weight; the floor tag is local time per weight.
+  double weight_tag = 0;
+  double floor_tag = 0;
+  TimePoint reservation_tag;
+  TimePoint limit_tag;
+
+  ServiceLedger ledger;
+  double multiplier = 1;   // Cluster-wide cost per local cost.
+  JobUsage cluster_usage;  // The latest counters; `disk_count` is 0 without them.
+
+  FlowInterval interval;
+  // Exponential averages.
+  double cost_per_s = 0;
+  double bytes_per_s = 0;
+  double read_fraction = 0;
+  double write_fraction = 0;
+  double backlog_fraction = 0;
+  double cluster_cost_per_s = 0;
+  double slice_cost = 0;       // The local cost of one charge.
+  double cost_per_disk_s = 0;  // The local cost of one second of disk time.
+  double bytes_per_disk_s = 0;
+  // The fraction of the disk's time that the job gets if it is backlogged, and its slowly falling envelope.
+  double entitled_fraction = 1;
+  double admitted_fraction = 0;
+  double tag_per_s = 0;  // The rate of `weight_tag` at `entitled_fraction`.
+
+  // Returns the flow's weight in the competition for disk time.
+  double GetTimeWeight() const { return share.weight / (multiplier * cost_per_disk_s); }
+  bool IsMostlyBacklogged() const { return backlog_fraction > 0.7; }
+};
+
+}  // namespace fairfs

@@ -1,0 +1,27 @@
+// The per-job counters that storage shards add up.
+#pragma once
+
+#include <vector>
+
+#include "common/ids.h"
+
+namespace fairfs {
+
+// The recent rates of one job on some set of disks. Each copy of a write counts half.
+struct JobUsage {
+  JobId job;
+  float cost_per_s = 0;
+  float bytes_per_s = 0;
+  // What the disks at which the job is backlogged owe it, plus what it uses at the others.
+  float entitled_cost_per_s = 0;
+  uint32_t disk_count = 0;  // The disks at which the job is active.
+};
+
+// In increasing order of job id.
+using UsageList = std::vector<JobUsage>;
+
+UsageList MergeUsage(const UsageList& left, const UsageList& right);
+// Returns nullptr if `list` has no entry for `job`.
+const JobUsage* FindUsage(const UsageList& list, JobId job);
+
+}  // namespace fairfs

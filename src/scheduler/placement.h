@@ -1,0 +1,44 @@
+// Chooses the disks of a segment. Pure functions; docs/fairness.md describes the algorithm.
+#pragma once
+
+#include <span>
+
+#include "common/result.h"
+#include "protocol/cluster_map.h"
+#include "protocol/layout.h"
+#include "protocol/scheduling_messages.h"
+
+namespace fairfs {
+
+// From a disk's latest DiskReport.
+struct DiskStatus {
+  std::optional<uint64_t> free_bytes;  // Absent until the first report; the disk then counts as empty.
+  DiskLoad load;
+};
+
+struct PlacementRequest {
+  LayoutPolicy policy;
+  uint64_t segment_index = 0;
+  // The same for all segments of a file, such as its id. Consecutive values spread files evenly.
+  uint64_t file_seed = 0;
+  bool is_load_aware = true;  // SchedulerOptions::is_placement_enabled.
+};
+
+// The caller finds or creates a group with these two members.
+struct WeightedPair {
+  DiskId primary;
+  DiskId secondary;
+  uint16_t weight = 1;
+};
+
+// Returns distinct pairs of placeable disks in different failure domains; exactly one for segment 0. Two
+// disks always have the same primary. `statuses` is indexed by disk id and may be shorter than `map.disks`.
+// Fails with kNoSpace if no such pair has free space, kInvalidArgument if `policy.servers` can never hold two
+// copies, and otherwise with kUnavailable.
+Result<std::vector<WeightedPair>> PlaceSegment(const ClusterMap& map, std::span<const DiskStatus> statuses,
+                                               const PlacementRequest& request);
+
+// Returns the segment size of a new file: a power of two, about 16 MiB for each pair.
+uint64_t ChooseSegmentSize(const ClusterMap& map, const LayoutPolicy& policy);
+
+}  // namespace fairfs
