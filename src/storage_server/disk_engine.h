@@ -3,19 +3,22 @@
 
 #include <absl/container/btree_map.h>
 
+#include <map>
+
 #include "replication/replica_storage.h"
-#include "storage_server/engine_options.h"
+#include "scheduler/fair_queue.h"
+#include "storage_server/disk_reader.h"
+#include "storage_server/disk_writer.h"
 
 namespace fairfs {
 
-class FairQueue;
-
+// The fair queue chooses a job for each slice. The job's WriteQueue and ReadQueue choose among its requests,
+// DiskWriter and DiskReader submit them, and DevicePipeline decides when. Not thread-safe.
 class DiskEngine final : public ReplicaStorage, public StoreScheduler {
  public:
   // Calls `store.Start`. The arguments must outlive the engine.
   DiskEngine(Executor& executor, BlockDevice& device, Store& store, FairQueue& fair_queue,
              const DiskEngineOptions& options = {});
-  ~DiskEngine() override;
 
   // Jobs that have been idle for ten minutes are removed.
   absl::btree_map<JobId, JobCounters> GetJobCounters() const;
@@ -35,6 +38,34 @@ class DiskEngine final : public ReplicaStorage, public StoreScheduler {
   void ScheduleAppend(JobId job, uint64_t size, Task append) override;
   void InvalidateRange(DiskRange range) override;
   void NotifyLogChanged() override;
+
+ private:
+  JobState& GetJob(JobId id);
+  // Tells the fair queue whether the job has work that can be served.
+  void UpdateBacklog(JobState& job);
+  bool HasOnlyShortReads(const JobState& job) const;
+  // Dispatches after the current task, so that requests which arrive together are sorted and merged.
+  void RequestDispatch();
+  void Dispatch();
+  // Submits the next operation. If there is none, returns the time to try again, or TimePoint::max().
+  std::optional<TimePoint> SubmitNextOperation();
+  bool ChooseReading(JobState& job);
+  void ServeJob(JobState& job);
+  void SetTimer(TimePoint time);
+  void RemoveIdleState();
+
+  Executor& executor_;
+  Store& store_;
+  FairQueue& fair_queue_;
+  const DiskEngineOptions options_;
+  std::map<JobId, JobState> jobs_;
+  DevicePipeline pipeline_;
+  DiskWriter writer_;
+  DiskReader reader_;
+  bool is_dispatch_posted_ = false;
+  bool is_log_changed_ = false;
+  TimerId timer_ = 0;
+  TimePoint timer_time_ = TimePoint::max();
 };
 
 }  // namespace fairfs

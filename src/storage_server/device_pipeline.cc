@@ -1,0 +1,104 @@
+#include "storage_server/device_pipeline.h"
+
+#include <algorithm>
+
+namespace fairfs {
+namespace {
+
+constexpr size_t kMaxQueueDepth = 128;
+constexpr Duration kMinLeadTime = 150us;
+constexpr Duration kMaxLeadTime = 2ms;
+constexpr uint64_t kMinSliceLength = 64 * kKiB;
+constexpr uint64_t kMaxSliceLength = kMiB;
+constexpr double kSampleWeight = 1.0 / 32;
+// A gap of at least this size is taken to cost a whole seek.
+constexpr uint64_t kSeekDistance = 2 * kMiB;
+
+// Averages the first samples equally and later ones exponentially.
+void AddSample(double sample, double& average, uint64_t& sample_count) {
+  average += (sample - average) * std::max(kSampleWeight, 1.0 / static_cast<double>(++sample_count));
+  average = std::max(average, 0.0);
+}
+
+}  // namespace
+
+TimePoint DevicePipeline::GetSubmitTime() const {
+  if (operations_.empty()) return TimePoint::min();
+  const Operation& current = operations_.begin()->second;
+  const Duration lead_time = std::min(kMinLeadTime + 3 * timer_lateness_, kMaxLeadTime);
+  // The current operation may overrun its prediction by any amount, so only it counts as elapsing.
+  if (operations_.size() >= kMaxQueueDepth || predicted_time_ - current.predicted_time >= lead_time) {
+    return TimePoint::max();
+  }
+  return std::max(current.submit_time, last_completion_time_) + predicted_time_ - lead_time;
+}
+
+void DevicePipeline::RecordTimerLateness(Duration lateness) {
+  timer_lateness_ += (std::min(lateness, kMaxLeadTime) - timer_lateness_) / 64;
+}
+
+Duration DevicePipeline::BeginOperation(Kind kind, DiskRange range) {
+  Operation operation{.kind = kind, .submit_time = executor_.GetTime()};
+  if (kind == Kind::kFlush) {
+    operation.predicted_time = GetFlushTime();
+    ++counters_.flush_count;
+  } else {
+    operation.length = range.length;
+    operation.gap = range.address - head_address_;
+    head_address_ = range.address + range.length;
+    const double gap_seconds =
+        std::min(seek_seconds_, static_cast<double>(operation.gap) * GetSecondsPerByte());
+    operation.predicted_time =
+        ConvertFromSeconds(gap_seconds + static_cast<double>(range.length) * GetSecondsPerByte());
+    ++(kind == Kind::kRead ? counters_.device_read_count : counters_.device_write_count);
+    (kind == Kind::kRead ? counters_.device_read_bytes : counters_.device_write_bytes) += range.length;
+    counters_.seek_count += operation.gap != 0 ? 1 : 0;
+  }
+  predicted_time_ += operation.predicted_time;
+  operations_.emplace(next_id_++, operation);
+  return operation.predicted_time;
+}
+
+Duration DevicePipeline::EndOperation(OperationId id) {
+  const auto entry = operations_.find(id);
+  FAIRFS_CHECK(entry != operations_.end());
+  const Operation operation = entry->second;
+  operations_.erase(entry);
+  predicted_time_ -= operation.predicted_time;
+
+  const TimePoint now = executor_.GetTime();
+  const Duration service_time = now - std::max(operation.submit_time, last_completion_time_);
+  last_completion_time_ = now;
+  counters_.busy_time += service_time;
+  // One pause of the process must not distort the averages for long.
+  LearnFromOperation(operation,
+                     ConvertToSeconds(std::min(service_time, 4 * operation.predicted_time + 10ms)));
+  return service_time;
+}
+
+void DevicePipeline::LearnFromOperation(const Operation& operation, double seconds) {
+  const auto length = static_cast<double>(operation.length);
+  if (operation.kind == Kind::kFlush) {
+    AddSample(seconds, flush_seconds_, flush_sample_count_);
+  } else if (operation.gap == 0) {
+    transfer_seconds_ += (seconds - transfer_seconds_) * kSampleWeight;
+    transfer_bytes_ += (length - transfer_bytes_) * kSampleWeight;
+  } else if (operation.gap >= kSeekDistance) {
+    AddSample(seconds - length * GetSecondsPerByte(), seek_seconds_, seek_sample_count_);
+  }
+}
+
+Duration DevicePipeline::GetStallTime() const {
+  return operations_.empty() ? Duration{} : executor_.GetTime() - operations_.begin()->second.submit_time;
+}
+
+uint64_t DevicePipeline::GetTransferBytes(Duration duration) const {
+  return static_cast<uint64_t>(ConvertToSeconds(duration) / std::max(GetSecondsPerByte(), 1e-12));
+}
+
+uint64_t DevicePipeline::GetSliceLength(Duration slice_time) const {
+  return AlignDown(std::clamp(GetTransferBytes(slice_time), kMinSliceLength, kMaxSliceLength),
+                   BlockDevice::kBlockSize);
+}
+
+}  // namespace fairfs

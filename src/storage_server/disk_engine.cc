@@ -1,0 +1,248 @@
+#include "storage_server/disk_engine.h"
+
+namespace fairfs {
+namespace {
+
+constexpr Duration kExpiryInterval = 500ms;
+constexpr Duration kJobTimeout = 10min;
+// A record without data still takes log space and CPU time.
+constexpr uint64_t kMinWriteSize = 512;
+// A job that reads and writes changes direction after this many seek times.
+constexpr int kDirectionSeekCount = 8;
+// A backlog of reads within these bounds may preempt a turn and overtake an open commit.
+constexpr size_t kMaxShortReadCount = 4;
+constexpr uint64_t kMaxShortReadBytes = 160 * kKiB;
+
+DiskEngineOptions ResolveOptions(DiskEngineOptions options) {
+  if (options.is_in_place_baseline) {
+    options.is_sorting_enabled = options.is_merging_enabled = options.is_read_ahead_enabled = false;
+    options.waiting_mode = WaitingMode::kNone;
+  }
+  return options;
+}
+
+}  // namespace
+
+DiskEngine::DiskEngine(Executor& executor, BlockDevice& device, Store& store, FairQueue& fair_queue,
+                       const DiskEngineOptions& options)
+    : executor_(executor),
+      store_(store),
+      fair_queue_(fair_queue),
+      options_(ResolveOptions(options)),
+      pipeline_(executor),
+      writer_(executor, device, store, pipeline_, options_, [this] { RequestDispatch(); }),
+      reader_(executor, device, store, pipeline_, options_, [this] { RequestDispatch(); }) {
+  executor_.SchedulePeriodically(kExpiryInterval, [this] { RemoveIdleState(); });
+  fair_queue_.SetWakeCallback([this] { RequestDispatch(); });
+  store_.Start(*this);
+}
+
+absl::btree_map<JobId, JobCounters> DiskEngine::GetJobCounters() const {
+  absl::btree_map<JobId, JobCounters> counters;
+  for (const auto& [id, job] : jobs_) counters.emplace(id, job.counters);
+  return counters;
+}
+
+DiskCounters DiskEngine::GetDiskCounters() const {
+  DiskCounters counters = pipeline_.counters();
+  counters.pending_request_count = writer_.GetPendingCount();
+  reader_.AddCounters(counters);
+  return counters;
+}
+
+Duration DiskEngine::GetStallTime() const { return pipeline_.GetStallTime(); }
+
+Store& DiskEngine::GetStore() { return store_; }
+
+void DiskEngine::SubmitWrite(const RequestTag& tag, bool is_replica, Record record, Buffer payload,
+                             Callback<ServiceReceipt> done) {
+  auto write = std::make_unique<QueuedWrite>();
+  write->ordering_key = tag.ordering_key;
+  write->fragment_count = tag.fragment_count;
+  write->is_replica = is_replica;
+  write->arrival_time = executor_.GetTime();
+  write->size = std::max(payload.size(), kMinWriteSize);
+  write->record = std::move(record);
+  write->payload = std::move(payload);
+  write->done = std::move(done);
+  fair_queue_.ConsumeNote(tag);
+  JobState& job = GetJob(tag.job);
+  writer_.Submit(job, std::move(write));
+  UpdateBacklog(job);
+  RequestDispatch();
+}
+
+void DiskEngine::SubmitRead(const RequestTag& tag, ReadPlan plan, uint64_t replica_run_size,
+                            Callback<ServedRead> done) {
+  fair_queue_.ConsumeNote(tag);
+  JobState& job = GetJob(tag.job);
+  reader_.SubmitRead(job, tag, std::move(plan), replica_run_size, std::move(done));
+  UpdateBacklog(job);
+  RequestDispatch();
+}
+
+void DiskEngine::FenceGroup(GroupId group, Task done) {
+  for (auto& [id, job] : jobs_) {
+    if (job.writes.empty()) continue;
+    writer_.CancelGroup(job, group);
+    UpdateBacklog(job);
+  }
+  writer_.WaitForAppends(std::move(done));
+  // A cancelled record may have been the one that waited for the cleaner.
+  NotifyLogChanged();
+}
+
+void DiskEngine::SetReplicaIndex(GroupId group, std::optional<uint32_t> index) {
+  reader_.read_ahead().SetReplicaIndex(group, index);
+}
+
+void DiskEngine::ScheduleRead(JobId job_id, DiskRange range, Callback<Buffer> done) {
+  JobState& job = GetJob(job_id);
+  reader_.SubmitRawRead(job, range, std::move(done));
+  UpdateBacklog(job);
+  RequestDispatch();
+}
+
+void DiskEngine::ScheduleAppend(JobId job_id, uint64_t size, Task append) {
+  auto write = std::make_unique<QueuedWrite>();
+  write->ordering_key = executor_.GetWallTime();
+  write->arrival_time = executor_.GetTime();
+  write->size = std::max(size, kMinWriteSize);
+  write->append = std::move(append);
+  JobState& job = GetJob(job_id);
+  writer_.Submit(job, std::move(write));
+  UpdateBacklog(job);
+  RequestDispatch();
+}
+
+void DiskEngine::InvalidateRange(DiskRange range) { reader_.cache().Invalidate(range); }
+
+void DiskEngine::NotifyLogChanged() {
+  is_log_changed_ = true;
+  RequestDispatch();
+}
+
+JobState& DiskEngine::GetJob(JobId id) {
+  JobState& job = jobs_[id];
+  job.id = id;
+  job.submit_time = executor_.GetTime();
+  return job;
+}
+
+void DiskEngine::UpdateBacklog(JobState& job) {
+  std::optional<Backlog> backlog;
+  if (job.reads.HasChunks()) {
+    // Read-ahead alone has no age: nothing waits for it.
+    backlog = {.oldest_arrival_time = executor_.GetTime(), .is_short = HasOnlyShortReads(job)};
+    if (const Chunk* chunk = job.reads.GetOldestDemand(); chunk != nullptr && !chunk->waiters.empty()) {
+      backlog->oldest_arrival_time = job.reads.GetOldestDemandTime();
+      backlog->ordering_key = chunk->waiters.front()->ordering_key;
+      backlog->fragment_count = chunk->waiters.front()->fragment_count;
+    }
+  }
+  if (writer_.CanServe(job) &&
+      (!backlog || job.writes.GetOldestArrivalTime() <= backlog->oldest_arrival_time)) {
+    const QueuedWrite& write = job.writes.GetLowestKeyWrite();
+    backlog = {job.writes.GetOldestArrivalTime(), write.ordering_key, write.fragment_count};
+  }
+  if (backlog || job.is_backlogged) fair_queue_.SetBacklog(job.id, backlog);
+  job.is_backlogged = backlog.has_value();
+}
+
+bool DiskEngine::HasOnlyShortReads(const JobState& job) const {
+  return job.writes.empty() && job.reads.size() <= kMaxShortReadCount &&
+         job.reads.queued_bytes() <= kMaxShortReadBytes;
+}
+
+std::optional<TimePoint> DiskEngine::SubmitNextOperation() {
+  const Pick pick = fair_queue_.PickNext();
+  if (!pick.job) {
+    const TimePoint commit_time = writer_.GetIdleCommitTime();
+    if (commit_time > executor_.GetTime()) return std::min(commit_time, pick.retry_time);
+    writer_.ContinueCommit();
+    return std::nullopt;
+  }
+
+  JobState& job = jobs_.at(*pick.job);
+  job.turn_reason = pick.reason;
+  const bool is_reading = ChooseReading(job);
+  if (!is_reading && !writer_.CanServe(job)) {
+    UpdateBacklog(job);  // Another job has read its chunks, or its read-ahead has expired.
+  } else if (is_reading ? writer_.MustCommitBeforeRead(HasOnlyShortReads(job)) : writer_.IsBehind()) {
+    writer_.ContinueCommit();
+  } else {
+    ServeJob(job);
+  }
+  return std::nullopt;
+}
+
+void DiskEngine::ServeJob(JobState& job) {
+  fair_queue_.SetDiskCosts({static_cast<double>(pipeline_.GetTransferBytes(1s)), pipeline_.GetSeekTime()});
+  const Service service = job.is_reading ? reader_.ServeJob(job) : writer_.ServeJob(job);
+  if (service.bytes != 0) {
+    job.direction_time += service.device_time;
+    const uint64_t cost = fair_queue_.Charge(job.id, !job.is_reading, service.bytes, service.device_time);
+    if (job.is_reading) {
+      job.last_read_cost = cost;
+      job.unreported_read_cost = std::min(job.unreported_read_cost + cost, options_.cache_bytes);
+    } else {
+      job.write_cost_per_byte = static_cast<double>(cost) / static_cast<double>(service.bytes);
+    }
+  }
+  UpdateBacklog(job);
+}
+
+void DiskEngine::RequestDispatch() {
+  if (std::exchange(is_dispatch_posted_, true)) return;
+  executor_.Post([this] {
+    is_dispatch_posted_ = false;
+    Dispatch();
+  });
+}
+
+void DiskEngine::Dispatch() {
+  if (std::exchange(is_log_changed_, false)) {
+    for (const JobId id : writer_.UnblockJobs()) UpdateBacklog(GetJob(id));
+  }
+  std::optional<TimePoint> wake_time;
+  while (!wake_time) {
+    const TimePoint submit_time = pipeline_.GetSubmitTime();
+    wake_time = submit_time > executor_.GetTime() ? submit_time : SubmitNextOperation();
+  }
+  SetTimer(*wake_time);
+}
+
+bool DiskEngine::ChooseReading(JobState& job) {
+  const bool has_reads = job.reads.HasChunks();
+  bool is_reading = has_reads;
+  if (has_reads && writer_.CanServe(job)) {
+    const bool is_turn_over = job.direction_time >= kDirectionSeekCount * pipeline_.GetSeekTime();
+    is_reading = job.IsSorted(options_) ? job.is_reading != is_turn_over
+                                        : job.reads.GetOldestDemandTime() < job.writes.GetOldestArrivalTime();
+  }
+  if (std::exchange(job.is_reading, is_reading) != is_reading) job.direction_time = {};
+  return is_reading;
+}
+
+void DiskEngine::SetTimer(TimePoint time) {
+  if (time == timer_time_) return;
+  executor_.CancelTimer(std::exchange(timer_, 0));
+  timer_time_ = time;
+  if (time == TimePoint::max()) return;
+  timer_ = executor_.ScheduleAt(time, [this] {
+    pipeline_.RecordTimerLateness(executor_.GetTime() - timer_time_);
+    timer_time_ = TimePoint::max();
+    Dispatch();
+  });
+}
+
+void DiskEngine::RemoveIdleState() {
+  reader_.read_ahead().ExpireRuns();
+  std::erase_if(jobs_, [now = executor_.GetTime()](const auto& entry) {
+    const JobState& job = entry.second;
+    return now - job.submit_time > kJobTimeout && job.reference_count == 0 && !job.is_backlogged &&
+           job.writes.empty();
+  });
+}
+
+}  // namespace fairfs

@@ -1,0 +1,321 @@
+#include "storage_server/disk_engine.h"
+
+#include <cstring>
+
+#include "common/test_support.h"
+#include "disk/memory_device.h"
+#include "storage_server/engine_fixture.h"
+
+namespace fairfs {
+namespace {
+
+constexpr JobId kWriterJob = MakeJobId("writer");
+constexpr JobId kReaderJob = MakeJobId("reader");
+constexpr ObjectId kObject{GroupId{0}, FileId{7}, 1};
+constexpr uint64_t kUnit = kMinStripeUnit;
+
+// Returns bytes that depend on their offset and on `salt`.
+Buffer BuildData(uint64_t offset, uint64_t length, uint64_t salt = 0) {
+  Buffer data = Buffer::Allocate(length);
+  for (uint64_t index = 0; index < length; ++index) {
+    const uint64_t position = offset + index;
+    data.data()[index] = static_cast<char>(position * 31 + (position >> 8) * 7 + (position >> 16) + salt);
+  }
+  return data;
+}
+
+class DiskEngineTest : public testing::Test {
+ protected:
+  void SetUp() override { Open({}); }
+
+  void Open(const DiskEngineOptions& options, const DiskModel& model = {}) {
+    disk_.reset();
+    memory_.reset();
+    executor_ = std::make_unique<ManualExecutor>();
+    memory_ = std::make_shared<MemoryDevice>(*executor_, kGiB);
+    disk_ = std::make_unique<EngineFixture>(*executor_, memory_, model, options);
+  }
+
+  DiskEngine& engine() { return disk_->engine(); }
+  RequestTag BuildTag(JobId job, uint32_t fragment_count = 1) {
+    return {job, executor_->GetWallTime(), fragment_count};
+  }
+
+  void StartWrite(const RequestTag& tag, const ObjectId& object, uint64_t offset, const Buffer& payload,
+                  Callback<ServiceReceipt> done) {
+    engine().SubmitWrite(tag, false, EngineFixture::BuildRecord(object, offset, payload, ++sequence_),
+                         payload, std::move(done));
+  }
+
+  // Writes `count` units, `stride` apart from `offset` on, and waits for them.
+  void WriteUnits(const ObjectId& object, uint64_t offset, uint64_t count, uint64_t stride = kUnit) {
+    uint64_t completed_count = 0;
+    for (uint64_t index = 0; index < count; ++index, offset += stride) {
+      StartWrite(BuildTag(kWriterJob), object, offset, BuildData(offset, kUnit), [&](auto receipt) {
+        EXPECT_OK(receipt);
+        ++completed_count;
+      });
+    }
+    ASSERT_TRUE(executor_->RunUntil([&] { return completed_count == count; }));
+  }
+
+  Result<ServedRead> Read(const ObjectId& object, uint64_t offset, uint64_t length, JobId job = kReaderJob,
+                          uint64_t replica_run_size = 0) {
+    return WaitForResult<ServedRead>(*executor_, [&](Callback<ServedRead> done) {
+      disk_->Read(BuildTag(job), object, offset, length, replica_run_size, std::move(done));
+    });
+  }
+
+  void ExpectData(const ObjectId& object, uint64_t offset, uint64_t length, uint64_t replica_run_size = 0) {
+    const Result<ServedRead> read = Read(object, offset, length, kReaderJob, replica_run_size);
+    ASSERT_OK(read);
+    EXPECT_TRUE(read->data.view() == BuildData(offset, length).view()) << "offset " << offset;
+  }
+
+  uint64_t GetAddress(const ObjectId& object, uint64_t offset) {
+    return engine().GetStore().PlanRead(object, offset, 1).value().extents.at(0).blocks.address;
+  }
+
+  std::unique_ptr<ManualExecutor> executor_;
+  std::shared_ptr<MemoryDevice> memory_;
+  std::unique_ptr<EngineFixture> disk_;
+  uint64_t sequence_ = 0;
+};
+
+TEST_F(DiskEngineTest, ConcurrentRandomRequestsMatchReferenceInEveryMode) {
+  constexpr uint64_t kFileSize = 4 * kMiB;
+  for (const DiskEngineOptions& options : std::vector<DiskEngineOptions>{
+           {},
+           {.is_in_place_baseline = true},
+           {.is_sorting_enabled = false, .is_merging_enabled = false, .waiting_mode = WaitingMode::kFixed},
+           {.cache_bytes = 256 * kKiB}}) {
+    Open(options);
+    memory_->SetMaxLatency(2ms);
+    std::mt19937_64 random(1);
+    std::string expected(kFileSize, '\0');
+    uint64_t pending_count = 0;
+    for (uint64_t round = 0; round < 30; ++round) {
+      for (int index = 0; index < 8; ++index, ++pending_count) {
+        const uint64_t length = 1 + random() % (index == 0 ? kMiB : 50'000);
+        const uint64_t offset = random() % (kFileSize - length);
+        const Buffer payload = BuildData(offset, length, round + index);
+        expected.replace(offset, length, payload.view());
+        StartWrite(BuildTag(JobId{random() % 3}), kObject, offset, payload, [&](auto receipt) {
+          EXPECT_OK(receipt);
+          --pending_count;
+        });
+      }
+      ASSERT_TRUE(executor_->RunUntil([&] { return pending_count == 0; }));
+      // Most reads continue their predecessor. They are still in flight during the next round's writes.
+      for (uint64_t index = 0, offset = 0; index < 16; ++index, ++pending_count) {
+        const uint64_t length = 1 + random() % 100'000;
+        if (random() % 8 == 0 || offset + length > kFileSize) offset = random() % (kFileSize - length);
+        disk_->Read(BuildTag(JobId{round % 3}), kObject, offset, length, 0,
+                    [&, snapshot = expected.substr(offset, length)](Result<ServedRead> read) {
+                      EXPECT_TRUE(read && read->data.view() == snapshot);
+                      --pending_count;
+                    });
+        offset += length;
+      }
+    }
+    ASSERT_TRUE(executor_->RunUntil([&] { return pending_count == 0; }));
+    EXPECT_EQ(engine().GetDiskCounters().pending_request_count, 0);
+    EXPECT_LE(engine().GetDiskCounters().cached_bytes, options.cache_bytes);
+  }
+}
+
+TEST_F(DiskEngineTest, QueuedWritesAreSortedMergedAndShareFlushes) {
+  WriteUnits(kObject, 100 * kMiB, 256);  // Lets the engine learn the disk.
+  const DiskCounters before = engine().GetDiskCounters();
+  WriteUnits(kObject, 31 * kUnit, 32, -kUnit);
+
+  for (uint64_t index = 1; index < 31; ++index) {
+    EXPECT_LT(GetAddress(kObject, (index - 1) * kUnit), GetAddress(kObject, index * kUnit));
+  }
+  const DiskCounters after = engine().GetDiskCounters();
+  EXPECT_LE(after.device_write_count - before.device_write_count, 12);
+  EXPECT_LE(after.flush_count - before.flush_count, 2);
+  EXPECT_EQ(engine().GetJobCounters().at(kWriterJob).write_bytes, (256 + 32) * kUnit);
+}
+
+TEST_F(DiskEngineTest, WideOperationsFollowTheirOrderingKey) {
+  WriteUnits(kObject, 100 * kMiB, 64);
+  uint64_t completed_count = 0;
+  for (uint64_t index = 0; index < 8; ++index) {
+    RequestTag tag = BuildTag(kWriterJob, /*fragment_count=*/16);
+    tag.ordering_key -= index * 1ms;
+    StartWrite(tag, kObject, index * kUnit, BuildData(0, kUnit), [&](auto) { ++completed_count; });
+  }
+  ASSERT_TRUE(executor_->RunUntil([&] { return completed_count == 8; }));
+  for (uint64_t index = 2; index < 8; ++index) {
+    EXPECT_LT(GetAddress(kObject, index * kUnit), GetAddress(kObject, (index - 1) * kUnit));
+  }
+}
+
+TEST_F(DiskEngineTest, LowOffsetsDoNotStarveAHighOffset) {
+  const Buffer payload = BuildData(0, kUnit);
+  uint64_t next_offset = 0;
+  std::function<void()> write_next = [&] {
+    StartWrite(BuildTag(kWriterJob), kObject, (next_offset += kUnit), payload, [&](auto) { write_next(); });
+  };
+  for (int rank = 0; rank < 200; ++rank) write_next();
+  EXPECT_OK(WaitForResult<ServiceReceipt>(
+      *executor_,
+      [&](auto done) { StartWrite(BuildTag(kWriterJob), kObject, kTiB, payload, std::move(done)); }, 700ms));
+}
+
+TEST_F(DiskEngineTest, SmallReadWaitsForOneSliceOfALargeBacklog) {
+  WriteUnits(kObject, 0, 256);
+  for (uint64_t index = 0; index < 32; ++index) {
+    StartWrite(BuildTag(kWriterJob), kObject, (100 + index) * kMiB, BuildData(0, kMiB), [](auto) {});
+  }
+  for (uint64_t index = 0; index < 5; ++index) {
+    executor_->RunFor(23ms);
+    const TimePoint start_time = executor_->GetTime();
+    ExpectData(kObject, index * kMiB, 4 * kKiB);
+    EXPECT_LT(executor_->GetTime() - start_time, DiskModel{}.seek_time + 3ms);
+  }
+  EXPECT_GT(engine().GetDiskCounters().pending_request_count, 0);
+}
+
+TEST_F(DiskEngineTest, LoneWriterIsNotDelayedByWaiting) {
+  for (uint64_t index = 0; index < 100; ++index) {
+    const TimePoint start_time = executor_->GetTime();
+    WriteUnits(kObject, index * kUnit, 1);
+    if (index > 0) {
+      EXPECT_LT(executor_->GetTime() - start_time, 1600us);
+    }
+  }
+}
+
+TEST_F(DiskEngineTest, BaselinePaysOneSeekForEachScatteredWrite) {
+  Open({.is_in_place_baseline = true});
+  const uint64_t seek_count = disk_->device().seek_count();
+  WriteUnits(kObject, 0, 50, kMiB);
+  EXPECT_NEAR(disk_->device().seek_count() - seek_count, 50, 1);
+  ExpectData(kObject, 49 * kMiB, kUnit);
+}
+
+TEST_F(DiskEngineTest, BadChecksumGivesCorruptAndIsNotCached) {
+  WriteUnits(kObject, 0, 1);
+  memory_->image()->Corrupt(GetAddress(kObject, 0) + 10);
+  EXPECT_ERROR(Read(kObject, 0, kUnit), ErrorCode::kCorrupt);
+  EXPECT_EQ(engine().GetDiskCounters().cached_bytes, 0);
+  memory_->image()->Corrupt(GetAddress(kObject, 0) + 10);  // Inverts the byte again.
+  ExpectData(kObject, 0, kUnit);
+}
+
+TEST_F(DiskEngineTest, DeviceErrorGivesCorruptAndIsNotCached) {
+  WriteUnits(kObject, 0, 1);
+  memory_->SetFaultInjector([](DiskOperation, uint64_t, uint64_t) { return true; });
+  EXPECT_ERROR(Read(kObject, 0, kUnit), ErrorCode::kCorrupt);
+  memory_->SetFaultInjector(nullptr);
+  ExpectData(kObject, 0, kUnit);
+  EXPECT_EQ(engine().GetDiskCounters().read_error_count, 1);
+}
+
+TEST_F(DiskEngineTest, ScrubBypassesTheCache) {
+  WriteUnits(kObject, 0, 1);
+  ExpectData(kObject, 0, kUnit);
+  memory_->image()->Corrupt(GetAddress(kObject, 0));
+  ExpectData(kObject, 0, kUnit);
+  EXPECT_ERROR(Read(kObject, 0, kUnit, kScrubJob), ErrorCode::kCorrupt);
+}
+
+TEST_F(DiskEngineTest, FailedFlushFailsAppendedAndQueuedWrites) {
+  memory_->SetFaultInjector(
+      [](DiskOperation operation, uint64_t, uint64_t) { return operation == DiskOperation::kFlush; });
+  uint64_t failed_count = 0;
+  for (uint64_t index = 0; index < 200; ++index) {
+    StartWrite(BuildTag(kWriterJob), kObject, index * kUnit, BuildData(0, kUnit),
+               [&](auto receipt) { failed_count += receipt ? 0 : 1; });
+  }
+  EXPECT_TRUE(executor_->RunUntil([&] { return failed_count == 200; }));
+}
+
+TEST_F(DiskEngineTest, FenceCancelsQueuedRecordsAndWaitsForAppendedOnes) {
+  const ObjectId other_object{GroupId{1}, FileId{7}, 1};
+  uint64_t completed_count = 0;
+  uint64_t cancelled_count = 0;
+  uint64_t other_count = 0;
+  for (uint64_t index = 0; index < 100; ++index) {
+    StartWrite(BuildTag(kWriterJob), kObject, index * kUnit, BuildData(0, kUnit), [&](auto receipt) {
+      EXPECT_TRUE(receipt || receipt.error().code == ErrorCode::kCancelled);
+      ++(receipt ? completed_count : cancelled_count);
+    });
+    StartWrite(BuildTag(kWriterJob), other_object, index * kUnit, BuildData(0, kUnit),
+               [&](auto receipt) { other_count += receipt ? 1 : 0; });
+  }
+  executor_->RunFor(10ms);
+  bool is_fenced = false;
+  engine().FenceGroup(kObject.group, [&] {
+    is_fenced = true;
+    EXPECT_EQ(completed_count + cancelled_count, 100);
+  });
+  ASSERT_TRUE(executor_->RunUntil([&] { return is_fenced && other_count == 100; }));
+  EXPECT_GT(completed_count, 0);
+  EXPECT_GT(cancelled_count, 0);
+  EXPECT_EQ(engine().GetStore().FindObject(kObject).value().data_bytes, completed_count * kUnit);
+}
+
+TEST_F(DiskEngineTest, ReadAheadCrossesObjectsAndFetchesOnlyThisReplicasRuns) {
+  // Four segments of 16 MiB in two groups. This disk has every fourth unit, and streams half of those.
+  constexpr uint64_t kSegmentSize = 16 * kMiB;
+  constexpr uint64_t kRunSize = kSegmentSize / 2;
+  const auto get_object = [](uint64_t offset) {
+    const auto segment = static_cast<uint32_t>(offset / kSegmentSize);
+    return ObjectId{GroupId{segment % 2}, FileId{7}, segment + 1};
+  };
+  for (uint64_t offset = 0; offset < 4 * kSegmentSize; offset += kSegmentSize) {
+    WriteUnits(get_object(offset), offset, 64, 4 * kUnit);
+  }
+  engine().SetReplicaIndex(GroupId{0}, 0);
+  engine().SetReplicaIndex(GroupId{1}, 1);
+
+  for (uint64_t unit = 0; unit < 256; ++unit) {
+    const uint64_t offset = (unit ^ 1) * 4 * kUnit;  // Neighbours arrive out of order.
+    if (GetPreferredReplica(offset, kRunSize) != get_object(offset).group.value) continue;
+    ExpectData(get_object(offset), offset, kUnit, kRunSize);
+    executor_->RunFor(20ms);
+  }
+  const DiskCounters counters = engine().GetDiskCounters();
+  EXPECT_GE(counters.cache_hit_count, 124);
+  EXPECT_LT(counters.device_read_bytes, 128 * kUnit * 11 / 10);
+}
+
+TEST_F(DiskEngineTest, RandomReadsDoNotTriggerReadAhead) {
+  WriteUnits(kObject, 0, 512);
+  std::mt19937_64 random(1);
+  for (int index = 0; index < 300; ++index) ExpectData(kObject, random() % 8192 * 4 * kKiB, 4 * kKiB);
+  EXPECT_LT(engine().GetDiskCounters().prefetched_bytes, 64 * kKiB);
+}
+
+TEST_F(DiskEngineTest, StreamStaysInsideTheCacheLimitAndKeepsSmallBlocks) {
+  constexpr uint64_t kCacheBytes = 4 * kMiB;
+  const ObjectId small_object{GroupId{0}, FileId{8}, 0};
+  Open({.cache_bytes = kCacheBytes});
+  WriteUnits(small_object, 0, 1);
+  WriteUnits(kObject, 0, 256);
+  EXPECT_EQ(engine().GetDiskCounters().cached_bytes, 0);
+  ExpectData(small_object, 0, 4 * kKiB);
+  for (uint64_t index = 0; index < 512; ++index) {
+    ExpectData(kObject, index % 256 * kUnit, kUnit);
+    ASSERT_LE(engine().GetDiskCounters().cached_bytes, kCacheBytes);
+  }
+  const DiskCounters counters = engine().GetDiskCounters();
+  EXPECT_GT(counters.prefetched_bytes, 500 * kUnit);
+  ExpectData(small_object, 0, 4 * kKiB);
+  EXPECT_EQ(engine().GetDiskCounters().cache_hit_count, counters.cache_hit_count + 1);
+}
+
+TEST_F(DiskEngineTest, StallTimeReportsAnOperationThatDoesNotComplete) {
+  WriteUnits(kObject, 0, 1);
+  EXPECT_EQ(engine().GetStallTime(), 0s);
+  disk_->device().SetSlowFactor(1e6);
+  StartWrite(BuildTag(kWriterJob), kObject, 0, BuildData(0, kUnit), [](auto) {});
+  executor_->RunFor(5s);
+  EXPECT_EQ(engine().GetStallTime(), 5s);
+}
+
+}  // namespace
+}  // namespace fairfs

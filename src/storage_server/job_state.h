@@ -1,0 +1,42 @@
+// What a DiskEngine keeps for each job.
+#pragma once
+
+#include "scheduler/fair_queue.h"
+#include "storage_server/engine_options.h"
+#include "storage_server/read_queue.h"
+#include "storage_server/write_queue.h"
+
+namespace fairfs {
+
+struct JobState {
+  JobId id;
+  WriteQueue writes;
+  ReadQueue reads;
+  JobCounters counters;
+  uint64_t reference_count = 0;  // The requests and device operations that point to this state.
+  TimePoint submit_time;         // Of the latest request.
+  bool is_backlogged = false;    // As last reported to the fair queue.
+  // A job with both reads and writes alternates between them.
+  bool is_reading = false;
+  Duration direction_time{};                     // The device time since `is_reading` changed.
+  TurnReason turn_reason = TurnReason::kWeight;  // Of its latest turn.
+  double write_cost_per_byte = 1;
+  uint64_t unreported_read_cost = 0;  // Charged for reads, and not yet in a receipt.
+  uint64_t last_read_cost = 0;
+
+  bool IsSorted(const DiskEngineOptions& options) const {
+    return options.is_sorting_enabled && turn_reason != TurnReason::kDeadline;
+  }
+  void AddQueueTime(Duration queue_time) {
+    counters.queue_time += queue_time;
+    counters.max_queue_time = std::max(counters.max_queue_time, queue_time);
+  }
+};
+
+// What one call submitted for a job.
+struct Service {
+  uint64_t bytes = 0;      // Application bytes, without padding and gaps.
+  Duration device_time{};  // Predicted.
+};
+
+}  // namespace fairfs

@@ -1,0 +1,284 @@
+#include "storage_server/read_ahead.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace fairfs {
+namespace {
+
+constexpr size_t kMaxRunCount = 4096;
+constexpr uint64_t kMinStreamRequestCount = 3;
+// Applies instead to a file whose prefetched data has mostly gone unused.
+constexpr uint64_t kMinDoubtfulStreamRequestCount = 16;
+// A stream's window is what it reads in about this time, so read-ahead shifts little of a job's share.
+constexpr Duration kWindowTime = 1s;
+constexpr uint64_t kMinWindow = 2 * kMiB;
+constexpr uint64_t kMaxRefillBytes = 8 * kMiB;
+constexpr Duration kRunTimeout = 10s;
+constexpr Duration kRunTimeoutUnderPressure = 1s;
+// An extent is abandoned when one that was planned this much later is requested.
+constexpr Duration kExtentTimeout = 1s;
+constexpr Duration kRetryDelay = 20ms;
+constexpr int kMaxProbeCount = 64;
+
+}  // namespace
+
+ReadAhead::ReadAhead(Executor& executor, Store& store, ReadCache& cache, uint64_t budget_bytes,
+                     PrefetchFunction prefetch)
+    : executor_(executor),
+      store_(store),
+      cache_(cache),
+      budget_bytes_(budget_bytes),
+      prefetch_(std::move(prefetch)) {}
+
+void ReadAhead::SetReplicaIndex(GroupId group, std::optional<uint32_t> index) {
+  if (index) {
+    replica_indexes_[group] = *index;
+  } else {
+    replica_indexes_.erase(group);
+  }
+}
+
+void ReadAhead::HandleRead(JobId job, const ReadPlan& plan, uint64_t replica_run_size, bool is_new) {
+  const TimePoint now = executor_.GetTime();
+  if (runs_.size() >= kMaxRunCount) RemoveRun(runs_.begin());
+  const FileKey key{job, plan.object.file};
+  FileState& file = files_[key];
+  const auto entry = FindRun(file, key, plan, is_new);
+  runs_.splice(runs_.end(), runs_, entry);
+
+  Run& run = *entry;
+  const double decay = std::exp(-ConvertToSeconds(now - run.access_time) / ConvertToSeconds(kWindowTime));
+  run.recent_bytes = run.recent_bytes * decay + static_cast<double>(plan.length);
+  run.access_time = now;
+  run.requested_bytes += plan.length;
+  ++run.request_count;
+  if (replica_run_size != 0 || run.extents.empty()) run.replica_run_size = replica_run_size;
+  if (plan.offset + plan.length > run.end) {
+    AbandonExtents(file, run, now);
+    run.end = plan.offset + plan.length;
+    run.segment = plan.object.segment;
+    AbsorbRuns(file, run);
+    // Another disk's data can begin only at a stripe unit boundary.
+    if (run.end % kMinStripeUnit == 0) AdvanceRun(file, run, 0);
+  }
+  ConsumeExtents(file, run, plan);
+
+  const bool is_doubtful = file.unused_bytes > file.used_bytes;
+  if (run.request_count >= (is_doubtful ? kMinDoubtfulStreamRequestCount : kMinStreamRequestCount) &&
+      now >= run.retry_time) {
+    ExtendStream(file, run);
+  }
+}
+
+ReadAhead::RunList::iterator ReadAhead::FindRun(FileState& file, const FileKey& key, const ReadPlan& plan,
+                                                bool is_new) {
+  if (const auto next = file.runs.upper_bound(plan.offset); next != file.runs.begin()) {
+    const auto previous = std::prev(next);
+    const RunList::iterator run = previous->second;
+    if (plan.offset == run->end) return run;
+    if (plan.offset < run->end) {
+      const bool is_in_window =
+          !run->extents.empty() && run->extents.begin()->first < plan.offset + plan.length;
+      if (!is_new || is_in_window) return run;
+      // The range has been read before and evicted, so this starts another pass. The old run keeps only
+      // what it has prefetched.
+      file.runs.erase(previous);
+      if (run->extents.empty()) {
+        runs_.erase(run);
+      } else {
+        run->begin = run->extents.begin()->first;
+        file.runs.emplace(run->begin, run);
+      }
+    }
+  }
+  const auto run = runs_.insert(runs_.end(), Run{.file = key, .begin = plan.offset, .end = plan.offset});
+  file.runs.emplace(plan.offset, run);
+  return run;
+}
+
+void ReadAhead::ConsumeExtents(FileState& file, Run& run, const ReadPlan& plan) {
+  auto entry = run.extents.upper_bound(plan.offset);
+  if (entry != run.extents.begin() && std::prev(entry)->second.end > plan.offset) --entry;
+  const uint64_t end = plan.offset + plan.length;
+  std::optional<TimePoint> plan_time;
+  while (entry != run.extents.end() && entry->first < end) {
+    PrefetchedExtent& extent = entry->second;
+    const uint64_t length =
+        std::min(extent.unread_bytes, std::min(end, extent.end) - std::max(plan.offset, entry->first));
+    extent.unread_bytes -= length;
+    run.unread_bytes -= length;
+    unread_bytes_ -= length;
+    file.used_bytes += length;
+    plan_time = extent.plan_time;
+    const auto current = entry++;
+    if (extent.unread_bytes == 0) ReleaseExtent(file, run, current);
+  }
+  if (plan_time) AbandonExtents(file, run, *plan_time);
+}
+
+void ReadAhead::AbandonExtents(FileState& file, Run& run, TimePoint requested_plan_time) {
+  while (!run.extents.empty() &&
+         run.extents.begin()->second.plan_time + kExtentTimeout < requested_plan_time) {
+    ReleaseExtent(file, run, run.extents.begin());
+  }
+}
+
+std::vector<ObjectSummary> ReadAhead::FindNextObjects(const Run& run) const {
+  std::vector<ObjectSummary> objects;
+  for (const GroupId group : store_.ListGroups()) {
+    for (const ObjectSummary& summary : store_.ListObjects({group, run.file.second, run.segment}, 2)) {
+      if (summary.object.file != run.file.second || summary.data_end <= run.end) continue;
+      if (!objects.empty() && summary.object.segment < objects.front().object.segment) objects.clear();
+      if (objects.empty() || summary.object.segment == objects.front().object.segment) {
+        objects.push_back(summary);
+      }
+    }
+  }
+  return objects;
+}
+
+std::vector<ReadPlan> ReadAhead::AdvanceRun(FileState& file, Run& run, uint64_t length) {
+  std::vector<ReadPlan> plans;
+  std::vector<ObjectSummary> objects;
+  uint64_t objects_end = 0;
+  uint64_t probe_length = std::max<uint64_t>(length, kMinStripeUnit);
+  for (int probe = 0; probe < kMaxProbeCount; ++probe) {
+    if (run.end >= objects_end) {
+      objects = FindNextObjects(run);
+      if (objects.empty()) break;
+      run.segment = objects.front().object.segment;
+      objects_end = std::ranges::max(objects, {}, &ObjectSummary::data_end).data_end;
+    }
+    uint64_t limit = objects_end;
+    if (const uint64_t size = std::min(run.replica_run_size, kMaxFileSize); size != 0) {
+      limit = std::min(limit, AlignDown(run.end, size) + size);
+    }
+    if (const auto next = file.runs.upper_bound(run.begin); next != file.runs.end()) {
+      limit = std::min(limit, next->first);
+    }
+
+    uint64_t first_offset = limit;
+    for (const ObjectSummary& summary : objects) {
+      const auto index = replica_indexes_.find(summary.object.group);
+      if (run.replica_run_size != 0 && index != replica_indexes_.end() &&
+          index->second != GetPreferredReplica(run.end, run.replica_run_size)) {
+        continue;
+      }
+      limit = std::min(limit, AlignUp(run.end + probe_length, kMinStripeUnit));
+      std::optional<ReadPlan> plan = store_.PlanRead(summary.object, run.end, limit - run.end);
+      if (!plan) {
+        if (run.request_count >= kMinStreamRequestCount && !std::exchange(is_loading_object_, true)) {
+          store_.LoadObject(summary.object, [this](Result<void>) { is_loading_object_ = false; });
+        }
+        return {};
+      }
+      std::erase_if(plan->extents, [](const PlannedExtent& planned) { return planned.extent.is_hole; });
+      if (plan->extents.empty()) continue;
+      first_offset = std::min(first_offset, plan->extents.front().extent.offset);
+      plans.push_back(std::move(*plan));
+    }
+    run.end = std::min(first_offset, limit);
+    if (!plans.empty()) break;
+    AbsorbRuns(file, run);
+    probe_length = std::min(2 * probe_length, kGiB);
+  }
+  return plans;
+}
+
+void ReadAhead::AbsorbRuns(FileState& file, Run& run) {
+  auto next = file.runs.upper_bound(run.begin);
+  while (next != file.runs.end() && next->first <= run.end) {
+    Run& other = *next->second;
+    if (other.end > run.end) {
+      run.end = other.end;
+      run.segment = other.segment;
+    }
+    run.request_count += other.request_count;
+    run.requested_bytes += other.requested_bytes;
+    run.recent_bytes += other.recent_bytes;
+    run.unread_bytes += other.unread_bytes;
+    if (!run.extents.empty() && !other.extents.empty()) --stream_count_;
+    if (run.extents.size() < other.extents.size()) run.extents.swap(other.extents);
+    run.extents.merge(other.extents);
+    FAIRFS_CHECK(other.extents.empty());
+    runs_.erase(next->second);
+    next = file.runs.erase(next);
+  }
+}
+
+uint64_t ReadAhead::GetWindow(const Run& run) const {
+  const uint64_t share = budget_bytes_ / (stream_count_ + (run.extents.empty() ? 1 : 0));
+  const uint64_t demand = std::max(kMinWindow, static_cast<uint64_t>(run.recent_bytes));
+  return std::min({share, demand, 2 * run.requested_bytes});
+}
+
+void ReadAhead::ExtendStream(FileState& file, Run& run) {
+  const uint64_t window = GetWindow(run);
+  // Refills are large, so that each pays for its seek.
+  if (run.unread_bytes + std::min(window / 2, kMaxRefillBytes) > window) return;
+
+  const TimePoint now = executor_.GetTime();
+  while (run.unread_bytes < window) {
+    const std::vector<ReadPlan> plans = AdvanceRun(file, run, window - run.unread_bytes);
+    std::vector<std::pair<const PlannedExtent*, const ReadPlan*>> extents;
+    for (const ReadPlan& plan : plans) {
+      for (const PlannedExtent& planned : plan.extents) extents.emplace_back(&planned, &plan);
+    }
+    std::ranges::stable_sort(extents, {}, [](const auto& pair) { return pair.first->extent.offset; });
+
+    const uint64_t previous_end = run.end;
+    for (const auto& [planned, plan] : extents) {
+      const Extent& extent = planned->extent;
+      if (run.unread_bytes >= window || unread_bytes_ + extent.length > budget_bytes_ ||
+          !cache_.MakeRoom(planned->blocks.length + 2 * BlockDevice::kBlockSize)) {
+        break;
+      }
+      if (extent.offset < run.end) continue;
+      stream_count_ += run.extents.empty() ? 1 : 0;
+      PrefetchedExtent& prefetched = run.extents[extent.offset];
+      prefetched = {.end = extent.end(), .unread_bytes = extent.length, .plan_time = now, .pin = plan->pin};
+      prefetch_(planned->blocks, prefetched.chunks);
+      run.end = extent.end();
+      run.unread_bytes += extent.length;
+      unread_bytes_ += extent.length;
+      prefetched_bytes_ += extent.length;
+    }
+    if (run.end == previous_end) {
+      run.retry_time = now + kRetryDelay;
+      break;
+    }
+    AbsorbRuns(file, run);
+  }
+  AdvanceRun(file, run, 0);
+}
+
+void ReadAhead::ReleaseExtent(FileState& file, Run& run, ExtentMap::iterator entry) {
+  const uint64_t length = entry->second.unread_bytes;
+  run.unread_bytes -= length;
+  unread_bytes_ -= length;
+  file.unused_bytes += length;
+  unused_bytes_ += length;
+  cache_.Unpin(entry->second.chunks);
+  run.extents.erase(entry);
+  stream_count_ -= run.extents.empty() ? 1 : 0;
+}
+
+void ReadAhead::RemoveRun(RunList::iterator run) {
+  const auto file = files_.find(run->file);
+  while (!run->extents.empty()) ReleaseExtent(file->second, *run, run->extents.begin());
+  file->second.runs.erase(run->begin);
+  if (file->second.runs.empty()) files_.erase(file);
+  runs_.erase(run);
+}
+
+void ReadAhead::ExpireRuns() {
+  const TimePoint now = executor_.GetTime();
+  for (auto run = runs_.begin(); run != runs_.end() && now - run->access_time > kRunTimeoutUnderPressure;) {
+    const auto current = run++;
+    const bool is_under_pressure = !current->extents.empty() && unread_bytes_ > budget_bytes_ / 2;
+    if (is_under_pressure || now - current->access_time > kRunTimeout) RemoveRun(current);
+  }
+}
+
+}  // namespace fairfs

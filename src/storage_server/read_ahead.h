@@ -1,0 +1,99 @@
+// Detects sequential reads of a file on one disk and prefetches what follows.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <list>
+#include <map>
+
+#include "storage_server/read_cache.h"
+
+namespace fairfs {
+
+// A disk sees only its own stripe units of a file, requested by many processes in no particular order. So
+// each read is extended to the next offset that this disk would serve, and touching ranges of one job and
+// file merge into a run. A run of several requests is a stream: read-ahead extends it, and keeps its chunks
+// pinned until they are requested. See journal/read-ahead.md.
+class ReadAhead {
+ public:
+  // Pins the chunks of a disk range into the list, and queues the missing ones for the reading job.
+  using PrefetchFunction = absl::AnyInvocable<void(DiskRange, ChunkList&)>;
+
+  // At most `budget_bytes` are prefetched and not yet requested.
+  ReadAhead(Executor& executor, Store& store, ReadCache& cache, uint64_t budget_bytes,
+            PrefetchFunction prefetch);
+
+  void SetReplicaIndex(GroupId group, std::optional<uint32_t> index);
+  // Reports a request, after its own chunks have been pinned. `is_new` means that it added some.
+  void HandleRead(JobId job, const ReadPlan& plan, uint64_t replica_run_size, bool is_new);
+  // Forgets idle runs. Must be called periodically.
+  void ExpireRuns();
+
+  uint64_t prefetched_bytes() const { return prefetched_bytes_; }
+  uint64_t unused_bytes() const { return unused_bytes_; }
+
+ private:
+  using FileKey = std::pair<JobId, FileId>;
+
+  struct PrefetchedExtent {
+    uint64_t end = 0;
+    uint64_t unread_bytes = 0;
+    TimePoint plan_time;
+    ChunkList chunks;
+    std::shared_ptr<void> pin;
+  };
+  using ExtentMap = std::map<uint64_t, PrefetchedExtent>;  // By offset.
+
+  struct Run {
+    FileKey file;
+    uint64_t begin = 0;
+    uint64_t end = 0;      // This disk's bytes in [begin, end) have been requested or prefetched.
+    uint32_t segment = 0;  // No object of an earlier segment has data past `end`.
+    uint64_t replica_run_size = 0;
+    uint64_t request_count = 0;
+    uint64_t requested_bytes = 0;
+    double recent_bytes = 0;  // `requested_bytes` with exponential decay, as of `access_time`.
+    TimePoint access_time;
+    TimePoint retry_time;  // Set when nothing more could be planned.
+    uint64_t unread_bytes = 0;
+    ExtentMap extents;
+  };
+  using RunList = std::list<Run>;
+
+  struct FileState {
+    absl::btree_map<uint64_t, RunList::iterator> runs;  // By `begin`. They do not overlap.
+    uint64_t used_bytes = 0;
+    uint64_t unused_bytes = 0;
+  };
+
+  // Returns the run that contains the start of `plan` or ends there, creating it if necessary.
+  RunList::iterator FindRun(FileState& file, const FileKey& key, const ReadPlan& plan, bool is_new);
+  void ConsumeExtents(FileState& file, Run& run, const ReadPlan& plan);
+  void AbandonExtents(FileState& file, Run& run, TimePoint requested_plan_time);
+  // Advances `run.end` past offsets that this disk does not serve, and absorbs the runs that it reaches.
+  // Returns the plans of about `length` file bytes from there on, or none if it found no data.
+  std::vector<ReadPlan> AdvanceRun(FileState& file, Run& run, uint64_t length);
+  std::vector<ObjectSummary> FindNextObjects(const Run& run) const;
+  void AbsorbRuns(FileState& file, Run& run);
+  uint64_t GetWindow(const Run& run) const;
+  void ExtendStream(FileState& file, Run& run);
+  void ReleaseExtent(FileState& file, Run& run, ExtentMap::iterator entry);
+  void RemoveRun(RunList::iterator run);
+
+  Executor& executor_;
+  Store& store_;
+  ReadCache& cache_;
+  const uint64_t budget_bytes_;
+  PrefetchFunction prefetch_;
+  absl::flat_hash_map<GroupId, uint32_t> replica_indexes_;
+  RunList runs_;  // Least recently used first.
+  std::map<FileKey, FileState> files_;
+  uint64_t stream_count_ = 0;  // The runs that have extents.
+  uint64_t unread_bytes_ = 0;
+  uint64_t prefetched_bytes_ = 0;
+  uint64_t unused_bytes_ = 0;
+  bool is_loading_object_ = false;
+};
+
+}  // namespace fairfs

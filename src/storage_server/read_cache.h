@@ -1,0 +1,77 @@
+// The disk ranges that are cached, being read or about to be read, keyed by disk address.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <boost/intrusive/list.hpp>
+#include <memory>
+#include <span>
+
+#include "store/store.h"
+
+namespace fairfs {
+
+struct PendingRead;
+
+// The result of one device read. Its chunks share it, so it is freed only with the last of them.
+struct ReadBuffer {
+  uint64_t address = 0;
+  Buffer data;
+};
+
+// A block-aligned range of the disk that is read in one piece.
+struct Chunk : boost::intrusive::list_base_hook<> {
+  enum class State : uint8_t { kQueued, kInFlight, kReady, kFailed };
+
+  DiskRange range;
+  State state = State::kQueued;
+  bool is_indexed = false;
+  uint32_t pin_count = 0;  // The requests, read-ahead and device reads that need the chunk.
+  std::shared_ptr<ReadBuffer> buffer;
+  absl::InlinedVector<PendingRead*, 1> waiters;
+
+  uint64_t end() const { return range.address + range.length; }
+};
+
+using ChunkList = absl::InlinedVector<std::shared_ptr<Chunk>, 2>;
+
+// The log never changes an address without calling Invalidate, so the cache is always coherent. Small and
+// large chunks have separate LRU lists, so that a stream does not evict popular small blocks.
+class ReadCache {
+ public:
+  explicit ReadCache(uint64_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
+
+  uint64_t used_bytes() const { return used_bytes_; }
+
+  // Appends pinned chunks that cover `range` to `chunks`, in order. Missing parts get new queued chunks of
+  // at most `max_chunk_length` bytes. If `is_private`, all chunks are new and are never cached.
+  void PinRange(DiskRange range, uint64_t max_chunk_length, bool is_private, ChunkList& chunks);
+  void Unpin(const ChunkList& chunks);
+  // Makes the pinned `chunks` ready. `data` was read at `address` and covers them all.
+  void Fill(const ChunkList& chunks, uint64_t address, const Buffer& data);
+  // Later requests for the range read the disk again. Pinned chunks remain valid for their holders.
+  void Invalidate(DiskRange range);
+  // Evicts unpinned chunks until `length` more bytes fit. Returns false if they do not.
+  bool MakeRoom(uint64_t length);
+
+ private:
+  using LruList = boost::intrusive::list<Chunk>;
+
+  void LinkChunk(Chunk& chunk);
+  void UnlinkChunk(Chunk& chunk);
+  // Removes an unpinned, unlinked chunk and releases its memory.
+  void DropChunk(Chunk& chunk);
+
+  const uint64_t capacity_bytes_;
+  uint64_t used_bytes_ = 0;  // Buffers, and the lengths of chunks that have none yet.
+  uint64_t small_bytes_ = 0;
+  absl::btree_map<uint64_t, std::shared_ptr<Chunk>> chunks_;  // By end address.
+  LruList small_chunks_;
+  LruList large_chunks_;
+};
+
+// Returns the bytes of `range`, which the ready `chunks` cover. Copies only if it spans buffers.
+Buffer GatherRange(std::span<const std::shared_ptr<Chunk>> chunks, DiskRange range);
+
+}  // namespace fairfs

@@ -1,0 +1,79 @@
+#include "storage_server/write_queue.h"
+
+#include <algorithm>
+
+namespace fairfs {
+namespace {
+
+// A record that straddles stripe units has two fragments, and is still sorted by offset.
+constexpr uint32_t kMinWideFragmentCount = 4;
+// A write is overdue after a multiple of the job's mean wait, within these bounds.
+constexpr int kOverdueFactor = 4;
+constexpr Duration kMinOverdueAge = 100ms;
+constexpr Duration kMaxOverdueAge = 500ms;
+
+}  // namespace
+
+std::optional<GroupId> QueuedWrite::GetGroup() const {
+  if (append) return std::nullopt;
+  return std::visit(
+      [](const auto& alternative) -> std::optional<GroupId> {
+        if constexpr (requires { alternative.object; }) {
+          return alternative.object.group;
+        } else if constexpr (requires { alternative.group; }) {
+          return alternative.group;
+        } else {
+          return std::nullopt;
+        }
+      },
+      record);
+}
+
+std::optional<WriteQueue::Position> WriteQueue::GetPosition(const QueuedWrite& write, uint64_t sequence) {
+  const auto* record = std::get_if<WriteRecord>(&write.record);
+  if (record == nullptr || record->pieces.empty()) return std::nullopt;
+  return Position{record->object.file, record->pieces.front().extent.offset, sequence};
+}
+
+void WriteQueue::Push(std::unique_ptr<QueuedWrite> write) {
+  const uint64_t sequence = next_sequence_++;
+  by_key_.emplace(write->ordering_key, sequence);
+  if (const auto position = GetPosition(*write, sequence)) by_position_.insert(*position);
+  queued_bytes_ += write->size;
+  writes_.emplace_hint(writes_.end(), sequence, std::move(write));
+}
+
+uint64_t WriteQueue::ChooseNext(TimePoint now, bool is_sorted) const {
+  const Duration overdue_age = std::clamp(kOverdueFactor * mean_wait_, kMinOverdueAge, kMaxOverdueAge);
+  if (!is_sorted || now - GetOldestArrivalTime() > overdue_age) return writes_.begin()->first;
+
+  const uint64_t sequence = by_key_.begin()->second;
+  const QueuedWrite& write = Get(sequence);
+  const auto position = GetPosition(write, sequence);
+  if (!position || write.fragment_count >= kMinWideFragmentCount) return sequence;
+  return std::get<2>(*by_position_.lower_bound({std::get<FileId>(*position), 0, 0}));
+}
+
+std::unique_ptr<QueuedWrite> WriteQueue::Remove(uint64_t sequence, TimePoint now) {
+  const auto entry = writes_.find(sequence);
+  std::unique_ptr<QueuedWrite> write = std::move(entry->second);
+  writes_.erase(entry);
+  by_key_.erase({write->ordering_key, sequence});
+  if (const auto position = GetPosition(*write, sequence)) by_position_.erase(*position);
+  queued_bytes_ -= write->size;
+  mean_wait_ += (now - write->arrival_time - mean_wait_) / 256;
+  return write;
+}
+
+std::vector<std::unique_ptr<QueuedWrite>> WriteQueue::RemoveGroup(GroupId group, TimePoint now) {
+  std::vector<uint64_t> sequences;
+  for (const auto& [sequence, write] : writes_) {
+    if (write->GetGroup() == group) sequences.push_back(sequence);
+  }
+  std::vector<std::unique_ptr<QueuedWrite>> removed;
+  removed.reserve(sequences.size());
+  for (const uint64_t sequence : sequences) removed.push_back(Remove(sequence, now));
+  return removed;
+}
+
+}  // namespace fairfs
