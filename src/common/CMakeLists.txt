@@ -4,7 +4,8 @@ find_package(fmt REQUIRED GLOBAL)
 find_package(spdlog REQUIRED GLOBAL)
 find_package(Threads REQUIRED GLOBAL)
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET GLOBAL libisal)
+pkg_check_modules(toml REQUIRED IMPORTED_TARGET GLOBAL tomlplusplus)
 
 fairfs_add_component(common
   DEPENDS absl::any_invocable absl::btree absl::flat_hash_map absl::flat_hash_set absl::strings
-          Boost::headers fmt::fmt spdlog::spdlog Threads::Threads PkgConfig::isal)
+          Boost::headers fmt::fmt spdlog::spdlog Threads::Threads PkgConfig::isal PkgConfig::toml)

@@ -1,0 +1,90 @@
+#include <CLI/CLI.hpp>
+#include <map>
+
+#include "cli/commands.h"
+
+namespace fairfs {
+namespace {
+
+constexpr int kUsageExitStatus = 2;
+
+struct Registry {
+  std::vector<void (*)(Command)> functions;
+  std::map<const CLI::App*, CommandAction> actions;
+};
+
+Registry& GetRegistry() {
+  static Registry registry;
+  return registry;
+}
+
+// CLI11 by itself reads "010" as octal and "-1" as the largest 64-bit value.
+std::string NormalizeDecimal(std::string& text) {
+  if (text.empty() || text.find_first_not_of("0123456789") != std::string::npos) {
+    return fmt::format("'{}' is not a non-negative integer", text);
+  }
+  text.erase(0, std::min(text.find_first_not_of('0'), text.size() - 1));
+  return {};
+}
+
+}  // namespace
+
+Command Command::AddSubcommand(const std::string& name, const std::string& description) const {
+  const std::vector<CLI::App*> existing =
+      app_->get_subcommands([&](const CLI::App* subcommand) { return subcommand->get_name() == name; });
+  if (!existing.empty()) return Command(*existing.front());
+  app_->require_subcommand(0, 1);
+  return Command(*app_->add_subcommand(name, description));
+}
+
+Command Command::AddTarget(const std::string& name, Target target, const std::string& description,
+                           bool is_required) const {
+  const auto add_option = [&]<typename T>(T* value) {
+    if constexpr (std::is_same_v<T, bool>) {
+      return app_->add_flag(name, *value, description);
+    } else {
+      CLI::Option* option = app_->add_option(name, *value, description);
+      if constexpr (std::is_integral_v<T> || std::is_same_v<T, std::optional<uint32_t>>) {
+        option->transform(CLI::Validator(NormalizeDecimal, ""));
+      } else if constexpr (std::is_same_v<T, std::vector<std::string>>) {
+        option->allow_extra_args(option->get_positional());
+      }
+      return option;
+    }
+  };
+  std::visit(add_option, target)->required(is_required);
+  return *this;
+}
+
+void Command::SetAction(CommandAction action) const { GetRegistry().actions[app_] = std::move(action); }
+
+CommandRegistrar::CommandRegistrar(void (*register_commands)(Command)) noexcept {
+  GetRegistry().functions.push_back(register_commands);
+}
+
+int RunCommandLine(int argument_count, char** arguments) {
+  CLI::App app("A parallel file system that shares its bandwidth fairly among jobs", "fairfs");
+  GlobalOptions options;
+  app.fallthrough();
+  app.set_version_flag("--version", "fairfs " FAIRFS_VERSION);
+  app.add_option("--config", options.config_path, "The cluster file")->envname("FAIRFS_CONFIG");
+  app.add_option("--job", options.job, "The job that requests are charged to")->envname("FAIRFS_JOB");
+  for (const auto register_commands : GetRegistry().functions) register_commands(Command(app));
+  try {
+    app.parse(argument_count, arguments);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : kUsageExitStatus;
+  }
+  const CLI::App* selected = &app;
+  while (!selected->get_subcommands().empty()) selected = selected->get_subcommands().front();
+  const auto action = GetRegistry().actions.find(selected);
+  if (action == GetRegistry().actions.end()) {
+    fmt::print(stderr, "{}", app.help());
+    return kUsageExitStatus;
+  }
+  const Result<void> result = action->second(options);
+  if (!result) fmt::print(stderr, "fairfs: {}\n", result.error().message);
+  return result ? 0 : 1;
+}
+
+}  // namespace fairfs

@@ -1,0 +1,242 @@
+#include "common/cluster_config.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <array>
+#include <filesystem>
+#include <limits>
+#include <map>
+
+#include "common/parse.h"
+#include "common/toml_table.h"
+
+namespace fairfs {
+namespace {
+
+constexpr size_t kMaxNameLength = 64;
+constexpr size_t kMaxReplicatedServerCount = 9;
+constexpr uint32_t kDefaultDisksPerShard = 6;
+constexpr std::array<std::string_view, 4> kPolicyNames = {"fair", "per_server", "arrival", "in_place"};
+constexpr std::array<std::string_view, 3> kWaitingNames = {"none", "fixed", "adaptive"};
+
+constexpr std::pair<std::string_view, bool SchedulerConfig::*> kSwitches[] = {
+    {"service_notes", &SchedulerConfig::use_service_notes},
+    {"job_counters", &SchedulerConfig::use_job_counters},
+    {"burst_credit", &SchedulerConfig::use_burst_credit},
+    {"ordering_keys", &SchedulerConfig::use_ordering_keys},
+    {"admission_control", &SchedulerConfig::use_admission_control},
+    {"load_aware_placement", &SchedulerConfig::use_load_aware_placement},
+    {"sorting", &SchedulerConfig::use_sorting},
+    {"merging", &SchedulerConfig::use_merging},
+    {"read_ahead", &SchedulerConfig::use_read_ahead},
+};
+
+// Reads the sections of one file, and rejects a port or path that two of them use on the same host.
+class ConfigReader {
+ public:
+  explicit ConfigReader(std::filesystem::path directory) : directory_(std::move(directory)) {}
+
+  EtcdMemberConfig ReadEtcdMember(const TomlTable& table, size_t index) {
+    owner_ = fmt::format("etcd[{}]", index);
+    table.Require({"client_address", "peer_address", "directory"});
+    return {ReadAddress(table, "client_address"), ReadAddress(table, "peer_address"),
+            ReadPath(table, "directory")};
+  }
+
+  MetadataServerConfig ReadMetadataServer(const TomlTable& table, size_t index) {
+    owner_ = fmt::format("metadata[{}]", index);
+    table.Require({"address", "directory"});
+    return {ReadAddress(table, "address"), ReadPath(table, "directory")};
+  }
+
+  StorageServerConfig ReadStorageServer(const TomlTable& table, size_t index) {
+    owner_ = fmt::format("storage[{}]", index);
+    StorageServerConfig server;
+    table.Require({"host", "port", "disks"});
+    table.ReadString("host", server.host);
+    if (!ParseAddress(FormatAddress(server.host, 1)) || IsWildcard(server.host)) {
+      table.Reject("host", "expected a host name or IP address that clients can reach, without a port");
+    }
+    host_ = server.host = absl::AsciiStrToLower(server.host);
+    table.ReadInteger("port", server.port, 1, UINT16_MAX);
+    table.ReadString("rack", server.rack);
+    for (const TomlTable& disk : table.GetTableList("disks", kMaxDisksPerServer)) {
+      server.disks.push_back(ReadDisk(disk));
+    }
+    if (server.disks.empty()) table.Reject("disks", "expected at least one disk");
+    server.shard_count = DivideRoundingUp(server.disks.size(), kDefaultDisksPerShard);
+    table.ReadInteger("shard_count", server.shard_count, 1, static_cast<int64_t>(server.disks.size()));
+    if (server.port + server.shard_count > UINT16_MAX + 1) {
+      table.Reject("port", fmt::format("the ports of {} shards would pass 65535", server.shard_count));
+    }
+    for (uint32_t shard = 0; shard < server.shard_count; ++shard) {
+      ClaimResource(table, "port", fmt::format("port {}", server.port + shard));
+    }
+    return server;
+  }
+
+ private:
+  static bool IsWildcard(std::string_view host) { return host == "0.0.0.0" || host == "::"; }
+
+  DiskConfig ReadDisk(const TomlTable& table) {
+    table.Require({"path"});
+    DiskConfig disk{.path = ReadPath(table, "path")};
+    table.ReadSize("size", disk.size, kMinDiskSize, 1024 * kTiB);
+    table.ReadBool("sparse", disk.is_sparse);
+    if (table.Contains("model")) disk.model = ReadDiskModelConfig(table.GetTable("model"));
+    return disk;
+  }
+
+  std::string ReadAddress(const TomlTable& table, std::string_view key) {
+    std::string text;
+    table.ReadString(key, text);
+    const Result<HostPort> address = ParseAddress(text);
+    if (!address || IsWildcard(address->host)) {
+      table.Reject(key, address ? "expected an address that peers can reach" : address.error().message);
+      return {};
+    }
+    host_ = absl::AsciiStrToLower(address->host);
+    ClaimResource(table, key, fmt::format("port {}", address->port));
+    return FormatAddress(host_, address->port);
+  }
+
+  std::string ReadPath(const TomlTable& table, std::string_view key) {
+    std::string path;
+    table.ReadString(key, path);
+    path = (directory_ / path).lexically_normal();
+    if (path.size() > 1 && path.back() == '/') path.pop_back();
+    ClaimResource(table, key, "path " + path);
+    return path;
+  }
+
+  void ClaimResource(const TomlTable& table, std::string_view key, const std::string& resource) {
+    const auto [entry, is_new] = owners_.try_emplace({host_, resource}, owner_);
+    if (is_new) return;
+    table.Reject(key, fmt::format("{} on {} is already used by {}", resource, host_, entry->second));
+  }
+
+  std::filesystem::path directory_;
+  std::string owner_;  // The section being read.
+  std::string host_;   // Its host.
+  std::map<std::pair<std::string, std::string>, std::string> owners_;
+};
+
+Result<ClusterConfig> ReadClusterConfig(const Result<TomlTable>& root, const std::string& path) {
+  if (!root) return ForwardError(root);
+  ClusterConfig config;
+  root->ReadString("name", config.name);
+  const auto is_name_character = [](char character) {
+    return absl::ascii_isalnum(character) || character == '-' || character == '_';
+  };
+  if (config.name.size() > kMaxNameLength || !std::ranges::all_of(config.name, is_name_character)) {
+    root->Reject("name", fmt::format("expected at most {} letters, digits, '-' and '_'", kMaxNameLength));
+  }
+  ConfigReader reader(std::filesystem::absolute(path).parent_path());
+  for (const TomlTable& table : root->GetTableList("etcd", kMaxReplicatedServerCount)) {
+    config.etcd_members.push_back(reader.ReadEtcdMember(table, config.etcd_members.size()));
+  }
+  for (const TomlTable& table : root->GetTableList("metadata", kMaxReplicatedServerCount)) {
+    config.metadata_servers.push_back(reader.ReadMetadataServer(table, config.metadata_servers.size()));
+  }
+  if (config.metadata_servers.empty()) root->Reject("metadata", "expected at least one [[metadata]] table");
+  for (const TomlTable& table : root->GetTableList("storage", kMaxServerCount)) {
+    config.storage_servers.push_back(reader.ReadStorageServer(table, config.storage_servers.size()));
+  }
+  ReadSchedulerConfig(root->GetTable("scheduler"), config.scheduler);
+  FAIRFS_RETURN_IF_ERROR(root->Finish());
+  return config;
+}
+
+std::string FormatPath(const std::string& path, const std::string& directory) {
+  return QuoteTomlString(path.starts_with(directory + "/") ? path.substr(directory.size() + 1) : path);
+}
+
+std::string FormatStorageServer(const StorageServerConfig& server, const std::string& directory) {
+  std::string text = fmt::format("\n[[storage]]\nhost = {}\nport = {}\nshard_count = {}\n",
+                                 QuoteTomlString(server.host), server.port, server.shard_count);
+  if (!server.rack.empty()) text += fmt::format("rack = {}\n", QuoteTomlString(server.rack));
+  text += "disks = [\n";
+  for (const DiskConfig& disk : server.disks) {
+    text += "  { path = " + FormatPath(disk.path, directory);
+    if (disk.size != 0) text += fmt::format(", size = {}", disk.size);
+    if (disk.is_sparse) text += ", sparse = true";
+    if (disk.model) {
+      text += fmt::format(", model = {{ bandwidth_mib_s = {}, seek_ms = {}, flush_ms = {} }}",
+                          disk.model->bandwidth_mib_s, disk.model->seek_ms, disk.model->flush_ms);
+    }
+    text += " },\n";
+  }
+  return text + "]\n";
+}
+
+}  // namespace
+
+std::string StorageServerConfig::GetShardAddress(uint32_t shard_index) const {
+  return FormatAddress(host, port + shard_index);
+}
+
+std::vector<std::string> ClusterConfig::ListEtcdAddresses() const {
+  std::vector<std::string> addresses(etcd_members.size());
+  std::ranges::transform(etcd_members, addresses.begin(), &EtcdMemberConfig::client_address);
+  return addresses;
+}
+
+std::vector<std::string> ClusterConfig::ListMetadataAddresses() const {
+  std::vector<std::string> addresses(metadata_servers.size());
+  std::ranges::transform(metadata_servers, addresses.begin(), &MetadataServerConfig::address);
+  return addresses;
+}
+
+Result<ClusterConfig> LoadClusterConfig(const std::string& path) {
+  if (path.empty()) {
+    return MakeError(ErrorCode::kInvalidArgument, "no cluster file: pass --config or set FAIRFS_CONFIG");
+  }
+  return ReadClusterConfig(TomlTable::Load(path), path);
+}
+
+Result<ClusterConfig> ParseClusterConfig(std::string_view text, const std::string& path) {
+  return ReadClusterConfig(TomlTable::Parse(text, path), path);
+}
+
+std::string FormatClusterConfig(const ClusterConfig& config, const std::string& directory) {
+  const SchedulerConfig& scheduler = config.scheduler;
+  std::string text =
+      fmt::format("name = {}\n\n[scheduler]\npolicy = \"{}\"\nseek_discount = {}\nwaiting = \"{}\"\n",
+                  QuoteTomlString(config.name), kPolicyNames.at(static_cast<size_t>(scheduler.policy)),
+                  scheduler.seek_discount, kWaitingNames.at(static_cast<size_t>(scheduler.waiting)));
+  for (const auto& [key, member] : kSwitches) {
+    if (scheduler.*member != SchedulerConfig().*member)
+      text += fmt::format("{} = {}\n", key, scheduler.*member);
+  }
+  for (const EtcdMemberConfig& member : config.etcd_members) {
+    text += fmt::format("\n[[etcd]]\nclient_address = {}\npeer_address = {}\ndirectory = {}\n",
+                        QuoteTomlString(member.client_address), QuoteTomlString(member.peer_address),
+                        FormatPath(member.directory, directory));
+  }
+  for (const MetadataServerConfig& server : config.metadata_servers) {
+    text += fmt::format("\n[[metadata]]\naddress = {}\ndirectory = {}\n", QuoteTomlString(server.address),
+                        FormatPath(server.directory, directory));
+  }
+  for (const StorageServerConfig& server : config.storage_servers) {
+    text += FormatStorageServer(server, directory);
+  }
+  return text;
+}
+
+void ReadSchedulerConfig(const TomlTable& table, SchedulerConfig& config) {
+  table.ReadEnum("policy", config.policy, kPolicyNames);
+  table.ReadNumber("seek_discount", config.seek_discount, 1, std::numeric_limits<double>::infinity());
+  table.ReadEnum("waiting", config.waiting, kWaitingNames);
+  for (const auto& [key, member] : kSwitches) table.ReadBool(key, config.*member);
+}
+
+DiskModelConfig ReadDiskModelConfig(const TomlTable& table) {
+  DiskModelConfig model;
+  table.ReadNumber("bandwidth_mib_s", model.bandwidth_mib_s, 1, 1e6);
+  table.ReadNumber("seek_ms", model.seek_ms, 0, 1000);
+  table.ReadNumber("flush_ms", model.flush_ms, 0, 1000);
+  return model;
+}
+
+}  // namespace fairfs

@@ -1,0 +1,104 @@
+// The cluster file, which daemons and clients share. See docs/configuration.md.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/ids.h"
+#include "common/result.h"
+#include "common/units.h"
+
+namespace fairfs {
+
+class TomlTable;
+
+inline constexpr uint32_t kMaxServerCount = 4096;
+inline constexpr uint32_t kMaxDisksPerServer = 256;
+inline constexpr uint64_t kMinDiskSize = 64 * kMiB;
+
+struct EtcdMemberConfig {
+  std::string client_address;  // "host:port"
+  std::string peer_address;
+  std::string directory;
+};
+
+struct MetadataServerConfig {
+  std::string address;
+  std::string directory;
+};
+
+// The defaults are the reference disk.
+struct DiskModelConfig {
+  double bandwidth_mib_s = 128;
+  double seek_ms = 4.5;
+  double flush_ms = 1;
+};
+
+struct DiskConfig {
+  std::string path;        // A file or block device.
+  uint64_t size = 0;       // If nonzero, a missing file is created with this size.
+  bool is_sparse = false;  // Whether that file allocates its space only as it is written.
+  std::optional<DiskModelConfig> model;
+};
+
+struct StorageServerConfig {
+  std::string host;
+  uint16_t port = 0;  // Shard i listens on `port` + i.
+  std::string rack;
+  uint32_t shard_count = 1;  // At most the number of disks.
+  std::vector<DiskConfig> disks;
+
+  std::string GetShardAddress(uint32_t shard_index) const;
+  const std::string& GetFailureDomain() const { return rack.empty() ? host : rack; }
+};
+
+enum class PolicyName : uint8_t {
+  kFair,       // Cluster-wide weighted fairness.
+  kPerServer,  // Baseline: each disk is fair by itself.
+  kArrival,    // Baseline: arrival order.
+  kInPlace,    // Baseline: arrival order, and a seek for each write.
+};
+
+enum class WaitingName : uint8_t { kNone, kFixed, kAdaptive };
+
+// The switches exist to measure each mechanism alone. A new one needs a line in kSwitches.
+struct SchedulerConfig {
+  PolicyName policy = PolicyName::kFair;
+  double seek_discount = 4;
+  WaitingName waiting = WaitingName::kAdaptive;
+  bool use_service_notes = true;
+  bool use_job_counters = true;
+  bool use_burst_credit = true;
+  bool use_ordering_keys = true;
+  bool use_admission_control = true;
+  bool use_load_aware_placement = true;
+  bool use_sorting = true;
+  bool use_merging = true;
+  bool use_read_ahead = true;
+};
+
+// Paths are absolute; the file may give them relative to its own directory.
+struct ClusterConfig {
+  std::string name = "fairfs";  // Safe in etcd keys and file names.
+  std::vector<EtcdMemberConfig> etcd_members;
+  std::vector<MetadataServerConfig> metadata_servers;  // Never empty.
+  std::vector<StorageServerConfig> storage_servers;    // Indexed by ServerId.
+  SchedulerConfig scheduler;
+
+  std::vector<std::string> ListEtcdAddresses() const;
+  std::vector<std::string> ListMetadataAddresses() const;
+};
+
+// Errors name the file, line, key and value.
+Result<ClusterConfig> LoadClusterConfig(const std::string& path);
+// `path` is used only for error messages and relative paths.
+Result<ClusterConfig> ParseClusterConfig(std::string_view text, const std::string& path);
+// The inverse of ParseClusterConfig. Paths below `directory` are written relative to it.
+std::string FormatClusterConfig(const ClusterConfig& config, const std::string& directory);
+
+// Workload files have the same keys.
+void ReadSchedulerConfig(const TomlTable& table, SchedulerConfig& config);
+DiskModelConfig ReadDiskModelConfig(const TomlTable& table);
+
+}  // namespace fairfs

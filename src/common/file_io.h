@@ -1,0 +1,20 @@
+// Blocking access to small local files.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "common/result.h"
+
+namespace fairfs {
+
+// Returns kLimitExceeded if the file is longer than `max_size` bytes.
+Result<std::string> ReadSmallFile(const std::string& path, size_t max_size);
+
+// Replaces `path` atomically and durably.
+Result<void> ReplaceFile(const std::string& path, std::string_view contents);
+
+// Creates `path` and its missing parents.
+Result<void> CreateDirectories(const std::string& path);
+
+}  // namespace fairfs
