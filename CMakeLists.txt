@@ -30,7 +30,7 @@ endif()
 include(cmake/FairfsComponent.cmake)
 
 # In dependency order: a component may use only those before it.
-set(directories src/common src/rpc src/protocol src/disk src/scheduler src/store src/replication
+set(directories src/common src/rpc src/protocol src/security src/disk src/scheduler src/store src/replication
                 src/metadata src/storage_server src/client src/fuse src/cluster src/bench src/cli)
 if(FAIRFS_BUILD_TESTS)
   list(APPEND directories tests/history tests/simulation tests/fairness tests/faults tests/integration

@@ -63,7 +63,11 @@ class BenchmarkClient {
   }
 
   void Run() {
-    const double connect_s = MakeCalls(transports_.size(), 0s);
+    // In batches, because the kernel needs seconds to find 20,000 free ports.
+    double connect_s = 0;
+    while (next_transport_ < transports_.size()) {
+      connect_s += MakeCalls(std::min<size_t>(transports_.size() - next_transport_, 1000), 0s);
+    }
     const ResourceUsage server_before = GetServerUsage();
     const ResourceUsage client_before = GetResourceUsage();
     const double elapsed_s = MakeCalls(options_.call_count, ConvertFromSeconds(options_.duration_s));

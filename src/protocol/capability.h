@@ -12,6 +12,7 @@ struct Capability {
   FileId file;
   JobId job;  // The job that the requests are charged to.
   uint32_t uid = 0;
+  bool is_readable = false;
   bool is_writable = false;
   WallTime expiry_time;
   std::array<uint8_t, 16> signature{};

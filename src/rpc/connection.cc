@@ -21,6 +21,16 @@ bool IsTransientError(int error_number) { return error_number == EAGAIN || error
 
 }  // namespace
 
+Connection::Connection(Reactor& reactor, const TransportOptions& options, bool is_client)
+    : reactor_(reactor), options_(options), is_client_(is_client) {
+  connect_timer_ = reactor.ScheduleAfter(options.connect_timeout, [this] {
+    Close({ErrorCode::kUnavailable,
+           fmt::format("not established within {} s", ConvertToSeconds(options_.connect_timeout))});
+  });
+}
+
+Connection::~Connection() { reactor_.CancelTimer(connect_timer_); }
+
 void Connection::Attach(FileDescriptor socket) {
   auto watch = reactor_.CreateWatch(std::move(socket), [this](Readiness readiness) {
     const auto self = shared_from_this();
@@ -29,6 +39,14 @@ void Connection::Attach(FileDescriptor socket) {
   if (!watch) return Close(watch.error());
   watch_ = std::move(*watch);
   watch_->SetInterest(Readiness::kReadable, true);
+  if (options_.authenticator) return StartHandshake(*options_.authenticator);
+  Establish({.is_server = true});
+}
+
+void Connection::Establish(Peer peer) {
+  is_established_ = true;
+  reactor_.CancelTimer(connect_timer_);
+  HandleEstablishment(std::move(peer));
   if (!send_queue_.empty()) ScheduleSend();
 }
 
@@ -79,7 +97,8 @@ size_t Connection::ReceiveOnce() {
       Close(decoded.error());
     } else if (std::optional<Frame>& frame = *decoded; frame.has_value()) {
       expects_large_payload_ = frame->message.payload.size() >= kLargePayloadSize;
-      HandleFrame(std::move(*frame));
+      is_established_ && frame->call_id != 0 ? HandleFrame(std::move(*frame))
+                                             : HandleHandshakeFrame(std::move(*frame));
     }
   } while (!input.empty() && !is_closed_);
   return size == payload.size() + scratch_size ? size : 0;
@@ -89,7 +108,7 @@ void Connection::SendFrame(Frame frame) {
   if (is_closed_) return;
   send_queue_.push_back({EncodeFrameHeader(frame), std::move(frame)});
   unsent_bytes_ += send_queue_.back().GetSize();
-  if (watch_) ScheduleSend();
+  if (is_established_) ScheduleSend();
 }
 
 bool Connection::WithdrawFrame(uint64_t call_id) {

@@ -12,8 +12,9 @@ namespace fairfs {
 // Must be owned by a shared_ptr. An idle connection holds no receive or send buffer.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
-  explicit Connection(Reactor& reactor) : reactor_(reactor) {}
-  virtual ~Connection() = default;
+  // `options` must outlive the connection.
+  Connection(Reactor& reactor, const TransportOptions& options, bool is_client);
+  virtual ~Connection();
 
   // Closes the socket and calls HandleClose, once.
   void Close(const Error& reason);
@@ -22,6 +23,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   TimePoint receive_time() const { return receive_time_; }
 
  protected:
+  // Runs once the peer is authenticated. Frames are sent and handled only from then on.
+  virtual void HandleEstablishment(Peer /*peer*/) {}
   virtual void HandleFrame(Frame frame) = 0;
   // Runs while the frames that were not sent are still queued.
   virtual void HandleClose(const Error& reason) = 0;
@@ -33,6 +36,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void SetReceiving(bool is_receiving);
   FrameDecoder& decoder() { return decoder_; }
   Reactor& reactor() const { return reactor_; }
+  const TransportOptions& options() const { return options_; }
   size_t unsent_bytes() const { return unsent_bytes_; }
 
   // Queues `frame`. Everything that is queued in one turn of the loop is sent with one system call.
@@ -51,6 +55,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
     }
   };
 
+  void StartHandshake(const Authenticator& authenticator);
+  void HandleHandshakeFrame(Frame frame);
+  void HandleHandshakeStep(Result<std::string> output);
+  void SendHandshakeFrame(const Frame& frame);
+  void Establish(Peer peer);
+
   void ReceiveFrames();
   // Receives once, and returns the byte count, or 0 if the socket is drained or closed.
   size_t ReceiveOnce();
@@ -60,12 +70,17 @@ class Connection : public std::enable_shared_from_this<Connection> {
   size_t SendOnce();
 
   Reactor& reactor_;
+  const TransportOptions& options_;
+  TimerId connect_timer_;
+  std::unique_ptr<Handshake> handshake_;
   std::unique_ptr<DescriptorWatch> watch_;
   FrameDecoder decoder_;
   std::deque<QueuedFrame> send_queue_;
   size_t send_position_ = 0;  // The sent bytes of the first queued frame.
   size_t unsent_bytes_ = 0;
   TimePoint receive_time_;
+  bool is_client_;
+  bool is_established_ = false;
   bool expects_large_payload_ = false;
   bool is_receiving_ = true;
   bool is_send_scheduled_ = false;

@@ -19,7 +19,7 @@
 namespace fairfs {
 namespace {
 
-constexpr size_t kBackgroundThreadCount = 2;
+constexpr size_t kBackgroundThreadCount = 4;
 // Tasks that post further tasks get this many rounds in a turn, and then the loop polls again.
 constexpr int kMaxTaskRoundCount = 8;
 // Timers and sends wait for at most this many ready descriptors.

@@ -4,12 +4,15 @@
 #include <memory>
 
 #include "common/executor.h"
+#include "rpc/authenticator.h"
 #include "rpc/transport.h"
 
 namespace fairfs {
 
 struct TransportOptions {
-  Duration connect_timeout = 5s;
+  // Without an authenticator there is no handshake, and every peer counts as a holder of the cluster key.
+  std::shared_ptr<const Authenticator> authenticator;
+  Duration connect_timeout = 5s;  // Includes name resolution and the handshake.
 
   // Limits on all incoming connections together. Further connections are refused. If incomplete requests
   // and unsent replies exceed `max_buffered_bytes`, the connections that have stalled for longest close.

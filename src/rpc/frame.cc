@@ -10,6 +10,8 @@ namespace {
 
 constexpr std::array<char, 4> kFrameMagic = {'f', 'a', 'i', 'r'};
 
+constexpr size_t kMaxErrorSize = 16 * kKiB;
+
 struct FrameHeader {
   std::array<char, 4> magic;
   uint8_t version;
@@ -48,6 +50,14 @@ EncodedFrameHeader EncodeFrameHeader(const Frame& frame) {
   header.header_checksum = ComputeHeaderChecksum(header);
   return std::bit_cast<EncodedFrameHeader>(header);
 }
+
+Frame EncodeErrorFrame(uint64_t call_id, const Error& error) {
+  return {FrameKind::kError,
+          call_id,
+          {static_cast<uint16_t>(error.code), error.message.substr(0, kMaxErrorSize)}};
+}
+
+Error DecodeErrorFrame(Frame frame) { return {ErrorCode{frame.message.type}, std::move(frame.message.body)}; }
 
 void FrameDecoder::SetSizeLimits(size_t max_body_size, size_t max_payload_size) {
   max_body_size_ = max_body_size;

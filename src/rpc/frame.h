@@ -21,7 +21,7 @@ enum class FrameKind : uint8_t {
 
 struct Frame {
   FrameKind kind = FrameKind::kRequest;
-  uint64_t call_id = 0;
+  uint64_t call_id = 0;  // 0 for the frames of the handshake, including its error.
   Message message;
 };
 
@@ -29,6 +29,10 @@ using EncodedFrameHeader = std::array<char, kFrameHeaderSize>;
 
 // On the wire, the header is followed by the body and the payload of the frame's message.
 EncodedFrameHeader EncodeFrameHeader(const Frame& frame);
+
+// Long messages are truncated.
+Frame EncodeErrorFrame(uint64_t call_id, const Error& error);
+Error DecodeErrorFrame(Frame frame);
 
 // Reassembles frames from a byte stream. Performs no I/O. Must not be used after an error.
 class FrameDecoder {

@@ -1,16 +1,10 @@
 #include "rpc/incoming_connection.h"
 
 namespace fairfs {
-namespace {
-
-constexpr size_t kMaxErrorSize = 16 * kKiB;
-
-}  // namespace
 
 IncomingConnection::IncomingConnection(Reactor& reactor, const TransportOptions& options,
                                        ConnectionOwner& owner, RequestHandler& handler, Address peer_address)
-    : Connection(reactor),
-      options_(options),
+    : Connection(reactor, options, /*is_client=*/false),
       owner_(owner),
       handler_(handler),
       peer_address_(std::move(peer_address)) {}
@@ -43,21 +37,15 @@ void IncomingConnection::SendReply(uint64_t call_id, size_t request_size, Result
   if (const Result<void> checked = reply ? CheckMessageSize(*reply) : Result<void>(); !checked) {
     reply = ForwardError(checked);
   }
-  if (reply) {
-    SendFrame({FrameKind::kReply, call_id, std::move(*reply)});
-  } else {
-    const Error& error = reply.error();
-    SendFrame({FrameKind::kError,
-               call_id,
-               {static_cast<uint16_t>(error.code), error.message.substr(0, kMaxErrorSize)}});
-  }
+  SendFrame(reply ? Frame{FrameKind::kReply, call_id, std::move(*reply)}
+                  : EncodeErrorFrame(call_id, reply.error()));
   // A backlog grows without any progress on the socket.
   if (unsent_bytes() > kMiB) ApplyLimits();
 }
 
 bool IncomingConnection::IsWithinLimits() const {
-  return request_count_ < options_.max_request_count && request_bytes_ < options_.max_request_bytes &&
-         unsent_bytes() < options_.max_unsent_reply_bytes;
+  return request_count_ < options().max_request_count && request_bytes_ < options().max_request_bytes &&
+         unsent_bytes() < options().max_unsent_reply_bytes;
 }
 
 void IncomingConnection::HandleProgress() {
@@ -79,12 +67,12 @@ void IncomingConnection::CheckForStall() {
   stall_timer_ = 0;
   if (buffered_bytes_ == 0) return;
   stall_timer_ =
-      reactor().ScheduleAt(progress_time_ + options_.stall_timeout, [this, since = progress_time_] {
+      reactor().ScheduleAt(progress_time_ + options().stall_timeout, [this, since = progress_time_] {
         // While this side has stopped receiving, an incomplete request is not the peer's fault.
         if (unsent_bytes() == 0 && !IsWithinLimits()) progress_time_ = reactor().GetTime();
         if (progress_time_ != since) return CheckForStall();
         Close(MakeError(ErrorCode::kLimitExceeded, "no progress on {} buffered bytes for {} s",
-                        buffered_bytes_, ConvertToSeconds(options_.stall_timeout))
+                        buffered_bytes_, ConvertToSeconds(options().stall_timeout))
                   .value());
       });
 }

@@ -35,6 +35,7 @@ class IncomingConnection final : public Connection {
   TimePoint progress_time() const { return progress_time_; }
 
  private:
+  void HandleEstablishment(Peer peer) override { peer_ = std::move(peer); }
   void HandleFrame(Frame frame) override;
   void HandleClose(const Error& reason) override;
   void HandleProgress() override;
@@ -44,11 +45,10 @@ class IncomingConnection final : public Connection {
   void ApplyLimits();
   void CheckForStall();
 
-  const TransportOptions& options_;
   ConnectionOwner& owner_;
   RequestHandler& handler_;
   Address peer_address_;
-  Peer peer_{.is_server = true};
+  Peer peer_;
   size_t request_count_ = 0;  // Requests that the handler has not answered.
   size_t request_bytes_ = 0;
   size_t buffered_bytes_ = 0;

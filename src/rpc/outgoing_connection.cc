@@ -11,13 +11,11 @@ constexpr size_t kMaxPendingCallCount = 65536;
 
 OutgoingConnection::OutgoingConnection(Reactor& reactor, const TransportOptions& options, Address address,
                                        Task on_closed)
-    : Connection(reactor),
-      options_(options),
+    : Connection(reactor, options, /*is_client=*/true),
       address_(std::move(address)),
       on_closed_(std::move(on_closed)) {}
 
 OutgoingConnection::~OutgoingConnection() {
-  reactor().CancelTimer(connect_timer_);
   for (const auto& [call_id, call] : calls_) reactor().CancelTimer(call.timer);
 }
 
@@ -26,11 +24,6 @@ std::weak_ptr<OutgoingConnection> OutgoingConnection::GetWeakPointer() {
 }
 
 void OutgoingConnection::Start() {
-  connect_timer_ = reactor().ScheduleAfter(options_.connect_timeout, [this] {
-    Close(MakeError(ErrorCode::kUnavailable, "not established within {} s",
-                    ConvertToSeconds(options_.connect_timeout))
-              .value());
-  });
   const auto resolve = [connection = GetWeakPointer()](Result<std::vector<SocketAddress>> addresses) -> Task {
     return [connection, addresses = std::move(addresses)]() mutable {
       if (const auto self = connection.lock()) self->HandleResolution(std::move(addresses));
@@ -58,12 +51,12 @@ void OutgoingConnection::ConnectToNextAddress(Error last_error) {
   untried_addresses_.pop_back();
   if (!socket) return ConnectToNextAddress(socket.error());
   auto watch = reactor().CreateWatch(std::move(*socket), [this](Readiness) {
+    const auto self = shared_from_this();
     FileDescriptor connected = connect_watch_->ReleaseDescriptor();
     connect_watch_.reset();
     if (const int error_number = GetSocketError(connected.get()); error_number != 0) {
       return ConnectToNextAddress(MakeSystemError(error_number, "connect").value());
     }
-    reactor().CancelTimer(connect_timer_);
     untried_addresses_ = {};
     Attach(std::move(connected));
   });
@@ -100,7 +93,7 @@ void OutgoingConnection::HandleFrame(Frame frame) {
   WithdrawFrame(frame.call_id);
   CloseIfDrained();
   if (frame.kind == FrameKind::kReply) return node.mapped().done(std::move(frame.message));
-  node.mapped().done(tl::unexpected(Error{ErrorCode{frame.message.type}, std::move(frame.message.body)}));
+  node.mapped().done(tl::unexpected(DecodeErrorFrame(std::move(frame))));
 }
 
 void OutgoingConnection::HandleTimeout(uint64_t call_id) {
@@ -119,11 +112,12 @@ void OutgoingConnection::CloseIfDrained() {
 
 void OutgoingConnection::HandleClose(const Error& reason) {
   connect_watch_.reset();
-  reactor().CancelTimer(connect_timer_);
   on_closed_();
+  const ErrorCode unsent_code =
+      reason.code == ErrorCode::kPermissionDenied ? reason.code : ErrorCode::kUnavailable;
   for (auto& [call_id, call] : std::exchange(calls_, {})) {
     reactor().CancelTimer(call.timer);
-    const ErrorCode code = WithdrawFrame(call_id) ? ErrorCode::kUnavailable : ErrorCode::kOutcomeUnknown;
+    const ErrorCode code = WithdrawFrame(call_id) ? unsent_code : ErrorCode::kOutcomeUnknown;
     call.done(MakeError(code, "connection to {}: {}", address_, reason.message));
   }
 }

@@ -12,7 +12,7 @@ namespace fairfs {
 // its start is *retired*: it takes no new calls, and closes when its remaining calls have ended.
 class OutgoingConnection final : public Connection {
  public:
-  // `options` must outlive the connection. `on_closed` runs before the pending calls fail.
+  // `on_closed` runs before the pending calls fail.
   OutgoingConnection(Reactor& reactor, const TransportOptions& options, Address address, Task on_closed);
   ~OutgoingConnection() override;
 
@@ -37,12 +37,10 @@ class OutgoingConnection final : public Connection {
   void HandleTimeout(uint64_t call_id);
   void CloseIfDrained();
 
-  const TransportOptions& options_;
   Address address_;
   Task on_closed_;
   std::vector<SocketAddress> untried_addresses_;
   std::unique_ptr<DescriptorWatch> connect_watch_;
-  TimerId connect_timer_ = 0;
   uint64_t last_call_id_ = 0;
   absl::btree_map<uint64_t, PendingCall> calls_;
   bool is_retired_ = false;

@@ -67,8 +67,10 @@ Address FormatAddress(SocketAddress address) {
   std::array<char, NI_MAXSERV> port{};
   getnameinfo(address.get(), address.size, host.data(), host.size(), port.data(), port.size(),
               NI_NUMERICHOST | NI_NUMERICSERV);
-  if (address.storage.ss_family == AF_INET6) return fmt::format("[{}]:{}", host.data(), port.data());
-  return fmt::format("{}:{}", host.data(), port.data());
+  const std::string_view numeric_host = host.data();
+  if (numeric_host.find('.') == std::string_view::npos)
+    return fmt::format("[{}]:{}", numeric_host, port.data());
+  return fmt::format("{}:{}", numeric_host.substr(numeric_host.rfind(':') + 1), port.data());
 }
 
 Result<ListeningSocket> OpenListeningSocket(const Address& address) {
@@ -103,6 +105,16 @@ void RaiseDescriptorLimit() {
   if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+Address GetSocketAddress(int descriptor, SocketEnd end) {
+  SocketAddress address;
+  const auto get_name = end == SocketEnd::kLocal ? getsockname : getpeername;
+  if (get_name(descriptor, address.get(), &address.size) != 0) return "unknown";
+  // The scope is an interface index, which differs between the two machines.
+  if (address.storage.ss_family == AF_INET6)
+    reinterpret_cast<sockaddr_in6&>(address.storage).sin6_scope_id = 0;
+  return FormatAddress(address);
 }
 
 int GetSocketError(int descriptor) {

@@ -36,6 +36,11 @@ Result<ListeningSocket> OpenListeningSocket(const Address& address);
 Result<FileDescriptor> StartConnecting(SocketAddress address);
 int GetSocketError(int descriptor);
 
+enum class SocketEnd : uint8_t { kLocal, kRemote };
+
+// Returns the numeric address of one end of a connected socket. IPv4-mapped addresses are given as IPv4.
+Address GetSocketAddress(int descriptor, SocketEnd end);
+
 // Raises the process's limit on open descriptors, usually 1,024, to its hard limit.
 void RaiseDescriptorLimit();
 

@@ -1,0 +1,43 @@
+#include "security/capability_signer.h"
+
+#include "common/codec.h"
+
+namespace fairfs {
+namespace {
+
+std::string EncodeWithoutSignature(Capability capability) {
+  capability.signature = {};
+  return Encode(capability);
+}
+
+}  // namespace
+
+void CapabilitySigner::Sign(Capability& capability) const {
+  if (key_) capability.signature = ComputeMac(*key_, EncodeWithoutSignature(capability));
+}
+
+Result<void> CapabilitySigner::CheckAccess(const Peer& peer, const Capability& capability,
+                                           const AccessRequest& request, WallTime now) const {
+  if (peer.is_server) return {};
+  const auto deny = [&](std::string_view reason) {
+    return MakeError(ErrorCode::kPermissionDenied, "the capability that uid {} sent for file {} {}", peer.uid,
+                     request.file, reason);
+  };
+  if (!key_ || !VerifyMac(*key_, EncodeWithoutSignature(capability), capability.signature)) {
+    return deny("has an invalid signature");
+  }
+  if (capability.uid != peer.uid) return deny(fmt::format("belongs to uid {}", capability.uid));
+  if (capability.file != request.file) return deny(fmt::format("is for file {}", capability.file));
+  if (request.access == FileAccess::kRead && !capability.is_readable) return deny("does not allow reading");
+  if (request.access == FileAccess::kWrite && !capability.is_writable) return deny("does not allow writing");
+  if (request.job && *request.job != capability.job) {
+    return deny(fmt::format("is for job {}, not job {}", capability.job, *request.job));
+  }
+  if (now >= capability.expiry_time) {
+    return MakeError(ErrorCode::kCapabilityExpired, "the capability for file {} expired {:.0f} s ago",
+                     request.file, ConvertToSeconds(now - capability.expiry_time));
+  }
+  return {};
+}
+
+}  // namespace fairfs

@@ -1,0 +1,40 @@
+// Signs capabilities on metadata servers, and checks them on storage servers. Performs no I/O.
+#pragma once
+
+#include <optional>
+
+#include "protocol/capability.h"
+#include "rpc/transport.h"
+#include "security/cluster_key.h"
+
+namespace fairfs {
+
+// Open files stay usable for at least half of this while every metadata server is down.
+inline constexpr Duration kCapabilityLifetime = 24h;
+
+enum class FileAccess : uint8_t { kGetSize, kRead, kWrite };
+
+struct AccessRequest {
+  FileId file;
+  FileAccess access = FileAccess::kGetSize;
+  std::optional<JobId> job;  // The job that the request is charged to, if any.
+};
+
+class CapabilitySigner {
+ public:
+  // Without a key, as in a cluster without authentication, no capability is valid.
+  CapabilitySigner() = default;
+  explicit CapabilitySigner(const ClusterKey& key) : key_(key.DeriveKey(KeyPurpose::kCapability)) {}
+
+  void Sign(Capability& capability) const;
+
+  // Returns kCapabilityExpired or kPermissionDenied unless `capability` allows `peer` to make `request`.
+  // A peer that holds the cluster key could sign its own, so it needs none.
+  Result<void> CheckAccess(const Peer& peer, const Capability& capability, const AccessRequest& request,
+                           WallTime now) const;
+
+ private:
+  std::optional<SecretKey> key_;
+};
+
+}  // namespace fairfs

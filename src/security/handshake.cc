@@ -1,0 +1,166 @@
+#include "security/handshake.h"
+
+#include <unistd.h>
+
+#include "common/codec.h"
+#include "security/handshake_messages.h"
+#include "security/munge.h"
+
+namespace fairfs {
+namespace {
+
+struct Identity {
+  std::optional<ClusterKey> key;
+  PublicKey server_key{};
+  AuthenticationOptions options;
+};
+
+enum class Role : uint8_t { kClient, kServer };
+
+// What each proof covers. The nonces prevent replay, the role reflection, and the address relaying.
+struct Transcript {
+  PublicKey server_key{};
+  Address server_address;
+  ClientHello hello;
+  HandshakeNonce server_nonce{};
+
+  std::string EncodeFor(Role role) const { return "fairfs handshake" + Encode(role) + Encode(*this); }
+};
+
+class ClientHandshake final : public Handshake {
+ public:
+  ClientHandshake(std::shared_ptr<const Identity> identity, const Address& server_address)
+      : identity_(std::move(identity)),
+        transcript_{identity_->server_key,
+                    server_address,
+                    {identity_->key.has_value(), geteuid(), getegid(), GenerateRandomBytes()}} {}
+
+  bool MayBlock() const override { return step_count_ == 1 && !identity_->key; }
+  bool IsComplete() const override { return step_count_ == 3; }
+
+  Result<std::string> Advance(std::string_view input) override {
+    ++step_count_;
+    if (step_count_ == 1) return Encode(transcript_.hello);
+    if (step_count_ == 2) return AnswerChallenge(input);
+    return std::string();
+  }
+
+ private:
+  Result<std::string> AnswerChallenge(std::string_view input) {
+    const Result<ServerChallenge> challenge = Decode<ServerChallenge>(input);
+    if (!challenge) return ForwardError(challenge);
+    transcript_.server_nonce = challenge->nonce;
+    const std::string server_text = transcript_.EncodeFor(Role::kServer);
+    const std::string client_text = transcript_.EncodeFor(Role::kClient);
+    if (const std::optional<ClusterKey>& cluster_key = identity_->key; cluster_key.has_value()) {
+      const SecretKey key = cluster_key->DeriveKey(KeyPurpose::kHandshake);
+      const auto* mac = std::get_if<MessageAuthenticationCode>(&challenge->proof);
+      if (mac != nullptr && VerifyMac(key, server_text, *mac)) return Encode(ComputeMac(key, client_text));
+    } else if (const auto* signature = std::get_if<Signature>(&challenge->proof);
+               signature != nullptr &&
+               VerifyServerSignature(identity_->server_key, server_text, *signature)) {
+      return EncodeMungeCredential(identity_->options.munge_socket, client_text);
+    }
+    // Retryable: another program may have the port while the real server is down.
+    return MakeError(ErrorCode::kUnavailable,
+                     "the server has another cluster key, or its address {} is translated on the way",
+                     transcript_.server_address);
+  }
+
+  std::shared_ptr<const Identity> identity_;
+  Transcript transcript_;
+  int step_count_ = 0;
+};
+
+class ServerHandshake final : public Handshake {
+ public:
+  ServerHandshake(std::shared_ptr<const Identity> identity, const Address& server_address)
+      : identity_(std::move(identity)),
+        transcript_{identity_->server_key, server_address, {}, GenerateRandomBytes()} {}
+
+  bool MayBlock() const override { return has_hello_ && !transcript_.hello.has_cluster_key; }
+  bool IsComplete() const override { return peer_.has_value(); }
+  Peer GetPeer() const override { return peer_.value_or(Peer{.uid = UINT32_MAX, .gid = UINT32_MAX}); }
+
+  Result<std::string> Advance(std::string_view input) override {
+    const std::optional<ClusterKey>& key = identity_->key;
+    if (!key) return MakeError(ErrorCode::kUnavailable, "the server has no cluster key");
+    if (!std::exchange(has_hello_, true)) return AnswerHello(*key, input);
+    Result<Peer> peer = transcript_.hello.has_cluster_key ? VerifyKeyHolder(*key, input) : VerifyUser(input);
+    if (!peer) return ForwardError(peer);
+    peer_ = std::move(*peer);
+    return std::string();
+  }
+
+ private:
+  Result<std::string> AnswerHello(const ClusterKey& key, std::string_view input) {
+    const Result<ClientHello> hello = Decode<ClientHello>(input);
+    if (!hello) return ForwardError(hello);
+    transcript_.hello = *hello;
+    const std::string text = transcript_.EncodeFor(Role::kServer);
+    if (!hello->has_cluster_key)
+      return Encode(ServerChallenge{transcript_.server_nonce, key.SignAsServer(text)});
+    return Encode(
+        ServerChallenge{transcript_.server_nonce, ComputeMac(key.DeriveKey(KeyPurpose::kHandshake), text)});
+  }
+
+  Result<Peer> VerifyKeyHolder(const ClusterKey& key, std::string_view input) const {
+    const auto mac = Decode<MessageAuthenticationCode>(input);
+    if (!mac ||
+        !VerifyMac(key.DeriveKey(KeyPurpose::kHandshake), transcript_.EncodeFor(Role::kClient), *mac)) {
+      return MakeError(ErrorCode::kPermissionDenied, "the client's proof of the cluster key is wrong");
+    }
+    return Peer{.is_server = true, .uid = transcript_.hello.uid, .gid = transcript_.hello.gid};
+  }
+
+  Result<Peer> VerifyUser(std::string_view input) const {
+    const auto credential = DecodeMungeCredential(identity_->options.munge_socket, std::string(input));
+    if (!credential)
+      return MakeError(credential.error().code, "on the server: {}", credential.error().message);
+    if (credential->payload != transcript_.EncodeFor(Role::kClient)) {
+      return MakeError(ErrorCode::kPermissionDenied,
+                       "the MUNGE credential of uid {} is for another connection", credential->uid);
+    }
+    Peer peer{.uid = credential->uid, .gid = credential->gid};
+    if (!identity_->options.looks_up_groups) return peer;
+    Result<std::vector<uint32_t>> groups = LookUpGroups(peer.uid);
+    if (!groups) return ForwardError(groups);
+    peer.groups = std::move(*groups);
+    return peer;
+  }
+
+  std::shared_ptr<const Identity> identity_;
+  Transcript transcript_;
+  bool has_hello_ = false;
+  std::optional<Peer> peer_;
+};
+
+class ClusterAuthenticator final : public Authenticator {
+ public:
+  explicit ClusterAuthenticator(Identity identity)
+      : identity_(std::make_shared<Identity>(std::move(identity))) {}
+
+  std::unique_ptr<Handshake> StartClientHandshake(const Address& server_address) const override {
+    return std::make_unique<ClientHandshake>(identity_, server_address);
+  }
+  std::unique_ptr<Handshake> StartServerHandshake(const Address& server_address) const override {
+    return std::make_unique<ServerHandshake>(identity_, server_address);
+  }
+
+ private:
+  std::shared_ptr<const Identity> identity_;
+};
+
+}  // namespace
+
+std::shared_ptr<const Authenticator> CreateKeyAuthenticator(const ClusterKey& key,
+                                                            const AuthenticationOptions& options) {
+  return std::make_shared<ClusterAuthenticator>(Identity{key, key.public_key(), options});
+}
+
+std::shared_ptr<const Authenticator> CreateUserAuthenticator(const PublicKey& server_key,
+                                                             const AuthenticationOptions& options) {
+  return std::make_shared<ClusterAuthenticator>(Identity{std::nullopt, server_key, options});
+}
+
+}  // namespace fairfs

@@ -1,0 +1,23 @@
+// Mutual authentication of connections, by the cluster key or by MUNGE. See docs/security.md.
+#pragma once
+
+#include "rpc/authenticator.h"
+#include "security/cluster_key.h"
+
+namespace fairfs {
+
+struct AuthenticationOptions {
+  std::string munge_socket;  // Empty: MUNGE's default.
+  // Fills Peer::groups of MUNGE clients from the user database. Only metadata servers need them.
+  bool looks_up_groups = false;
+};
+
+// For daemons, administrators and root's mounts. As a server, it also admits MUNGE clients.
+std::shared_ptr<const Authenticator> CreateKeyAuthenticator(const ClusterKey& key,
+                                                            const AuthenticationOptions& options = {});
+
+// For ordinary users. Cannot serve.
+std::shared_ptr<const Authenticator> CreateUserAuthenticator(const PublicKey& server_key,
+                                                             const AuthenticationOptions& options = {});
+
+}  // namespace fairfs

@@ -1,0 +1,26 @@
+// The first two messages of a handshake. The third is the client's proof, a MessageAuthenticationCode or
+// the text of a MUNGE credential. The fourth is empty and accepts the client.
+#pragma once
+
+#include <variant>
+
+#include "security/cluster_key.h"
+
+namespace fairfs {
+
+using HandshakeNonce = std::array<uint8_t, 32>;
+
+struct ClientHello {
+  bool has_cluster_key = false;
+  // Believed only with the cluster key. Otherwise the MUNGE credential gives them.
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+  HandshakeNonce nonce{};
+};
+
+struct ServerChallenge {
+  HandshakeNonce nonce{};
+  std::variant<MessageAuthenticationCode, Signature> proof;  // A signature for a client without the key.
+};
+
+}  // namespace fairfs

@@ -1,0 +1,75 @@
+#include "security/munge.h"
+
+#include <grp.h>
+#include <munge.h>
+#include <pwd.h>
+
+#include <memory>
+
+#include "common/units.h"
+
+namespace fairfs {
+namespace {
+
+using MungeContext = std::unique_ptr<munge_ctx, decltype(&munge_ctx_destroy)>;
+using MallocPointer = std::unique_ptr<void, decltype(&std::free)>;
+
+MungeContext CreateContext(const std::string& socket_path) {
+  MungeContext context(munge_ctx_create(), munge_ctx_destroy);
+  FAIRFS_CHECK(context != nullptr);
+  if (!socket_path.empty()) munge_ctx_set(context.get(), MUNGE_OPT_SOCKET, socket_path.c_str());
+  return context;
+}
+
+tl::unexpected<Error> MakeMungeError(const MungeContext& context, munge_err_t error) {
+  const bool is_transient =
+      error == EMUNGE_SOCKET || error == EMUNGE_TIMEOUT || error == EMUNGE_NO_MEMORY || error == EMUNGE_SNAFU;
+  const char* detail = munge_ctx_strerror(context.get());
+  return MakeError(is_transient ? ErrorCode::kUnavailable : ErrorCode::kPermissionDenied, "MUNGE: {}",
+                   detail != nullptr ? detail : munge_strerror(error));
+}
+
+}  // namespace
+
+Result<std::string> EncodeMungeCredential(const std::string& socket_path, std::string_view payload) {
+  const MungeContext context = CreateContext(socket_path);
+  char* encoded = nullptr;
+  const munge_err_t error =
+      munge_encode(&encoded, context.get(), payload.data(), static_cast<int>(payload.size()));
+  const MallocPointer owner(encoded, std::free);
+  if (error != EMUNGE_SUCCESS) return MakeMungeError(context, error);
+  return std::string(encoded);
+}
+
+Result<MungeCredential> DecodeMungeCredential(const std::string& socket_path, const std::string& encoded) {
+  const MungeContext context = CreateContext(socket_path);
+  MungeCredential credential;
+  void* payload = nullptr;
+  int size = 0;
+  const munge_err_t error =
+      munge_decode(encoded.c_str(), context.get(), &payload, &size, &credential.uid, &credential.gid);
+  const MallocPointer owner(payload, std::free);
+  if (error != EMUNGE_SUCCESS) return MakeMungeError(context, error);
+  if (size > 0) credential.payload.assign(static_cast<const char*>(payload), size);
+  return credential;
+}
+
+Result<std::vector<uint32_t>> LookUpGroups(uint32_t uid) {
+  std::vector<char> storage(64 * kKiB);
+  passwd entry{};
+  passwd* found = nullptr;
+  const int error = getpwuid_r(uid, &entry, storage.data(), storage.size(), &found);
+  if (error != 0 && error != ENOENT && error != ESRCH) {
+    return MakeError(ErrorCode::kUnavailable, "{}",
+                     MakeSystemError(error, fmt::format("cannot look up uid {}", uid)).value().message);
+  }
+  if (found == nullptr) return std::vector<uint32_t>();
+  std::vector<uint32_t> groups(64);
+  int count = static_cast<int>(groups.size());
+  // On failure, getgrouplist sets `count` to the size that it needs.
+  while (getgrouplist(entry.pw_name, entry.pw_gid, groups.data(), &count) < 0) groups.resize(count);
+  groups.resize(count);
+  return groups;
+}
+
+}  // namespace fairfs
