@@ -139,6 +139,7 @@ struct ScrubRequest {
   using Reply = ScrubReply;
 
   DiskId disk;
+  Epoch epoch;
   ObjectId object;
 };
 

@@ -54,12 +54,9 @@ Result<std::shared_ptr<GroupReplica>> ReplicaSet::FindReplica(GroupId group, Epo
   return entry->second;
 }
 
-Result<EmptyReply> ReplicaSet::HandleFence(const FenceRequest& request) const {
-  const GroupInfo* group = disk_.map.FindGroup(request.target.group);
-  const bool is_former_member =
-      group != nullptr && group->epoch == request.target.epoch && group->FindMember(disk_.disk) == nullptr;
-  if (!is_former_member) FAIRFS_RETURN_IF_ERROR(FindReplica(request.target.group, request.target.epoch));
-  return EmptyReply{};
+bool ReplicaSet::HasLeftGroup(GroupId group, Epoch epoch) const {
+  const GroupInfo* info = disk_.map.FindGroup(group);
+  return info != nullptr && info->epoch == epoch && info->FindMember(disk_.disk) == nullptr;
 }
 
 LeaseReply ReplicaSet::HandleLeaseRequest(const LeaseRequest& request) {

@@ -27,7 +27,8 @@ class ReplicaSet {
   // the replica is fencing.
   Result<std::shared_ptr<GroupReplica>> FindReplica(GroupId group, Epoch epoch) const;
 
-  Result<EmptyReply> HandleFence(const FenceRequest& request) const;
+  // True if this disk knows of `epoch` and is not a member of `group` in it.
+  bool HasLeftGroup(GroupId group, Epoch epoch) const;
   LeaseReply HandleLeaseRequest(const LeaseRequest& request);
 
   // Sets the fields of `report` that describe groups and peers.

@@ -15,11 +15,11 @@ void HeartbeatSender::Start(HeartbeatRequest identity) {
   executor_.SchedulePeriodically(kHeartbeatInterval, [this] { SendHeartbeat(); });
 }
 
-bool HeartbeatSender::RunAfterRefresh(Task& task) {
-  if (refresh_tasks_.size() >= kMaxWaitingTaskCount) return false;
+bool HeartbeatSender::CanWaitForRefresh() const { return refresh_tasks_.size() < kMaxWaitingTaskCount; }
+
+void HeartbeatSender::RunAfterRefresh(Task task) {
   refresh_tasks_.push_back(std::move(task));
   if (!is_refreshing_) RefreshMap();
-  return true;
 }
 
 void HeartbeatSender::SendHeartbeat() {

@@ -28,9 +28,9 @@ class HeartbeatSender {
 
   const ClusterMap& map() const { return map_; }
 
-  // Fetches the map ahead of the next heartbeat, then runs `task`, whether or not that succeeded. Returns
-  // false, and leaves `task` alone, if too many tasks are waiting.
-  bool RunAfterRefresh(Task& task);
+  bool CanWaitForRefresh() const;
+  // Fetches the map ahead of the next heartbeat, then runs `task`, whether or not that succeeded.
+  void RunAfterRefresh(Task task);
 
  private:
   void SendHeartbeat();

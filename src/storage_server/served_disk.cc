@@ -1,0 +1,97 @@
+#include "storage_server/served_disk.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace fairfs {
+namespace {
+
+constexpr Duration kMaxStallTime = 30s;
+
+}  // namespace
+
+ServedDisk::ServedDisk(Executor& executor, Transport& transport, LeaderClient& leader, const ClusterMap& map,
+                       ShardDisk disk, const DiskOptions& options)
+    : executor_(executor),
+      transport_(transport),
+      leader_(leader),
+      map_(map),
+      disk_(disk),
+      start_time_(executor.GetTime()),
+      incarnation_(executor.GenerateRandom() | 1),
+      queue_(executor, options.scheduler),
+      admission_(executor, queue_) {
+  Store::Open(executor, *disk.device, options.store,
+              [this, engine_options = options.engine](Result<std::unique_ptr<Store>> store) {
+                HandleOpenedStore(std::move(store), engine_options);
+              });
+}
+
+void ServedDisk::HandleOpenedStore(Result<std::unique_ptr<Store>> store, const DiskEngineOptions& options) {
+  if (!store) return GoOffline(store.error());
+  store_ = std::move(*store);
+  engine_ = std::make_unique<DiskEngine>(executor_, *disk_.device, *store_, queue_, options);
+  opened_sequence_ = store_->GetDurableSequence();
+}
+
+const DiskInfo* ServedDisk::FindInMap() const {
+  const auto info = std::ranges::find(map_.disks, store_->GetUuid(), &DiskInfo::uuid);
+  return info == map_.disks.end() ? nullptr : &*info;
+}
+
+void ServedDisk::HandleMapChange() {
+  if (!store_ || failure_) return;
+  const DiskInfo* info = FindInMap();
+  const bool is_registered = info != nullptr && info->incarnation == incarnation_;
+  if (replicas_ && is_registered) return replicas_->HandleMapChange();
+  if (replicas_)
+    return GoOffline({ErrorCode::kAlreadyExists, "another process has registered a copy of this disk"});
+  if (!is_registered) return;
+
+  spdlog::info("slot {} is registered as disk {}", disk_.slot, info->id);
+  replicas_ = std::make_unique<ReplicaSet>(DiskContext{executor_, transport_, *engine_, map_, info->id},
+                                           incarnation_, start_time_);
+  maintenance_ = std::make_unique<DiskMaintenance>(*replicas_, leader_);
+  if (store_->HasLostRecords()) {
+    engine_->SubmitWrite({.job = kUrgentJob}, /*is_replica=*/false, AcknowledgeLossRecord{}, Buffer(),
+                         [](const Result<ServiceReceipt>&) {});
+  }
+}
+
+std::optional<DiskReport> ServedDisk::BuildReport() {
+  if (!store_) return std::nullopt;
+  CheckHealth();
+  const StoreUsage usage = store_->GetUsage();
+  const DiskInfo* info = replicas_ ? nullptr : FindInMap();
+  DiskReport report{.uuid = store_->GetUuid(),
+                    .slot = disk_.slot,
+                    .incarnation = incarnation_,
+                    .replaced_incarnation = info == nullptr ? 0 : info->incarnation,
+                    .opened_sequence = opened_sequence_,
+                    .log_sequence = store_->GetDurableSequence(),
+                    .has_lost_records = store_->HasLostRecords(),
+                    .failure = failure_ ? failure_->message : "",
+                    .capacity_bytes = usage.capacity_bytes,
+                    .free_bytes = usage.free_bytes,
+                    .load = queue_.GetLoad()};
+  if (replicas() != nullptr) replicas_->FillReport(report);
+  return report;
+}
+
+void ServedDisk::CheckHealth() {
+  if (failure_) return;
+  if (const std::optional<Error>& failure = store_->GetFailure()) return GoOffline(*failure);
+  if (engine_->GetStallTime() > kMaxStallTime) {
+    GoOffline({ErrorCode::kIoError,
+               fmt::format("an operation has taken over {} s", ConvertToSeconds(kMaxStallTime))});
+  }
+}
+
+void ServedDisk::GoOffline(Error error) {
+  spdlog::error("the disk in slot {} is offline: {}", disk_.slot, error.message);
+  failure_ = std::move(error);
+  if (replicas_) replicas_->Shutdown();
+}
+
+}  // namespace fairfs

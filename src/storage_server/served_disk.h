@@ -1,0 +1,70 @@
+// One disk of a storage shard, from its device up to its replicas.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "protocol/leader_client.h"
+#include "replication/replica_set.h"
+#include "scheduler/admission_controller.h"
+#include "storage_server/disk_engine.h"
+#include "storage_server/disk_maintenance.h"
+
+namespace fairfs {
+
+struct ShardDisk {
+  uint32_t slot = 0;  // The index in the server's list of disks.
+  BlockDevice* device = nullptr;
+};
+
+struct DiskOptions {
+  StoreOptions store;
+  SchedulerOptions scheduler;
+  DiskEngineOptions engine;
+};
+
+// Opens its store, waits until the cluster map has its incarnation, and then serves until it fails.
+class ServedDisk {
+ public:
+  // The references must outlive this object. `map` may change; HandleMapChange reports that.
+  ServedDisk(Executor& executor, Transport& transport, LeaderClient& leader, const ClusterMap& map,
+             ShardDisk disk, const DiskOptions& options);
+
+  void HandleMapChange();
+  // Returns std::nullopt until the store is open. Takes the disk offline if it has failed.
+  std::optional<DiskReport> BuildReport();
+
+  uint32_t slot() const { return disk_.slot; }
+  // Present if the disk could not be opened or has gone offline.
+  const std::optional<Error>& failure() const { return failure_; }
+  FairQueue& queue() { return queue_; }
+  AdmissionController& admission() { return admission_; }
+  // Null until the store is open.
+  DiskEngine* engine() { return engine_.get(); }
+  // Null unless the disk is registered and online.
+  ReplicaSet* replicas() { return failure_ ? nullptr : replicas_.get(); }
+
+ private:
+  void HandleOpenedStore(Result<std::unique_ptr<Store>> store, const DiskEngineOptions& options);
+  const DiskInfo* FindInMap() const;
+  void CheckHealth();
+  void GoOffline(Error error);
+
+  Executor& executor_;
+  Transport& transport_;
+  LeaderClient& leader_;
+  const ClusterMap& map_;
+  const ShardDisk disk_;
+  const TimePoint start_time_;
+  const uint64_t incarnation_;
+  uint64_t opened_sequence_ = 0;
+  std::optional<Error> failure_;
+  FairQueue queue_;
+  AdmissionController admission_;
+  std::unique_ptr<Store> store_;
+  std::unique_ptr<DiskEngine> engine_;
+  std::unique_ptr<ReplicaSet> replicas_;
+  std::unique_ptr<DiskMaintenance> maintenance_;
+};
+
+}  // namespace fairfs

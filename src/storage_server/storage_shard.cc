@@ -1,0 +1,203 @@
+#include "storage_server/storage_shard.h"
+
+#include "replication/copy_source.h"
+#include "replication/repair.h"
+
+namespace fairfs {
+namespace {
+
+MemberTarget GetMemberTarget(const MemberTarget& target) { return target; }
+MemberTarget GetMemberTarget(const ObjectTarget& target) {
+  return {target.disk, target.object.group, target.epoch};
+}
+MemberTarget GetMemberTarget(const ListObjectsRequest& request) {
+  return {request.disk, request.first.group, request.epoch};
+}
+MemberTarget GetMemberTarget(const ScrubRequest& request) {
+  return {request.disk, request.object.group, request.epoch};
+}
+
+template <typename Request>
+MemberTarget GetMemberTarget(const Request& request) {
+  return GetMemberTarget(request.target);
+}
+
+// Adapts a callback for a reply with a payload to one for a reply without.
+template <typename Reply>
+Callback<Reply> OmitPayload(Callback<WithPayload<Reply>> done) {
+  return [done = std::move(done)](Result<Reply> reply) mutable {
+    if (!reply) return done(ForwardError(reply));
+    done(WithPayload<Reply>{std::move(*reply)});
+  };
+}
+
+// Returns the callback for an admitted request, or replies that it is deferred and returns null.
+template <typename Reply>
+Callback<WithPayload<Reply>> AdmitRequest(ServedDisk& disk, const RequestTag& tag, uint64_t size,
+                                          Callback<WithPayload<Reply>> done) {
+  if (const std::optional<ServiceReceipt> deferral = disk.admission().Admit(tag, size)) {
+    done(WithPayload<Reply>{{.receipt = *deferral}});
+    return nullptr;
+  }
+  return [&disk, job = tag.job, size, done = std::move(done)](Result<WithPayload<Reply>> reply) mutable {
+    const uint64_t credit_bytes = disk.admission().Release(job, size);
+    if (reply) reply->body.receipt.credit_bytes = credit_bytes;
+    done(std::move(reply));
+  };
+}
+
+}  // namespace
+
+StorageShard::StorageShard(Executor& executor, Transport& transport, ShardOptions options,
+                           const std::vector<ShardDisk>& disks)
+    : executor_(executor),
+      transport_(transport),
+      options_(std::move(options)),
+      leader_(transport, options_.metadata_addresses),
+      heartbeats_(executor, leader_, *this),
+      counters_(executor, transport, dispatcher_, map(), options_.disk.scheduler) {
+  for (const ShardDisk& disk : disks) {
+    disks_.push_back(std::make_unique<ServedDisk>(executor, transport, leader_, map(), disk, options_.disk));
+    counters_.AddQueue(disks_.back()->queue());
+  }
+  RegisterClientHandlers();
+  RegisterMemberHandlers();
+  RegisterDiskHandlers();
+}
+
+Result<void> StorageShard::Start() {
+  const Result<Address> address = dispatcher_.Listen(transport_, options_.address);
+  FAIRFS_RETURN_IF_ERROR(address);
+  counters_.SetAddress(*address);
+  heartbeats_.Start(
+      {.server = options_.server, .failure_domain = options_.failure_domain, .address = *address});
+  return {};
+}
+
+std::vector<DiskReport> StorageShard::BuildDiskReports() {
+  std::vector<DiskReport> reports;
+  for (const auto& disk : disks_) {
+    if (std::optional<DiskReport> report = disk->BuildReport()) reports.push_back(std::move(*report));
+  }
+  return reports;
+}
+
+void StorageShard::HandleMapChange() {
+  for (const auto& disk : disks_) disk->HandleMapChange();
+}
+
+Result<ServedDisk*> StorageShard::FindDisk(DiskId id) const {
+  for (const auto& disk : disks_) {
+    if (disk->replicas() != nullptr && disk->replicas()->context().disk == id) return disk.get();
+  }
+  return MakeError(ErrorCode::kUnavailable, "disk {} is not online at {}", id, options_.address);
+}
+
+template <typename Request, typename Handler>
+void StorageShard::RegisterGroupHandler(Handler handler) {
+  dispatcher_.RegisterWithPayload<Request>([this, handler](const Peer&, Request request, Buffer payload,
+                                                           ReplyCallback<Request> done) {
+    RouteToReplica(handler, /*may_refresh=*/true, std::move(request), std::move(payload), std::move(done));
+  });
+}
+
+template <typename Request, typename Handler>
+void StorageShard::RouteToReplica(Handler handler, bool may_refresh, Request request, Buffer payload,
+                                  ReplyCallback<Request> done) {
+  const MemberTarget target = GetMemberTarget(request);
+  const GroupInfo* group = map().FindGroup(target.group);
+  if (may_refresh && (group == nullptr || group->epoch < target.epoch) && heartbeats_.CanWaitForRefresh()) {
+    return heartbeats_.RunAfterRefresh([this, handler, request = std::move(request),
+                                        payload = std::move(payload), done = std::move(done)]() mutable {
+      RouteToReplica(handler, /*may_refresh=*/false, std::move(request), std::move(payload), std::move(done));
+    });
+  }
+  const Result<ServedDisk*> disk = FindDisk(target.disk);
+  if (!disk) return done(ForwardError(disk));
+  if constexpr (std::is_same_v<Request, FenceRequest>) {
+    if ((*disk)->replicas()->HasLeftGroup(target.group, target.epoch)) return done(WithPayload<EmptyReply>{});
+  }
+  const Result<std::shared_ptr<GroupReplica>> replica =
+      (*disk)->replicas()->FindReplica(target.group, target.epoch);
+  if (!replica) return done(ForwardError(replica));
+  handler(**disk, **replica, std::move(request), std::move(payload), std::move(done));
+}
+
+void StorageShard::RegisterClientHandlers() {
+  RegisterGroupHandler<WriteRequest>(
+      [](ServedDisk& disk, GroupReplica& replica, WriteRequest request, Buffer payload, auto done) {
+        if (auto admitted = AdmitRequest(disk, request.tag, payload.size(), std::move(done))) {
+          replica.Write(std::move(request), std::move(payload), OmitPayload(std::move(admitted)));
+        }
+      });
+  RegisterGroupHandler<ReadRequest>(
+      [](ServedDisk& disk, GroupReplica& replica, const ReadRequest& request, const Buffer&, auto done) {
+        if (auto admitted =
+                AdmitRequest(disk, request.tag, std::min(request.length, kMaxStripeUnit), std::move(done))) {
+          replica.Read(request, std::move(admitted));
+        }
+      });
+  RegisterGroupHandler<DataEndRequest>(
+      [](ServedDisk&, GroupReplica& replica, const auto& request, const Buffer&, auto done) {
+        OmitPayload(std::move(done))(replica.GetDataEnd(request.target));
+      });
+  RegisterGroupHandler<TruncateObjectRequest>(
+      [](ServedDisk&, GroupReplica& replica, const auto& request, const Buffer&, auto done) {
+        replica.Truncate(request, OmitPayload(std::move(done)));
+      });
+  RegisterGroupHandler<ScrubRequest>(
+      [](ServedDisk&, GroupReplica& replica, const auto& request, const Buffer&, auto done) {
+        ScrubObject(replica.context(), request.object, OmitPayload(std::move(done)));
+      });
+}
+
+void StorageShard::RegisterMemberHandlers() {
+  RegisterGroupHandler<ReplicateRequest>(
+      [](ServedDisk&, GroupReplica& replica, auto request, Buffer payload, auto done) {
+        replica.Replicate(std::move(request), std::move(payload), OmitPayload(std::move(done)));
+      });
+  RegisterGroupHandler<FenceRequest>([](ServedDisk&, GroupReplica&, const auto&, const Buffer&, auto done) {
+    done(WithPayload<EmptyReply>{});  // Only a fenced replica is routed to.
+  });
+  RegisterGroupHandler<MergeRequest>(
+      [](ServedDisk&, GroupReplica& replica, const auto&, const Buffer&, auto done) {
+        replica.MergeFromPrimary(OmitPayload(std::move(done)));
+      });
+  RegisterGroupHandler<FetchRequest>([](ServedDisk&, GroupReplica& replica, const auto& request,
+                                        const Buffer&,
+                                        auto done) { replica.Fetch(request, std::move(done)); });
+  RegisterGroupHandler<ListObjectsRequest>(
+      [](ServedDisk& disk, GroupReplica&, const auto& request, const Buffer&, auto done) {
+        done(WithPayload<ListObjectsReply>{ListObjectPage(disk.engine()->GetStore(), request)});
+      });
+  RegisterGroupHandler<ListExtentsRequest>(
+      [](ServedDisk& disk, GroupReplica&, const auto& request, const Buffer&, auto done) {
+        ListExtentPage(disk.replicas()->context(), request, OmitPayload(std::move(done)));
+      });
+  RegisterGroupHandler<ListRequestsRequest>(
+      [](ServedDisk&, GroupReplica& replica, const auto& request, const Buffer&, auto done) {
+        done(WithPayload<ListRequestsReply>{replica.ListRequests(request)});
+      });
+}
+
+void StorageShard::RegisterDiskHandlers() {
+  dispatcher_.Register<LeaseRequest>(
+      [this](const Peer&, const LeaseRequest& request, Callback<LeaseReply> done) {
+        const Result<ServedDisk*> disk = FindDisk(request.disk);
+        if (!disk) return done(ForwardError(disk));
+        done((*disk)->replicas()->HandleLeaseRequest(request));
+      });
+  dispatcher_.Register<DeleteFilesRequest>(
+      [this](const Peer&, DeleteFilesRequest request, Callback<EmptyReply> done) {
+        const Result<ServedDisk*> disk = FindDisk(request.disk);
+        if (!disk) return done(ForwardError(disk));
+        (*disk)->engine()->SubmitWrite({.job = kUrgentJob, .ordering_key = executor_.GetWallTime()},
+                                       /*is_replica=*/false, DeleteFilesRecord{std::move(request.files)},
+                                       Buffer(),
+                                       [done = std::move(done)](Result<ServiceReceipt> receipt) mutable {
+                                         done(receipt ? Result<EmptyReply>() : ForwardError(receipt));
+                                       });
+      });
+}
+
+}  // namespace fairfs

@@ -1,0 +1,61 @@
+// The part of a storage server that runs on one executor and listens on one address.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "scheduler/counter_exchange.h"
+#include "storage_server/heartbeat_sender.h"
+#include "storage_server/served_disk.h"
+
+namespace fairfs {
+
+struct ShardOptions {
+  ServerId server;
+  std::string failure_domain;
+  Address address;  // Listened on, and published in the cluster map.
+  std::vector<Address> metadata_addresses;
+  DiskOptions disk;
+};
+
+// Routes requests to the replicas on its disks. Performs I/O only through its arguments.
+class StorageShard final : private HeartbeatSender::Listener {
+ public:
+  // `executor`, `transport` and the devices must outlive this object.
+  StorageShard(Executor& executor, Transport& transport, ShardOptions options,
+               const std::vector<ShardDisk>& disks);
+
+  Result<void> Start();
+
+  const ClusterMap& map() const { return heartbeats_.map(); }
+  const std::vector<std::unique_ptr<ServedDisk>>& disks() const { return disks_; }
+
+ private:
+  std::vector<DiskReport> BuildDiskReports() override;
+  void HandleMapChange() override;
+  void HandleJobTable(const JobTable& table) override { counters_.SetJobTable(table); }
+
+  Result<ServedDisk*> FindDisk(DiskId id) const;
+  void RegisterClientHandlers();
+  void RegisterMemberHandlers();
+  void RegisterDiskHandlers();
+
+  // Registers `handler`, called as (ServedDisk&, GroupReplica&, Request, Buffer, ReplyCallback<Request>), for
+  // requests that are addressed to one epoch of one group.
+  template <typename Request, typename Handler>
+  void RegisterGroupHandler(Handler handler);
+  template <typename Request, typename Handler>
+  void RouteToReplica(Handler handler, bool may_refresh, Request request, Buffer payload,
+                      ReplyCallback<Request> done);
+
+  Executor& executor_;
+  Transport& transport_;
+  const ShardOptions options_;
+  Dispatcher dispatcher_;
+  LeaderClient leader_;
+  HeartbeatSender heartbeats_;
+  CounterExchange counters_;
+  std::vector<std::unique_ptr<ServedDisk>> disks_;
+};
+
+}  // namespace fairfs
