@@ -16,6 +16,8 @@ namespace fairfs {
 struct DiskRange {
   uint64_t address = 0;
   uint64_t length = 0;
+
+  friend bool operator==(const DiskRange&, const DiskRange&) = default;
 };
 
 // A stored extent, clipped to the range of a read.

@@ -1,0 +1,1 @@
+fairfs_add_component(store DEPENDS fairfs_disk fairfs_protocol absl::function_ref absl::inlined_vector)

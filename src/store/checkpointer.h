@@ -1,0 +1,81 @@
+// Writes checkpoints of the index, and the superblock.
+#pragma once
+
+#include <deque>
+
+#include "store/index.h"
+#include "store/log_writer.h"
+
+namespace fairfs::store {
+
+// A checkpoint is a snapshot of the changes at one log position, appended to the log in the background.
+// It takes effect when both copies of the superblock refer to it. Errors become the log's failure.
+class Checkpointer {
+ public:
+  // `on_update` runs after each superblock update.
+  Checkpointer(Context& context, ZoneTable& zones, LogWriter& log, Index& index, uint64_t interval_bytes,
+               Superblock superblock, Task on_update);
+
+  // Adopts the manifest that the superblock refers to, and frees the zones that it does not need.
+  void RestoreManifest(Manifest manifest);
+
+  // If `is_full`, saves every row, so that no earlier checkpoint occupies a zone afterwards.
+  void StartCheckpoint(bool is_full, Task done);
+  // The log may only enter zones that the superblock lists. Lists more if the head has passed them.
+  void ExtendLogIfNeeded();
+
+  bool is_running() const { return snapshot_.has_value(); }
+  bool is_writing_superblock() const { return is_writing_superblock_; }
+  const Superblock& superblock() const { return superblock_; }
+
+ private:
+  struct Snapshot {
+    LogCursor replay_start;
+    std::vector<uint32_t> empty_zones;
+    TableChunk rows;
+    std::vector<std::pair<ObjectId, BlobAddress>> page_addresses;
+    MirroredBlob manifest_address;
+    bool is_durable = false;
+    Task done;
+  };
+
+  struct QueuedBlob {
+    std::shared_ptr<const std::string> bytes;
+    absl::AnyInvocable<void(BlobAddress)> on_appended;
+    uint64_t appended_length = 0;
+    BlobAddress address;
+  };
+
+  void EnqueueBlob(std::shared_ptr<const std::string> bytes,
+                   absl::AnyInvocable<void(BlobAddress)> on_appended);
+  // Runs `task` once the blobs that are queued now have been appended.
+  void EnqueueTask(Task task);
+  // Stores the addresses in `blobs`, which has an element for each of `contents`.
+  void EnqueueMirroredBlobs(std::vector<std::string> contents, std::span<MirroredBlob> blobs);
+  void ScheduleBlobs(uint64_t estimated_size);
+  void AppendBlobs();
+
+  void EnqueuePages(Snapshot& snapshot);
+  void EnqueueTables(Snapshot& snapshot);
+  void AwaitDurability(Snapshot& snapshot);
+  void CommitSnapshotIfDurable();
+  void ReleaseZones(std::span<const uint32_t> empty_zones);
+  void WriteSuperblock(Task done);
+  void WriteSuperblockCopy(uint32_t copy_index, const Buffer& block, Task done);
+
+  Context& context_;
+  ZoneTable& zones_;
+  LogWriter& log_;
+  Index& index_;
+  const uint64_t interval_bytes_;
+  Superblock superblock_;
+  Task on_update_;
+
+  Manifest manifest_;
+  std::optional<Snapshot> snapshot_;
+  std::deque<QueuedBlob> queued_blobs_;
+  uint64_t queued_bytes_ = 0;
+  bool is_writing_superblock_ = false;
+};
+
+}  // namespace fairfs::store

@@ -1,0 +1,230 @@
+#include "store/extent_map.h"
+
+#include <algorithm>
+
+#include "common/checksum.h"
+#include "common/codec.h"
+
+namespace fairfs::store {
+namespace {
+
+// An extent in an index page. Its checksums follow it.
+struct ExtentHeader {
+  uint64_t offset = 0;
+  uint64_t length = 0;
+  uint64_t address = 0;
+  uint64_t sequence = 0;
+  uint32_t epoch = 0;
+  uint16_t head_length = 0;
+  uint16_t tail_length = 0;
+};
+static_assert(sizeof(ExtentHeader) == 40);
+
+constexpr uint64_t kMapNodeOverhead = 48;
+
+// Equal for the extents that remain of one contiguous copy of a piece.
+uint64_t GetDisplacement(const StoredExtent& extent) { return extent.address - extent.offset; }
+
+bool IsValidExtent(const StoredExtent& extent, const Geometry& geometry) {
+  if (extent.length == 0 || extent.offset > kMaxFileSize || extent.length > kMaxFileSize - extent.offset) {
+    return false;
+  }
+  if (extent.is_hole()) return extent.head_length == 0 && extent.tail_length == 0;
+  const DiskRange blocks = extent.GetBlocks();
+  return extent.head_length < kChecksumBlockSize && extent.head_length <= extent.offset &&
+         extent.end() + extent.tail_length <= kMaxFileSize && blocks.length <= kMaxStripeUnit &&
+         blocks.length <= AlignUp(extent.head_length + extent.length, kChecksumBlockSize) &&
+         geometry.IsValidRange(blocks);
+}
+
+}  // namespace
+
+StoredExtent StoredExtent::Slice(uint64_t begin, uint64_t limit) const {
+  begin = std::max(begin, offset);
+  limit = std::min(limit, end());
+  StoredExtent part{.offset = begin, .length = limit - begin, .version = version};
+  if (is_hole()) return part;
+  const uint64_t blocks_offset = offset - head_length;
+  const uint64_t first_block = (begin - blocks_offset) / kChecksumBlockSize;
+  const uint64_t end_block = DivideRoundingUp(limit - blocks_offset, kChecksumBlockSize);
+  part.address = address + (begin - offset);
+  part.head_length = (begin - blocks_offset) % kChecksumBlockSize;
+  part.tail_length = std::min(blocks_offset + end_block * kChecksumBlockSize, end() + tail_length) - limit;
+  part.checksums.assign(checksums.begin() + first_block, checksums.begin() + end_block);
+  return part;
+}
+
+void ExtentMap::Write(StoredExtent extent, UsageObserver observer) {
+  if (extent.length == 0) return;
+  uint64_t gap_begin = extent.offset;
+  auto position = extents_.upper_bound(extent.offset);
+  while (position != extents_.end() && position->second.offset < extent.end()) {
+    const StoredExtent& stored = position->second;
+    if (stored.version <= extent.version) {
+      RemovePart(position, extent.offset, extent.end(), observer);
+      continue;
+    }
+    if (gap_begin < stored.offset) Insert(position, extent.Slice(gap_begin, stored.offset), observer);
+    gap_begin = stored.end();
+    ++position;
+  }
+  if (gap_begin == extent.offset) {
+    Insert(position, std::move(extent), observer);
+  } else if (gap_begin < extent.end()) {
+    Insert(position, extent.Slice(gap_begin, extent.end()), observer);
+  }
+}
+
+void ExtentMap::Discard(const Extent& extent, UsageObserver observer) {
+  if (extent.length == 0) return;
+  auto position = extents_.upper_bound(extent.offset);
+  while (position != extents_.end() && position->second.offset < extent.end()) {
+    if (position->second.version == extent.version) {
+      RemovePart(position, extent.offset, extent.end(), observer);
+    } else {
+      ++position;
+    }
+  }
+}
+
+void ExtentMap::Relocate(const Move& move, uint64_t destination_address, UsageObserver observer) {
+  const uint64_t end = move.offset + move.length;
+  auto position = extents_.upper_bound(move.offset);
+  while (position != extents_.end() && position->second.offset < end) {
+    const StoredExtent& stored = position->second;
+    bool is_copied = !stored.is_hole() && GetDisplacement(stored) == move.source_address - move.offset;
+    if (is_copied) {
+      const DiskRange blocks = stored.Slice(move.offset, end).GetBlocks();
+      is_copied = blocks.address >= move.source_address &&
+                  blocks.address + blocks.length <= move.source_address + move.length;
+    }
+    if (!is_copied) {
+      ++position;
+      continue;
+    }
+    StoredExtent part = RemovePart(position, move.offset, end, observer);
+    part.address = destination_address + (part.offset - move.offset);
+    Insert(position, std::move(part), observer);
+  }
+}
+
+void ExtentMap::VisitExtents(uint64_t begin, uint64_t end,
+                             absl::FunctionRef<void(const StoredExtent&)> visit) const {
+  for (auto position = extents_.upper_bound(begin);
+       begin < end && position != extents_.end() && position->second.offset < end; ++position) {
+    visit(position->second);
+  }
+}
+
+uint64_t ExtentMap::GetDataEnd() const {
+  const auto last = std::find_if(extents_.rbegin(), extents_.rend(),
+                                 [](const auto& element) { return !element.second.is_hole(); });
+  return last == extents_.rend() ? 0 : last->first;
+}
+
+uint64_t ExtentMap::GetMemoryBytes() const {
+  return extents_.size() * (sizeof(Map::value_type) + kMapNodeOverhead) + checksum_count_ * sizeof(uint32_t);
+}
+
+uint64_t ExtentMap::GetEncodedBytes() const {
+  return sizeof(uint64_t) + extents_.size() * sizeof(ExtentHeader) + checksum_count_ * sizeof(uint32_t);
+}
+
+std::string ExtentMap::EncodePage() const {
+  std::string page;
+  page.reserve(GetEncodedBytes());
+  AppendEncoded(uint64_t{extents_.size()}, page);
+  for (const auto& [end, extent] : extents_) {
+    const ExtentHeader header{extent.offset,
+                              extent.length,
+                              extent.address,
+                              extent.version.sequence,
+                              extent.version.epoch.value,
+                              extent.head_length,
+                              extent.tail_length};
+    page.append(reinterpret_cast<const char*>(&header), sizeof(header));
+    page.append(reinterpret_cast<const char*>(extent.checksums.data()),
+                extent.checksums.size() * sizeof(uint32_t));
+  }
+  return page;
+}
+
+Result<ExtentMap> ExtentMap::DecodePage(std::string_view page, const Geometry& geometry,
+                                        UsageObserver observer) {
+  ExtentMap map;
+  uint64_t extent_count = 0;
+  bool is_valid = ConsumeEncoded(page, extent_count);
+  for (uint64_t previous_end = 0; is_valid && map.extents_.size() < extent_count;) {
+    ExtentHeader header;
+    is_valid = ConsumeEncoded(page, header);
+    StoredExtent extent{header.offset,      header.length,
+                        header.address,     {Epoch{header.epoch}, header.sequence},
+                        header.head_length, header.tail_length};
+    is_valid = is_valid && extent.offset >= previous_end && IsValidExtent(extent, geometry);
+    if (is_valid && !extent.is_hole()) {
+      extent.checksums.resize(DivideRoundingUp(extent.GetBlocks().length, kChecksumBlockSize));
+      for (uint32_t& checksum : extent.checksums) is_valid = is_valid && ConsumeEncoded(page, checksum);
+    }
+    previous_end = extent.end();
+    if (is_valid) map.Insert(map.extents_.end(), std::move(extent), observer);
+  }
+  if (!is_valid || !page.empty()) {
+    return MakeError(ErrorCode::kCorrupt, "invalid extent {} of {}", map.extents_.size(), extent_count);
+  }
+  return map;
+}
+
+void ExtentMap::Insert(Map::const_iterator next, StoredExtent extent, UsageObserver observer) {
+  UpdateTotals(extent, 1, observer);
+  const uint64_t end = extent.end();
+  extents_.emplace_hint(next, end, std::move(extent));
+}
+
+StoredExtent ExtentMap::RemovePart(Map::iterator& position, uint64_t begin, uint64_t end,
+                                   UsageObserver observer) {
+  StoredExtent whole = std::move(position->second);
+  position = extents_.erase(position);
+  UpdateTotals(whole, -1, observer);
+  if (whole.offset >= begin && whole.end() <= end) return whole;
+  if (whole.offset < begin) Insert(position, whole.Slice(whole.offset, begin), observer);
+  if (whole.end() > end) {
+    Insert(position, whole.Slice(end, whole.end()), observer);
+    --position;
+  }
+  return whole.Slice(begin, end);
+}
+
+void ExtentMap::UpdateTotals(const StoredExtent& extent, int64_t sign, UsageObserver observer) {
+  const uint64_t version_hash = MixBits(
+      MixBits(extent.version.epoch.value * uint64_t{2} + extent.is_hole() + 1) + extent.version.sequence);
+  // The terms of adjacent extents telescope, so the sum does not depend on how an extent is split.
+  digest_ += sign * (version_hash | 1) * (MixBits(extent.end()) - MixBits(extent.offset));
+  if (extent.is_hole()) return;
+  data_bytes_ += sign * extent.length;
+  checksum_count_ += sign * extent.checksums.size();
+  observer(extent.address, sign * static_cast<int64_t>(CountExclusiveBytes(extent)));
+}
+
+uint64_t ExtentMap::CountExclusiveBytes(const StoredExtent& extent) const {
+  const uint64_t begin = extent.offset - extent.head_length;
+  const uint64_t end = extent.end() + extent.tail_length;
+  const auto count_shared_bytes = [&](uint64_t block_begin) -> uint64_t {
+    const uint64_t block_end = std::min(block_begin + kChecksumBlockSize, end);
+    for (auto other = extents_.upper_bound(block_begin);
+         other != extents_.end() && other->second.offset < block_end; ++other) {
+      if (!other->second.is_hole() && GetDisplacement(other->second) == GetDisplacement(extent)) {
+        return block_end - block_begin;
+      }
+    }
+    return 0;
+  };
+  const uint64_t last_block_begin = begin + (extent.checksums.size() - 1) * kChecksumBlockSize;
+  uint64_t size = end - begin;
+  if (extent.head_length != 0) size -= count_shared_bytes(begin);
+  if (extent.tail_length != 0 && (extent.head_length == 0 || last_block_begin != begin)) {
+    size -= count_shared_bytes(last_block_begin);
+  }
+  return size;
+}
+
+}  // namespace fairfs::store

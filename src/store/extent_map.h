@@ -1,0 +1,72 @@
+// The extents of one object.
+#pragma once
+
+#include <map>
+
+#include "store/format.h"
+
+namespace fairfs::store {
+
+// A block is a checksum block of the piece that wrote the extent. An extent that was partly overwritten
+// keeps its first and last block whole, and may share them with other remainders of that piece.
+struct StoredExtent {
+  uint64_t offset = 0;
+  uint64_t length = 0;
+  uint64_t address = 0;  // Of the byte at `offset`; 0 for a hole.
+  Version version;
+  uint16_t head_length = 0;  // The bytes of the first block before `offset`.
+  uint16_t tail_length = 0;  // The bytes of the last block after the end.
+  absl::InlinedVector<uint32_t, 4> checksums;
+
+  uint64_t end() const { return offset + length; }
+  bool is_hole() const { return address == 0; }
+  DiskRange GetBlocks() const { return {address - head_length, head_length + length + tail_length}; }
+  // Returns the part that lies in [begin, limit), which must not be empty.
+  StoredExtent Slice(uint64_t begin, uint64_t limit) const;
+};
+
+// Receives the address and the signed size of each change in the disk space that a map refers to.
+using UsageObserver = absl::FunctionRef<void(uint64_t, int64_t)>;
+
+class ExtentMap {
+ public:
+  // Stores the bytes of `extent` that have no higher version in the map.
+  void Write(StoredExtent extent, UsageObserver observer);
+  // Removes the bytes of `extent` that have its version.
+  void Discard(const Extent& extent, UsageObserver observer);
+  // Redirects the bytes that still lie at the source of `move` to `destination_address`.
+  void Relocate(const Move& move, uint64_t destination_address, UsageObserver observer);
+
+  // Calls `visit` with each extent that overlaps [begin, end), in order.
+  void VisitExtents(uint64_t begin, uint64_t end, absl::FunctionRef<void(const StoredExtent&)> visit) const;
+
+  uint64_t GetDataEnd() const;
+  uint64_t data_bytes() const { return data_bytes_; }
+  // Depends only on the version of each byte and on whether it is a hole.
+  uint64_t digest() const { return digest_; }
+  uint64_t GetMemoryBytes() const;
+  uint64_t GetEncodedBytes() const;
+
+  std::string EncodePage() const;
+  static Result<ExtentMap> DecodePage(std::string_view page, const Geometry& geometry,
+                                      UsageObserver observer);
+
+ private:
+  // Keyed by the end, so that upper_bound finds the first extent that overlaps a range.
+  using Map = std::map<uint64_t, StoredExtent>;
+
+  void Insert(Map::const_iterator next, StoredExtent extent, UsageObserver observer);
+  // Removes and returns the part of `*position` in [begin, end), and advances `position` past that part.
+  StoredExtent RemovePart(Map::iterator& position, uint64_t begin, uint64_t end, UsageObserver observer);
+  // Adds `extent`, which is not in the map, to the totals (`sign` is 1) or subtracts it (`sign` is -1).
+  void UpdateTotals(const StoredExtent& extent, int64_t sign, UsageObserver observer);
+  // Returns the size of the blocks of `extent` that no extent in the map refers to.
+  uint64_t CountExclusiveBytes(const StoredExtent& extent) const;
+
+  Map extents_;
+  uint64_t data_bytes_ = 0;
+  uint64_t digest_ = 0;
+  uint64_t checksum_count_ = 0;
+};
+
+}  // namespace fairfs::store

@@ -1,0 +1,168 @@
+#include "store/index.h"
+
+namespace fairfs::store {
+namespace {
+
+constexpr Duration kRetentionTime = 2 * kMaxRetryAge;
+static_assert(kRetentionTime >= 1h, "DeleteFilesRecord promises an hour");
+constexpr Duration kMaxUptime = 24h * 365 * 200;
+constexpr uint64_t kEncodedTombstoneSize = 17;
+
+// Returns the object whose page `entry` changes, or nullptr.
+const ObjectId* FindModifiedObject(const LogEntry& entry) {
+  if (const auto* relocation = std::get_if<Relocation>(&entry)) return &relocation->object;
+  const auto* record = std::get_if<Record>(&entry);
+  if (const auto* write = std::get_if<WriteRecord>(record)) return &write->object;
+  if (const auto* discard = std::get_if<DiscardRecord>(record)) return &discard->object;
+  return nullptr;
+}
+
+// Adds the groups of `rows`, whose keys start with a group, to `groups`.
+template <typename Map>
+void CollectGroups(const Map& rows, absl::btree_set<GroupId>& groups) {
+  for (auto row = rows.begin(); row != rows.end();) {
+    const GroupId group = row->first.group;
+    groups.insert(group);
+    row = group.value == UINT32_MAX ? rows.end() : rows.lower_bound({GroupId{group.value + 1}});
+  }
+}
+
+}  // namespace
+
+Index::Index(Context& context, ZoneTable& zones, const StoreOptions& options, LogCursor replay_start,
+             Task on_progress)
+    : context_(context),
+      zones_(zones),
+      objects_(context, zones, options.index_cache_bytes),
+      uptime_origin_(context.executor.GetTime()),
+      applied_cursor_(replay_start),
+      on_progress_(std::move(on_progress)) {}
+
+void Index::EnqueueFrame(Frame frame, Callback<void> done) {
+  // The load overlaps the write and the flush of the frame.
+  const ObjectId* object = FindModifiedObject(frame.entry);
+  if (object != nullptr && objects_.FindExtents(*object) == nullptr && objects_.NeedsLoad(*object)) {
+    objects_.LoadPage(*object, [] {});
+  }
+  pending_frames_.push_back({std::move(frame), std::move(done)});
+}
+
+void Index::ApplyFrames(uint64_t durable_sequence) {
+  durable_sequence_ = durable_sequence;
+  while (!is_loading_ && !pending_frames_.empty() &&
+         pending_frames_.front().frame.end.sequence <= durable_sequence_) {
+    const ObjectId* object = FindModifiedObject(pending_frames_.front().frame.entry);
+    if (object != nullptr && objects_.NeedsLoad(*object)) {
+      is_loading_ = true;
+      objects_.LoadPage(*object, [this] {
+        is_loading_ = false;
+        ApplyFrames(durable_sequence_);
+      });
+      break;
+    }
+    PendingFrame pending = std::move(pending_frames_.front());
+    pending_frames_.pop_front();
+    Result<void> result = ApplyFrame(pending.frame);
+    SkipTo(pending.frame.end);
+    if (pending.done) pending.done(std::move(result));
+  }
+  objects_.EvictPages();
+  on_progress_();
+}
+
+void Index::FailFrames(const Error& error) {
+  for (PendingFrame& pending : std::exchange(pending_frames_, {})) {
+    if (pending.done) pending.done(tl::unexpected(error));
+  }
+}
+
+void Index::SkipTo(LogCursor cursor) {
+  applied_cursor_ = cursor;
+  zones_.CloseZonesBefore(cursor.position);
+}
+
+Result<void> Index::ApplyFrame(const Frame& frame) {
+  if (const auto* record = std::get_if<Record>(&frame.entry)) return ApplyRecord(*record, frame.ranges);
+  if (const auto* relocation = std::get_if<Relocation>(&frame.entry)) {
+    objects_.ApplyRelocation(*relocation, frame.ranges);
+  }
+  return {};
+}
+
+Result<void> Index::ApplyRecord(const Record& record, std::span<const DiskRange> ranges) {
+  const Duration uptime = GetUptime();
+  if (const auto* write = std::get_if<WriteRecord>(&record)) {
+    for (const RequestEntry& entry : write->requests)
+      requests_.AddRequest(write->object.group, entry, uptime);
+    if (!IsFileDeleted(write->object.file)) return objects_.ApplyWrite(*write, ranges);
+  } else if (const auto* discard = std::get_if<DiscardRecord>(&record)) {
+    return objects_.ApplyDiscard(*discard);
+  } else if (const auto* drop_object = std::get_if<DropObjectRecord>(&record)) {
+    objects_.DropObjects(drop_object->object, drop_object->object);
+  } else if (const auto* drop_group = std::get_if<DropGroupRecord>(&record)) {
+    objects_.DropObjects({drop_group->group}, {drop_group->group, FileId{UINT64_MAX}, UINT32_MAX});
+    requests_.DropGroup(drop_group->group);
+  } else if (const auto* deletion = std::get_if<DeleteFilesRecord>(&record)) {
+    DeleteFiles(deletion->files);
+  } else if (const auto* update = std::get_if<RequestsRecord>(&record)) {
+    requests_.DiscardRequests(update->group, update->discard_below);
+    for (const RequestEntry& entry : update->requests) requests_.AddRequest(update->group, entry, uptime);
+  } else {
+    FAIRFS_CHECK(std::holds_alternative<AcknowledgeLossRecord>(record));
+    has_lost_records_ = false;
+  }
+  return {};
+}
+
+void Index::DeleteFiles(const std::vector<FileId>& files) {
+  const std::vector<GroupId> groups = ListGroups();
+  for (const FileId file : files) {
+    tombstones_.rows()[file] = GetUptime();
+    tombstones_.MarkChanged(file);
+    for (const GroupId group : groups) objects_.DropObjects({group, file}, {group, file, UINT32_MAX});
+  }
+}
+
+std::vector<GroupId> Index::ListGroups() const {
+  absl::btree_set<GroupId> groups;
+  CollectGroups(objects_.directory().rows(), groups);
+  CollectGroups(requests_.table().rows(), groups);
+  return {groups.begin(), groups.end()};
+}
+
+TableChunk Index::TakeChanges(Manifest& manifest) {
+  manifest.uptime = GetUptime();
+  manifest.has_lost_records = has_lost_records_;
+  PassState& pass = manifest.pass;
+  const bool is_last_step = ++pass.completed_step_count == pass.step_count;
+  const Duration expiry_time = manifest.uptime - kRetentionTime;
+  objects_.directory().AdvancePass(pass.object_cursor, pass.step_count, is_last_step,
+                                   [](const DirectoryEntry&) { return false; });
+  requests_.AdvancePass(pass.client_cursor, pass.step_count, is_last_step, expiry_time);
+  tombstones_.AdvancePass(pass.tombstone_cursor, pass.step_count, is_last_step,
+                          [&](Duration deletion_time) { return deletion_time < expiry_time; });
+  return {objects_.directory().TakeChanges(), requests_.table().TakeChanges(), tombstones_.TakeChanges()};
+}
+
+void Index::RestoreChunk(TableChunk chunk) {
+  objects_.directory().RestoreRows(std::move(chunk.objects));
+  requests_.table().RestoreRows(std::move(chunk.clients));
+  tombstones_.RestoreRows(std::move(chunk.tombstones));
+}
+
+Result<void> Index::FinishRestore(const Manifest& manifest) {
+  if (manifest.uptime < 0s || manifest.uptime > kMaxUptime) {
+    return MakeError(ErrorCode::kCorrupt, "invalid uptime {} ns in the manifest", manifest.uptime.count());
+  }
+  uptime_origin_ = context_.executor.GetTime() - manifest.uptime;
+  has_lost_records_ = manifest.has_lost_records;
+  FAIRFS_RETURN_IF_ERROR(requests_.FinishRestore());
+  return objects_.FinishRestore();
+}
+
+uint64_t Index::GetTableBytes() const {
+  return objects_.GetDirectoryBytes() + requests_.GetEncodedBytes() +
+         (tombstones_.rows().size() + tombstones_.GetChangedCount()) * kEncodedTombstoneSize;
+}
+
+}  // namespace fairfs::store

@@ -1,0 +1,96 @@
+// The state that the durable records produce, and its form in a checkpoint.
+#pragma once
+
+#include <deque>
+
+#include "store/object_index.h"
+#include "store/request_table.h"
+
+namespace fairfs::store {
+
+// Maps each deleted file to the store's uptime at its deletion.
+using TombstoneTable = CheckpointedTable<FileId, Duration>;
+
+struct TableChunk {
+  std::vector<ObjectIndex::Directory::Row> objects;
+  std::vector<RequestTable::Table::Row> clients;
+  std::vector<TombstoneTable::Row> tombstones;
+};
+
+// The progress of a pass; see CheckpointedTable. A cursor is absent once its table is complete.
+struct PassState {
+  uint32_t step_count = 0;
+  uint32_t completed_step_count = 0;
+  uint32_t first_chunk_index = 0;
+  std::optional<ObjectId> object_cursor;
+  std::optional<ClientKey> client_cursor;
+  std::optional<FileId> tombstone_cursor;
+};
+
+struct Manifest {
+  std::vector<MirroredBlob> chunks;  // Encoded TableChunks, oldest first.
+  PassState pass;
+  Duration uptime{};
+  bool has_lost_records = false;
+};
+
+// Applies frames in log order. A frame whose object needs a page load delays those after it.
+class Index {
+ public:
+  // `on_progress` runs after each series of applied frames.
+  Index(Context& context, ZoneTable& zones, const StoreOptions& options, LogCursor replay_start,
+        Task on_progress);
+
+  // Invokes `done`, which may be empty, once the frame is durable and applied.
+  void EnqueueFrame(Frame frame, Callback<void> done);
+  void ApplyFrames(uint64_t durable_sequence);
+  void FailFrames(const Error& error);
+  size_t GetPendingCount() const { return pending_frames_.size(); }
+  LogCursor applied_cursor() const { return applied_cursor_; }
+  // Requires that no frame is pending.
+  void SkipTo(LogCursor cursor);
+
+  ObjectIndex& objects() { return objects_; }
+  const ObjectIndex& objects() const { return objects_; }
+  const RequestTable& requests() const { return requests_; }
+  bool IsFileDeleted(FileId file) const { return tombstones_.rows().contains(file); }
+  std::vector<GroupId> ListGroups() const;
+  bool has_lost_records() const { return has_lost_records_; }
+  void MarkRecordsLost() { has_lost_records_ = true; }
+
+  // Performs one step of `manifest.pass`, updates `manifest` except its chunks, and returns the rows to
+  // save. Rows expire only here, so that replay sees the same tombstones as the first application.
+  TableChunk TakeChanges(Manifest& manifest);
+  void RestoreChunk(TableChunk chunk);
+  Result<void> FinishRestore(const Manifest& manifest);
+  // Returns an upper bound of the encoded size of the three tables.
+  uint64_t GetTableBytes() const;
+
+ private:
+  struct PendingFrame {
+    Frame frame;
+    Callback<void> done;
+  };
+
+  Result<void> ApplyFrame(const Frame& frame);
+  Result<void> ApplyRecord(const Record& record, std::span<const DiskRange> ranges);
+  void DeleteFiles(const std::vector<FileId>& files);
+  // Expiry uses the time for which the store has been open, since the wall clock can jump.
+  Duration GetUptime() const { return context_.executor.GetTime() - uptime_origin_; }
+
+  Context& context_;
+  ZoneTable& zones_;
+  ObjectIndex objects_;
+  RequestTable requests_;
+  TombstoneTable tombstones_;
+  bool has_lost_records_ = false;
+  TimePoint uptime_origin_;
+
+  std::deque<PendingFrame> pending_frames_;
+  LogCursor applied_cursor_;
+  uint64_t durable_sequence_ = 0;
+  bool is_loading_ = false;
+  Task on_progress_;
+};
+
+}  // namespace fairfs::store

@@ -1,0 +1,63 @@
+// The implementation of Store, which connects the log, the index and the background work.
+#pragma once
+
+#include "store/space_manager.h"
+
+namespace fairfs::store {
+
+class LogStore final : public Store {
+ public:
+  // Recovery must complete before the store is used.
+  LogStore(Executor& executor, BlockDevice& device, const StoreOptions& options,
+           const Superblock& superblock);
+
+  void Start(StoreScheduler& scheduler) override;
+
+  uint64_t GetUuid() const override { return checkpointer_.superblock().uuid; }
+  uint64_t GetDurableSequence() const override { return log_.durable_sequence(); }
+  bool HasLostRecords() const override { return index_.has_lost_records(); }
+  const std::optional<Error>& GetFailure() const override { return log_.failure(); }
+  StoreUsage GetUsage() const override { return space_manager_.GetUsage(); }
+
+  Result<bool> CanAppend(uint64_t payload_size) override { return space_manager_.CanAppend(payload_size); }
+  void Append(Record record, const Buffer& payload, Callback<void> done) override;
+
+  uint64_t GetUnwrittenBytes() const override { return log_.GetUnwrittenBytes(); }
+  uint64_t GetUnflushedBytes() const override { return log_.GetUnflushedBytes(); }
+  DiskRange WriteSlice(uint64_t max_length, bool is_last, Task done) override {
+    return log_.WriteSlice(max_length, is_last, std::move(done));
+  }
+  void Flush(Task done) override { log_.Flush(std::move(done)); }
+
+  std::optional<ObjectSummary> FindObject(const ObjectId& object) const override;
+  std::vector<ObjectSummary> ListObjects(const ObjectId& first, size_t max_count) const override;
+  std::vector<GroupId> ListGroups() const override { return index_.ListGroups(); }
+  bool IsFileDeleted(FileId file) const override { return index_.IsFileDeleted(file); }
+  RequestStatus FindRequest(GroupId group, const RequestId& id) const override {
+    return index_.requests().FindRequest(group, id);
+  }
+  std::vector<RequestEntry> ListRequests(GroupId group) const override {
+    return index_.requests().ListRequests(group);
+  }
+
+  std::optional<ReadPlan> PlanRead(const ObjectId& object, uint64_t offset, uint64_t length) override {
+    return index_.objects().PlanRead(object, offset, length);
+  }
+  void LoadObject(const ObjectId& object, Callback<void> done) override;
+
+ private:
+  friend class Recovery;
+
+  void HandleCommit();
+  void HandleSuperblockUpdate();
+
+  Context context_;
+  ZoneTable zones_;
+  LogWriter log_;
+  Index index_;
+  Checkpointer checkpointer_;
+  SpaceManager space_manager_;
+  absl::AnyInvocable<void(const Error&)> on_failure_;  // Set during recovery.
+};
+
+}  // namespace fairfs::store

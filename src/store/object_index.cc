@@ -1,0 +1,335 @@
+#include "store/object_index.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "common/checksum.h"
+#include "store/blob_reader.h"
+
+namespace fairfs::store {
+namespace {
+
+constexpr uint64_t kPageMemoryOverhead = 192;
+constexpr uint64_t kEncodedKeySize = 17;
+constexpr uint64_t kEncodedEntrySize = 61;
+constexpr double kMaxReplayLoadCount = 1024;  // About 5 s of seeks.
+constexpr double kMaxDirtyCacheFraction = 0.75;
+
+// Returns the change in the number of elements of `zones`.
+int64_t AddZoneUsage(std::vector<ZoneUsage>& zones, uint32_t zone, int64_t delta) {
+  if (delta == 0) return 0;
+  const auto usage = std::ranges::lower_bound(zones, zone, {}, &ZoneUsage::zone);
+  if (usage == zones.end() || usage->zone != zone) {
+    zones.insert(usage, {zone, static_cast<uint32_t>(std::max<int64_t>(delta, 0))});
+    return 1;
+  }
+  usage->bytes = std::max<int64_t>(usage->bytes + delta, 0);
+  if (usage->bytes != 0) return 0;
+  zones.erase(usage);
+  return -1;
+}
+
+}  // namespace
+
+bool ObjectIndex::NeedsLoad(const ObjectId& object) const {
+  if (pages_.contains(object)) return false;
+  const auto row = directory_.rows().find(object);
+  return row != directory_.rows().end() && !row->second.is_damaged;
+}
+
+void ObjectIndex::LoadPage(const ObjectId& object, Task done) {
+  std::vector<Task>& waiters = load_waiters_[object];
+  waiters.push_back(std::move(done));
+  if (waiters.size() == 1) context_.executor.Post(context_.guard.Wrap([this, object] { StartLoad(object); }));
+}
+
+void ObjectIndex::StartLoad(const ObjectId& object) {
+  if (!NeedsLoad(object)) return FinishLoad(object);
+  const BlobAddress& address = directory_.rows().at(object).page;
+  std::vector<std::shared_ptr<void>> pins;
+  pins.reserve(address.ranges.size());
+  for (const DiskRange& range : address.ranges)
+    pins.push_back(zones_.GetPin(context_.geometry.GetZone(range.address)));
+  ReadBlob(context_, address, [this, object, address, pins = std::move(pins)](Result<std::string> bytes) {
+    // The object may have been dropped, and even created again, during the read.
+    if (NeedsLoad(object)) {
+      DirectoryEntry& entry = directory_.rows().at(object);
+      if (entry.page == address) InstallPage(object, entry, bytes);
+    }
+    StartLoad(object);
+  });
+}
+
+void ObjectIndex::FinishLoad(const ObjectId& object) {
+  std::vector<Task> waiters = std::move(load_waiters_.extract(object).mapped());
+  is_notifying_waiters_ = true;
+  for (Task& waiter : waiters) waiter();
+  is_notifying_waiters_ = false;
+  EvictPages();
+}
+
+void ObjectIndex::InstallPage(const ObjectId& object, DirectoryEntry& entry,
+                              const Result<std::string>& bytes) {
+  Result<ExtentMap> extents = bytes ? DecodePage(entry, *bytes) : ForwardError(bytes);
+  if (extents) {
+    Page& page = pages_[object];
+    page.extents = std::move(*extents);
+    page.lru_position = clean_pages_.insert(clean_pages_.end(), object);
+    UpdateCacheTotals(page, 1);
+    return;
+  }
+  spdlog::error("lost the index page of group {} file {} segment {}: {}", object.group, object.file,
+                object.segment, extents.error().message);
+  ReleaseObject(object, entry);
+  entry.is_damaged = true;
+  entry.digest = context_.executor.GenerateRandom();  // Differs from the digest of every other copy.
+}
+
+Result<ExtentMap> ObjectIndex::DecodePage(const DirectoryEntry& entry, std::string_view bytes) const {
+  std::vector<ZoneUsage> zones;
+  Result<ExtentMap> extents =
+      ExtentMap::DecodePage(bytes, context_.geometry, [&](uint64_t address, int64_t delta) {
+        AddZoneUsage(zones, context_.geometry.GetZone(address), delta);
+      });
+  if (extents && (extents->digest() != entry.digest || zones != entry.zones)) {
+    return MakeError(ErrorCode::kCorrupt, "the digest or the zone usage differs from the directory entry");
+  }
+  return extents;
+}
+
+Result<void> ObjectIndex::CheckIntact(const ObjectId& object) const {
+  const auto row = directory_.rows().find(object);
+  if (row == directory_.rows().end() || !row->second.is_damaged) return {};
+  return MakeError(ErrorCode::kCorrupt, "the index page of group {} file {} segment {} is damaged",
+                   object.group, object.file, object.segment);
+}
+
+const ExtentMap* ObjectIndex::FindExtents(const ObjectId& object) {
+  const auto found = pages_.find(object);
+  if (found == pages_.end()) return nullptr;
+  Page& page = found->second;
+  if (page.state == PageState::kClean)
+    clean_pages_.splice(clean_pages_.end(), clean_pages_, page.lru_position);
+  return &page.extents;
+}
+
+std::optional<ReadPlan> ObjectIndex::PlanRead(const ObjectId& object, uint64_t offset, uint64_t length) {
+  ReadPlan plan{object, offset, length};
+  const ExtentMap* extents = FindExtents(object);
+  if (extents == nullptr) return directory_.rows().contains(object) ? std::nullopt : std::optional(plan);
+
+  const uint64_t end = offset + std::min(length, UINT64_MAX - offset);
+  absl::InlinedVector<std::shared_ptr<void>, 1> pins;
+  extents->VisitExtents(offset, end, [&](const StoredExtent& stored) {
+    const StoredExtent part = stored.Slice(offset, end);
+    plan.extents.push_back({{part.offset, part.length, part.version, part.is_hole()},
+                            part.is_hole() ? DiskRange{} : part.GetBlocks(),
+                            part.head_length,
+                            {part.checksums.begin(), part.checksums.end()}});
+    if (part.is_hole()) return;
+    const std::shared_ptr<void>& pin = zones_.GetPin(context_.geometry.GetZone(part.address));
+    if (pins.empty() || pins.back() != pin) pins.push_back(pin);
+  });
+  if (pins.size() == 1) {
+    plan.pin = std::move(pins.front());
+  } else if (!pins.empty()) {
+    plan.pin = std::make_shared<decltype(pins)>(std::move(pins));
+  }
+  return plan;
+}
+
+Result<void> ObjectIndex::ApplyWrite(const WriteRecord& record, std::span<const DiskRange> ranges) {
+  return ModifyObject(record.object, record.generation, [&](ExtentMap& extents, UsageObserver observer) {
+    auto range = ranges.begin();
+    for (const auto& [extent, checksums] : record.pieces) {
+      if (extent.is_hole) {
+        extents.Write({.offset = extent.offset, .length = extent.length, .version = extent.version},
+                      observer);
+        continue;
+      }
+      for (uint64_t skipped = 0; skipped < extent.length; skipped += range->length, ++range) {
+        StoredExtent part{extent.offset + skipped, range->length, range->address, extent.version};
+        const auto first = checksums.begin() + skipped / kChecksumBlockSize;
+        part.checksums.assign(first, first + DivideRoundingUp(range->length, kChecksumBlockSize));
+        extents.Write(std::move(part), observer);
+      }
+    }
+  });
+}
+
+Result<void> ObjectIndex::ApplyDiscard(const DiscardRecord& record) {
+  if (!directory_.rows().contains(record.object)) return {};
+  return ModifyObject(record.object, 0, [&](ExtentMap& extents, UsageObserver observer) {
+    for (const Extent& extent : record.extents) extents.Discard(extent, observer);
+  });
+}
+
+void ObjectIndex::ApplyRelocation(const Relocation& relocation, std::span<const DiskRange> ranges) {
+  if (!pages_.contains(relocation.object)) return;
+  FAIRFS_CHECK(ModifyObject(relocation.object, 0, [&](ExtentMap& extents, UsageObserver observer) {
+    auto range = ranges.begin();
+    for (const Move& move : relocation.moves) {
+      for (uint64_t skipped = 0; skipped < move.length; skipped += range->length, ++range) {
+        const Move part{move.offset + skipped, move.source_address + skipped,
+                        static_cast<uint32_t>(range->length)};
+        extents.Relocate(part, range->address, observer);
+      }
+    }
+  }));
+}
+
+void ObjectIndex::MarkPageDirty(const ObjectId& object) {
+  if (pages_.contains(object)) FAIRFS_CHECK(ModifyObject(object, 0, [](ExtentMap&, UsageObserver) {}));
+}
+
+Result<void> ObjectIndex::ModifyObject(const ObjectId& object, uint64_t generation,
+                                       absl::FunctionRef<void(ExtentMap&, UsageObserver)> change) {
+  const auto [row, is_new] = directory_.rows().try_emplace(object);
+  DirectoryEntry& entry = row->second;
+  entry.generation = std::max(entry.generation, generation);
+  if (entry.is_damaged) {
+    directory_.MarkChanged(object);
+    return CheckIntact(object);
+  }
+  Page& page = is_new ? pages_[object] : pages_.at(object);
+  if (!is_new) UpdateCacheTotals(page, -1);
+  if (page.state != PageState::kDirty) {
+    if (!is_new && page.state == PageState::kClean) clean_pages_.erase(page.lru_position);
+    if (!is_new) ++replay_load_count_;
+    // The zone of the old page is released only by a checkpoint that includes the new one.
+    AddPageUsage(entry.page, -1);
+    entry.page = {};
+    page.state = PageState::kDirty;
+    dirty_pages_.insert(object);
+    directory_.MarkChanged(object);
+  }
+  change(page.extents, [&](uint64_t address, int64_t delta) { AddDataUsage(entry, address, delta); });
+  UpdateCacheTotals(page, 1);
+  largest_dirty_page_bytes_ = std::max(largest_dirty_page_bytes_, page.extents.GetMemoryBytes());
+  entry.data_end = page.extents.GetDataEnd();
+  entry.data_bytes = page.extents.data_bytes();
+  entry.digest = page.extents.digest();
+  return {};
+}
+
+void ObjectIndex::AddDataUsage(DirectoryEntry& entry, uint64_t address, int64_t delta) {
+  const uint32_t zone = context_.geometry.GetZone(address);
+  zone_usage_count_ += AddZoneUsage(entry.zones, zone, delta);
+  zones_.AddLiveBytes(zone, delta);
+  data_bytes_ += delta;
+}
+
+void ObjectIndex::AddPageUsage(const BlobAddress& page, int64_t sign) {
+  for (const DiskRange& range : page.ranges) {
+    zones_.AddLiveBytes(context_.geometry.GetZone(range.address), sign * static_cast<int64_t>(range.length));
+    page_bytes_ += sign * range.length;
+  }
+}
+
+void ObjectIndex::UpdateCacheTotals(const Page& page, int64_t sign) {
+  const uint64_t size = page.extents.GetMemoryBytes() + kPageMemoryOverhead;
+  memory_bytes_ += sign * size;
+  if (page.state == PageState::kDirty) dirty_memory_bytes_ += sign * size;
+  if (page.state != PageState::kClean) page_bytes_ += sign * page.extents.GetEncodedBytes();
+}
+
+void ObjectIndex::ReleaseObject(const ObjectId& object, DirectoryEntry& entry) {
+  for (const ZoneUsage& usage : entry.zones) {
+    zones_.AddLiveBytes(usage.zone, -int64_t{usage.bytes});
+    data_bytes_ -= usage.bytes;
+  }
+  zone_usage_count_ -= entry.zones.size();
+  entry.zones = {};
+  AddPageUsage(entry.page, -1);
+  entry.page = {};
+  directory_.MarkChanged(object);
+  const auto page = pages_.find(object);
+  if (page == pages_.end()) return;
+  UpdateCacheTotals(page->second, -1);
+  if (page->second.state == PageState::kClean) clean_pages_.erase(page->second.lru_position);
+  dirty_pages_.erase(object);
+  pages_.erase(page);
+}
+
+void ObjectIndex::DropObjects(const ObjectId& first, const ObjectId& last) {
+  auto& rows = directory_.rows();
+  for (auto row = rows.lower_bound(first); row != rows.end() && row->first <= last; row = rows.erase(row)) {
+    ReleaseObject(row->first, row->second);
+  }
+}
+
+void ObjectIndex::EvictPages() {
+  // The most recent page stays, so that an object larger than the cache is not read for each access.
+  while (!is_notifying_waiters_ && memory_bytes_ > cache_bytes_ && clean_pages_.size() > 1) {
+    const auto page = pages_.find(clean_pages_.front());
+    UpdateCacheTotals(page->second, -1);
+    pages_.erase(page);
+    clean_pages_.pop_front();
+  }
+}
+
+std::vector<EncodedPage> ObjectIndex::TakeDirtyPages() {
+  std::vector<EncodedPage> encoded_pages;
+  encoded_pages.reserve(dirty_pages_.size());
+  for (const ObjectId& object : dirty_pages_) {
+    Page& page = pages_.at(object);
+    page.state = PageState::kWriting;
+    encoded_pages.push_back({object, page.extents.EncodePage()});
+  }
+  dirty_pages_.clear();
+  dirty_memory_bytes_ = 0;
+  largest_dirty_page_bytes_ = 0;
+  replay_load_count_ = 0;
+  return encoded_pages;
+}
+
+void ObjectIndex::SetPageAddress(const ObjectId& object, const BlobAddress& address) {
+  const auto found = pages_.find(object);
+  if (found == pages_.end() || found->second.state != PageState::kWriting) return;
+  Page& page = found->second;
+  UpdateCacheTotals(page, -1);
+  page.state = PageState::kClean;
+  page.lru_position = clean_pages_.insert(clean_pages_.end(), object);
+  UpdateCacheTotals(page, 1);
+  DirectoryEntry& entry = directory_.rows().at(object);
+  entry.page = address;
+  entry.zones.shrink_to_fit();
+  AddPageUsage(address, 1);
+}
+
+double ObjectIndex::GetDirtyFraction() const {
+  // Without the exception, one page larger than the cache would cause a checkpoint for each write.
+  const uint64_t dirty_bytes = dirty_memory_bytes_ - std::min(dirty_memory_bytes_, largest_dirty_page_bytes_);
+  const double limit = std::max<double>(cache_bytes_ * kMaxDirtyCacheFraction, kBlockSize);
+  return std::max(dirty_bytes / limit, replay_load_count_ / kMaxReplayLoadCount);
+}
+
+Result<void> ObjectIndex::FinishRestore() {
+  const Geometry& geometry = context_.geometry;
+  for (const auto& [object, entry] : directory_.rows()) {
+    const bool has_valid_zones = std::ranges::all_of(entry.zones, [&](const ZoneUsage& usage) {
+      return usage.zone < geometry.zone_count && usage.bytes <= geometry.zone_size;
+    });
+    if (!has_valid_zones || !std::ranges::is_sorted(entry.zones, {}, &ZoneUsage::zone) ||
+        !entry.page.IsValid(geometry) || entry.is_damaged != entry.page.ranges.empty() ||
+        (entry.is_damaged && !entry.zones.empty())) {
+      return MakeError(ErrorCode::kCorrupt, "invalid directory entry for group {} file {} segment {}",
+                       object.group, object.file, object.segment);
+    }
+    for (const ZoneUsage& usage : entry.zones) {
+      zones_.AddLiveBytes(usage.zone, usage.bytes);
+      data_bytes_ += usage.bytes;
+    }
+    zone_usage_count_ += entry.zones.size();
+    AddPageUsage(entry.page, 1);
+  }
+  return {};
+}
+
+uint64_t ObjectIndex::GetDirectoryBytes() const {
+  return directory_.rows().size() * (kEncodedKeySize + kEncodedEntrySize) +
+         zone_usage_count_ * sizeof(ZoneUsage) + directory_.GetChangedCount() * kEncodedKeySize;
+}
+
+}  // namespace fairfs::store

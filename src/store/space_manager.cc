@@ -1,0 +1,247 @@
+#include "store/space_manager.h"
+
+#include <algorithm>
+
+namespace fairfs::store {
+namespace {
+
+constexpr uint64_t kFrameAllowance = 16 * kKiB;  // For a frame's header, entry and padding.
+constexpr uint64_t kMaxFrameSize = kMaxStripeUnit + 64 * kKiB;
+constexpr uint64_t kCheckpointOverhead = 32 * kKiB;
+constexpr uint64_t kEncodedPageOverhead = sizeof(FrameHeader) + 8;
+constexpr uint64_t kMetadataReserve = 256 * kKiB;
+constexpr uint32_t kMaxUnproductiveCheckpointCount = 4;
+constexpr Duration kPinPollInterval = 10ms;
+constexpr Duration kIdleTimeout = 500ms;
+
+uint64_t ComputeBatchBytes(const Geometry& geometry) {
+  return std::max(std::min(geometry.GetTotalBytes() / 24, 2 * kGiB), 2 * geometry.zone_size);
+}
+
+// The cleaner needs garbage to make progress, so 1/32 of the disk is never live.
+uint64_t ComputeCapacity(const Geometry& geometry, uint64_t reserved_bytes) {
+  const uint64_t total_bytes = geometry.GetTotalBytes();
+  reserved_bytes += 3 * geometry.zone_size + kMetadataReserve + kMaxFrameSize + total_bytes / 32;
+  return total_bytes - std::min(total_bytes, reserved_bytes);
+}
+
+}  // namespace
+
+uint64_t ComputeCheckpointInterval(const Geometry& geometry, const StoreOptions& options) {
+  // A superblock update takes about 11 ms, and replaying 256 MiB takes 2 s.
+  const uint64_t total_bytes = geometry.GetTotalBytes();
+  const uint64_t derived_bytes = std::clamp(total_bytes / 16, std::min(total_bytes / 2, 256 * kMiB), kGiB);
+  return std::clamp(
+      options.checkpoint_interval_bytes == 0 ? derived_bytes : options.checkpoint_interval_bytes, kBlockSize,
+      geometry.zone_size * (kMaxLogZoneCount / 8));
+}
+
+SpaceManager::SpaceManager(Context& context, ZoneTable& zones, LogWriter& log, Index& index,
+                           Checkpointer& checkpointer, uint64_t interval_bytes)
+    : context_(context),
+      zones_(zones),
+      log_(log),
+      index_(index),
+      checkpointer_(checkpointer),
+      cleaner_(context, zones, log, index, *this),
+      interval_bytes_(interval_bytes),
+      batch_bytes_(ComputeBatchBytes(context.geometry)),
+      index_allowance_bytes_(context.geometry.GetTotalBytes() / 100 + 3 * kCheckpointOverhead),
+      repair_reserve_bytes_(context.geometry.GetTotalBytes() / 64),
+      capacity_bytes_(
+          ComputeCapacity(context.geometry, batch_bytes_ + index_allowance_bytes_ + repair_reserve_bytes_)) {}
+
+void SpaceManager::Start() {
+  is_started_ = true;
+  ScheduleUpdate();
+}
+
+uint64_t SpaceManager::GetCheckpointBound() const {
+  const ObjectIndex& objects = index_.objects();
+  return objects.GetPageBytes() + objects.directory().rows().size() * kEncodedPageOverhead +
+         2 * index_.GetTableBytes() + kCheckpointOverhead;
+}
+
+// A crash can waste one checkpoint, after which Open writes another.
+uint64_t SpaceManager::GetCleanerReserve() const {
+  return 2 * GetCheckpointBound() + pending_index_growth_ + context_.geometry.zone_size;
+}
+
+uint64_t SpaceManager::GetReserve(bool has_payload) const {
+  return GetCleanerReserve() + GetCheckpointBound() + context_.geometry.zone_size +
+         (has_payload ? kMetadataReserve : 0);
+}
+
+uint64_t SpaceManager::GetUsedBytes() const {
+  const uint64_t index_bytes = 4 * GetCheckpointBound();  // The stored index and the reserve for it.
+  return index_.objects().GetDataBytes() + index_bytes - std::min(index_bytes, index_allowance_bytes_);
+}
+
+StoreUsage SpaceManager::GetUsage() const {
+  return {capacity_bytes_, capacity_bytes_ - std::min(capacity_bytes_, GetUsedBytes())};
+}
+
+uint64_t SpaceManager::GetProspectiveBytes() const {
+  return log_.GetAvailableBytes() + zones_.GetReleasableBytes() + zones_.GetPinnedBytes() +
+         cleaner_.GetCleanedBytes();
+}
+
+bool SpaceManager::HasSpace(uint64_t payload_size) const {
+  const uint64_t required_bytes = GetReserve(payload_size != 0) + payload_size + kFrameAllowance;
+  // The second condition paces writers by the cleaner's progress, so that they wait often but briefly.
+  return log_.GetAvailableBytes() >= required_bytes &&
+         (payload_size == 0 || GetProspectiveBytes() >= required_bytes + batch_bytes_);
+}
+
+bool SpaceManager::IsCheckpointOverdue() const {
+  const uint64_t replay_bytes = log_.head_position() - checkpointer_.superblock().replay_start.position;
+  return checkpointer_.is_running() &&
+         (replay_bytes > 2 * interval_bytes_ + kMaxFrameSize || index_.objects().GetDirtyFraction() >= 1);
+}
+
+bool SpaceManager::IsStalled() const {
+  return unproductive_checkpoint_count_ >= kMaxUnproductiveCheckpointCount;
+}
+
+Result<bool> SpaceManager::CanAppend(uint64_t payload_size) {
+  if (const auto& failure = log_.failure()) return tl::unexpected(*failure);
+  if (payload_size > kMaxStripeUnit) {
+    return MakeError(ErrorCode::kInvalidArgument, "payload_size {} exceeds the maximum {}", payload_size,
+                     kMaxStripeUnit);
+  }
+  if (payload_size != 0 && GetUsedBytes() + payload_size > capacity_bytes_ + repair_reserve_bytes_) {
+    return MakeError(ErrorCode::kNoSpace, "the disk is full: {} bytes are in use of a capacity of {}",
+                     GetUsedBytes(), capacity_bytes_);
+  }
+  bool can_append = HasSpace(payload_size);
+  if (!can_append && IsStalled()) {
+    const uint64_t reserve_bytes = payload_size == 0 ? GetCleanerReserve() : GetReserve(true);
+    if (log_.GetAvailableBytes() < reserve_bytes + payload_size + kFrameAllowance) {
+      return MakeError(ErrorCode::kNoSpace, "the disk is full: cleaning cannot free {} bytes", payload_size);
+    }
+    can_append = true;
+  }
+  if (!can_append && blocked_payload_size_ < payload_size) {
+    blocked_payload_size_ = payload_size;
+    ScheduleUpdate();
+  }
+  if (can_append && !checkpointer_.is_writing_superblock() && !IsCheckpointOverdue()) return true;
+  has_deferred_append_ = true;
+  return false;
+}
+
+void SpaceManager::NotifyRecordAppended(uint64_t payload_size, uint64_t frame_size) {
+  ++record_count_;
+  unproductive_checkpoint_count_ = 0;
+  max_prospective_bytes_ = 0;
+  const uint64_t growth = 4 * (frame_size - payload_size);
+  pending_index_growth_ += growth;
+  pending_growths_.emplace_back(log_.head_position(), growth);
+  checkpointer_.ExtendLogIfNeeded();
+  if (!is_idle_check_scheduled_) ScheduleIdleCheck();
+}
+
+void SpaceManager::ScheduleUpdate() {
+  if (!is_started_ || is_update_scheduled_) return;
+  is_update_scheduled_ = true;
+  context_.executor.Post(context_.guard.Wrap([this] {
+    is_update_scheduled_ = false;
+    Update();
+  }));
+}
+
+void SpaceManager::Update() {
+  if (log_.failure()) return;
+  while (!pending_growths_.empty() && pending_growths_.front().first <= index_.applied_cursor().position) {
+    pending_index_growth_ -= pending_growths_.front().second;
+    pending_growths_.pop_front();
+  }
+  zones_.FreeUnpinnedZones();
+  if (zones_.GetPinnedBytes() != 0 && !std::exchange(is_pin_poll_scheduled_, true)) {
+    context_.executor.ScheduleAfter(kPinPollInterval, context_.guard.Wrap([this] {
+      is_pin_poll_scheduled_ = false;
+      Update();
+    }));
+  }
+  // A smaller append may fit before the largest one does; it then waits too, so that none starves.
+  if (blocked_payload_size_ && (HasSpace(*blocked_payload_size_) || IsStalled()))
+    blocked_payload_size_.reset();
+  if (!IsStalled()) StartCleanerIfNeeded();
+  if (!checkpointer_.is_running()) StartCheckpointIfNeeded();
+  checkpointer_.ExtendLogIfNeeded();
+  if (has_deferred_append_ && !blocked_payload_size_ && !checkpointer_.is_writing_superblock() &&
+      !IsCheckpointOverdue()) {
+    has_deferred_append_ = false;
+    context_.scheduler->NotifyLogChanged();
+  }
+}
+
+void SpaceManager::StartCleanerIfNeeded() {
+  const uint64_t zone_size = context_.geometry.zone_size;
+  const uint64_t target_bytes = GetReserve(true) + batch_bytes_ + kMaxFrameSize + batch_bytes_ / 4;
+  if (cleaner_.is_running() || GetProspectiveBytes() >= target_bytes) return;
+  const std::optional<uint32_t> victim = zones_.SelectVictim();
+  if (!victim) return;
+  // Nearly full zones are worth copying only if writers wait.
+  const uint64_t live_bytes = zones_.GetLiveBytes(*victim);
+  if (live_bytes > zone_size - zone_size / (blocked_payload_size_ ? 64 : 10)) return;
+  // Frames that fail this reserve end the run, so a run that starts must be able to copy something.
+  if (log_.GetAvailableBytes() < GetCleanerReserve() + live_bytes + live_bytes / 8 + kFrameAllowance) return;
+  cleaner_.CleanZone(*victim);
+}
+
+void SpaceManager::StartCheckpointIfNeeded() {
+  const uint64_t replay_bytes =
+      index_.applied_cursor().position - checkpointer_.superblock().replay_start.position;
+  const uint64_t releasable_bytes = zones_.GetReleasableBytes();
+  const bool is_periodic_due =
+      replay_bytes >= interval_bytes_ && record_count_at_checkpoint_ != record_count_;
+  const bool is_space_low = log_.GetAvailableBytes() < GetReserve(true) + batch_bytes_ / 2 + kMaxFrameSize;
+  if (is_periodic_due || index_.objects().GetDirtyFraction() >= 1 ||
+      (is_space_low && releasable_bytes >= batch_bytes_ / 2 && !IsStalled())) {
+    StartCheckpoint(/*is_full=*/false);
+  } else if (blocked_payload_size_ && !cleaner_.is_running() && index_.GetPendingCount() == 0 &&
+             (releasable_bytes != 0 || zones_.GetPinnedBytes() == 0)) {
+    // Nothing else frees space now. A full checkpoint exposes the zones of the earlier ones to the cleaner.
+    StartCheckpoint(/*is_full=*/releasable_bytes == 0);
+  }
+}
+
+void SpaceManager::StartCheckpoint(bool is_full) {
+  record_count_at_checkpoint_ = record_count_;
+  checkpointer_.StartCheckpoint(is_full, [this] {
+    // The running cleaner's credit is excluded, since it is lost if the run ends early.
+    const uint64_t prospective_bytes = GetProspectiveBytes() - cleaner_.GetCleanedBytes();
+    const bool is_productive = prospective_bytes > max_prospective_bytes_;
+    unproductive_checkpoint_count_ = is_productive ? 0 : unproductive_checkpoint_count_ + 1;
+    max_prospective_bytes_ = std::max(max_prospective_bytes_, prospective_bytes);
+  });
+}
+
+void SpaceManager::ScheduleIdleCheck() {
+  is_idle_check_scheduled_ = true;
+  context_.executor.ScheduleAfter(kIdleTimeout, context_.guard.Wrap([this, record_count = record_count_] {
+    is_idle_check_scheduled_ = false;
+    if (log_.failure()) return;
+    if (record_count != record_count_ || index_.GetPendingCount() != 0 || checkpointer_.is_running()) {
+      return ScheduleIdleCheck();
+    }
+    SealLog();
+  }));
+}
+
+// Records that the last commit is durable, so that recovery does not take damage in it for a torn tail.
+void SpaceManager::SealLog() {
+  const uint64_t replay_bytes = log_.head_position() - checkpointer_.superblock().replay_start.position;
+  if (replay_bytes >= std::max(interval_bytes_ / 8, 4 * kMiB) && HasSpace(0)) {
+    return StartCheckpoint(/*is_full=*/false);
+  }
+  context_.scheduler->ScheduleAppend(kUrgentJob, kBlockSize, context_.guard.Wrap([this] {
+    Result<Frame> frame = log_.AppendFrame(BlobFragment{}, {}, GetCleanerReserve());
+    if (!frame) return;
+    index_.EnqueueFrame(std::move(*frame), nullptr);
+    checkpointer_.ExtendLogIfNeeded();
+  }));
+}
+
+}  // namespace fairfs::store

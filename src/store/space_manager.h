@@ -1,0 +1,80 @@
+// Decides when records may be appended, and when to checkpoint and to clean.
+#pragma once
+
+#include "store/checkpointer.h"
+#include "store/cleaner.h"
+
+namespace fairfs::store {
+
+// Returns the log bytes between periodic checkpoints.
+uint64_t ComputeCheckpointInterval(const Geometry& geometry, const StoreOptions& options);
+
+// Each kind of append leaves a reserve for the kinds that free space. In increasing order of the reserve
+// that they leave: checkpoints, the cleaner, records without a payload, and records with one.
+class SpaceManager final : private Cleaner::Controller {
+ public:
+  SpaceManager(Context& context, ZoneTable& zones, LogWriter& log, Index& index, Checkpointer& checkpointer,
+               uint64_t interval_bytes);
+
+  void Start();
+  // Starts whatever background work is due, after the current task.
+  void ScheduleUpdate();
+  void NotifyRecordAppended(uint64_t payload_size, uint64_t frame_size);
+
+  // As in Store.
+  Result<bool> CanAppend(uint64_t payload_size);
+  StoreUsage GetUsage() const;
+  // Returns the available bytes that even a record larger than CanAppend assumed must leave.
+  uint64_t GetCleanerReserve() const override;
+
+ private:
+  JobId GetCleanerJob() const override { return blocked_payload_size_ ? kUrgentJob : kCleanJob; }
+  bool IsCheckpointOverdue() const override;
+  void NotifyCleanerProgress() override { ScheduleUpdate(); }
+
+  // Returns an upper bound of the size of the next checkpoint.
+  uint64_t GetCheckpointBound() const;
+  uint64_t GetReserve(bool has_payload) const;
+  uint64_t GetUsedBytes() const;
+  // Returns the available bytes plus those that become available without further cleaning.
+  uint64_t GetProspectiveBytes() const;
+  bool HasSpace(uint64_t payload_size) const;
+
+  void Update();
+  void StartCleanerIfNeeded();
+  void StartCheckpointIfNeeded();
+  void StartCheckpoint(bool is_full);
+  bool IsStalled() const;
+  void ScheduleIdleCheck();
+  void SealLog();
+
+  Context& context_;
+  ZoneTable& zones_;
+  LogWriter& log_;
+  Index& index_;
+  Checkpointer& checkpointer_;
+  Cleaner cleaner_;
+
+  const uint64_t interval_bytes_;
+  const uint64_t batch_bytes_;  // Space for cleaning several zones between two checkpoints.
+  const uint64_t index_allowance_bytes_;
+  const uint64_t repair_reserve_bytes_;
+  const uint64_t capacity_bytes_;
+
+  bool is_started_ = false;
+  bool is_update_scheduled_ = false;
+  bool is_pin_poll_scheduled_ = false;
+  bool is_idle_check_scheduled_ = false;
+  bool has_deferred_append_ = false;              // CanAppend has returned false, for any reason.
+  std::optional<uint64_t> blocked_payload_size_;  // The largest append that waits for space.
+  uint64_t record_count_ = 0;
+  uint64_t record_count_at_checkpoint_ = 0;
+  uint64_t pending_index_growth_ = 0;  // An upper bound for the records that are not applied yet.
+  std::deque<std::pair<uint64_t, uint64_t>> pending_growths_;  // The end position and growth of each.
+
+  // The checkpoints since the last record that did not raise the prospective bytes above their maximum.
+  uint32_t unproductive_checkpoint_count_ = 0;
+  uint64_t max_prospective_bytes_ = 0;
+};
+
+}  // namespace fairfs::store

@@ -1,0 +1,105 @@
+#include "store/zone_table.h"
+
+#include <algorithm>
+
+namespace fairfs::store {
+
+ZoneTable::ZoneTable(const Superblock& superblock)
+    : geometry_(superblock.geometry),
+      zones_(geometry_.zone_count),
+      log_zones_(superblock.log_zones.begin(), superblock.log_zones.end()),
+      first_log_index_(superblock.replay_start.position / geometry_.zone_size),
+      first_open_index_(first_log_index_) {
+  for (const uint32_t zone : log_zones_) zones_[zone].state = State::kOpen;
+  if (!log_zones_.empty()) next_zone_ = log_zones_.back() + 1;
+  releasable_count_ = std::ranges::count_if(zones_, &Zone::IsReleasable);
+}
+
+void ZoneTable::AddLiveBytes(uint32_t zone, int64_t delta) {
+  Zone& entry = zones_[zone];
+  FAIRFS_CHECK(static_cast<int64_t>(entry.live_bytes) + delta >= 0);
+  releasable_count_ -= entry.IsReleasable();
+  entry.live_bytes += delta;
+  releasable_count_ += entry.IsReleasable();
+}
+
+const std::shared_ptr<void>& ZoneTable::GetPin(uint32_t zone) {
+  std::shared_ptr<void>& pin = zones_[zone].pin;
+  if (!pin) pin = std::make_shared<char>();
+  return pin;
+}
+
+uint64_t ZoneTable::GetAddress(uint64_t position) const {
+  const uint64_t index = position / geometry_.zone_size - first_log_index_;
+  FAIRFS_CHECK(index < log_zones_.size());
+  return geometry_.GetZoneAddress(log_zones_[index]) + position % geometry_.zone_size;
+}
+
+bool ZoneTable::ExtendLog(uint64_t position) {
+  while (GetLogEnd() < position) {
+    if (free_zones_.empty() || log_zones_.size() == kMaxLogZoneCount) return false;
+    auto next = free_zones_.lower_bound(next_zone_);
+    if (next == free_zones_.end()) next = free_zones_.begin();
+    zones_[*next].state = State::kOpen;
+    log_zones_.push_back(*next);
+    next_zone_ = *next + 1;
+    free_zones_.erase(next);
+  }
+  return true;
+}
+
+void ZoneTable::CloseZonesBefore(uint64_t position) {
+  for (; (first_open_index_ + 1) * geometry_.zone_size <= position; ++first_open_index_) {
+    Zone& zone = zones_[log_zones_[first_open_index_ - first_log_index_]];
+    zone.state = State::kClosed;
+    releasable_count_ += zone.IsReleasable();
+  }
+}
+
+std::vector<uint32_t> ZoneTable::ListEmptyZones() const {
+  std::vector<uint32_t> empty_zones;
+  for (uint32_t zone = 0; zone < zones_.size(); ++zone) {
+    if (zones_[zone].IsEmpty()) empty_zones.push_back(zone);
+  }
+  return empty_zones;
+}
+
+void ZoneTable::CommitCheckpoint(uint64_t replay_position, std::span<const MirroredBlob> blobs,
+                                 std::span<const uint32_t> empty_zones) {
+  for (; first_log_index_ < replay_position / geometry_.zone_size; ++first_log_index_) log_zones_.pop_front();
+  for (Zone& zone : zones_) zone.has_checkpoint = false;
+  for (const MirroredBlob& blob : blobs) {
+    for (const BlobAddress* copy : {&blob.first, &blob.second}) {
+      for (const DiskRange& range : copy->ranges)
+        zones_[geometry_.GetZone(range.address)].has_checkpoint = true;
+    }
+  }
+  for (const uint32_t zone : empty_zones) {
+    if (!zones_[zone].IsReleasable()) continue;
+    zones_[zone].state = State::kReleased;
+    released_zones_.push_back(zone);
+  }
+  releasable_count_ = std::ranges::count_if(zones_, &Zone::IsReleasable);
+  FreeUnpinnedZones();
+}
+
+void ZoneTable::FreeUnpinnedZones() {
+  std::erase_if(released_zones_, [this](uint32_t zone) {
+    if (zones_[zone].pin.use_count() > 1) return false;
+    zones_[zone].state = State::kFree;
+    free_zones_.insert(zone);
+    return true;
+  });
+}
+
+std::optional<uint32_t> ZoneTable::SelectVictim() const {
+  std::optional<uint32_t> victim;
+  for (uint32_t index = 0; index < zones_.size(); ++index) {
+    const Zone& zone = zones_[index];
+    if (zone.state != State::kClosed || zone.has_checkpoint || zone.live_bytes == 0) continue;
+    if (!victim || zone.live_bytes < zones_[*victim].live_bytes) victim = index;
+  }
+  return victim;
+}
+
+}  // namespace fairfs::store

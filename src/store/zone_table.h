@@ -1,0 +1,71 @@
+// The state and live bytes of each zone, and the mapping from log positions to disk addresses.
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <deque>
+
+#include "store/format.h"
+
+namespace fairfs::store {
+
+// A zone is free, then open (assigned to the log), then closed (all its records are applied). A checkpoint
+// releases the closed zones without live bytes, and they are free again once they have no pin.
+class ZoneTable {
+ public:
+  explicit ZoneTable(const Superblock& superblock);
+
+  void AddLiveBytes(uint32_t zone, int64_t delta);
+  uint64_t GetLiveBytes(uint32_t zone) const { return zones_[zone].live_bytes; }
+  // The zone is not reused while a copy of the result exists.
+  const std::shared_ptr<void>& GetPin(uint32_t zone);
+
+  uint64_t GetAddress(uint64_t position) const;
+  // Returns the end of the last open zone.
+  uint64_t GetLogEnd() const { return (first_log_index_ + log_zones_.size()) * geometry_.zone_size; }
+  std::vector<uint32_t> ListLogZones() const { return {log_zones_.begin(), log_zones_.end()}; }
+  // Opens free zones, in order of address, until the log reaches `position`. Returns false if it cannot.
+  bool ExtendLog(uint64_t position);
+  void CloseZonesBefore(uint64_t position);
+
+  // Returns the closed zones without live bytes, including those with parts of the checkpoint.
+  std::vector<uint32_t> ListEmptyZones() const;
+  // Releases those of `empty_zones` that contain none of `blobs`, which make up the new checkpoint.
+  void CommitCheckpoint(uint64_t replay_position, std::span<const MirroredBlob> blobs,
+                        std::span<const uint32_t> empty_zones);
+  void FreeUnpinnedZones();
+
+  uint64_t GetFreeBytes() const { return free_zones_.size() * geometry_.zone_size; }
+  // Returns the size of the zones that the next checkpoint releases.
+  uint64_t GetReleasableBytes() const { return releasable_count_ * geometry_.zone_size; }
+  // Returns the size of the released zones that still have a pin.
+  uint64_t GetPinnedBytes() const { return released_zones_.size() * geometry_.zone_size; }
+  // Returns the closed zone with the fewest live bytes, except empty ones and those of the checkpoint.
+  std::optional<uint32_t> SelectVictim() const;
+
+ private:
+  enum class State : uint8_t { kFree, kOpen, kClosed, kReleased };
+
+  struct Zone {
+    uint64_t live_bytes = 0;
+    State state = State::kClosed;
+    bool has_checkpoint = false;
+    std::shared_ptr<void> pin;
+
+    bool IsEmpty() const { return state == State::kClosed && live_bytes == 0; }
+    bool IsReleasable() const { return IsEmpty() && !has_checkpoint; }
+  };
+
+  const Geometry geometry_;
+  std::vector<Zone> zones_;
+  absl::btree_set<uint32_t> free_zones_;
+  std::vector<uint32_t> released_zones_;
+  int64_t releasable_count_ = 0;
+  // A log index is a log position divided by the zone size.
+  std::deque<uint32_t> log_zones_;
+  uint64_t first_log_index_;
+  uint64_t first_open_index_;
+  uint32_t next_zone_ = 0;
+};
+
+}  // namespace fairfs::store
