@@ -76,6 +76,19 @@ class ConfigReader {
     return server;
   }
 
+  SecurityConfig ReadSecurity(const TomlTable& table) const {
+    bool is_enabled = true;
+    SecurityConfig security{.key_file = kDefaultKeyFileName};
+    table.ReadBool("enabled", is_enabled);
+    table.ReadString("key_file", security.key_file);
+    table.ReadString("munge_socket", security.munge_socket);
+    if (!is_enabled) return {};
+    security.key_file = (directory_ / security.key_file).lexically_normal();
+    if (!security.munge_socket.empty())
+      security.munge_socket = (directory_ / security.munge_socket).lexically_normal();
+    return security;
+  }
+
  private:
   static bool IsWildcard(std::string_view host) { return host == "0.0.0.0" || host == "::"; }
 
@@ -144,12 +157,21 @@ Result<ClusterConfig> ReadClusterConfig(const Result<TomlTable>& root, const std
     config.storage_servers.push_back(reader.ReadStorageServer(table, config.storage_servers.size()));
   }
   ReadSchedulerConfig(root->GetTable("scheduler"), config.scheduler);
+  config.security = reader.ReadSecurity(root->GetTable("security"));
   FAIRFS_RETURN_IF_ERROR(root->Finish());
   return config;
 }
 
 std::string FormatPath(const std::string& path, const std::string& directory) {
   return QuoteTomlString(path.starts_with(directory + "/") ? path.substr(directory.size() + 1) : path);
+}
+
+std::string FormatSecurity(const SecurityConfig& security, const std::string& directory) {
+  if (!security.is_enabled()) return "\n[security]\nenabled = false\n";
+  const std::string text =
+      fmt::format("\n[security]\nkey_file = {}\n", FormatPath(security.key_file, directory));
+  if (security.munge_socket.empty()) return text;
+  return text + fmt::format("munge_socket = {}\n", FormatPath(security.munge_socket, directory));
 }
 
 std::string FormatStorageServer(const StorageServerConfig& server, const std::string& directory) {
@@ -209,6 +231,7 @@ std::string FormatClusterConfig(const ClusterConfig& config, const std::string& 
     if (scheduler.*member != SchedulerConfig().*member)
       text += fmt::format("{} = {}\n", key, scheduler.*member);
   }
+  text += FormatSecurity(config.security, directory);
   for (const EtcdMemberConfig& member : config.etcd_members) {
     text += fmt::format("\n[[etcd]]\nclient_address = {}\npeer_address = {}\ndirectory = {}\n",
                         QuoteTomlString(member.client_address), QuoteTomlString(member.peer_address),

@@ -15,6 +15,7 @@ class TomlTable;
 
 inline constexpr uint32_t kMaxServerCount = 4096;
 inline constexpr uint32_t kMaxDisksPerServer = 256;
+inline constexpr const char* kDefaultKeyFileName = "cluster.key";
 inline constexpr uint64_t kMinDiskSize = 64 * kMiB;
 
 struct EtcdMemberConfig {
@@ -78,6 +79,14 @@ struct SchedulerConfig {
   bool use_read_ahead = true;
 };
 
+// See docs/security.md. A cluster file enables security unless it says `enabled = false`.
+struct SecurityConfig {
+  std::string key_file;      // Empty if security is disabled.
+  std::string munge_socket;  // Empty: MUNGE's default.
+
+  bool is_enabled() const { return !key_file.empty(); }
+};
+
 // Paths are absolute; the file may give them relative to its own directory.
 struct ClusterConfig {
   std::string name = "fairfs";  // Safe in etcd keys and file names.
@@ -85,6 +94,7 @@ struct ClusterConfig {
   std::vector<MetadataServerConfig> metadata_servers;  // Never empty.
   std::vector<StorageServerConfig> storage_servers;    // Indexed by ServerId.
   SchedulerConfig scheduler;
+  SecurityConfig security;
 
   std::vector<std::string> ListEtcdAddresses() const;
   std::vector<std::string> ListMetadataAddresses() const;

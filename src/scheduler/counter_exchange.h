@@ -7,15 +7,15 @@
 
 namespace fairfs {
 
-struct GetUsageReply {
+struct GetJobUsageReply {
   UsageList usage;
 };
 
 // Returns the sum over the receiver's subtree of height `level`, in which level 0 is the receiver alone.
-struct GetUsageRequest {
+struct GetJobUsageRequest {
   static constexpr MessageType kType = 300;
   static constexpr Access kAccess = Access::kServerOnly;
-  using Reply = GetUsageReply;
+  using Reply = GetJobUsageReply;
 
   uint32_t level = 0;
 };

@@ -1,4 +1,4 @@
-#include "security/capability_signer.h"
+#include "security/capability_key.h"
 
 #include "common/codec.h"
 
@@ -12,12 +12,12 @@ std::string EncodeWithoutSignature(Capability capability) {
 
 }  // namespace
 
-void CapabilitySigner::Sign(Capability& capability) const {
+void CapabilityKey::Sign(Capability& capability) const {
   if (key_) capability.signature = ComputeMac(*key_, EncodeWithoutSignature(capability));
 }
 
-Result<void> CapabilitySigner::CheckAccess(const Peer& peer, const Capability& capability,
-                                           const AccessRequest& request, WallTime now) const {
+Result<void> CapabilityKey::CheckAccess(const Peer& peer, const Capability& capability,
+                                        const AccessRequest& request, WallTime now) const {
   if (peer.is_server) return {};
   const auto deny = [&](std::string_view reason) {
     return MakeError(ErrorCode::kPermissionDenied, "the capability that uid {} sent for file {} {}", peer.uid,

@@ -9,9 +9,6 @@
 
 namespace fairfs {
 
-// Open files stay usable for at least half of this while every metadata server is down.
-inline constexpr Duration kCapabilityLifetime = 24h;
-
 enum class FileAccess : uint8_t { kGetSize, kRead, kWrite };
 
 struct AccessRequest {
@@ -20,11 +17,11 @@ struct AccessRequest {
   std::optional<JobId> job;  // The job that the request is charged to, if any.
 };
 
-class CapabilitySigner {
+class CapabilityKey {
  public:
   // Without a key, as in a cluster without authentication, no capability is valid.
-  CapabilitySigner() = default;
-  explicit CapabilitySigner(const ClusterKey& key) : key_(key.DeriveKey(KeyPurpose::kCapability)) {}
+  CapabilityKey() = default;
+  explicit CapabilityKey(const ClusterKey& key) : key_(key.DeriveKey(KeyPurpose::kCapability)) {}
 
   void Sign(Capability& capability) const;
 
