@@ -76,7 +76,7 @@ class UringDevice final : public BlockDevice {
 
   void Read(uint64_t offset, uint64_t length, Callback<Buffer> done) override {
     Result<void> checked = CheckBlockRange(offset, length, size_);
-    const Buffer data = Buffer::Allocate(checked ? length : 0);
+    Buffer data = Buffer::Allocate(checked ? length : 0);
     Callback<void> on_read = [data, done = std::move(done)](Result<void> result) mutable {
       if (!result) return done(ForwardError(result));
       done(std::move(data));

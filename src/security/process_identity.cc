@@ -16,7 +16,8 @@ Result<ServerIdentity> LoadServerIdentity(const SecurityConfig& config, ServerKi
   }
   if (!key) return ForwardError(key);
   const AuthenticationOptions options{config.munge_socket, /*looks_up_groups=*/kind == ServerKind::kMetadata};
-  return ServerIdentity{*key, {.authenticator = CreateKeyAuthenticator(*key, options)}, CapabilityKey(*key)};
+  const TransportOptions transport_options{.authenticator = CreateKeyAuthenticator(*key, options)};
+  return ServerIdentity{*key, transport_options, CapabilityKey(*key)};
 }
 
 Result<TransportOptions> LoadClientTransportOptions(const SecurityConfig& config) {
