@@ -61,8 +61,8 @@ struct JobTable {
 struct LoadClass {
   float time_fraction = 0;  // Of the disk's time.
   float level = 0;          // The jobs' cluster-wide cost per second, divided by their weights.
-  // The number of disks that the jobs write to. Zero for reads, which placement cannot move.
-  uint32_t disk_count = 0;
+  uint32_t disk_count = 0;  // The number of disks that each of the jobs uses.
+  bool is_write = false;
   bool is_backlogged = false;  // The jobs would use more of this disk.
 };
 

@@ -28,16 +28,26 @@ class AdmissionController {
   };
   struct Job {
     uint64_t admitted_bytes = 0;
-    absl::btree_map<int64_t, Cohort> cohorts;
+    uint64_t admitted_count = 0;
+    double recent_release_count = 0;
+    // The bytes that were admitted at `probe_time` and are not yet released. Their drain time includes what
+    // the forecast cannot see: replica writes on this disk, and the queue on the partner disk.
+    uint64_t probe_bytes = 0;
+    TimePoint probe_time;
+    double allowance_scale = 1;
+    TimePoint active_time;
+    absl::btree_map<WallTime, Cohort> cohorts;
   };
 
-  double ComputeAllowance(const ServiceForecast& forecast) const;
-  void RemoveExpiredCohorts();
+  double ComputeAllowance(const Job& job, const ServiceForecast& forecast) const;
+  bool HasCapacity(const Job& job, const ServiceForecast& forecast, uint64_t bytes, TimePoint now) const;
+  void ExpireState(TimePoint now);
 
   Executor& executor_;
   FairQueue& queue_;
   const uint64_t max_admitted_bytes_;
   uint64_t admitted_bytes_ = 0;
+  TimePoint expiry_time_;
   absl::btree_map<JobId, Job> jobs_;
 };
 

@@ -44,7 +44,7 @@ class CounterExchange {
   void SetAddress(Address address);
   // `queue` must outlive the executor's run.
   void AddQueue(FairQueue& queue);
-  void SetJobTable(const JobTable& table) { weights_.SetTable(table); }
+  void SetJobTable(const JobTable& table);
   std::vector<JobStatistics> GetJobStatistics() const;
 
  private:

@@ -6,6 +6,7 @@
 
 #include "common/executor.h"
 #include "scheduler/flow.h"
+#include "scheduler/max_min_allocation.h"
 #include "scheduler/scheduler_options.h"
 
 namespace fairfs {
@@ -73,40 +74,41 @@ class FairQueue {
     TurnReason reason = TurnReason::kWeight;
     Duration remaining_time{};
   };
-  struct Candidates;
 
-  Flow& GetFlow(JobId job);
-  double GetStartMultiplier() const;
-  bool HasCounters(const Flow& flow, TimePoint now) const;
-  Candidates FindCandidates(TimePoint now) const;
-  Turn ChooseTurn(const Candidates& candidates) const;
-  Duration ComputeQuantum(const Flow& flow) const;
-  void AdvanceTags(Flow& flow, TurnReason reason, double cost, Duration device_time);
-  void ClampCredit(Flow& flow, TimePoint now) const;
+  // Returns the flow of `job` and marks it as active.
+  Flow& TouchFlow(JobId job, TimePoint now);
+  bool HasCounters(TimePoint now) const;
+  Flow* FindBurstingFlow(TimePoint now) const;
+  Turn ChooseTurn(TimePoint now);
+  Flow* FindOldestOperation(const Flow& first, TimePoint now) const;
+  Duration ComputeQuantum(const Flow& flow, TurnReason reason) const;
+  double SumBackloggedWeights(const Flow& flow) const;
+  void AdvanceTags(Flow& flow, TurnReason reason, double cost, double bytes, double seconds);
+  void ClampCredit(Flow& flow) const;
   // Updates the averages and entitlements, if they are older than the refresh interval.
   void Refresh(TimePoint now);
-  void RefreshFlow(Flow& flow, TimePoint now, Duration elapsed);
+  void RefreshMultiplier(Flow& flow, TimePoint now, Duration elapsed);
   void RefreshEntitlement(Flow& flow) const;
 
   Executor& executor_;
   const SchedulerOptions options_;
-  const JobWeights* weights_;
+  const JobWeights default_weights_;
+  const JobWeights* weights_ = &default_weights_;
   Task wake_;
   DiskCosts costs_;
   bool has_costs_ = false;
   std::map<JobId, Flow> flows_;
   std::vector<Flow*> backlogged_flows_;
   Turn turn_;
-  Turn burst_turn_;
-  double virtual_time_ = 0;  // The weight tag at the start of the latest turn by weight.
-  double floor_time_ = 0;    // Disk time per weight under per-server fairness.
+  const Flow* bursting_flow_ = nullptr;  // As of the latest PickNext.
+  double virtual_time_ = 0;              // The lowest weight tag at the start of a turn; never decreases.
+  double floor_time_ = 0;                // Disk time per weight under per-server fairness.
   TimePoint refresh_time_;
-  TimePoint usage_time_ = TimePoint::min();
+  TimePoint usage_expiry_time_ = TimePoint::min();
   uint32_t cluster_disk_count_ = 1;
-  // Sums over the flows at the last refresh.
-  double backlogged_time_weight_ = 0;
-  double backlogged_weight_ = 0;
-  double unbacklogged_fraction_ = 0;
+  // The multiplier that makes a job compete with this disk's other jobs by weight alone.
+  double typical_multiplier_ = 1;
+  MaxMinAllocation allocation_;
 };
 
 }  // namespace fairfs

@@ -53,10 +53,25 @@ class ServiceLedger {
 struct FlowInterval {
   double cost = 0;
   double bytes = 0;
+  double seconds = 0;
   double read_seconds = 0;
-  double write_seconds = 0;
+  double displaced_seconds = 0;  // The seeks back to the log that follow this job's isolated reads.
   double note_cost = 0;
   Duration backlog_time{};
+};
+
+// The rates of a flow, as exponential averages. The first samples are not diluted by the time before them.
+struct FlowAverages {
+  double cost_per_s = 0;
+  double bytes_per_s = 0;
+  double time_fraction = 0;
+  double read_fraction = 0;
+  double displaced_fraction = 0;
+  double backlog_fraction = 0;
+  double cluster_cost_per_s = 0;
+  double sample_weight = 0;
+
+  void AddSample(const FlowInterval& interval, double cluster_cost, Duration elapsed, Duration time_constant);
 };
 
 struct Flow {
@@ -64,9 +79,10 @@ struct Flow {
   JobShare share;
   std::optional<Backlog> backlog;
   TimePoint backlog_time;   // Since when `backlog` has been present and not counted in `interval`.
-  TimePoint start_time;     // The first activity after a long idle period.
+  TimePoint start_time;     // The first activity after the job was idle everywhere.
   TimePoint active_time;    // The latest activity.
-  bool is_starting = true;  // The counters do not cover the job yet.
+  bool is_starting = true;  // The counters and notes do not cover the job yet.
+  bool is_reading = false;  // As of the latest charge.
 
   // dmClock's tags. The weight tag is cluster-wide cost per weight; the floor tag is local time per weight.
   double weight_tag = 0;
@@ -79,24 +95,20 @@ struct Flow {
   JobUsage cluster_usage;  // The latest counters; `disk_count` is 0 without them.
 
   FlowInterval interval;
-  // Exponential averages.
-  double cost_per_s = 0;
-  double bytes_per_s = 0;
-  double read_fraction = 0;
-  double write_fraction = 0;
-  double backlog_fraction = 0;
-  double cluster_cost_per_s = 0;
-  double slice_cost = 0;       // The local cost of one charge.
-  double cost_per_disk_s = 0;  // The local cost of one second of disk time.
-  double bytes_per_disk_s = 0;
+  FlowAverages fast;  // For the counters.
+  FlowAverages slow;  // For placement and entitlements.
+  // Averages over the recent slices.
+  double slice_cost = 0;
+  double slice_bytes = 0;
+  double slice_seconds = 0;
   // The fraction of the disk's time that the job gets if it is backlogged, and its slowly falling envelope.
   double entitled_fraction = 1;
   double admitted_fraction = 0;
   double tag_per_s = 0;  // The rate of `weight_tag` at `entitled_fraction`.
 
   // Returns the flow's weight in the competition for disk time.
-  double GetTimeWeight() const { return share.weight / (multiplier * cost_per_disk_s); }
-  bool IsMostlyBacklogged() const { return backlog_fraction > 0.7; }
+  double GetTimeWeight() const { return share.weight * slice_seconds / (multiplier * slice_cost); }
+  bool IsMostlyBacklogged() const { return fast.backlog_fraction > 0.7; }
 };
 
 }  // namespace fairfs

@@ -10,6 +10,8 @@
 
 namespace fairfs {
 
+bool IsSystemJob(JobId job);
+
 struct JobShare {
   double weight = 1;
   double reservation_bytes_per_s = 0;

@@ -11,7 +11,7 @@
 namespace fairfs {
 
 // From a disk's latest DiskReport.
-struct DiskStatus {
+struct PlacementDisk {
   std::optional<uint64_t> free_bytes;  // Absent until the first report; the disk then counts as empty.
   DiskLoad load;
 };
@@ -35,7 +35,7 @@ struct WeightedPair {
 // disks always have the same primary. `statuses` is indexed by disk id and may be shorter than `map.disks`.
 // Fails with kNoSpace if no such pair has free space, kInvalidArgument if `policy.servers` can never hold two
 // copies, and otherwise with kUnavailable.
-Result<std::vector<WeightedPair>> PlaceSegment(const ClusterMap& map, std::span<const DiskStatus> statuses,
+Result<std::vector<WeightedPair>> PlaceSegment(const ClusterMap& map, std::span<const PlacementDisk> statuses,
                                                const PlacementRequest& request);
 
 // Returns the segment size of a new file: a power of two, about 16 MiB for each pair.

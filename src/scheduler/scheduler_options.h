@@ -18,6 +18,7 @@ struct SchedulerOptions {
   bool is_counters_enabled = true;
   bool is_placement_enabled = true;  // If false, layouts ignore load.
   bool is_coordination_enabled = true;
+  bool is_burst_enabled = true;
 };
 
 }  // namespace fairfs

@@ -1,0 +1,193 @@
+#include "scheduler/counter_exchange.h"
+
+#include <algorithm>
+#include <set>
+
+namespace fairfs {
+namespace {
+
+constexpr size_t kRadix = 4;
+constexpr Duration kPeriod = 100ms;
+// Rounds start at multiples of kPeriod on the wall clock and pull one level in each step, so with
+// synchronized clocks a sum is complete within its round. With unsynchronized clocks it is up to a period
+// older per level.
+constexpr Duration kLevelStep = 10ms;
+constexpr Duration kCallTimeout = 300ms;
+constexpr Duration kSiblingTimeout = 1s;
+constexpr Duration kStatisticsTime = 1s;
+// Beyond this count, a reply keeps the jobs with the most service.
+constexpr size_t kMaxJobCount = 16384;
+
+bool IsValidUsage(const UsageList& usage) {
+  const auto is_valid_rate = [](float rate) { return rate >= 0 && rate < 1e18F; };
+  return usage.size() <= kMaxJobCount &&
+         std::ranges::adjacent_find(usage, std::greater_equal<>(), &JobUsage::job) == usage.end() &&
+         std::ranges::all_of(usage, [&](const JobUsage& entry) {
+           return is_valid_rate(entry.cost_per_s) && is_valid_rate(entry.bytes_per_s) &&
+                  is_valid_rate(entry.entitled_cost_per_s);
+         });
+}
+
+UsageList TruncateUsage(UsageList usage) {
+  if (usage.size() <= kMaxJobCount) return usage;
+  std::ranges::stable_sort(usage, std::greater<>(), &JobUsage::cost_per_s);
+  usage.resize(kMaxJobCount);
+  std::ranges::sort(usage, {}, &JobUsage::job);
+  return usage;
+}
+
+UsageList ScaleRates(UsageList usage, double factor) {
+  for (JobUsage& entry : usage) {
+    entry.cost_per_s *= factor;
+    entry.bytes_per_s *= factor;
+    entry.entitled_cost_per_s *= factor;
+  }
+  return usage;
+}
+
+}  // namespace
+
+CounterExchange::CounterExchange(Executor& executor, Transport& transport, Dispatcher& dispatcher,
+                                 const ClusterMap& map, const SchedulerOptions& options)
+    : executor_(executor), transport_(transport), map_(map), options_(options) {
+  dispatcher.Register<GetJobUsageRequest>(
+      [this](const Peer&, GetJobUsageRequest request, Callback<GetJobUsageReply> done) {
+        done(GetJobUsageReply{TruncateUsage(SumLevelsBelow(request.level))});
+      });
+  ScheduleRound();
+}
+
+void CounterExchange::SetAddress(Address address) {
+  address_ = std::move(address);
+  map_version_.reset();
+}
+
+void CounterExchange::AddQueue(FairQueue& queue) {
+  queue.SetJobWeights(weights_);
+  queues_.push_back(&queue);
+}
+
+void CounterExchange::SetJobTable(const JobTable& table) {
+  weights_.SetTable(table);
+  weights_.UpdateUsage(average_usage_);
+}
+
+void CounterExchange::ScheduleRound() {
+  Duration delay = kPeriod - executor_.GetWallTime().time_since_epoch() % kPeriod;
+  if (delay < kLevelStep) delay += kPeriod;
+  executor_.ScheduleAfter(delay, [this] {
+    StartRound();
+    ScheduleRound();
+  });
+}
+
+void CounterExchange::StartRound() {
+  UpdateTopology();
+  local_usage_.clear();
+  for (FairQueue* queue : queues_) local_usage_ = MergeUsage(local_usage_, queue->GetUsage());
+  for (uint32_t level = 0; level < levels_.size(); ++level) {
+    executor_.ScheduleAfter((level + 1) * kLevelStep, [this, level] { PullLevel(level); });
+  }
+  executor_.ScheduleAfter(static_cast<int>(levels_.size() + 1) * kLevelStep, [this] { PublishUsage(); });
+}
+
+void CounterExchange::UpdateTopology() {
+  if (map_version_ == map_.version) return;
+  map_version_ = map_.version;
+  // Shards that are down keep their index, so that a failure does not change the other shards' subtrees.
+  std::vector<Address> shards;
+  std::set<std::string_view> known_addresses;
+  disk_count_ = 0;
+  for (const DiskInfo& disk : map_.disks) {
+    if (disk.mode == DiskMode::kRemoved) continue;
+    ++disk_count_;
+    if (known_addresses.insert(disk.address).second) shards.push_back(disk.address);
+  }
+  const size_t own_index = std::ranges::find(shards, address_) - shards.begin();
+  if (shards == shards_ && !levels_.empty()) return;
+  shards_ = std::move(shards);
+  ++topology_version_;
+  levels_.clear();
+  if (!options_.is_counters_enabled || own_index == shards_.size()) return;
+  for (size_t size = 1; size < shards_.size(); size *= kRadix) {
+    std::vector<Sibling>& siblings = levels_.emplace_back();
+    const size_t first = AlignDown(own_index, size * kRadix);
+    for (size_t begin = first; begin < std::min(first + size * kRadix, shards_.size()); begin += size) {
+      const size_t end = std::min(begin + size, shards_.size());
+      if (own_index >= begin && own_index < end) continue;
+      siblings.push_back({.begin = begin, .end = end, .peer_index = begin + own_index % (end - begin)});
+    }
+  }
+}
+
+void CounterExchange::PullLevel(uint32_t level) {
+  if (level >= levels_.size()) return;
+  for (size_t index = 0; index < levels_[level].size(); ++index) {
+    const size_t peer_index = levels_[level][index].peer_index;
+    auto handle_reply = [this, level, index, peer_index,
+                         version = topology_version_](Result<GetJobUsageReply> reply) {
+      if (version != topology_version_) return;
+      Sibling& sibling = levels_[level][index];
+      if (reply && IsValidUsage(reply->usage)) {
+        sibling.usage = std::move(reply->usage);
+        sibling.reply_time = executor_.GetTime();
+      } else if (sibling.peer_index == peer_index) {
+        sibling.peer_index = sibling.begin + executor_.GenerateRandom() % (sibling.end - sibling.begin);
+      }
+    };
+    SendRequest(transport_, shards_[peer_index], GetJobUsageRequest{level}, kCallTimeout,
+                std::move(handle_reply));
+  }
+}
+
+UsageList CounterExchange::SumLevelsBelow(size_t level) const {
+  UsageList sum = local_usage_;
+  for (size_t index = 0; index < std::min(level, levels_.size()); ++index) {
+    for (const Sibling& sibling : levels_[index]) {
+      if (executor_.GetTime() - sibling.reply_time < kSiblingTimeout) sum = MergeUsage(sum, sibling.usage);
+    }
+  }
+  return sum;
+}
+
+void CounterExchange::PublishUsage() {
+  const UsageList usage = SumLevelsBelow(levels_.size());
+  const double decay = ComputeDecay(kPeriod, kStatisticsTime);
+  for (JobUsage& entry : average_usage_) entry.disk_count = 0;
+  average_usage_ = MergeUsage(ScaleRates(std::move(average_usage_), decay), ScaleRates(usage, 1 - decay));
+  std::erase_if(average_usage_, [](const JobUsage& entry) { return entry.disk_count == 0; });
+  weights_.UpdateUsage(average_usage_);
+
+  // A shard that hears from no other one lets its queues fall back to the clients' notes.
+  bool has_siblings = false;
+  bool has_replies = false;
+  for (const std::vector<Sibling>& siblings : levels_) {
+    for (const Sibling& sibling : siblings) {
+      has_siblings = true;
+      has_replies = has_replies || executor_.GetTime() - sibling.reply_time < kSiblingTimeout;
+    }
+  }
+  if (has_siblings && !has_replies) return;
+  for (FairQueue* queue : queues_) queue->SetClusterUsage(usage, disk_count_);
+}
+
+std::vector<JobStatistics> CounterExchange::GetJobStatistics() const {
+  double total_cost = 1;
+  double total_entitled_cost = 1;
+  for (const JobUsage& entry : average_usage_) {
+    total_cost += entry.cost_per_s;
+    total_entitled_cost += entry.entitled_cost_per_s;
+  }
+  std::vector<JobStatistics> statistics;
+  for (const JobUsage& entry : average_usage_) {
+    statistics.push_back({.job = entry.job,
+                          .weight = weights_.GetShare(entry.job).weight,
+                          .bytes_per_s = entry.bytes_per_s,
+                          .delivered_share = entry.cost_per_s / total_cost,
+                          .entitled_share = entry.entitled_cost_per_s / total_entitled_cost,
+                          .disk_count = entry.disk_count});
+  }
+  return statistics;
+}
+
+}  // namespace fairfs

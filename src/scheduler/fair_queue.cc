@@ -1,0 +1,278 @@
+// Dispatch and charging. The periodic accounting is in fair_queue_accounting.cc.
+#include "scheduler/fair_queue.h"
+
+#include <algorithm>
+
+#include "scheduler/tuning.h"
+
+namespace fairfs {
+namespace {
+
+// A quantum is the job's entitled part of kRoundTime, within bounds.
+constexpr Duration kRoundTime = 200ms;
+constexpr Duration kMaxQuantum = 64ms;
+// Writers share the log, but a reader's turn costs a seek out and a seek back.
+constexpr int kReadQuantumSeekCount = 8;
+// Only a job with this much credit preempts, so a backlog of small reads is served in batches.
+constexpr Duration kBurstCredit = 100ms;
+// Service ahead of the weight tag's order leaves at most this much debt, or that of a few slices.
+constexpr Duration kMaxDebt = 1s;
+constexpr double kMaxDebtSliceCount = 8;
+// A striped operation may overtake younger ones while its job is at most this far ahead of its share.
+constexpr Duration kCoordinationSlack = 250ms;
+constexpr uint32_t kMinCoordinatedFragmentCount = 4;
+// The reservation and limit tags stay within this distance behind the clock.
+constexpr Duration kRateSlack = 100ms;
+constexpr double kMaxTagStepSeconds = 3600;
+constexpr double kSliceAverageGain = 1.0 / 8;
+
+bool IsEligible(const Flow& flow, TimePoint now) { return flow.limit_tag <= now; }
+
+bool IsStriped(const Flow& flow) {
+  return flow.backlog && flow.backlog->fragment_count >= kMinCoordinatedFragmentCount;
+}
+
+TimePoint GetOldestArrivalTime(const Flow& flow) {
+  return flow.backlog ? flow.backlog->oldest_arrival_time : TimePoint::max();
+}
+
+WallTime GetOrderingKey(const Flow& flow) {
+  return flow.backlog ? flow.backlog->ordering_key : WallTime::max();
+}
+
+// Returns the floor time by which `flow` is owed `seconds` of service.
+double ComputeFloorStep(const Flow& flow, double seconds) {
+  return seconds / (kFloorFraction * flow.share.weight);
+}
+
+double ComputeFloorDueTime(const Flow& flow) {
+  return flow.floor_tag + ComputeFloorStep(flow, ConvertToSeconds(kMinQuantum));
+}
+
+// Returns the flow with the lowest `get_key` among those that satisfy `is_candidate`, or nullptr.
+template <typename Predicate, typename Projection>
+Flow* FindLowest(const std::vector<Flow*>& flows, Predicate is_candidate, Projection get_key) {
+  Flow* lowest = nullptr;
+  for (Flow* flow : flows) {
+    if (is_candidate(*flow) && (!lowest || std::invoke(get_key, *flow) < std::invoke(get_key, *lowest))) {
+      lowest = flow;
+    }
+  }
+  return lowest;
+}
+
+TimePoint AdvanceRateTag(TimePoint tag, TimePoint now, double bytes, double bytes_per_s) {
+  return std::max(tag, now - kRateSlack) +
+         ConvertFromSeconds(std::min(bytes / bytes_per_s, kMaxTagStepSeconds));
+}
+
+}  // namespace
+
+FairQueue::FairQueue(Executor& executor, const SchedulerOptions& options)
+    : executor_(executor), options_(options), refresh_time_(executor.GetTime()) {}
+
+void FairQueue::SetDiskCosts(const DiskCosts& costs) {
+  if (!std::isnormal(costs.streaming_bytes_per_s) || costs.streaming_bytes_per_s < 0) return;
+  costs_ = costs;
+  has_costs_ = true;
+}
+
+void FairQueue::SetBacklog(JobId job, const std::optional<Backlog>& backlog) {
+  const TimePoint now = executor_.GetTime();
+  Refresh(now);
+  Flow& flow = TouchFlow(job, now);
+  if (backlog && !flow.backlog) {
+    backlogged_flows_.push_back(&flow);
+    flow.backlog_time = now;
+    flow.floor_tag = std::max(flow.floor_tag, floor_time_);
+    ClampCredit(flow);
+  } else if (!backlog && flow.backlog) {
+    std::erase(backlogged_flows_, &flow);
+    flow.interval.backlog_time += now - flow.backlog_time;
+  }
+  const bool is_operation_done = backlog && turn_.reason == TurnReason::kOrderingKey && !flow.is_reading &&
+                                 backlog->ordering_key != GetOrderingKey(flow);
+  if (turn_.flow == &flow && is_operation_done) turn_.remaining_time = {};
+  flow.backlog = backlog;
+}
+
+Pick FairQueue::PickNext() {
+  const TimePoint now = executor_.GetTime();
+  Refresh(now);
+  if (options_.policy == SchedulingPolicy::kArrivalOrder) {
+    const Flow* flow = FindLowest(
+        backlogged_flows_, [](const Flow&) { return true; }, GetOldestArrivalTime);
+    return flow ? Pick{.job = flow->job, .reason = TurnReason::kDeadline} : Pick{};
+  }
+  bursting_flow_ = options_.is_burst_enabled ? FindBurstingFlow(now) : nullptr;
+  if (bursting_flow_) return {.job = bursting_flow_->job, .reason = TurnReason::kBurst};
+
+  const Flow* current = turn_.flow;
+  if (!current || !current->backlog || turn_.remaining_time <= 0s || !IsEligible(*current, now)) {
+    turn_ = ChooseTurn(now);
+    if (turn_.flow) turn_.remaining_time = ComputeQuantum(*turn_.flow, turn_.reason);
+  }
+  if (turn_.flow) return {.job = turn_.flow->job, .reason = turn_.reason};
+  Pick pick;
+  for (const Flow* flow : backlogged_flows_) {
+    pick.retry_time = std::min({pick.retry_time, flow->limit_tag, GetOldestArrivalTime(*flow) + kDeadline});
+  }
+  return pick;
+}
+
+Flow* FairQueue::FindBurstingFlow(TimePoint now) const {
+  const auto can_burst = [&](const Flow& flow) {
+    return flow.backlog && flow.backlog->is_short && IsEligible(flow, now) &&
+           flow.weight_tag + flow.tag_per_s * ConvertToSeconds(kBurstCredit) <= virtual_time_;
+  };
+  return FindLowest(backlogged_flows_, can_burst, GetOldestArrivalTime);
+}
+
+FairQueue::Turn FairQueue::ChooseTurn(TimePoint now) {
+  const auto is_eligible = [&](const Flow& flow) { return IsEligible(flow, now); };
+  Flow* first = FindLowest(backlogged_flows_, is_eligible, &Flow::weight_tag);
+  if (first) virtual_time_ = std::max(virtual_time_, first->weight_tag);
+
+  const auto is_overdue = [&](const Flow& flow) { return GetOldestArrivalTime(flow) <= now - kDeadline; };
+  if (Flow* flow = FindLowest(backlogged_flows_, is_overdue, GetOldestArrivalTime)) {
+    return {flow, TurnReason::kDeadline};
+  }
+  if (!first) return {};
+  const auto is_below_floor = [&](const Flow& flow) {
+    return is_eligible(flow) && ComputeFloorDueTime(flow) <= floor_time_;
+  };
+  if (Flow* flow = FindLowest(backlogged_flows_, is_below_floor, ComputeFloorDueTime)) {
+    return {flow, TurnReason::kFloor};
+  }
+  const auto is_below_reservation = [&](const Flow& flow) {
+    return is_eligible(flow) && flow.share.reservation_bytes_per_s > 0 && flow.reservation_tag <= now;
+  };
+  if (Flow* flow = FindLowest(backlogged_flows_, is_below_reservation, &Flow::reservation_tag)) {
+    return {flow, TurnReason::kReservation};
+  }
+  if (options_.is_coordination_enabled && IsStriped(*first)) {
+    return {FindOldestOperation(*first, now), TurnReason::kOrderingKey};
+  }
+  return {first, TurnReason::kWeight};
+}
+
+Flow* FairQueue::FindOldestOperation(const Flow& first, TimePoint now) const {
+  const auto is_candidate = [&](const Flow& flow) {
+    return IsStriped(flow) && IsEligible(flow, now) &&
+           flow.weight_tag <= first.weight_tag + flow.tag_per_s * ConvertToSeconds(kCoordinationSlack);
+  };
+  return FindLowest(backlogged_flows_, is_candidate, GetOrderingKey);
+}
+
+Duration FairQueue::ComputeQuantum(const Flow& flow, TurnReason reason) const {
+  const Duration min_quantum =
+      std::clamp(flow.is_reading ? kReadQuantumSeekCount * costs_.seek_time : 0s, kMinQuantum, kMaxQuantum);
+  // The next pick continues with an overdue job only if it is still overdue.
+  if (reason == TurnReason::kDeadline) return 1ns;
+  if (reason == TurnReason::kFloor || reason == TurnReason::kReservation) return min_quantum;
+  return std::clamp(ConvertFromSeconds(flow.entitled_fraction * ConvertToSeconds(kRoundTime)), min_quantum,
+                    kMaxQuantum);
+}
+
+uint64_t FairQueue::Charge(JobId job, bool is_write, uint64_t bytes, Duration device_time) {
+  const TimePoint now = executor_.GetTime();
+  Flow& flow = TouchFlow(job, now);
+  const double seconds = ConvertToSeconds(std::max<Duration>(device_time, 100ns));
+  const double seek_cost = is_write ? 0 : seconds * costs_.streaming_bytes_per_s / options_.seek_discount;
+  const double request_cost = std::max({static_cast<double>(bytes), seek_cost, 1.0});
+  // A write counts once, so each of its two copies counts half.
+  const double copy_fraction = is_write ? 0.5 : 1;
+  const double cost = request_cost * copy_fraction;
+
+  flow.is_reading = !is_write;
+  flow.interval.cost += cost;
+  flow.interval.bytes += bytes * copy_fraction;
+  flow.interval.seconds += seconds;
+  if (!is_write) flow.interval.read_seconds += seconds;
+  flow.slice_cost += kSliceAverageGain * (cost - flow.slice_cost);
+  flow.slice_bytes += kSliceAverageGain * (std::max<double>(bytes, 1) - flow.slice_bytes);
+  flow.slice_seconds += kSliceAverageGain * (seconds - flow.slice_seconds);
+
+  TurnReason reason = TurnReason::kWeight;
+  if (bursting_flow_ == &flow) {
+    if (device_time >= costs_.seek_time)
+      flow.interval.displaced_seconds += ConvertToSeconds(costs_.seek_time);
+  } else if (turn_.flow == &flow) {
+    reason = turn_.reason;
+    turn_.remaining_time -= ConvertFromSeconds(seconds);
+  }
+  AdvanceTags(flow, reason, cost, bytes * copy_fraction, seconds);
+  return static_cast<uint64_t>(request_cost);
+}
+
+void FairQueue::AdvanceTags(Flow& flow, TurnReason reason, double cost, double bytes, double seconds) {
+  const TimePoint now = flow.active_time;
+  const double paid_cost = flow.ledger.PayFor(cost);
+  const bool is_estimated = flow.is_starting || IsSystemJob(flow.job);
+  const double multiplier = is_estimated ? flow.multiplier : paid_cost / cost;
+
+  const double step = cost * multiplier / flow.share.weight;
+  double weight_tag = flow.weight_tag + step;
+  if (reason != TurnReason::kWeight && reason != TurnReason::kOrderingKey) {
+    const double max_debt = std::max(flow.tag_per_s * ConvertToSeconds(kMaxDebt), kMaxDebtSliceCount * step);
+    weight_tag = std::clamp(virtual_time_ + max_debt, flow.weight_tag, weight_tag);
+  }
+  flow.weight_tag = weight_tag;
+
+  // Service above the floor is not held against it later, except for the current quantum.
+  floor_time_ += seconds / SumBackloggedWeights(flow);
+  const double max_floor_seconds =
+      std::max(seconds, ConvertToSeconds(ComputeQuantum(flow, TurnReason::kFloor)));
+  flow.floor_tag = std::min(flow.floor_tag + ComputeFloorStep(flow, seconds),
+                            floor_time_ + ComputeFloorStep(flow, max_floor_seconds));
+
+  // Until the job's width is known, assume the widest, so that it exceeds neither rate.
+  const bool is_width_unknown = flow.is_starting && options_.policy == SchedulingPolicy::kGlobal;
+  const double cluster_bytes = bytes * (is_width_unknown ? cluster_disk_count_ : paid_cost / cost);
+  if (const double rate = flow.share.reservation_bytes_per_s; rate > 0) {
+    const TimePoint max_tag = AdvanceRateTag(now + kMaxQuantum, now, cluster_bytes, rate) + kRoundTime;
+    flow.reservation_tag = std::min(AdvanceRateTag(flow.reservation_tag, now, cluster_bytes, rate), max_tag);
+  }
+  if (const double rate = flow.share.limit_bytes_per_s; rate > 0) {
+    flow.limit_tag = AdvanceRateTag(flow.limit_tag, now, cluster_bytes, rate);
+  }
+}
+
+double FairQueue::SumBackloggedWeights(const Flow& flow) const {
+  double weight = flow.backlog ? 0 : flow.share.weight;
+  for (const Flow* other : backlogged_flows_) weight += other->share.weight;
+  return weight;
+}
+
+void FairQueue::ClampCredit(Flow& flow) const {
+  flow.weight_tag = std::max(flow.weight_tag, virtual_time_ - flow.tag_per_s * ConvertToSeconds(kMaxCredit));
+}
+
+ServiceForecast FairQueue::ForecastService(JobId job) {
+  const TimePoint now = executor_.GetTime();
+  Refresh(now);
+  const Flow& flow = TouchFlow(job, now);
+  const double disk_bytes_per_s = flow.slice_bytes / flow.slice_seconds;
+  if (options_.policy == SchedulingPolicy::kArrivalOrder) return {.bytes_per_s = disk_bytes_per_s};
+
+  const double weight_sum = SumBackloggedWeights(flow);
+  const double floor_fraction = kFloorFraction * flow.share.weight / weight_sum;
+  const double weight_delay = (flow.weight_tag - virtual_time_) / flow.tag_per_s;
+  const double floor_delay = (flow.floor_tag - floor_time_) * weight_sum;
+  ServiceForecast forecast{
+      .delay = ConvertFromSeconds(std::clamp(std::min(weight_delay, floor_delay), 0.0, kMaxTagStepSeconds)),
+      .bytes_per_s = std::max(flow.admitted_fraction, floor_fraction) * disk_bytes_per_s};
+  // The tags count half of each write.
+  const double local_fraction = (flow.is_reading ? 1 : 2) / flow.multiplier;
+  if (const double rate = flow.share.reservation_bytes_per_s; rate > 0) {
+    forecast.delay = std::clamp<Duration>(flow.reservation_tag - now, 0s, forecast.delay);
+    forecast.bytes_per_s = std::max(forecast.bytes_per_s, std::min(rate * local_fraction, disk_bytes_per_s));
+  }
+  if (const double rate = flow.share.limit_bytes_per_s; rate > 0) {
+    forecast.delay = std::max(forecast.delay, flow.limit_tag - now);
+    forecast.bytes_per_s = std::min(forecast.bytes_per_s, rate * local_fraction);
+  }
+  return forecast;
+}
+
+}  // namespace fairfs

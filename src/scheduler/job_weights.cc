@@ -1,0 +1,75 @@
+#include "scheduler/job_weights.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace fairfs {
+namespace {
+
+constexpr std::pair<JobId, double> kSystemWeights[] = {
+    {kUrgentJob, 1000}, {kRepairJob, 2}, {kCleanJob, 2}, {kScrubJob, 0.1}};
+
+// The metadata server validates weights. This keeps the tags finite whatever a table contains.
+double ClampWeight(double weight) { return weight > 0 ? std::clamp(weight, 1e-6, 1e9) : 1; }
+
+}  // namespace
+
+bool IsSystemJob(JobId job) {
+  return std::ranges::any_of(kSystemWeights, [job](const auto& entry) { return entry.first == job; });
+}
+
+void JobWeights::SetTable(const JobTable& table) {
+  jobs_.clear();
+  accounts_.clear();
+  for (const auto& [job, weight] : kSystemWeights) jobs_[job].share.weight = weight;
+  absl::flat_hash_map<std::string_view, size_t> account_indexes;
+  const auto get_account_index = [&](std::string_view name) {
+    const auto [entry, is_new] = account_indexes.emplace(name, accounts_.size());
+    if (is_new) accounts_.emplace_back();
+    return entry->second;
+  };
+  for (const AccountSettings& account : table.accounts) {
+    const size_t index = get_account_index(account.name);
+    accounts_[index].weight = ClampWeight(account.weight);
+  }
+  for (const JobSettings& settings : table.jobs) {
+    Job& job = jobs_[MakeJobId(settings.name)];
+    job.share = {.weight = ClampWeight(settings.weight),
+                 .reservation_bytes_per_s = static_cast<double>(settings.reservation_bytes_per_s),
+                 .limit_bytes_per_s = static_cast<double>(settings.limit_bytes_per_s)};
+    if (!settings.account.empty()) job.account_index = get_account_index(settings.account);
+  }
+}
+
+void JobWeights::UpdateUsage(const UsageList& usage) {
+  // An account's level (cost per weight) is that of the jobs that take most of its service. A job below that
+  // level uses only part of its weight, and leaves the rest to the account's other jobs.
+  std::vector<double> costs(accounts_.size());
+  std::vector<double> weighted_levels(accounts_.size());
+  for (const JobUsage& entry : usage) {
+    const auto job = jobs_.find(entry.job);
+    if (job == jobs_.end()) continue;
+    if (const std::optional<size_t> index = job->second.account_index) {
+      const double cost = entry.cost_per_s;
+      costs[*index] += cost;
+      weighted_levels[*index] += cost * cost / job->second.share.weight;
+    }
+  }
+  for (size_t index = 0; index < accounts_.size(); ++index) {
+    accounts_[index].active_weight =
+        weighted_levels[index] > 0 ? costs[index] * costs[index] / weighted_levels[index] : 0;
+  }
+}
+
+JobShare JobWeights::GetShare(JobId job) const {
+  const auto entry = jobs_.find(job);
+  if (entry == jobs_.end()) return {};
+  JobShare share = entry->second.share;
+  if (const std::optional<size_t> index = entry->second.account_index) {
+    const Account& account = accounts_[*index];
+    share.weight *= account.weight / std::max(account.active_weight, share.weight);
+  }
+  return share;
+}
+
+}  // namespace fairfs

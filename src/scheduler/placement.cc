@@ -1,0 +1,113 @@
+#include "scheduler/placement.h"
+
+#include <algorithm>
+#include <bit>
+#include <numeric>
+
+#include "scheduler/disk_pairing.h"
+#include "scheduler/disk_weights.h"
+
+namespace fairfs {
+namespace {
+
+constexpr uint64_t kBytesPerPair = 16 * kMiB;
+constexpr size_t kMaxPairCount = 4096;
+// This many files with consecutive seeds take their pairs from one matching, so that they cover it evenly.
+constexpr uint64_t kNarrowFilesPerMatching = 64;
+constexpr uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
+
+bool IsAllowed(const DiskInfo& disk, const LayoutPolicy& policy) {
+  return disk.mode != DiskMode::kRemoved &&
+         (policy.servers.empty() || std::ranges::find(policy.servers, disk.server) != policy.servers.end());
+}
+
+// Returns true if the disks that `policy` allows and that satisfy `predicate` span two failure domains.
+template <typename Predicate>
+bool HasTwoDomains(const ClusterMap& map, const LayoutPolicy& policy, Predicate predicate) {
+  const std::string* first_domain = nullptr;
+  return std::ranges::any_of(map.disks, [&](const DiskInfo& disk) {
+    if (!IsAllowed(disk, policy) || !predicate(disk)) return false;
+    if (!first_domain) first_domain = &disk.failure_domain;
+    return *first_domain != disk.failure_domain;
+  });
+}
+
+tl::unexpected<Error> ExplainFailure(const ClusterMap& map, const LayoutPolicy& policy) {
+  if (HasTwoDomains(map, policy, [](const DiskInfo& disk) { return disk.IsPlaceable(); })) {
+    return MakeError(ErrorCode::kNoSpace, "fewer than two failure domains have a disk with free space");
+  }
+  const auto is_registered = [&](ServerId server) {
+    return std::ranges::find(map.disks, server, &DiskInfo::server) != map.disks.end();
+  };
+  if (policy.servers.size() == 1 ||
+      (!policy.servers.empty() && std::ranges::all_of(policy.servers, is_registered) &&
+       !HasTwoDomains(map, policy, [](const DiskInfo&) { return true; }))) {
+    return MakeError(ErrorCode::kInvalidArgument, "layout servers [{}] must span two failure domains",
+                     fmt::join(policy.servers, ", "));
+  }
+  return MakeError(ErrorCode::kUnavailable, "fewer than two failure domains have an active disk that is up");
+}
+
+// Returns `count` distinct pairs, each drawn with a probability in proportion to its weight.
+std::vector<WeightedPair> SamplePairs(const std::vector<WeightedPair>& pairs, size_t count, uint64_t seed) {
+  std::vector<uint64_t> ends;
+  for (const WeightedPair& pair : pairs) ends.push_back((ends.empty() ? 0 : ends.back()) + pair.weight);
+  const uint64_t start = ((seed * kGoldenRatio) >> 32) * ends.back() >> 32;
+  std::vector<bool> is_taken(pairs.size());
+  std::vector<WeightedPair> sample;
+  for (size_t draw = 0; draw < count; ++draw) {
+    const uint64_t position = (start + draw * ends.back() / count) % ends.back();
+    size_t index = std::ranges::upper_bound(ends, position) - ends.begin();
+    while (is_taken[index]) index = (index + 1) % pairs.size();
+    is_taken[index] = true;
+    sample.push_back({.primary = pairs[index].primary, .secondary = pairs[index].secondary});
+  }
+  return sample;
+}
+
+}  // namespace
+
+Result<std::vector<WeightedPair>> PlaceSegment(const ClusterMap& map, std::span<const PlacementDisk> statuses,
+                                               const PlacementRequest& request) {
+  const PlacementDisk unreported_status;
+  std::vector<PairingDisk> disks;
+  std::vector<const PlacementDisk*> disk_statuses;
+  for (const PairingDisk& disk : ListDisksByBlock(map)) {
+    const DiskInfo& info = map.disks[disk.id.value];
+    const PlacementDisk& status =
+        disk.id.value < statuses.size() ? statuses[disk.id.value] : unreported_status;
+    const bool is_full = status.free_bytes && *status.free_bytes < kFirstSegmentSize;
+    if (!info.IsPlaceable() || !IsAllowed(info, request.policy) || is_full) continue;
+    disks.push_back(disk);
+    disk_statuses.push_back(&status);
+  }
+  const std::vector<uint32_t> weights = ComputeDiskWeights(disk_statuses, request.is_load_aware);
+  for (size_t index = 0; index < disks.size(); ++index) disks[index].weight = weights[index];
+
+  const size_t stripe_count = request.segment_index == 0 ? 1 : request.policy.stripe_count;
+  const uint64_t seed = stripe_count == 0 ? request.file_seed : request.file_seed / kNarrowFilesPerMatching;
+  std::vector<WeightedPair> pairs = PairDisks(disks, seed);
+  if (pairs.empty()) {
+    // The only disks of a second domain are overloaded or nearly full, but the data needs them.
+    for (PairingDisk& disk : disks) disk.weight = kNominalDiskWeight;
+    pairs = PairDisks(disks, seed);
+  }
+  if (pairs.empty()) return ExplainFailure(map, request.policy);
+
+  const size_t max_count = stripe_count == 0 ? kMaxPairCount : std::min(stripe_count, kMaxPairCount);
+  if (pairs.size() > max_count) return SamplePairs(pairs, max_count, request.file_seed);
+  uint16_t divisor = 0;
+  for (const WeightedPair& pair : pairs) divisor = std::gcd(divisor, pair.weight);
+  for (WeightedPair& pair : pairs) pair.weight /= divisor;
+  return pairs;
+}
+
+uint64_t ChooseSegmentSize(const ClusterMap& map, const LayoutPolicy& policy) {
+  const size_t disk_count =
+      std::ranges::count_if(map.disks, [&](const DiskInfo& disk) { return IsAllowed(disk, policy); });
+  size_t pair_count = std::clamp<size_t>(disk_count / 2, 1, kMaxPairCount);
+  if (policy.stripe_count != 0) pair_count = std::min<size_t>(pair_count, policy.stripe_count);
+  return std::bit_ceil(pair_count) * kBytesPerPair;
+}
+
+}  // namespace fairfs
