@@ -62,7 +62,7 @@ struct GetUsageRequest {
   RequestContext context;
 };
 
-struct DiskStatus {
+struct DiskHealth {
   DiskId disk;
   uint64_t free_bytes = 0;
   DiskLoad load;
@@ -80,7 +80,7 @@ struct MetadataServerStatus {
 
 struct ClusterStatus {
   ClusterMap map;
-  std::vector<DiskStatus> disks;  // Parallel to `map.disks`.
+  std::vector<DiskHealth> disks;  // Parallel to `map.disks`.
   std::vector<MetadataServerStatus> metadata_servers;
   FileSystemUsage usage;
   uint64_t job_table_version = 0;

@@ -97,8 +97,9 @@ struct GetSegmentsRequest {
   FileId file;
   HandleId handle = 0;
   uint32_t first_index = 0;
-  uint32_t count = 1;       // At most kMaxSegmentsPerRequest; 0 only renews the capability.
-  bool allocate = false;    // Allocates the missing ones first. Needs a writable handle.
+  uint32_t count = 1;  // At most kMaxSegmentsPerRequest; 0 only renews the capability.
+  // Allocates the missing ones first; only a failure of `first_index` is an error. Needs a writable handle.
+  bool allocate = false;
   uint64_t write_size = 0;  // The size of the application's write, which selects the stripe unit.
 };
 
@@ -138,7 +139,7 @@ struct TestLockRequest {
 };
 
 struct KeepAliveReply {
-  // The number of times that the session has expired and lost its handles and locks.
+  // Increases whenever the session loses handles or locks by expiring.
   uint32_t expiry_count = 0;
 };
 

@@ -92,12 +92,16 @@ class Dispatcher {
   // Serves the registered types on `address`. This object must outlive the transport's executor run.
   Result<Address> Listen(Transport& transport, const Address& address) {
     return transport.Listen(address, [this](const Peer& peer, Message message, Callback<Message> done) {
-      const auto route = routes_.find(message.type);
-      if (route == routes_.end()) {
-        return done(MakeError(ErrorCode::kProtocolError, "unknown message type {}", message.type));
-      }
-      route->second(peer, std::move(message), std::move(done));
+      Dispatch(peer, std::move(message), std::move(done));
     });
+  }
+
+  void Dispatch(const Peer& peer, Message message, Callback<Message> done) {
+    const auto route = routes_.find(message.type);
+    if (route == routes_.end()) {
+      return done(MakeError(ErrorCode::kProtocolError, "unknown message type {}", message.type));
+    }
+    route->second(peer, std::move(message), std::move(done));
   }
 
  private:

@@ -1,0 +1,200 @@
+#include "metadata/cluster_state.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace fairfs {
+namespace {
+
+constexpr Duration kControllerInterval = 50ms;
+constexpr size_t kMaxPolicyServerCount = 1024;
+
+bool IsHealthy(const ClusterMap& map, const GroupInfo& group) {
+  return group.members.size() == 2 && std::ranges::all_of(group.members, [&](const GroupMember& member) {
+           return member.is_synced && !member.is_leaving &&
+                  member.incarnation == map.disks[member.disk.value].incarnation;
+         });
+}
+
+// The largest unit that the application's writes fill, so that each request carries a whole unit.
+uint32_t ChooseStripeUnit(const LayoutPolicy& policy, uint32_t index, uint64_t write_size) {
+  if (policy.stripe_unit != 0) return policy.stripe_unit;
+  if (index == 0) return kMaxStripeUnit;
+  return std::bit_floor(std::clamp<uint64_t>(write_size, kMinStripeUnit, kMaxStripeUnit));
+}
+
+template <typename Entry>
+void CollectWrites(const WriteSet& writes, Table table, std::vector<Entry>& entries, uint64_t& version) {
+  ForEachWrite<Entry>(writes, table, [&](std::string_view, std::optional<Entry> entry) {
+    if (!entry) return;
+    version = std::max(version, entry->modified_version);
+    entries.push_back(std::move(*entry));
+  });
+}
+
+template <typename Entry>
+void LoadEntries(Transaction& transaction, Table table, std::vector<Entry>& entries, uint64_t& version) {
+  for (Row<Entry>& row : transaction.Scan<Entry>(MakePrefixRange(MakeKey(table)))) {
+    version = std::max(version, row.record.modified_version);
+    entries.push_back(std::move(row.record));
+  }
+}
+
+}  // namespace
+
+ClusterState::ClusterState(SpeculativeState& state, bool is_placement_load_aware)
+    : state_(state),
+      is_placement_load_aware_(is_placement_load_aware),
+      controller_(state.executor().GetTime()) {
+  Transaction transaction(state_);
+  LoadEntries(transaction, Table::kDisk, map_.disks, map_.version);
+  LoadEntries(transaction, Table::kGroup, map_.groups, map_.version);
+  if (transaction.IsAborted()) map_ = {};
+  committed_map_ = map_;
+  IndexMap();
+  lifetime_.SchedulePeriodically(state_.executor(), kControllerInterval, [this] { RunController(); });
+}
+
+void ClusterState::HandleCommit(const WriteSet& writes) {
+  ClusterMapUpdate update;
+  CollectWrites(writes, Table::kDisk, update.disks, update.version);
+  CollectWrites(writes, Table::kGroup, update.groups, update.version);
+  committed_map_.ApplyUpdate(update);
+}
+
+void ClusterState::HandleHeartbeat(const HeartbeatRequest& heartbeat) {
+  const TimePoint now = state_.executor().GetTime();
+  controller_.HandleHeartbeat(map_, heartbeat, now);
+  contacts_[heartbeat.address] = {now, heartbeat.job_table_version};
+}
+
+void ClusterState::RunController() {
+  // Without a lease the shards are sent elsewhere, so their silence means nothing.
+  if (!state_.IsConfirmed(0)) return;
+  SubmitChanges(controller_.PlanChanges(map_, state_.executor().GetTime()));
+  disk_statuses_.resize(map_.disks.size());
+  for (const DiskInfo& disk : map_.disks) {
+    if (const DiskReport* report = controller_.FindReport(disk)) {
+      disk_statuses_[disk.id.value] = {report->free_bytes, report->load};
+    }
+  }
+}
+
+void ClusterState::SubmitChanges(ClusterMapUpdate changes) {
+  if (changes.empty()) return;
+  map_.CommitChanges(changes);
+  Transaction transaction(state_);
+  for (const DiskInfo& disk : changes.disks) {
+    transaction.Put(MakeKey(Table::kDisk, disk.id), map_.disks[disk.id.value]);
+  }
+  for (const GroupInfo& group : changes.groups) {
+    transaction.Put(MakeKey(Table::kGroup, group.id), map_.groups[group.id.value]);
+  }
+  transaction.Submit();
+  IndexMap();
+}
+
+void ClusterState::IndexMap() {
+  healthy_groups_.clear();
+  for (const GroupInfo& group : map_.groups) {
+    if (!IsHealthy(map_, group)) continue;
+    healthy_groups_.try_emplace(std::minmax(group.members[0].disk, group.members[1].disk), group.id);
+  }
+  default_segment_size_ = ChooseSegmentSize(map_, LayoutPolicy());
+}
+
+Result<void> ClusterState::SetDiskMode(DiskId id, DiskMode mode) {
+  if (map_.FindDisk(id) == nullptr) return MakeError(ErrorCode::kNotFound, "disk {} does not exist", id);
+  if (mode > DiskMode::kRemoved) {
+    return MakeError(ErrorCode::kInvalidArgument, "disk mode {} is unknown", static_cast<int>(mode));
+  }
+  DiskInfo disk = map_.disks[id.value];
+  if (disk.mode == mode) return {};
+  if (disk.mode == DiskMode::kRemoved) {
+    return MakeError(ErrorCode::kInvalidArgument, "disk {} has been removed; format it to add it again", id);
+  }
+  const auto member_count = std::ranges::count_if(
+      map_.groups, [&](const GroupInfo& group) { return group.FindMember(id) != nullptr; });
+  if (mode == DiskMode::kRemoved && member_count != 0) {
+    return MakeError(ErrorCode::kNotEmpty, "disk {} is a member of {} groups; drain it first", id,
+                     member_count);
+  }
+  disk.mode = mode;
+  SubmitChanges({.disks = {disk}});
+  return {};
+}
+
+Result<void> ClusterState::ValidatePolicy(const LayoutPolicy& policy) const {
+  const uint32_t unit = policy.stripe_unit;
+  if (unit != 0 && (unit < kMinStripeUnit || unit > kMaxStripeUnit || !std::has_single_bit(unit))) {
+    return MakeError(ErrorCode::kInvalidArgument, "stripe_unit {} is not a power of two in [{}, {}]", unit,
+                     kMinStripeUnit, kMaxStripeUnit);
+  }
+  if (policy.servers.size() > kMaxPolicyServerCount) {
+    return MakeError(ErrorCode::kLimitExceeded, "the policy names {} servers; the limit is {}",
+                     policy.servers.size(), kMaxPolicyServerCount);
+  }
+  if (policy.servers.empty()) return {};
+  const auto pairs = PlaceSegment(map_, {}, {.policy = policy});
+  if (!pairs && pairs.error().code == ErrorCode::kInvalidArgument) return ForwardError(pairs);
+  return {};
+}
+
+uint64_t ClusterState::GetSegmentSize(const LayoutPolicy& policy) const {
+  return policy.servers.empty() && policy.stripe_count == 0 ? default_segment_size_
+                                                            : ChooseSegmentSize(map_, policy);
+}
+
+Result<SegmentLayout> ClusterState::AllocateLayout(const Inode& inode, uint32_t index, uint64_t write_size) {
+  const Result<std::vector<WeightedPair>> pairs = PlaceSegment(map_, disk_statuses_,
+                                                               {.policy = inode.policy,
+                                                                .segment_index = index,
+                                                                .file_seed = inode.attributes.inode,
+                                                                .is_load_aware = is_placement_load_aware_});
+  if (!pairs) return ForwardError(pairs);
+  SegmentLayout layout{.index = index,
+                       .stripe_unit = ChooseStripeUnit(inode.policy, index, write_size),
+                       .seed = state_.executor().GenerateRandom()};
+  ClusterMapUpdate changes;
+  for (const WeightedPair& pair : *pairs) {
+    const auto existing = healthy_groups_.find(std::minmax(pair.primary, pair.secondary));
+    GroupId group{static_cast<uint32_t>(map_.groups.size() + changes.groups.size())};
+    if (existing == healthy_groups_.end()) {
+      changes.groups.push_back(map_.BuildGroup(group, pair.primary, pair.secondary));
+    } else {
+      group = existing->second;
+    }
+    layout.targets.push_back({group, pair.weight});
+  }
+  SubmitChanges(std::move(changes));
+  return layout;
+}
+
+FileSystemUsage ClusterState::GetUsage() const {
+  FileSystemUsage usage;
+  for (const DiskInfo& disk : map_.disks) {
+    if (disk.mode == DiskMode::kRemoved) continue;
+    usage.capacity_bytes += disk.capacity_bytes / 2;
+    const DiskReport* report = controller_.FindReport(disk);
+    if (report != nullptr && disk.IsPlaceable()) usage.free_bytes += report->free_bytes / 2;
+  }
+  return usage;
+}
+
+std::vector<DiskHealth> ClusterState::GetDiskHealth() const {
+  std::vector<DiskHealth> result;
+  for (const DiskInfo& disk : committed_map_.disks) {
+    DiskHealth& health = result.emplace_back(DiskHealth{.disk = disk.id});
+    const DiskReport* report = controller_.FindReport(disk);
+    const auto contact = contacts_.find(disk.address);
+    if (report == nullptr || contact == contacts_.end()) continue;
+    health.free_bytes = report->free_bytes;
+    health.load = report->load;
+    health.failure = report->failure;
+    health.heartbeat_age = state_.executor().GetTime() - contact->second.time;
+    health.job_table_version = contact->second.job_table_version;
+  }
+  return result;
+}
+
+}  // namespace fairfs

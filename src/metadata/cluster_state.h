@@ -1,0 +1,55 @@
+// The leader's cluster map: membership changes, replica groups and the placement of segments.
+#pragma once
+
+#include "metadata/transaction.h"
+#include "replication/membership_controller.h"
+#include "scheduler/placement.h"
+
+namespace fairfs {
+
+// Changes of the map are submitted at once in transactions of their own, so they precede in the log whatever
+// refers to them.
+class ClusterState {
+ public:
+  ClusterState(SpeculativeState& state, bool is_placement_load_aware);
+
+  // The only version of the map that may leave this process.
+  const ClusterMap& committed_map() const { return committed_map_; }
+  void HandleCommit(const WriteSet& writes);
+
+  void HandleHeartbeat(const HeartbeatRequest& heartbeat);
+  Result<void> SetDiskMode(DiskId id, DiskMode mode);
+
+  Result<void> ValidatePolicy(const LayoutPolicy& policy) const;
+  uint64_t GetSegmentSize(const LayoutPolicy& policy) const;
+  // Creates the groups that the layout needs.
+  Result<SegmentLayout> AllocateLayout(const Inode& inode, uint32_t index, uint64_t write_size);
+
+  FileSystemUsage GetUsage() const;  // Without the file count.
+  std::vector<DiskHealth> GetDiskHealth() const;
+
+ private:
+  struct ShardContact {
+    TimePoint time;
+    uint64_t job_table_version = 0;
+  };
+
+  void RunController();
+  void SubmitChanges(ClusterMapUpdate changes);
+  void IndexMap();
+
+  SpeculativeState& state_;
+  const bool is_placement_load_aware_;
+  ClusterMap map_;  // Includes uncommitted changes.
+  ClusterMap committed_map_;
+  MembershipController controller_;
+  std::map<Address, ShardContact> contacts_;
+  std::vector<DiskStatus> disk_statuses_;  // Indexed by disk id.
+
+  // Derived from `map_`.
+  std::map<std::pair<DiskId, DiskId>, GroupId> healthy_groups_;  // By their members, the lower id first.
+  uint64_t default_segment_size_ = 0;
+  Lifetime lifetime_;
+};
+
+}  // namespace fairfs

@@ -1,0 +1,287 @@
+// Requests about the handles, size and segments of regular files.
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "metadata/cluster_state.h"
+#include "metadata/operations.h"
+#include "metadata/paths.h"
+
+namespace fairfs {
+namespace {
+
+// Long, because open files stay usable while all metadata servers are down.
+constexpr Duration kCapabilityLifetime = 24h;
+constexpr uint32_t kOpenReplySegmentCount = 3;
+
+// The capability grants what `handle` does.
+FileView BuildView(Operation& operation, const Inode& inode, const HandleRecord& handle,
+                   std::vector<SegmentLayout> segments) {
+  FileView view{.attributes = inode.GetAttributes(),
+                .generation = inode.generation,
+                .segment_size = inode.segment_size,
+                .segments = std::move(segments),
+                .capability = {.file = inode.GetId(),
+                               .job = MakeJobId(operation.context.job),
+                               .uid = operation.credentials().uid,
+                               .is_readable = handle.is_readable,
+                               .is_writable = handle.is_writable,
+                               .expiry_time = operation.transaction.time() + kCapabilityLifetime}};
+  if (operation.sign_capability) operation.sign_capability(view.capability);
+  return view;
+}
+
+Result<void> CheckRegular(const Inode& inode, std::string_view path) {
+  if (inode.attributes.type == FileType::kRegular) return {};
+  if (inode.IsDirectory()) return MakeError(ErrorCode::kIsDirectory, "'{}' is a directory", path);
+  return MakeError(ErrorCode::kInvalidArgument, "'{}' is not a regular file", path);
+}
+
+Result<void> CheckSegmentCount(uint32_t count) {
+  if (count <= kMaxSegmentsPerRequest) return {};
+  return MakeError(ErrorCode::kInvalidArgument, "count {} exceeds {} segments", count,
+                   kMaxSegmentsPerRequest);
+}
+
+// Segment indexes have 32 bits.
+uint64_t GetMaxSize(const Inode& inode) {
+  return std::min(kMaxFileSize / inode.segment_size, uint64_t{UINT32_MAX} - 1) * inode.segment_size;
+}
+
+Result<void> RaiseCharge(Transaction& transaction, Inode& inode, uint64_t charged_bytes) {
+  if (charged_bytes <= inode.charged_bytes) return {};
+  FAIRFS_RETURN_IF_ERROR(
+      CheckQuota(transaction, inode.attributes.uid, charged_bytes - inode.charged_bytes, 0));
+  SetChargedBytes(transaction, inode, charged_bytes);
+  return {};
+}
+
+void MarkModified(Operation& operation, Inode& inode, FileTime time) {
+  inode.attributes.modification_time = inode.report_floor = time;
+  inode.attributes.change_time = operation.transaction.time();
+  if (operation.credentials().uid != 0) ClearSetIdBits(inode);
+}
+
+// Performs step 1 of a truncation (docs/architecture.md), unless no data can lie past `size`.
+Result<void> SetSize(Operation& operation, Inode& inode, uint64_t size) {
+  Transaction& transaction = operation.transaction;
+  if (inode.is_truncating) {
+    // Nothing can extend the file during a truncation, so requests for the same size share one.
+    if (inode.attributes.size != size) return operation.WaitForTruncation(inode);
+  } else if (!inode.IsSizeExact() || size < inode.attributes.size) {
+    ++inode.generation;
+    inode.is_truncating = true;
+    inode.has_lost_writer = false;  // It is fenced, and needs a new handle to learn the generation.
+    transaction.Put(MakeKey(Table::kTruncation, inode.GetId()),
+                    TruncationRecord{.size = size, .generation = inode.generation});
+  }
+  FAIRFS_RETURN_IF_ERROR(RaiseCharge(transaction, inode, size));
+  SetChargedBytes(transaction, inode, size);
+  inode.attributes.size = size;
+  MarkModified(operation, inode, transaction.time());
+  if (inode.is_truncating) operation.awaited_truncation = Truncation{inode.GetId(), inode.generation};
+  return {};
+}
+
+void RecordGroups(Transaction& transaction, FileId file, const SegmentLayout& layout) {
+  std::string key = MakeKey(Table::kFileGroups, file);
+  std::vector<GroupId> groups = transaction.Get<std::vector<GroupId>>(key).value_or(std::vector<GroupId>());
+  const size_t old_count = groups.size();
+  for (const StripeTarget& target : layout.targets) {
+    const auto position = std::ranges::lower_bound(groups, target.group);
+    if (position == groups.end() || *position != target.group) groups.insert(position, target.group);
+  }
+  if (groups.size() != old_count) transaction.Put(std::move(key), groups);
+}
+
+// The caller stores `inode`.
+Result<SegmentLayout> AllocateSegment(Operation& operation, Inode& inode, uint32_t index,
+                                      uint64_t write_size) {
+  Transaction& transaction = operation.transaction;
+  if (index > GetMaxSize(inode) / inode.segment_size) {
+    return MakeError(ErrorCode::kFileTooLarge, "segment {} lies past the maximum size of {} bytes", index,
+                     GetMaxSize(inode));
+  }
+  // The leader does not see writes, so a file that is being written is charged up to its last segment.
+  const uint64_t charged_bytes =
+      std::max(inode.charged_bytes, GetSegmentRange(index, inode.segment_size).begin);
+  if (charged_bytes >= inode.attributes.size) {
+    FAIRFS_RETURN_IF_ERROR(
+        CheckQuota(transaction, inode.attributes.uid, charged_bytes - inode.charged_bytes + 1, 0));
+  }
+  if (transaction.IsAborted()) return MakeError(ErrorCode::kUnavailable, "the transaction was aborted");
+  Result<SegmentLayout> layout = operation.cluster.AllocateLayout(inode, index, write_size);
+  if (!layout) return layout;
+  SetChargedBytes(transaction, inode, charged_bytes);
+  if (index == 0) {
+    inode.first_segment = *layout;
+  } else {
+    inode.has_later_segments = true;
+    transaction.Put(MakeKey(Table::kSegment, inode.GetId(), index), *layout);
+    RecordGroups(transaction, inode.GetId(), *layout);
+  }
+  return layout;
+}
+
+Result<Inode> CreateFile(Operation& operation, ResolvedPath& path, const OpenRequest& request) {
+  if (!request.create) return MakeError(ErrorCode::kNotFound, "'{}' does not exist", request.path.path);
+  if (path.has_trailing_slash) {
+    return MakeError(ErrorCode::kIsDirectory, "'{}' ends in a slash", request.path.path);
+  }
+  if (request.policy) FAIRFS_RETURN_IF_ERROR(operation.cluster.ValidatePolicy(*request.policy));
+  Result<Inode> inode = CreateChild(operation, path, FileType::kRegular, request.mode);
+  if (inode && request.policy) {
+    inode->policy = *request.policy;
+    inode->segment_size = operation.cluster.GetSegmentSize(inode->policy);
+  }
+  return inode;
+}
+
+Result<Inode> OpenExistingFile(Operation& operation, Inode inode, const OpenRequest& request) {
+  if (request.create && request.exclusive) {
+    return MakeError(ErrorCode::kAlreadyExists, "'{}' already exists", request.path.path);
+  }
+  if (inode.attributes.type == FileType::kSymlink) {
+    return MakeError(ErrorCode::kSymlinkLoop, "'{}' is a symlink", request.path.path);
+  }
+  FAIRFS_RETURN_IF_ERROR(CheckRegular(inode, request.path.path));
+  const uint32_t read_mask = request.is_for_execution ? X_OK : R_OK;
+  const uint32_t mask = (request.is_readable || !request.is_writable ? read_mask : 0) |
+                        (request.is_writable || request.truncate ? W_OK : 0);
+  FAIRFS_RETURN_IF_ERROR(CheckAccess(operation.credentials(), inode, mask));
+  FAIRFS_RETURN_IF_ERROR(request.truncate ? SetSize(operation, inode, 0)
+                                          : operation.WaitForTruncation(inode));
+  return inode;
+}
+
+}  // namespace
+
+Result<HandleRecord> LoadHandle(Operation& operation, FileId file, HandleId handle) {
+  const std::optional<HandleRecord> record =
+      operation.transaction.Get<HandleRecord>(MakeKey(Table::kHandle, operation.context.id.client, handle));
+  if (record && record->file == file) return *record;
+  return MakeError(ErrorCode::kStaleHandle, "handle {} of file {} is closed or its session has expired",
+                   handle, file);
+}
+
+Result<OpenReply> Execute(Operation& operation, const OpenRequest& request) {
+  const bool follow_symlink = request.follow_symlink && !(request.create && request.exclusive);
+  Result<ResolvedPath> path = ResolvePath(operation, request.path, SelectLastComponent(follow_symlink));
+  if (!path) return ForwardError(path);
+  std::optional<Inode>& existing = path->inode;
+  const bool is_created = !existing;
+  Result<Inode> inode = existing ? OpenExistingFile(operation, std::move(*existing), request)
+                                 : CreateFile(operation, *path, request);
+  if (!inode) return ForwardError(inode);
+
+  Transaction& transaction = operation.transaction;
+  // After a failure, the first write asks for the segment again and gets the error.
+  if (request.is_writable && !inode->first_segment) std::ignore = AllocateSegment(operation, *inode, 0, 0);
+  ++inode->handle_count;
+  if (request.is_writable) ++inode->writer_count;
+  StoreInode(transaction, *inode);
+  const RequestId& id = operation.context.id;
+  const HandleRecord handle{inode->GetId(), request.is_readable, request.is_writable};
+  transaction.Put(MakeKey(Table::kHandle, id.client, id.sequence), handle);
+
+  inode->is_truncating = false;  // The reply describes the state after the truncation.
+  const uint32_t count = request.truncate ? 1 : kOpenReplySegmentCount;
+  return OpenReply{
+      .handle = id.sequence,
+      .is_created = is_created,
+      .file = BuildView(operation, *inode, handle,
+                        LoadSegments(transaction, *inode, 0, count, count, ScanOrder::kAscending))};
+}
+
+Result<EmptyReply> Execute(Operation& operation, const CloseRequest& request) {
+  const Result<HandleRecord> handle = LoadHandle(operation, request.file, request.handle);
+  if (!handle) return EmptyReply();
+  Transaction& transaction = operation.transaction;
+  Result<Inode> inode = LoadInode(transaction, request.file);
+  if (!inode) return ForwardError(inode);
+  if (handle->is_writable) {
+    const WriteReport& report = request.report;
+    if (report.generation == inode->generation && !inode->is_truncating) {
+      inode->attributes.size =
+          std::max(inode->attributes.size, std::min(report.data_end, GetMaxSize(*inode)));
+      SetChargedBytes(transaction, *inode, std::max(inode->charged_bytes, inode->attributes.size));
+    }
+    if (report.modification_time && *report.modification_time > inode->report_floor) {
+      MarkModified(operation, *inode, *report.modification_time);
+    }
+    inode->has_lost_writer |= report.has_unknown_outcome;
+  }
+  if (request.keep_open) {
+    StoreInode(transaction, *inode);
+  } else {
+    ReleaseHandle(transaction, MakeKey(Table::kHandle, operation.context.id.client, request.handle), *handle,
+                  *inode);
+  }
+  return EmptyReply();
+}
+
+Result<TruncateReply> Execute(Operation& operation, const TruncateRequest& request) {
+  Result<Inode> inode = ResolveInode(operation, request.path, /*follow_symlink=*/true);
+  if (!inode) return ForwardError(inode);
+  FAIRFS_RETURN_IF_ERROR(CheckRegular(*inode, request.path.path));
+  const Result<HandleRecord> handle = LoadHandle(operation, inode->GetId(), request.handle);
+  if (!handle || !handle->is_writable)
+    FAIRFS_RETURN_IF_ERROR(CheckAccess(operation.credentials(), *inode, W_OK));
+  if (request.size > GetMaxSize(*inode)) {
+    return MakeError(ErrorCode::kFileTooLarge, "size {} exceeds {}", request.size, GetMaxSize(*inode));
+  }
+  if (request.grow_only) {
+    FAIRFS_RETURN_IF_ERROR(operation.WaitForTruncation(*inode));
+    if (request.size > inode->attributes.size) {
+      FAIRFS_RETURN_IF_ERROR(RaiseCharge(operation.transaction, *inode, request.size));
+      inode->attributes.size = request.size;
+      MarkModified(operation, *inode, operation.transaction.time());
+    }
+  } else {
+    FAIRFS_RETURN_IF_ERROR(SetSize(operation, *inode, request.size));
+  }
+  StoreInode(operation.transaction, *inode);
+  inode->is_truncating = false;  // The reply describes the state after the truncation.
+  return TruncateReply{inode->GetAttributes(), inode->generation};
+}
+
+Result<FileView> Execute(Operation& operation, const GetSegmentsRequest& request) {
+  FAIRFS_RETURN_IF_ERROR(CheckSegmentCount(request.count));
+  const Result<HandleRecord> handle = LoadHandle(operation, request.file, request.handle);
+  if (!handle) return ForwardError(handle);
+  if (request.allocate && !handle->is_writable) {
+    return MakeError(ErrorCode::kPermissionDenied, "handle {} is not open for writing", request.handle);
+  }
+  Result<Inode> inode = LoadInode(operation.transaction, request.file);
+  if (!inode) return ForwardError(inode);
+  FAIRFS_RETURN_IF_ERROR(operation.WaitForTruncation(*inode));
+
+  const uint64_t end_index = std::min<uint64_t>(uint64_t{request.first_index} + request.count, 1ULL << 32);
+  std::vector<SegmentLayout> segments = LoadSegments(operation.transaction, *inode, request.first_index,
+                                                     end_index, request.count, ScanOrder::kAscending);
+  const size_t old_count = segments.size();
+  for (uint64_t index = request.first_index; request.allocate && index < end_index; ++index) {
+    const size_t position = index - request.first_index;
+    if (position < segments.size() && segments[position].index == index) continue;
+    Result<SegmentLayout> layout = AllocateSegment(operation, *inode, index, request.write_size);
+    if (!layout && position == 0) return ForwardError(layout);
+    if (!layout) break;
+    segments.insert(segments.begin() + static_cast<ptrdiff_t>(position), std::move(*layout));
+  }
+  if (segments.size() != old_count) StoreInode(operation.transaction, *inode);
+  return BuildView(operation, *inode, *handle, std::move(segments));
+}
+
+Result<FileView> Execute(Operation& operation, const GetLastSegmentsRequest& request) {
+  FAIRFS_RETURN_IF_ERROR(CheckSegmentCount(request.count));
+  const Result<Inode> inode = LoadInode(operation.transaction, request.file);
+  if (!inode) return ForwardError(inode);
+  FAIRFS_RETURN_IF_ERROR(CheckRegular(*inode, fmt::format("inode {}", request.file)));
+  FAIRFS_RETURN_IF_ERROR(operation.WaitForTruncation(*inode));
+  const uint64_t first_index = GetSegmentIndex(inode->attributes.size, inode->segment_size);
+  return BuildView(operation, *inode, HandleRecord(),
+                   LoadSegments(operation.transaction, *inode, first_index, request.end_index, request.count,
+                                ScanOrder::kDescending));
+}
+
+}  // namespace fairfs

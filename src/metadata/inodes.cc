@@ -1,0 +1,152 @@
+#include "metadata/inodes.h"
+
+#include <sys/stat.h>
+
+namespace fairfs {
+namespace {
+
+void ScheduleObjectDeletion(Transaction& transaction, const Inode& inode) {
+  const FileId file = inode.GetId();
+  std::vector<GroupId> groups;
+  if (inode.has_later_segments) {
+    groups = transaction.Get<std::vector<GroupId>>(MakeKey(Table::kFileGroups, file)).value_or(groups);
+    transaction.Erase(MakeKey(Table::kFileGroups, file));
+  }
+  const bool was_never_written = inode.attributes.size == 0 && inode.generation == 0 && inode.IsSizeExact();
+  if (inode.first_segment && !was_never_written) {
+    for (const StripeTarget& target : inode.first_segment->targets) groups.push_back(target.group);
+  }
+  if (!groups.empty())
+    transaction.Put(MakeKey(Table::kDeletion, file), DeletionRecord{groups, inode.has_later_segments});
+}
+
+void DeleteInode(Transaction& transaction, const Inode& inode) {
+  const FileId file = inode.GetId();
+  transaction.Erase(MakeKey(Table::kInode, file));
+  if (inode.extended_attribute_count != 0) {
+    for (KeyValue& entry :
+         transaction.ScanValues(MakePrefixRange(MakeKey(Table::kExtendedAttribute, file)))) {
+      transaction.Erase(std::move(entry.key));
+    }
+  }
+  if (const auto locks = transaction.Get<std::vector<HeldLock>>(MakeKey(Table::kLocks, file))) {
+    for (const HeldLock& held : *locks) transaction.Erase(MakeKey(Table::kLockHolder, held.client, file));
+    transaction.Erase(MakeKey(Table::kLocks, file));
+  }
+  ScheduleObjectDeletion(transaction, inode);
+  ChargeQuota(transaction, inode.attributes.uid, -static_cast<int64_t>(inode.charged_bytes), -1);
+  Counters counters = transaction.Get<Counters>(MakeKey(Table::kCounters)).value_or(Counters());
+  --counters.file_count;
+  transaction.Put(MakeKey(Table::kCounters), counters);
+}
+
+}  // namespace
+
+Result<Inode> LoadInode(Transaction& transaction, FileId file) {
+  std::optional<Inode> inode = transaction.Get<Inode>(MakeKey(Table::kInode, file));
+  if (!inode) return MakeError(ErrorCode::kStaleHandle, "inode {} does not exist", file);
+  return std::move(*inode);
+}
+
+void StoreInode(Transaction& transaction, const Inode& inode) {
+  transaction.Put(MakeKey(Table::kInode, inode.GetId()), inode);
+}
+
+void StoreOrDeleteInode(Transaction& transaction, const Inode& inode) {
+  if (inode.attributes.link_count == 0 && inode.handle_count == 0) return DeleteInode(transaction, inode);
+  StoreInode(transaction, inode);
+}
+
+Result<Inode> AllocateInode(Transaction& transaction, FileType type, uint32_t mode, uint32_t uid,
+                            uint32_t gid) {
+  FAIRFS_RETURN_IF_ERROR(CheckQuota(transaction, uid, 0, 1));
+  ChargeQuota(transaction, uid, 0, 1);
+  Counters counters = transaction.Get<Counters>(MakeKey(Table::kCounters)).value_or(Counters());
+  Inode inode{.attributes = {.inode = counters.next_file_id++,
+                             .type = type,
+                             .mode = mode,
+                             .link_count = type == FileType::kDirectory ? 2U : 1U,
+                             .uid = uid,
+                             .gid = gid,
+                             .access_time = transaction.time(),
+                             .modification_time = transaction.time(),
+                             .change_time = transaction.time()}};
+  ++counters.file_count;
+  transaction.Put(MakeKey(Table::kCounters), counters);
+  return inode;
+}
+
+void CreateRootIfMissing(Transaction& transaction) {
+  if (transaction.Get<Counters>(MakeKey(Table::kCounters))) return;
+  Inode root = AllocateInode(transaction, FileType::kDirectory, S_ISVTX | ACCESSPERMS, 0, 0).value();
+  root.parent = kRootDirectory;
+  StoreInode(transaction, root);
+}
+
+UserQuota LoadQuota(Transaction& transaction, uint32_t uid) {
+  return transaction.Get<UserQuota>(MakeKey(Table::kQuota, uid)).value_or(UserQuota{.uid = uid});
+}
+
+Result<void> CheckQuota(Transaction& transaction, uint32_t uid, uint64_t byte_count, uint64_t file_count) {
+  const UserQuota quota = LoadQuota(transaction, uid);
+  if (byte_count != 0 && quota.byte_limit != 0 &&
+      (quota.used_bytes > quota.byte_limit || byte_count > quota.byte_limit - quota.used_bytes)) {
+    return MakeError(ErrorCode::kQuotaExceeded, "user {} uses {} bytes of a quota of {} and needs {} more",
+                     uid, quota.used_bytes, quota.byte_limit, byte_count);
+  }
+  if (file_count != 0 && quota.file_limit != 0 && quota.file_count + file_count > quota.file_limit) {
+    return MakeError(ErrorCode::kQuotaExceeded, "user {} has {} files and a quota of {}", uid,
+                     quota.file_count, quota.file_limit);
+  }
+  return {};
+}
+
+void ChargeQuota(Transaction& transaction, uint32_t uid, int64_t byte_count, int64_t file_count) {
+  UserQuota quota = LoadQuota(transaction, uid);
+  quota.used_bytes += byte_count;
+  quota.file_count += file_count;
+  transaction.Put(MakeKey(Table::kQuota, uid), quota);
+}
+
+void SetChargedBytes(Transaction& transaction, Inode& inode, uint64_t charged_bytes) {
+  if (charged_bytes == inode.charged_bytes) return;
+  ChargeQuota(transaction, inode.attributes.uid, static_cast<int64_t>(charged_bytes - inode.charged_bytes),
+              0);
+  inode.charged_bytes = charged_bytes;
+}
+
+void ReleaseHandle(Transaction& transaction, std::string key, const HandleRecord& handle, Inode& inode) {
+  transaction.Erase(std::move(key));
+  --inode.handle_count;
+  if (handle.is_writable) --inode.writer_count;
+  if (inode.IsSizeExact()) SetChargedBytes(transaction, inode, inode.attributes.size);
+  StoreOrDeleteInode(transaction, inode);
+}
+
+std::vector<SegmentLayout> LoadSegments(Transaction& transaction, const Inode& inode, uint64_t first_index,
+                                        uint64_t end_index, size_t max_count, ScanOrder order) {
+  std::vector<SegmentLayout> segments;
+  const uint64_t first_later_index = std::max<uint64_t>(first_index, 1);
+  const auto make_key = [&](uint64_t index) { return MakeKey(Table::kSegment, inode.GetId(), index); };
+  if (inode.has_later_segments && first_later_index < end_index) {
+    if (end_index - first_index <= max_count && order == ScanOrder::kAscending) {
+      // Unlike a scan, point reads are cached, and many clients ask for the same segments.
+      for (uint64_t index = first_later_index; index < end_index; ++index) {
+        if (auto layout = transaction.Get<SegmentLayout>(make_key(index)))
+          segments.push_back(std::move(*layout));
+      }
+    } else {
+      for (auto& row : transaction.Scan<SegmentLayout>({make_key(first_later_index), make_key(end_index)},
+                                                       max_count, order)) {
+        segments.push_back(std::move(row.record));
+      }
+    }
+  }
+  if (first_index == 0 && end_index > 0 && inode.first_segment) {
+    segments.insert(order == ScanOrder::kAscending ? segments.begin() : segments.end(), *inode.first_segment);
+    if (segments.size() > max_count) segments.pop_back();
+  }
+  return segments;
+}
+
+}  // namespace fairfs

@@ -1,0 +1,145 @@
+#include "metadata/job_registry.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+
+namespace fairfs {
+namespace {
+
+constexpr size_t kMaxJobNameLength = 128;
+constexpr int64_t kMaxJobTableEntryCount = 20'000;
+constexpr size_t kMaxRecentJobCount = 20'000;
+constexpr Duration kRecentJobTimeout = 10min;
+constexpr Duration kActiveTimeResolution = 1h;
+
+bool IsSystemJob(std::string_view name) { return name.starts_with("system."); }
+
+template <typename Record>
+void ApplyWrites(const WriteSet& writes, Table table, std::map<std::string, Record>& records) {
+  ForEachWrite<Record>(writes, table, [&](std::string_view key, std::optional<Record> record) {
+    if (record) {
+      records.insert_or_assign(GetKeyText(key, 0), std::move(*record));
+    } else {
+      records.erase(GetKeyText(key, 0));
+    }
+  });
+}
+
+JobTableHeader LoadHeader(Transaction& transaction) {
+  return transaction.Get<JobTableHeader>(MakeKey(Table::kJobTableHeader)).value_or(JobTableHeader());
+}
+
+}  // namespace
+
+Result<void> ValidateName(std::string_view field, std::string_view name) {
+  if (name.empty() || name.size() > kMaxJobNameLength) {
+    return MakeError(ErrorCode::kInvalidArgument, "{} name length {} is outside [1, {}]", field, name.size(),
+                     kMaxJobNameLength);
+  }
+  if (std::ranges::any_of(name, absl::ascii_iscntrl)) {
+    return MakeError(ErrorCode::kInvalidArgument, "{} name {:?} contains a control character", field, name);
+  }
+  return {};
+}
+
+Result<void> AdvanceJobTable(Transaction& transaction, int added_entry_count) {
+  JobTableHeader header = LoadHeader(transaction);
+  ++header.version;
+  header.entry_count += added_entry_count;
+  if (header.entry_count > kMaxJobTableEntryCount) {
+    return MakeError(ErrorCode::kLimitExceeded, "there are {} jobs and accounts", kMaxJobTableEntryCount);
+  }
+  transaction.Put(MakeKey(Table::kJobTableHeader), header);
+  return {};
+}
+
+JobRegistry::JobRegistry(SpeculativeState& state) : state_(state), start_time_(state.executor().GetTime()) {
+  Transaction transaction(state_);
+  version_ = LoadHeader(transaction).version;
+  for (auto& [key, job] : transaction.Scan<JobRecord>(MakePrefixRange(MakeKey(Table::kJob)))) {
+    jobs_.emplace(GetKeyText(key, 0), std::move(job));
+  }
+  for (auto& [key, account] : transaction.Scan<AccountSettings>(MakePrefixRange(MakeKey(Table::kAccount)))) {
+    accounts_.emplace(GetKeyText(key, 0), std::move(account));
+  }
+  lifetime_.SchedulePeriodically(state_.executor(), 1min, [this] { ExpireIdleJobs(); });
+}
+
+void JobRegistry::HandleCommit(const WriteSet& writes) {
+  ApplyWrites(writes, Table::kJob, jobs_);
+  ApplyWrites(writes, Table::kAccount, accounts_);
+  ForEachWrite<JobTableHeader>(writes, Table::kJobTableHeader,
+                               [&](std::string_view, std::optional<JobTableHeader> header) {
+                                 if (header) version_ = header->version;
+                               });
+}
+
+Result<void> JobRegistry::RecordRequest(const std::string& name, const Peer& peer) {
+  FAIRFS_RETURN_IF_ERROR(ValidateName("job", name));
+  if (!peer.is_server) {
+    const auto job = jobs_.find(name);
+    if (IsSystemJob(name) || (job != jobs_.end() && job->second.owner_uid.value_or(peer.uid) != peer.uid)) {
+      return MakeError(ErrorCode::kNotPermitted, "job '{}' does not belong to uid {}", name, peer.uid);
+    }
+  }
+  if (request_times_.size() < kMaxRecentJobCount || request_times_.contains(name) || jobs_.contains(name)) {
+    request_times_[name] = state_.executor().GetTime();
+  }
+  return {};
+}
+
+const JobTable& JobRegistry::GetTable() {
+  if (table_.version != version_) {
+    table_ = {.version = version_};
+    for (const auto& [name, job] : jobs_) table_.jobs.push_back(job.settings);
+    for (const auto& [name, account] : accounts_) table_.accounts.push_back(account);
+  }
+  return table_;
+}
+
+ListJobsReply JobRegistry::ListJobs() const {
+  const TimePoint now = state_.executor().GetTime();
+  std::map<std::string, JobInfo> jobs;
+  for (const auto& [name, job] : jobs_) {
+    jobs[name] = {.settings = job.settings,
+                  .is_configured = true,
+                  .owner_uid = job.owner_uid,
+                  .idle_time = now - start_time_};
+  }
+  for (const auto& [name, time] : request_times_) {
+    JobInfo& job = jobs[name];
+    job.settings.name = name;
+    job.idle_time = now - time;
+  }
+  ListJobsReply reply{.job_table_version = version_};
+  for (auto& [name, job] : jobs) reply.jobs.push_back(std::move(job));
+  for (const auto& [name, account] : accounts_) reply.accounts.push_back(account);
+  return reply;
+}
+
+void JobRegistry::ExpireIdleJobs() {
+  const TimePoint now = state_.executor().GetTime();
+  std::erase_if(request_times_, [&](const auto& entry) {
+    return !jobs_.contains(entry.first) && now - entry.second > kRecentJobTimeout;
+  });
+  Transaction transaction(state_);
+  for (const auto& [name, committed_job] : jobs_) {
+    if (transaction.time() - committed_job.active_time < kActiveTimeResolution || IsSystemJob(name)) continue;
+    const auto request = request_times_.find(name);
+    const bool is_active = request != request_times_.end() && now - request->second < kActiveTimeResolution;
+    std::string key = MakeKey(Table::kJob, name);
+    std::optional<JobRecord> job = transaction.Get<JobRecord>(key);
+    if (!job) continue;
+    if (is_active) {
+      job->active_time = transaction.time();
+      transaction.Put(std::move(key), *job);
+    } else if (transaction.time() - job->active_time > kIdleTimeout &&
+               now - start_time_ > kActiveTimeResolution && AdvanceJobTable(transaction, -1)) {
+      transaction.Erase(std::move(key));
+    }
+  }
+  transaction.Submit();
+}
+
+}  // namespace fairfs

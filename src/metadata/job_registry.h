@@ -1,0 +1,43 @@
+// The committed job table, and the names of the jobs that have been active recently.
+#pragma once
+
+#include "metadata/transaction.h"
+
+namespace fairfs {
+
+// Returns kInvalidArgument unless `name` has 1 to 128 bytes and no control characters.
+Result<void> ValidateName(std::string_view field, std::string_view name);
+
+// Records a change of the jobs or accounts. Returns kLimitExceeded if there would be too many.
+Result<void> AdvanceJobTable(Transaction& transaction, int added_entry_count);
+
+class JobRegistry {
+ public:
+  // The settings of a job are removed after this long without a metadata request.
+  static constexpr Duration kIdleTimeout = 7 * 24h;
+
+  explicit JobRegistry(SpeculativeState& state);
+
+  void HandleCommit(const WriteSet& writes);
+
+  // Returns kNotPermitted if `peer` may not charge requests to the job `name`.
+  Result<void> RecordRequest(const std::string& name, const Peer& peer);
+
+  uint64_t GetVersion() const { return version_; }
+  const JobTable& GetTable();
+  ListJobsReply ListJobs() const;
+
+ private:
+  void ExpireIdleJobs();
+
+  SpeculativeState& state_;
+  const TimePoint start_time_;
+  uint64_t version_ = 0;
+  std::map<std::string, JobRecord> jobs_;
+  std::map<std::string, AccountSettings> accounts_;
+  std::map<std::string, TimePoint> request_times_;
+  JobTable table_;  // Rebuilt on demand.
+  Lifetime lifetime_;
+};
+
+}  // namespace fairfs

@@ -1,0 +1,69 @@
+// One metadata server's ordered copy of the state.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/result.h"
+
+namespace fairfs {
+
+struct KeyValue {
+  std::string key;
+  std::string value;
+};
+
+struct KeyRange {
+  std::string begin;
+  std::string end;  // Exclusive.
+};
+
+enum class ScanOrder : uint8_t { kAscending, kDescending };
+
+// A change set is a concatenation of encoded puts and deletions; a later one overrides an earlier one.
+void AppendChange(std::string_view key, std::optional<std::string_view> value, std::string& changes);
+
+struct Change {
+  std::string_view key;
+  std::optional<std::string_view> value;  // Absent for a deletion.
+};
+
+// Returns views of `changes`, or kCorrupt.
+Result<std::vector<Change>> ParseChanges(std::string_view changes);
+
+// The contents of a store at one moment.
+class StoreSnapshot {
+ public:
+  virtual ~StoreSnapshot() = default;
+
+  // Returns about `max_bytes` of entries from `first_key` on, in order; none at the end.
+  virtual void ReadPage(std::string first_key, size_t max_bytes, Callback<std::vector<KeyValue>> done) = 0;
+};
+
+// Write, Clear and Flush take effect in the order of the calls. A crash preserves a prefix of them that
+// includes everything before the last completed Flush. Callbacks run on the caller's executor, those of Write
+// and Clear in order, and
+// never before the call returns.
+class KeyValueStore {
+ public:
+  virtual ~KeyValueStore() = default;
+
+  // These see every completed write, and may see later ones.
+  virtual Result<std::optional<std::string>> Get(std::string_view key) = 0;
+  virtual Result<std::vector<KeyValue>> Scan(const KeyRange& range, size_t max_count, ScanOrder order) = 0;
+  // Get for several keys, without blocking the executor. Calls may complete in any order.
+  virtual void Load(std::vector<std::string> keys,
+                    Callback<std::vector<std::optional<std::string>>> done) = 0;
+  // The snapshot must not outlive this store.
+  virtual std::shared_ptr<StoreSnapshot> CreateSnapshot() = 0;
+
+  // Applies a change set atomically.
+  virtual void Write(std::string changes, Callback<void> done) = 0;
+  virtual void Clear(Callback<void> done) = 0;
+  virtual void Flush(Callback<void> done) = 0;
+};
+
+}  // namespace fairfs

@@ -1,0 +1,244 @@
+#include "metadata/leader.h"
+
+namespace fairfs {
+namespace {
+
+constexpr size_t kMaxRequestSize = kMaxExtendedAttributeSize + 32 * kKiB;
+// The event loop serves heartbeats and commits between slices.
+constexpr int kRequestsPerSlice = 64;
+// Clients wait while the store is this far behind the log, or this many reads from it are in progress.
+constexpr size_t kMaxPendingBytes = 32 * kMiB;
+constexpr size_t kMaxPrefetchingRequestCount = 512;
+constexpr uint32_t kMaxPrefetchesPerRequest = 12;
+constexpr size_t kMaxBlockedRequestCount = 65536;
+constexpr Duration kMaxBlockedTime = 2s;
+constexpr size_t kMaxFindDeletedFileCount = 16384;
+
+Result<void> CheckCredentials(const Peer& peer, const Credentials& credentials) {
+  if (!peer.is_server && credentials.uid != peer.uid) {
+    return MakeError(ErrorCode::kNotPermitted, "uid {} cannot act as uid {} without the cluster key",
+                     peer.uid, credentials.uid);
+  }
+  if (credentials.groups.size() > kMaxSupplementaryGroupCount) {
+    return MakeError(ErrorCode::kLimitExceeded, "group count {} exceeds {}", credentials.groups.size(),
+                     kMaxSupplementaryGroupCount);
+  }
+  return {};
+}
+
+// Converts a recorded outcome to a reply, unless its truncation is still in progress.
+Result<std::string> ReleaseReply(Operation& operation, ReplyRecord record) {
+  if (record.error) return tl::unexpected(std::move(*record.error));
+  if (const std::optional<Truncation>& truncation = record.awaited_truncation) {
+    const Result<Inode> inode = LoadInode(operation.transaction, truncation->file);
+    if (inode && inode->generation == truncation->generation && !operation.WaitForTruncation(*inode)) {
+      return MakeError(ErrorCode::kOutcomeUnknown, "the truncation of file {} is in progress",
+                       truncation->file);
+    }
+  }
+  return std::move(record.body);
+}
+
+}  // namespace
+
+Leader::Leader(Executor& executor, Transport& transport, ConsensusLog& log, KeyValueStore& store,
+               LogReplica& replica, const MetadataOptions& options)
+    : executor_(executor),
+      options_(options),
+      state_(executor, replica, store, options.cache_bytes,
+             [this](const WriteSet& writes) { HandleCommit(writes); }),
+      cluster_(state_, options.is_placement_load_aware),
+      jobs_(state_),
+      sessions_(state_),
+      reclaimer_(state_, transport, cluster_.committed_map(),
+                 [this](FileId file) { ResumeBlockedRequests(file); }),
+      trimmer_(executor, transport, log, replica, options.addresses, options.index) {
+  Transaction transaction(state_);
+  CreateRootIfMissing(transaction);
+  transaction.Submit();
+  lifetime_.SchedulePeriodically(executor_, kMaxBlockedTime / 4, [this] { ExpireBlockedRequests(); });
+}
+
+HeartbeatReply Leader::HandleHeartbeat(const HeartbeatRequest& request) {
+  cluster_.HandleHeartbeat(request);
+  HeartbeatReply reply{.map_update = cluster_.committed_map().GetChangesSince(request.map_version)};
+  if (jobs_.GetVersion() > request.job_table_version) reply.job_table = jobs_.GetTable();
+  return reply;
+}
+
+void Leader::FindDeletedFiles(const FindDeletedFilesRequest& request, Callback<FindDeletedFilesReply> done) {
+  if (request.files.size() > kMaxFindDeletedFileCount) {
+    return done(MakeError(ErrorCode::kLimitExceeded, "file count {} exceeds {}", request.files.size(),
+                          kMaxFindDeletedFileCount));
+  }
+  Transaction transaction(state_);
+  const Counters counters = transaction.Get<Counters>(MakeKey(Table::kCounters)).value_or(Counters());
+  FindDeletedFilesReply reply;
+  for (const FileId file : request.files) {
+    if (file > kRootDirectory && file.value < counters.next_file_id &&
+        !transaction.Get<Inode>(MakeKey(Table::kInode, file))) {
+      reply.files.push_back(file);
+    }
+  }
+  if (transaction.IsAborted())
+    return done(MakeError(ErrorCode::kUnavailable, "the metadata store is damaged"));
+  state_.WaitUntilConfirmed(transaction.required_batch(), [reply = std::move(reply), done = std::move(done)](
+                                                              Result<void> confirmed) mutable {
+    if (!confirmed) return done(ForwardError(confirmed));
+    done(std::move(reply));
+  });
+}
+
+void Leader::HandleClientRequest(const Peer& peer, Message message, Callback<Message> done) {
+  message.payload = Buffer();
+  auto request = std::make_unique<ClientRequest>(ClientRequest{.peer = peer,
+                                                               .message = std::move(message),
+                                                               .arrival_time = executor_.GetTime(),
+                                                               .done = std::move(done)});
+  if (const Result<void> admitted = Admit(*request); !admitted) return request->done(ForwardError(admitted));
+  queue_.PushBack(std::move(request));
+  ScheduleExecution();
+}
+
+Result<void> Leader::Admit(ClientRequest& request) {
+  std::string_view body = request.message.body;
+  if (body.size() > kMaxRequestSize) {
+    return MakeError(ErrorCode::kLimitExceeded, "request size {} exceeds {}", body.size(), kMaxRequestSize);
+  }
+  RequestContext& context = request.context;
+  if (!ConsumeEncoded(body, context)) {
+    return MakeError(ErrorCode::kProtocolError, "the context of request type {} is malformed",
+                     request.message.type);
+  }
+  FAIRFS_RETURN_IF_ERROR(CheckCredentials(request.peer, context.credentials));
+  FAIRFS_RETURN_IF_ERROR(sessions_.Renew(context.id.client, request.peer));
+  if (context.job.empty()) context.job = fmt::format("user.{}", context.credentials.uid);
+  FAIRFS_RETURN_IF_ERROR(jobs_.RecordRequest(context.job, request.peer));
+  request.job = MakeJobId(context.job);
+  return queue_.CheckCapacity(request.job, request.message.body.size());
+}
+
+void Leader::ScheduleExecution() {
+  if (!queue_.HasReadyJob() || std::exchange(is_execution_scheduled_, true)) return;
+  executor_.Post(lifetime_.Guard([this] { ExecuteRequests(); }));
+}
+
+void Leader::ExecuteRequests() {
+  if (state_.GetPendingBytes() > kMaxPendingBytes) {
+    executor_.ScheduleAfter(1ms, lifetime_.Guard([this] { ExecuteRequests(); }));
+    return;
+  }
+  for (int count = 0; count < kRequestsPerSlice; ++count) {
+    std::unique_ptr<ClientRequest> request =
+        prefetching_requests_.size() < kMaxPrefetchingRequestCount ? queue_.Pop() : nullptr;
+    if (!request) {
+      is_execution_scheduled_ = false;
+      return;
+    }
+    ExecuteRequest(std::move(request));
+  }
+  // Unlike Post, a timer lets the event loop poll its sockets first.
+  executor_.ScheduleAfter(0s, lifetime_.Guard([this] { ExecuteRequests(); }));
+}
+
+void Leader::ExecuteRequest(std::unique_ptr<ClientRequest> request) {
+  const Route& route = *FindRoute(request->message.type);
+  Transaction transaction(state_, /*may_block=*/request->prefetch_count >= kMaxPrefetchesPerRequest);
+  Operation operation{transaction, request->peer, request->context, cluster_, options_.sign_capability};
+  Result<std::string> body = route.is_mutation ? ExecuteMutation(operation, route, request->message)
+                                               : route.execute(*this, operation, request->message.body);
+  if (transaction.IsAborted()) {
+    if (!transaction.missing_key().empty())
+      return PrefetchAndRetry(std::move(request), transaction.missing_key());
+    return request->done(MakeError(ErrorCode::kOutcomeUnknown, "the metadata store is damaged"));
+  }
+  if (!body && !route.is_mutation) transaction.DiscardWrites();
+  queue_.ChargeBatchBytes(request->job, transaction.Submit());
+
+  if (operation.blocking_file && executor_.GetTime() - request->arrival_time < kMaxBlockedTime &&
+      blocked_requests_.size() < kMaxBlockedRequestCount) {
+    blocked_requests_.emplace(*operation.blocking_file, std::move(request));
+    return;
+  }
+  Result<Message> reply =
+      body ? Result<Message>(Message{request->message.type, std::move(*body)}) : ForwardError(body);
+  if (state_.IsConfirmed(transaction.required_batch())) return request->done(std::move(reply));
+  state_.WaitUntilConfirmed(
+      transaction.required_batch(),
+      [reply = std::move(reply), done = std::move(request->done)](Result<void> confirmed) mutable {
+        if (!confirmed) return done(ForwardError(confirmed));
+        done(std::move(reply));
+      });
+}
+
+Result<std::string> Leader::ExecuteMutation(Operation& operation, const Route& route,
+                                            const Message& message) {
+  Transaction& transaction = operation.transaction;
+  const RequestId& id = operation.context.id;
+  Result<std::optional<ReplyRecord>> found = sessions_.FindReply(transaction, id);
+  if (!found) return ForwardError(found);
+  if (std::optional<ReplyRecord>& record = *found; record) {
+    if (record->type == message.type) return ReleaseReply(operation, std::move(*record));
+    return MakeError(ErrorCode::kInvalidArgument, "request sequence {} was used for type {} before",
+                     id.sequence, record->type);
+  }
+
+  Result<std::string> body = route.execute(*this, operation, message.body);
+  if (!body) transaction.DiscardWrites();
+  if (transaction.IsAborted() || (!body && body.error().code == ErrorCode::kUnavailable)) return body;
+  // Failures are recorded too, or a delayed duplicate could succeed after the client saw the failure.
+  ReplyRecord record{.type = message.type, .awaited_truncation = operation.awaited_truncation};
+  if (body) {
+    record.body = std::move(*body);
+  } else {
+    record.error = std::move(body.error());
+  }
+  sessions_.RecordReply(transaction, id, operation.peer, record);
+  transaction.AllowBlocking();  // The session table has changed, so the transaction must not abort.
+  return ReleaseReply(operation, std::move(record));
+}
+
+void Leader::PrefetchAndRetry(std::unique_ptr<ClientRequest> request, std::string key) {
+  ++request->prefetch_count;
+  prefetching_requests_.emplace_hint(prefetching_requests_.end(), ++last_prefetch_id_, std::move(request));
+  state_.Prefetch(std::move(key), [this, id = last_prefetch_id_] {
+    queue_.PushFront(std::move(prefetching_requests_.extract(id).mapped()));
+    ScheduleExecution();
+  });
+}
+
+void Leader::ResumeBlockedRequests(FileId file) {
+  const auto [first, last] = blocked_requests_.equal_range(file);
+  for (auto entry = first; entry != last; ++entry) queue_.PushBack(std::move(entry->second));
+  blocked_requests_.erase(first, last);
+  ScheduleExecution();
+}
+
+// Executing a request again after kMaxBlockedTime produces its error.
+void Leader::ExpireBlockedRequests() {
+  for (auto& [file, request] : blocked_requests_) {
+    if (executor_.GetTime() - request->arrival_time >= kMaxBlockedTime) queue_.PushBack(std::move(request));
+  }
+  std::erase_if(blocked_requests_, [](const auto& entry) { return entry.second == nullptr; });
+  ScheduleExecution();
+}
+
+void Leader::HandleCommit(const WriteSet& writes) {
+  cluster_.HandleCommit(writes);
+  jobs_.HandleCommit(writes);
+  reclaimer_.HandleCommit(writes);
+  queue_.StartNextBatch();
+  ScheduleExecution();
+}
+
+void Leader::FailRequests() {
+  for (auto& [id, request] : std::exchange(prefetching_requests_, {})) queue_.PushBack(std::move(request));
+  for (auto& [file, request] : std::exchange(blocked_requests_, {})) queue_.PushBack(std::move(request));
+  queue_.StartNextBatch();
+  while (const std::unique_ptr<ClientRequest> request = queue_.Pop()) {
+    request->done(MakeError(ErrorCode::kOutcomeUnknown, "the metadata leader changed during the request"));
+  }
+  state_.FailWaiters();
+}
+
+}  // namespace fairfs

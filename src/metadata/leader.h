@@ -1,0 +1,75 @@
+// Everything that a metadata server does only as the leader. Exists for one term.
+#pragma once
+
+#include "metadata/cluster_state.h"
+#include "metadata/job_registry.h"
+#include "metadata/log_trimmer.h"
+#include "metadata/object_reclaimer.h"
+#include "metadata/operation.h"
+#include "metadata/request_queue.h"
+#include "metadata/session_table.h"
+
+namespace fairfs {
+
+class Leader {
+ public:
+  Leader(Executor& executor, Transport& transport, ConsensusLog& log, KeyValueStore& store,
+         LogReplica& replica, const MetadataOptions& options);
+
+  // Returns whether requests of `type` begin with a RequestContext.
+  static bool IsClientRequest(MessageType type);
+  void HandleClientRequest(const Peer& peer, Message message, Callback<Message> done);
+
+  // These answer from committed state in memory, without queuing.
+  HeartbeatReply HandleHeartbeat(const HeartbeatRequest& request);
+  const ClusterMap& GetClusterMap() const { return cluster_.committed_map(); }
+
+  void FindDeletedFiles(const FindDeletedFilesRequest& request, Callback<FindDeletedFilesReply> done);
+
+  // Answers every waiting request with an error. Called before destruction at the end of the term.
+  void FailRequests();
+
+ private:
+  struct Route {
+    bool is_mutation = false;
+    Result<std::string> (*execute)(Leader&, Operation&, std::string_view body) = nullptr;
+  };
+
+  template <typename... Requests>
+  static absl::flat_hash_map<MessageType, Route> BuildRoutes();
+  static const Route* FindRoute(MessageType type);
+
+  // The handlers that need more than an Operation.
+  Result<KeepAliveReply> Serve(Operation& operation, const KeepAliveRequest& request);
+  Result<EmptyReply> Serve(Operation& operation, const CloseSessionRequest& request);
+  Result<ListJobsReply> Serve(Operation& operation, const ListJobsRequest& request);
+  Result<ClusterStatus> Serve(Operation& operation, const GetClusterStatusRequest& request);
+
+  Result<void> Admit(ClientRequest& request);
+  void ScheduleExecution();
+  void ExecuteRequests();
+  void ExecuteRequest(std::unique_ptr<ClientRequest> request);
+  Result<std::string> ExecuteMutation(Operation& operation, const Route& route, const Message& message);
+  void PrefetchAndRetry(std::unique_ptr<ClientRequest> request, std::string key);
+  void ResumeBlockedRequests(FileId file);
+  void ExpireBlockedRequests();
+  void HandleCommit(const WriteSet& writes);
+
+  Executor& executor_;
+  const MetadataOptions& options_;
+  SpeculativeState state_;
+  ClusterState cluster_;
+  JobRegistry jobs_;
+  SessionTable sessions_;
+  ObjectReclaimer reclaimer_;
+  LogTrimmer trimmer_;
+
+  RequestQueue queue_;
+  bool is_execution_scheduled_ = false;
+  std::map<uint64_t, std::unique_ptr<ClientRequest>> prefetching_requests_;
+  uint64_t last_prefetch_id_ = 0;
+  std::multimap<FileId, std::unique_ptr<ClientRequest>> blocked_requests_;  // By truncations.
+  Lifetime lifetime_;
+};
+
+}  // namespace fairfs

@@ -1,0 +1,68 @@
+// The table of client requests, and the handlers that use the leader's state in memory.
+#include "metadata/leader.h"
+#include "metadata/operations.h"
+
+namespace fairfs {
+
+template <typename... Requests>
+absl::flat_hash_map<MessageType, Leader::Route> Leader::BuildRoutes() {
+  const auto build_route = []<typename Request>(std::type_identity<Request>) {
+    return Route{Request::kIsMutation,
+                 [](Leader& leader, Operation& operation, std::string_view body) -> Result<std::string> {
+                   const Result<Request> request = Decode<Request>(body);
+                   if (!request) return ForwardError(request);
+                   Result<typename Request::Reply> reply;
+                   if constexpr (requires { Execute(operation, *request); }) {
+                     reply = Execute(operation, *request);
+                   } else {
+                     reply = leader.Serve(operation, *request);
+                   }
+                   if (!reply) return ForwardError(reply);
+                   return Encode(*reply);
+                 }};
+  };
+  return {{Requests::kType, build_route(std::type_identity<Requests>())}...};
+}
+
+const Leader::Route* Leader::FindRoute(MessageType type) {
+  static const auto routes =
+      BuildRoutes<StatRequest, MakeNodeRequest, RemoveRequest, RenameRequest, LinkRequest, ReadLinkRequest,
+                  SetAttributesRequest, ListRequest, GetExtendedAttributeRequest, SetExtendedAttributeRequest,
+                  ListExtendedAttributesRequest, GetLayoutPolicyRequest, SetLayoutPolicyRequest, OpenRequest,
+                  CloseRequest, TruncateRequest, GetSegmentsRequest, GetLastSegmentsRequest, SetLockRequest,
+                  TestLockRequest, KeepAliveRequest, CloseSessionRequest, SetJobRequest, RemoveJobRequest,
+                  SetAccountRequest, ListJobsRequest, GetUsageRequest, GetClusterStatusRequest,
+                  SetDiskModeRequest, SetQuotaRequest, ListQuotasRequest>();
+  const auto route = routes.find(type);
+  return route == routes.end() ? nullptr : &route->second;
+}
+
+bool Leader::IsClientRequest(MessageType type) { return FindRoute(type) != nullptr; }
+
+Result<KeepAliveReply> Leader::Serve(Operation& operation, const KeepAliveRequest& /*request*/) {
+  const uint32_t expiry_count = sessions_.GetExpiryCount(operation.context.id.client);
+  if (expiry_count != 0) operation.transaction.DependOnOpenBatch();
+  return KeepAliveReply{expiry_count};
+}
+
+Result<EmptyReply> Leader::Serve(Operation& operation, const CloseSessionRequest& /*request*/) {
+  if (sessions_.Close(operation.context.id.client)) operation.transaction.DependOnOpenBatch();
+  return EmptyReply();
+}
+
+Result<ListJobsReply> Leader::Serve(Operation& /*operation*/, const ListJobsRequest& /*request*/) {
+  return jobs_.ListJobs();
+}
+
+Result<ClusterStatus> Leader::Serve(Operation& operation, const GetClusterStatusRequest& /*request*/) {
+  return ClusterStatus{.map = cluster_.committed_map(),
+                       .disks = cluster_.GetDiskHealth(),
+                       .metadata_servers = trimmer_.GetServerStatuses(),
+                       .usage = Execute(operation, GetUsageRequest()).value(),
+                       .job_table_version = jobs_.GetVersion(),
+                       .session_count = sessions_.CountActiveSessions(),
+                       .pending_truncation_count = reclaimer_.CountTruncations(),
+                       .pending_deletion_count = reclaimer_.CountDeletions()};
+}
+
+}  // namespace fairfs

@@ -1,0 +1,113 @@
+// Advisory locks. All locks of a file are one record.
+#include <algorithm>
+
+#include "metadata/operations.h"
+
+namespace fairfs {
+namespace {
+
+constexpr size_t kMaxLocksPerFile = 8192;
+
+using LockList = std::vector<HeldLock>;
+
+LockList LoadLocks(Transaction& transaction, FileId file) {
+  return transaction.Get<LockList>(MakeKey(Table::kLocks, file)).value_or(LockList());
+}
+
+void StoreLocks(Transaction& transaction, ClientId client, FileId file, const LockList& locks) {
+  if (locks.empty()) {
+    transaction.Erase(MakeKey(Table::kLocks, file));
+  } else {
+    transaction.Put(MakeKey(Table::kLocks, file), locks);
+  }
+  if (std::ranges::find(locks, client, &HeldLock::client) == locks.end()) {
+    transaction.Erase(MakeKey(Table::kLockHolder, client, file));
+  } else {
+    transaction.Put(MakeKey(Table::kLockHolder, client, file), file);
+  }
+}
+
+Result<void> ValidateLock(const FileLock& lock) {
+  if (lock.kind <= LockKind::kAppend && lock.mode <= LockMode::kExclusive && lock.begin < lock.end) return {};
+  return MakeError(ErrorCode::kInvalidArgument, "invalid lock: kind {}, mode {}, range [{}, {})",
+                   static_cast<int>(lock.kind), static_cast<int>(lock.mode), lock.begin, lock.end);
+}
+
+bool HasSameOwner(const HeldLock& first, const HeldLock& second) {
+  return first.client == second.client && first.lock.owner == second.lock.owner &&
+         first.lock.kind == second.lock.kind;
+}
+
+std::optional<FileLock> FindConflict(const LockList& locks, const HeldLock& requested) {
+  const FileLock& lock = requested.lock;
+  if (lock.mode == LockMode::kUnlocked) return std::nullopt;
+  for (const HeldLock& held : locks) {
+    if (held.lock.kind == lock.kind && held.lock.begin < lock.end && lock.begin < held.lock.end &&
+        (held.lock.mode == LockMode::kExclusive || lock.mode == LockMode::kExclusive) &&
+        !HasSameOwner(held, requested)) {
+      return held.lock;
+    }
+  }
+  return std::nullopt;
+}
+
+// Replaces the owner's locks in the requested range, splitting and merging its neighbours.
+LockList ApplyLock(const LockList& locks, const HeldLock& requested) {
+  const FileLock& range = requested.lock;
+  HeldLock merged = requested;
+  LockList result;
+  for (const HeldLock& held : locks) {
+    if (!HasSameOwner(held, requested) || held.lock.end < range.begin || range.end < held.lock.begin) {
+      result.push_back(held);
+    } else if (held.lock.mode == range.mode) {
+      merged.lock.begin = std::min(merged.lock.begin, held.lock.begin);
+      merged.lock.end = std::max(merged.lock.end, held.lock.end);
+    } else {
+      if (held.lock.begin < range.begin) result.emplace_back(held).lock.end = range.begin;
+      if (range.end < held.lock.end) result.emplace_back(held).lock.begin = range.end;
+    }
+  }
+  if (range.mode != LockMode::kUnlocked) result.push_back(merged);
+  return result;
+}
+
+}  // namespace
+
+Result<EmptyReply> Execute(Operation& operation, const SetLockRequest& request) {
+  FAIRFS_RETURN_IF_ERROR(ValidateLock(request.lock));
+  if (request.lock.mode != LockMode::kUnlocked) {
+    const Result<HandleRecord> handle = LoadHandle(operation, request.file, request.handle);
+    if (!handle) return ForwardError(handle);
+    if (request.lock.kind != LockKind::kFlock && request.lock.mode == LockMode::kExclusive &&
+        !handle->is_writable) {
+      return MakeError(ErrorCode::kPermissionDenied, "handle {} is not open for writing", request.handle);
+    }
+  }
+  const HeldLock requested{operation.context.id.client, request.lock};
+  const LockList old_locks = LoadLocks(operation.transaction, request.file);
+  if (const std::optional<FileLock> conflict = FindConflict(old_locks, requested)) {
+    return MakeError(ErrorCode::kWouldBlock, "process {} has locked [{}, {}) of file {}", conflict->pid,
+                     conflict->begin, conflict->end, request.file);
+  }
+  const LockList locks = ApplyLock(old_locks, requested);
+  if (locks.size() > kMaxLocksPerFile) {
+    return MakeError(ErrorCode::kLimitExceeded, "file {} has {} locks", request.file, kMaxLocksPerFile);
+  }
+  if (!locks.empty() || !old_locks.empty())
+    StoreLocks(operation.transaction, requested.client, request.file, locks);
+  return EmptyReply();
+}
+
+Result<TestLockReply> Execute(Operation& operation, const TestLockRequest& request) {
+  FAIRFS_RETURN_IF_ERROR(ValidateLock(request.lock));
+  return TestLockReply{FindConflict(LoadLocks(operation.transaction, request.file),
+                                    {operation.context.id.client, request.lock})};
+}
+
+void ReleaseLocks(Transaction& transaction, ClientId client, FileId file) {
+  LockList locks = LoadLocks(transaction, file);
+  std::erase_if(locks, [&](const HeldLock& held) { return held.client == client; });
+  StoreLocks(transaction, client, file, locks);
+}
+
+}  // namespace fairfs

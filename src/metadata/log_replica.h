@@ -1,0 +1,96 @@
+// Keeps a store equal to a prefix of the log, and elects the server that may append.
+//
+// The leader appends at least every kLeaseRenewalInterval, and holds a lease for kLeaseDuration from the
+// moment when it sent its last successful append. A follower that has seen the same head for longer than that
+// becomes leader by appending to exactly that head, which proves that the lease was not renewed.
+#pragma once
+
+#include "common/executor.h"
+#include "metadata/consensus_log.h"
+#include "metadata/peer_messages.h"
+
+namespace fairfs {
+
+inline constexpr Duration kLeaseRenewalInterval = 150ms;
+inline constexpr Duration kLeaseDuration = 1s;
+
+// The first byte of a log entry; the rest is a part of a change set.
+enum class LogEntryKind : char {
+  kNewTerm = 'T',  // Discards preceding kPartial entries.
+  kPartial = 'P',
+  kFinal = 'F',
+};
+
+class LogReplica {
+ public:
+  class Observer {
+   public:
+    virtual ~Observer() = default;
+    // The store holds the effects of all earlier entries.
+    virtual void HandleElection() = 0;
+    virtual void HandleDeposition() = 0;
+    // The store is damaged or belongs to another log. The replica has stopped.
+    virtual void HandleFailure(const Error& error) = 0;
+  };
+
+  // `address` must be bound by this process, which excludes an earlier process with that address.
+  LogReplica(Executor& executor, Transport& transport, ConsensusLog& log, KeyValueStore& store,
+             Address address, std::vector<Address> peers, Observer& observer);
+
+  Result<void> Start();
+  void Stop(const Error& error);
+
+  // Leader only, one call at a time. Runs `on_committed` once `changes` are in the log and `on_applied` once
+  // they are in the store. Neither runs if the server is deposed first.
+  void Append(std::string changes, Task on_committed, Task on_applied);
+
+  bool HasLease() const { return is_leader_ && executor_.GetTime() < lease_expiry_time_; }
+  // Returns the address of another server that appears to be the leader, or an empty string.
+  Address GetLeaderHint() const;
+  ReplicaStatus GetStatus() const { return {position_.index, durable_index_}; }
+
+ private:
+  struct PendingAppend {
+    std::string changes;
+    size_t offset = 0;                         // The bytes of `changes` that are in the log.
+    std::optional<TimePoint> first_send_time;  // Of the part at `offset`.
+    Task on_committed;
+    Task on_applied;
+  };
+
+  void ReadLog();
+  void ScheduleRead(Duration delay);
+  void HandlePage(LogPage page);
+  void RunForElection();
+  void SendPart(PendingAppend append);
+  void StepDown();
+  void Apply(std::string changes, uint64_t index, Task on_applied);
+  void FlushIfDue();
+  void InstallSnapshot(uint64_t min_index);
+  Callback<void> RequireSuccess(Task next);
+
+  Executor& executor_;
+  Transport& transport_;
+  ConsensusLog& log_;
+  KeyValueStore& store_;
+  const Address address_;
+  const std::vector<Address> peers_;
+  Observer& observer_;
+
+  AppliedPosition position_;  // Includes writes that the store has not completed.
+  uint64_t durable_index_ = 0;
+  uint64_t read_index_ = 0;  // Above `position_.index` while `partial_changes_` is incomplete.
+  std::string partial_changes_;
+  size_t unapplied_bytes_ = 0;
+  size_t unflushed_bytes_ = 0;
+  bool is_flushing_ = false;
+  size_t snapshot_attempt_count_ = 0;
+
+  LogHead head_;
+  TimePoint head_time_;  // When this server first saw `head_`.
+  bool is_leader_ = false;
+  bool is_stopped_ = false;
+  TimePoint lease_expiry_time_;
+};
+
+}  // namespace fairfs

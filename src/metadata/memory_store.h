@@ -1,0 +1,33 @@
+// A KeyValueStore in memory, for tests and the simulator.
+#pragma once
+
+#include <map>
+
+#include "common/executor.h"
+#include "metadata/key_value_store.h"
+
+namespace fairfs {
+
+// The flushed contents, which survive a crash. Copy it to make an old directory; clear it for an empty one.
+using MemoryStoreImage = std::map<std::string, std::string, std::less<>>;
+
+class MemoryStore final : public KeyValueStore {
+ public:
+  MemoryStore(Executor& executor, MemoryStoreImage& image)
+      : executor_(executor), image_(image), entries_(image) {}
+
+  Result<std::optional<std::string>> Get(std::string_view key) override;
+  Result<std::vector<KeyValue>> Scan(const KeyRange& range, size_t max_count, ScanOrder order) override;
+  void Load(std::vector<std::string> keys, Callback<std::vector<std::optional<std::string>>> done) override;
+  std::shared_ptr<StoreSnapshot> CreateSnapshot() override;
+  void Write(std::string changes, Callback<void> done) override;
+  void Clear(Callback<void> done) override;
+  void Flush(Callback<void> done) override;
+
+ private:
+  Executor& executor_;
+  MemoryStoreImage& image_;
+  MemoryStoreImage entries_;
+};
+
+}  // namespace fairfs

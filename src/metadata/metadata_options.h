@@ -1,0 +1,25 @@
+// The settings of one metadata server.
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "protocol/capability.h"
+#include "rpc/transport.h"
+
+namespace fairfs {
+
+// Fills in the signature of a capability.
+using CapabilitySigner = std::function<void(Capability&)>;
+
+struct MetadataOptions {
+  std::vector<Address> addresses;  // Of all metadata servers.
+  size_t index = 0;                // This server's position in `addresses`.
+  size_t cache_bytes = 256 * kKiB;
+  bool is_placement_load_aware = true;
+  CapabilitySigner sign_capability;  // Optional.
+  // Optional. Runs once if the server stops because its store is damaged or belongs to another log.
+  std::function<void(const Error&)> on_failure;
+};
+
+}  // namespace fairfs

@@ -1,0 +1,48 @@
+#include "metadata/metadata_server.h"
+
+#include "metadata/etcd_log.h"
+#include "metadata/metadata_service.h"
+#include "metadata/rocksdb_store.h"
+
+namespace fairfs {
+namespace {
+
+constexpr size_t kCacheBytes = 128 * kMiB;
+
+}  // namespace
+
+Result<void> ValidateMetadataServerIndex(const ClusterConfig& config, uint32_t index) {
+  if (index >= config.metadata_servers.size()) {
+    return MakeError(ErrorCode::kInvalidArgument, "metadata server index {} is not below the count of {}",
+                     index, config.metadata_servers.size());
+  }
+  if (config.etcd_members.empty()) {
+    return MakeError(ErrorCode::kInvalidArgument, "the cluster file lists no etcd member");
+  }
+  return {};
+}
+
+Result<void> RunMetadataServer(const ClusterConfig& config, uint32_t index) {
+  FAIRFS_RETURN_IF_ERROR(ValidateMetadataServerIndex(config, index));
+  const std::unique_ptr<EventLoop> loop = EventLoop::Create();
+  const auto store = OpenRocksDbStore(*loop, config.metadata_servers[index].directory);
+  if (!store) return ForwardError(store);
+  const std::unique_ptr<ConsensusLog> log = CreateEtcdLog(*loop, config.ListEtcdAddresses(), config.name);
+  const std::unique_ptr<Transport> transport = loop->CreateTransport({.max_connection_count = 500'000});
+
+  Result<void> outcome;
+  MetadataService service(*loop, *transport, *log, **store,
+                          {.addresses = config.ListMetadataAddresses(),
+                           .index = index,
+                           .cache_bytes = kCacheBytes,
+                           .is_placement_load_aware = config.scheduler.use_load_aware_placement,
+                           .on_failure = [&](const Error& error) {
+                             outcome = tl::unexpected(error);
+                             loop->Stop();
+                           }});
+  FAIRFS_RETURN_IF_ERROR(service.Start());
+  loop->Run();
+  return outcome;
+}
+
+}  // namespace fairfs

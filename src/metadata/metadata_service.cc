@@ -1,0 +1,87 @@
+#include "metadata/metadata_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include "metadata/leader.h"
+
+namespace fairfs {
+namespace {
+
+std::vector<Address> ListPeers(const MetadataOptions& options) {
+  std::vector<Address> peers = options.addresses;
+  std::erase(peers, options.addresses.at(options.index));
+  return peers;
+}
+
+}  // namespace
+
+MetadataService::MetadataService(Executor& executor, Transport& transport, ConsensusLog& log,
+                                 KeyValueStore& store, MetadataOptions options)
+    : executor_(executor),
+      transport_(transport),
+      log_(log),
+      store_(store),
+      options_(std::move(options)),
+      replica_(executor, transport, log, store, options_.addresses.at(options_.index), ListPeers(options_),
+               *this),
+      snapshot_source_(executor, store) {
+  RegisterHandlers();
+}
+
+MetadataService::~MetadataService() = default;
+
+Result<void> MetadataService::Start() {
+  FAIRFS_RETURN_IF_ERROR(transport_.Listen(
+      options_.addresses[options_.index], [this](const Peer& peer, Message message, Callback<Message> done) {
+        if (!Leader::IsClientRequest(message.type)) {
+          return dispatcher_.Dispatch(peer, std::move(message), std::move(done));
+        }
+        if (!leader_) return done(MakeNotLeaderError());
+        leader_->HandleClientRequest(peer, std::move(message), std::move(done));
+      }));
+  return replica_.Start();
+}
+
+tl::unexpected<Error> MetadataService::MakeNotLeaderError() const {
+  return tl::unexpected(Error{ErrorCode::kNotLeader, replica_.GetLeaderHint()});
+}
+
+void MetadataService::RegisterHandlers() {
+  dispatcher_.Register<HeartbeatRequest>(
+      [this](const Peer&, const HeartbeatRequest& request, Callback<HeartbeatReply> done) {
+        if (!leader_) return done(MakeNotLeaderError());
+        HeartbeatReply reply = leader_->HandleHeartbeat(request);
+        // Without a lease there may be another leader, which the sender must look for.
+        if (!IsLeader()) return done(MakeNotLeaderError());
+        done(std::move(reply));
+      });
+  dispatcher_.Register<GetClusterMapRequest>(
+      [this](const Peer&, const GetClusterMapRequest& request, Callback<ClusterMapUpdate> done) {
+        if (!IsLeader()) return done(MakeNotLeaderError());
+        done(leader_->GetClusterMap().GetChangesSince(request.known_version));
+      });
+  dispatcher_.Register<FindDeletedFilesRequest>(
+      [this](const Peer&, const FindDeletedFilesRequest& request, Callback<FindDeletedFilesReply> done) {
+        if (!leader_) return done(MakeNotLeaderError());
+        leader_->FindDeletedFiles(request, std::move(done));
+      });
+  dispatcher_.Register<GetReplicaStatusRequest>([this](const Peer&, const GetReplicaStatusRequest&,
+                                                       Callback<ReplicaStatus> done) { done(GetStatus()); });
+  dispatcher_.Register<ReadSnapshotRequest>(
+      [this](const Peer&, const ReadSnapshotRequest& request, Callback<SnapshotPage> done) {
+        snapshot_source_.HandleRead(request, std::move(done));
+      });
+}
+
+void MetadataService::HandleElection() {
+  leader_ = std::make_unique<Leader>(executor_, transport_, log_, store_, replica_, options_);
+}
+
+void MetadataService::HandleDeposition() { std::exchange(leader_, nullptr)->FailRequests(); }
+
+void MetadataService::HandleFailure(const Error& error) {
+  spdlog::error("metadata server {} has stopped: {}", options_.addresses[options_.index], error.message);
+  if (options_.on_failure) options_.on_failure(error);
+}
+
+}  // namespace fairfs

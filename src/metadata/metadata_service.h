@@ -1,0 +1,48 @@
+// One metadata server, without I/O of its own.
+//
+// In a test or simulation, the servers share one MemoryLogState, and each has a MemoryLog, a MemoryStoreImage
+// and a MemoryStore. A crash destroys everything but the log state and the image.
+#pragma once
+
+#include <memory>
+
+#include "metadata/log_replica.h"
+#include "metadata/metadata_options.h"
+#include "metadata/snapshot_transfer.h"
+
+namespace fairfs {
+
+class Leader;
+
+class MetadataService final : private LogReplica::Observer {
+ public:
+  MetadataService(Executor& executor, Transport& transport, ConsensusLog& log, KeyValueStore& store,
+                  MetadataOptions options);
+  ~MetadataService() override;
+
+  // Listens on this server's address and begins to follow the log.
+  Result<void> Start();
+
+  bool IsLeader() const { return replica_.HasLease(); }
+  ReplicaStatus GetStatus() const { return replica_.GetStatus(); }
+
+ private:
+  void HandleElection() override;
+  void HandleDeposition() override;
+  void HandleFailure(const Error& error) override;
+
+  void RegisterHandlers();
+  tl::unexpected<Error> MakeNotLeaderError() const;
+
+  Executor& executor_;
+  Transport& transport_;
+  ConsensusLog& log_;
+  KeyValueStore& store_;
+  const MetadataOptions options_;
+  LogReplica replica_;
+  SnapshotSource snapshot_source_;
+  Dispatcher dispatcher_;
+  std::unique_ptr<Leader> leader_;
+};
+
+}  // namespace fairfs

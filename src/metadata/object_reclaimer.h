@@ -1,0 +1,51 @@
+// Carries out logged truncations and deletions on the storage servers. Runs on the leader.
+#pragma once
+
+#include <set>
+
+#include "metadata/transaction.h"
+
+namespace fairfs {
+
+class ObjectReclaimer {
+ public:
+  using TruncationObserver = absl::AnyInvocable<void(FileId)>;
+
+  // `map` is the committed cluster map. `on_truncated` runs when the end of a truncation has been submitted.
+  ObjectReclaimer(SpeculativeState& state, Transport& transport, const ClusterMap& map,
+                  TruncationObserver on_truncated);
+
+  void HandleCommit(const WriteSet& writes);
+
+  size_t CountTruncations() const { return truncating_files_.size(); }
+  size_t CountDeletions() const { return deletion_count_; }
+
+ private:
+  struct DeletionRound;
+
+  void StartTruncation(FileId file);
+  void ContinueTruncation(FileId file);
+  void TruncateObject(const ObjectId& object, const TruncationRecord& record, Callback<void> done);
+  void RecordTruncatedSegments(FileId file, const std::vector<uint32_t>& indexes);
+
+  void QueueDeletion(FileId file);
+  void StartDeletionRounds();
+  void StartDeletionRound();
+  void FinishDeletionRound(const DeletionRound& round);
+  void PurgeSegmentRecords();
+
+  SpeculativeState& state_;
+  Executor& executor_;
+  Transport& transport_;
+  const ClusterMap& map_;
+  TruncationObserver on_truncated_;
+  std::set<FileId> truncating_files_;
+
+  std::deque<FileId> deleted_files_;   // Their objects are to be deleted next.
+  std::deque<KeyRange> purge_ranges_;  // The remaining segment records of files without objects.
+  size_t deletion_count_ = 0;
+  size_t round_count_ = 0;
+  Lifetime lifetime_;
+};
+
+}  // namespace fairfs

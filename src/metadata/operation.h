@@ -1,0 +1,34 @@
+// The environment of one execution of a client request.
+#pragma once
+
+#include "metadata/inodes.h"
+#include "metadata/metadata_options.h"
+
+namespace fairfs {
+
+class ClusterState;
+
+// A handler is a function `Result<Reply> Execute(Operation&, const Request&)`. Its writes are discarded if
+// it fails, and it may be executed again, so it must change nothing but the transaction.
+struct Operation {
+  Transaction& transaction;
+  const Peer& peer;
+  const RequestContext& context;  // Validated; `job` is not empty.
+  ClusterState& cluster;
+  const CapabilitySigner& sign_capability;
+
+  // Set with a failure: the request is executed again once this file's truncation is complete.
+  std::optional<FileId> blocking_file;
+  // Set with a success: the reply is withheld until this truncation is complete.
+  std::optional<Truncation> awaited_truncation;
+
+  const Credentials& credentials() const { return context.credentials; }
+
+  Result<void> WaitForTruncation(const Inode& inode) {
+    if (!inode.is_truncating) return {};
+    blocking_file = inode.GetId();
+    return MakeError(ErrorCode::kUnavailable, "file {} is being truncated", inode.GetId());
+  }
+};
+
+}  // namespace fairfs

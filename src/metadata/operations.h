@@ -1,0 +1,50 @@
+// The handlers of the requests that need only an Operation.
+#pragma once
+
+#include "metadata/operation.h"
+
+namespace fairfs {
+
+// namespace_operations.cc
+Result<FileAttributes> Execute(Operation& operation, const MakeNodeRequest& request);
+Result<EmptyReply> Execute(Operation& operation, const RemoveRequest& request);
+Result<EmptyReply> Execute(Operation& operation, const RenameRequest& request);
+Result<FileAttributes> Execute(Operation& operation, const LinkRequest& request);
+Result<ReadLinkReply> Execute(Operation& operation, const ReadLinkRequest& request);
+Result<ListReply> Execute(Operation& operation, const ListRequest& request);
+
+// attribute_operations.cc
+Result<FileAttributes> Execute(Operation& operation, const StatRequest& request);
+Result<FileAttributes> Execute(Operation& operation, const SetAttributesRequest& request);
+Result<ExtendedAttributeReply> Execute(Operation& operation, const GetExtendedAttributeRequest& request);
+Result<EmptyReply> Execute(Operation& operation, const SetExtendedAttributeRequest& request);
+Result<ExtendedAttributeNames> Execute(Operation& operation, const ListExtendedAttributesRequest& request);
+Result<LayoutPolicy> Execute(Operation& operation, const GetLayoutPolicyRequest& request);
+Result<EmptyReply> Execute(Operation& operation, const SetLayoutPolicyRequest& request);
+// Clears the set-user-id bit, and the set-group-id bit of a group-executable file.
+void ClearSetIdBits(Inode& inode);
+
+// file_operations.cc
+Result<OpenReply> Execute(Operation& operation, const OpenRequest& request);
+Result<EmptyReply> Execute(Operation& operation, const CloseRequest& request);
+Result<TruncateReply> Execute(Operation& operation, const TruncateRequest& request);
+Result<FileView> Execute(Operation& operation, const GetSegmentsRequest& request);
+Result<FileView> Execute(Operation& operation, const GetLastSegmentsRequest& request);
+// Returns kStaleHandle unless the caller's session has this handle for `file`.
+Result<HandleRecord> LoadHandle(Operation& operation, FileId file, HandleId handle);
+
+// lock_operations.cc
+Result<EmptyReply> Execute(Operation& operation, const SetLockRequest& request);
+Result<TestLockReply> Execute(Operation& operation, const TestLockRequest& request);
+void ReleaseLocks(Transaction& transaction, ClientId client, FileId file);
+
+// admin_operations.cc
+Result<JobSettings> Execute(Operation& operation, const SetJobRequest& request);
+Result<EmptyReply> Execute(Operation& operation, const RemoveJobRequest& request);
+Result<EmptyReply> Execute(Operation& operation, const SetAccountRequest& request);
+Result<FileSystemUsage> Execute(Operation& operation, const GetUsageRequest& request);
+Result<EmptyReply> Execute(Operation& operation, const SetDiskModeRequest& request);
+Result<UserQuota> Execute(Operation& operation, const SetQuotaRequest& request);
+Result<ListQuotasReply> Execute(Operation& operation, const ListQuotasRequest& request);
+
+}  // namespace fairfs

@@ -1,0 +1,178 @@
+#include "metadata/paths.h"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "metadata/cluster_state.h"
+
+namespace fairfs {
+namespace {
+
+constexpr int kMaxSymlinkCount = 40;
+
+// Removes the first component of `path` and the slashes around it, and returns it.
+std::string_view ConsumeComponent(std::string_view& path) {
+  const auto skip_slashes = [&] { path.remove_prefix(std::min(path.find_first_not_of('/'), path.size())); };
+  skip_slashes();
+  const std::string_view component = path.substr(0, path.find('/'));
+  path.remove_prefix(component.size());
+  skip_slashes();
+  return component;
+}
+
+// Moves `resolved` from its directory `current` to the component `name`.
+Result<void> LookUpComponent(Operation& operation, Inode current, std::string_view name,
+                             ResolvedPath& resolved) {
+  if (!current.IsDirectory()) {
+    return MakeError(ErrorCode::kNotDirectory, "the component before '{}' is not a directory", name);
+  }
+  FAIRFS_RETURN_IF_ERROR(CheckAccess(operation.credentials(), current, X_OK));
+  if (name.size() > kMaxNameLength) {
+    return MakeError(ErrorCode::kNameTooLong, "name length {} exceeds {}", name.size(), kMaxNameLength);
+  }
+  std::optional<FileId> child;
+  if (name == "." || name == "..") {
+    child = name == "." ? current.GetId() : current.parent;
+    resolved.name.clear();
+  } else {
+    child = operation.transaction.Get<FileId>(MakeEntryKey(current.GetId(), name));
+    resolved.name = name;
+  }
+  resolved.directory = std::move(current);
+  resolved.inode.reset();
+  if (!child) return {};
+  Result<Inode> inode = LoadInode(operation.transaction, *child);
+  if (!inode) return ForwardError(inode);
+  resolved.inode = std::move(*inode);
+  return {};
+}
+
+void TouchDirectory(Transaction& transaction, Inode& directory) {
+  directory.attributes.modification_time = directory.attributes.change_time = transaction.time();
+  StoreInode(transaction, directory);
+}
+
+}  // namespace
+
+bool IsGroupMember(const Credentials& credentials, uint32_t gid) {
+  return credentials.gid == gid || std::ranges::find(credentials.groups, gid) != credentials.groups.end();
+}
+
+Result<void> CheckAccess(const Credentials& credentials, const Inode& inode, uint32_t mask) {
+  const FileAttributes& attributes = inode.attributes;
+  uint32_t granted = attributes.mode;
+  if (credentials.uid == 0) {
+    const bool is_executable = inode.IsDirectory() || (attributes.mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0;
+    granted = R_OK | W_OK | (is_executable ? X_OK : 0);
+  } else if (credentials.uid == attributes.uid) {
+    granted >>= 6;
+  } else if (IsGroupMember(credentials, attributes.gid)) {
+    granted >>= 3;
+  }
+  if ((mask & ~granted & S_IRWXO) == 0) return {};
+  return MakeError(ErrorCode::kPermissionDenied,
+                   "permission denied for uid {} (inode {}, owner {}:{}, mode {:04o})", credentials.uid,
+                   attributes.inode, attributes.uid, attributes.gid, attributes.mode);
+}
+
+Result<void> CheckOwner(const Credentials& credentials, const Inode& inode) {
+  if (credentials.uid == 0 || credentials.uid == inode.attributes.uid) return {};
+  return MakeError(ErrorCode::kNotPermitted, "uid {} does not own inode {}", credentials.uid, inode.GetId());
+}
+
+Result<void> ValidatePath(std::string_view path) {
+  if (path.size() > kMaxPathLength) {
+    return MakeError(ErrorCode::kNameTooLong, "path length {} exceeds {}", path.size(), kMaxPathLength);
+  }
+  if (path.find('\0') != std::string_view::npos) {
+    return MakeError(ErrorCode::kInvalidArgument, "the path contains a null byte");
+  }
+  return {};
+}
+
+Result<ResolvedPath> ResolvePath(Operation& operation, const PathReference& reference, LastComponent last) {
+  FAIRFS_RETURN_IF_ERROR(ValidatePath(reference.path));
+  std::string expanded_path;
+  std::string_view path = reference.path;
+  FileId base = reference.base;
+  for (int symlink_count = 0; symlink_count <= kMaxSymlinkCount; ++symlink_count) {
+    Result<Inode> start = LoadInode(operation.transaction, path.starts_with('/') ? kRootDirectory : base);
+    if (!start) return ForwardError(start);
+    ResolvedPath resolved{.inode = std::move(*start), .has_trailing_slash = path.ends_with('/')};
+    const bool follows_last = last == LastComponent::kFollow ||
+                              (last == LastComponent::kFollowIfTrailingSlash && resolved.has_trailing_slash);
+    std::optional<std::string> target;
+    while (!target) {
+      const std::string_view name = ConsumeComponent(path);
+      if (name.empty()) {
+        if (resolved.has_trailing_slash && resolved.inode && !resolved.inode->IsDirectory()) {
+          return MakeError(ErrorCode::kNotDirectory, "'{}' is not a directory", reference.path);
+        }
+        return resolved;
+      }
+      if (!resolved.inode)
+        return MakeError(ErrorCode::kNotFound, "directory '{}' does not exist", resolved.name);
+      FAIRFS_RETURN_IF_ERROR(LookUpComponent(operation, std::move(*resolved.inode), name, resolved));
+      if (resolved.inode && resolved.inode->attributes.type == FileType::kSymlink &&
+          (follows_last || !path.empty())) {
+        target = resolved.inode->symlink_target;
+      }
+    }
+    if (!path.empty() || resolved.has_trailing_slash) target->append("/").append(path);
+    FAIRFS_RETURN_IF_ERROR(ValidatePath(*target));
+    path = expanded_path = std::move(*target);
+    base = resolved.directory.GetId();
+  }
+  return MakeError(ErrorCode::kSymlinkLoop, "'{}' leads through more than {} symlinks", reference.path,
+                   kMaxSymlinkCount);
+}
+
+Result<Inode> ResolveInode(Operation& operation, const PathReference& reference, bool follow_symlink) {
+  Result<ResolvedPath> resolved = ResolvePath(operation, reference, SelectLastComponent(follow_symlink));
+  if (!resolved) return ForwardError(resolved);
+  std::optional<Inode>& inode = resolved->inode;
+  if (!inode) return MakeError(ErrorCode::kNotFound, "'{}' does not exist", reference.path);
+  return std::move(*inode);
+}
+
+void AddEntry(Transaction& transaction, Inode& directory, std::string_view name, const Inode& child) {
+  transaction.Put(MakeEntryKey(directory.GetId(), name), child.GetId());
+  ++directory.attributes.size;
+  if (child.IsDirectory()) ++directory.attributes.link_count;
+  TouchDirectory(transaction, directory);
+}
+
+void RemoveEntry(Transaction& transaction, Inode& directory, std::string_view name, const Inode& child) {
+  transaction.Erase(MakeEntryKey(directory.GetId(), name));
+  --directory.attributes.size;
+  if (child.IsDirectory()) --directory.attributes.link_count;
+  TouchDirectory(transaction, directory);
+}
+
+Result<Inode> CreateChild(Operation& operation, ResolvedPath& path, FileType type, uint32_t mode) {
+  const Credentials& credentials = operation.credentials();
+  const bool is_directory = type == FileType::kDirectory;
+  if (path.has_trailing_slash && !is_directory) {
+    return MakeError(ErrorCode::kNotFound, "directory '{}' does not exist", path.name);
+  }
+  FAIRFS_RETURN_IF_ERROR(CheckAccess(credentials, path.directory, W_OK));
+  const bool inherits_group = (path.directory.attributes.mode & S_ISGID) != 0;
+  const uint32_t gid = inherits_group ? path.directory.attributes.gid : credentials.gid;
+  mode &= ALLPERMS;
+  if (is_directory) {
+    mode = (mode & ~(S_ISUID | S_ISGID)) | (inherits_group ? S_ISGID : 0);
+  } else if (credentials.uid != 0 && !IsGroupMember(credentials, gid)) {
+    mode &= ~S_ISGID;
+  }
+  Result<Inode> inode = AllocateInode(operation.transaction, type, mode, credentials.uid, gid);
+  if (!inode) return inode;
+  if (is_directory) inode->parent = path.directory.GetId();
+  if (is_directory || type == FileType::kRegular) inode->policy = path.directory.policy;
+  if (type == FileType::kRegular) inode->segment_size = operation.cluster.GetSegmentSize(inode->policy);
+  AddEntry(operation.transaction, path.directory, path.name, *inode);
+  return inode;
+}
+
+}  // namespace fairfs

@@ -1,0 +1,46 @@
+// Messages between metadata servers, and for backups. Types 650 to 699.
+#pragma once
+
+#include "metadata/key_value_store.h"
+#include "rpc/typed_rpc.h"
+
+namespace fairfs {
+
+inline constexpr uint32_t kMetadataFormatVersion = 1;
+
+// Sorts before all other keys. A store without it holds no usable state.
+inline constexpr std::string_view kAppliedPositionKey = "!";
+
+// The store holds exactly the effects of the log's entries up to `index`.
+struct AppliedPosition {
+  uint32_t format_version = kMetadataFormatVersion;
+  uint64_t log_id = 0;
+  uint64_t index = 0;
+};
+
+struct ReplicaStatus {
+  uint64_t applied_index = 0;
+  uint64_t durable_index = 0;  // The server would recover at least this index after a power loss.
+};
+
+struct GetReplicaStatusRequest {
+  static constexpr MessageType kType = 650;
+  static constexpr Access kAccess = Access::kServerOnly;
+  using Reply = ReplicaStatus;
+};
+
+struct SnapshotPage {
+  uint64_t snapshot_id = 0;
+  std::vector<KeyValue> entries;  // Empty at the end. The first entry of a snapshot is its AppliedPosition.
+};
+
+struct ReadSnapshotRequest {
+  static constexpr MessageType kType = 651;
+  static constexpr Access kAccess = Access::kServerOnly;
+  using Reply = SnapshotPage;
+
+  uint64_t snapshot_id = 0;  // Zero creates a snapshot.
+  std::string first_key;
+};
+
+}  // namespace fairfs

@@ -1,0 +1,170 @@
+// The keys and records of the metadata store. docs/metadata.md has an overview.
+#pragma once
+
+#include "metadata/key_value_store.h"
+#include "protocol/metadata_messages.h"
+
+namespace fairfs {
+
+// The first byte of a key. The comments give the rest of the key and the record.
+enum class Table : char {
+  kAccount = 'A',            // name: AccountSettings
+  kDisk = 'D',               // disk: DiskInfo
+  kGroup = 'G',              // group: GroupInfo
+  kJob = 'J',                // name: JobRecord
+  kJobTableHeader = 'V',     // JobTableHeader
+  kCounters = 'c',           // Counters
+  kDeletion = 'd',           // file: DeletionRecord
+  kEntry = 'e',              // directory, cookie, name: FileId
+  kFileGroups = 'g',         // file: sorted vector<GroupId> of all segments after 0 that were ever allocated
+  kHandle = 'h',             // client, handle: HandleRecord
+  kInode = 'i',              // file: Inode
+  kLockHolder = 'k',         // client, file: FileId
+  kLocks = 'l',              // file: vector<HeldLock>
+  kSession = 'n',            // client: SessionRecord
+  kQuota = 'q',              // uid: UserQuota
+  kReply = 'r',              // client, sequence: ReplyRecord
+  kSegment = 's',            // file, index: SegmentLayout, except for segment 0
+  kTruncation = 't',         // file: TruncationRecord
+  kExtendedAttribute = 'x',  // file, name: string
+};
+
+struct Inode {
+  // `is_size_exact` is not maintained here; see GetAttributes. A directory's size is its entry count.
+  FileAttributes attributes;
+  FileId parent;  // Of a directory.
+  LayoutPolicy policy;
+  std::string symlink_target;
+  uint32_t extended_attribute_count = 0;
+
+  uint64_t generation = 0;
+  uint64_t segment_size = 0;
+  std::optional<SegmentLayout> first_segment;
+  bool has_later_segments = false;  // One was allocated at some time.
+  uint32_t handle_count = 0;
+  uint32_t writer_count = 0;
+  bool has_lost_writer = false;  // Data may extend past the size although no writable handle exists.
+  bool is_truncating = false;
+  uint64_t charged_bytes = 0;  // Counted in the owner's quota.
+  FileTime report_floor;       // A WriteReport with an earlier modification time is out of date.
+
+  FileId GetId() const { return FileId{attributes.inode}; }
+  bool IsDirectory() const { return attributes.type == FileType::kDirectory; }
+  bool IsSizeExact() const { return writer_count == 0 && !has_lost_writer && !is_truncating; }
+  FileAttributes GetAttributes() const {
+    FileAttributes result = attributes;
+    result.is_size_exact = IsSizeExact();
+    return result;
+  }
+};
+
+struct Counters {
+  uint64_t next_file_id = kRootInode;
+  uint64_t file_count = 0;
+};
+
+struct HandleRecord {
+  FileId file;
+  bool is_readable = false;
+  bool is_writable = false;
+};
+
+struct HeldLock {
+  ClientId client;
+  FileLock lock;
+};
+
+enum class SessionState : uint8_t {
+  kActive,
+  kExpiring,  // Its handles and locks are being released.
+  kExpired,   // Becomes active again with the next mutation.
+  kClosing,
+  kClosed,
+};
+
+struct SessionRecord {
+  SessionState state = SessionState::kActive;
+  uint32_t peer_uid = 0;
+  uint32_t expiry_count = 0;
+  uint64_t completed_below = 0;
+};
+
+struct Truncation {
+  FileId file;
+  uint64_t generation = 0;
+};
+
+// The outcome of a mutation, kept to answer its retries.
+struct ReplyRecord {
+  MessageType type = 0;
+  std::optional<Error> error;
+  std::string body;
+  std::optional<Truncation> awaited_truncation;  // The reply is withheld until this is complete.
+};
+
+struct TruncationRecord {
+  uint64_t size = 0;
+  uint64_t generation = 0;
+  uint32_t end_index = UINT32_MAX;  // The segments from this index on are done.
+};
+
+struct DeletionRecord {
+  std::vector<GroupId> groups;  // These may hold objects of the deleted file.
+  bool has_segment_records = false;
+};
+
+struct JobTableHeader {
+  uint64_t version = 0;
+  int64_t entry_count = 0;  // Jobs and accounts.
+};
+
+struct JobRecord {
+  JobSettings settings;
+  std::optional<uint32_t> owner_uid;
+  WallTime active_time;  // Updated at most hourly.
+};
+
+// Integers are big-endian in keys, so that keys sort numerically.
+inline void AppendKeyPart(uint64_t value, std::string& key) {
+  const uint64_t big_endian = __builtin_bswap64(value);
+  key.append(reinterpret_cast<const char*>(&big_endian), sizeof(big_endian));
+}
+inline void AppendKeyPart(std::string_view text, std::string& key) { key.append(text); }
+template <typename Tag, typename Integer>
+void AppendKeyPart(StrongId<Tag, Integer> id, std::string& key) {
+  AppendKeyPart(uint64_t{id.value}, key);
+}
+
+template <typename... Parts>
+std::string MakeKey(Table table, const Parts&... parts) {
+  std::string key(1, static_cast<char>(table));
+  (AppendKeyPart(parts, key), ...);
+  return key;
+}
+
+// Returns the range of the keys that begin with `prefix`, which begins with a Table.
+inline KeyRange MakePrefixRange(std::string prefix) {
+  std::string end = prefix;
+  while (end.back() == '\xff') end.pop_back();
+  end.back() = static_cast<char>(static_cast<unsigned char>(end.back()) + 1);
+  return {std::move(prefix), std::move(end)};
+}
+
+// Returns the integer part number `index` of `key`.
+inline uint64_t GetKeyInteger(std::string_view key, size_t index) {
+  uint64_t big_endian = 0;
+  key.copy(reinterpret_cast<char*>(&big_endian), sizeof(big_endian), 1 + index * sizeof(big_endian));
+  return __builtin_bswap64(big_endian);
+}
+
+// Returns the text that follows the `integer_count` integer parts of `key`.
+inline std::string GetKeyText(std::string_view key, size_t integer_count) {
+  return std::string(key.substr(1 + integer_count * sizeof(uint64_t)));
+}
+
+// The cookie is a hash of the name, so one key serves both lookups and listings that resume.
+inline std::string MakeEntryKey(FileId directory, std::string_view name) {
+  return MakeKey(Table::kEntry, directory, std::max<uint64_t>(MakeJobId(name).value >> 1, 3), name);
+}
+
+}  // namespace fairfs

@@ -1,0 +1,198 @@
+#include "metadata/session_table.h"
+
+#include "metadata/operations.h"
+
+namespace fairfs {
+namespace {
+
+constexpr size_t kMaxSessionCount = 2'000'000;
+constexpr size_t kReleasePageSize = 256;
+constexpr size_t kReleasePagesPerStep = 32;
+constexpr Duration kCheckInterval = 1s;
+// Long enough to refuse delayed duplicates of a closed session's requests.
+constexpr Duration kClosedSessionRetention = 2min;
+
+bool IsReleasing(SessionState state) {
+  return state == SessionState::kExpiring || state == SessionState::kClosing;
+}
+
+}  // namespace
+
+SessionTable::SessionTable(SpeculativeState& state)
+    : state_(state), check_time_(state.executor().GetTime()), available_since_(check_time_) {
+  Transaction transaction(state_);
+  for (const auto& [key, record] :
+       transaction.Scan<SessionRecord>(MakePrefixRange(MakeKey(Table::kSession)))) {
+    const ClientId client{GetKeyInteger(key, 0)};
+    sessions_.emplace_hint(sessions_.end(), client, Session{.record = record, .request_time = check_time_});
+    if (IsReleasing(record.state)) releasing_clients_.push_back(client);
+  }
+  lifetime_.SchedulePeriodically(state_.executor(), kCheckInterval, [this] { ExpireSessions(); });
+  lifetime_.SchedulePeriodically(state_.executor(), 20ms, [this] { ContinueReleases(); });
+}
+
+size_t SessionTable::CountActiveSessions() const {
+  return std::ranges::count(sessions_, SessionState::kActive,
+                            [](const auto& entry) { return entry.second.record.state; });
+}
+
+uint32_t SessionTable::GetExpiryCount(ClientId client) const {
+  const auto session = sessions_.find(client);
+  return session == sessions_.end() ? 0 : session->second.record.expiry_count;
+}
+
+Result<void> SessionTable::Renew(ClientId client, const Peer& peer) {
+  const auto session = sessions_.find(client);
+  if (session == sessions_.end()) return {};
+  if (!peer.is_server && peer.uid != session->second.record.peer_uid) {
+    return MakeError(ErrorCode::kNotPermitted, "client id {} does not belong to uid {}", client, peer.uid);
+  }
+  session->second.request_time = state_.executor().GetTime();
+  return {};
+}
+
+absl::btree_set<uint64_t>& SessionTable::GetReplySequences(Transaction& transaction, ClientId client,
+                                                           Session& session) {
+  if (session.reply_sequences) return *session.reply_sequences;
+  absl::btree_set<uint64_t>& sequences = session.reply_sequences.emplace();
+  KeyRange range = MakePrefixRange(MakeKey(Table::kReply, client));
+  range.begin = MakeKey(Table::kReply, client, session.record.completed_below);  // Skips the tombstones.
+  for (const KeyValue& entry : transaction.ScanValues(std::move(range))) {
+    sequences.insert(GetKeyInteger(entry.key, 1));
+  }
+  return sequences;
+}
+
+Result<std::optional<ReplyRecord>> SessionTable::FindReply(Transaction& transaction, const RequestId& id) {
+  if (id.sequence == 0 || id.sequence < id.completed_below) {
+    return MakeError(ErrorCode::kInvalidArgument, "request sequence {} is 0 or below completed_below {}",
+                     id.sequence, id.completed_below);
+  }
+  const auto entry = sessions_.find(id.client);
+  if (entry == sessions_.end()) {
+    if (sessions_.size() < kMaxSessionCount) return std::nullopt;
+    return MakeError(ErrorCode::kUnavailable, "there are {} sessions", kMaxSessionCount);
+  }
+  Session& session = entry->second;
+  const SessionRecord& record = session.record;
+  if (record.state == SessionState::kExpiring) {
+    return MakeError(ErrorCode::kUnavailable, "the session of client {} is expiring", id.client);
+  }
+  if (record.state == SessionState::kClosing || record.state == SessionState::kClosed ||
+      id.sequence < record.completed_below) {
+    return MakeError(ErrorCode::kInvalidArgument, "client {} has abandoned request {}", id.client,
+                     id.sequence);
+  }
+  if (GetReplySequences(transaction, id.client, session).contains(id.sequence)) {
+    return transaction.Get<ReplyRecord>(MakeKey(Table::kReply, id.client, id.sequence));
+  }
+  const uint64_t completed_below = std::max(id.completed_below, record.completed_below);
+  if (id.sequence - completed_below > kMaxMetadataRequestWindow) {
+    return MakeError(ErrorCode::kUnavailable, "request {} is more than {} ahead of incomplete request {}",
+                     id.sequence, kMaxMetadataRequestWindow, completed_below);
+  }
+  return std::nullopt;
+}
+
+void SessionTable::EraseReplies(Transaction& transaction, ClientId client, Session& session,
+                                uint64_t end_sequence) {
+  absl::btree_set<uint64_t>& sequences = GetReplySequences(transaction, client, session);
+  while (!sequences.empty() && *sequences.begin() < end_sequence) {
+    transaction.Erase(MakeKey(Table::kReply, client, *sequences.begin()));
+    sequences.erase(sequences.begin());
+  }
+}
+
+void SessionTable::RecordReply(Transaction& transaction, const RequestId& id, const Peer& peer,
+                               const ReplyRecord& reply) {
+  const auto [entry, is_new] = sessions_.try_emplace(id.client);
+  Session& session = entry->second;
+  SessionRecord& record = session.record;
+  if (is_new) {
+    record.peer_uid = peer.uid;
+    session.request_time = state_.executor().GetTime();
+    session.reply_sequences.emplace();
+  }
+  if (is_new || record.state != SessionState::kActive || id.completed_below > record.completed_below) {
+    EraseReplies(transaction, id.client, session, id.completed_below);
+    record.state = SessionState::kActive;
+    record.completed_below = std::max(record.completed_below, id.completed_below);
+    transaction.Put(MakeKey(Table::kSession, id.client), record);
+  }
+  GetReplySequences(transaction, id.client, session).insert(id.sequence);
+  transaction.Put(MakeKey(Table::kReply, id.client, id.sequence), reply);
+}
+
+bool SessionTable::Close(ClientId client) {
+  const auto entry = sessions_.find(client);
+  if (entry == sessions_.end()) return false;
+  SessionState& state = entry->second.record.state;
+  if (state != SessionState::kClosed && !IsReleasing(std::exchange(state, SessionState::kClosing))) {
+    ReleasePage(client);
+  }
+  return true;
+}
+
+void SessionTable::ExpireSessions() {
+  const TimePoint now = state_.executor().GetTime();
+  if (now - std::exchange(check_time_, now) > 2 * kCheckInterval || !state_.IsConfirmed(0)) {
+    available_since_ = now;
+  }
+  Transaction transaction(state_);
+  for (auto entry = sessions_.begin(); entry != sessions_.end();) {
+    auto& [client, session] = *entry;
+    SessionState& state = session.record.state;
+    const Duration idle_time = now - std::max(session.request_time, available_since_);
+    if ((state == SessionState::kExpired && idle_time > 2 * kMaxRetryAge) ||
+        (state == SessionState::kClosed && now - session.request_time > kClosedSessionRetention)) {
+      EraseReplies(transaction, client, session, UINT64_MAX);
+      transaction.Erase(MakeKey(Table::kSession, client));
+      entry = sessions_.erase(entry);
+      continue;
+    }
+    if (state == SessionState::kActive && idle_time > kSessionTimeout) {
+      state = SessionState::kExpiring;
+      releasing_clients_.push_back(client);
+    }
+    ++entry;
+  }
+  transaction.Submit();
+}
+
+void SessionTable::ContinueReleases() {
+  for (size_t count = 0; count < kReleasePagesPerStep && !releasing_clients_.empty(); ++count) {
+    const ClientId client = releasing_clients_.front();
+    releasing_clients_.pop_front();
+    ReleasePage(client);
+  }
+}
+
+void SessionTable::ReleasePage(ClientId client) {
+  Session& session = sessions_.at(client);
+  SessionRecord& record = session.record;
+  Transaction transaction(state_);
+  const auto locked_files =
+      transaction.Scan<FileId>(MakePrefixRange(MakeKey(Table::kLockHolder, client)), kReleasePageSize);
+  for (const Row<FileId>& row : locked_files) ReleaseLocks(transaction, client, row.record);
+  const auto handles =
+      transaction.Scan<HandleRecord>(MakePrefixRange(MakeKey(Table::kHandle, client)), kReleasePageSize);
+  for (const auto& [key, handle] : handles) {
+    Result<Inode> inode = LoadInode(transaction, handle.file);
+    if (!inode) return state_.ReportDamage(inode.error());
+    inode->has_lost_writer |= handle.is_writable;
+    ReleaseHandle(transaction, key, handle, *inode);
+  }
+  if (locked_files.size() == kReleasePageSize || handles.size() == kReleasePageSize) {
+    releasing_clients_.push_back(client);
+  } else if (record.state == SessionState::kClosing) {
+    record.state = SessionState::kClosed;
+    EraseReplies(transaction, client, session, UINT64_MAX);
+  } else {
+    record.state = SessionState::kExpired;
+  }
+  if (!locked_files.empty() || !handles.empty()) ++record.expiry_count;
+  transaction.Put(MakeKey(Table::kSession, client), record);
+  transaction.Submit();
+}
+
+}  // namespace fairfs

@@ -1,0 +1,49 @@
+// Client sessions: the replies that make mutations exactly-once, and the expiry of handles and locks.
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include "metadata/transaction.h"
+
+namespace fairfs {
+
+class SessionTable {
+ public:
+  explicit SessionTable(SpeculativeState& state);
+
+  size_t CountActiveSessions() const;
+  uint32_t GetExpiryCount(ClientId client) const;
+
+  // Renews the client's session, if it has one. Returns kNotPermitted if it belongs to another user.
+  Result<void> Renew(ClientId client, const Peer& peer);
+
+  // Returns the outcome of an earlier execution of the mutation `id`, or an error if it must not run now.
+  Result<std::optional<ReplyRecord>> FindReply(Transaction& transaction, const RequestId& id);
+  // Records the outcome of a mutation for which FindReply found none. The caller submits `transaction`.
+  void RecordReply(Transaction& transaction, const RequestId& id, const Peer& peer, const ReplyRecord& reply);
+
+  // Releases the session; a large one is finished in the background. Returns false if there is none.
+  bool Close(ClientId client);
+
+ private:
+  struct Session {
+    SessionRecord record;
+    TimePoint request_time;
+    std::optional<absl::btree_set<uint64_t>> reply_sequences;  // Read from the store at first use.
+  };
+
+  absl::btree_set<uint64_t>& GetReplySequences(Transaction& transaction, ClientId client, Session& session);
+  void EraseReplies(Transaction& transaction, ClientId client, Session& session, uint64_t end_sequence);
+  void ExpireSessions();
+  void ReleasePage(ClientId client);
+  void ContinueReleases();
+
+  SpeculativeState& state_;
+  std::map<ClientId, Session> sessions_;
+  std::deque<ClientId> releasing_clients_;
+  TimePoint check_time_;
+  TimePoint available_since_;  // Clients have been able to reach this leader since then.
+  Lifetime lifetime_;
+};
+
+}  // namespace fairfs

@@ -1,0 +1,91 @@
+// The leader's view of the state: the store, overlaid with the batches that have not reached it yet.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "metadata/lifetime.h"
+#include "metadata/log_replica.h"
+#include "metadata/schema.h"
+#include "metadata/value_cache.h"
+
+namespace fairfs {
+
+using WriteSet = std::map<std::string, std::optional<std::string>, std::less<>>;
+
+// Writes collect in the open batch while the previous batch is being appended to the log, so batches grow
+// with the load. Batches are numbered from 1. Exists for one term.
+class SpeculativeState {
+ public:
+  // Receives each committed batch, before the callbacks that wait for it.
+  using CommitObserver = absl::AnyInvocable<void(const WriteSet&)>;
+
+  SpeculativeState(Executor& executor, LogReplica& replica, KeyValueStore& store, size_t cache_bytes,
+                   CommitObserver observer);
+
+  Executor& executor() { return executor_; }
+  uint64_t GetOpenBatch() const { return batches_.back().number; }
+  // The bytes of the batches that have not reached the store.
+  size_t GetPendingBytes() const { return pending_bytes_; }
+
+  // Returns nullptr if the value is only in the store and `may_block` is false. The pointer is valid until
+  // the next call.
+  Result<const CachedValue*> Get(std::string_view key, bool may_block);
+  // Reads `key` in the background, so that a later Get is unlikely to block, and then runs `done`.
+  void Prefetch(std::string key, Task done);
+  // `writes` overrides all batches. Raises `required_batch` to the last batch that changed the range.
+  Result<std::vector<KeyValue>> Scan(KeyRange range, size_t max_count, ScanOrder order,
+                                     const WriteSet& writes, uint64_t& required_batch);
+
+  // Adds `writes` to the open batch, which stays open until the current task ends. Returns their size.
+  size_t Merge(WriteSet writes);
+
+  // Returns whether a result that was just computed from `required_batch` and earlier ones is linearizable.
+  bool IsConfirmed(uint64_t required_batch) const {
+    return required_batch <= committed_batch_ && replica_.HasLease();
+  }
+  // Invokes `done` when that holds, or with kOutcomeUnknown from FailWaiters.
+  void WaitUntilConfirmed(uint64_t required_batch, Callback<void> done);
+  void FailWaiters();
+
+  // Stops this server: the state is damaged.
+  void ReportDamage(const Error& error);
+
+ private:
+  struct Batch {
+    uint64_t number = 0;
+    WriteSet writes;
+    size_t byte_count = 0;
+    std::vector<Callback<void>> waiters;
+  };
+
+  struct PrefetchBatch {
+    std::vector<std::string> keys;
+    std::vector<uint64_t> stamps;
+    std::vector<Task> callbacks;
+  };
+
+  Batch& GetBatch(uint64_t number) { return batches_[number - batches_.front().number]; }
+  const CachedValue* Remember(std::string_view key, std::optional<std::string_view> value, uint64_t batch);
+  void StartPrefetch();
+  void ScheduleAppend();
+  void AppendOpenBatch();
+  void HandleCommit();
+
+  Executor& executor_;
+  LogReplica& replica_;
+  KeyValueStore& store_;
+  CommitObserver observer_;
+  ValueCache cache_;
+  CachedValue uncached_value_;
+  PrefetchBatch next_prefetch_;
+
+  std::deque<Batch> batches_;  // Never empty; the last one is open.
+  size_t pending_bytes_ = 0;
+  uint64_t committed_batch_ = 0;
+  bool is_appending_ = false;  // Also while the append is scheduled.
+  bool is_damaged_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace fairfs

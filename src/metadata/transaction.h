@@ -1,0 +1,92 @@
+// Typed reads and buffered writes on the leader's state.
+#pragma once
+
+#include "metadata/speculative_state.h"
+
+namespace fairfs {
+
+template <typename Record>
+struct Row {
+  std::string key;
+  Record record;
+};
+
+// Lives within one task, so transactions are serial. A read that cannot be completed reports an absent
+// record and aborts the transaction, whose writes and result are then discarded.
+class Transaction {
+ public:
+  // With `may_block` false, a read of an inode or directory entry that is not in memory aborts.
+  explicit Transaction(SpeculativeState& state, bool may_block = true)
+      : state_(state), may_block_(may_block), time_(state.executor().GetWallTime()) {}
+
+  WallTime time() const { return time_; }
+  bool IsAborted() const { return is_aborted_; }
+  // The key to prefetch before the next attempt. Empty if the transaction was aborted by damage.
+  const std::string& missing_key() const { return missing_key_; }
+  // The last batch that this transaction depends on.
+  uint64_t required_batch() const { return required_batch_; }
+  void DependOnOpenBatch() { required_batch_ = state_.GetOpenBatch(); }
+  void AllowBlocking() { may_block_ = true; }
+
+  template <typename Record>
+  std::optional<Record> Get(std::string_view key) {
+    const std::string* value = GetValue(key);
+    return value ? DecodeRecord<Record>(key, *value) : std::nullopt;
+  }
+
+  template <typename Record>
+  std::vector<Row<Record>> Scan(KeyRange range, size_t max_count = SIZE_MAX,
+                                ScanOrder order = ScanOrder::kAscending) {
+    std::vector<Row<Record>> rows;
+    for (KeyValue& entry : ScanValues(std::move(range), max_count, order)) {
+      std::optional<Record> record = DecodeRecord<Record>(entry.key, entry.value);
+      if (record) rows.push_back({std::move(entry.key), std::move(*record)});
+    }
+    return rows;
+  }
+
+  std::vector<KeyValue> ScanValues(KeyRange range, size_t max_count = SIZE_MAX,
+                                   ScanOrder order = ScanOrder::kAscending);
+
+  template <typename Record>
+  void Put(std::string key, const Record& record) {
+    writes_.insert_or_assign(std::move(key), Encode(record));
+  }
+  void Erase(std::string key) { writes_.insert_or_assign(std::move(key), std::nullopt); }
+  void DiscardWrites() { writes_.clear(); }
+
+  // Makes the writes visible to later transactions and queues them for the log. Returns their size.
+  size_t Submit();
+
+ private:
+  const std::string* GetValue(std::string_view key);
+  void AbortOnDamage(const Error& error);
+
+  template <typename Record>
+  std::optional<Record> DecodeRecord(std::string_view key, std::string_view value) {
+    std::optional<Record> record(std::in_place);
+    if (ConsumeEncoded(value, *record) && value.empty()) return record;
+    AbortOnDamage({ErrorCode::kCorrupt, fmt::format("a record of metadata table '{}' is malformed", key[0])});
+    return std::nullopt;
+  }
+
+  SpeculativeState& state_;
+  bool may_block_;
+  const WallTime time_;
+  WriteSet writes_;
+  uint64_t required_batch_ = 0;
+  bool is_aborted_ = false;
+  std::string missing_key_;
+};
+
+// Calls `visit(key, optional<Record>)` for each change of `table` in a batch that this leader wrote.
+template <typename Record, typename Visitor>
+void ForEachWrite(const WriteSet& writes, Table table, Visitor visit) {
+  for (auto change = writes.lower_bound(MakeKey(table));
+       change != writes.end() && change->first[0] == static_cast<char>(table); ++change) {
+    const std::optional<std::string>& value = change->second;
+    visit(change->first, value ? std::optional(Decode<Record>(*value).value()) : std::nullopt);
+  }
+}
+
+}  // namespace fairfs

@@ -1,0 +1,34 @@
+// Runs blocking work on other threads and delivers the results to an event loop.
+#pragma once
+
+#include <memory>
+
+#include "rpc/event_loop.h"
+
+namespace fairfs {
+
+// With one thread, work runs and completes in order. The destructor waits for running work and drops the
+// rest.
+class WorkerPool {
+ public:
+  WorkerPool(EventLoop& loop, size_t thread_count);
+  ~WorkerPool();
+
+  template <typename T>
+  void Run(absl::AnyInvocable<Result<T>()> work, Callback<T> done) {
+    Submit([this, work = std::move(work), done = std::move(done)]() mutable {
+      loop_.PostFromAnyThread(
+          [result = work(), done = std::move(done)]() mutable { done(std::move(result)); });
+    });
+  }
+
+ private:
+  struct Threads;
+
+  void Submit(Task task);
+
+  EventLoop& loop_;
+  std::unique_ptr<Threads> threads_;
+};
+
+}  // namespace fairfs
