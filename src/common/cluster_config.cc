@@ -14,9 +14,7 @@
 namespace fairfs {
 namespace {
 
-constexpr size_t kMaxNameLength = 64;
-constexpr size_t kMaxReplicatedServerCount = 9;
-constexpr uint32_t kDefaultDisksPerShard = 6;
+constexpr size_t kMaxClusterNameLength = 64;
 constexpr std::array<std::string_view, 4> kPolicyNames = {"fair", "per_server", "arrival", "in_place"};
 constexpr std::array<std::string_view, 3> kWaitingNames = {"none", "fixed", "adaptive"};
 
@@ -65,7 +63,7 @@ class ConfigReader {
       server.disks.push_back(ReadDisk(disk));
     }
     if (server.disks.empty()) table.Reject("disks", "expected at least one disk");
-    server.shard_count = DivideRoundingUp(server.disks.size(), kDefaultDisksPerShard);
+    server.shard_count = GetDefaultShardCount(server.disks.size());
     table.ReadInteger("shard_count", server.shard_count, 1, static_cast<int64_t>(server.disks.size()));
     if (server.port + server.shard_count > UINT16_MAX + 1) {
       table.Reject("port", fmt::format("the ports of {} shards would pass 65535", server.shard_count));
@@ -142,8 +140,8 @@ Result<ClusterConfig> ReadClusterConfig(const Result<TomlTable>& root, const std
   const auto is_name_character = [](char character) {
     return absl::ascii_isalnum(character) || character == '-' || character == '_';
   };
-  if (config.name.size() > kMaxNameLength || !std::ranges::all_of(config.name, is_name_character)) {
-    root->Reject("name", fmt::format("expected at most {} letters, digits, '-' and '_'", kMaxNameLength));
+  if (config.name.size() > kMaxClusterNameLength || !std::ranges::all_of(config.name, is_name_character)) {
+    root->Reject("name", fmt::format("expected at most {} letters, digits, '-' and '_'", kMaxClusterNameLength));
   }
   ConfigReader reader(std::filesystem::absolute(path).parent_path());
   for (const TomlTable& table : root->GetTableList("etcd", kMaxReplicatedServerCount)) {

@@ -16,7 +16,11 @@ class TomlTable;
 inline constexpr uint32_t kMaxServerCount = 4096;
 inline constexpr uint32_t kMaxDisksPerServer = 256;
 inline constexpr const char* kDefaultKeyFileName = "cluster.key";
+inline constexpr uint32_t kMaxReplicatedServerCount = 9;  // Of etcd members, and of metadata servers.
 inline constexpr uint64_t kMinDiskSize = 64 * kMiB;
+
+// One thread keeps six hard disks streaming.
+constexpr uint32_t GetDefaultShardCount(size_t disk_count) { return DivideRoundingUp(disk_count, 6); }
 
 struct EtcdMemberConfig {
   std::string client_address;  // "host:port"
@@ -34,6 +38,8 @@ struct DiskModelConfig {
   double bandwidth_mib_s = 128;
   double seek_ms = 4.5;
   double flush_ms = 1;
+
+  bool operator==(const DiskModelConfig&) const = default;
 };
 
 struct DiskConfig {
@@ -77,6 +83,8 @@ struct SchedulerConfig {
   bool use_sorting = true;
   bool use_merging = true;
   bool use_read_ahead = true;
+
+  bool operator==(const SchedulerConfig&) const = default;
 };
 
 // See docs/security.md. A cluster file enables security unless it says `enabled = false`.
