@@ -37,7 +37,7 @@ Result<void> ClusterProbe::CheckDisksUp(std::span<const ServerId> servers, TimeP
   std::map<std::pair<ServerId, uint32_t>, std::string> failures;  // Of the disks that have reported.
   for (size_t index = 0; index < std::min(status->disks.size(), status->map.disks.size()); ++index) {
     const DiskInfo& disk = status->map.disks[index];
-    const DiskStatus& report = status->disks[index];
+    const DiskHealth& report = status->disks[index];
     if (report.heartbeat_age.value_or(Duration::max()) > max_heartbeat_age) continue;
     if (disk.is_up || disk.mode == DiskMode::kRemoved || !report.failure.empty()) {
       failures[{disk.server, disk.slot}] = report.failure;

@@ -44,7 +44,7 @@ class ClusterState {
   ClusterMap committed_map_;
   MembershipController controller_;
   std::map<Address, ShardContact> contacts_;
-  std::vector<DiskStatus> disk_statuses_;  // Indexed by disk id.
+  std::vector<PlacementDisk> disk_statuses_;  // Indexed by disk id.
 
   // Derived from `map_`.
   std::map<std::pair<DiskId, DiskId>, GroupId> healthy_groups_;  // By their members, the lower id first.
