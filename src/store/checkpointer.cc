@@ -56,11 +56,11 @@ void Checkpointer::StartCheckpoint(bool is_full, Task done) {
             .client_cursor = ClientKey{},
             .tombstone_cursor = FileId{}};
   }
-  Snapshot& snapshot = snapshot_.emplace(Snapshot{.replay_start = index_.applied_cursor(),
-                                                  .empty_zones = zones_.ListEmptyZones(),
-                                                  .rows = index_.TakeChanges(manifest_),
-                                                  .done = std::move(done)});
-  EnqueuePages(snapshot);
+  Snapshot& snapshot =
+      snapshot_.emplace(Snapshot{.replay_start = index_.applied_cursor(), .done = std::move(done)});
+  EnqueuePages(snapshot);  // First, because it changes directory entries and frees old pages.
+  snapshot.rows = index_.TakeChanges(manifest_);
+  snapshot.empty_zones = zones_.ListEmptyZones();
   EnqueueTask([this, &snapshot] { EnqueueTables(snapshot); });
   const uint64_t row_count = snapshot.rows.objects.size() + snapshot.rows.clients.size();
   ScheduleBlobs(queued_bytes_ + row_count * 2 * sizeof(DirectoryEntry) + 2 * kBlockSize);
@@ -69,13 +69,13 @@ void Checkpointer::StartCheckpoint(bool is_full, Task done) {
 void Checkpointer::EnqueuePages(Snapshot& snapshot) {
   for (EncodedPage& page : index_.objects().TakeDirtyPages()) {
     EnqueueBlob(std::make_shared<std::string>(std::move(page.bytes)),
-                [&snapshot, object = page.object](BlobAddress address) {
+                [&snapshot, object = page.object, is_delta = page.is_delta](BlobAddress address) {
                   auto& rows = snapshot.rows.objects;
                   auto& entry =
                       std::ranges::lower_bound(rows, object, {}, &ObjectIndex::Directory::Row::key)->value;
                   FAIRFS_CHECK(entry.has_value());
-                  entry->page = address;
-                  snapshot.page_addresses.emplace_back(object, std::move(address));
+                  (is_delta ? entry->delta : entry->base) = address;
+                  snapshot.pages.push_back({object, is_delta, std::move(address)});
                 });
   }
 }
@@ -105,8 +105,9 @@ void Checkpointer::AwaitDurability(Snapshot& snapshot) {
   if (!frame) return log_.SetFailure(frame.error());
   index_.EnqueueFrame(std::move(*frame), [this, &snapshot](Result<void> result) {
     if (!result) return;
-    for (const auto& [object, address] : snapshot.page_addresses)
-      index_.objects().SetPageAddress(object, address);
+    for (const WrittenPage& page : snapshot.pages) {
+      index_.objects().SetPageAddress(page.object, page.is_delta, page.address);
+    }
     snapshot.is_durable = true;
     CommitSnapshotIfDurable();
   });

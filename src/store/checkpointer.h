@@ -29,11 +29,17 @@ class Checkpointer {
   const Superblock& superblock() const { return superblock_; }
 
  private:
+  struct WrittenPage {
+    ObjectId object;
+    bool is_delta = false;
+    BlobAddress address;
+  };
+
   struct Snapshot {
     LogCursor replay_start;
     std::vector<uint32_t> empty_zones;
     TableChunk rows;
-    std::vector<std::pair<ObjectId, BlobAddress>> page_addresses;
+    std::vector<WrittenPage> pages;
     MirroredBlob manifest_address;
     bool is_durable = false;
     Task done;

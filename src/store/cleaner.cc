@@ -42,9 +42,10 @@ void Cleaner::ScheduleStep(void (Cleaner::*step)()) {
   }
 }
 
-bool Cleaner::HasPageInVictim(const DirectoryEntry& entry) const {
-  return std::ranges::any_of(entry.page.ranges,
-                             [this](DiskRange range) { return IsInVictim(range.address); });
+bool Cleaner::OccupiesVictim(const DirectoryEntry& entry) const {
+  return std::ranges::binary_search(entry.zones, victim_, {}, &ZoneUsage::zone) ||
+         entry.base.OverlapsZone(context_.geometry, victim_) ||
+         entry.delta.OverlapsZone(context_.geometry, victim_);
 }
 
 void Cleaner::ScanDirectory() {
@@ -53,10 +54,7 @@ void Cleaner::ScanDirectory() {
   for (size_t row_count = 0; row != rows.end() && moves_.size() < kMaxMoveCount; ++row) {
     if (++row_count > kScanRowCount) return ScheduleStep(&Cleaner::ScanDirectory);
     last_scanned_object_ = row->first;
-    if (!std::ranges::binary_search(row->second.zones, victim_, {}, &ZoneUsage::zone) &&
-        !HasPageInVictim(row->second)) {
-      continue;
-    }
+    if (!OccupiesVictim(row->second)) continue;
     return index_.objects().LoadPage(row->first, [this, object = row->first] {
       CollectMoves(object);
       controller_.NotifyCleanerProgress();
@@ -73,7 +71,7 @@ void Cleaner::CollectMoves(const ObjectId& object) {
   if (extents == nullptr) return;
   std::vector<Move> moves;
   extents->VisitExtents(0, kMaxFileSize, [&](const StoredExtent& extent) {
-    if (extent.is_hole() || !IsInVictim(extent.address)) return;
+    if (extent.is_hole() || context_.geometry.GetZone(extent.address) != victim_) return;
     const DiskRange blocks = extent.GetBlocks();
     moves.push_back(
         {extent.offset - extent.head_length, blocks.address, static_cast<uint32_t>(blocks.length)});
@@ -90,7 +88,7 @@ void Cleaner::CollectMoves(const ObjectId& object) {
       moves_.push_back({object, move});
     }
   }
-  if (HasPageInVictim(objects.directory().rows().at(object))) objects.MarkPageDirty(object);
+  objects.MovePage(object, victim_);
 }
 
 void Cleaner::ReadWindow() {

@@ -40,8 +40,7 @@ class Cleaner {
   // Runs `step` soon, or once no checkpoint is overdue.
   void ScheduleStep(void (Cleaner::*step)());
   void ScanDirectory();
-  bool IsInVictim(uint64_t address) const { return context_.geometry.GetZone(address) == victim_; }
-  bool HasPageInVictim(const DirectoryEntry& entry) const;
+  bool OccupiesVictim(const DirectoryEntry& entry) const;
   void CollectMoves(const ObjectId& object);
   // Reads the next moves with one disk access.
   void ReadWindow();

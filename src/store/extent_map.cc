@@ -8,6 +8,13 @@
 namespace fairfs::store {
 namespace {
 
+// Precedes the extents of one range in an index page.
+struct RangeHeader {
+  uint64_t begin = 0;
+  uint64_t end = 0;
+  uint64_t extent_count = 0;
+};
+
 // An extent in an index page. Its checksums follow it.
 struct ExtentHeader {
   uint64_t offset = 0;
@@ -56,6 +63,7 @@ StoredExtent StoredExtent::Slice(uint64_t begin, uint64_t limit) const {
 
 void ExtentMap::Write(StoredExtent extent, UsageObserver observer) {
   if (extent.length == 0) return;
+  MarkChanged(extent.offset, extent.end());
   uint64_t gap_begin = extent.offset;
   auto position = extents_.upper_bound(extent.offset);
   while (position != extents_.end() && position->second.offset < extent.end()) {
@@ -80,6 +88,7 @@ void ExtentMap::Discard(const Extent& extent, UsageObserver observer) {
   auto position = extents_.upper_bound(extent.offset);
   while (position != extents_.end() && position->second.offset < extent.end()) {
     if (position->second.version == extent.version) {
+      MarkChanged(std::max(extent.offset, position->second.offset), std::min(extent.end(), position->first));
       RemovePart(position, extent.offset, extent.end(), observer);
     } else {
       ++position;
@@ -103,6 +112,7 @@ void ExtentMap::Relocate(const Move& move, uint64_t destination_address, UsageOb
       continue;
     }
     StoredExtent part = RemovePart(position, move.offset, end, observer);
+    MarkChanged(part.offset, part.end());
     part.address = destination_address + (part.offset - move.offset);
     Insert(position, std::move(part), observer);
   }
@@ -123,18 +133,35 @@ uint64_t ExtentMap::GetDataEnd() const {
 }
 
 uint64_t ExtentMap::GetMemoryBytes() const {
-  return extents_.size() * (sizeof(Map::value_type) + kMapNodeOverhead) + checksum_count_ * sizeof(uint32_t);
+  return extents_.size() * (sizeof(Map::value_type) + kMapNodeOverhead) + checksum_count_ * sizeof(uint32_t) +
+         changed_ranges_.size() * sizeof(RangeHeader);
 }
 
 uint64_t ExtentMap::GetEncodedBytes() const {
-  return sizeof(uint64_t) + extents_.size() * sizeof(ExtentHeader) + checksum_count_ * sizeof(uint32_t);
+  return sizeof(RangeHeader) + extents_.size() * sizeof(ExtentHeader) + checksum_count_ * sizeof(uint32_t);
 }
 
-std::string ExtentMap::EncodePage() const {
-  std::string page;
-  page.reserve(GetEncodedBytes());
-  AppendEncoded(uint64_t{extents_.size()}, page);
-  for (const auto& [end, extent] : extents_) {
+std::string ExtentMap::EncodeBase() {
+  has_base_ = true;
+  changed_ranges_.clear();
+  std::string base;
+  base.reserve(GetEncodedBytes());
+  EncodeRange(0, kMaxFileSize, base);
+  return base;
+}
+
+std::string ExtentMap::EncodeDelta() const {
+  std::string delta;
+  for (const auto& [end, begin] : changed_ranges_) EncodeRange(begin, end, delta);
+  return delta;
+}
+
+void ExtentMap::EncodeRange(uint64_t begin, uint64_t end, std::string& output) const {
+  RangeHeader range{begin, end};
+  const size_t range_offset = output.size();
+  output.resize(range_offset + sizeof(range));
+  VisitExtents(begin, end, [&](const StoredExtent& stored) {
+    const StoredExtent extent = stored.Slice(begin, end);
     const ExtentHeader header{extent.offset,
                               extent.length,
                               extent.address,
@@ -142,36 +169,60 @@ std::string ExtentMap::EncodePage() const {
                               extent.version.epoch.value,
                               extent.head_length,
                               extent.tail_length};
-    page.append(reinterpret_cast<const char*>(&header), sizeof(header));
-    page.append(reinterpret_cast<const char*>(extent.checksums.data()),
-                extent.checksums.size() * sizeof(uint32_t));
-  }
-  return page;
+    output.append(reinterpret_cast<const char*>(&header), sizeof(header));
+    output.append(reinterpret_cast<const char*>(extent.checksums.data()),
+                  extent.checksums.size() * sizeof(uint32_t));
+    ++range.extent_count;
+  });
+  std::memcpy(&output[range_offset], &range, sizeof(range));
 }
 
-Result<ExtentMap> ExtentMap::DecodePage(std::string_view page, const Geometry& geometry,
-                                        UsageObserver observer) {
+Result<ExtentMap> ExtentMap::DecodePage(std::string_view base, std::string_view delta,
+                                        const Geometry& geometry, UsageObserver observer) {
   ExtentMap map;
-  uint64_t extent_count = 0;
-  bool is_valid = ConsumeEncoded(page, extent_count);
-  for (uint64_t previous_end = 0; is_valid && map.extents_.size() < extent_count;) {
+  bool is_valid = map.DecodeRange(base, geometry, observer) && base.empty();
+  map.has_base_ = true;
+  while (is_valid && !delta.empty()) is_valid = map.DecodeRange(delta, geometry, observer);
+  if (is_valid) return map;
+  return MakeError(ErrorCode::kCorrupt, "invalid encoding with {} bytes of the page left",
+                   base.size() + delta.size());
+}
+
+bool ExtentMap::DecodeRange(std::string_view& input, const Geometry& geometry, UsageObserver observer) {
+  RangeHeader range;
+  if (!ConsumeEncoded(input, range) || range.begin >= range.end) return false;
+  MarkChanged(range.begin, range.end);
+  auto position = extents_.upper_bound(range.begin);
+  while (position != extents_.end() && position->second.offset < range.end) {
+    RemovePart(position, range.begin, range.end, observer);
+  }
+  for (uint64_t previous_end = range.begin; range.extent_count != 0; --range.extent_count) {
     ExtentHeader header;
-    is_valid = ConsumeEncoded(page, header);
+    if (!ConsumeEncoded(input, header)) return false;
     StoredExtent extent{header.offset,      header.length,
                         header.address,     {Epoch{header.epoch}, header.sequence},
                         header.head_length, header.tail_length};
-    is_valid = is_valid && extent.offset >= previous_end && IsValidExtent(extent, geometry);
-    if (is_valid && !extent.is_hole()) {
+    if (!IsValidExtent(extent, geometry) || extent.offset < previous_end || extent.end() > range.end)
+      return false;
+    if (!extent.is_hole())
       extent.checksums.resize(DivideRoundingUp(extent.GetBlocks().length, kChecksumBlockSize));
-      for (uint32_t& checksum : extent.checksums) is_valid = is_valid && ConsumeEncoded(page, checksum);
+    for (uint32_t& checksum : extent.checksums) {
+      if (!ConsumeEncoded(input, checksum)) return false;
     }
     previous_end = extent.end();
-    if (is_valid) map.Insert(map.extents_.end(), std::move(extent), observer);
+    Insert(position, std::move(extent), observer);
   }
-  if (!is_valid || !page.empty()) {
-    return MakeError(ErrorCode::kCorrupt, "invalid extent {} of {}", map.extents_.size(), extent_count);
+  return true;
+}
+
+void ExtentMap::MarkChanged(uint64_t begin, uint64_t end) {
+  if (!has_base_) return;
+  auto range = changed_ranges_.lower_bound(begin);
+  for (; range != changed_ranges_.end() && range->second <= end; range = changed_ranges_.erase(range)) {
+    begin = std::min(begin, range->second);
+    end = std::max(end, range->first);
   }
-  return map;
+  changed_ranges_.emplace_hint(range, end, begin);
 }
 
 void ExtentMap::Insert(Map::const_iterator next, StoredExtent extent, UsageObserver observer) {

@@ -1,6 +1,8 @@
 // The extents of one object.
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <map>
 
 #include "store/format.h"
@@ -47,13 +49,23 @@ class ExtentMap {
   uint64_t GetMemoryBytes() const;
   uint64_t GetEncodedBytes() const;
 
-  std::string EncodePage() const;
-  static Result<ExtentMap> DecodePage(std::string_view page, const Geometry& geometry,
+  // Encodes all extents, and starts a new series of changes.
+  std::string EncodeBase();
+  // Encodes the ranges that have changed since the base, with their present extents.
+  std::string EncodeDelta() const;
+  // `delta` is empty if there is none.
+  static Result<ExtentMap> DecodePage(std::string_view base, std::string_view delta, const Geometry& geometry,
                                       UsageObserver observer);
 
  private:
   // Keyed by the end, so that upper_bound finds the first extent that overlaps a range.
   using Map = std::map<uint64_t, StoredExtent>;
+
+  // Appends the extents in [begin, end), clipped to it.
+  void EncodeRange(uint64_t begin, uint64_t end, std::string& output) const;
+  // Replaces the extents of one range with those at the front of `input`. Returns false if it is invalid.
+  bool DecodeRange(std::string_view& input, const Geometry& geometry, UsageObserver observer);
+  void MarkChanged(uint64_t begin, uint64_t end);
 
   void Insert(Map::const_iterator next, StoredExtent extent, UsageObserver observer);
   // Removes and returns the part of `*position` in [begin, end), and advances `position` past that part.
@@ -64,6 +76,8 @@ class ExtentMap {
   uint64_t CountExclusiveBytes(const StoredExtent& extent) const;
 
   Map extents_;
+  bool has_base_ = false;
+  absl::btree_map<uint64_t, uint64_t> changed_ranges_;  // Disjoint; maps the end to the beginning.
   uint64_t data_bytes_ = 0;
   uint64_t digest_ = 0;
   uint64_t checksum_count_ = 0;

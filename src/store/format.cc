@@ -122,6 +122,11 @@ bool BlobAddress::IsValid(const Geometry& geometry) const {
          GetSize() <= geometry.GetTotalBytes();
 }
 
+bool BlobAddress::OverlapsZone(const Geometry& geometry, uint32_t zone) const {
+  return std::ranges::any_of(ranges,
+                             [&](DiskRange range) { return geometry.GetZone(range.address) == zone; });
+}
+
 Buffer EncodeSuperblock(const Superblock& superblock) {
   const std::string body = Encode(superblock);
   std::string bytes(kMagic);

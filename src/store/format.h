@@ -40,6 +40,7 @@ struct BlobAddress {
 
   uint64_t GetSize() const;
   bool IsValid(const Geometry& geometry) const;
+  bool OverlapsZone(const Geometry& geometry, uint32_t zone) const;
 
   friend bool operator==(const BlobAddress&, const BlobAddress&) = default;
 };

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <functional>
 
 #include "common/checksum.h"
 #include "store/blob_reader.h"
@@ -12,9 +13,12 @@ namespace {
 
 constexpr uint64_t kPageMemoryOverhead = 192;
 constexpr uint64_t kEncodedKeySize = 17;
-constexpr uint64_t kEncodedEntrySize = 61;
+constexpr uint64_t kEncodedEntrySize = 89;
 constexpr double kMaxReplayLoadCount = 1024;  // About 5 s of seeks.
 constexpr double kMaxDirtyCacheFraction = 0.75;
+// With a lower limit, the fixed cost of the checkpoints would exceed what the cleaner frees.
+constexpr double kMinDirtyLimit = 256 * kKiB;
+constexpr uint64_t kMinBaseToDeltaRatio = 4;
 
 // Returns the change in the number of elements of `zones`.
 int64_t AddZoneUsage(std::vector<ZoneUsage>& zones, uint32_t zone, int64_t delta) {
@@ -46,19 +50,27 @@ void ObjectIndex::LoadPage(const ObjectId& object, Task done) {
 
 void ObjectIndex::StartLoad(const ObjectId& object) {
   if (!NeedsLoad(object)) return FinishLoad(object);
-  const BlobAddress& address = directory_.rows().at(object).page;
+  const DirectoryEntry& entry = directory_.rows().at(object);
   std::vector<std::shared_ptr<void>> pins;
-  pins.reserve(address.ranges.size());
-  for (const DiskRange& range : address.ranges)
-    pins.push_back(zones_.GetPin(context_.geometry.GetZone(range.address)));
-  ReadBlob(context_, address, [this, object, address, pins = std::move(pins)](Result<std::string> bytes) {
-    // The object may have been dropped, and even created again, during the read.
+  for (const BlobAddress* blob : {&entry.base, &entry.delta}) {
+    for (const DiskRange& range : blob->ranges)
+      pins.push_back(zones_.GetPin(context_.geometry.GetZone(range.address)));
+  }
+  auto on_read = [this, object, base_address = entry.base, delta_address = entry.delta,
+                  pins = std::move(pins)](const Result<std::string>& base, const Result<std::string>& delta) {
+    // The object may have been dropped, and even created again, during the reads.
     if (NeedsLoad(object)) {
-      DirectoryEntry& entry = directory_.rows().at(object);
-      if (entry.page == address) InstallPage(object, entry, bytes);
+      DirectoryEntry& current = directory_.rows().at(object);
+      if (current.base == base_address && current.delta == delta_address) {
+        InstallPage(object, current, DecodePage(current, base, delta));
+      }
     }
     StartLoad(object);
-  });
+  };
+  ReadBlob(context_, entry.base,
+           [this, address = entry.delta, on_read = std::move(on_read)](Result<std::string> base) mutable {
+             ReadBlob(context_, std::move(address), std::bind_front(std::move(on_read), std::move(base)));
+           });
 }
 
 void ObjectIndex::FinishLoad(const ObjectId& object) {
@@ -69,12 +81,11 @@ void ObjectIndex::FinishLoad(const ObjectId& object) {
   EvictPages();
 }
 
-void ObjectIndex::InstallPage(const ObjectId& object, DirectoryEntry& entry,
-                              const Result<std::string>& bytes) {
-  Result<ExtentMap> extents = bytes ? DecodePage(entry, *bytes) : ForwardError(bytes);
+void ObjectIndex::InstallPage(const ObjectId& object, DirectoryEntry& entry, Result<ExtentMap> extents) {
   if (extents) {
     Page& page = pages_[object];
     page.extents = std::move(*extents);
+    page.base_bytes = entry.base.GetSize();
     page.lru_position = clean_pages_.insert(clean_pages_.end(), object);
     UpdateCacheTotals(page, 1);
     return;
@@ -86,10 +97,13 @@ void ObjectIndex::InstallPage(const ObjectId& object, DirectoryEntry& entry,
   entry.digest = context_.executor.GenerateRandom();  // Differs from the digest of every other copy.
 }
 
-Result<ExtentMap> ObjectIndex::DecodePage(const DirectoryEntry& entry, std::string_view bytes) const {
+Result<ExtentMap> ObjectIndex::DecodePage(const DirectoryEntry& entry, const Result<std::string>& base,
+                                          const Result<std::string>& delta) const {
+  FAIRFS_RETURN_IF_ERROR(base);
+  FAIRFS_RETURN_IF_ERROR(delta);
   std::vector<ZoneUsage> zones;
   Result<ExtentMap> extents =
-      ExtentMap::DecodePage(bytes, context_.geometry, [&](uint64_t address, int64_t delta) {
+      ExtentMap::DecodePage(*base, *delta, context_.geometry, [&](uint64_t address, int64_t delta) {
         AddZoneUsage(zones, context_.geometry.GetZone(address), delta);
       });
   if (extents && (extents->digest() != entry.digest || zones != entry.zones)) {
@@ -179,8 +193,13 @@ void ObjectIndex::ApplyRelocation(const Relocation& relocation, std::span<const 
   }));
 }
 
-void ObjectIndex::MarkPageDirty(const ObjectId& object) {
-  if (pages_.contains(object)) FAIRFS_CHECK(ModifyObject(object, 0, [](ExtentMap&, UsageObserver) {}));
+void ObjectIndex::MovePage(const ObjectId& object, uint32_t zone) {
+  DirectoryEntry& entry = directory_.rows().at(object);
+  const bool is_base_in_zone = entry.base.OverlapsZone(context_.geometry, zone);
+  if (!is_base_in_zone && !entry.delta.OverlapsZone(context_.geometry, zone)) return;
+  FAIRFS_CHECK(ModifyObject(object, 0, [&](ExtentMap&, UsageObserver) {
+    if (is_base_in_zone) ReleaseBase(entry, pages_.at(object));
+  }));
 }
 
 Result<void> ObjectIndex::ModifyObject(const ObjectId& object, uint64_t generation,
@@ -197,9 +216,7 @@ Result<void> ObjectIndex::ModifyObject(const ObjectId& object, uint64_t generati
   if (page.state != PageState::kDirty) {
     if (!is_new && page.state == PageState::kClean) clean_pages_.erase(page.lru_position);
     if (!is_new) ++replay_load_count_;
-    // The zone of the old page is released only by a checkpoint that includes the new one.
-    AddPageUsage(entry.page, -1);
-    entry.page = {};
+    ReleaseBlob(entry.delta);
     page.state = PageState::kDirty;
     dirty_pages_.insert(object);
     directory_.MarkChanged(object);
@@ -220,18 +237,28 @@ void ObjectIndex::AddDataUsage(DirectoryEntry& entry, uint64_t address, int64_t 
   data_bytes_ += delta;
 }
 
-void ObjectIndex::AddPageUsage(const BlobAddress& page, int64_t sign) {
-  for (const DiskRange& range : page.ranges) {
+void ObjectIndex::AddPageUsage(const BlobAddress& blob, int64_t sign) {
+  for (const DiskRange& range : blob.ranges) {
     zones_.AddLiveBytes(context_.geometry.GetZone(range.address), sign * static_cast<int64_t>(range.length));
     page_bytes_ += sign * range.length;
   }
+}
+
+void ObjectIndex::ReleaseBlob(BlobAddress& blob) { AddPageUsage(std::exchange(blob, {}), -1); }
+
+void ObjectIndex::ReleaseBase(DirectoryEntry& entry, Page& page) {
+  ReleaseBlob(entry.base);
+  entry.delta_total_bytes = 0;
+  page.base_bytes = 0;
 }
 
 void ObjectIndex::UpdateCacheTotals(const Page& page, int64_t sign) {
   const uint64_t size = page.extents.GetMemoryBytes() + kPageMemoryOverhead;
   memory_bytes_ += sign * size;
   if (page.state == PageState::kDirty) dirty_memory_bytes_ += sign * size;
-  if (page.state != PageState::kClean) page_bytes_ += sign * page.extents.GetEncodedBytes();
+  const uint64_t encoded_bytes = page.extents.GetEncodedBytes();
+  if (page.state != PageState::kClean)
+    page_bytes_ += sign * (encoded_bytes - std::min(encoded_bytes, page.base_bytes));
 }
 
 void ObjectIndex::ReleaseObject(const ObjectId& object, DirectoryEntry& entry) {
@@ -241,8 +268,8 @@ void ObjectIndex::ReleaseObject(const ObjectId& object, DirectoryEntry& entry) {
   }
   zone_usage_count_ -= entry.zones.size();
   entry.zones = {};
-  AddPageUsage(entry.page, -1);
-  entry.page = {};
+  ReleaseBlob(entry.base);
+  ReleaseBlob(entry.delta);
   directory_.MarkChanged(object);
   const auto page = pages_.find(object);
   if (page == pages_.end()) return;
@@ -274,8 +301,23 @@ std::vector<EncodedPage> ObjectIndex::TakeDirtyPages() {
   encoded_pages.reserve(dirty_pages_.size());
   for (const ObjectId& object : dirty_pages_) {
     Page& page = pages_.at(object);
+    DirectoryEntry& entry = directory_.rows().at(object);
+    UpdateCacheTotals(page, -1);
     page.state = PageState::kWriting;
-    encoded_pages.push_back({object, page.extents.EncodePage()});
+    // A delta costs a seek for each load. A new base is cheaper once the deltas have cost as much as one.
+    std::string bytes = page.base_bytes == 0 ? std::string() : page.extents.EncodeDelta();
+    const uint64_t base_size = std::min<uint64_t>(page.extents.GetEncodedBytes(), UINT32_MAX);
+    const bool is_delta = page.base_bytes != 0 && bytes.size() * kMinBaseToDeltaRatio < base_size &&
+                          entry.delta_total_bytes + bytes.size() < base_size;
+    if (is_delta) {
+      entry.delta_total_bytes += bytes.size();
+    } else {
+      ReleaseBase(entry, page);
+      bytes = page.extents.EncodeBase();
+      page.is_writing_base = true;
+    }
+    UpdateCacheTotals(page, 1);
+    encoded_pages.push_back({object, is_delta, std::move(bytes)});
   }
   dirty_pages_.clear();
   dirty_memory_bytes_ = 0;
@@ -284,24 +326,30 @@ std::vector<EncodedPage> ObjectIndex::TakeDirtyPages() {
   return encoded_pages;
 }
 
-void ObjectIndex::SetPageAddress(const ObjectId& object, const BlobAddress& address) {
+void ObjectIndex::SetPageAddress(const ObjectId& object, bool is_delta, const BlobAddress& address) {
   const auto found = pages_.find(object);
-  if (found == pages_.end() || found->second.state != PageState::kWriting) return;
+  if (found == pages_.end()) return;
   Page& page = found->second;
+  // A page that has changed again can use the new base, but not the new delta.
+  if (page.state != PageState::kWriting && !page.is_writing_base) return;
   UpdateCacheTotals(page, -1);
-  page.state = PageState::kClean;
-  page.lru_position = clean_pages_.insert(clean_pages_.end(), object);
-  UpdateCacheTotals(page, 1);
   DirectoryEntry& entry = directory_.rows().at(object);
-  entry.page = address;
+  (is_delta ? entry.delta : entry.base) = address;
   entry.zones.shrink_to_fit();
   AddPageUsage(address, 1);
+  page.base_bytes = entry.base.GetSize();
+  page.is_writing_base = false;
+  if (page.state == PageState::kWriting) {
+    page.state = PageState::kClean;
+    page.lru_position = clean_pages_.insert(clean_pages_.end(), object);
+  }
+  UpdateCacheTotals(page, 1);
 }
 
 double ObjectIndex::GetDirtyFraction() const {
   // Without the exception, one page larger than the cache would cause a checkpoint for each write.
   const uint64_t dirty_bytes = dirty_memory_bytes_ - std::min(dirty_memory_bytes_, largest_dirty_page_bytes_);
-  const double limit = std::max<double>(cache_bytes_ * kMaxDirtyCacheFraction, kBlockSize);
+  const double limit = std::max(cache_bytes_ * kMaxDirtyCacheFraction, kMinDirtyLimit);
   return std::max(dirty_bytes / limit, replay_load_count_ / kMaxReplayLoadCount);
 }
 
@@ -312,8 +360,8 @@ Result<void> ObjectIndex::FinishRestore() {
       return usage.zone < geometry.zone_count && usage.bytes <= geometry.zone_size;
     });
     if (!has_valid_zones || !std::ranges::is_sorted(entry.zones, {}, &ZoneUsage::zone) ||
-        !entry.page.IsValid(geometry) || entry.is_damaged != entry.page.ranges.empty() ||
-        (entry.is_damaged && !entry.zones.empty())) {
+        !entry.base.IsValid(geometry) || !entry.delta.IsValid(geometry) ||
+        entry.is_damaged != entry.base.ranges.empty() || (entry.is_damaged && !entry.zones.empty())) {
       return MakeError(ErrorCode::kCorrupt, "invalid directory entry for group {} file {} segment {}",
                        object.group, object.file, object.segment);
     }
@@ -322,7 +370,8 @@ Result<void> ObjectIndex::FinishRestore() {
       data_bytes_ += usage.bytes;
     }
     zone_usage_count_ += entry.zones.size();
-    AddPageUsage(entry.page, 1);
+    AddPageUsage(entry.base, 1);
+    AddPageUsage(entry.delta, 1);
   }
   return {};
 }

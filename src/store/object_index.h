@@ -25,12 +25,17 @@ struct DirectoryEntry {
   uint64_t data_bytes = 0;
   uint64_t digest = 0;
   std::vector<ZoneUsage> zones;  // In order of zone. Lets deletion free space without the page.
-  BlobAddress page;              // Has no ranges from a change until a checkpoint has written the page.
-  bool is_damaged = false;       // The page was lost. A damaged object has no zones and no page.
+  // The page is a base and a delta, which has all changes since the base. Either may have no ranges while
+  // the page is in memory and a checkpoint has yet to write it.
+  BlobAddress base;
+  BlobAddress delta;
+  uint32_t delta_total_bytes = 0;  // The size of all deltas that were written for this base.
+  bool is_damaged = false;         // The page was lost. A damaged object has no zones and no page.
 };
 
 struct EncodedPage {
   ObjectId object;
+  bool is_delta = false;
   std::string bytes;
 };
 
@@ -55,8 +60,8 @@ class ObjectIndex {
   Result<void> ApplyWrite(const WriteRecord& record, std::span<const DiskRange> ranges);
   Result<void> ApplyDiscard(const DiscardRecord& record);
   void ApplyRelocation(const Relocation& relocation, std::span<const DiskRange> ranges);
-  // Makes the next checkpoint write the page again, which frees its present location.
-  void MarkPageDirty(const ObjectId& object);
+  // Makes the next checkpoint write the page again, which frees what it occupies in `zone`.
+  void MovePage(const ObjectId& object, uint32_t zone);
 
   // Removes the objects from `first` to `last` inclusive.
   void DropObjects(const ObjectId& first, const ObjectId& last);
@@ -65,8 +70,8 @@ class ObjectIndex {
 
   // The pages stay in memory until SetPageAddress.
   std::vector<EncodedPage> TakeDirtyPages();
-  // Reports that the result of TakeDirtyPages is durable. No effect if the object has changed since.
-  void SetPageAddress(const ObjectId& object, const BlobAddress& address);
+  // Reports that an element of the result of TakeDirtyPages is durable.
+  void SetPageAddress(const ObjectId& object, bool is_delta, const BlobAddress& address);
   // Returns the memory or the replay time that the dirty pages take, as a fraction of its limit.
   double GetDirtyFraction() const;
 
@@ -85,6 +90,8 @@ class ObjectIndex {
   struct Page {
     ExtentMap extents;
     PageState state = PageState::kClean;
+    bool is_writing_base = false;
+    uint64_t base_bytes = 0;                     // The size of the stored base, or 0.
     std::list<ObjectId>::iterator lru_position;  // Valid while the page is clean.
   };
 
@@ -92,15 +99,19 @@ class ObjectIndex {
   Result<void> ModifyObject(const ObjectId& object, uint64_t generation,
                             absl::FunctionRef<void(ExtentMap&, UsageObserver)> change);
   void AddDataUsage(DirectoryEntry& entry, uint64_t address, int64_t delta);
-  void AddPageUsage(const BlobAddress& page, int64_t sign);
+  void AddPageUsage(const BlobAddress& blob, int64_t sign);
+  // The zones of `blob` are released only by a checkpoint that no longer refers to it.
+  void ReleaseBlob(BlobAddress& blob);
+  void ReleaseBase(DirectoryEntry& entry, Page& page);
   // Adds the page to the cache's totals (`sign` is 1) or subtracts it (`sign` is -1).
   void UpdateCacheTotals(const Page& page, int64_t sign);
   // Frees the object's data and page.
   void ReleaseObject(const ObjectId& object, DirectoryEntry& entry);
   void StartLoad(const ObjectId& object);
   void FinishLoad(const ObjectId& object);
-  void InstallPage(const ObjectId& object, DirectoryEntry& entry, const Result<std::string>& bytes);
-  Result<ExtentMap> DecodePage(const DirectoryEntry& entry, std::string_view bytes) const;
+  void InstallPage(const ObjectId& object, DirectoryEntry& entry, Result<ExtentMap> extents);
+  Result<ExtentMap> DecodePage(const DirectoryEntry& entry, const Result<std::string>& base,
+                               const Result<std::string>& delta) const;
 
   Context& context_;
   ZoneTable& zones_;

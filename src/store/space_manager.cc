@@ -10,7 +10,8 @@ constexpr uint64_t kMaxFrameSize = kMaxStripeUnit + 64 * kKiB;
 constexpr uint64_t kCheckpointOverhead = 32 * kKiB;
 constexpr uint64_t kEncodedPageOverhead = sizeof(FrameHeader) + 8;
 constexpr uint64_t kMetadataReserve = 256 * kKiB;
-constexpr uint32_t kMaxUnproductiveCheckpointCount = 4;
+constexpr uint32_t kMaxUnproductiveCheckpointCount = 8;
+constexpr Duration kStallRetryInterval = 10s;
 constexpr Duration kPinPollInterval = 10ms;
 constexpr Duration kIdleTimeout = 500ms;
 
@@ -114,6 +115,10 @@ Result<bool> SpaceManager::CanAppend(uint64_t payload_size) {
                      GetUsedBytes(), capacity_bytes_);
   }
   bool can_append = HasSpace(payload_size);
+  if (!can_append && IsStalled() &&
+      context_.executor.GetTime() - checkpoint_end_time_ > kStallRetryInterval) {
+    unproductive_checkpoint_count_ = 0;
+  }
   if (!can_append && IsStalled()) {
     const uint64_t reserve_bytes = payload_size == 0 ? GetCleanerReserve() : GetReserve(true);
     if (log_.GetAvailableBytes() < reserve_bytes + payload_size + kFrameAllowance) {
@@ -163,7 +168,7 @@ void SpaceManager::Update() {
       Update();
     }));
   }
-  // A smaller append may fit before the largest one does; it then waits too, so that none starves.
+
   if (blocked_payload_size_ && (HasSpace(*blocked_payload_size_) || IsStalled()))
     blocked_payload_size_.reset();
   if (!IsStalled()) StartCleanerIfNeeded();
@@ -212,6 +217,7 @@ void SpaceManager::StartCheckpoint(bool is_full) {
   checkpointer_.StartCheckpoint(is_full, [this] {
     // The running cleaner's credit is excluded, since it is lost if the run ends early.
     const uint64_t prospective_bytes = GetProspectiveBytes() - cleaner_.GetCleanedBytes();
+    checkpoint_end_time_ = context_.executor.GetTime();
     const bool is_productive = prospective_bytes > max_prospective_bytes_;
     unproductive_checkpoint_count_ = is_productive ? 0 : unproductive_checkpoint_count_ + 1;
     max_prospective_bytes_ = std::max(max_prospective_bytes_, prospective_bytes);

@@ -44,6 +44,7 @@ class SpaceManager final : private Cleaner::Controller {
   void StartCleanerIfNeeded();
   void StartCheckpointIfNeeded();
   void StartCheckpoint(bool is_full);
+  // Returns true if cleaning has stopped because it frees nothing.
   bool IsStalled() const;
   void ScheduleIdleCheck();
   void SealLog();
@@ -75,6 +76,7 @@ class SpaceManager final : private Cleaner::Controller {
   // The checkpoints since the last record that did not raise the prospective bytes above their maximum.
   uint32_t unproductive_checkpoint_count_ = 0;
   uint64_t max_prospective_bytes_ = 0;
+  TimePoint checkpoint_end_time_;
 };
 
 }  // namespace fairfs::store

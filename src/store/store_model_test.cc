@@ -172,11 +172,14 @@ class RandomRun {
   }
 
   void Append(const Record& record, const Buffer& payload = {}) {
-    ASSERT_OK(harness_.StartAppend(record, payload, [this](const Result<void>& result) {
+    const Result<void> started = harness_.StartAppend(record, payload, [this](const Result<void>& result) {
       EXPECT_OK(result);
       model_.Apply(unacknowledged_.front());
       unacknowledged_.pop_front();
-    }));
+    });
+    if (IsError(started, ErrorCode::kNoSpace) && payload.size() > harness_.store->GetUsage().free_bytes)
+      return;
+    ASSERT_OK(started) << harness_.store->GetUsage().free_bytes << " bytes are free";
     unacknowledged_.push_back(record);
   }
 

@@ -1,0 +1,211 @@
+// Space management, expiry and the cost of background work.
+#include "store/store_harness.h"
+
+namespace fairfs {
+namespace {
+
+constexpr uint64_t kPieceSize = 64 * kKiB;
+constexpr GroupId kGroup{1};
+
+class StoreTest : public testing::Test, protected StoreHarness {
+ protected:
+  StoreTest() : StoreHarness(64 * kMiB) {}
+
+  // Writes piece `index` of a file with objects of 1 MiB, and commits after every 16 pieces.
+  Result<void> WritePiece(uint64_t file, uint64_t index, uint64_t size = kPieceSize) {
+    const Extent extent{index * size, size, {Epoch{1}, ++sequence_}};
+    TestWrite write =
+        MakeTestWrite({kGroup, FileId{file}, static_cast<uint32_t>(extent.offset / kMiB)}, {extent});
+    write.record.requests = {{{ClientId{1}, sequence_, sequence_}, extent.version}};
+    if (sequence_ % 16 == 0) return Append(std::move(write.record), write.payload);
+    return StartAppend(std::move(write.record), write.payload,
+                       [](const Result<void>& result) { EXPECT_OK(result); });
+  }
+
+  void WriteFile(uint64_t file, uint64_t piece_count, uint64_t size = kPieceSize) {
+    for (uint64_t index = 0; index < piece_count; ++index) ASSERT_OK(WritePiece(file, index, size));
+    ASSERT_OK(Append(RequestsRecord{kGroup}));
+  }
+
+  // Returns the number of pieces that fitted.
+  uint64_t FillDisk(uint64_t file, uint64_t size) {
+    uint64_t count = 0;
+    Result<void> result;
+    while ((result = WritePiece(file, count, size))) ++count;
+    EXPECT_ERROR(result, ErrorCode::kNoSpace);
+    return count;
+  }
+
+  uint64_t VerifyAllObjects() {
+    uint64_t data_bytes = 0;
+    for (const ObjectSummary& summary : store->ListObjects({kGroup}, SIZE_MAX)) {
+      EXPECT_OK(VerifyPlan(PlanRead(summary.object)));
+      data_bytes += summary.data_bytes;
+    }
+    return data_bytes;
+  }
+
+  uint64_t sequence_ = 0;
+};
+
+TEST_F(StoreTest, RecordIsInvisibleUntilDurable) {
+  ASSERT_OK(Open());
+  const uint64_t durable_sequence = store->GetDurableSequence();
+  TestWrite write = MakeTestWrite({kGroup, FileId{1}}, {{0, 10'000, {Epoch{1}, 1}}});
+  bool is_done = false;
+  store->Append(write.record, write.payload,
+                [&](const Result<void>& result) { is_done = result.has_value(); });
+
+  EXPECT_EQ(store->WriteSlice(kMiB, /*is_last=*/false, [] {}).length, 8192);
+  EXPECT_EQ(store->WriteSlice(kMiB, /*is_last=*/false, [] { ADD_FAILURE(); }).length, 0);
+  store->Flush([] {});
+  executor.RunFor(1ms);
+  EXPECT_FALSE(is_done || store->FindObject(write.record.object));
+  EXPECT_EQ(store->GetDurableSequence(), durable_sequence);
+
+  EXPECT_EQ(store->WriteSlice(kMiB, /*is_last=*/true, [] {}).length, 4096);
+  store->Flush([] {});
+  EXPECT_EQ(store->GetUnflushedBytes(), 0);
+  executor.RunFor(1ms);
+  EXPECT_TRUE(is_done && store->FindObject(write.record.object));
+  EXPECT_GT(store->GetDurableSequence(), durable_sequence);
+}
+
+TEST_F(StoreTest, InvalidRecordsAndOptionsAreRefused) {
+  options.zone_size = 100'000;
+  EXPECT_ERROR(Open(), ErrorCode::kInvalidArgument);
+  options.zone_size = 0;
+  ASSERT_OK(Open());
+  TestWrite write = MakeTestWrite({kGroup, FileId{1}}, {{0, 10'000, {Epoch{1}, 1}}});
+  EXPECT_ERROR(Append(write.record, write.payload.Slice(0, 9999)), ErrorCode::kInvalidArgument);
+  write.record.pieces[0].checksums.pop_back();
+  EXPECT_ERROR(Append(write.record, write.payload), ErrorCode::kInvalidArgument);
+  EXPECT_ERROR(Write({kGroup, FileId{1}}, {kMaxFileSize, 1, {Epoch{1}, 1}}), ErrorCode::kInvalidArgument);
+  EXPECT_ERROR(Write({kGroup, FileId{1}}, {0, kMaxStripeUnit + 1, {Epoch{1}, 1}}),
+               ErrorCode::kInvalidArgument);
+  EXPECT_OK(Write({kGroup, FileId{1}}, {0, kMaxStripeUnit, {Epoch{1}, 1}}));
+}
+
+TEST_F(StoreTest, DeletionFreesZonesWithoutCleaning) {
+  ASSERT_OK(Open());
+  const StoreUsage empty = store->GetUsage();
+  for (uint64_t file = 1; file <= 5; ++file) {
+    WriteFile(file, empty.capacity_bytes * 4 / 5 / kPieceSize);
+    ASSERT_OK(Append(DeleteFilesRecord{{FileId{file}}}));
+    EXPECT_EQ(store->GetUsage().free_bytes, empty.capacity_bytes);
+  }
+  EXPECT_TRUE(scheduler->read_bytes.empty());
+  EXPECT_LT(device->counters().write_bytes, sequence_ * kPieceSize * 102 / 100);
+}
+
+TEST_F(StoreTest, PinnedPlanSurvivesDeletionAndRewrite) {
+  ASSERT_OK(Open());
+  WriteFile(1, 16);
+  const Result<ReadPlan> plan = PlanRead({kGroup, FileId{1}});
+  for (uint64_t file = 2; file <= 5; ++file) {
+    ASSERT_OK(Append(DeleteFilesRecord{{FileId{file - 1}}}));
+    WriteFile(file, 600);
+  }
+  EXPECT_OK(VerifyPlan(plan));
+}
+
+TEST_F(StoreTest, FullDiskStillRestartsRepairsAndDeletes) {
+  for (const uint64_t size : {kMiB, kPieceSize, uint64_t{1024}}) {
+    SCOPED_TRACE(size);
+    image = std::make_shared<MemoryImage>(16 * kMiB);
+    ASSERT_OK(Open());
+    uint64_t count = 0;
+    for (; store->GetUsage().free_bytes >= 17 * size; ++count) ASSERT_OK(WritePiece(1, count, size));
+    // The reserve past `free_bytes` is for repair.
+    count += FillDisk(2, size);
+    ASSERT_OK(Append(RequestsRecord{kGroup}));
+    EXPECT_LT(store->GetUsage().free_bytes, size);
+    for (int restart = 0; restart < 60; ++restart) ASSERT_OK(Open());
+    EXPECT_EQ(VerifyAllObjects(), count * size);
+    for (uint64_t file = 100; file < 1100; ++file)
+      ASSERT_OK(Append(DropObjectRecord{{kGroup, FileId{file}}}));
+
+    ASSERT_OK(Append(DeleteFilesRecord{{FileId{1}, FileId{2}}}));
+    EXPECT_GE(FillDisk(3, size), count * 9 / 10);
+  }
+}
+
+TEST_F(StoreTest, SustainsRandomOverwritesWhen85PercentFull) {
+  for (const uint64_t size : {kPieceSize, 4 * kKiB}) {
+    image = std::make_shared<MemoryImage>(32 * kMiB);
+    ASSERT_OK(Open());
+    const uint64_t piece_count = store->GetUsage().capacity_bytes * 85 / 100 / size;
+    WriteFile(1, piece_count, size);
+    EXPECT_TRUE(scheduler->read_bytes.empty());
+    const uint64_t initial_bytes = device->counters().write_bytes;
+    for (uint64_t step = 0; step < 3 * piece_count; ++step)
+      ASSERT_OK(WritePiece(1, MixBits(step) % piece_count, size));
+    ASSERT_OK(Append(RequestsRecord{kGroup}));
+    const double amplification =
+        (device->counters().write_bytes - initial_bytes) / (3.0 * piece_count * size);
+    RecordProperty(fmt::format("write_amplification_{}", size), fmt::format("{:.2f}", amplification));
+    EXPECT_LT(amplification, size == kPieceSize ? 4 : 7);
+
+    // The cleaner stops once the writers do.
+    executor.RunFor(5s);
+    const uint64_t write_count = device->counters().write_count;
+    executor.RunFor(60s);
+    EXPECT_EQ(device->counters().write_count, write_count);
+    ASSERT_OK(Open());
+    EXPECT_EQ(VerifyAllObjects(), piece_count * size);
+  }
+}
+
+TEST_F(StoreTest, EvictedPagesAreLoadedForWritesAndReads) {
+  options = {.index_cache_bytes = 8 * kKiB};
+  ASSERT_OK(Open());
+  WriteFile(1, 320);
+  ASSERT_OK(Open());
+  const ObjectId object{kGroup, FileId{1}, 0};
+  EXPECT_FALSE(store->PlanRead(object, 0, 1));
+  ASSERT_OK(Write(object, {100, 100, {Epoch{2}, 1}}));
+  EXPECT_EQ(VerifyPlan(PlanRead(object, 0, 300)).value().size(), 3);
+  ASSERT_OK(Open());
+  EXPECT_EQ(VerifyAllObjects(), 320 * kPieceSize);
+  EXPECT_FALSE(store->PlanRead(object, 0, 1));
+}
+
+TEST_F(StoreTest, RequestsAndTombstonesPersistAndThenExpire) {
+  ASSERT_OK(Open());
+  const RequestId id{ClientId{7}, 5, 3};
+  const Version version{Epoch{1}, 9};
+  ASSERT_OK(Append(RequestsRecord{kGroup, Epoch{}, {{id, version}}}));
+  ASSERT_OK(Append(DeleteFilesRecord{{FileId{1}}}));
+  for (int restart = 0; restart < 3; ++restart) {
+    ASSERT_OK(Open());
+    ASSERT_OK(Write({kGroup, FileId{1}}, {0, 1, version}));
+    EXPECT_FALSE(store->FindObject({kGroup, FileId{1}}));
+    EXPECT_EQ(store->FindRequest(kGroup, id).version, version);
+    EXPECT_TRUE(store->FindRequest(kGroup, {id.client, 2}).is_abandoned);
+    EXPECT_FALSE(store->FindRequest(GroupId{2}, id).version);
+    executor.RunFor(kMaxRetryAge - 1min);
+    WriteFile(2, 100);
+    executor.RunFor(2s);  // An idle store writes a checkpoint.
+  }
+  EXPECT_FALSE(store->FindRequest(kGroup, id).version);
+  ASSERT_OK(Open());
+  EXPECT_FALSE(store->IsFileDeleted(FileId{1}));
+}
+
+TEST_F(StoreTest, IncrementalCheckpointsKeepEveryRow) {
+  options = {.checkpoint_interval_bytes = kMiB};
+  ASSERT_OK(Open());
+  constexpr uint64_t kFileCount = 9000;  // More than one chunk.
+  for (uint64_t file = 1; file <= kFileCount; ++file) ASSERT_OK(WritePiece(file, 0, 100));
+  for (uint64_t file = 1; file <= 12; ++file) {
+    ASSERT_OK(Append(DeleteFilesRecord{{FileId{file * 700}}}));
+    WriteFile(kFileCount + 1, file * 3);
+    ASSERT_OK(Open());
+    EXPECT_EQ(store->ListObjects({kGroup}, SIZE_MAX).size(),
+              kFileCount - file + DivideRoundingUp(file * 3, 16));
+  }
+  EXPECT_EQ(VerifyAllObjects(), (kFileCount - 12) * 100 + 36 * kPieceSize);
+}
+
+}  // namespace
+}  // namespace fairfs
