@@ -125,10 +125,11 @@ void DiskReader::CompleteDeviceRead(const ChunkList& batch, DiskRange range, Tim
       chunk->state = Chunk::State::kFailed;
       cache_.Invalidate(chunk->range);
     }
-    for (PendingRead* request : std::exchange(chunk->waiters, {})) {
+    for (PendingRead* request : chunk->waiters) {
       request->dispatch_time = std::max(request->dispatch_time, dispatch_time);
       if (--request->missing_count == 0) completed_requests.push_back(request);
     }
+    chunk->waiters.clear();
   }
   cache_.Unpin(batch);
   for (PendingRead* request : completed_requests) CompleteRequest(*request);

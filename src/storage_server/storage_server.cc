@@ -1,0 +1,149 @@
+#include "storage_server/storage_server.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/signalfd.h>
+
+#include <csignal>
+#include <thread>
+
+#include "disk/controlled_device.h"
+#include "storage_server/storage_shard.h"
+
+namespace fairfs {
+namespace {
+
+constexpr Duration kOpenCheckInterval = 100ms;
+
+DiskOptions BuildDiskOptions(const SchedulerConfig& config) {
+  DiskOptions options;
+  const bool is_fifo = config.policy == PolicyName::kArrival || config.policy == PolicyName::kInPlace;
+  if (is_fifo) options.scheduler.policy = SchedulingPolicy::kArrivalOrder;
+  if (config.policy == PolicyName::kPerServer) options.scheduler.policy = SchedulingPolicy::kPerServer;
+  options.scheduler.seek_discount = config.seek_discount;
+  options.scheduler.is_notes_enabled = config.use_service_notes;
+  options.scheduler.is_counters_enabled = config.use_job_counters;
+  options.scheduler.is_coordination_enabled = config.use_ordering_keys;
+
+  options.engine.is_in_place_baseline = config.policy == PolicyName::kInPlace;
+  options.engine.is_sorting_enabled = config.use_sorting && !is_fifo;
+  options.engine.is_merging_enabled = config.use_merging;
+  options.engine.is_read_ahead_enabled = config.use_read_ahead;
+  if (config.waiting == WaitingName::kNone) options.engine.waiting_mode = WaitingMode::kNone;
+  if (config.waiting == WaitingName::kFixed) options.engine.waiting_mode = WaitingMode::kFixed;
+  return options;
+}
+
+Result<std::unique_ptr<BlockDevice>> OpenDevice(EventLoop& loop, const DiskConfig& disk) {
+  const DiskFileOptions options{disk.path, disk.size, disk.is_sparse};
+  if (!disk.model) return OpenUringDevice(loop, options);
+  return OpenControlledDevice(
+      loop, options,
+      {static_cast<uint64_t>(disk.model->bandwidth_mib_s * kMiB),
+       ConvertFromSeconds(disk.model->seek_ms / 1000), ConvertFromSeconds(disk.model->flush_ms / 1000)});
+}
+
+// Runs the shards on their threads, and the signal and failure handling on the calling thread.
+class StorageServer {
+ public:
+  StorageServer(const ClusterConfig& config, ServerId id)
+      : config_(config), id_(id), server_(config.storage_servers[id.value]) {}
+
+  Result<void> Run(int signal_descriptor) {
+    main_loop_->WatchDescriptor(signal_descriptor, [this] { main_loop_->Stop(); });
+    std::vector<std::unique_ptr<EventLoop>> loops;
+    std::vector<std::jthread> threads;
+    for (uint32_t index = 0; index < server_.shard_count; ++index) {
+      EventLoop& loop = *loops.emplace_back(EventLoop::Create());
+      threads.emplace_back([this, &loop, index] { RunShard(loop, index); });
+    }
+    main_loop_->Run();
+    // A posted task also reaches a loop that has not started to run.
+    for (const auto& loop : loops) loop->PostFromAnyThread([&shard_loop = *loop] { shard_loop.Stop(); });
+    threads.clear();
+    if (failure_) return tl::unexpected(*failure_);
+    return {};
+  }
+
+ private:
+  void RunShard(EventLoop& loop, uint32_t index) {
+    pthread_setname_np(pthread_self(), fmt::format("shard-{}", index).c_str());
+    std::vector<std::unique_ptr<BlockDevice>> devices;
+    std::vector<ShardDisk> disks;
+    for (uint32_t slot = index; slot < server_.disks.size(); slot += server_.shard_count) {
+      Result<std::unique_ptr<BlockDevice>> device = OpenDevice(loop, server_.disks[slot]);
+      if (!device) {
+        ReportOpenFailure(slot, device.error());
+        continue;
+      }
+      disks.push_back({slot, devices.emplace_back(std::move(*device)).get()});
+    }
+
+    const std::unique_ptr<Transport> transport = loop.CreateTransport({});
+    StorageShard shard(loop, *transport,
+                       {.server = id_,
+                        .failure_domain = server_.GetFailureDomain(),
+                        .address = server_.GetShardAddress(index),
+                        .metadata_addresses = config_.ListMetadataAddresses(),
+                        .disk = BuildDiskOptions(config_.scheduler)},
+                       disks);
+    if (const Result<void> started = shard.Start(); !started) {
+      main_loop_->PostFromAnyThread([this, error = started.error()] { StopWithError(error); });
+      return;
+    }
+    for (const auto& disk : shard.disks()) WatchOpening(loop, *disk);
+    loop.Run();
+  }
+
+  void WatchOpening(EventLoop& loop, ServedDisk& disk) {
+    if (disk.engine() != nullptr) return;
+    if (const std::optional<Error>& failure = disk.failure()) {
+      ReportOpenFailure(disk.slot(), *failure);
+    } else {
+      loop.ScheduleAfter(kOpenCheckInterval, [this, &loop, &disk] { WatchOpening(loop, disk); });
+    }
+  }
+
+  // Thread-safe.
+  void ReportOpenFailure(uint32_t slot, Error error) {
+    error.message =
+        fmt::format("cannot open disk {} ({}): {}", slot, server_.disks[slot].path, error.message);
+    main_loop_->PostFromAnyThread([this, error = std::move(error)] {
+      if (++failed_disk_count_ == server_.disks.size()) {
+        StopWithError(error);
+      } else {
+        spdlog::error("{}", error.message);
+      }
+    });
+  }
+
+  void StopWithError(const Error& error) {
+    if (!failure_) failure_ = error;
+    main_loop_->Stop();
+  }
+
+  const ClusterConfig& config_;
+  const ServerId id_;
+  const StorageServerConfig& server_;
+  const std::unique_ptr<EventLoop> main_loop_ = EventLoop::Create();
+  size_t failed_disk_count_ = 0;
+  std::optional<Error> failure_;
+};
+
+}  // namespace
+
+Result<void> RunStorageServer(const ClusterConfig& config, ServerId server) {
+  if (server.value >= config.storage_servers.size()) {
+    return MakeError(ErrorCode::kInvalidArgument, "storage server index {} is not below the server count {}",
+                     server, config.storage_servers.size());
+  }
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGTERM);
+  sigaddset(&signals, SIGINT);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  const FileDescriptor signal_descriptor(signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC));
+  if (signal_descriptor.get() < 0) return MakeSystemError(errno, "signalfd");
+  return StorageServer(config, server).Run(signal_descriptor.get());
+}
+
+}  // namespace fairfs
