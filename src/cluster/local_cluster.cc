@@ -32,7 +32,9 @@ constexpr Duration kKillTimeout = 60s;
 constexpr Duration kPollInterval = 25ms;
 constexpr std::streamoff kLogTailSize = 1500;
 
-std::string GetDaemonName(DaemonId daemon) { return fmt::format("{}-{}", GetKindName(daemon.kind), daemon.index); }
+std::string GetDaemonName(DaemonId daemon) {
+  return fmt::format("{}-{}", GetKindName(daemon.kind), daemon.index);
+}
 
 size_t CountDaemons(const ClusterConfig& config, DaemonKind kind) {
   if (kind == DaemonKind::kEtcd) return config.etcd_members.size();
@@ -47,11 +49,13 @@ Result<ClusterConfig> BuildConfig(const std::string& directory, const LocalClust
   LoopbackPortAllocator ports;
   ClusterConfig config{.name = fmt::format("local-{:08x}", absl::Uniform<uint32_t>(absl::BitGen())),
                        .scheduler = options.scheduler};
-  const Result<uint16_t> first = ports.AllocatePorts(2 * options.etcd_member_count + options.metadata_server_count);
+  const Result<uint16_t> first =
+      ports.AllocatePorts(2 * options.etcd_member_count + options.metadata_server_count);
   if (!first) return ForwardError(first);
   auto next_address = [&, port = *first]() mutable { return FormatAddress(ports.host(), port++); };
   for (uint32_t index = 0; index < options.etcd_member_count; ++index) {
-    config.etcd_members.push_back({next_address(), next_address(), fmt::format("{}/etcd-{}", directory, index)});
+    config.etcd_members.push_back(
+        {next_address(), next_address(), fmt::format("{}/etcd-{}", directory, index)});
   }
   for (uint32_t index = 0; index < options.metadata_server_count; ++index) {
     config.metadata_servers.push_back({next_address(), fmt::format("{}/metadata-{}", directory, index)});
@@ -78,8 +82,8 @@ Result<void> KillProcesses(const std::vector<Process>& processes) {
   for (const Process& process : processes) process.SendSignal(SIGKILL);
   for (const Process& process : processes) {
     if (process.WaitForExit(kKillTimeout)) continue;
-    return MakeError(ErrorCode::kDeadlineExceeded, "process {} has not exited {} s after SIGKILL", process.pid(),
-                     kKillTimeout / 1s);
+    return MakeError(ErrorCode::kDeadlineExceeded, "process {} has not exited {} s after SIGKILL",
+                     process.pid(), kKillTimeout / 1s);
   }
   return {};
 }
@@ -119,11 +123,13 @@ Result<LocalCluster> LocalCluster::Create(const std::string& directory, const Lo
   }
   for (const std::string& path : new_paths) {
     if (access(path.c_str(), F_OK) != 0) continue;
-    return MakeError(ErrorCode::kAlreadyExists, "cannot create a cluster in {}: {} already exists", root, path);
+    return MakeError(ErrorCode::kAlreadyExists, "cannot create a cluster in {}: {} already exists", root,
+                     path);
   }
   const std::string text = FormatClusterConfig(*config, root);
   FAIRFS_RETURN_IF_ERROR(ParseClusterConfig(text, cluster.GetConfigPath()));
-  for (const std::string& path : std::span(new_paths).subspan(1)) FAIRFS_RETURN_IF_ERROR(CreateDirectories(path));
+  for (const std::string& path : std::span(new_paths).subspan(1))
+    FAIRFS_RETURN_IF_ERROR(CreateDirectories(path));
   FAIRFS_RETURN_IF_ERROR(ReplaceFile(cluster.GetConfigPath(), text));
   return Open(root);
 }
@@ -142,7 +148,8 @@ Result<void> LocalCluster::StopAll(const std::string& directory) {
     std::error_code error;
     for (const fs::directory_entry& entry : fs::directory_iterator(directory + "/run", error)) {
       if (!entry.path().filename().string().starts_with(GetKindName(kind))) continue;
-      if (std::optional<Process> process = Process::Find(entry.path())) processes.push_back(std::move(*process));
+      if (std::optional<Process> process = Process::Find(entry.path()))
+        processes.push_back(std::move(*process));
     }
     // On SIGTERM, etcd would spend seconds on handing leadership to members that are stopping too.
     if (kind != DaemonKind::kEtcd) {
@@ -188,7 +195,8 @@ std::vector<DaemonId> LocalCluster::ListDaemons(DaemonKind kind) const {
 
 std::vector<DaemonId> LocalCluster::ListDaemons() const {
   std::vector<DaemonId> daemons;
-  for (const DaemonKind kind : kKindsInStopOrder) std::ranges::copy(ListDaemons(kind), std::back_inserter(daemons));
+  for (const DaemonKind kind : kKindsInStopOrder)
+    std::ranges::copy(ListDaemons(kind), std::back_inserter(daemons));
   return daemons;
 }
 
@@ -197,22 +205,24 @@ std::optional<Process> LocalCluster::FindProcess(DaemonId daemon) const {
 }
 
 size_t LocalCluster::CountRunning(DaemonKind kind) const {
-  return std::ranges::count_if(ListDaemons(kind), [&](DaemonId daemon) { return FindProcess(daemon).has_value(); });
+  return std::ranges::count_if(ListDaemons(kind),
+                               [&](DaemonId daemon) { return FindProcess(daemon).has_value(); });
 }
 
 Result<std::vector<DaemonId>> LocalCluster::Launch(std::span<const DaemonId> daemons) const {
   FAIRFS_RETURN_IF_ERROR(CreateDirectories(directory_ + "/logs"));
   FAIRFS_RETURN_IF_ERROR(CreateDirectories(directory_ + "/run"));
   std::error_code error;
-  const std::string program = fs::read_symlink("/proc/self/exe", error);
+  const std::string program = fs::canonical(program_, error);
   // No member can have a better log than another if the cluster is new or was copied as a whole.
   const bool is_bootstrap =
       std::ranges::none_of(config_.etcd_members, IsEtcdDirectoryTrusted, &EtcdMemberConfig::directory);
   std::vector<DaemonId> launched;
   for (auto daemon = daemons.rbegin(); daemon != daemons.rend(); ++daemon) {  // etcd is slowest, so first.
     if (FindProcess(*daemon)) continue;
-    std::vector<std::string> arguments = {program,         "daemon",  std::string(GetKindName(daemon->kind)), "--config",
-                                          GetConfigPath(), "--index", std::to_string(daemon->index)};
+    std::vector<std::string> arguments = {
+        program,         "daemon",  std::string(GetKindName(daemon->kind)), "--config",
+        GetConfigPath(), "--index", std::to_string(daemon->index)};
     if (daemon->kind == DaemonKind::kEtcd && is_bootstrap) arguments.emplace_back("--bootstrap");
     const Result<Process> process = Process::StartDaemon(arguments, GetLogPath(*daemon), GetPidPath(*daemon));
     if (!process) {
@@ -253,8 +263,8 @@ Result<void> LocalCluster::WaitUntilReady(std::span<const DaemonId> daemons) con
     }
     if (ready) return {};
     if (Clock::now() - start_time < kStartTimeout) continue;
-    return MakeError(ErrorCode::kDeadlineExceeded, "the cluster in {} is not ready after {} s: {}", directory_,
-                     kStartTimeout / 1s, ready.error().message);
+    return MakeError(ErrorCode::kDeadlineExceeded, "the cluster in {} is not ready after {} s: {}",
+                     directory_, kStartTimeout / 1s, ready.error().message);
   }
 }
 

@@ -48,6 +48,9 @@ class LocalCluster {
   // Serializes commands on one cluster, until the returned descriptor closes.
   static Result<FileDescriptor> LockDirectory(const std::string& directory);
 
+  // Sets the fairfs program that runs the daemons. The default is the calling program.
+  void SetProgram(std::string path) { program_ = std::move(path); }
+
   const ClusterConfig& config() const { return config_; }
   std::string GetConfigPath() const;
   std::vector<DaemonId> ListDaemons() const;
@@ -79,6 +82,7 @@ class LocalCluster {
 
   std::string directory_;
   ClusterConfig config_;
+  std::string program_ = "/proc/self/exe";
 };
 
 }  // namespace fairfs

@@ -8,8 +8,8 @@ namespace fairfs {
 namespace {
 
 constexpr Duration kPollInterval = 40ms;
-constexpr Duration kElectionTimeout = kLeaseDuration * 5 / 4;  // Allows for different clock rates.
-constexpr Duration kStepDownDelay = 2s;                        // After the expiry of the lease.
+constexpr Duration kElectionTimeout = kLeaderLeaseDuration * 5 / 4;  // Allows for different clock rates.
+constexpr Duration kStepDownDelay = 2s;                              // After the expiry of the lease.
 constexpr Duration kFlushInterval = 5s;
 constexpr uint64_t kIdleFlushEntryCount = 256;
 constexpr size_t kMaxUnappliedBytes = 64 * kMiB;
@@ -123,7 +123,7 @@ void LogReplica::RunForElection() {
                 Apply({}, next.index, [this, send_time] {
                   spdlog::info("metadata server {} is the leader from log entry {}", address_, head_.index);
                   is_leader_ = true;
-                  lease_expiry_time_ = send_time + kLeaseDuration;
+                  lease_expiry_time_ = send_time + kLeaderLeaseDuration;
                   observer_.HandleElection();
                 });
               });
@@ -159,7 +159,7 @@ void LogReplica::SendPart(PendingAppend append) {
         }
         if (!is_appended || !*is_appended) return StepDown();
         ++head_.index;
-        lease_expiry_time_ = lease_start_time + kLeaseDuration;
+        lease_expiry_time_ = lease_start_time + kLeaderLeaseDuration;
         append.offset = end;
         append.first_send_time.reset();
         if (!is_final) return SendPart(std::move(append));

@@ -1,8 +1,8 @@
 // Keeps a store equal to a prefix of the log, and elects the server that may append.
 //
-// The leader appends at least every kLeaseRenewalInterval, and holds a lease for kLeaseDuration from the
-// moment when it sent its last successful append. A follower that has seen the same head for longer than that
-// becomes leader by appending to exactly that head, which proves that the lease was not renewed.
+// The leader appends at least every kLeaderLeaseRenewalInterval, and holds a lease for kLeaderLeaseDuration
+// from the moment when it sent its last successful append. A follower that has seen the same head for longer
+// than that becomes leader by appending to exactly that head, which proves that the lease was not renewed.
 #pragma once
 
 #include "common/executor.h"
@@ -11,8 +11,8 @@
 
 namespace fairfs {
 
-inline constexpr Duration kLeaseRenewalInterval = 150ms;
-inline constexpr Duration kLeaseDuration = 1s;
+inline constexpr Duration kLeaderLeaseRenewalInterval = 150ms;
+inline constexpr Duration kLeaderLeaseDuration = 1s;
 
 // The first byte of a log entry; the rest is a part of a change set.
 enum class LogEntryKind : char {

@@ -31,7 +31,7 @@ SpeculativeState::SpeculativeState(Executor& executor, LogReplica& replica, KeyV
       observer_(std::move(observer)),
       cache_(cache_bytes) {
   batches_.emplace_back().number = 1;
-  lifetime_.SchedulePeriodically(executor_, kLeaseRenewalInterval, [this] { ScheduleAppend(); });
+  lifetime_.SchedulePeriodically(executor_, kLeaderLeaseRenewalInterval, [this] { ScheduleAppend(); });
 }
 
 const CachedValue* SpeculativeState::Remember(std::string_view key, std::optional<std::string_view> value,
