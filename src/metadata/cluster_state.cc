@@ -7,6 +7,7 @@ namespace fairfs {
 namespace {
 
 constexpr Duration kControllerInterval = 50ms;
+constexpr size_t kMinBurstFileCount = 8;
 constexpr size_t kMaxPolicyServerCount = 1024;
 
 bool IsHealthy(const ClusterMap& map, const GroupInfo& group) {
@@ -72,6 +73,8 @@ void ClusterState::RunController() {
   // Without a lease the shards are sent elsewhere, so their silence means nothing.
   if (!state_.IsConfirmed(0)) return;
   SubmitChanges(controller_.PlanChanges(map_, state_.executor().GetTime()));
+  recent_file_count_ = 0;
+  burst_placement_.reset();
   disk_statuses_.resize(map_.disks.size());
   for (const DiskInfo& disk : map_.disks) {
     if (const DiskReport* report = controller_.FindReport(disk)) {
@@ -95,6 +98,7 @@ void ClusterState::SubmitChanges(ClusterMapUpdate changes) {
 }
 
 void ClusterState::IndexMap() {
+  burst_placement_.reset();
   healthy_groups_.clear();
   for (const GroupInfo& group : map_.groups) {
     if (!IsHealthy(map_, group)) continue;
@@ -146,15 +150,35 @@ uint64_t ClusterState::GetSegmentSize(const LayoutPolicy& policy) const {
 }
 
 Result<SegmentLayout> ClusterState::AllocateLayout(const Inode& inode, uint32_t index, uint64_t write_size) {
+  Result<std::vector<StripeTarget>> targets =
+      index == 0 && inode.policy.servers.empty() ? ChooseFirstTarget(inode.GetId())
+                                                 : ChooseTargets(inode.policy, index, inode.attributes.inode);
+  if (!targets) return ForwardError(targets);
+  return SegmentLayout{.index = index,
+                       .stripe_unit = ChooseStripeUnit(inode.policy, index, write_size),
+                       .seed = state_.executor().GenerateRandom(),
+                       .targets = std::move(*targets)};
+}
+
+Result<std::vector<StripeTarget>> ClusterState::ChooseFirstTarget(FileId file) {
+  if (++recent_file_count_ <= kMinBurstFileCount) return ChooseTargets(LayoutPolicy(), 0, file.value);
+  if (!burst_placement_) {
+    Result<std::vector<StripeTarget>> targets = ChooseTargets(LayoutPolicy(), 1, file.value);
+    if (!targets) return targets;
+    burst_placement_.emplace(SegmentLayout{.stripe_unit = kMinStripeUnit, .targets = std::move(*targets)});
+  }
+  return std::vector<StripeTarget>{{burst_placement_->GetGroup(file.value * kMinStripeUnit)}};
+}
+
+Result<std::vector<StripeTarget>> ClusterState::ChooseTargets(const LayoutPolicy& policy, uint32_t index,
+                                                              uint64_t seed) {
   const Result<std::vector<WeightedPair>> pairs = PlaceSegment(map_, disk_statuses_,
-                                                               {.policy = inode.policy,
+                                                               {.policy = policy,
                                                                 .segment_index = index,
-                                                                .file_seed = inode.attributes.inode,
+                                                                .file_seed = seed,
                                                                 .is_load_aware = is_placement_load_aware_});
   if (!pairs) return ForwardError(pairs);
-  SegmentLayout layout{.index = index,
-                       .stripe_unit = ChooseStripeUnit(inode.policy, index, write_size),
-                       .seed = state_.executor().GenerateRandom()};
+  std::vector<StripeTarget> targets;
   ClusterMapUpdate changes;
   for (const WeightedPair& pair : *pairs) {
     const auto existing = healthy_groups_.find(std::minmax(pair.primary, pair.secondary));
@@ -164,10 +188,10 @@ Result<SegmentLayout> ClusterState::AllocateLayout(const Inode& inode, uint32_t 
     } else {
       group = existing->second;
     }
-    layout.targets.push_back({group, pair.weight});
+    targets.push_back({group, pair.weight});
   }
   SubmitChanges(std::move(changes));
-  return layout;
+  return targets;
 }
 
 FileSystemUsage ClusterState::GetUsage() const {

@@ -37,6 +37,8 @@ class ClusterState {
   void RunController();
   void SubmitChanges(ClusterMapUpdate changes);
   void IndexMap();
+  Result<std::vector<StripeTarget>> ChooseTargets(const LayoutPolicy& policy, uint32_t index, uint64_t seed);
+  Result<std::vector<StripeTarget>> ChooseFirstTarget(FileId file);
 
   SpeculativeState& state_;
   const bool is_placement_load_aware_;
@@ -49,6 +51,10 @@ class ClusterState {
   // Derived from `map_`.
   std::map<std::pair<DiskId, DiskId>, GroupId> healthy_groups_;  // By their members, the lower id first.
   uint64_t default_segment_size_ = 0;
+  // Placement takes time in proportion to the disks, so a burst of new files shares one wide placement until
+  // the controller runs again.
+  size_t recent_file_count_ = 0;
+  std::optional<StripeMap> burst_placement_;
   Lifetime lifetime_;
 };
 

@@ -67,22 +67,28 @@ SnapshotSource::SnapshotSource(Executor& executor, KeyValueStore& store)
 }
 
 void SnapshotSource::HandleRead(const ReadSnapshotRequest& request, Callback<SnapshotPage> done) {
-  uint64_t id = request.snapshot_id;
-  if (id == 0) {
+  if (request.snapshot_id != 0) return ReadPage(request.snapshot_id, request.first_key, std::move(done));
+  // The empty write waits for earlier ones, so the leader's snapshot has every acknowledged change.
+  store_.Write({}, [this, done = std::move(done)](Result<void> written) mutable {
+    if (!written) return done(ForwardError(written));
     if (snapshots_.size() >= kMaxSnapshotCount) {
       // An abandoned transfer must not block new ones until it times out.
       snapshots_.erase(std::ranges::min_element(
           snapshots_, {}, [](const auto& entry) { return entry.second.last_read_time; }));
     }
-    id = executor_.GenerateRandom() | 1;
+    const uint64_t id = executor_.GenerateRandom() | 1;
     snapshots_[id].snapshot = store_.CreateSnapshot();
-  }
+    ReadPage(id, "", std::move(done));
+  });
+}
+
+void SnapshotSource::ReadPage(uint64_t id, const std::string& first_key, Callback<SnapshotPage> done) {
   const auto entry = snapshots_.find(id);
   if (entry == snapshots_.end())
     return done(MakeError(ErrorCode::kUnavailable, "snapshot {} has expired", id));
   entry->second.last_read_time = executor_.GetTime();
   entry->second.snapshot->ReadPage(
-      request.first_key, kPageSize,
+      first_key, kPageSize,
       [this, id, done = std::move(done)](Result<std::vector<KeyValue>> entries) mutable {
         if (!entries || entries->empty()) snapshots_.erase(id);
         if (!entries) return done(ForwardError(entries));

@@ -16,6 +16,8 @@ class SnapshotSource {
   void HandleRead(const ReadSnapshotRequest& request, Callback<SnapshotPage> done);
 
  private:
+  void ReadPage(uint64_t id, const std::string& first_key, Callback<SnapshotPage> done);
+
   struct OpenSnapshot {
     std::shared_ptr<StoreSnapshot> snapshot;
     TimePoint last_read_time;

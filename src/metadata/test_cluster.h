@@ -1,15 +1,11 @@
-// Metadata servers, a recording stand-in for the storage servers, and clients, in virtual time. For tests.
+// Metadata servers and their peers in virtual time, for tests.
 #pragma once
-
-#include <set>
 
 #include "common/test_support.h"
 #include "metadata/memory_log.h"
 #include "metadata/memory_store.h"
 #include "metadata/metadata_service.h"
-#include "protocol/leader_client.h"
-#include "protocol/metadata_messages.h"
-#include "protocol/storage_messages.h"
+#include "metadata/test_peers.h"
 #include "rpc/memory_transport.h"
 
 namespace fairfs {
@@ -77,7 +73,7 @@ class TestCluster {
     for (size_t index = 0; index < server_count; ++index)
       addresses.push_back(fmt::format("metadata{}:1", index));
     for (size_t index = 0; index < server_count; ++index) Start(index);
-    StartStorage();
+    storage.emplace(executor, *storage_transport, "storage:1", addresses, kDiskCount, 1);
     executor.RunFor(1s);
   }
 
@@ -113,88 +109,19 @@ class TestCluster {
   std::vector<MemoryStoreImage> images;
   std::vector<std::unique_ptr<Server>> servers;
 
-  bool is_storage_refusing = false;
-  std::vector<TruncateObjectRequest> truncations;
-  std::set<std::pair<FileId, DiskId>> deletions;
-  ClusterMap storage_map;
-  JobTable storage_job_table;
-
- private:
-  void StartStorage() {
-    storage_transport_ = network.CreateTransport(executor, "storage");
-    storage_leader_.emplace(*storage_transport_, addresses);
-    storage_dispatcher_.Register<TruncateObjectRequest>(
-        [this](const Peer&, const TruncateObjectRequest& request, Callback<EmptyReply> done) {
-          if (is_storage_refusing) return done(MakeError(ErrorCode::kUnavailable, "refused"));
-          truncations.push_back(request);
-          done(EmptyReply());
-        });
-    storage_dispatcher_.Register<DeleteFilesRequest>(
-        [this](const Peer&, const DeleteFilesRequest& request, Callback<EmptyReply> done) {
-          if (is_storage_refusing) return done(MakeError(ErrorCode::kUnavailable, "refused"));
-          for (const FileId file : request.files) deletions.emplace(file, request.disk);
-          done(EmptyReply());
-        });
-    FAIRFS_CHECK(storage_dispatcher_.Listen(*storage_transport_, "storage:1").has_value());
-    executor.SchedulePeriodically(kHeartbeatInterval, [this] {
-      for (uint32_t index = 0; index < kDiskCount; ++index) SendHeartbeat(index);
-    });
-  }
-
-  void SendHeartbeat(uint32_t index) {
-    const HeartbeatRequest heartbeat{
-        .server = ServerId{index},
-        .failure_domain = fmt::format("rack{}", index),
-        .address = "storage:1",
-        .map_version = storage_map.version,
-        .job_table_version = storage_job_table.version,
-        .disks = {{.uuid = index + 1U, .incarnation = 1, .capacity_bytes = kTiB, .free_bytes = kTiB}}};
-    storage_leader_->Send(heartbeat, kHeartbeatInterval, [this](Result<HeartbeatReply> reply) {
-      if (!reply) return;
-      storage_map.ApplyUpdate(reply->map_update);
-      storage_job_table = reply->job_table.value_or(storage_job_table);
-    });
-  }
-
-  std::unique_ptr<Transport> storage_transport_;
-  std::optional<LeaderClient> storage_leader_;
-  Dispatcher storage_dispatcher_;
+  std::unique_ptr<Transport> storage_transport = network.CreateTransport(executor, "storage");
+  std::optional<FakeStorage> storage;
 };
 
-class TestClient {
+class TestClient : public RetryingClient {
  public:
   explicit TestClient(TestCluster& cluster, uint32_t uid = 0, bool has_cluster_key = true)
-      : context{.credentials = {.uid = uid, .gid = uid},
-                .id = {.client = {cluster.executor.GenerateRandom()}}},
-        executor_(cluster.executor),
-        transport_(
-            cluster.network.CreateTransport(executor_, "client", {.is_server = has_cluster_key, .uid = uid})),
-        leader_(*transport_, cluster.addresses) {}
-
-  // Gives `request` a context with the next sequence.
-  template <typename Request>
-  Request Prepare(Request request) {
-    request.context = context;
-    request.context.id.sequence = ++context.id.sequence;
-    pending_sequences_.insert(context.id.sequence);
-    request.context.id.completed_below = *pending_sequences_.begin();
-    return request;
-  }
-
-  // Repeats a prepared request until it has a definite outcome.
-  template <typename Request>
-  void Send(const Request& request, Callback<typename Request::Reply> done) {
-    leader_.Send(request, 500ms,
-                 [this, request, done = std::move(done)](Result<typename Request::Reply> reply) mutable {
-                   if (reply || reply.error().code == ErrorCode::kWouldBlock ||
-                       ClassifyError(reply.error().code) == ErrorClass::kPermanent) {
-                     pending_sequences_.erase(request.context.id.sequence);
-                     return done(std::move(reply));
-                   }
-                   executor_.ScheduleAfter(20ms, [this, request, done = std::move(done)]() mutable {
-                     Send(request, std::move(done));
-                   });
-                 });
+      : RetryingClient(cluster.executor,
+                       cluster.network.CreateTransport(cluster.executor, "client",
+                                                       {.is_server = has_cluster_key, .uid = uid}),
+                       cluster.addresses),
+        executor_(cluster.executor) {
+    context.credentials = {.uid = uid, .gid = uid};
   }
 
   template <typename Request>
@@ -212,7 +139,7 @@ class TestClient {
   template <typename Request>
   Result<typename Request::Reply> CallServer(const Address& address, const Request& request) {
     return WaitForResult<typename Request::Reply>(
-        executor_, [&](auto done) { SendRequest(*transport_, address, request, 10s, std::move(done)); });
+        executor_, [&](auto done) { SendRequest(transport(), address, request, 10s, std::move(done)); });
   }
 
   Result<FileAttributes> Stat(const std::string& path) { return Call(StatRequest{.path = {.path = path}}); }
@@ -237,13 +164,8 @@ class TestClient {
                                    .allocate = true});
   }
 
-  RequestContext context;
-
  private:
   ManualExecutor& executor_;
-  std::unique_ptr<Transport> transport_;
-  LeaderClient leader_;
-  std::set<uint64_t> pending_sequences_;
 };
 
 }  // namespace fairfs

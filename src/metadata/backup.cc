@@ -1,0 +1,212 @@
+// A backup file is kMagic and a sequence of frames. Each frame is a FrameHeader and a change set. An empty
+// frame ends the file.
+#include "metadata/backup.h"
+
+#include <fcntl.h>
+
+#include <cstdio>
+#include <filesystem>
+
+#include "common/checksum.h"
+#include "metadata/etcd_log.h"
+#include "metadata/metadata_server.h"
+#include "metadata/rocksdb_store.h"
+#include "metadata/schema.h"
+#include "metadata/snapshot_transfer.h"
+#include "protocol/leader_client.h"
+
+namespace fairfs {
+namespace {
+
+static_assert(kMetadataFormatVersion == 1);
+constexpr std::string_view kMagic = "fairfs metadata backup 1\n";
+constexpr size_t kMaxFrameSize = 2 * kMaxMessageBodySize;
+constexpr int kAttemptCount = 50;
+constexpr Duration kRetryDelay = 200ms;
+
+// The disks may hold file ids, generations and epochs that were issued after the backup was made.
+constexpr uint64_t kFileIdGap = uint64_t{1} << 40;
+constexpr uint64_t kGenerationGap = uint64_t{1} << 32;
+constexpr uint32_t kEpochGap = 1U << 20;
+
+struct FrameHeader {
+  uint32_t size = 0;
+  uint32_t checksum = 0;
+};
+
+using File = std::unique_ptr<FILE, decltype(&fclose)>;
+
+// Calls `start` with a callback, and runs `loop` until that is invoked.
+template <typename T, typename Start>
+Result<T> RunToCompletion(EventLoop& loop, Start start) {
+  Result<T> result = MakeError(ErrorCode::kCancelled, "the event loop stopped");
+  start(Callback<T>([&](Result<T> value) {
+    result = std::move(value);
+    loop.Stop();
+  }));
+  loop.Run();
+  return result;
+}
+
+template <typename T, typename Start>
+Result<T> RunWithRetries(EventLoop& loop, Start start) {
+  Result<T> result = RunToCompletion<T>(loop, start);
+  for (int attempt = 1;
+       attempt < kAttemptCount && !result && ClassifyError(result.error().code) != ErrorClass::kPermanent;
+       ++attempt) {
+    result = RunToCompletion<T>(loop, [&](Callback<T> done) {
+      loop.ScheduleAfter(kRetryDelay, [&, done = std::move(done)]() mutable { start(std::move(done)); });
+    });
+  }
+  return result;
+}
+
+Result<void> WriteBytes(FILE* file, std::string_view bytes, const std::string& path) {
+  if (fwrite(bytes.data(), 1, bytes.size(), file) == bytes.size()) return {};
+  return MakeSystemError(errno, "cannot write " + path);
+}
+
+Result<void> WriteFrame(FILE* file, std::string_view changes, const std::string& path) {
+  const FrameHeader header{static_cast<uint32_t>(changes.size()), ComputeChecksum(changes)};
+  FAIRFS_RETURN_IF_ERROR(WriteBytes(file, Encode(header), path));
+  return WriteBytes(file, changes, path);
+}
+
+Result<std::string> ReadFrame(FILE* file, const std::string& path) {
+  const long offset = ftell(file);
+  FrameHeader header;
+  if (fread(&header, sizeof(header), 1, file) == 1 && header.size <= kMaxFrameSize) {
+    std::string changes(header.size, '\0');
+    if (fread(changes.data(), 1, header.size, file) == header.size &&
+        ComputeChecksum(changes) == header.checksum) {
+      return changes;
+    }
+  }
+  return MakeError(ErrorCode::kCorrupt, "backup {} is truncated or damaged after byte {}", path, offset);
+}
+
+Result<void> WriteBackup(const ClusterConfig& config, FILE* file, const std::string& path) {
+  const std::unique_ptr<EventLoop> loop = EventLoop::Create();
+  const std::unique_ptr<Transport> transport = loop->CreateTransport({});
+  LeaderClient leader(*transport, config.ListMetadataAddresses());
+  // Only the leader's store is known to be current. The snapshot waits for its writes.
+  const Result<ClusterStatus> status =
+      RunWithRetries<ClusterStatus>(*loop, [&](Callback<ClusterStatus> done) {
+        leader.Send(GetClusterStatusRequest{{.credentials = {.uid = geteuid(), .gid = getegid()}}}, 2s,
+                    std::move(done));
+      });
+  if (!status)
+    return MakeError(status.error().code, "cannot reach the metadata leader: {}", status.error().message);
+  const auto source = std::ranges::find(status->metadata_servers, true, &MetadataServerStatus::is_leader);
+  if (source == status->metadata_servers.end())
+    return MakeError(ErrorCode::kProtocolError, "the status names no leader");
+
+  FAIRFS_RETURN_IF_ERROR(WriteBytes(file, kMagic, path));
+  FAIRFS_RETURN_IF_ERROR(RunToCompletion<AppliedPosition>(*loop, [&](Callback<AppliedPosition> done) {
+    const auto consume = [&](const AppliedPosition&, const std::string& changes, Callback<void> next) {
+      next(changes.empty() ? Result<void>() : WriteFrame(file, changes, path));
+    };
+    DownloadSnapshot(*transport, source->address, consume, std::move(done));
+  }));
+  FAIRFS_RETURN_IF_ERROR(WriteFrame(file, "", path));
+  if (fflush(file) != 0 || fsync(fileno(file)) != 0) return MakeSystemError(errno, "cannot write " + path);
+  return {};
+}
+
+template <typename Record, typename Update>
+Result<std::string> UpdateRecord(std::string_view value, Update update) {
+  Result<Record> record = Decode<Record>(value);
+  if (!record) return ForwardError(record);
+  update(*record);
+  return Encode(*record);
+}
+
+Result<std::string> SkipIssuedNumbers(std::string_view key, std::string_view value) {
+  switch (static_cast<Table>(key.empty() ? '\0' : key[0])) {
+    case Table::kCounters:
+      return UpdateRecord<Counters>(value, [](Counters& counters) { counters.next_file_id += kFileIdGap; });
+    case Table::kInode:
+      return UpdateRecord<Inode>(value, [](Inode& inode) { inode.generation += kGenerationGap; });
+    case Table::kTruncation:
+      return UpdateRecord<TruncationRecord>(value, [](auto& record) { record.generation += kGenerationGap; });
+    case Table::kGroup:
+      return UpdateRecord<GroupInfo>(value, [](GroupInfo& group) { group.epoch.value += kEpochGap; });
+    default:
+      return std::string(value);
+  }
+}
+
+Result<void> LoadBackup(EventLoop& loop, KeyValueStore& store, const std::string& path) {
+  const File file(fopen(path.c_str(), "rbe"), fclose);
+  if (!file) return MakeSystemError(errno, "cannot open " + path);
+  std::string magic(kMagic.size(), '\0');
+  if (fread(magic.data(), magic.size(), 1, file.get()) != 1 || magic != kMagic) {
+    return MakeError(ErrorCode::kInvalidArgument, "{} is not a metadata backup of format version {}", path,
+                     kMetadataFormatVersion);
+  }
+  FAIRFS_RETURN_IF_ERROR(RunToCompletion<void>(loop, [&](auto done) { store.Clear(std::move(done)); }));
+  while (true) {
+    const Result<std::string> frame = ReadFrame(file.get(), path);
+    if (!frame) return ForwardError(frame);
+    if (frame->empty()) return {};
+    const Result<std::vector<Change>> parsed = ParseChanges(*frame);
+    if (!parsed) return ForwardError(parsed);
+    std::string changes;
+    for (const Change& change : *parsed) {
+      const Result<std::string> value = SkipIssuedNumbers(change.key, change.value.value_or(""));
+      if (!value) return ForwardError(value);
+      AppendChange(change.key, *value, changes);
+    }
+    FAIRFS_RETURN_IF_ERROR(
+        RunToCompletion<void>(loop, [&](auto done) { store.Write(std::move(changes), std::move(done)); }));
+  }
+}
+
+}  // namespace
+
+Result<uint64_t> BackUpMetadata(const ClusterConfig& config, const std::string& path) {
+  const int descriptor = open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600);
+  const File file(descriptor < 0 ? nullptr : fdopen(descriptor, "wb"), fclose);
+  if (!file) return MakeSystemError(errno, "cannot create " + path);
+  const Result<void> written = WriteBackup(config, file.get(), path);
+  if (written) return ftell(file.get());
+  unlink(path.c_str());
+  return ForwardError(written);
+}
+
+Result<void> RestoreMetadata(const ClusterConfig& config, uint32_t index, const std::string& path) {
+  FAIRFS_RETURN_IF_ERROR(ValidateMetadataServerIndex(config, index));
+  const std::string& directory = config.metadata_servers[index].directory;
+  const std::unique_ptr<EventLoop> loop = EventLoop::Create();
+  const std::unique_ptr<ConsensusLog> log = CreateEtcdLog(*loop, config.ListEtcdAddresses(), config.name);
+  const Result<LogPage> page =
+      RunWithRetries<LogPage>(*loop, [&](auto done) { log->Read(0, std::move(done)); });
+  if (!page) return ForwardError(page);
+  if (page->head.index != 0) {
+    return MakeError(ErrorCode::kNotEmpty, "etcd already holds {} log entries of cluster '{}'",
+                     page->head.index, config.name);
+  }
+  const auto opened = OpenRocksDbStore(*loop, directory);
+  if (!opened) return ForwardError(opened);
+  KeyValueStore& store = **opened;
+  const Result<std::optional<std::string>> old_position = store.Get(kAppliedPositionKey);
+  if (!old_position) return ForwardError(old_position);
+  if (*old_position) return MakeError(ErrorCode::kNotEmpty, "directory {} already holds metadata", directory);
+  FAIRFS_RETURN_IF_ERROR(LoadBackup(*loop, store, path));
+
+  const LogHead head{.log_id = loop->GenerateRandom() | 1, .index = 1, .term = loop->GenerateRandom()};
+  std::string changes;
+  AppendChange(kAppliedPositionKey, Encode(AppliedPosition{.log_id = head.log_id, .index = 1}), changes);
+  FAIRFS_RETURN_IF_ERROR(
+      RunToCompletion<void>(*loop, [&](auto done) { store.Write(changes, std::move(done)); }));
+  FAIRFS_RETURN_IF_ERROR(RunToCompletion<void>(*loop, [&](auto done) { store.Flush(std::move(done)); }));
+  // Entry 1 stands for the backup. It is invalid, so no server can replay it in place of copying the state.
+  const Result<bool> is_appended =
+      RunWithRetries<bool>(*loop, [&](auto done) { log->Append(LogHead(), head, "", std::move(done)); });
+  if (!is_appended) return ForwardError(is_appended);
+  if (!*is_appended)
+    return MakeError(ErrorCode::kNotEmpty, "a metadata server started a log during the restore");
+  return RunWithRetries<void>(*loop, [&](auto done) { log->Trim(1, std::move(done)); });
+}
+
+}  // namespace fairfs

@@ -1,0 +1,137 @@
+// Tests with real etcd, RocksDB and TCP.
+#include <thread>
+
+#include "common/test_support.h"
+#include "metadata/backup.h"
+#include "metadata/etcd_log.h"
+#include "metadata/test_processes.h"
+
+namespace fairfs {
+namespace {
+
+namespace fs = std::filesystem;
+
+class MetadataServerTest : public testing::Test {
+ protected:
+  template <typename Request>
+  Result<typename Request::Reply> Call(Request request) {
+    return CallAndWait(*loop, client, std::move(request));
+  }
+
+  void MakeDirectories(int count) {
+    for (int index = 0; index < count; ++index) {
+      ASSERT_OK(Call(MakeNodeRequest{.path = {.path = fmt::format("d{}", directory_count++)}}));
+    }
+  }
+
+  void ExpectAllDirectories() { EXPECT_EQ(Call(ListRequest()).value().entries.size(), directory_count); }
+
+  uint64_t GetLeaderPosition() {
+    const uint32_t leader = FindLeaderIndex(*loop, client);
+    std::this_thread::sleep_for(600ms);  // The leader refreshes the statuses twice a second.
+    return Call(GetClusterStatusRequest())->metadata_servers[leader].applied_index;
+  }
+
+  void WaitUntil(const std::function<bool()>& condition) {
+    const TimePoint deadline = loop->GetTime() + 2min;
+    while (!condition()) {
+      ASSERT_LT(loop->GetTime(), deadline);
+      std::this_thread::sleep_for(200ms);
+    }
+  }
+
+  void WaitUntilAllServersReach(uint64_t index) {
+    WaitUntil([&] {
+      return std::ranges::all_of(
+          Call(GetClusterStatusRequest()).value().metadata_servers,
+          [&](const auto& server) { return server.is_up && server.applied_index >= index; });
+    });
+  }
+
+  bool IsTrimmedTo(uint64_t index) {
+    return cluster.RunInChild([&] {
+      const std::unique_ptr<EventLoop> child_loop = EventLoop::Create();
+      const auto log =
+          CreateEtcdLog(*child_loop, cluster.config().ListEtcdAddresses(), cluster.config().name);
+      bool is_trimmed = false;
+      log->Read(1, [&](Result<LogPage> page) {
+        is_trimmed = page && page->trimmed_index >= index;
+        child_loop->Stop();
+      });
+      child_loop->Run();
+      return is_trimmed ? Result<void>()
+                        : MakeError(ErrorCode::kUnavailable, "entry {} is not trimmed", index);
+    });
+  }
+
+  ProcessCluster cluster{testing::TempDir()};
+  std::unique_ptr<EventLoop> loop = EventLoop::Create();
+  RetryingClient client{*loop, loop->CreateTransport({}), cluster.config().ListMetadataAddresses()};
+  size_t directory_count = 0;
+};
+
+TEST_F(MetadataServerTest, SurvivesKillsAndOldOrEmptyDirectories) {
+  MakeDirectories(20);
+  const uint32_t old_server = FindLeaderIndex(*loop, client);
+  const std::string& old_directory = cluster.config().metadata_servers[old_server].directory;
+  WaitUntil([&] { return IsTrimmedTo(10); });
+  cluster.Kill("metadata", old_server);
+  cluster.Kill("etcd", 0);
+  fs::copy(old_directory, old_directory + ".old");
+  MakeDirectories(20);
+  cluster.StartEtcd(0);
+  cluster.StartServer(old_server);
+  const uint64_t position = GetLeaderPosition();
+  MakeDirectories(1);
+  WaitUntil([&] { return IsTrimmedTo(position); });
+  MakeDirectories(20);
+
+  const uint32_t empty_server = (old_server + 1) % 3;
+  const uint32_t intact_server = (old_server + 2) % 3;
+  cluster.KillAll();
+  fs::remove_all(old_directory);
+  fs::rename(old_directory + ".old", old_directory);
+  fs::remove_all(cluster.config().metadata_servers[empty_server].directory);
+  for (uint32_t index = 0; index < 3; ++index) {
+    cluster.StartEtcd(index);
+    cluster.StartServer(index);
+  }
+  ExpectAllDirectories();
+  WaitUntilAllServersReach(GetLeaderPosition());
+  cluster.Kill("metadata", intact_server);
+  ExpectAllDirectories();
+  cluster.Kill("metadata", FindLeaderIndex(*loop, client));
+  ExpectAllDirectories();
+}
+
+TEST_F(MetadataServerTest, RestoresABackupIntoAnEmptyCluster) {
+  MakeDirectories(20);
+  const std::string path = cluster.directory() + "/backup";
+  ASSERT_OK(BackUpMetadata(cluster.config(), path));
+  EXPECT_ERROR(BackUpMetadata(cluster.config(), path), ErrorCode::kAlreadyExists);
+  const uint64_t lost_inode = Call(MakeNodeRequest{.path = {.path = "lost"}})->inode;
+  const auto restore = [&](const std::string& source) {
+    return cluster.RunInChild([&] { return RestoreMetadata(cluster.config(), 1, source); });
+  };
+  EXPECT_FALSE(restore(path)) << "the log is not empty";
+
+  cluster.KillAll();
+  for (uint32_t index = 0; index < 3; ++index) {
+    fs::remove_all(cluster.config().etcd_members[index].directory);
+    fs::remove_all(cluster.config().metadata_servers[index].directory);
+    cluster.StartEtcd(index);
+  }
+  fs::copy(path, path + ".truncated");
+  fs::resize_file(path + ".truncated", fs::file_size(path) - 8);
+  EXPECT_FALSE(restore(path + ".truncated"));
+  ASSERT_TRUE(restore(path));
+  for (uint32_t index = 0; index < 3; ++index) cluster.StartServer(index);
+  ExpectAllDirectories();
+  WaitUntilAllServersReach(2);
+  cluster.Kill("metadata", 1);
+  ExpectAllDirectories();
+  EXPECT_GT(Call(MakeNodeRequest{.path = {.path = "lost"}})->inode, lost_inode);
+}
+
+}  // namespace
+}  // namespace fairfs

@@ -1,0 +1,123 @@
+// The peers of a metadata server in its tests and its benchmark.
+#pragma once
+
+#include <set>
+
+#include "common/executor.h"
+#include "protocol/leader_client.h"
+#include "protocol/metadata_messages.h"
+#include "protocol/storage_messages.h"
+
+namespace fairfs {
+
+// Sends the heartbeats of empty disks, and records truncations and deletions.
+class FakeStorage {
+ public:
+  FakeStorage(Executor& executor, Transport& transport, const Address& address,
+              const std::vector<Address>& metadata_addresses, uint32_t server_count,
+              uint32_t disks_per_server)
+      : leader_(transport, metadata_addresses), disks_per_server_(disks_per_server) {
+    dispatcher_.Register<TruncateObjectRequest>(
+        [this](const Peer&, const TruncateObjectRequest& request, Callback<EmptyReply> done) {
+          if (is_refusing) return done(MakeError(ErrorCode::kUnavailable, "refused"));
+          truncations.push_back(request);
+          done(EmptyReply());
+        });
+    dispatcher_.Register<DeleteFilesRequest>(
+        [this](const Peer&, const DeleteFilesRequest& request, Callback<EmptyReply> done) {
+          if (is_refusing) return done(MakeError(ErrorCode::kUnavailable, "refused"));
+          for (const FileId file : request.files) deletions.emplace(file, request.disk);
+          done(EmptyReply());
+        });
+    address_ = dispatcher_.Listen(transport, address).value();
+    executor.SchedulePeriodically(kHeartbeatInterval, [this, &executor, server_count] {
+      for (uint32_t index = 0; index < server_count; ++index) SendHeartbeat(executor, index);
+    });
+  }
+
+  bool is_refusing = false;
+  std::vector<TruncateObjectRequest> truncations;
+  std::set<std::pair<FileId, DiskId>> deletions;
+  ClusterMap map;
+  JobTable job_table;
+  Duration max_heartbeat_time{};
+
+ private:
+  void SendHeartbeat(Executor& executor, uint32_t index) {
+    HeartbeatRequest heartbeat{.server = ServerId{index},
+                               .failure_domain = fmt::format("rack{}", index),
+                               .address = address_,
+                               .map_version = map.version,
+                               .job_table_version = job_table.version};
+    for (uint32_t slot = 0; slot < disks_per_server_; ++slot) {
+      heartbeat.disks.push_back({.uuid = 1 + index * disks_per_server_ + slot,
+                                 .slot = slot,
+                                 .incarnation = 1,
+                                 .capacity_bytes = kTiB,
+                                 .free_bytes = kTiB});
+    }
+    leader_.Send(heartbeat, 1s,
+                 [this, &executor, send_time = executor.GetTime()](Result<HeartbeatReply> reply) {
+                   max_heartbeat_time = std::max(max_heartbeat_time, executor.GetTime() - send_time);
+                   if (!reply) return;
+                   map.ApplyUpdate(reply->map_update);
+                   job_table = reply->job_table.value_or(job_table);
+                 });
+  }
+
+  LeaderClient leader_;
+  const uint32_t disks_per_server_;
+  Dispatcher dispatcher_;
+  Address address_;
+};
+
+// Sends single protocol requests, so a test can also repeat or reorder them.
+class RetryingClient {
+ public:
+  RetryingClient(Executor& executor, std::unique_ptr<Transport> transport,
+                 const std::vector<Address>& addresses, Duration attempt_timeout = 500ms)
+      : context{.id = {.client = {executor.GenerateRandom()}}},
+        executor_(executor),
+        transport_(std::move(transport)),
+        leader_(*transport_, addresses),
+        attempt_timeout_(attempt_timeout) {}
+
+  Transport& transport() { return *transport_; }
+
+  // Gives `request` a context with the next sequence.
+  template <typename Request>
+  Request Prepare(Request request) {
+    request.context = context;
+    request.context.id.sequence = ++context.id.sequence;
+    pending_sequences_.insert(context.id.sequence);
+    request.context.id.completed_below = *pending_sequences_.begin();
+    return request;
+  }
+
+  // Repeats a prepared request until it has a definite outcome.
+  template <typename Request>
+  void Send(const Request& request, Callback<typename Request::Reply> done) {
+    leader_.Send(request, attempt_timeout_,
+                 [this, request, done = std::move(done)](Result<typename Request::Reply> reply) mutable {
+                   if (reply || reply.error().code == ErrorCode::kWouldBlock ||
+                       ClassifyError(reply.error().code) == ErrorClass::kPermanent) {
+                     pending_sequences_.erase(request.context.id.sequence);
+                     return done(std::move(reply));
+                   }
+                   executor_.ScheduleAfter(20ms, [this, request, done = std::move(done)]() mutable {
+                     Send(request, std::move(done));
+                   });
+                 });
+  }
+
+  RequestContext context;
+
+ private:
+  Executor& executor_;
+  std::unique_ptr<Transport> transport_;
+  LeaderClient leader_;
+  const Duration attempt_timeout_;
+  std::set<uint64_t> pending_sequences_;
+};
+
+}  // namespace fairfs
