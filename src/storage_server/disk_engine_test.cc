@@ -166,14 +166,15 @@ TEST_F(DiskEngineTest, LowOffsetsDoNotStarveAHighOffset) {
 
 TEST_F(DiskEngineTest, SmallReadWaitsForOneSliceOfALargeBacklog) {
   WriteUnits(kObject, 0, 256);
-  for (uint64_t index = 0; index < 32; ++index) {
+  for (uint64_t index = 0; index < 64; ++index) {
     StartWrite(BuildTag(kWriterJob), kObject, (100 + index) * kMiB, BuildData(0, kMiB), [](auto) {});
   }
+  executor_->RunFor(200ms);
   for (uint64_t index = 0; index < 5; ++index) {
     executor_->RunFor(23ms);
     const TimePoint start_time = executor_->GetTime();
     ExpectData(kObject, index * kMiB, 4 * kKiB);
-    EXPECT_LT(executor_->GetTime() - start_time, DiskModel{}.seek_time + 3ms);
+    EXPECT_LT(executor_->GetTime() - start_time, DiskModel{}.seek_time + 3ms) << index;
   }
   EXPECT_GT(engine().GetDiskCounters().pending_request_count, 0);
 }

@@ -147,11 +147,12 @@ bool DiskWriter::HasOpenCommit() {
 bool DiskWriter::IsCommitDue() {
   if (!HasOpenCommit()) return false;
   const Duration commit_time =
-      std::max(options_.slice_time,
-               ConvertFromSeconds(options_.commit_flush_ratio * ConvertToSeconds(pipeline_.GetFlushTime())));
-  return is_commit_urgent_ ||
-         store_.GetUnflushedBytes() >= std::min(pipeline_.GetTransferBytes(commit_time), kMaxCommitBytes) ||
-         executor_.GetTime() - *commit_start_time_ >= std::min(2 * commit_time, kMaxCommitAge);
+      ConvertFromSeconds(options_.commit_flush_ratio * ConvertToSeconds(pipeline_.GetFlushTime()));
+  const uint64_t commit_bytes = std::clamp(pipeline_.GetTransferBytes(commit_time),
+                                           pipeline_.GetSliceLength(options_.slice_time), kMaxCommitBytes);
+  const Duration max_age = std::min(2 * std::max(commit_time, options_.slice_time), kMaxCommitAge);
+  return is_commit_urgent_ || store_.GetUnflushedBytes() >= commit_bytes ||
+         executor_.GetTime() - *commit_start_time_ >= max_age;
 }
 
 bool DiskWriter::IsBehind() {

@@ -26,7 +26,7 @@ struct DiskEngineOptions {
   // The transfer time of one device operation, which bounds the wait of a small read.
   Duration slice_time = 2ms;
   // A backlogged log is flushed after this many flush times of transfer (journal/slice-and-commit-size.md).
-  double commit_flush_ratio = 24;
+  double commit_flush_ratio = 20;
 };
 
 // Totals for one job on one disk. Only successful requests count.

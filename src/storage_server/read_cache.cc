@@ -33,7 +33,7 @@ void ReadCache::PinRange(DiskRange range, uint64_t max_chunk_length, bool is_pri
     address = chunk->end();
     chunks.push_back(std::move(chunk));
   }
-  MakeRoom(0);
+  Evict(0, 0);
 }
 
 void ReadCache::Unpin(const ChunkList& chunks) {
@@ -45,7 +45,7 @@ void ReadCache::Unpin(const ChunkList& chunks) {
       DropChunk(*chunk);
     }
   }
-  MakeRoom(0);
+  Evict(0, 0);
 }
 
 void ReadCache::Fill(const ChunkList& chunks, uint64_t address, const Buffer& data) {
@@ -71,11 +71,11 @@ void ReadCache::Invalidate(DiskRange range) {
   }
 }
 
-bool ReadCache::MakeRoom(uint64_t length) {
+bool ReadCache::Evict(uint64_t length, uint64_t protected_bytes) {
   while (used_bytes_ + length > capacity_bytes_) {
     const bool is_small_evicted = large_chunks_.empty() || small_bytes_ > capacity_bytes_ / 2;
     LruList& list = is_small_evicted ? small_chunks_ : large_chunks_;
-    if (list.empty()) return false;
+    if (is_small_evicted && small_bytes_ <= protected_bytes) return false;
     Chunk& chunk = list.front();
     UnlinkChunk(chunk);
     DropChunk(chunk);

@@ -52,12 +52,15 @@ class ReadCache {
   void Fill(const ChunkList& chunks, uint64_t address, const Buffer& data);
   // Later requests for the range read the disk again. Pinned chunks remain valid for their holders.
   void Invalidate(DiskRange range);
-  // Evicts unpinned chunks until `length` more bytes fit. Returns false if they do not.
-  bool MakeRoom(uint64_t length);
+  // Evicts unpinned chunks until `length` bytes of read-ahead fit. Returns false if they do not. Read-ahead
+  // leaves some of the capacity free for requests, and some to small chunks.
+  bool MakeRoom(uint64_t length) { return Evict(length + capacity_bytes_ / 32, capacity_bytes_ / 8); }
 
  private:
   using LruList = boost::intrusive::list<Chunk>;
 
+  // Returns true once `length` bytes are free. Keeps `protected_bytes` of small chunks.
+  bool Evict(uint64_t length, uint64_t protected_bytes);
   void LinkChunk(Chunk& chunk);
   void UnlinkChunk(Chunk& chunk);
   // Removes an unpinned, unlinked chunk and releases its memory.

@@ -3,8 +3,10 @@
 namespace fairfs {
 namespace {
 
-// The sweep jumps to a chunk that has been demanded for this long, but not more often than this.
-constexpr Duration kOverdueAge = 250ms;
+// The sweep restarts if a chunk behind it has been demanded for this long, but not more often than this.
+constexpr Duration kRestartAge = 50ms;
+// Likewise, it jumps to a chunk ahead of it. A stream at lower addresses could hold it back indefinitely.
+constexpr Duration kJumpAge = 300ms;
 // Beyond this age, chunks are served in arrival order.
 constexpr Duration kMaxSortedAge = 1s;
 
@@ -38,10 +40,15 @@ TimePoint ReadQueue::GetOldestDemandTime() {
 
 ChunkList ReadQueue::PopBatch(TimePoint now, uint64_t max_length, uint64_t max_gap, bool is_sorted) {
   if (const TimePoint oldest_time = GetOldestDemandTime(); oldest_time != TimePoint::max()) {
-    if (!is_sorted || now - oldest_time > kMaxSortedAge ||
-        now - std::max(oldest_time, last_jump_time_) > kOverdueAge) {
-      sweep_address_ = demands_.front().second->range.address;
-      last_jump_time_ = now;
+    const uint64_t oldest_address = demands_.front().second->range.address;
+    if (!is_sorted || now - oldest_time > kMaxSortedAge) {
+      sweep_address_ = oldest_address;
+    } else if (oldest_address < sweep_address_ && now - std::max(oldest_time, restart_time_) > kRestartAge) {
+      sweep_address_ = 0;
+      restart_time_ = now;
+    } else if (oldest_address > sweep_address_ && now - std::max(oldest_time, jump_time_) > kJumpAge) {
+      sweep_address_ = oldest_address;
+      jump_time_ = now;
     }
   }
   auto entry = SkipFinished(chunks_.lower_bound(sweep_address_));

@@ -39,7 +39,8 @@ class ReadQueue {
   std::deque<std::pair<TimePoint, std::shared_ptr<Chunk>>> demands_;
   uint64_t queued_bytes_ = 0;
   uint64_t sweep_address_ = 0;
-  TimePoint last_jump_time_;
+  TimePoint restart_time_;
+  TimePoint jump_time_;
 };
 
 }  // namespace fairfs
