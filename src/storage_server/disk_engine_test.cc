@@ -189,6 +189,24 @@ TEST_F(DiskEngineTest, LoneWriterIsNotDelayedByWaiting) {
   }
 }
 
+TEST_F(DiskEngineTest, WaitingJoinsTwoAlternatingGroupsOfWriters) {
+  const auto count_writes = [&](WaitingMode mode) {
+    Open({.waiting_mode = mode}, {.flush_time = 8ms});
+    const Buffer payload = BuildData(0, 4 * kKiB);
+    uint64_t write_count = 0;
+    std::function<void()> write_next = [&] {
+      StartWrite(BuildTag(kWriterJob), kObject, ++write_count * payload.size(), payload,
+                 [&](auto) { executor_->ScheduleAfter(200us, write_next); });
+    };
+    write_next();
+    executor_->RunFor(4ms);
+    write_next();
+    executor_->RunFor(3s);
+    return write_count;
+  };
+  EXPECT_GT(count_writes(WaitingMode::kAdaptive), count_writes(WaitingMode::kNone) * 3 / 2);
+}
+
 TEST_F(DiskEngineTest, BaselinePaysOneSeekForEachScatteredWrite) {
   Open({.is_in_place_baseline = true});
   const uint64_t seek_count = disk_->device().seek_count();

@@ -5,7 +5,6 @@ namespace {
 
 constexpr uint64_t kMaxCommitBytes = 64 * kMiB;
 constexpr Duration kMaxCommitAge = 250ms;
-constexpr Duration kFixedWaitTime = 900us;
 
 }  // namespace
 
@@ -16,12 +15,11 @@ DiskWriter::DiskWriter(Executor& executor, BlockDevice& device, Store& store, De
       store_(store),
       pipeline_(pipeline),
       options_(options),
-      on_completion_(std::move(on_completion)) {}
+      on_completion_(std::move(on_completion)),
+      commit_delay_(options.waiting_mode) {}
 
 void DiskWriter::Submit(JobState& job, std::unique_ptr<QueuedWrite> write) {
-  const Duration interval = std::min<Duration>(write->arrival_time - last_arrival_time_, 1s);
-  arrival_interval_ += (interval - arrival_interval_) / 16;
-  last_arrival_time_ = write->arrival_time;
+  commit_delay_.RecordArrival(write->arrival_time);
   ++queued_count_;
   blocked_jobs_.erase(job.id);
   job.writes.Push(std::move(write));
@@ -172,19 +170,7 @@ bool DiskWriter::MustCommitBeforeRead(bool is_short) {
 TimePoint DiskWriter::GetIdleCommitTime() {
   if (!HasOpenCommit()) return TimePoint::max();
   if (store_.GetUnwrittenBytes() != 0 || IsCommitDue()) return TimePoint::min();
-  switch (options_.waiting_mode) {
-    case WaitingMode::kNone:
-      break;
-    case WaitingMode::kFixed:
-      return last_arrival_time_ + kFixedWaitTime;
-    case WaitingMode::kAdaptive:
-      // Waiting delays each record of the commit by one interval, and saves the next record a flush.
-      if (arrival_interval_ * static_cast<int64_t>(commit_record_count_ + 1) < pipeline_.GetFlushTime()) {
-        return last_arrival_time_ + 2 * arrival_interval_;
-      }
-      break;
-  }
-  return TimePoint::min();
+  return commit_delay_.GetCommitTime(commit_record_count_, pipeline_.GetFlushTime());
 }
 
 void DiskWriter::ContinueCommit() {
@@ -195,7 +181,9 @@ void DiskWriter::ContinueCommit() {
   }
   const DevicePipeline::OperationId id = pipeline_.GetNextId();
   uncharged_time_ = pipeline_.BeginOperation(DevicePipeline::Kind::kFlush, {});
-  store_.Flush([this, id] {
+  commit_delay_.RecordFlushStart(commit_record_count_);
+  store_.Flush([this, id, record_count = commit_record_count_] {
+    commit_delay_.RecordFlushEnd(executor_.GetTime(), record_count);
     pipeline_.EndOperation(id);
     on_completion_();
   });

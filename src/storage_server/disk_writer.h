@@ -5,6 +5,7 @@
 
 #include <deque>
 
+#include "storage_server/commit_delay.h"
 #include "storage_server/device_pipeline.h"
 #include "storage_server/job_state.h"
 
@@ -58,6 +59,7 @@ class DiskWriter {
   DevicePipeline& pipeline_;
   const DiskEngineOptions& options_;
   Task on_completion_;
+  CommitDelay commit_delay_;
   uint64_t queued_count_ = 0;
   absl::btree_set<JobId> blocked_jobs_;
 
@@ -65,9 +67,6 @@ class DiskWriter {
   std::optional<TimePoint> commit_start_time_;
   uint64_t commit_record_count_ = 0;
   bool is_commit_urgent_ = false;
-
-  TimePoint last_arrival_time_;
-  Duration arrival_interval_ = 1s;  // A moving average.
 
   uint64_t next_append_sequence_ = 0;
   absl::btree_set<uint64_t> appended_sequences_;  // Appended and not yet completed.

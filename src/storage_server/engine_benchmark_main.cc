@@ -168,7 +168,7 @@ class Benchmark {
 
     const DiskCounters after = disks_[0]->engine().GetDiskCounters();
     const double mib_s = static_cast<double>(completed_bytes_) / kMiB / seconds;
-    fmt::print("{}: {:.0f} MiB/s = {:.1f}%; disk 0: busy {:.1f}%, {:.0f} flushes/s, {:.0f} seeks/s; ", name,
+    fmt::print("{}: {:.1f} MiB/s = {:.1f}%; disk 0: busy {:.1f}%, {:.0f} flushes/s, {:.0f} seeks/s; ", name,
                mib_s,
                100 * mib_s * copy_count / GetFlag(FLAGS_bandwidth_mib_s) / static_cast<double>(disks_.size()),
                100 * ConvertToSeconds(after.busy_time - before.busy_time) / seconds,

@@ -9,7 +9,7 @@ namespace fairfs {
 enum class WaitingMode : uint8_t {
   kNone,
   kFixed,     // 0.9 ms, as in aIOLi. For comparisons: it slows down a lone blocking writer.
-  kAdaptive,  // Only while the measured arrival rate and flush time predict a lower mean latency.
+  kAdaptive,  // Only while acknowledged writers are seen to return in less than a flush time.
 };
 
 struct DiskEngineOptions {
