@@ -175,7 +175,7 @@ struct QuotaDescription {
 
 // A connection to one cluster, with the credentials of the calling process. Paths start at the root of the
 // file system, with or without a leading slash. The connection lasts until the client and all of its files
-// have been destroyed, and the last of them must not be destroyed in a Completion.
+// have been destroyed.
 class Client {
  public:
   // Reads the cluster file. Connections are made on demand.

@@ -22,6 +22,8 @@ class MetadataClient {
   bool HasSession() const { return sequences_.next_sequence() > 1; }
   // The `id.sequence` that the next mutation gets.
   uint64_t GetNextSequence() const { return sequences_.next_sequence(); }
+  // Credentials that the leader has accepted, for requests that belong to no caller.
+  const Credentials& last_credentials() const { return last_credentials_; }
   Deadline MakeDeadline(const CallOptions& options) const;
 
   // Sets `request.context.id`. A mutation takes effect at most once, however often it is sent.
@@ -63,7 +65,9 @@ class MetadataClient {
       client.leader_.Send(request, timeout, [&client, call_id](Result<typename Request::Reply> reply) {
         if (!reply) return client.HandleFailure(call_id, std::move(reply.error()));
         if (const auto call = client.RemoveCall(call_id)) {
-          static_cast<TypedCall&>(*call).done(std::move(reply));
+          auto& typed_call = static_cast<TypedCall&>(*call);
+          client.last_credentials_ = std::move(typed_call.request.context.credentials);
+          typed_call.done(std::move(reply));
         }
       });
     }
@@ -85,6 +89,7 @@ class MetadataClient {
   LeaderClient leader_;
   const Duration default_timeout_;
   const ClientId client_id_;
+  Credentials last_credentials_;
   SequenceWindow sequences_;
   uint64_t last_call_id_ = 0;
   absl::btree_map<uint64_t, std::unique_ptr<PendingCall>> calls_;

@@ -125,6 +125,14 @@ bool Connection::WithdrawFrame(uint64_t call_id) {
   return true;
 }
 
+void Connection::DetachPayloads() {
+  for (auto queued = send_queue_.rbegin(); queued != send_queue_.rend() && !queued->is_detached; ++queued) {
+    queued->is_detached = true;
+    Buffer& payload = queued->frame.message.payload;
+    payload = Buffer::CopyFrom(payload.view());
+  }
+}
+
 void Connection::ScheduleSend() {
   if (std::exchange(is_send_scheduled_, true)) return;
   reactor_.PostAtTurnEnd([connection = weak_from_this()] {

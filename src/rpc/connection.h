@@ -18,6 +18,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   // Closes the socket and calls HandleClose, once.
   void Close(const Error& reason);
+  // Replaces the payloads of the queued frames with copies.
+  void DetachPayloads();
   bool is_closed() const { return is_closed_; }
   // The last time at which a byte was received.
   TimePoint receive_time() const { return receive_time_; }
@@ -49,6 +51,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   struct QueuedFrame {
     EncodedFrameHeader header;
     Frame frame;
+    bool is_detached = false;
 
     size_t GetSize() const {
       return header.size() + frame.message.body.size() + frame.message.payload.size();

@@ -32,6 +32,10 @@ class TcpTransport final : public Transport, private ConnectionOwner {
     connection->Call(std::move(request), timeout, std::move(done));
   }
 
+  void DetachPayloads() override {
+    for (const auto& connection : outgoing_) connection->DetachPayloads();
+  }
+
   Result<Address> Listen(const Address& address, RequestHandler handler) override {
     RaiseDescriptorLimit();
     Result<ListeningSocket> socket = OpenListeningSocket(address);

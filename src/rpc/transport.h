@@ -52,6 +52,10 @@ class Transport {
   virtual void Call(const Address& address, Lane lane, Message request, Duration timeout,
                     Callback<Message> done) = 0;
 
+  // Copies every request payload that is not yet sent, so that the caller may free its memory before the
+  // call completes.
+  virtual void DetachPayloads() {}
+
   // Accepts requests on `address` and returns it with the chosen port if its port was 0.
   virtual Result<Address> Listen(const Address& address, RequestHandler handler) = 0;
 };

@@ -1,0 +1,53 @@
+// The components that all operations of one client share.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "client/client_core.h"
+#include "client/deadline_monitor.h"
+#include "client/session.h"
+#include "client/storage_client.h"
+
+namespace fairfs {
+
+struct SharedFile;
+
+struct ClientContext {
+  ClientContext(Executor& executor, Transport& transport, ClientCoreOptions core_options)
+      : executor(executor),
+        options(std::move(core_options)),
+        deadlines(executor),
+        metadata(executor, transport, options.metadata_addresses, options.timeout),
+        map_cache(executor, metadata),
+        storage(executor, transport, map_cache, metadata.client_id()),
+        session(executor, metadata) {}
+
+  // The deadline of one round of work that several operations may wait for.
+  Deadline MakeSharedDeadline() const { return {executor.GetTime() + 10s}; }
+
+  template <typename T>
+  void PostResult(Callback<T> done, std::type_identity_t<Result<T>> result) {
+    executor.Post(
+        [done = std::move(done), result = std::move(result)]() mutable { done(std::move(result)); });
+  }
+
+  Executor& executor;
+  const ClientCoreOptions options;
+  DeadlineMonitor deadlines;
+  MetadataClient metadata;
+  ClusterMapCache map_cache;
+  StorageClient storage;
+  Session session;
+  std::map<FileId, std::shared_ptr<SharedFile>> open_files;
+};
+
+// Returns a callback that passes on only whether a request succeeded.
+template <typename T>
+Callback<T> DiscardValue(Callback<void> done) {
+  return [done = std::move(done)](Result<T> result) mutable {
+    done(result ? Result<void>() : ForwardError(result));
+  };
+}
+
+}  // namespace fairfs

@@ -1,0 +1,122 @@
+#include "client/client_core.h"
+
+#include "client/open_file.h"
+#include "client/shared_file.h"
+
+namespace fairfs {
+namespace {
+
+void QueryAttributes(ClientContext& context, const RequestContext& caller, FileId file,
+                     const Deadline& deadline, Callback<FileAttributes> done) {
+  Callback<void> query = [&context, caller, file, deadline,
+                          done = std::move(done)](Result<void> flushed) mutable {
+    if (!flushed) return done(ForwardError(flushed));
+    QuerySize(context, caller, file, deadline, [done = std::move(done)](Result<SizeSnapshot> size) mutable {
+      done(size ? Result<FileAttributes>(size->attributes) : ForwardError(size));
+    });
+  };
+  const auto open_file = context.open_files.find(file);
+  if (open_file == context.open_files.end()) return query({});
+  WaitForBufferedWrites(open_file->second, deadline, std::move(query));
+}
+
+// A path does not tell which file it names, so a truncation by path waits for the writes of all files from
+// `first` on. Otherwise a buffered write could take effect after a later truncation.
+void WaitForAllBufferedWrites(ClientContext& context, FileId first, const Deadline& deadline,
+                              Callback<void> done) {
+  const auto entry = std::find_if(context.open_files.lower_bound(first), context.open_files.end(),
+                                  [](const auto& file) { return !file.second->write_behind.IsEmpty(); });
+  if (entry == context.open_files.end()) return done({});
+  WaitForBufferedWrites(entry->second, deadline,
+                        [&context, next = FileId{entry->first.value + 1}, deadline,
+                         done = std::move(done)](Result<void> flushed) mutable {
+                          if (!flushed) return done(std::move(flushed));
+                          WaitForAllBufferedWrites(context, next, deadline, std::move(done));
+                        });
+}
+
+void SendOpenRequest(ClientContext& context, const OpenRequest& request, uint64_t write_behind_bytes,
+                     const Deadline& deadline, Callback<std::shared_ptr<FileHandle>> done) {
+  context.metadata.Call(
+      request, deadline,
+      [&context, request, write_behind_bytes, handle = context.metadata.GetNextSequence(),
+       done = std::move(done)](Result<OpenReply> reply) mutable {
+        const Result<void> checked = reply ? ValidateFileView(reply->file) : ForwardError(reply);
+        if (checked) return done(CreateFileHandle(context, request, std::move(*reply), write_behind_bytes));
+        if (reply || checked.error().code == ErrorCode::kOutcomeUnknown) {
+          context.metadata.Call(CloseRequest{.context = request.context, .handle = handle}, {},
+                                [](Result<EmptyReply>) {});
+        }
+        done(ForwardError(checked));
+      });
+}
+
+}  // namespace
+
+ClientCore::ClientCore(Executor& executor, Transport& transport, ClientCoreOptions options)
+    : context_(std::make_unique<ClientContext>(executor, transport, std::move(options))) {}
+
+ClientCore::~ClientCore() = default;
+
+MetadataClient& ClientCore::GetMetadataClient() { return context_->metadata; }
+
+void ClientCore::Open(OpenRequest request, uint64_t write_behind_bytes, const CallOptions& options,
+                      Callback<std::shared_ptr<FileHandle>> done) {
+  ClientContext& context = *context_;
+  const Deadline deadline = context.metadata.MakeDeadline(options);
+  if (!request.truncate)
+    return SendOpenRequest(context, request, write_behind_bytes, deadline, std::move(done));
+  WaitForAllBufferedWrites(context, FileId{}, deadline,
+                           [&context, request = std::move(request), write_behind_bytes, deadline,
+                            done = std::move(done)](Result<void> flushed) mutable {
+                             if (!flushed) return done(ForwardError(flushed));
+                             SendOpenRequest(context, request, write_behind_bytes, deadline, std::move(done));
+                           });
+}
+
+void ClientCore::Stat(StatRequest request, const CallOptions& options, Callback<FileAttributes> done) {
+  ClientContext& context = *context_;
+  const Deadline deadline = context.metadata.MakeDeadline(options);
+  auto resolve_size = [&context, caller = request.context, deadline,
+                       done = std::move(done)](Result<FileAttributes> attributes) mutable {
+    if (!attributes || attributes->is_size_exact) return done(std::move(attributes));
+    QueryAttributes(context, caller, FileId{attributes->inode}, deadline,
+                    [done = std::move(done)](Result<FileAttributes> resolved) mutable {
+                      // The file was deleted after the lookup.
+                      if (!resolved && resolved.error().code == ErrorCode::kStaleHandle) {
+                        resolved.error().code = ErrorCode::kNotFound;
+                      }
+                      done(std::move(resolved));
+                    });
+  };
+  context.metadata.Call(std::move(request), deadline, std::move(resolve_size));
+}
+
+void ClientCore::ResolveSize(const RequestContext& caller, const FileAttributes& attributes,
+                             const CallOptions& options, Callback<FileAttributes> done) {
+  if (attributes.is_size_exact) return context_->PostResult(std::move(done), attributes);
+  QueryAttributes(*context_, caller, FileId{attributes.inode}, context_->metadata.MakeDeadline(options),
+                  std::move(done));
+}
+
+void ClientCore::Truncate(TruncateRequest request, const CallOptions& options,
+                          Callback<FileAttributes> done) {
+  ClientContext& context = *context_;
+  const Deadline deadline = context.metadata.MakeDeadline(options);
+  WaitForAllBufferedWrites(
+      context, FileId{}, deadline,
+      [&context, request = std::move(request), deadline,
+       done = std::move(done)](Result<void> flushed) mutable {
+        if (!flushed) return done(ForwardError(flushed));
+        context.metadata.Call(std::move(request), deadline,
+                              [done = std::move(done)](Result<TruncateReply> reply) mutable {
+                                done(reply ? Result<FileAttributes>(reply->attributes) : ForwardError(reply));
+                              });
+      });
+}
+
+void ClientCore::CloseSession(const CallOptions& options, Callback<void> done) {
+  context_->session.Close(context_->metadata.MakeDeadline(options), std::move(done));
+}
+
+}  // namespace fairfs

@@ -1,0 +1,99 @@
+#include "client/client_runtime.h"
+
+#include <pthread.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <cstdlib>
+
+#include "common/cluster_config.h"
+#include "security/process_identity.h"
+
+namespace fairfs {
+namespace {
+
+constexpr uint32_t kMaxThreadCount = 256;
+// A session that cannot be closed in this time expires by itself.
+constexpr Duration kCloseSessionTimeout = 1s;
+
+std::string GetSetting(const std::string& value, const char* variable) {
+  const char* fallback = std::getenv(variable);
+  return value.empty() && fallback != nullptr ? fallback : value;
+}
+
+Credentials GetProcessCredentials() {
+  Credentials credentials{.uid = geteuid(), .gid = getegid()};
+  credentials.groups.resize(std::max(getgroups(0, nullptr), 0));
+  const int group_count = getgroups(static_cast<int>(credentials.groups.size()), credentials.groups.data());
+  credentials.groups.resize(std::min<size_t>(std::max(group_count, 0), kMaxSupplementaryGroupCount));
+  return credentials;
+}
+
+}  // namespace
+
+ClientThread::ClientThread(const TransportOptions& transport_options, const ClientCoreOptions& options)
+    : process_id_(getpid()),
+      loop_(EventLoop::Create()),
+      transport_(loop_->CreateTransport(transport_options)),
+      core_(*loop_, *transport_, options) {
+  // The new thread inherits this mask, so that the application's signal handlers never run on it.
+  sigset_t all_signals;
+  sigset_t previous_signals;
+  sigfillset(&all_signals);
+  pthread_sigmask(SIG_BLOCK, &all_signals, &previous_signals);
+  thread_ = std::thread([this] {
+    pthread_setname_np(pthread_self(), "fairfs-client");
+    current_thread = this;
+    loop_->Run();
+  });
+  pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+}
+
+ClientThread::~ClientThread() {
+  loop_->PostFromAnyThread([this] {
+    core_.CloseSession({.timeout = kCloseSessionTimeout}, [this](Result<void>) { loop_->Stop(); });
+  });
+  thread_.join();
+}
+
+bool ClientThread::IsInChildProcess() const { return getpid() != process_id_; }
+
+Result<void> ClientThread::CheckMayBlock() const {
+  if (IsAnyCurrent())
+    return MakeError(ErrorCode::kNotPermitted, "a completion must not make a blocking call");
+  if (!IsInChildProcess()) return {};
+  return MakeError(ErrorCode::kNotPermitted, "a client of process {} cannot be used after fork", process_id_);
+}
+
+Result<std::shared_ptr<ClientRuntime>> ClientRuntime::Create(const ClientOptions& options) {
+  if (options.thread_count == 0 || options.thread_count > kMaxThreadCount) {
+    return MakeError(ErrorCode::kInvalidArgument, "thread_count {} is not in [1, {}]", options.thread_count,
+                     kMaxThreadCount);
+  }
+  const std::string config_path = GetSetting(options.config_path, "FAIRFS_CONFIG");
+  if (config_path.empty()) {
+    return MakeError(ErrorCode::kInvalidArgument, "no cluster file: give its path or set FAIRFS_CONFIG");
+  }
+  const Result<ClusterConfig> config = LoadClusterConfig(config_path);
+  if (!config) return ForwardError(config);
+  const Result<TransportOptions> transport_options = LoadClientTransportOptions(config->security);
+  if (!transport_options) return ForwardError(transport_options);
+
+  std::shared_ptr<ClientRuntime> runtime(new ClientRuntime(), &ClientRuntime::Destroy);
+  runtime->caller_ = {.credentials = GetProcessCredentials(), .job = GetSetting(options.job, "FAIRFS_JOB")};
+  const ClientCoreOptions core_options{config->ListMetadataAddresses(), options.timeout,
+                                       /*is_zero_copy=*/true};
+  for (uint32_t index = 0; index < options.thread_count; ++index) {
+    runtime->threads_.push_back(std::make_unique<ClientThread>(*transport_options, core_options));
+  }
+  return runtime;
+}
+
+void ClientRuntime::Destroy(ClientRuntime* runtime) {
+  // A child process has none of the threads, and shares the connections with its parent.
+  if (!runtime->threads_.empty() && runtime->threads_.front()->IsInChildProcess()) return;
+  if (ClientThread::IsAnyCurrent()) return std::thread([runtime] { delete runtime; }).detach();
+  delete runtime;
+}
+
+}  // namespace fairfs

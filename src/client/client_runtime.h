@@ -1,0 +1,99 @@
+// Runs client cores on event-loop threads, and lets other threads call them.
+#pragma once
+
+#include <sys/types.h>
+
+#include <atomic>
+#include <condition_variable>
+#include <memory>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "client/client_core.h"
+#include "rpc/event_loop.h"
+
+namespace fairfs {
+
+// One thread with its event loop, connections and core.
+class ClientThread {
+ public:
+  ClientThread(const TransportOptions& transport_options, const ClientCoreOptions& options);
+  // Must not run on this thread.
+  ~ClientThread();
+
+  // Only for use on this thread.
+  ClientCore& core() { return core_; }
+  EventLoop& loop() { return *loop_; }
+  bool IsCurrent() const { return current_thread == this; }
+  static bool IsAnyCurrent() { return current_thread != nullptr; }
+  // The thread does not exist in a child of the process that created it.
+  bool IsInChildProcess() const;
+
+  // Runs `task` on this thread: at once if that is the calling thread.
+  template <typename Function>
+  void Run(Function task) {
+    IsCurrent() ? task() : loop_->PostFromAnyThread(std::move(task));
+  }
+
+  // Runs `start(Callback<T>)` on this thread, and blocks until that callback is invoked.
+  template <typename T, typename Start>
+  Result<T> Wait(Start start) {
+    FAIRFS_RETURN_IF_ERROR(CheckMayBlock());
+    std::mutex mutex;
+    std::condition_variable completed;
+    std::optional<Result<T>> result;
+    loop_->PostFromAnyThread([&] {
+      start(Callback<T>([&](Result<T> value) {
+        const std::lock_guard lock(mutex);
+        result.emplace(std::move(value));
+        completed.notify_one();
+      }));
+    });
+    std::unique_lock lock(mutex);
+    completed.wait(lock, [&] { return result.has_value(); });
+    return std::move(*result);
+  }
+
+ private:
+  Result<void> CheckMayBlock() const;
+
+  static inline thread_local ClientThread* current_thread = nullptr;
+
+  const pid_t process_id_;
+  std::unique_ptr<EventLoop> loop_;
+  std::unique_ptr<Transport> transport_;
+  ClientCore core_;
+  std::thread thread_;
+};
+
+// Thread-safe. The last reference may be dropped on any thread.
+class ClientRuntime {
+ public:
+  static Result<std::shared_ptr<ClientRuntime>> Create(const ClientOptions& options);
+
+  // The credentials of this process and the default job.
+  const RequestContext& caller() const { return caller_; }
+  // `index` wraps around.
+  ClientThread& GetThread(size_t index) { return *threads_[index % threads_.size()]; }
+  // Returns each thread in turn.
+  ClientThread& SelectThread() { return GetThread(next_index_++); }
+
+  // Sends any request that ClientCore::CallMetadata accepts, as this process, and waits for the reply.
+  template <typename Request>
+  Result<typename Request::Reply> CallMetadata(Request request, const CallOptions& options = {}) {
+    request.context = caller_;
+    ClientThread& thread = SelectThread();
+    return thread.Wait<typename Request::Reply>(
+        [&](auto done) { thread.core().CallMetadata(std::move(request), options, std::move(done)); });
+  }
+
+ private:
+  static void Destroy(ClientRuntime* runtime);
+
+  RequestContext caller_;
+  std::vector<std::unique_ptr<ClientThread>> threads_;
+  std::atomic<size_t> next_index_ = 0;
+};
+
+}  // namespace fairfs

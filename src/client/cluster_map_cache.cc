@@ -1,0 +1,64 @@
+#include "client/cluster_map_cache.h"
+
+#include <spdlog/spdlog.h>
+
+#include "protocol/cluster_messages.h"
+
+namespace fairfs {
+namespace {
+
+constexpr Duration kPollTimeout = 1s;
+constexpr uint32_t kMaxFetchFailureCount = 50;
+
+// Returns the entry count after applying `changes`, or nothing if they would leave a gap.
+template <typename Entry>
+std::optional<size_t> CountEntries(size_t count, const std::vector<Entry>& changes) {
+  for (const Entry& entry : changes) {
+    if (entry.id.value > count) return std::nullopt;
+    if (entry.id.value == count) ++count;
+  }
+  return count;
+}
+
+bool IsApplicable(const ClusterMap& map, const ClusterMapUpdate& update) {
+  const std::optional<size_t> disk_count = CountEntries(map.disks.size(), update.disks);
+  if (!disk_count || !CountEntries(map.groups.size(), update.groups)) return false;
+  const auto is_known = [&](const GroupMember& member) { return member.disk.value < *disk_count; };
+  return std::ranges::all_of(update.groups, [&](const GroupInfo& group) {
+    return !group.members.empty() && std::ranges::all_of(group.members, is_known);
+  });
+}
+
+}  // namespace
+
+void ClusterMapCache::Poll(Duration min_interval) {
+  if (is_polling_ || executor_.GetTime() - poll_time_ < min_interval) return;
+  is_polling_ = true;
+  poll_time_ = executor_.GetTime();
+  metadata_.SendOnce(GetClusterMapRequest{map_.version}, kPollTimeout,
+                     [this](Result<ClusterMapUpdate> update) { HandleUpdate(std::move(update)); });
+}
+
+void ClusterMapCache::FetchGroup(GroupId group) {
+  if (group.value < std::max<uint64_t>(map_.groups.size(), required_group_count_)) return;
+  required_group_count_ = uint64_t{group.value} + 1;
+  failure_count_ = 0;
+  Poll(0s);
+}
+
+void ClusterMapCache::HandleUpdate(Result<ClusterMapUpdate> update) {
+  is_polling_ = false;
+  if (update && !IsApplicable(map_, *update)) {
+    spdlog::warn("ignored cluster map version {}, which names unknown disks or groups", update->version);
+  } else if (update && map_.ApplyUpdate(*update)) {
+    on_change_();
+  }
+  if (required_group_count_ <= map_.groups.size()) return;
+  if (++failure_count_ > kMaxFetchFailureCount) {
+    required_group_count_ = 0;
+    return;
+  }
+  executor_.ScheduleAfter(ComputeBackoff(executor_, failure_count_ - 1), [this] { Poll(0s); });
+}
+
+}  // namespace fairfs

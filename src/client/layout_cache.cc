@@ -1,0 +1,157 @@
+#include "client/layout_cache.h"
+
+#include <bit>
+
+namespace fairfs {
+namespace {
+
+constexpr size_t kMaxCachedLayoutCount = 1024;
+constexpr uint64_t kMaxTotalWeight = 1 << 22;
+
+bool IsValidLayout(const SegmentLayout& layout) {
+  uint64_t total_weight = 0;
+  for (const StripeTarget& target : layout.targets) total_weight += target.weight;
+  return std::has_single_bit(layout.stripe_unit) && layout.stripe_unit >= kMinStripeUnit &&
+         layout.stripe_unit <= kMaxStripeUnit && total_weight != 0 && total_weight <= kMaxTotalWeight;
+}
+
+}  // namespace
+
+Result<void> ValidateFileView(const FileView& view) {
+  if (!std::has_single_bit(view.segment_size) || view.segment_size <= kFirstSegmentSize) {
+    return MakeError(ErrorCode::kProtocolError, "file {} has invalid segment_size {}", view.attributes.inode,
+                     view.segment_size);
+  }
+  const auto invalid = std::ranges::find_if_not(view.segments, IsValidLayout);
+  if (invalid == view.segments.end()) return {};
+  return MakeError(ErrorCode::kProtocolError, "segment {} of file {} has stripe_unit {} and {} targets",
+                   invalid->index, view.attributes.inode, invalid->stripe_unit, invalid->targets.size());
+}
+
+const StripeMap* LayoutCache::FindLayout(uint32_t index) const {
+  const auto entry = layouts_.find(index);
+  return entry == layouts_.end() ? nullptr : &entry->second;
+}
+
+void LayoutCache::InstallView(FileView view) {
+  ObserveGeneration(view.generation);
+  if (view.generation < generation_ || view.segments.empty()) return;
+  const uint32_t recent_index = view.segments.front().index;
+  for (SegmentLayout& layout : view.segments) {
+    const uint32_t index = layout.index;
+    if (layouts_.contains(index)) continue;
+    context_.map_cache.FetchGroup(std::ranges::max(layout.targets, {}, &StripeTarget::group).group);
+    layouts_.emplace(index, StripeMap(std::move(layout)));
+  }
+  EvictLayouts(recent_index);
+}
+
+void LayoutCache::EvictLayouts(uint32_t recent_index) {
+  while (layouts_.size() > kMaxCachedLayoutCount) {
+    const int64_t distance_below = int64_t{recent_index} - layouts_.begin()->first;
+    const int64_t distance_above = int64_t{layouts_.rbegin()->first} - recent_index;
+    layouts_.erase(distance_below > distance_above ? layouts_.begin() : std::prev(layouts_.end()));
+  }
+}
+
+void LayoutCache::ObserveGeneration(uint64_t generation) {
+  if (generation <= generation_) return;
+  generation_ = generation;
+  layouts_.clear();
+}
+
+void LayoutCache::Invalidate(uint64_t generation) {
+  if (generation == generation_) layouts_.clear();
+}
+
+void LayoutCache::Resolve(LayoutDemand demand, const Deadline& deadline, Callback<bool> done) {
+  waiters_.push_back(
+      {std::move(demand), deadline,
+       context_.deadlines.Guard(deadline, false, "waiting for a layout from the metadata servers",
+                                std::move(done))});
+  SendNextRequest();
+}
+
+void LayoutCache::Prefetch(LayoutDemand demand) {
+  const auto has_same_index = [&](const Waiter& waiter) { return waiter.demand.index == demand.index; };
+  if (layouts_.contains(demand.index) || std::ranges::any_of(waiters_, has_same_index)) return;
+  waiters_.push_back({std::move(demand), context_.MakeSharedDeadline()});
+  SendNextRequest();
+}
+
+void LayoutCache::SendNextRequest() {
+  if (is_request_in_flight_) return;
+  // The deadline monitor reports the expiry to the callbacks of those that are dropped here.
+  std::erase_if(waiters_, [now = context_.executor.GetTime()](const Waiter& waiter) {
+    return waiter.deadline.HasPassed(now) || (!waiter.done && waiter.demand.handle->is_closed());
+  });
+  if (waiters_.empty()) return;
+  is_request_in_flight_ = true;
+  for (Waiter& waiter : waiters_) waiter.precedes_request = true;
+  const auto blocked = std::ranges::find_if(waiters_, [](const Waiter& waiter) { return !!waiter.done; });
+  const LayoutDemand& demand = (blocked == waiters_.end() ? waiters_.front() : *blocked).demand;
+  const GetSegmentsRequest request = BuildRequest(demand);
+  demand.handle->CallWithHandle(
+      request, context_.MakeSharedDeadline(),
+      [self = shared_from_this(), request, handle = demand.handle](Result<FileView> view) {
+        self->HandleReply(request, *handle, std::move(view));
+      });
+}
+
+GetSegmentsRequest LayoutCache::BuildRequest(const LayoutDemand& demand) const {
+  GetSegmentsRequest request{.file = demand.handle->file(),
+                             .first_index = demand.index,
+                             .allocate = demand.write_size != 0,
+                             .write_size = demand.write_size};
+  if (!request.allocate) {
+    request.first_index = AlignDown(demand.index, kMaxSegmentsPerRequest);
+    request.count = kMaxSegmentsPerRequest;
+    return request;
+  }
+  const auto needs_next_index = [&](const Waiter& waiter) {
+    return waiter.demand.write_size != 0 && waiter.demand.index == request.first_index + request.count;
+  };
+  while (request.count < kMaxSegmentsPerRequest && std::ranges::any_of(waiters_, needs_next_index)) {
+    ++request.count;
+  }
+  return request;
+}
+
+void LayoutCache::HandleReply(const GetSegmentsRequest& request, const HandleState& handle,
+                              Result<FileView> view) {
+  if (view) {
+    if (const Result<void> checked = ValidateFileView(*view); !checked) view = ForwardError(checked);
+  }
+  if (view && request.allocate &&
+      (view->segments.empty() || view->segments[0].index != request.first_index)) {
+    view = MakeError(ErrorCode::kProtocolError, "segment {} was not allocated", request.first_index);
+  }
+  const bool is_current = view && view->generation >= generation_;
+  const bool has_failed = !view && ClassifyError(view.error().code) == ErrorClass::kPermanent;
+  if (view) InstallView(std::move(*view));
+
+  std::vector<std::pair<Callback<bool>, Result<bool>>> completions;
+  for (Waiter& waiter : std::exchange(waiters_, {})) {
+    const LayoutDemand& demand = waiter.demand;
+    const bool is_covered = waiter.precedes_request && demand.index >= request.first_index &&
+                            demand.index - request.first_index < request.count;
+    const bool needs_allocation = demand.write_size != 0;
+    if (layouts_.contains(demand.index)) {
+      completions.emplace_back(std::move(waiter.done), true);
+    } else if (is_current && is_covered && !needs_allocation) {
+      completions.emplace_back(std::move(waiter.done), false);
+    } else if (has_failed && is_covered && demand.handle.get() == &handle &&
+               needs_allocation == request.allocate) {
+      completions.emplace_back(std::move(waiter.done), ForwardError(view));
+    } else {
+      waiters_.push_back(std::move(waiter));
+    }
+  }
+  for (auto& [done, result] : completions) {
+    if (done) done(std::move(result));
+  }
+  is_request_in_flight_ = false;
+  SendNextRequest();
+}
+
+}  // namespace fairfs

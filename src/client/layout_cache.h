@@ -1,0 +1,66 @@
+// The segment layouts of one file, which all of a client's handles of that file share.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "client/handle_state.h"
+
+namespace fairfs {
+
+// Returns kProtocolError unless the segment size and the layouts of `view` are well formed.
+Result<void> ValidateFileView(const FileView& view);
+
+struct LayoutDemand {
+  std::shared_ptr<HandleState> handle;
+  uint32_t index = 0;
+  uint64_t write_size = 0;  // If not zero, a missing segment is allocated for writes of this size.
+};
+
+// Has at most one request in flight.
+class LayoutCache : public std::enable_shared_from_this<LayoutCache> {
+ public:
+  LayoutCache(ClientContext& context, uint64_t segment_size)
+      : context_(context), segment_size_(segment_size) {}
+
+  uint64_t segment_size() const { return segment_size_; }
+  // The generation that all cached layouts belong to.
+  uint64_t generation() const { return generation_; }
+  // The pointer is valid until the next change to the cache.
+  const StripeMap* FindLayout(uint32_t index) const;
+
+  // `view` must be valid. A view of an older generation is ignored.
+  void InstallView(FileView view);
+  void ObserveGeneration(uint64_t generation);
+  // Call when a storage server has refused `generation`.
+  void Invalidate(uint64_t generation);
+
+  // Returns true once the layout has been cached, and false if the segment was a hole of `generation()` at
+  // some time after this call.
+  void Resolve(LayoutDemand demand, const Deadline& deadline, Callback<bool> done);
+  // Starts to resolve `demand` unless its layout is cached or already requested.
+  void Prefetch(LayoutDemand demand);
+
+ private:
+  struct Waiter {
+    LayoutDemand demand;
+    Deadline deadline;
+    Callback<bool> done;  // Null for a prefetch.
+    bool precedes_request = false;
+  };
+
+  void SendNextRequest();
+  GetSegmentsRequest BuildRequest(const LayoutDemand& demand) const;
+  void HandleReply(const GetSegmentsRequest& request, const HandleState& handle, Result<FileView> view);
+  void EvictLayouts(uint32_t recent_index);
+
+  ClientContext& context_;
+  const uint64_t segment_size_;
+  uint64_t generation_ = 0;
+  std::map<uint32_t, StripeMap> layouts_;
+  std::vector<Waiter> waiters_;
+  bool is_request_in_flight_ = false;
+};
+
+}  // namespace fairfs

@@ -1,0 +1,301 @@
+#include "client/open_file.h"
+
+#include "client/access_pattern.h"
+#include "client/locking.h"
+#include "client/transfer.h"
+
+namespace fairfs {
+namespace {
+
+constexpr size_t kMaxExtentCount = 1 << 20;
+
+class OpenFile final : public FileHandle, public std::enable_shared_from_this<OpenFile> {
+ public:
+  OpenFile(FileAccess access, const OpenReply& reply, uint64_t write_behind_bytes)
+      : access_(std::move(access)),
+        context_(access_.file->context),
+        attributes_(reply.file.attributes),
+        is_created_(reply.is_created),
+        write_behind_bytes_(write_behind_bytes),
+        session_key_(context_.session.AddHandle(access_.handle)) {}
+
+  const FileAttributes& GetAttributes() const override { return attributes_; }
+  bool IsCreated() const override { return is_created_; }
+  FileStatistics GetStatistics() const override { return access_.handle->source().statistics; }
+
+  void Read(uint64_t offset, std::span<char> data, const CallOptions& options,
+            Callback<size_t> done) override {
+    const ReadExtent extent{offset, data};
+    ReadList({&extent, 1}, options, [done = std::move(done)](Result<std::vector<size_t>> lengths) mutable {
+      done(lengths ? Result<size_t>(lengths->front()) : ForwardError(lengths));
+    });
+  }
+
+  void ReadList(std::span<const ReadExtent> extents, const CallOptions& options,
+                Callback<std::vector<size_t>> done) override {
+    const Result<void> checked = CheckAccess(access_.handle->is_readable(), "reading", extents.size());
+    if (!checked) return context_.PostResult(std::move(done), ForwardError(checked));
+    const uint64_t max_size = GetMaxFileSize(*access_.file);
+    const auto is_in_range = [&](const ReadExtent& extent) {
+      return extent.data.size() <= max_size - std::min(extent.offset, max_size);
+    };
+    if (access_.file->write_behind.IsEmpty() && std::ranges::all_of(extents, is_in_range)) {
+      return SubmitRead(extents, MakeDeadline(options), TrackOperation(std::move(done)));
+    }
+    std::vector<ReadExtent> clipped(extents.begin(), extents.end());
+    for (ReadExtent& extent : clipped) {
+      if (!is_in_range(extent)) extent.data = extent.data.first(max_size - std::min(extent.offset, max_size));
+    }
+    RunAfterBufferedWrites(options, std::move(done),
+                           [this, clipped = std::move(clipped)](const Deadline& deadline, auto tracked) {
+                             SubmitRead(clipped, deadline, std::move(tracked));
+                           });
+  }
+
+  void Write(uint64_t offset, std::span<const char> data, const CallOptions& options,
+             Callback<void> done) override {
+    const WriteExtent extent{offset, data};
+    WriteList({&extent, 1}, options, std::move(done));
+  }
+
+  void WriteList(std::span<const WriteExtent> extents, const CallOptions& options,
+                 Callback<void> done) override {
+    Result<void> checked = CheckAccess(access_.handle->is_writable(), "writing", extents.size());
+    uint64_t byte_count = 0;
+    for (const WriteExtent& extent : extents) {
+      if (checked) checked = CheckWriteRange(*access_.file, extent.offset, extent.data.size());
+      byte_count += extent.data.size();
+    }
+    if (!checked) return context_.PostResult(std::move(done), checked);
+    WriteBehindBuffer& buffer = access_.file->write_behind;
+    if (byte_count != 0 && byte_count <= write_behind_bytes_) {
+      buffer.Write(access_.file, access_.handle, extents, write_behind_bytes_, MakeDeadline(options),
+                   TrackOperation(std::move(done)));
+    } else if (buffer.IsEmpty()) {
+      StartWrite(access_, extents, MakeDeadline(options), TrackOperation(std::move(done)));
+    } else {
+      RunAfterBufferedWrites(
+          options, std::move(done),
+          [this, copy = std::vector(extents.begin(), extents.end())](const Deadline& deadline, auto tracked) {
+            StartWrite(access_, copy, deadline, std::move(tracked));
+          });
+    }
+    if (byte_count == 0) return;
+    const uint64_t length = extents.back().data.size();
+    PrefetchLayouts(extents.back().offset, write_pattern_.RecordAccess(extents.back().offset, length),
+                    length);
+  }
+
+  void Append(std::span<const char> data, const CallOptions& options, Callback<uint64_t> done) override {
+    const Result<void> checked = CheckAccess(access_.handle->is_writable(), "writing");
+    if (!checked) return context_.PostResult(std::move(done), ForwardError(checked));
+    RunAfterBufferedWrites(options, std::move(done), [this, data](const Deadline& deadline, auto tracked) {
+      // The append may outlast its callback, and a Close must still wait for it.
+      const uint64_t sequence = operations_.Allocate();
+      StartAppend(access_, data, deadline, std::move(tracked),
+                  [self = shared_from_this(), sequence] { self->EndOperation(sequence); });
+    });
+  }
+
+  void Stat(const CallOptions& options, Callback<FileAttributes> done) override {
+    if (const Result<void> checked = CheckAccess(); !checked) {
+      return context_.PostResult(std::move(done), ForwardError(checked));
+    }
+    RunAfterBufferedWrites(options, std::move(done), [this](const Deadline& deadline, auto tracked) {
+      access_.file->sizes->Query(access_.handle->caller(), deadline,
+                                 [done = std::move(tracked)](Result<SizeSnapshot> size) mutable {
+                                   done(size ? Result<FileAttributes>(size->attributes) : ForwardError(size));
+                                 });
+    });
+  }
+
+  void Truncate(uint64_t size, bool grow_only, const CallOptions& options,
+                Callback<FileAttributes> done) override {
+    Result<void> checked = CheckAccess(access_.handle->is_writable(), "writing");
+    if (checked) checked = CheckWriteRange(*access_.file, size, 0);
+    if (!checked) return context_.PostResult(std::move(done), ForwardError(checked));
+    const TruncateRequest request{
+        .path = {.base = access_.handle->file()}, .size = size, .grow_only = grow_only};
+    RunAfterBufferedWrites(options, std::move(done), [this, request](const Deadline& deadline, auto tracked) {
+      access_.handle->CallWithHandle(request, deadline,
+                                     [this, done = std::move(tracked)](Result<TruncateReply> reply) mutable {
+                                       if (!reply) return done(ForwardError(reply));
+                                       access_.file->layouts->ObserveGeneration(reply->generation);
+                                       prefetched_index_ = 0;
+                                       done(reply->attributes);
+                                     });
+    });
+  }
+
+  void Sync(const CallOptions& options, Callback<void> done) override {
+    if (const Result<void> checked = CheckAccess(); !checked)
+      return context_.PostResult(std::move(done), checked);
+    const Deadline deadline = MakeDeadline(options);
+    // The error is taken only if the caller is still waiting, so that a Sync that times out loses none.
+    Callback<void> report = [this, self = shared_from_this(), deadline,
+                             done = std::move(done)](Result<void> drained) mutable {
+      if (drained) drained = access_.handle->TakeDeferredError();
+      if (!drained) return context_.PostResult(std::move(done), std::move(drained));
+      access_.handle->SendReport(deadline, std::move(done));
+    };
+    report = context_.deadlines.Guard(deadline, true, "waiting for earlier writes", std::move(report));
+    RunWhenDrained([report = std::move(report)]() mutable { report({}); });
+  }
+
+  void SetLock(const FileLock& lock, bool wait, const CallOptions& options, Callback<void> done) override {
+    if (const Result<void> checked = CheckAccess(); !checked)
+      return context_.PostResult(std::move(done), checked);
+    // The next holder of the lock must see this one's writes. A wait for a lock must not delay a Sync, so
+    // it is not a tracked operation.
+    const Deadline deadline = MakeDeadline(options);
+    WaitForBufferedWrites(
+        access_.file, deadline,
+        [access = access_, lock, wait, deadline, done = std::move(done)](Result<void> flushed) mutable {
+          if (!flushed) return done(std::move(flushed));
+          SetFileLock(access, lock, wait, deadline, std::move(done));
+        });
+  }
+
+  void TestLock(const FileLock& lock, const CallOptions& options,
+                Callback<std::optional<FileLock>> done) override {
+    if (const Result<void> checked = CheckAccess(); !checked) {
+      return context_.PostResult(std::move(done), ForwardError(checked));
+    }
+    context_.metadata.Call(TestLockRequest{access_.handle->caller(), access_.handle->file(), lock},
+                           MakeDeadline(options),
+                           [done = std::move(done)](Result<TestLockReply> reply) mutable {
+                             if (!reply) return done(ForwardError(reply));
+                             done(reply->conflict);
+                           });
+  }
+
+  void Close(const CallOptions& options, Callback<void> done) override {
+    if (const Result<void> checked = CheckAccess(); !checked)
+      return context_.PostResult(std::move(done), checked);
+    is_closing_ = true;
+    done = context_.deadlines.Guard(MakeDeadline(options), true, "closing the file", std::move(done));
+    RunWhenDrained([this, self = shared_from_this(), done = std::move(done)]() mutable {
+      HandleState& handle = *access_.handle;
+      context_.session.RemoveHandle(session_key_);
+      if (--access_.file->handle_count == 0) context_.open_files.erase(handle.file());
+      if (!handle.is_writable()) {
+        handle.Close([](Result<void>) {});
+        return context_.PostResult(std::move(done), {});
+      }
+      handle.Close(
+          [written = handle.TakeDeferredError(), done = std::move(done)](Result<void> closed) mutable {
+            done(written ? std::move(closed) : std::move(written));
+          });
+    });
+  }
+
+ private:
+  Deadline MakeDeadline(const CallOptions& options) const { return context_.metadata.MakeDeadline(options); }
+
+  Result<void> CheckAccess(bool is_permitted = true, std::string_view purpose = "",
+                           size_t extent_count = 0) const {
+    if (is_closing_) return MakeError(ErrorCode::kInvalidArgument, "file {} is closed", attributes_.inode);
+    if (!is_permitted) {
+      return MakeError(ErrorCode::kPermissionDenied, "file {} is not open for {}", attributes_.inode,
+                       purpose);
+    }
+    if (extent_count <= kMaxExtentCount) return {};
+    return MakeError(ErrorCode::kLimitExceeded, "extent count {} exceeds {}", extent_count, kMaxExtentCount);
+  }
+
+  // Makes Sync and Close wait until the returned callback has run, and keeps this handle alive until then.
+  template <typename T>
+  Callback<T> TrackOperation(Callback<T> done) {
+    return [self = shared_from_this(), sequence = operations_.Allocate(),
+            done = std::move(done)](Result<T> result) mutable {
+      done(std::move(result));
+      self->EndOperation(sequence);
+    };
+  }
+
+  void EndOperation(uint64_t sequence) {
+    operations_.Complete(sequence);
+    while (!barriers_.empty() && barriers_.front().first <= operations_.completed_below()) {
+      Task task = std::move(barriers_.front().second);
+      barriers_.pop_front();
+      access_.file->write_behind.Flush(access_.file, std::move(task));
+    }
+  }
+
+  // Runs `task` once the operations that have been started, and their buffered writes, have ended.
+  void RunWhenDrained(Task task) {
+    barriers_.emplace_back(operations_.next_sequence(), std::move(task));
+    EndOperation(operations_.Allocate());
+  }
+
+  // Calls `start(deadline, done)` as a tracked operation that sees this client's buffered writes.
+  template <typename T, typename Start>
+  void RunAfterBufferedWrites(const CallOptions& options, Callback<T> done, Start start) {
+    const Deadline deadline = MakeDeadline(options);
+    WaitForBufferedWrites(access_.file, deadline,
+                          [deadline, start = std::move(start),
+                           done = TrackOperation(std::move(done))](Result<void> flushed) mutable {
+                            if (!flushed) return done(ForwardError(flushed));
+                            start(deadline, std::move(done));
+                          });
+  }
+
+  void SubmitRead(std::span<const ReadExtent> extents, Deadline deadline,
+                  Callback<std::vector<size_t>> done) {
+    const ReadExtent last = extents.empty() ? ReadExtent{} : extents.back();
+    const uint64_t stride = read_pattern_.RecordAccess(last.offset, last.data.size());
+    const bool is_streaming = stride != 0 || last.data.size() >= kMinStripeUnit;
+    StartRead(access_, extents, is_streaming, std::move(deadline), std::move(done));
+    if (!last.data.empty()) PrefetchLayouts(last.offset, stride, /*write_size=*/0);
+  }
+
+  // Resolves the segments of the next two accesses, and the one that a sequential stream enters within half
+  // a segment. That distance starts small, so that a small file allocates no second segment.
+  void PrefetchLayouts(uint64_t offset, uint64_t stride, uint64_t write_size) {
+    if (stride == 0) return;
+    LayoutCache& layouts = *access_.file->layouts;
+    const uint64_t distance = std::max(2 * stride, std::min(offset, layouts.segment_size() / 2));
+    for (const uint64_t position : {offset + stride, offset + distance}) {
+      const uint64_t index = GetSegmentIndex(position, layouts.segment_size());
+      if (position >= GetMaxFileSize(*access_.file) || index <= prefetched_index_) continue;
+      prefetched_index_ = index;
+      layouts.Prefetch({access_.handle, static_cast<uint32_t>(index), write_size});
+    }
+  }
+
+  const FileAccess access_;
+  ClientContext& context_;
+  const FileAttributes attributes_;
+  const bool is_created_;
+  const uint64_t write_behind_bytes_;
+  const uint64_t session_key_;
+  bool is_closing_ = false;
+  SequenceWindow operations_;
+  std::deque<std::pair<uint64_t, Task>> barriers_;  // Each waits for the operations below its sequence.
+  AccessPattern read_pattern_;
+  AccessPattern write_pattern_;
+  uint64_t prefetched_index_ = 0;
+};
+
+}  // namespace
+
+std::shared_ptr<FileHandle> CreateFileHandle(ClientContext& context, const OpenRequest& request,
+                                             OpenReply reply, uint64_t write_behind_bytes) {
+  const auto handle = std::make_shared<HandleState>(context, request, reply);
+  std::shared_ptr<SharedFile>& file = context.open_files[handle->file()];
+  if (!file) file = std::make_shared<SharedFile>(context, handle->file(), reply.file.segment_size);
+  ++file->handle_count;
+  auto open_file = std::make_shared<OpenFile>(FileAccess{file, handle}, reply, write_behind_bytes);
+
+  // Caching the remaining layouts now lets the handle work through an outage of the metadata servers.
+  const uint64_t size = reply.file.attributes.size;
+  const uint64_t last_index = GetSegmentIndex(size == 0 ? 0 : size - 1, reply.file.segment_size);
+  file->layouts->InstallView(std::move(reply.file));
+  if (last_index != 0) {
+    file->layouts->Prefetch(
+        {handle, static_cast<uint32_t>(std::min<uint64_t>(last_index, kMaxSegmentsPerRequest - 1))});
+  }
+  return open_file;
+}
+
+}  // namespace fairfs

@@ -1,0 +1,12 @@
+// The implementation of FileHandle.
+#pragma once
+
+#include "client/client_context.h"
+
+namespace fairfs {
+
+// `reply.file` must have passed ValidateFileView.
+std::shared_ptr<FileHandle> CreateFileHandle(ClientContext& context, const OpenRequest& request,
+                                             OpenReply reply, uint64_t write_behind_bytes);
+
+}  // namespace fairfs

@@ -1,0 +1,45 @@
+#include "client/session.h"
+
+#include <spdlog/spdlog.h>
+
+#include "client/client_context.h"
+#include "client/handle_state.h"
+
+namespace fairfs {
+
+uint64_t Session::AddHandle(std::shared_ptr<HandleState> handle) {
+  handles_.emplace(++last_key_, std::move(handle));
+  ScheduleKeepAlive();
+  return last_key_;
+}
+
+void Session::Close(const Deadline& deadline, Callback<void> done) {
+  handles_.clear();
+  if (!metadata_.HasSession()) return executor_.Post([done = std::move(done)]() mutable { done({}); });
+  metadata_.Call(CloseSessionRequest{{.credentials = metadata_.last_credentials()}}, deadline,
+                 DiscardValue<EmptyReply>(std::move(done)));
+}
+
+void Session::ScheduleKeepAlive() {
+  if (handles_.empty() || std::exchange(is_keep_alive_pending_, true)) return;
+  executor_.ScheduleAfter(kKeepAliveInterval, [this] { SendKeepAlive(); });
+}
+
+void Session::SendKeepAlive() {
+  if (handles_.empty()) {
+    is_keep_alive_pending_ = false;
+    return;
+  }
+  metadata_.Call(KeepAliveRequest{{.credentials = metadata_.last_credentials()}},
+                 {executor_.GetTime() + kSessionTimeout}, [this](Result<KeepAliveReply> reply) {
+                   is_keep_alive_pending_ = false;
+                   ScheduleKeepAlive();
+                   if (!reply) return;
+                   const bool has_expired =
+                       std::exchange(expiry_count_, reply->expiry_count) != reply->expiry_count;
+                   if (has_expired) spdlog::warn("the fairfs session expired and lost its locks");
+                   for (const auto& [key, handle] : handles_) handle->Maintain(has_expired);
+                 });
+}
+
+}  // namespace fairfs

@@ -1,0 +1,35 @@
+// Keeps the client's metadata session alive while it has open handles.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "client/metadata_client.h"
+
+namespace fairfs {
+
+class HandleState;
+
+class Session {
+ public:
+  Session(Executor& executor, MetadataClient& metadata) : executor_(executor), metadata_(metadata) {}
+
+  // Until it is removed, `handle` is reopened if the session expires, and its capability is renewed.
+  // Returns the key for RemoveHandle.
+  uint64_t AddHandle(std::shared_ptr<HandleState> handle);
+  void RemoveHandle(uint64_t key) { handles_.erase(key); }
+  void Close(const Deadline& deadline, Callback<void> done);
+
+ private:
+  void ScheduleKeepAlive();
+  void SendKeepAlive();
+
+  Executor& executor_;
+  MetadataClient& metadata_;
+  uint64_t last_key_ = 0;
+  std::map<uint64_t, std::shared_ptr<HandleState>> handles_;
+  uint32_t expiry_count_ = 0;
+  bool is_keep_alive_pending_ = false;
+};
+
+}  // namespace fairfs

@@ -1,0 +1,56 @@
+// The state that all of a client's handles of one file share.
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "client/layout_cache.h"
+#include "client/size_query.h"
+#include "client/write_behind.h"
+
+namespace fairfs {
+
+struct SharedFile {
+  SharedFile(ClientContext& context, FileId file, uint64_t segment_size)
+      : context(context),
+        layouts(std::make_shared<LayoutCache>(context, segment_size)),
+        sizes(std::make_shared<SizeQueryBatcher>(context, file)) {}
+
+  ClientContext& context;
+  const std::shared_ptr<LayoutCache> layouts;
+  const std::shared_ptr<SizeQueryBatcher> sizes;
+  WriteBehindBuffer write_behind;
+  std::deque<Task> append_queue;  // Starts each waiting append.
+  bool is_appending = false;
+  uint32_t handle_count = 0;
+};
+
+// Segment indexes have 32 bits, which must also hold the end of a requested range of segments.
+inline uint64_t GetMaxFileSize(const SharedFile& file) {
+  const uint64_t segment_size = file.layouts->segment_size();
+  return std::min(kMaxFileSize / segment_size, uint64_t{UINT32_MAX} - kMaxSegmentsPerRequest - 1) *
+         segment_size;
+}
+
+inline Result<void> CheckWriteRange(const SharedFile& file, uint64_t offset, uint64_t length) {
+  const uint64_t max_size = GetMaxFileSize(file);
+  if (offset <= max_size && length <= max_size - offset) return {};
+  return MakeError(ErrorCode::kFileTooLarge, "offset {} and length {} exceed the maximum file size {}",
+                   offset, length, max_size);
+}
+
+// Runs `done` once the writes that are buffered now have been acknowledged or have failed.
+inline void WaitForBufferedWrites(const std::shared_ptr<SharedFile>& file, const Deadline& deadline,
+                                  Callback<void> done) {
+  if (file->write_behind.IsEmpty()) return done({});
+  done = file->context.deadlines.Guard(deadline, false, "waiting for buffered writes", std::move(done));
+  file->write_behind.Flush(file, [done = std::move(done)]() mutable { done({}); });
+}
+
+// A handle and its file.
+struct FileAccess {
+  std::shared_ptr<SharedFile> file;
+  std::shared_ptr<HandleState> handle;
+};
+
+}  // namespace fairfs

@@ -1,0 +1,122 @@
+#include "client/size_query.h"
+
+#include "client/layout_cache.h"
+
+namespace fairfs {
+namespace {
+
+// Walks backwards over the allocated segments until one holds data.
+class SizeQuery : public std::enable_shared_from_this<SizeQuery> {
+ public:
+  SizeQuery(ClientContext& context, const RequestContext& caller, FileId file, Deadline deadline,
+            Callback<SizeSnapshot> done)
+      : context_(context), request_{caller, file}, deadline_(std::move(deadline)), done_(std::move(done)) {}
+
+  void FetchSegments(uint32_t end_index) {
+    request_.end_index = end_index;
+    context_.metadata.Call(request_, deadline_, [self = shared_from_this()](Result<FileView> view) {
+      self->HandleSegments(std::move(view));
+    });
+  }
+
+ private:
+  void HandleSegments(Result<FileView> view) {
+    if (!view) return done_(ForwardError(view));
+    if (const Result<void> checked = ValidateFileView(*view); !checked) return done_(ForwardError(checked));
+    if (request_.end_index != UINT32_MAX && view->generation != view_.generation) return Restart();
+    view_ = std::move(*view);
+    position_ = 0;
+    if (view_.attributes.is_size_exact) return Finish();
+    QueryNextSegment();
+  }
+
+  void QueryNextSegment() {
+    if (position_ == view_.segments.size()) {
+      return position_ < request_.count ? Finish() : FetchSegments(view_.segments.back().index);
+    }
+    const SegmentLayout& layout = view_.segments[position_++];
+    pending_count_ = layout.targets.size();
+    for (const StripeTarget& target : layout.targets) {
+      context_.storage.Submit({.kind = RequestKind::kDataEnd,
+                               .target = {.object = {target.group, request_.file, layout.index},
+                                          .generation = view_.generation,
+                                          .capability = view_.capability},
+                               .deadline = deadline_},
+                              [self = shared_from_this()](const StorageRequest&, Result<StorageReply> reply) {
+                                self->HandleDataEnd(std::move(reply));
+                              });
+    }
+  }
+
+  void HandleDataEnd(Result<StorageReply> reply) {
+    if (reply) data_end_ = std::max(data_end_, reply->data_end);
+    if (!reply && !error_) error_ = std::move(reply.error());
+    if (--pending_count_ != 0) return;
+    if (!error_) return data_end_ == 0 ? QueryNextSegment() : Finish();
+    if (error_->code == ErrorCode::kStaleGeneration || error_->code == ErrorCode::kCapabilityExpired) {
+      return Restart();
+    }
+    done_(tl::unexpected(std::move(*error_)));
+  }
+
+  void Restart() {
+    error_.reset();
+    data_end_ = 0;
+    context_.executor.ScheduleAfter(ComputeBackoff(context_.executor, restart_count_++),
+                                    [self = shared_from_this()] { self->FetchSegments(UINT32_MAX); });
+  }
+
+  void Finish() {
+    view_.attributes.size = std::max(view_.attributes.size, data_end_);
+    view_.attributes.is_size_exact = true;
+    done_(SizeSnapshot{view_.attributes, view_.generation});
+  }
+
+  ClientContext& context_;
+  GetLastSegmentsRequest request_;
+  const Deadline deadline_;
+  Callback<SizeSnapshot> done_;
+  FileView view_;
+  size_t position_ = 0;  // The next entry of `view_.segments`.
+  size_t pending_count_ = 0;
+  uint64_t data_end_ = 0;
+  std::optional<Error> error_;
+  uint32_t restart_count_ = 0;
+};
+
+}  // namespace
+
+void QuerySize(ClientContext& context, const RequestContext& caller, FileId file, const Deadline& deadline,
+               Callback<SizeSnapshot> done) {
+  std::make_shared<SizeQuery>(context, caller, file, deadline, std::move(done))->FetchSegments(UINT32_MAX);
+}
+
+void SizeQueryBatcher::Query(const RequestContext& caller, const Deadline& deadline,
+                             Callback<SizeSnapshot> done) {
+  caller_ = caller;
+  waiters_.push_back(
+      {deadline, context_.deadlines.Guard(deadline, false, "waiting for the file size", std::move(done))});
+  StartNextQuery();
+}
+
+void SizeQueryBatcher::StartNextQuery() {
+  if (is_running_) return;
+  std::erase_if(waiters_, [now = context_.executor.GetTime()](const Waiter& waiter) {
+    return waiter.deadline.HasPassed(now);
+  });
+  if (waiters_.empty()) return;
+  is_running_ = true;
+  QuerySize(context_, caller_, file_, context_.MakeSharedDeadline(),
+            [this, self = shared_from_this(),
+             batch = std::exchange(waiters_, {})](Result<SizeSnapshot> size) mutable {
+              if (size || ClassifyError(size.error().code) == ErrorClass::kPermanent) {
+                for (Waiter& waiter : batch) waiter.done(size);
+              } else {
+                std::ranges::move(batch, std::back_inserter(waiters_));
+              }
+              is_running_ = false;
+              StartNextQuery();
+            });
+}
+
+}  // namespace fairfs

@@ -1,0 +1,41 @@
+// Finds a file size that includes every acknowledged write (docs/architecture.md).
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "client/client_context.h"
+
+namespace fairfs {
+
+struct SizeSnapshot {
+  FileAttributes attributes;
+  uint64_t generation = 0;
+};
+
+void QuerySize(ClientContext& context, const RequestContext& caller, FileId file, const Deadline& deadline,
+               Callback<SizeSnapshot> done);
+
+// Runs one query at a time for one file. Callers that arrive during a query share the next one.
+class SizeQueryBatcher : public std::enable_shared_from_this<SizeQueryBatcher> {
+ public:
+  SizeQueryBatcher(ClientContext& context, FileId file) : context_(context), file_(file) {}
+
+  void Query(const RequestContext& caller, const Deadline& deadline, Callback<SizeSnapshot> done);
+
+ private:
+  struct Waiter {
+    Deadline deadline;
+    Callback<SizeSnapshot> done;
+  };
+
+  void StartNextQuery();
+
+  ClientContext& context_;
+  const FileId file_;
+  RequestContext caller_;
+  std::vector<Waiter> waiters_;
+  bool is_running_ = false;
+};
+
+}  // namespace fairfs

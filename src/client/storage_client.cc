@@ -1,0 +1,322 @@
+#include "client/storage_client.h"
+
+#include "common/checksum.h"
+
+namespace fairfs {
+namespace {
+
+// A healthy request may queue for 2 s, so this only recovers lost messages. Failures are detected by
+// polling the cluster map while a request is older than kSlowRequestAge.
+constexpr Duration kAttemptTimeout = 4s;
+constexpr Duration kSlowRequestAge = 300ms;
+constexpr Duration kMapPollInterval = 120ms;
+constexpr Duration kMismatchPollInterval = 20ms;
+// A read moves to the other replica if its disk answers none of this client's requests for this long.
+constexpr Duration kReadSilenceTimeout = 1s;
+constexpr Duration kMaxRetryDelay = 2s;
+constexpr Duration kChannelLifetime = 10s;
+constexpr uint64_t kInitialCreditBytes = 4 * kMiB;
+constexpr uint32_t kMaxCorruptionCount = 4;
+
+// Returns true if the identical request may succeed later. After kIoError the disk goes offline, and the
+// group continues without it.
+bool IsTransient(ErrorCode code) {
+  if (code == ErrorCode::kStaleGeneration || code == ErrorCode::kCapabilityExpired) return false;
+  return code == ErrorCode::kIoError || ClassifyError(code) != ErrorClass::kPermanent;
+}
+
+}  // namespace
+
+StorageClient::StorageClient(Executor& executor, Transport& transport, ClusterMapCache& map_cache,
+                             ClientId client_id)
+    : executor_(executor), transport_(transport), map_cache_(map_cache), client_id_(client_id) {
+  map_cache_.SetChangeHandler([this] { HandleMapChange(); });
+}
+
+void StorageClient::Submit(StorageRequest request, StorageCallback done) {
+  auto owned = std::make_unique<PendingRequest>(++last_request_id_, std::move(request), std::move(done));
+  PendingRequest& pending = *owned;
+  requests_.emplace_hint(requests_.end(), pending.id, std::move(owned));
+  pending.submit_time = executor_.GetTime();
+  if (!pending.request.deadline.HasPassed(pending.submit_time)) RouteRequest(pending);
+  ScheduleCheck();
+}
+
+StorageClient::PendingRequest* StorageClient::FindRequest(uint64_t id) {
+  const auto entry = requests_.find(id);
+  return entry == requests_.end() ? nullptr : entry->second.get();
+}
+
+void StorageClient::RouteRequest(PendingRequest& pending) {
+  WithdrawRequest(pending);
+  StorageRequest& request = pending.request;
+  const GroupInfo* group = map_cache_.map().FindGroup(request.target.object.group);
+  if (group == nullptr) {
+    pending.last_failure = "the group is not in the cluster map";
+    return map_cache_.FetchGroup(request.target.object.group);
+  }
+  const TimePoint now = executor_.GetTime();
+  request.target.epoch = group->epoch;
+  request.target.disk = group->members.front().disk;
+  if (request.kind == RequestKind::kDataEnd) return SendAttempt(pending, nullptr);
+  if (request.kind == RequestKind::kRead && !pending.needs_primary) {
+    const ReadLocation location{request.target.object.file, request.offset, request.replica_run_size};
+    request.target.disk = selector_.SelectReplica(*group, location, pending.avoided_disk, now);
+  }
+
+  const auto [entry, is_new] = channels_.try_emplace({request.tag.job, request.target.disk});
+  Channel& channel = entry->second;
+  if (is_new) channel.credit_bytes = kInitialCreditBytes;
+  channel.use_time = now;
+  channel.queue.insert(pending.id);
+  pending.state = State::kQueued;
+  pending.channel = &channel;
+  DrainChannel(channel);
+}
+
+void StorageClient::WithdrawRequest(PendingRequest& pending) {
+  if (pending.state == State::kQueued) pending.channel->queue.erase(pending.id);
+  if (pending.state == State::kInFlight && pending.request.kind == RequestKind::kWrite) {
+    transport_.DetachPayloads();
+  }
+  if (pending.retry_timer != 0) executor_.CancelTimer(std::exchange(pending.retry_timer, 0));
+  pending.state = State::kBackingOff;
+}
+
+void StorageClient::DrainChannel(Channel& channel) {
+  while (!channel.is_paused && !channel.queue.empty()) {
+    PendingRequest& pending = *requests_.at(*channel.queue.begin());
+    const uint64_t in_flight_bytes = channel.in_flight_bytes + pending.request.length;
+    if (channel.in_flight_bytes != 0 && in_flight_bytes > channel.credit_bytes) return;
+    channel.queue.erase(channel.queue.begin());
+    channel.in_flight_bytes = in_flight_bytes;
+    SendAttempt(pending, &channel);
+  }
+}
+
+void StorageClient::SendAttempt(PendingRequest& pending, Channel* channel) {
+  StorageRequest& request = pending.request;
+  pending.state = State::kInFlight;
+  pending.send_time = executor_.GetTime();
+  if (!pending.MayHaveTakenEffect()) request.write.start_time = pending.send_time;
+  ++pending.unanswered_count;
+  const DiskId disk = request.target.disk;
+  const Attempt attempt{pending.id, ++pending.attempt_count, request.length, request.kind, disk, channel};
+  const Address& address = map_cache_.map().disks[disk.value].address;
+  if (request.kind == RequestKind::kDataEnd) {
+    return SendRequest(transport_, address, DataEndRequest{request.target}, kAttemptTimeout,
+                       [this, attempt](Result<DataEndReply> reply) {
+                         if (!reply) return HandleAttemptResult(attempt, ForwardError(reply));
+                         HandleAttemptResult(attempt, AttemptReply{.reply = {.data_end = reply->data_end}});
+                       });
+  }
+  request.tag.client_wait = pending.send_time - request.operation_start_time;
+  request.tag.note = request.source->notes.BuildNote(pending.send_time);
+  if (request.kind == RequestKind::kRead) return SendRead(address, request, attempt);
+  // Computed as late as possible, so that the socket copies the payload from the processor's cache.
+  if (pending.checksums.empty()) pending.checksums = ComputeBlockChecksums(request.payload.view());
+  SendWrite(address, pending, attempt);
+}
+
+void StorageClient::SendRead(const Address& address, const StorageRequest& request, Attempt attempt) {
+  selector_.RecordReadStart(attempt.disk);
+  const ReadRequest message{request.target, request.tag, request.offset, request.length,
+                            request.replica_run_size};
+  const Lane lane = request.length < kMinStripeUnit ? Lane::kControl : Lane::kData;
+  SendRequest(transport_, address, lane, message, Buffer(), kAttemptTimeout,
+              [this, attempt](Result<WithPayload<ReadReply>> reply) {
+                selector_.RecordReadEnd(attempt.disk);
+                if (!reply) return HandleAttemptResult(attempt, ForwardError(reply));
+                StorageReply data{.valid_length = reply->body.valid_length,
+                                  .payload = std::move(reply->payload)};
+                HandleAttemptResult(attempt,
+                                    AttemptReply{reply->body.receipt, std::move(data), reply->body.checksum});
+              });
+}
+
+void StorageClient::SendWrite(const Address& address, const PendingRequest& pending, Attempt attempt) {
+  const StorageRequest& request = pending.request;
+  const RequestId id{client_id_, request.write.sequence, write_sequences_.completed_below()};
+  const WriteRequest message{request.target, request.tag, id, request.offset, pending.checksums};
+  SendRequest(
+      transport_, address, Lane::kData, message, request.payload, kAttemptTimeout,
+      [this, attempt](Result<WithPayload<WriteReply>> reply) {
+        if (!reply) return HandleAttemptResult(attempt, ForwardError(reply));
+        HandleAttemptResult(attempt, AttemptReply{reply->body.receipt, {.data_end = reply->body.data_end}});
+      });
+}
+
+void StorageClient::HandleAttemptResult(const Attempt& attempt, Result<AttemptReply> result) {
+  Channel* channel = attempt.channel;
+  if (result) selector_.RecordReply(attempt.disk, executor_.GetTime());
+  if (channel != nullptr) {
+    channel->in_flight_bytes -= attempt.length;
+    if (result) channel->credit_bytes = result->receipt.credit_bytes;
+  }
+  if (PendingRequest* pending = FindRequest(attempt.request_id)) {
+    --pending->unanswered_count;
+    const bool is_current = pending->state == State::kInFlight && attempt.number == pending->attempt_count;
+    if (is_current) pending->state = State::kBackingOff;
+    if (!result && attempt.kind == RequestKind::kWrite &&
+        (result.error().code == ErrorCode::kOutcomeUnknown || result.error().code == ErrorCode::kIoError)) {
+      pending->request.write.may_have_taken_effect = true;
+    }
+    if (result && result->receipt.is_admitted) {
+      HandleSuccess(*pending, attempt, std::move(*result));
+    } else if (is_current && result) {
+      HandleDeferral(*pending, *channel, result->receipt.retry_delay);
+    } else if (is_current) {
+      HandleFailure(*pending, std::move(result.error()));
+    }
+  }
+  if (channel != nullptr) DrainChannel(*channel);
+}
+
+void StorageClient::HandleDeferral(PendingRequest& pending, Channel& channel, Duration retry_delay) {
+  pending.last_failure = "the job has more in flight than its share";
+  pending.state = State::kQueued;
+  pending.channel = &channel;
+  channel.queue.insert(pending.id);
+  if (std::exchange(channel.is_paused, true)) return;
+  executor_.ScheduleAfter(std::clamp<Duration>(retry_delay, 1ms, kMaxRetryDelay), [this, &channel] {
+    channel.is_paused = false;
+    DrainChannel(channel);
+  });
+}
+
+void StorageClient::HandleSuccess(PendingRequest& pending, const Attempt& attempt, AttemptReply result) {
+  const StorageRequest& request = pending.request;
+  if (request.kind == RequestKind::kRead) {
+    const Buffer& payload = result.reply.payload;
+    if (payload.size() != request.length || result.reply.valid_length > request.length ||
+        ComputeChecksum(payload.view()) != result.checksum) {
+      if (pending.state != State::kBackingOff) return;
+      return HandleFailure(
+          pending, {ErrorCode::kCorrupt, fmt::format("data at offset {} of file {} fails its checksum",
+                                                     request.offset, request.target.object.file)});
+    }
+    selector_.RecordReadReceipt(attempt.disk, result.receipt, executor_.GetTime());
+  }
+  if (request.source != nullptr) {
+    request.source->notes.RecordReceipt(result.receipt);
+    FileStatistics& statistics = request.source->statistics;
+    ++statistics.request_count;
+    statistics.retry_count += pending.attempt_count - 1;
+    statistics.client_wait += request.tag.client_wait;
+    statistics.queue_time += result.receipt.queue_time;
+    statistics.disk_time += result.receipt.disk_time;
+  }
+  CompleteRequest(pending, std::move(result.reply));
+}
+
+void StorageClient::HandleFailure(PendingRequest& pending, Error error) {
+  const ErrorCode code = error.code;
+  const bool is_read = pending.request.kind == RequestKind::kRead;
+  if (code == ErrorCode::kUsePrimary && is_read && !pending.needs_primary) {
+    pending.needs_primary = true;
+    return RouteRequest(pending);
+  }
+  const bool is_retried =
+      code == ErrorCode::kCorrupt ? ++pending.corruption_count < kMaxCorruptionCount : IsTransient(code);
+  if (!is_retried) return CompleteRequest(pending, tl::unexpected(std::move(error)));
+
+  if (code == ErrorCode::kOutcomeUnknown) {
+    selector_.RecordFailure(pending.request.target.disk, executor_.GetTime());
+  }
+  map_cache_.Poll(code == ErrorCode::kEpochMismatch && pending.failure_count < 4 ? kMismatchPollInterval
+                                                                                 : kMapPollInterval);
+  pending.last_failure = std::move(error.message);
+  pending.avoided_disk = pending.request.target.disk;
+  pending.needs_primary = false;
+  ScheduleRetry(pending);
+}
+
+void StorageClient::ScheduleRetry(PendingRequest& pending) {
+  WithdrawRequest(pending);
+  pending.retry_timer =
+      executor_.ScheduleAfter(ComputeBackoff(executor_, pending.failure_count++), [this, &pending] {
+        pending.retry_timer = 0;
+        // After a pause of this process, the deadline check may not have run yet.
+        if (!HasExpired(pending, executor_.GetTime())) RouteRequest(pending);
+      });
+}
+
+bool StorageClient::HasExpired(const PendingRequest& pending, TimePoint now) {
+  const StorageRequest& request = pending.request;
+  return request.deadline.HasPassed(now) ||
+         (pending.MayHaveTakenEffect() && now - request.write.start_time >= kMaxRetryAge);
+}
+
+void StorageClient::CompleteRequest(PendingRequest& pending, Result<StorageReply> result) {
+  Channel* blocked_channel = pending.state == State::kQueued ? pending.channel : nullptr;
+  WithdrawRequest(pending);
+  pending.request.write.may_have_taken_effect = pending.MayHaveTakenEffect();
+  const auto node = requests_.extract(pending.id);
+  if (blocked_channel != nullptr) DrainChannel(*blocked_channel);
+  pending.done(pending.request, std::move(result));
+}
+
+void StorageClient::HandleMapChange() {
+  const TimePoint now = executor_.GetTime();
+  for (const auto& [id, pending] : requests_) {
+    const ObjectTarget& target = pending->request.target;
+    const GroupInfo* group = map_cache_.map().FindGroup(target.object.group);
+    if (group == nullptr || group->epoch == target.epoch || HasExpired(*pending, now)) continue;
+    pending->failure_count = 0;
+    pending->avoided_disk.reset();
+    RouteRequest(*pending);
+  }
+}
+
+void StorageClient::ScheduleCheck() {
+  if (is_check_scheduled_ || requests_.empty()) return;
+  is_check_scheduled_ = true;
+  executor_.ScheduleAfter(kDeadlineCheckInterval, [this] { CheckRequests(); });
+}
+
+void StorageClient::CheckRequests() {
+  const TimePoint now = executor_.GetTime();
+  if (!requests_.empty() && now - requests_.begin()->second->submit_time >= kSlowRequestAge) {
+    map_cache_.Poll(kMapPollInterval);
+  }
+  std::vector<uint64_t> expired_ids;
+  for (const auto& [id, pending] : requests_) {
+    if (HasExpired(*pending, now)) {
+      expired_ids.push_back(id);
+    } else if (pending->state == State::kInFlight && pending->request.kind == RequestKind::kRead) {
+      RerouteIfSilent(*pending, now);
+    }
+  }
+  for (const uint64_t id : expired_ids) {
+    PendingRequest& pending = *requests_.at(id);
+    const StorageRequest& request = pending.request;
+    const std::string cause =
+        fmt::format("group {} on disk {}: {}", request.target.object.group, request.target.disk,
+                    pending.last_failure.empty() ? "no reply" : pending.last_failure);
+    CompleteRequest(pending, request.deadline.MakeExpiryError(pending.MayHaveTakenEffect(), cause));
+  }
+  if (now - purge_time_ >= kChannelLifetime) {
+    purge_time_ = now;
+    absl::erase_if(channels_, [now](const auto& entry) {
+      const Channel& channel = entry.second;
+      return channel.in_flight_bytes == 0 && channel.queue.empty() && !channel.is_paused &&
+             now - channel.use_time >= kChannelLifetime;
+    });
+  }
+  is_check_scheduled_ = false;
+  ScheduleCheck();
+}
+
+void StorageClient::RerouteIfSilent(PendingRequest& pending, TimePoint now) {
+  const DiskId disk = pending.request.target.disk;
+  if (pending.needs_primary || pending.unanswered_count > 1 ||
+      now - std::max(pending.send_time, selector_.GetReplyTime(disk)) < kReadSilenceTimeout) {
+    return;
+  }
+  if (map_cache_.map().FindGroup(pending.request.target.object.group)->CountSyncedMembers() < 2) return;
+  selector_.RecordFailure(disk, now);
+  pending.avoided_disk = disk;
+  RouteRequest(pending);
+}
+
+}  // namespace fairfs

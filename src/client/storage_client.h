@@ -1,0 +1,148 @@
+// Delivers requests to replica groups, through back-pressure and failures.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/container/node_hash_map.h>
+
+#include "client/cluster_map_cache.h"
+#include "client/replica_selector.h"
+#include "scheduler/note_tracker.h"
+
+namespace fairfs {
+
+// The scheduling state and statistics of one file handle.
+struct RequestSource {
+  NoteTracker notes;
+  FileStatistics statistics;
+};
+
+// Survives the retries of one write.
+struct WriteIdentity {
+  uint64_t sequence = 0;
+  TimePoint start_time;  // Of the first attempt that may have taken effect.
+  bool may_have_taken_effect = false;
+};
+
+enum class RequestKind : uint8_t { kRead, kWrite, kDataEnd };
+
+struct StorageRequest {
+  RequestKind kind = RequestKind::kRead;
+  ObjectTarget target;  // The disk and the epoch are set for each attempt.
+  RequestTag tag;       // The wait and the note are set for each attempt.
+  uint64_t offset = 0;
+  uint32_t length = 0;
+  uint64_t replica_run_size = 0;
+  Buffer payload;
+  WriteIdentity write;
+  TimePoint operation_start_time;
+  Deadline deadline;
+  RequestSource* source = nullptr;  // Must outlive the request. Null for kDataEnd.
+};
+
+struct StorageReply {
+  uint64_t data_end = 0;
+  uint32_t valid_length = 0;
+  Buffer payload;  // Verified against its checksum.
+};
+
+using StorageCallback = absl::AnyInvocable<void(const StorageRequest&, Result<StorageReply>)>;
+
+class StorageClient {
+ public:
+  StorageClient(Executor& executor, Transport& transport, ClusterMapCache& map_cache, ClientId client_id);
+
+  // A write's sequence must be released once the write will not be submitted again.
+  WriteIdentity BeginWrite() { return {write_sequences_.Allocate()}; }
+  void EndWrite(const WriteIdentity& write) { write_sequences_.Complete(write.sequence); }
+
+  // Retries until the deadline, except after a permanent error, kStaleGeneration or kCapabilityExpired.
+  // The transport has released the payload by the time that `done` runs.
+  void Submit(StorageRequest request, StorageCallback done);
+
+ private:
+  // The flow-control state of one job on one disk.
+  struct Channel {
+    uint64_t credit_bytes = 0;
+    uint64_t in_flight_bytes = 0;
+    absl::btree_set<uint64_t> queue;  // Request ids, which follow the order of submission.
+    bool is_paused = false;
+    TimePoint use_time;
+  };
+
+  enum class State : uint8_t { kBackingOff, kQueued, kInFlight };
+
+  struct PendingRequest {
+    uint64_t id = 0;
+    StorageRequest request;
+    StorageCallback done;
+    std::vector<uint32_t> checksums;
+    State state = State::kBackingOff;
+    Channel* channel = nullptr;  // Valid in kQueued.
+    TimerId retry_timer = 0;
+    TimePoint submit_time;
+    TimePoint send_time;
+    uint32_t attempt_count = 0;
+    uint32_t unanswered_count = 0;  // Attempts in flight, abandoned ones included.
+    uint32_t failure_count = 0;
+    uint32_t corruption_count = 0;
+    bool needs_primary = false;
+    std::optional<DiskId> avoided_disk;
+    std::string last_failure;
+
+    bool MayHaveTakenEffect() const {
+      return request.kind == RequestKind::kWrite &&
+             (request.write.may_have_taken_effect || unanswered_count != 0);
+    }
+  };
+
+  struct Attempt {
+    uint64_t request_id = 0;
+    uint32_t number = 0;
+    uint32_t length = 0;
+    RequestKind kind = RequestKind::kRead;
+    DiskId disk;
+    Channel* channel = nullptr;
+  };
+
+  struct AttemptReply {
+    ServiceReceipt receipt;
+    StorageReply reply;
+    uint32_t checksum = 0;
+  };
+
+  PendingRequest* FindRequest(uint64_t id);
+  void RouteRequest(PendingRequest& pending);
+  // Takes `pending` out of its queue or backoff, or abandons its attempt.
+  void WithdrawRequest(PendingRequest& pending);
+  void DrainChannel(Channel& channel);
+  void SendAttempt(PendingRequest& pending, Channel* channel);
+  void SendRead(const Address& address, const StorageRequest& request, Attempt attempt);
+  void SendWrite(const Address& address, const PendingRequest& pending, Attempt attempt);
+  void HandleAttemptResult(const Attempt& attempt, Result<AttemptReply> result);
+  void HandleDeferral(PendingRequest& pending, Channel& channel, Duration retry_delay);
+  void HandleSuccess(PendingRequest& pending, const Attempt& attempt, AttemptReply result);
+  void HandleFailure(PendingRequest& pending, Error error);
+  void ScheduleRetry(PendingRequest& pending);
+  static bool HasExpired(const PendingRequest& pending, TimePoint now);
+  void CompleteRequest(PendingRequest& pending, Result<StorageReply> result);
+  void HandleMapChange();
+  void ScheduleCheck();
+  void CheckRequests();
+  // The first attempt stays in flight, and whichever succeeds first completes the read.
+  void RerouteIfSilent(PendingRequest& pending, TimePoint now);
+
+  Executor& executor_;
+  Transport& transport_;
+  ClusterMapCache& map_cache_;
+  const ClientId client_id_;
+  ReplicaSelector selector_;
+  SequenceWindow write_sequences_;
+  uint64_t last_request_id_ = 0;
+  absl::btree_map<uint64_t, std::unique_ptr<PendingRequest>> requests_;
+  absl::node_hash_map<std::pair<JobId, DiskId>, Channel> channels_;
+  bool is_check_scheduled_ = false;
+  TimePoint purge_time_;
+};
+
+}  // namespace fairfs

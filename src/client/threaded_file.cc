@@ -1,0 +1,172 @@
+#include "client/threaded_file.h"
+
+#include <unistd.h>
+
+#include <bitset>
+
+namespace fairfs {
+namespace {
+
+// Lives on the event-loop thread, and outlasts the File while its operations run.
+struct FileState {
+  std::shared_ptr<FileHandle> handle;
+  uint64_t lock_owner = 0;
+  std::bitset<static_cast<size_t>(LockKind::kAppend) + 1> used_lock_kinds;
+};
+
+// Releases the locks after the handle's writes have ended, so that the next holder sees them.
+void CloseFile(const std::shared_ptr<FileState>& state, const CallOptions& options, Callback<void> done) {
+  if (state->used_lock_kinds.none()) return state->handle->Close(options, std::move(done));
+  state->handle->Sync(options, [state, options, done = std::move(done)](Result<void> synced) mutable {
+    size_t kind = 0;
+    while (kind + 1 < state->used_lock_kinds.size() && !state->used_lock_kinds[kind]) ++kind;
+    state->used_lock_kinds.reset(kind);
+    const FileLock unlock{.kind = static_cast<LockKind>(kind), .owner = state->lock_owner};
+    state->handle->SetLock(
+        unlock, /*wait=*/false, options, [=, done = std::move(done)](Result<void> unlocked) mutable {
+          CloseFile(state, options, [=, done = std::move(done)](Result<void> closed) mutable {
+            done(!synced ? synced : !unlocked ? unlocked : closed);
+          });
+        });
+  });
+}
+
+class ThreadedFile final : public File {
+ public:
+  ThreadedFile(std::shared_ptr<ClientRuntime> runtime, ClientThread& thread,
+               std::shared_ptr<FileHandle> handle)
+      : runtime_(std::move(runtime)),
+        thread_(thread),
+        handle_(handle),
+        state_(std::make_shared<FileState>(std::move(handle), thread.loop().GenerateRandom())) {}
+
+  ~ThreadedFile() override {
+    if (is_close_requested_ || thread_.IsInChildProcess()) return;
+    if (ClientThread::IsAnyCurrent()) {
+      CloseAsync([](Result<void>) {}, {});
+    } else {
+      std::ignore = Close({});
+    }
+  }
+
+  uint64_t GetInode() const override { return handle_->GetAttributes().inode; }
+
+  Result<size_t> Read(uint64_t offset, std::span<char> data, const CallOptions& options) override {
+    return thread_.Wait<size_t>([&](auto done) { handle_->Read(offset, data, options, std::move(done)); });
+  }
+
+  Result<void> Write(uint64_t offset, std::span<const char> data, const CallOptions& options) override {
+    return thread_.Wait<void>([&](auto done) { handle_->Write(offset, data, options, std::move(done)); });
+  }
+
+  Result<std::vector<size_t>> ReadList(std::span<const ReadExtent> extents,
+                                       const CallOptions& options) override {
+    return thread_.Wait<std::vector<size_t>>(
+        [&](auto done) { handle_->ReadList(extents, options, std::move(done)); });
+  }
+
+  Result<void> WriteList(std::span<const WriteExtent> extents, const CallOptions& options) override {
+    return thread_.Wait<void>([&](auto done) { handle_->WriteList(extents, options, std::move(done)); });
+  }
+
+  Result<uint64_t> Append(std::span<const char> data, const CallOptions& options) override {
+    return thread_.Wait<uint64_t>([&](auto done) { handle_->Append(data, options, std::move(done)); });
+  }
+
+  void ReadAsync(uint64_t offset, std::span<char> data, Completion<size_t> done,
+                 const CallOptions& options) override {
+    thread_.Run([=, handle = handle_, done = std::move(done)]() mutable {
+      handle->Read(offset, data, options, std::move(done));
+    });
+  }
+
+  void WriteAsync(uint64_t offset, std::span<const char> data, Completion<void> done,
+                  const CallOptions& options) override {
+    thread_.Run([=, handle = handle_, done = std::move(done)]() mutable {
+      handle->Write(offset, data, options, std::move(done));
+    });
+  }
+
+  void ReadListAsync(std::vector<ReadExtent> extents, Completion<std::vector<size_t>> done,
+                     const CallOptions& options) override {
+    thread_.Run([handle = handle_, extents = std::move(extents), options, done = std::move(done)]() mutable {
+      handle->ReadList(extents, options, std::move(done));
+    });
+  }
+
+  void WriteListAsync(std::vector<WriteExtent> extents, Completion<void> done,
+                      const CallOptions& options) override {
+    thread_.Run([handle = handle_, extents = std::move(extents), options, done = std::move(done)]() mutable {
+      handle->WriteList(extents, options, std::move(done));
+    });
+  }
+
+  Result<FileAttributes> Stat(const CallOptions& options) override {
+    return thread_.Wait<FileAttributes>([&](auto done) { handle_->Stat(options, std::move(done)); });
+  }
+
+  Result<void> Truncate(uint64_t size, const CallOptions& options) override {
+    FAIRFS_RETURN_IF_ERROR(thread_.Wait<FileAttributes>(
+        [&](auto done) { handle_->Truncate(size, /*grow_only=*/false, options, std::move(done)); }));
+    return {};
+  }
+
+  Result<void> Sync(const CallOptions& options) override {
+    return thread_.Wait<void>([&](auto done) { handle_->Sync(options, std::move(done)); });
+  }
+
+  Result<void> SetLock(FileLock lock, bool wait, const CallOptions& options) override {
+    lock.owner = state_->lock_owner;
+    if (lock.pid == 0) lock.pid = getpid();
+    return thread_.Wait<void>([&](auto done) {
+      if (lock.kind <= LockKind::kAppend) state_->used_lock_kinds.set(static_cast<size_t>(lock.kind));
+      handle_->SetLock(lock, wait, options, std::move(done));
+    });
+  }
+
+  Result<std::optional<FileLock>> TestLock(FileLock lock, const CallOptions& options) override {
+    lock.owner = state_->lock_owner;
+    return thread_.Wait<std::optional<FileLock>>(
+        [&](auto done) { handle_->TestLock(lock, options, std::move(done)); });
+  }
+
+  FileStatistics GetStatistics() override {
+    if (thread_.IsCurrent()) return handle_->GetStatistics();
+    return thread_.Wait<FileStatistics>([&](auto done) { done(handle_->GetStatistics()); })
+        .value_or(FileStatistics{});
+  }
+
+  Result<void> Close(const CallOptions& options) override {
+    return thread_.Wait<void>([&](auto done) {
+      is_close_requested_ = true;
+      CloseFile(state_, options, std::move(done));
+    });
+  }
+
+  void CloseAsync(Completion<void> done, const CallOptions& options) override {
+    is_close_requested_ = true;
+    thread_.Run([runtime = runtime_, state = state_, options, done = std::move(done)]() mutable {
+      CloseFile(state, options,
+                [runtime = std::move(runtime), done = std::move(done)](Result<void> closed) mutable {
+                  runtime.reset();  // So that the application's own reference is normally the last.
+                  done(std::move(closed));
+                });
+    });
+  }
+
+ private:
+  const std::shared_ptr<ClientRuntime> runtime_;
+  ClientThread& thread_;
+  const std::shared_ptr<FileHandle> handle_;
+  const std::shared_ptr<FileState> state_;
+  std::atomic<bool> is_close_requested_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<File> CreateThreadedFile(std::shared_ptr<ClientRuntime> runtime, ClientThread& thread,
+                                         std::shared_ptr<FileHandle> handle) {
+  return std::make_unique<ThreadedFile>(std::move(runtime), thread, std::move(handle));
+}
+
+}  // namespace fairfs

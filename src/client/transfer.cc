@@ -1,0 +1,339 @@
+#include "client/transfer.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstring>
+
+namespace fairfs {
+namespace {
+
+// Limits on the part of one operation that is in progress at a time.
+constexpr uint64_t kWindowBytes = 256 * kMiB;
+constexpr uint32_t kWindowPieceCount = 4096;
+
+// A part of an extent.
+struct Piece {
+  uint64_t offset = 0;
+  uint64_t length = 0;
+  char* data = nullptr;
+  uint32_t extent_index = 0;
+  uint32_t retry_count = 0;
+  uint64_t extent_length = 0;
+  // Reads: the file had at least this size in this generation before the next attempt.
+  uint64_t known_size = 0;
+  uint64_t known_size_generation = 0;
+  // Writes: the identity and the group of an earlier attempt that may have taken effect.
+  WriteIdentity write;
+  GroupId written_group;
+
+  uint64_t GetEnd() const { return offset + length; }
+};
+
+class Transfer : public std::enable_shared_from_this<Transfer> {
+ public:
+  Transfer(FileAccess access, bool is_write, Deadline deadline)
+      : context_(access.file->context),
+        layouts_(*access.file->layouts),
+        access_(std::move(access)),
+        is_write_(is_write),
+        deadline_(std::move(deadline)),
+        start_time_(context_.executor.GetTime()),
+        tag_{.job = access_.handle->capability().job, .ordering_key = context_.executor.GetWallTime()} {}
+  virtual ~Transfer() = default;
+
+  template <typename Extent>
+  void Start(std::span<const Extent> extents) {
+    uint64_t fragment_count = 0;
+    for (size_t index = extents.size(); index-- > 0;) {
+      const Extent& extent = extents[index];
+      if (extent.data.empty()) continue;
+      waiting_.push_back({.offset = extent.offset,
+                          .length = extent.data.size(),
+                          .data = const_cast<char*>(extent.data.data()),
+                          .extent_index = static_cast<uint32_t>(index),
+                          .extent_length = extent.data.size()});
+      fragment_count += EstimateFragmentCount(waiting_.back());
+    }
+    tag_.fragment_count = std::min<uint64_t>(fragment_count, UINT32_MAX);
+    if (waiting_.empty()) return context_.executor.Post([self = shared_from_this()] { self->Finish(); });
+    StartPieces();
+  }
+
+ protected:
+  // Each of these must lead to one call of EndPiece, RetryPiece or FailPiece, from a later task.
+  virtual void SendPiece(Piece piece, StorageRequest request) = 0;
+  virtual void HandleHole(Piece piece) = 0;
+  // Returns true if `piece` is no longer needed.
+  virtual bool SkipPiece(const Piece& piece) = 0;
+  virtual void Finish() = 0;
+
+  void EndPiece(const Piece& piece) {
+    --active_count_;
+    active_bytes_ -= piece.length;
+    StartPieces();
+  }
+
+  void RetryPiece(const Piece& piece) {
+    waiting_.push_back(piece);
+    EndPiece(piece);
+  }
+
+  void FailPiece(const Piece& piece, Error error) {
+    if (!error_ || error.code == ErrorCode::kOutcomeUnknown) error_ = std::move(error);
+    RetryPiece(piece);  // SkipPiece releases it.
+  }
+
+  void HandleStorageError(Piece piece, uint64_t generation, Error error) {
+    if (error.code == ErrorCode::kStaleGeneration) {
+      layouts_.Invalidate(generation);
+    } else if (error.code != ErrorCode::kCapabilityExpired) {
+      return FailPiece(piece, std::move(error));
+    }
+    const Duration delay = piece.retry_count == 0 ? 0s : ComputeBackoff(context_.executor, piece.retry_count);
+    ++piece.retry_count;
+    context_.executor.ScheduleAfter(delay, [this, self = shared_from_this(), piece, code = error.code] {
+      if (code == ErrorCode::kStaleGeneration) return RetryPiece(piece);
+      access_.handle->RenewCapability(deadline_, [this, self, piece](Result<void> renewed) {
+        if (renewed || ClassifyError(renewed.error().code) != ErrorClass::kPermanent)
+          return RetryPiece(piece);
+        FailPiece(piece, std::move(renewed.error()));
+      });
+    });
+  }
+
+  ClientContext& context() { return context_; }
+  const FileAccess& access() const { return access_; }
+  const Deadline& deadline() const { return deadline_; }
+  std::optional<Error>& error() { return error_; }
+
+ private:
+  uint64_t EstimateFragmentCount(const Piece& piece) const {
+    const StripeMap* map = layouts_.FindLayout(GetSegmentIndex(piece.GetEnd() - 1, layouts_.segment_size()));
+    const uint64_t unit = map == nullptr ? kMaxStripeUnit : map->layout().stripe_unit;
+    return DivideRoundingUp(piece.GetEnd(), unit) - piece.offset / unit;
+  }
+
+  // Removes the bytes before `end` from the next waiting piece, and counts them as active.
+  Piece TakePiece(uint64_t end) {
+    Piece& next = waiting_.back();
+    Piece piece = next;
+    // An earlier attempt can only be repeated whole.
+    if (next.GetEnd() <= end || next.write.sequence != 0) {
+      waiting_.pop_back();
+    } else {
+      piece.length = end - piece.offset;
+      next.offset = end;
+      next.data += piece.length;
+      next.length -= piece.length;
+    }
+    ++active_count_;
+    active_bytes_ += piece.length;
+    return piece;
+  }
+
+  void StartPieces() {
+    while (!waiting_.empty() && active_bytes_ < kWindowBytes && active_count_ < kWindowPieceCount) {
+      if (SkipPiece(waiting_.back())) {
+        waiting_.pop_back();
+      } else {
+        StartNextPiece();
+      }
+    }
+    if (active_count_ == 0) Finish();
+  }
+
+  void StartNextPiece() {
+    const uint64_t offset = waiting_.back().offset;
+    const auto index = static_cast<uint32_t>(GetSegmentIndex(offset, layouts_.segment_size()));
+    const StripeMap* map = layouts_.FindLayout(index);
+    if (map == nullptr)
+      return ResolveLayout(TakePiece(GetSegmentRange(index, layouts_.segment_size()).end), index);
+
+    const uint32_t unit = map->layout().stripe_unit;
+    const Piece piece = TakePiece(AlignDown(offset, unit) + unit);
+    HandleState& handle = *access_.handle;
+    SendPiece(piece, {.target = {.object = {map->GetGroup(offset), handle.file(), index},
+                                 .generation = layouts_.generation(),
+                                 .capability = handle.capability()},
+                      .tag = tag_,
+                      .offset = offset,
+                      .length = static_cast<uint32_t>(std::min(piece.length, unit - offset % unit)),
+                      .operation_start_time = start_time_,
+                      .deadline = deadline_,
+                      .source = &handle.source()});
+  }
+
+  void ResolveLayout(const Piece& piece, uint32_t index) {
+    layouts_.Resolve({access_.handle, index, is_write_ ? piece.extent_length : 0}, deadline_,
+                     [this, self = shared_from_this(), piece](Result<bool> is_allocated) {
+                       if (!is_allocated) return FailPiece(piece, std::move(is_allocated.error()));
+                       *is_allocated ? RetryPiece(piece) : HandleHole(piece);
+                     });
+  }
+
+  ClientContext& context_;
+  LayoutCache& layouts_;
+  const FileAccess access_;
+  const bool is_write_;
+  const Deadline deadline_;
+  const TimePoint start_time_;
+  RequestTag tag_;
+  absl::InlinedVector<Piece, 1> waiting_;  // The last is the next to start.
+  uint32_t active_count_ = 0;
+  uint64_t active_bytes_ = 0;
+  std::optional<Error> error_;
+};
+
+class ReadTransfer final : public Transfer {
+ public:
+  ReadTransfer(FileAccess access, std::span<const ReadExtent> extents, bool is_streaming, Deadline deadline,
+               Callback<std::vector<size_t>> done)
+      : Transfer(std::move(access), /*is_write=*/false, std::move(deadline)),
+        is_streaming_(is_streaming),
+        done_(std::move(done)) {
+    for (const ReadExtent& extent : extents)
+      results_.push_back({extent.offset, extent.offset + extent.data.size()});
+  }
+
+ private:
+  void SendPiece(Piece piece, StorageRequest request) override {
+    if (is_streaming_) request.replica_run_size = access().file->layouts->segment_size() / 2;
+    context().storage.Submit(std::move(request), [this, self = shared_from_this(), piece](
+                                                     const StorageRequest& sent, Result<StorageReply> reply) {
+      if (!reply) return HandleStorageError(piece, sent.target.generation, std::move(reply.error()));
+      HandleData(piece, sent.target.generation, reply->valid_length, std::move(reply->payload));
+    });
+  }
+
+  void HandleHole(Piece piece) override { HandleData(piece, access().file->layouts->generation(), 0, {}); }
+
+  // The data is valid up to any size that the file is known to have had when it was read. Within one
+  // generation the size never falls, so if a later query finds no larger size, the file ended there.
+  // Otherwise the bytes may have been written meanwhile, and are read again.
+  void HandleData(Piece piece, uint64_t generation, uint32_t valid_length, Buffer payload) {
+    uint64_t known_size = piece.known_size_generation == generation ? piece.known_size : 0;
+    if (valid_length != 0) known_size = std::max(known_size, piece.offset + valid_length);
+    if (known_size >= piece.GetEnd()) return DeliverData(piece, known_size, payload);
+    access().file->sizes->Query(access().handle->caller(), deadline(),
+                                [=, this, self = shared_from_this(),
+                                 payload = std::move(payload)](Result<SizeSnapshot> snapshot) mutable {
+                                  if (!snapshot) return FailPiece(piece, std::move(snapshot.error()));
+                                  access().file->layouts->ObserveGeneration(snapshot->generation);
+                                  const uint64_t size = snapshot->attributes.size;
+                                  if (size <= piece.offset) return DeliverData(piece, size, payload);
+                                  if (snapshot->generation == generation && size <= known_size)
+                                    return DeliverData(piece, known_size, payload);
+                                  piece.known_size = size;
+                                  piece.known_size_generation = snapshot->generation;
+                                  RetryPiece(piece);
+                                });
+  }
+
+  // An empty `payload` is a hole.
+  void DeliverData(const Piece& piece, uint64_t file_size, const Buffer& payload) {
+    const uint64_t end = std::clamp(file_size, piece.offset, piece.GetEnd());
+    if (payload.empty()) {
+      std::memset(piece.data, 0, end - piece.offset);
+    } else {
+      std::memcpy(piece.data, payload.data(), end - piece.offset);
+    }
+    ByteRange& result = results_[piece.extent_index];
+    if (end < piece.GetEnd()) result.end = std::min(result.end, end);
+    EndPiece(piece);
+  }
+
+  bool SkipPiece(const Piece& piece) override {
+    return error().has_value() || piece.offset >= results_[piece.extent_index].end;
+  }
+
+  void Finish() override {
+    if (error()) return done_(tl::unexpected(std::move(*error())));
+    std::vector<size_t> lengths;
+    lengths.reserve(results_.size());
+    for (const ByteRange& result : results_) lengths.push_back(result.end - result.begin);
+    done_(std::move(lengths));
+  }
+
+  const bool is_streaming_;
+  Callback<std::vector<size_t>> done_;
+  absl::InlinedVector<ByteRange, 1> results_;  // Each extent, up to the first end of file that was seen.
+};
+
+class WriteTransfer final : public Transfer {
+ public:
+  WriteTransfer(FileAccess access, Deadline deadline, Callback<void> done)
+      : Transfer(std::move(access), /*is_write=*/true, std::move(deadline)), done_(std::move(done)) {}
+
+ private:
+  void SendPiece(Piece piece, StorageRequest request) override {
+    if (piece.write.sequence == 0) {
+      piece.write = context().storage.BeginWrite();
+    } else if (request.target.object.group != piece.written_group || request.length != piece.length) {
+      // Only the first group can recognize the retry, so it might take effect twice.
+      return context().executor.Post([this, self = shared_from_this(), piece] {
+        FailPiece(piece,
+                  {ErrorCode::kOutcomeUnknown, "the file was truncated while a write was being retried"});
+      });
+    }
+    piece.written_group = request.target.object.group;
+    request.kind = RequestKind::kWrite;
+    request.write = piece.write;
+    request.payload = context().options.is_zero_copy
+                          ? Buffer(std::shared_ptr<char>(std::shared_ptr<char>(), piece.data), piece.length)
+                          : Buffer::CopyFrom({piece.data, piece.length});
+    context().storage.Submit(std::move(request), [this, self = shared_from_this(), piece](
+                                                     const StorageRequest& sent, Result<StorageReply> reply) {
+      HandleReply(piece, sent, std::move(reply));
+    });
+  }
+
+  void HandleReply(Piece piece, const StorageRequest& sent, Result<StorageReply> reply) {
+    piece.write = sent.write;
+    if (reply || !piece.write.may_have_taken_effect)
+      context().storage.EndWrite(std::exchange(piece.write, {}));
+    if (!reply) return HandleStorageError(piece, sent.target.generation, std::move(reply.error()));
+    access().handle->RecordWrite(sent.target.generation, reply->data_end);
+    has_taken_effect_ = true;
+    EndPiece(piece);
+  }
+
+  // A demand with a write size is never answered with a hole.
+  void HandleHole(Piece piece) override { RetryPiece(piece); }
+
+  bool SkipPiece(const Piece& piece) override {
+    if (!error()) return false;
+    if (piece.write.sequence != 0) {
+      context().storage.EndWrite(piece.write);
+      access().handle->RecordUnknownOutcome();
+      if (error()->code != ErrorCode::kStaleHandle) error()->code = ErrorCode::kOutcomeUnknown;
+    }
+    return true;
+  }
+
+  void Finish() override {
+    if (!error()) return done_({});
+    if (has_taken_effect_ && ClassifyError(error()->code) == ErrorClass::kRetryable) {
+      *error() = {ErrorCode::kOutcomeUnknown, "partly written: " + error()->message};
+    }
+    done_(tl::unexpected(std::move(*error())));
+  }
+
+  Callback<void> done_;
+  bool has_taken_effect_ = false;
+};
+
+}  // namespace
+
+void StartRead(FileAccess access, std::span<const ReadExtent> extents, bool is_streaming, Deadline deadline,
+               Callback<std::vector<size_t>> done) {
+  std::make_shared<ReadTransfer>(std::move(access), extents, is_streaming, std::move(deadline),
+                                 std::move(done))
+      ->Start(extents);
+}
+
+void StartWrite(FileAccess access, std::span<const WriteExtent> extents, Deadline deadline,
+                Callback<void> done) {
+  std::make_shared<WriteTransfer>(std::move(access), std::move(deadline), std::move(done))->Start(extents);
+}
+
+}  // namespace fairfs

@@ -1,0 +1,18 @@
+// Reads and writes of any size: splits them at stripe units and assembles the result.
+#pragma once
+
+#include <span>
+
+#include "client/shared_file.h"
+
+namespace fairfs {
+
+// The extents must lie below the maximum file size. Their array is copied; their bytes are not.
+void StartRead(FileAccess access, std::span<const ReadExtent> extents, bool is_streaming, Deadline deadline,
+               Callback<std::vector<size_t>> done);
+
+// If a write fails with a retryable error, no part of it has taken effect.
+void StartWrite(FileAccess access, std::span<const WriteExtent> extents, Deadline deadline,
+                Callback<void> done);
+
+}  // namespace fairfs

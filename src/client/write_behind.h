@@ -1,0 +1,56 @@
+// Holds copies of one file's writes that have completed but are not yet acknowledged.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <span>
+
+#include "client/handle_state.h"
+
+namespace fairfs {
+
+struct SharedFile;
+
+// Sends writes in order, merges small adjacent ones, and never has overlapping ones in flight. A failed
+// write is reported to its handle's next Sync or Close.
+class WriteBehindBuffer {
+ public:
+  bool IsEmpty() const { return buffered_bytes_ == 0; }
+
+  // Completes once `extents`, of at most `limit_bytes` in total, have been copied. That waits until the
+  // buffer would hold at most `limit_bytes`.
+  void Write(const std::shared_ptr<SharedFile>& file, std::shared_ptr<HandleState> handle,
+             std::span<const WriteExtent> extents, uint64_t limit_bytes, const Deadline& deadline,
+             Callback<void> done);
+  // Runs `task` once every write that has completed so far has been acknowledged or has failed.
+  void Flush(const std::shared_ptr<SharedFile>& file, Task task);
+
+ private:
+  struct Entry {
+    uint64_t sequence = 0;
+    std::shared_ptr<HandleState> handle;
+    uint64_t offset = 0;
+    std::vector<char> data;
+  };
+
+  struct BlockedWriter {
+    uint64_t byte_count = 0;
+    uint64_t limit_bytes = 0;
+    Callback<void> resume;
+  };
+
+  void AddExtent(const std::shared_ptr<HandleState>& handle, const WriteExtent& extent);
+  bool OverlapsInFlight(const Entry& entry) const;
+  void SendEntries(const std::shared_ptr<SharedFile>& file);
+  void HandleResult(const std::shared_ptr<SharedFile>& file, const Entry& entry, Result<void> result);
+
+  uint64_t buffered_bytes_ = 0;  // With a fixed overhead for each entry.
+  SequenceWindow sequences_;
+  std::deque<Entry> queue_;
+  std::map<uint64_t, uint64_t> in_flight_;  // From offset to end.
+  std::deque<BlockedWriter> blocked_writers_;
+  std::deque<std::pair<uint64_t, Task>> flushes_;  // Each waits for the sequences below its own.
+};
+
+}  // namespace fairfs
