@@ -266,6 +266,7 @@ int main(int argc, char** argv) {
   app.add_option("--piece-size", settings.piece_size)->transform(size)->check(CLI::Range(kKiB, kMiB));
   app.add_option("--object-size", settings.object_size)->transform(size)->check(CLI::Range(kMiB, 64 * kMiB));
   app.add_option("--checkpoint-interval", settings.options.checkpoint_interval_bytes)->transform(size);
+  app.add_option("--index-cache", settings.options.index_cache_bytes)->transform(size);
   app.add_option("--zone-size", settings.options.zone_size)->transform(size);
   app.add_option("--clients", settings.client_count)->check(CLI::PositiveNumber);
   app.add_option("--fill", settings.fill_fraction)->check(CLI::Range(0.01, 1.0));

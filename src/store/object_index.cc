@@ -20,18 +20,15 @@ constexpr double kMaxDirtyCacheFraction = 0.75;
 constexpr double kMinDirtyLimit = 256 * kKiB;
 constexpr uint64_t kMinBaseToDeltaRatio = 4;
 
-// Returns the change in the number of elements of `zones`.
+// Returns the change that was made. It differs from `delta` only if a page with a valid checksum has
+// extents whose blocks overlap, which must not abort the process.
 int64_t AddZoneUsage(std::vector<ZoneUsage>& zones, uint32_t zone, int64_t delta) {
-  if (delta == 0) return 0;
-  const auto usage = std::ranges::lower_bound(zones, zone, {}, &ZoneUsage::zone);
-  if (usage == zones.end() || usage->zone != zone) {
-    zones.insert(usage, {zone, static_cast<uint32_t>(std::max<int64_t>(delta, 0))});
-    return 1;
-  }
-  usage->bytes = std::max<int64_t>(usage->bytes + delta, 0);
-  if (usage->bytes != 0) return 0;
-  zones.erase(usage);
-  return -1;
+  auto usage = std::ranges::lower_bound(zones, zone, {}, &ZoneUsage::zone);
+  if (usage == zones.end() || usage->zone != zone) usage = zones.insert(usage, {zone, 0});
+  delta = std::max(delta, -int64_t{usage->bytes});
+  usage->bytes += delta;
+  if (usage->bytes == 0) zones.erase(usage);
+  return delta;
 }
 
 }  // namespace
@@ -232,7 +229,9 @@ Result<void> ObjectIndex::ModifyObject(const ObjectId& object, uint64_t generati
 
 void ObjectIndex::AddDataUsage(DirectoryEntry& entry, uint64_t address, int64_t delta) {
   const uint32_t zone = context_.geometry.GetZone(address);
-  zone_usage_count_ += AddZoneUsage(entry.zones, zone, delta);
+  zone_usage_count_ -= entry.zones.size();
+  delta = AddZoneUsage(entry.zones, zone, delta);
+  zone_usage_count_ += entry.zones.size();
   zones_.AddLiveBytes(zone, delta);
   data_bytes_ += delta;
 }
