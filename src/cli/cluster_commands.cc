@@ -42,27 +42,30 @@ Result<void> ApplyCount(std::string_view option, std::optional<uint32_t> value, 
 
 Result<LocalClusterOptions> BuildOptions(const UpArguments& arguments) {
   LocalClusterOptions options{.disk_directory = arguments.disk_directory};
-  FAIRFS_RETURN_IF_ERROR(ApplyCount("--servers", arguments.server_count, 2, kMaxServerCount, options.server_count));
+  FAIRFS_RETURN_IF_ERROR(
+      ApplyCount("--servers", arguments.server_count, 2, kMaxServerCount, options.server_count));
   FAIRFS_RETURN_IF_ERROR(ApplyCount("--disks-per-server", arguments.disks_per_server, 1, kMaxDisksPerServer,
                                     options.disks_per_server));
-  FAIRFS_RETURN_IF_ERROR(ApplyCount("--shards", arguments.shard_count, 1, options.disks_per_server,
-                                    options.shard_count.emplace(GetDefaultShardCount(options.disks_per_server))));
+  FAIRFS_RETURN_IF_ERROR(
+      ApplyCount("--shards", arguments.shard_count, 1, options.disks_per_server,
+                 options.shard_count.emplace(GetDefaultShardCount(options.disks_per_server))));
   FAIRFS_RETURN_IF_ERROR(ApplyCount("--metadata-servers", arguments.metadata_server_count, 1,
                                     kMaxReplicatedServerCount, options.metadata_server_count));
-  FAIRFS_RETURN_IF_ERROR(ApplyCount("--etcd-members", arguments.etcd_member_count, 1, kMaxReplicatedServerCount,
-                                    options.etcd_member_count));
+  FAIRFS_RETURN_IF_ERROR(ApplyCount("--etcd-members", arguments.etcd_member_count, 1,
+                                    kMaxReplicatedServerCount, options.etcd_member_count));
   if (arguments.disk_size) {
     const Result<uint64_t> size = ParseSize(*arguments.disk_size);
     if (!size) return MakeError(ErrorCode::kInvalidArgument, "--disk-size: {}", size.error().message);
     if (*size < kMinDiskSize) {
-      return MakeError(ErrorCode::kInvalidArgument, "--disk-size {}: expected at least {}", *arguments.disk_size,
-                       FormatSize(kMinDiskSize));
+      return MakeError(ErrorCode::kInvalidArgument, "--disk-size {}: expected at least {}",
+                       *arguments.disk_size, FormatSize(kMinDiskSize));
     }
     options.disk_sizes = {*size};
   }
   const Result<TomlTable> settings = TomlTable::Parse("", "--set", arguments.settings);
   if (!settings) return ForwardError(settings);
   ReadSchedulerConfig(*settings, options.scheduler);
+  options.security = ReadSecurityConfig(settings->GetTable("security"));
   if (settings->Contains("disk") || arguments.has_disk_model) {
     options.disk_model = ReadDiskModelConfig(settings->GetTable("disk"));
   }
@@ -74,22 +77,25 @@ Result<LocalClusterOptions> BuildOptions(const UpArguments& arguments) {
 Result<void> CheckSameCluster(const UpArguments& arguments, const LocalClusterOptions& options,
                               const LocalCluster& cluster) {
   const ClusterConfig& config = cluster.config();
-  const StorageServerConfig server = config.storage_servers.empty() ? StorageServerConfig{.disks = {{}}} : config.storage_servers[0];
+  const StorageServerConfig server =
+      config.storage_servers.empty() ? StorageServerConfig{.disks = {{}}} : config.storage_servers[0];
   const std::pair<std::string_view, bool> differences[] = {
       {"--servers", arguments.server_count && options.server_count != config.storage_servers.size()},
       {"--disks-per-server", arguments.disks_per_server && options.disks_per_server != server.disks.size()},
       {"--shards", arguments.shard_count && options.shard_count != server.shard_count},
       {"--metadata-servers",
        arguments.metadata_server_count && options.metadata_server_count != config.metadata_servers.size()},
-      {"--etcd-members", arguments.etcd_member_count && options.etcd_member_count != config.etcd_members.size()},
+      {"--etcd-members",
+       arguments.etcd_member_count && options.etcd_member_count != config.etcd_members.size()},
       {"--disk-size", arguments.disk_size && options.disk_sizes[0] != server.disks[0].size},
       {"the disk model", options.disk_model && options.disk_model != server.disks[0].model},
       {"--set", !arguments.settings.empty() && options.scheduler != config.scheduler}};
   for (const auto& [option, is_different] : differences) {
     if (!is_different) continue;
-    return MakeError(ErrorCode::kInvalidArgument,
-                     "{} differs from the existing cluster of {} servers; omit it, edit {} or use another --dir",
-                     option, config.storage_servers.size(), cluster.GetConfigPath());
+    return MakeError(
+        ErrorCode::kInvalidArgument,
+        "{} differs from the existing cluster of {} servers; omit it, edit {} or use another --dir", option,
+        config.storage_servers.size(), cluster.GetConfigPath());
   }
   return {};
 }
@@ -123,7 +129,8 @@ Result<void> StopCluster(const std::string& directory) {
   return LocalCluster::StopAll(directory);
 }
 
-Result<std::vector<DaemonId>> SelectDaemons(const LocalCluster& cluster, const SelectionArguments& arguments) {
+Result<std::vector<DaemonId>> SelectDaemons(const LocalCluster& cluster,
+                                            const SelectionArguments& arguments) {
   std::vector<DaemonId> daemons;
   for (const auto& [kind, values] : {std::pair(DaemonKind::kMetadata, arguments.metadata_servers),
                                      std::pair(DaemonKind::kStorage, arguments.storage_servers),
@@ -160,10 +167,12 @@ Result<void> KillDaemons(const SelectionArguments& arguments, bool is_restart) {
 void RegisterKillCommand(Command command, bool is_restart) {
   auto arguments = std::make_shared<SelectionArguments>();
   command.AddRequiredOption("--dir", arguments->directory, "The cluster's directory")
-      .AddOption("--server", arguments->storage_servers, "A storage server's index; 'all' includes metadata and etcd")
+      .AddOption("--server", arguments->storage_servers,
+                 "A storage server's index; 'all' includes metadata and etcd")
       .AddOption("--metadata", arguments->metadata_servers, "A metadata server's index, or 'all'")
       .AddOption("--etcd", arguments->etcd_members, "An etcd member's index, or 'all'")
-      .SetAction([arguments, is_restart](const GlobalOptions&) { return KillDaemons(*arguments, is_restart); });
+      .SetAction(
+          [arguments, is_restart](const GlobalOptions&) { return KillDaemons(*arguments, is_restart); });
 }
 
 void RegisterCommands(Command root) {
@@ -177,9 +186,11 @@ void RegisterCommands(Command root) {
       .AddOption("--disk-size", up->disk_size, "The size of each sparse disk file (default 32GiB)")
       .AddOption("--disk-dir", up->disk_directory, "The directory for disk files (default --dir)")
       .AddOption("--disk-model", up->has_disk_model, "Slow each disk down to the reference hard disk")
-      .AddOption("--metadata-servers", up->metadata_server_count, "The number of metadata servers (default 3)")
+      .AddOption("--metadata-servers", up->metadata_server_count,
+                 "The number of metadata servers (default 3)")
       .AddOption("--etcd-members", up->etcd_member_count, "The number of etcd members (default 3)")
-      .AddOption("--set", up->settings, "A scheduler or disk model setting: policy=arrival, disk.seek_ms=8")
+      .AddOption("--set", up->settings,
+                 "A scheduler, disk model or security setting: policy=arrival, disk.seek_ms=8")
       .SetAction([up](const GlobalOptions&) { return StartCluster(*up); });
 
   auto directory = std::make_shared<std::string>();
@@ -188,8 +199,9 @@ void RegisterCommands(Command root) {
       .SetAction([directory](const GlobalOptions&) { return StopCluster(*directory); });
 
   RegisterKillCommand(cluster.AddSubcommand("kill", "Send SIGKILL to daemons"), /*is_restart=*/false);
-  RegisterKillCommand(cluster.AddSubcommand("restart", "Kill daemons if they are running, and start them again"),
-                      /*is_restart=*/true);
+  RegisterKillCommand(
+      cluster.AddSubcommand("restart", "Kill daemons if they are running, and start them again"),
+      /*is_restart=*/true);
 }
 
 const CommandRegistrar kRegistrar(RegisterCommands);

@@ -5,7 +5,7 @@
 #include "cli/commands.h"
 
 int main(int argument_count, char** arguments) {
-  spdlog::set_default_logger(spdlog::stderr_logger_mt(""));
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("fairfs"));
   spdlog::cfg::load_env_levels();
   return fairfs::RunCommandLine(argument_count, arguments);
 }

@@ -1,8 +1,11 @@
 #include "cluster/cluster_probe.h"
 
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <map>
+
+#include "security/process_identity.h"
 
 namespace fairfs {
 namespace {
@@ -14,16 +17,19 @@ constexpr Duration kStatusTimeout = 1s;
 ClusterProbe::ClusterProbe(const ClusterConfig& config)
     : config_(config),
       loop_(EventLoop::Create()),
-      transport_(loop_->CreateTransport({})),
+      transport_options_(LoadClientTransportOptions(config.security)),
+      transport_(loop_->CreateTransport(transport_options_.value_or(TransportOptions()))),
       leader_(*transport_, config.ListMetadataAddresses()) {}
 
 Result<ClusterStatus> ClusterProbe::GetStatus() {
+  FAIRFS_RETURN_IF_ERROR(transport_options_);
   Result<ClusterStatus> status;
   for (size_t attempt = 0; attempt < config_.metadata_servers.size(); ++attempt) {
-    leader_.Send(GetClusterStatusRequest{}, kStatusTimeout, [&](Result<ClusterStatus> reply) {
-      status = std::move(reply);
-      loop_->Stop();
-    });
+    leader_.Send(GetClusterStatusRequest{{.credentials = {geteuid(), getegid()}}}, kStatusTimeout,
+                 [&](Result<ClusterStatus> reply) {
+                   status = std::move(reply);
+                   loop_->Stop();
+                 });
     loop_->Run();
     if (status) return status;
   }
@@ -49,7 +55,8 @@ Result<void> ClusterProbe::CheckDisksUp(std::span<const ServerId> servers, TimeP
     for (uint32_t slot = 0; slot < disks.size(); ++slot) {
       const auto failure = failures.find({server, slot});
       if (failure == failures.end()) {
-        return MakeError(ErrorCode::kUnavailable, "disk {} of storage server {} is not up", disks[slot].path, server);
+        return MakeError(ErrorCode::kUnavailable, "disk {} of storage server {} is not up", disks[slot].path,
+                         server);
       }
       if (!failure->second.empty()) warnings.push_back(disks[slot].path + " is offline: " + failure->second);
     }

@@ -25,6 +25,7 @@ class ClusterProbe {
  private:
   const ClusterConfig& config_;
   std::unique_ptr<EventLoop> loop_;
+  Result<TransportOptions> transport_options_;
   std::unique_ptr<Transport> transport_;
   LeaderClient leader_;
 };

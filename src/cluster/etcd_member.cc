@@ -6,11 +6,15 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <span>
 #include <thread>
 
 #include "cluster/ports.h"
 #include "cluster/process.h"
 #include "common/file_io.h"
+#include "common/parse.h"
+#include "security/etcd_certificates.h"
+#include "security/process_identity.h"
 
 namespace fairfs {
 namespace {
@@ -51,10 +55,13 @@ class EtcdLauncher {
                        member_.client_address, member_.peer_address, index_);
     }
     FAIRFS_RETURN_IF_ERROR(CreateDirectories(member_.directory));
+    FAIRFS_RETURN_IF_ERROR(PrepareTls());
     const bool is_trusted = IsEtcdDirectoryTrusted(member_.directory);
     if (!is_trusted && !is_bootstrap && !peer_addresses_.empty()) {
-      spdlog::warn("{} is empty or a copy: waiting for a quorum of the other members. Pass --bootstrap at the "
-                   "first start of a new cluster.", member_.directory);
+      spdlog::warn(
+          "{} is empty or a copy: waiting for a quorum of the other members. Pass --bootstrap at the "
+          "first start of a new cluster.",
+          member_.directory);
       while (!WaitForQuorum()) std::this_thread::sleep_for(kPollInterval);
     } else if (!WaitForQuorum()) {
       if (!is_trusted) FAIRFS_RETURN_IF_ERROR(MarkDirectoryTrusted(member_.directory));
@@ -74,7 +81,26 @@ class EtcdLauncher {
 
  private:
   std::string GetName(size_t index) const { return fmt::format("{}-{}", config_.name, index); }
-  std::string GetPeerUrl(size_t index) const { return "http://" + config_.etcd_members[index].peer_address; }
+  std::string GetPeerUrl(size_t index) const { return FormatUrl(config_.etcd_members[index].peer_address); }
+
+  std::string FormatUrl(const std::string& address) const {
+    return (config_.security.is_enabled() ? "https://" : "http://") + address;
+  }
+
+  Result<void> PrepareTls() {
+    const Result<ServerIdentity> identity = LoadServerIdentity(config_.security, ServerKind::kMetadata);
+    if (!identity) return ForwardError(identity);
+    const std::optional<ClusterKey>& key = identity->key;
+    if (!key) return {};
+    const Result<HostPort> client = ParseAddress(member_.client_address);
+    const Result<HostPort> peer = ParseAddress(member_.peer_address);
+    if (!client || !peer) return ForwardError(client ? peer : client);
+    Result<EtcdTlsArguments> tls =
+        PrepareEtcdTls(*key, {client->host, peer->host}, member_.directory + "/tls");
+    if (!tls) return ForwardError(tls);
+    tls_ = std::move(*tls);
+    return {};
+  }
 
   std::vector<ListedMember> ListConfiguredMembers() const {
     std::vector<ListedMember> members(config_.etcd_members.size());
@@ -84,9 +110,13 @@ class EtcdLauncher {
     return members;
   }
 
-  Result<std::string> RunEtcdctl(std::vector<std::string> arguments) const {
-    arguments.insert(arguments.begin(), {"etcdctl", "--dial-timeout=1s", "--command-timeout=2s",
-                                         fmt::format("--endpoints={}", fmt::join(peer_addresses_, ","))});
+  Result<std::string> RunEtcdctl(std::vector<std::string> arguments,
+                                 std::span<const std::string> endpoints = {}) const {
+    arguments.insert(
+        arguments.begin(),
+        {"etcdctl", "--dial-timeout=1s", "--command-timeout=2s",
+         fmt::format("--endpoints={}", fmt::join(endpoints.empty() ? peer_addresses_ : endpoints, ","))});
+    arguments.insert(arguments.end(), tls_.etcdctl.begin(), tls_.etcdctl.end());
     return RunProgram(arguments);
   }
 
@@ -108,9 +138,12 @@ class EtcdLauncher {
     std::vector<ListedMember> members;
     for (const absl::string_view line : absl::StrSplit(*output, '\n')) {
       const std::vector<std::string> fields = absl::StrSplit(line, ", ");
-      if (fields.size() >= 5 && fields[1].ends_with("started")) members.push_back({fields[0], fields[2], fields[3]});
+      if (fields.size() >= 5 && fields[1].ends_with("started"))
+        members.push_back({fields[0], fields[2], fields[3]});
     }
-    const auto is_ours = [&](const ListedMember& member) { return member.name.starts_with(config_.name + "-"); };
+    const auto is_ours = [&](const ListedMember& member) {
+      return member.name.starts_with(config_.name + "-");
+    };
     if (std::ranges::none_of(members, is_ours)) {
       return MakeError(ErrorCode::kInvalidArgument, "the etcd members at {} do not belong to cluster '{}'",
                        fmt::join(peer_addresses_, ", "), config_.name);
@@ -132,11 +165,12 @@ class EtcdLauncher {
     std::error_code error;
     std::filesystem::remove_all(member_.directory + "/member", error);
     if (error) return MakeSystemError(error.value(), "cannot empty " + member_.directory);
-    FAIRFS_RETURN_IF_ERROR(RunEtcdctl({"member", "add", GetName(index_), "--peer-urls=" + GetPeerUrl(index_)}));
+    FAIRFS_RETURN_IF_ERROR(
+        RunEtcdctl({"member", "add", GetName(index_), "--peer-urls=" + GetPeerUrl(index_)}));
     // etcd refuses to join if the peer that it asks has not applied the addition. A linearizable read
     // through each peer ensures that it has.
     for (const std::string& address : peer_addresses_) {
-      std::ignore = RunProgram({"etcdctl", "--command-timeout=2s", "--endpoints=" + address, "get", "quorum-probe"});
+      std::ignore = RunEtcdctl({"get", "quorum-probe"}, {&address, 1});
     }
     spdlog::info("etcd member {} rejoins with a new id and an empty directory", index_);
     members->push_back({.name = GetName(index_), .peer_url = GetPeerUrl(index_)});
@@ -149,13 +183,13 @@ class EtcdLauncher {
       return (member.name.empty() ? member.id : member.name) + "=" + member.peer_url;
     });
     chmod(member_.directory.c_str(), 0700);  // etcd expects this mode.
-    return ExecuteProgram({
+    std::vector<std::string> arguments = {
         "etcd",
         "--name=" + GetName(index_),
         "--data-dir=" + member_.directory,
-        "--listen-client-urls=http://" + ResolveListenAddress(member_.client_address),
-        "--advertise-client-urls=http://" + member_.client_address,
-        "--listen-peer-urls=http://" + ResolveListenAddress(member_.peer_address),
+        "--listen-client-urls=" + FormatUrl(ResolveListenAddress(member_.client_address)),
+        "--advertise-client-urls=" + FormatUrl(member_.client_address),
+        "--listen-peer-urls=" + FormatUrl(ResolveListenAddress(member_.peer_address)),
         "--initial-advertise-peer-urls=" + GetPeerUrl(index_),
         fmt::format("--initial-cluster={}", fmt::join(entries, ",")),
         "--initial-cluster-state=" + state,
@@ -171,13 +205,16 @@ class EtcdLauncher {
         fmt::format("--quota-backend-bytes={}", 8 * kGiB),
         "--logger=zap",
         "--log-level=warn",
-    });
+    };
+    arguments.insert(arguments.end(), tls_.etcd.begin(), tls_.etcd.end());
+    return ExecuteProgram(arguments);
   }
 
   const ClusterConfig& config_;
   const uint32_t index_;
   const EtcdMemberConfig& member_;
   std::vector<std::string> peer_addresses_;  // The client addresses of the other members.
+  EtcdTlsArguments tls_;
 };
 
 }  // namespace

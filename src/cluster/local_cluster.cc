@@ -18,6 +18,7 @@
 #include "common/file_io.h"
 #include "common/parse.h"
 #include "disk/controlled_device.h"
+#include "security/process_identity.h"
 
 namespace fairfs {
 namespace {
@@ -48,7 +49,8 @@ std::string NormalizeDirectory(const std::string& directory) {
 Result<ClusterConfig> BuildConfig(const std::string& directory, const LocalClusterOptions& options) {
   LoopbackPortAllocator ports;
   ClusterConfig config{.name = fmt::format("local-{:08x}", absl::Uniform<uint32_t>(absl::BitGen())),
-                       .scheduler = options.scheduler};
+                       .scheduler = options.scheduler,
+                       .security = options.security.ResolvePaths(directory)};
   const Result<uint16_t> first =
       ports.AllocatePorts(2 * options.etcd_member_count + options.metadata_server_count);
   if (!first) return ForwardError(first);
@@ -130,6 +132,9 @@ Result<LocalCluster> LocalCluster::Create(const std::string& directory, const Lo
   FAIRFS_RETURN_IF_ERROR(ParseClusterConfig(text, cluster.GetConfigPath()));
   for (const std::string& path : std::span(new_paths).subspan(1))
     FAIRFS_RETURN_IF_ERROR(CreateDirectories(path));
+  if (config->security.is_enabled() && access(config->security.key_file.c_str(), F_OK) != 0) {
+    FAIRFS_RETURN_IF_ERROR(ClusterKey::Generate().Save(config->security.key_file));
+  }
   FAIRFS_RETURN_IF_ERROR(ReplaceFile(cluster.GetConfigPath(), text));
   return Open(root);
 }
@@ -248,6 +253,7 @@ Result<void> LocalCluster::WaitUntilReady(std::span<const DaemonId> daemons) con
   for (const DaemonId daemon : daemons) {
     if (daemon.kind == DaemonKind::kStorage) servers.push_back(ServerId{daemon.index});
   }
+  FAIRFS_RETURN_IF_ERROR(LoadClientTransportOptions(config_.security));
   ClusterProbe probe(config_);
   std::vector<DaemonId> silent_daemons(daemons.begin(), daemons.end());
   for (;; std::this_thread::sleep_for(kPollInterval)) {
@@ -299,7 +305,11 @@ void LocalCluster::RemoveData() const {
     }
     fs::remove(fs::path(server.disks[0].path).parent_path(), error);
   }
-  fs::remove(GetConfigPath(), error);
+  // A key elsewhere may be another cluster's too.
+  const std::string key_file = directory_ + "/" + kDefaultKeyFileName;
+  for (const std::string& path : {key_file, key_file + std::string(kPublicKeySuffix), GetConfigPath()}) {
+    fs::remove(path, error);
+  }
 }
 
 }  // namespace fairfs

@@ -35,6 +35,7 @@ struct LocalClusterOptions {
   std::optional<DiskModelConfig> disk_model;
   std::string disk_directory;  // Default: the cluster's directory.
   SchedulerConfig scheduler;
+  SecurityConfig security{.key_file = kDefaultKeyFileName};  // A missing key is generated.
 };
 
 class LocalCluster {

@@ -74,19 +74,6 @@ class ConfigReader {
     return server;
   }
 
-  SecurityConfig ReadSecurity(const TomlTable& table) const {
-    bool is_enabled = true;
-    SecurityConfig security{.key_file = kDefaultKeyFileName};
-    table.ReadBool("enabled", is_enabled);
-    table.ReadString("key_file", security.key_file);
-    table.ReadString("munge_socket", security.munge_socket);
-    if (!is_enabled) return {};
-    security.key_file = (directory_ / security.key_file).lexically_normal();
-    if (!security.munge_socket.empty())
-      security.munge_socket = (directory_ / security.munge_socket).lexically_normal();
-    return security;
-  }
-
  private:
   static bool IsWildcard(std::string_view host) { return host == "0.0.0.0" || host == "::"; }
 
@@ -141,7 +128,8 @@ Result<ClusterConfig> ReadClusterConfig(const Result<TomlTable>& root, const std
     return absl::ascii_isalnum(character) || character == '-' || character == '_';
   };
   if (config.name.size() > kMaxClusterNameLength || !std::ranges::all_of(config.name, is_name_character)) {
-    root->Reject("name", fmt::format("expected at most {} letters, digits, '-' and '_'", kMaxClusterNameLength));
+    root->Reject("name",
+                 fmt::format("expected at most {} letters, digits, '-' and '_'", kMaxClusterNameLength));
   }
   ConfigReader reader(std::filesystem::absolute(path).parent_path());
   for (const TomlTable& table : root->GetTableList("etcd", kMaxReplicatedServerCount)) {
@@ -155,7 +143,8 @@ Result<ClusterConfig> ReadClusterConfig(const Result<TomlTable>& root, const std
     config.storage_servers.push_back(reader.ReadStorageServer(table, config.storage_servers.size()));
   }
   ReadSchedulerConfig(root->GetTable("scheduler"), config.scheduler);
-  config.security = reader.ReadSecurity(root->GetTable("security"));
+  config.security = ReadSecurityConfig(root->GetTable("security"))
+                        .ResolvePaths(std::filesystem::absolute(path).parent_path());
   FAIRFS_RETURN_IF_ERROR(root->Finish());
   return config;
 }
@@ -250,6 +239,23 @@ void ReadSchedulerConfig(const TomlTable& table, SchedulerConfig& config) {
   table.ReadNumber("seek_discount", config.seek_discount, 1, std::numeric_limits<double>::infinity());
   table.ReadEnum("waiting", config.waiting, kWaitingNames);
   for (const auto& [key, member] : kSwitches) table.ReadBool(key, config.*member);
+}
+
+SecurityConfig ReadSecurityConfig(const TomlTable& table) {
+  bool is_enabled = true;
+  SecurityConfig security{.key_file = kDefaultKeyFileName};
+  table.ReadBool("enabled", is_enabled);
+  table.ReadString("key_file", security.key_file);
+  table.ReadString("munge_socket", security.munge_socket);
+  if (!security.is_enabled()) table.Reject("key_file", "expected a path");
+  return is_enabled ? security : SecurityConfig();
+}
+
+SecurityConfig SecurityConfig::ResolvePaths(const std::string& directory) const {
+  const auto resolve = [&](const std::string& path) {
+    return path.empty() ? path : (std::filesystem::path(directory) / path).lexically_normal().string();
+  };
+  return {resolve(key_file), resolve(munge_socket)};
 }
 
 DiskModelConfig ReadDiskModelConfig(const TomlTable& table) {

@@ -93,6 +93,8 @@ struct SecurityConfig {
   std::string munge_socket;  // Empty: MUNGE's default.
 
   bool is_enabled() const { return !key_file.empty(); }
+  // Returns a copy whose relative paths start at `directory`.
+  SecurityConfig ResolvePaths(const std::string& directory) const;
 };
 
 // Paths are absolute; the file may give them relative to its own directory.
@@ -117,6 +119,7 @@ std::string FormatClusterConfig(const ClusterConfig& config, const std::string& 
 
 // Workload files have the same keys.
 void ReadSchedulerConfig(const TomlTable& table, SchedulerConfig& config);
+SecurityConfig ReadSecurityConfig(const TomlTable& table);
 DiskModelConfig ReadDiskModelConfig(const TomlTable& table);
 
 }  // namespace fairfs

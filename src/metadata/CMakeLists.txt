@@ -17,5 +17,5 @@ add_library(fairfs_etcd_protocol STATIC ${generated_directory}/etcd.pb.cc
 target_include_directories(fairfs_etcd_protocol SYSTEM PUBLIC ${generated_directory})
 target_link_libraries(fairfs_etcd_protocol PUBLIC PkgConfig::grpc)
 
-fairfs_add_component(metadata DEPENDS fairfs_replication fairfs_scheduler fairfs_rpc)
+fairfs_add_component(metadata DEPENDS fairfs_replication fairfs_scheduler fairfs_security fairfs_rpc)
 target_link_libraries(fairfs_metadata PRIVATE fairfs_etcd_protocol PkgConfig::lz4 PkgConfig::rocksdb)

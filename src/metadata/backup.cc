@@ -14,6 +14,7 @@
 #include "metadata/schema.h"
 #include "metadata/snapshot_transfer.h"
 #include "protocol/leader_client.h"
+#include "security/process_identity.h"
 
 namespace fairfs {
 namespace {
@@ -86,8 +87,10 @@ Result<std::string> ReadFrame(FILE* file, const std::string& path) {
 }
 
 Result<void> WriteBackup(const ClusterConfig& config, FILE* file, const std::string& path) {
+  const Result<TransportOptions> transport_options = LoadClientTransportOptions(config.security);
+  if (!transport_options) return ForwardError(transport_options);
   const std::unique_ptr<EventLoop> loop = EventLoop::Create();
-  const std::unique_ptr<Transport> transport = loop->CreateTransport({});
+  const std::unique_ptr<Transport> transport = loop->CreateTransport(*transport_options);
   LeaderClient leader(*transport, config.ListMetadataAddresses());
   // Only the leader's store is known to be current. The snapshot waits for its writes.
   const Result<ClusterStatus> status =
@@ -177,8 +180,11 @@ Result<uint64_t> BackUpMetadata(const ClusterConfig& config, const std::string& 
 Result<void> RestoreMetadata(const ClusterConfig& config, uint32_t index, const std::string& path) {
   FAIRFS_RETURN_IF_ERROR(ValidateMetadataServerIndex(config, index));
   const std::string& directory = config.metadata_servers[index].directory;
+  const Result<ServerIdentity> identity = LoadServerIdentity(config.security, ServerKind::kMetadata);
+  if (!identity) return ForwardError(identity);
   const std::unique_ptr<EventLoop> loop = EventLoop::Create();
-  const std::unique_ptr<ConsensusLog> log = CreateEtcdLog(*loop, config.ListEtcdAddresses(), config.name);
+  const std::unique_ptr<ConsensusLog> log =
+      CreateEtcdLog(*loop, config.ListEtcdAddresses(), config.name, identity->key);
   const Result<LogPage> page =
       RunWithRetries<LogPage>(*loop, [&](auto done) { log->Read(0, std::move(done)); });
   if (!page) return ForwardError(page);

@@ -10,6 +10,7 @@
 #include "common/codec.h"
 #include "etcd.grpc.pb.h"
 #include "metadata/worker_pool.h"
+#include "security/etcd_certificates.h"
 
 namespace fairfs {
 namespace {
@@ -82,9 +83,17 @@ Result<T> DecodeRead(const TxnResponse& response, int index) {
   return value;
 }
 
+std::shared_ptr<grpc::ChannelCredentials> CreateCredentials(const std::optional<ClusterKey>& key) {
+  if (!key) return grpc::InsecureChannelCredentials();
+  const Result<TlsCredentials> tls = IssueEtcdCertificate(*key, /*hosts=*/{});
+  FAIRFS_CHECK(tls.has_value());
+  return grpc::SslCredentials({tls->authority_certificate, tls->private_key, tls->certificate});
+}
+
 class EtcdLog final : public ConsensusLog {
  public:
-  EtcdLog(EventLoop& loop, const std::vector<Address>& endpoints, std::string_view cluster_name)
+  EtcdLog(EventLoop& loop, const std::vector<Address>& endpoints, std::string_view cluster_name,
+          const std::optional<ClusterKey>& key)
       : endpoints_(endpoints),
         prefix_(fmt::format("/fairfs/{}/", cluster_name)),
         head_key_(prefix_ + "head"),
@@ -99,8 +108,8 @@ class EtcdLog final : public ConsensusLog {
     arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
     arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
     for (const Address& endpoint : endpoints) {
-      stubs_.push_back(etcdserverpb::KV::NewStub(
-          grpc::CreateCustomChannel(endpoint, grpc::InsecureChannelCredentials(), arguments)));
+      stubs_.push_back(
+          etcdserverpb::KV::NewStub(grpc::CreateCustomChannel(endpoint, CreateCredentials(key), arguments)));
     }
   }
 
@@ -227,8 +236,9 @@ class EtcdLog final : public ConsensusLog {
 }  // namespace
 
 std::unique_ptr<ConsensusLog> CreateEtcdLog(EventLoop& loop, const std::vector<Address>& endpoints,
-                                            std::string_view cluster_name) {
-  return std::make_unique<EtcdLog>(loop, endpoints, cluster_name);
+                                            std::string_view cluster_name,
+                                            const std::optional<ClusterKey>& key) {
+  return std::make_unique<EtcdLog>(loop, endpoints, cluster_name, key);
 }
 
 }  // namespace fairfs

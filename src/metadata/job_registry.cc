@@ -75,18 +75,28 @@ void JobRegistry::HandleCommit(const WriteSet& writes) {
                                });
 }
 
-Result<void> JobRegistry::RecordRequest(const std::string& name, const Peer& peer) {
-  FAIRFS_RETURN_IF_ERROR(ValidateName("job", name));
-  if (!peer.is_server) {
-    const auto job = jobs_.find(name);
-    if (IsSystemJob(name) || (job != jobs_.end() && job->second.owner_uid.value_or(peer.uid) != peer.uid)) {
-      return MakeError(ErrorCode::kNotPermitted, "job '{}' does not belong to uid {}", name, peer.uid);
-    }
+Result<void> JobRegistry::ResolveJob(std::string& name, uint32_t uid, bool is_administrator) const {
+  if (!name.empty()) {
+    FAIRFS_RETURN_IF_ERROR(ValidateName("job", name));
+    if (is_administrator) return {};
   }
+  const auto job = jobs_.find(name);
+  if (job != jobs_.end() && (job->second.owner_uid == uid || job->second.owner_uid == kAnyUid)) return {};
+  std::string user_job = fmt::format("user.{}", uid);
+  if (name != user_job && (job != jobs_.end() || IsSystemJob(name) || name.starts_with("user."))) {
+    return MakeError(
+        ErrorCode::kNotPermitted,
+        "job '{}' does not belong to uid {}; an administrator can assign it with `fairfs job set --user`",
+        name, uid);
+  }
+  name = std::move(user_job);
+  return {};
+}
+
+void JobRegistry::RecordRequest(const std::string& name) {
   if (request_times_.size() < kMaxRecentJobCount || request_times_.contains(name) || jobs_.contains(name)) {
     request_times_[name] = state_.executor().GetTime();
   }
-  return {};
 }
 
 const JobTable& JobRegistry::GetTable() {

@@ -14,15 +14,22 @@ constexpr size_t kMaxBlockedRequestCount = 65536;
 constexpr Duration kMaxBlockedTime = 2s;
 constexpr size_t kMaxFindDeletedFileCount = 16384;
 
-Result<void> CheckCredentials(const Peer& peer, const Credentials& credentials) {
-  if (!peer.is_server && credentials.uid != peer.uid) {
-    return MakeError(ErrorCode::kNotPermitted, "uid {} cannot act as uid {} without the cluster key",
-                     peer.uid, credentials.uid);
-  }
+// Refuses a uid or gid that `peer` has not proved, and drops such supplementary groups: a process keeps
+// those of its login after the user has left them.
+Result<void> RestrictCredentials(const Peer& peer, Credentials& credentials) {
   if (credentials.groups.size() > kMaxSupplementaryGroupCount) {
     return MakeError(ErrorCode::kLimitExceeded, "group count {} exceeds {}", credentials.groups.size(),
                      kMaxSupplementaryGroupCount);
   }
+  if (peer.is_server) return {};
+  const auto is_foreign = [&](uint32_t gid) {
+    return gid != peer.gid && !std::ranges::binary_search(peer.groups, gid);
+  };
+  if (credentials.uid != peer.uid || is_foreign(credentials.gid)) {
+    return MakeError(ErrorCode::kNotPermitted, "uid {} cannot act as uid {}, gid {} without the cluster key",
+                     peer.uid, credentials.uid, credentials.gid);
+  }
+  std::erase_if(credentials.groups, is_foreign);
   return {};
 }
 
@@ -110,10 +117,14 @@ Result<void> Leader::Admit(ClientRequest& request) {
     return MakeError(ErrorCode::kProtocolError, "the context of request type {} is malformed",
                      request.message.type);
   }
-  FAIRFS_RETURN_IF_ERROR(CheckCredentials(request.peer, context.credentials));
+  FAIRFS_RETURN_IF_ERROR(RestrictCredentials(request.peer, context.credentials));
   FAIRFS_RETURN_IF_ERROR(sessions_.Renew(context.id.client, request.peer));
-  if (context.job.empty()) context.job = fmt::format("user.{}", context.credentials.uid);
-  FAIRFS_RETURN_IF_ERROR(jobs_.RecordRequest(context.job, request.peer));
+  // A key holder that acts for another uid is a mount, and that user has chosen the job name.
+  const uint32_t uid = context.credentials.uid;
+  const bool is_administrator =
+      request.peer.is_server && (uid == request.peer.uid || !options_.are_peers_authenticated);
+  FAIRFS_RETURN_IF_ERROR(jobs_.ResolveJob(context.job, uid, is_administrator));
+  jobs_.RecordRequest(context.job);
   request.job = MakeJobId(context.job);
   return queue_.CheckCapacity(request.job, request.message.body.size());
 }

@@ -18,6 +18,8 @@ struct MetadataOptions {
   size_t cache_bytes = 256 * kKiB;
   bool is_placement_load_aware = true;
   CapabilitySigner sign_capability;  // Optional.
+  // If false, Peer::uid of a key holder is meaningless, so a mount cannot be told from an administrator.
+  bool are_peers_authenticated = false;
   // Optional. Runs once if the server stops because its store is damaged or belongs to another log.
   std::function<void(const Error&)> on_failure;
 };

@@ -3,11 +3,13 @@
 #include "metadata/etcd_log.h"
 #include "metadata/metadata_service.h"
 #include "metadata/rocksdb_store.h"
+#include "security/process_identity.h"
 
 namespace fairfs {
 namespace {
 
 constexpr size_t kCacheBytes = 128 * kMiB;
+constexpr uint32_t kMaxConnectionCount = 500'000;
 
 }  // namespace
 
@@ -24,22 +26,30 @@ Result<void> ValidateMetadataServerIndex(const ClusterConfig& config, uint32_t i
 
 Result<void> RunMetadataServer(const ClusterConfig& config, uint32_t index) {
   FAIRFS_RETURN_IF_ERROR(ValidateMetadataServerIndex(config, index));
+  Result<ServerIdentity> identity = LoadServerIdentity(config.security, ServerKind::kMetadata);
+  if (!identity) return ForwardError(identity);
+  identity->transport_options.max_connection_count = kMaxConnectionCount;
   const std::unique_ptr<EventLoop> loop = EventLoop::Create();
   const auto store = OpenRocksDbStore(*loop, config.metadata_servers[index].directory);
   if (!store) return ForwardError(store);
-  const std::unique_ptr<ConsensusLog> log = CreateEtcdLog(*loop, config.ListEtcdAddresses(), config.name);
-  const std::unique_ptr<Transport> transport = loop->CreateTransport({.max_connection_count = 500'000});
+  const std::unique_ptr<ConsensusLog> log =
+      CreateEtcdLog(*loop, config.ListEtcdAddresses(), config.name, identity->key);
+  const std::unique_ptr<Transport> transport = loop->CreateTransport(identity->transport_options);
 
   Result<void> outcome;
-  MetadataService service(*loop, *transport, *log, **store,
-                          {.addresses = config.ListMetadataAddresses(),
-                           .index = index,
-                           .cache_bytes = kCacheBytes,
-                           .is_placement_load_aware = config.scheduler.use_load_aware_placement,
-                           .on_failure = [&](const Error& error) {
-                             outcome = tl::unexpected(error);
-                             loop->Stop();
-                           }});
+  MetadataService service(
+      *loop, *transport, *log, **store,
+      {.addresses = config.ListMetadataAddresses(),
+       .index = index,
+       .cache_bytes = kCacheBytes,
+       .is_placement_load_aware = config.scheduler.use_load_aware_placement,
+       .sign_capability = [&](Capability& capability) { identity->capability_key.Sign(capability); },
+       .are_peers_authenticated = config.security.is_enabled(),
+       .on_failure =
+           [&](const Error& error) {
+             outcome = tl::unexpected(error);
+             loop->Stop();
+           }});
   FAIRFS_RETURN_IF_ERROR(service.Start());
   loop->Run();
   return outcome;

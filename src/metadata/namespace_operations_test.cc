@@ -19,7 +19,7 @@ class NamespaceTest : public testing::Test {
   TestCluster cluster{1};
   TestClient root{cluster};
   TestClient alice{cluster, 1001, /*has_cluster_key=*/false};
-  TestClient bob{cluster, 1002, /*has_cluster_key=*/false};
+  TestClient bob{cluster, 1002, /*has_cluster_key=*/false, /*groups=*/{1001}};
 };
 
 template <typename T>
@@ -225,6 +225,41 @@ TEST_F(NamespaceTest, JobSettingsAreValidatedPublishedAndOwned) {
   const JobInfo job = root.Call(ListJobsRequest())->jobs.at(0);
   EXPECT_EQ(job.settings.name, "ocean");
   EXPECT_FALSE(job.is_configured);
+}
+
+TEST_F(NamespaceTest, UserCannotClaimGroupsThatItHasNotProved) {
+  ASSERT_OK(bob.MakeDirectory("home", 0750));
+  alice.context.credentials.groups = {1002};
+  EXPECT_ERROR(alice.Call(ListRequest{.path = {.path = "home"}}), ErrorCode::kPermissionDenied);
+  alice.context.credentials.gid = 1002;
+  EXPECT_ERROR(alice.Stat("/"), ErrorCode::kNotPermitted);
+}
+
+TEST_F(NamespaceTest, UserChargesOnlyOwnJobsDirectlyAndThroughMount) {
+  ASSERT_OK(root.MakeFile("f", 0644));
+  ASSERT_OK(root.Call(SetJobRequest{.name = "own", .owner_uid = 1001}));
+  ASSERT_OK(root.Call(SetJobRequest{.name = "shared", .owner_uid = kAnyUid}));
+  ASSERT_OK(root.Call(SetJobRequest{.name = "foreign", .owner_uid = 1002}));
+  ASSERT_OK(root.Call(SetJobRequest{.name = "unowned"}));
+  const auto get_charged_job = [](TestClient& client, const std::string& name) {
+    client.context.job = name;
+    return client.Call(OpenRequest{.path = {.path = "f"}}).map([](const OpenReply& reply) {
+      return reply.file.capability.job;
+    });
+  };
+  TestClient mount{cluster};
+  mount.context.credentials = alice.context.credentials;
+  for (TestClient* client : {&alice, &mount}) {
+    for (const char* name : {"own", "shared"})
+      EXPECT_EQ(get_charged_job(*client, name).value(), MakeJobId(name));
+    for (const char* name : {"", "invented", "user.1001"}) {
+      EXPECT_EQ(get_charged_job(*client, name).value(), MakeJobId("user.1001"));
+    }
+    for (const char* name : {"foreign", "unowned", "user.1002", "system.urgent"}) {
+      EXPECT_EQ(get_charged_job(*client, name).error().code, ErrorCode::kNotPermitted) << name;
+    }
+  }
+  EXPECT_EQ(get_charged_job(root, "invented").value(), MakeJobId("invented"));
 }
 
 TEST_F(NamespaceTest, ReportsUsageAndDiskModes) {

@@ -183,9 +183,9 @@ class RocksDbStore final : public KeyValueStore {
 Result<std::unique_ptr<KeyValueStore>> OpenRocksDbStore(EventLoop& loop,
                                                         const std::filesystem::path& directory) {
   std::error_code error;
-  if (std::filesystem::create_directories(directory, error)) {
-    std::filesystem::permissions(directory, std::filesystem::perms::owner_all, error);
-  }
+  std::filesystem::create_directories(directory, error);
+  // RocksDB's files are readable by all, and they hold every user's names and attributes.
+  if (!error) std::filesystem::permissions(directory, std::filesystem::perms::owner_all, error);
   if (error) return MakeSystemError(error.value(), fmt::format("cannot create {}", directory.string()));
   rocksdb::DB* database = nullptr;
   FAIRFS_RETURN_IF_ERROR(ConvertStatus(rocksdb::DB::Open(BuildOptions(), directory, &database)));

@@ -58,6 +58,7 @@ class TestCluster {
                   {.addresses = cluster.addresses,
                    .index = index,
                    .cache_bytes = 8 * kKiB,
+                   .are_peers_authenticated = true,
                    .on_failure = [this](const Error& error) { failure = error; }}) {}
 
     ProcessExecutor& executor;
@@ -115,11 +116,13 @@ class TestCluster {
 
 class TestClient : public RetryingClient {
  public:
-  explicit TestClient(TestCluster& cluster, uint32_t uid = 0, bool has_cluster_key = true)
-      : RetryingClient(cluster.executor,
-                       cluster.network.CreateTransport(cluster.executor, "client",
-                                                       {.is_server = has_cluster_key, .uid = uid}),
-                       cluster.addresses),
+  explicit TestClient(TestCluster& cluster, uint32_t uid = 0, bool has_cluster_key = true,
+                      std::vector<uint32_t> groups = {})
+      : RetryingClient(
+            cluster.executor,
+            cluster.network.CreateTransport(cluster.executor, "client",
+                                            {has_cluster_key, uid, /*gid=*/uid, std::move(groups)}),
+            cluster.addresses),
         executor_(cluster.executor) {
     context.credentials = {.uid = uid, .gid = uid};
   }

@@ -9,6 +9,9 @@
 
 namespace fairfs {
 
+// The owner of a job that every user may charge.
+inline constexpr uint32_t kAnyUid = UINT32_MAX;
+
 // Creates the job or changes the given settings.
 struct SetJobRequest {
   FAIRFS_METADATA_REQUEST(600, JobSettings, true);
@@ -19,7 +22,7 @@ struct SetJobRequest {
   std::optional<uint64_t> reservation_bytes_per_s;
   std::optional<uint64_t> limit_bytes_per_s;
   std::optional<std::string> account;
-  std::optional<uint32_t> owner_uid;  // If set, only this user may charge requests to the job.
+  std::optional<uint32_t> owner_uid;  // Only this user and administrators may charge the job.
 };
 
 struct RemoveJobRequest {

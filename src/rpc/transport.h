@@ -37,7 +37,7 @@ struct Peer {
   bool is_server = false;  // Holds the cluster key: a fairfs daemon or an administrator.
   uint32_t uid = 0;
   uint32_t gid = 0;
-  std::vector<uint32_t> groups;  // Supplementary groups, on servers that look them up.
+  std::vector<uint32_t> groups;  // Supplementary groups, sorted, on servers that look them up.
 };
 
 using RequestHandler = absl::AnyInvocable<void(const Peer&, Message, Callback<Message>)>;

@@ -5,8 +5,9 @@
 #include <openssl/x509v3.h>
 
 #include <cstring>
-#include <filesystem>
 #include <memory>
+
+#include "common/file_io.h"
 
 namespace fairfs {
 namespace {
@@ -98,26 +99,25 @@ Result<TlsCredentials> IssueEtcdCertificate(const ClusterKey& cluster_key,
       })};
 }
 
-Result<std::vector<std::string>> PrepareEtcdTls(const ClusterKey& key, const std::string& host,
-                                                const std::string& directory) {
-  const Result<TlsCredentials> credentials = IssueEtcdCertificate(key, {host});
+Result<EtcdTlsArguments> PrepareEtcdTls(const ClusterKey& key, const std::vector<std::string>& hosts,
+                                        const std::string& directory) {
+  const Result<TlsCredentials> credentials = IssueEtcdCertificate(key, hosts);
   if (!credentials) return ForwardError(credentials);
-  std::error_code error;
-  std::filesystem::create_directories(directory, error);
-  if (error) return MakeSystemError(error.value(), "cannot create " + directory);
+  FAIRFS_RETURN_IF_ERROR(CreateDirectories(directory));
 
   // A member's outgoing address may differ from the one in its certificate; the authority identifies it.
-  std::vector<std::string> arguments = {"--client-cert-auth", "--peer-client-cert-auth",
-                                        "--experimental-peer-skip-client-san-verification"};
-  for (const auto& [flag, name, contents] :
-       {std::tuple("trusted-ca-file", "authority.pem", credentials->authority_certificate),
-        std::tuple("cert-file", "certificate.pem", credentials->certificate),
-        std::tuple("key-file", "key.pem", credentials->private_key)}) {
+  EtcdTlsArguments arguments{.etcd = {"--client-cert-auth", "--peer-client-cert-auth",
+                                      "--experimental-peer-skip-client-san-verification"}};
+  for (const auto& [flag, etcdctl_flag, name, contents] :
+       {std::tuple("trusted-ca-file", "cacert", "authority.pem", credentials->authority_certificate),
+        std::tuple("cert-file", "cert", "certificate.pem", credentials->certificate),
+        std::tuple("key-file", "key", "key.pem", credentials->private_key)}) {
     const std::string path = directory + "/" + name;
-    std::filesystem::remove(path, error);
+    std::remove(path.c_str());
     FAIRFS_RETURN_IF_ERROR(CreateFileWithMode(path, contents, 0600));
+    arguments.etcdctl.push_back(fmt::format("--{}={}", etcdctl_flag, path));
     for (const char* prefix : {"--", "--peer-"})
-      arguments.push_back(fmt::format("{}{}={}", prefix, flag, path));
+      arguments.etcd.push_back(fmt::format("{}{}={}", prefix, flag, path));
   }
   return arguments;
 }

@@ -21,9 +21,14 @@ struct TlsCredentials {
 // Returns a new certificate for client and server use that is valid for the names or addresses in `hosts`.
 Result<TlsCredentials> IssueEtcdCertificate(const ClusterKey& key, const std::vector<std::string>& hosts);
 
-// Issues a certificate for the member on `host`, stores it in `directory`, and returns the arguments that
-// make etcd require a certificate of the cluster from its clients and peers.
-Result<std::vector<std::string>> PrepareEtcdTls(const ClusterKey& key, const std::string& host,
-                                                const std::string& directory);
+// Command-line arguments.
+struct EtcdTlsArguments {
+  std::vector<std::string> etcd;  // Require a certificate of the cluster from clients and peers.
+  std::vector<std::string> etcdctl;
+};
+
+// Issues a certificate for the member on `hosts`, and stores it in `directory`.
+Result<EtcdTlsArguments> PrepareEtcdTls(const ClusterKey& key, const std::vector<std::string>& hosts,
+                                        const std::string& directory);
 
 }  // namespace fairfs

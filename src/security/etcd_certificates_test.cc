@@ -23,7 +23,8 @@ TEST(EtcdCertificatesTest, EtcdServesOnlyHoldersOfClusterKey) {
   std::vector<std::unique_ptr<ChildProcess>> members;
   for (const size_t index : {0, 1}) {
     const std::string name = fmt::format("member{}", index);
-    std::vector<std::string> arguments = PrepareEtcdTls(key, "127.0.0.1", directory.GetPath(name)).value();
+    std::vector<std::string> arguments =
+        PrepareEtcdTls(key, {"127.0.0.1"}, directory.GetPath(name)).value().etcd;
     arguments.insert(
         arguments.begin(),
         {"etcd", "--name=" + name, "--data-dir=" + directory.GetPath(name + "/data"),
@@ -50,8 +51,8 @@ TEST(EtcdCertificatesTest, EtcdServesOnlyHoldersOfClusterKey) {
     EXPECT_TRUE(RunUntil(*loop, [&] { return client.HasExited(); }));
     return client.HasSucceeded();
   };
-  ASSERT_OK(PrepareEtcdTls(key, "localhost", directory.GetPath("holder")));
-  ASSERT_OK(PrepareEtcdTls(ClusterKey::Generate(), "127.0.0.1", directory.GetPath("stranger")));
+  ASSERT_OK(PrepareEtcdTls(key, {"localhost"}, directory.GetPath("holder")));
+  ASSERT_OK(PrepareEtcdTls(ClusterKey::Generate(), {"127.0.0.1"}, directory.GetPath("stranger")));
   ASSERT_TRUE(RunUntil(*loop, [&] { return put_value("holder", "5s"); }));
   EXPECT_FALSE(put_value("stranger", "500ms"));
   EXPECT_FALSE(put_value("", "500ms"));

@@ -4,6 +4,7 @@
 #include <munge.h>
 #include <pwd.h>
 
+#include <algorithm>
 #include <memory>
 
 #include "common/units.h"
@@ -69,6 +70,7 @@ Result<std::vector<uint32_t>> LookUpGroups(uint32_t uid) {
   // On failure, getgrouplist sets `count` to the size that it needs.
   while (getgrouplist(entry.pw_name, entry.pw_gid, groups.data(), &count) < 0) groups.resize(count);
   groups.resize(count);
+  std::ranges::sort(groups);
   return groups;
 }
 

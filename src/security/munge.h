@@ -19,7 +19,7 @@ Result<std::string> EncodeMungeCredential(const std::string& socket_path, std::s
 // A forged, expired or replayed credential is kPermissionDenied.
 Result<MungeCredential> DecodeMungeCredential(const std::string& socket_path, const std::string& encoded);
 
-// Returns the groups of `uid` in this host's user database; none if it has no entry.
+// Returns the sorted groups of `uid` in this host's user database; none if it has no entry.
 Result<std::vector<uint32_t>> LookUpGroups(uint32_t uid);
 
 }  // namespace fairfs

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "disk/controlled_device.h"
+#include "security/process_identity.h"
 #include "storage_server/storage_shard.h"
 
 namespace fairfs {
@@ -46,8 +47,8 @@ Result<std::unique_ptr<BlockDevice>> OpenDevice(EventLoop& loop, const DiskConfi
 // Runs the shards on their threads, and the signal and failure handling on the calling thread.
 class StorageServer {
  public:
-  StorageServer(const ClusterConfig& config, ServerId id)
-      : config_(config), id_(id), server_(config.storage_servers[id.value]) {}
+  StorageServer(const ClusterConfig& config, ServerId id, ServerIdentity identity)
+      : config_(config), id_(id), identity_(std::move(identity)), server_(config.storage_servers[id.value]) {}
 
   Result<void> Run(int signal_descriptor) {
     main_loop_->WatchDescriptor(signal_descriptor, [this] { main_loop_->Stop(); });
@@ -79,13 +80,14 @@ class StorageServer {
       disks.push_back({slot, devices.emplace_back(std::move(*device)).get()});
     }
 
-    const std::unique_ptr<Transport> transport = loop.CreateTransport({});
+    const std::unique_ptr<Transport> transport = loop.CreateTransport(identity_.transport_options);
     StorageShard shard(loop, *transport,
                        {.server = id_,
                         .failure_domain = server_.GetFailureDomain(),
                         .address = server_.GetShardAddress(index),
                         .metadata_addresses = config_.ListMetadataAddresses(),
-                        .disk = BuildDiskOptions(config_.scheduler)},
+                        .disk = BuildDiskOptions(config_.scheduler),
+                        .capability_key = identity_.capability_key},
                        disks);
     if (const Result<void> started = shard.Start(); !started) {
       main_loop_->PostFromAnyThread([this, error = started.error()] { StopWithError(error); });
@@ -124,6 +126,7 @@ class StorageServer {
 
   const ClusterConfig& config_;
   const ServerId id_;
+  const ServerIdentity identity_;
   const StorageServerConfig& server_;
   const std::unique_ptr<EventLoop> main_loop_ = EventLoop::Create();
   size_t failed_disk_count_ = 0;
@@ -137,6 +140,8 @@ Result<void> RunStorageServer(const ClusterConfig& config, ServerId server) {
     return MakeError(ErrorCode::kInvalidArgument, "storage server index {} is not below the server count {}",
                      server, config.storage_servers.size());
   }
+  Result<ServerIdentity> identity = LoadServerIdentity(config.security, ServerKind::kStorage);
+  if (!identity) return ForwardError(identity);
   sigset_t signals;
   sigemptyset(&signals);
   sigaddset(&signals, SIGTERM);
@@ -144,7 +149,7 @@ Result<void> RunStorageServer(const ClusterConfig& config, ServerId server) {
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   const FileDescriptor signal_descriptor(signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC));
   if (signal_descriptor.get() < 0) return MakeSystemError(errno, "signalfd");
-  return StorageServer(config, server).Run(signal_descriptor.get());
+  return StorageServer(config, server, std::move(*identity)).Run(signal_descriptor.get());
 }
 
 }  // namespace fairfs

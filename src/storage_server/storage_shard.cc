@@ -22,6 +22,16 @@ MemberTarget GetMemberTarget(const Request& request) {
   return GetMemberTarget(request.target);
 }
 
+AccessRequest GetAccessRequest(const WriteRequest& request) {
+  return {request.target.object.file, FileAccess::kWrite, request.tag.job};
+}
+AccessRequest GetAccessRequest(const ReadRequest& request) {
+  return {request.target.object.file, FileAccess::kRead, request.tag.job};
+}
+AccessRequest GetAccessRequest(const DataEndRequest& request) {
+  return {request.target.object.file, FileAccess::kGetSize};
+}
+
 // Adapts a callback for a reply with a payload to one for a reply without.
 template <typename Reply>
 Callback<Reply> OmitPayload(Callback<WithPayload<Reply>> done) {
@@ -95,8 +105,13 @@ Result<ServedDisk*> StorageShard::FindDisk(DiskId id) const {
 
 template <typename Request, typename Handler>
 void StorageShard::RegisterGroupHandler(Handler handler) {
-  dispatcher_.RegisterWithPayload<Request>([this, handler](const Peer&, Request request, Buffer payload,
+  dispatcher_.RegisterWithPayload<Request>([this, handler](const Peer& peer, Request request, Buffer payload,
                                                            ReplyCallback<Request> done) {
+    if constexpr (Request::kAccess == Access::kAnyPeer) {
+      const Result<void> allowed = options_.capability_key.CheckAccess(
+          peer, request.target.capability, GetAccessRequest(request), executor_.GetWallTime());
+      if (!allowed) return done(ForwardError(allowed));
+    }
     RouteToReplica(handler, /*may_refresh=*/true, std::move(request), std::move(payload), std::move(done));
   });
 }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "scheduler/counter_exchange.h"
+#include "security/capability_key.h"
 #include "storage_server/heartbeat_sender.h"
 #include "storage_server/served_disk.h"
 
@@ -16,6 +17,7 @@ struct ShardOptions {
   Address address;  // Listened on, and published in the cluster map.
   std::vector<Address> metadata_addresses;
   DiskOptions disk;
+  CapabilityKey capability_key;
 };
 
 // Routes requests to the replicas on its disks. Performs I/O only through its arguments.
