@@ -1,0 +1,172 @@
+#include "bench/benchmark.h"
+
+#include <sys/resource.h>
+
+#include <future>
+
+#include "bench/cluster_control.h"
+#include "bench/disk_files.h"
+#include "bench/job_runner.h"
+#include "common/parse.h"
+
+namespace fairfs {
+namespace {
+
+constexpr size_t kParallelJobCount = 32;
+// Lets the servers learn the job table, and their load reports forget the preparation.
+constexpr Duration kSettlingTime = 1s;
+constexpr char kInputPrefix[] = "input";
+
+Result<void> RemoveTree(Client& client, const std::string& path) {
+  const Result<std::vector<DirectoryEntry>> entries = client.List(path);
+  if (!entries) return entries.error().code == ErrorCode::kNotFound ? Result<void>() : ForwardError(entries);
+  for (const DirectoryEntry& entry : *entries) {
+    const std::string child = path + "/" + entry.name;
+    FAIRFS_RETURN_IF_ERROR(entry.attributes.type == FileType::kDirectory ? RemoveTree(client, child)
+                                                                         : client.Unlink(child));
+  }
+  return client.RemoveDirectory(path);
+}
+
+Result<void> CheckBuffersFit(const JobSpec& job, uint32_t process_count) {
+  const uint64_t available_bytes = GetAvailableMemory();
+  const uint64_t buffer_bytes = CountBufferBytes(job, process_count);
+  if (buffer_bytes <= available_bytes) return {};
+  return MakeError(ErrorCode::kLimitExceeded,
+                   "job {}: processes x queue_depth x request_size is {}, and {} of memory is available", job.name,
+                   FormatSize(buffer_bytes), FormatSize(available_bytes));
+}
+
+// Each client has connections to every shard.
+void RaiseDescriptorLimit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+// Runs `function` for all runners in parallel.
+void VisitRunners(std::deque<JobRunner>& runners, void (JobRunner::*function)()) {
+  std::ignore = RunInParallel(runners.size(), kParallelJobCount, [&](size_t index) {
+    (runners[index].*function)();
+    return Result<void>();
+  });
+}
+
+// Runs the measured time, and waits for the requests in flight.
+Result<void> RunJobs(const Workload& workload, std::deque<JobRunner>& runners, TimePoint start_time,
+                     const LocalCluster* cluster, RunResults& results) {
+  for (JobRunner& runner : runners) runner.Start(start_time);
+  std::future<Result<void>> faults = std::async(std::launch::async, [&] {
+    return cluster != nullptr ? InjectFaults(*cluster, workload.faults, start_time) : Result<void>();
+  });
+  std::this_thread::sleep_until(start_time);
+  // A restarted daemon's counters start again from zero.
+  const bool is_usage_measured = cluster != nullptr && workload.faults.empty();
+  const ResourceUsage initial_totals = is_usage_measured ? SampleResourceTotals(*cluster) : ResourceUsage();
+  std::this_thread::sleep_until(start_time + workload.duration);
+  std::ranges::for_each(runners, &JobRunner::Stop);
+  if (is_usage_measured) {
+    results.usage = ComputeResourceUsage(initial_totals, SampleResourceTotals(*cluster), workload.duration);
+  }
+  Result<void> injected = faults.get();
+  VisitRunners(runners, &JobRunner::Drain);
+  return injected;
+}
+
+}  // namespace
+
+ProcessRange AssignProcesses(const JobSpec& job, size_t job_index, WorkerId worker) {
+  const bool is_indivisible = job.barrier_every != 0 || (job.OverwritesFiles() && !job.has_file_per_process);
+  const uint64_t worker_count = is_indivisible ? 1 : std::min(worker.count, job.process_count);
+  // Each job starts at another worker, so that small jobs spread out.
+  const uint64_t rank = (worker.index + worker.count - job_index % worker.count) % worker.count;
+  if (rank >= worker_count) return {};
+  const auto first = static_cast<uint32_t>(rank * job.process_count / worker_count);
+  const auto end = static_cast<uint32_t>((rank + 1) * job.process_count / worker_count);
+  return {first, end - first, static_cast<uint32_t>(worker_count)};
+}
+
+Benchmark::Benchmark(const Workload& workload, ClientOptions options, std::unique_ptr<Client> client,
+                     std::string remote_directory)
+    : workload_(workload),
+      options_(std::move(options)),
+      client_(std::move(client)),
+      remote_directory_(std::move(remote_directory)) {}
+
+Result<Benchmark> Benchmark::Connect(const Workload& workload, const std::string& config_path,
+                                     std::string remote_directory) {
+  RaiseDescriptorLimit();
+  ClientOptions options{.config_path = config_path, .job = "bench.verify", .timeout = workload.request_timeout};
+  Result<std::unique_ptr<Client>> client = Client::Connect(options);
+  if (!client) return ForwardError(client);
+  return Benchmark(workload, std::move(options), std::move(*client), std::move(remote_directory));
+}
+
+JobAssignment Benchmark::BuildAssignment(size_t job_index, ProcessRange range, std::string file_prefix) const {
+  return {.job_index = static_cast<uint16_t>(job_index),
+          .first_process = range.first,
+          .process_count = range.count,
+          .worker_count = range.worker_count,
+          .seed = MixBits(MixBits(workload_.seed) + job_index),
+          .directory = fmt::format("{}/job-{}", remote_directory_, job_index),
+          .file_prefix = std::move(file_prefix)};
+}
+
+Result<void> Benchmark::Prepare() {
+  FAIRFS_RETURN_IF_ERROR(RemoveFiles());
+  FAIRFS_RETURN_IF_ERROR(client_->MakeDirectory(remote_directory_));
+  return RunInParallel(workload_.jobs.size(), kParallelJobCount, [&](size_t index) { return PrepareJob(index); });
+}
+
+Result<void> Benchmark::PrepareJob(size_t job_index) {
+  const JobSpec& job = workload_.jobs[job_index];
+  const JobSpec preparation = job.BuildPreparation();
+  JobAssignment assignment = BuildAssignment(job_index, {.count = preparation.process_count}, kInputPrefix);
+  FAIRFS_RETURN_IF_ERROR(client_->SetJob(job.name, {.weight = job.weight}));
+  FAIRFS_RETURN_IF_ERROR(client_->MakeDirectory(assignment.directory));
+  if (job.CreatesFiles()) return {};
+  FAIRFS_RETURN_IF_ERROR(CheckBuffersFit(preparation, preparation.process_count));
+  JobRunner runner(preparation, std::move(assignment), *client_);
+  FAIRFS_RETURN_IF_ERROR(runner.Open(options_));
+  runner.Start(GetMonotonicTime());
+  return runner.WaitUntilFinished();
+}
+
+Result<RunResults> Benchmark::Run(WorkerId worker, std::optional<WallTime> start_time,
+                                  const LocalCluster* local_cluster) {
+  const std::string output_prefix = fmt::format("output{}", start_time.value_or(WallTime()).time_since_epoch() / 1ms);
+  std::deque<JobRunner> runners;
+  std::vector<size_t> job_indexes;
+  for (size_t index = 0; index < workload_.jobs.size(); ++index) {
+    const JobSpec& job = workload_.jobs[index];
+    const ProcessRange range = AssignProcesses(job, index, worker);
+    if (range.count == 0) continue;
+    FAIRFS_RETURN_IF_ERROR(CheckBuffersFit(job, range.count));
+    runners.emplace_back(job, BuildAssignment(index, range, job.CreatesFiles() ? output_prefix : kInputPrefix),
+                         *client_);
+    job_indexes.push_back(index);
+    FAIRFS_RETURN_IF_ERROR(runners.back().Open(options_));
+  }
+  const WallTime now = std::chrono::system_clock::now();
+  const Duration delay = start_time.value_or(now + kSettlingTime) - now;
+  if (delay < 0s) {
+    return MakeError(ErrorCode::kDeadlineExceeded, "the worker was ready {:.1f} s after --start-time",
+                     ConvertToSeconds(-delay));
+  }
+  RunResults results{.totals = std::vector<JobTotals>(workload_.jobs.size()),
+                     .worker_index = worker.index,
+                     .worker_count = worker.count,
+                     .start_unix_us = (now + delay).time_since_epoch() / 1us};
+  fmt::print(stderr, "Running {} for {:g} s\n", workload_.name, ConvertToSeconds(workload_.duration));
+  FAIRFS_RETURN_IF_ERROR(RunJobs(workload_, runners, GetMonotonicTime() + delay, local_cluster, results));
+  VisitRunners(runners, &JobRunner::VerifyFiles);
+  for (size_t index = 0; index < runners.size(); ++index) {
+    results.totals[job_indexes[index]] = runners[index].CollectResults(results.rows);
+  }
+  return results;
+}
+
+Result<void> Benchmark::RemoveFiles() { return RemoveTree(*client_, remote_directory_); }
+
+}  // namespace fairfs

@@ -1,0 +1,129 @@
+#include "bench/disk_files.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <fstream>
+#include <numeric>
+
+#include "bench/task_pool.h"
+#include "common/file_descriptor.h"
+#include "common/parse.h"
+#include "disk/controlled_device.h"
+
+namespace fairfs {
+namespace {
+
+constexpr uint64_t kStoreReserve = 128 * kMiB;  // The store's reserves and open zones, on a small disk.
+constexpr double kStoreOverhead = 1.08;         // Its reserves and headers that grow with the disk.
+constexpr double kMaxSlack = 0.25;
+constexpr double kOverwriteFactor = 2;  // At half full, the cleaner copies little.
+constexpr uint64_t kRecordOverhead = 256;
+
+bool LosesServer(const FaultSpec& fault) {
+  return fault.server && fault.action != FaultAction::kRestart && fault.action != FaultAction::kResume;
+}
+
+// Returns the most that both replicas of the job's files occupy at one time, if it has `disk_count` disks.
+double EstimateStoredBytes(const JobSpec& job, const Workload& workload, double disk_count) {
+  const uint64_t write_size = job.GetWriteFraction() > 0 ? job.request_size : job.prepare.request_size;
+  const double file_bytes = 2.0 * job.file_size * job.CountFiles() * (1 + 1.0 * kRecordOverhead / write_size);
+  if (!job.CreatesFiles()) return file_bytes * (job.OverwritesFiles() ? kOverwriteFactor : 1);
+  const double seconds = ConvertToSeconds(job.schedule.GetActiveDuration());
+  double bytes = file_bytes * (job.GetRotationWindow() + 1);
+  if (workload.disk_model) bytes = std::min(bytes, seconds * disk_count * workload.disk_model->bandwidth_mib_s * kMiB);
+  if (job.rate_per_s > 0) bytes = std::min(bytes, 2 * (2 * job.rate_per_s * seconds + 16) * job.request_size);
+  return bytes;
+}
+
+std::vector<double> EstimateBytesPerDisk(const Workload& workload) {
+  std::vector<bool> is_lost(workload.server_count);
+  for (const FaultSpec& fault : workload.faults) {
+    if (LosesServer(fault)) is_lost[*fault.server] = true;
+  }
+  std::vector<double> disk_bytes(workload.server_count);
+  for (const JobSpec& job : workload.jobs) {
+    std::vector<uint32_t> servers = job.layout.servers;
+    if (servers.empty()) {
+      servers.resize(workload.server_count);
+      std::iota(servers.begin(), servers.end(), 0);
+    }
+    const size_t disk_count = servers.size() * workload.disks_per_server;
+    const double bytes = EstimateStoredBytes(job, workload, disk_count);
+    // The survivors take over the copies of lost servers.
+    const size_t survivor_count = std::ranges::count_if(servers, [&](uint32_t server) { return !is_lost[server]; });
+    size_t used_disk_count = std::max<size_t>(survivor_count, 2) * workload.disks_per_server;
+    if (job.layout.stripe_count != 0) {
+      used_disk_count = std::min<size_t>(used_disk_count, size_t{2} * job.layout.stripe_count * job.CountFiles());
+    }
+    for (const uint32_t server : servers) disk_bytes[server] += bytes / used_disk_count;
+  }
+  return disk_bytes;
+}
+
+// Returns the number after `label` in a file of labels and numbers, or UINT64_MAX.
+uint64_t ReadLabelledNumber(const std::string& path, std::string_view label) {
+  std::ifstream file(path);
+  for (std::string word; !label.empty() && file >> word && word != label;) continue;
+  uint64_t value = 0;
+  return file >> value ? value : UINT64_MAX;
+}
+
+Result<void> CreateBlankDisk(const DiskConfig& disk) {
+  const FileDescriptor file(open(disk.path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  struct stat status {};
+  if (!file || fstat(file.get(), &status) != 0) return MakeSystemError(errno, "cannot open " + disk.path);
+  if (!S_ISREG(status.st_mode) || disk.size == 0) {
+    return MakeError(ErrorCode::kUnsupported, "{} is not a disk file with a configured size", disk.path);
+  }
+  unlink((disk.path + std::string(kControlFileSuffix)).c_str());
+  if ((disk.is_sparse && ftruncate(file.get(), 0) != 0) || ftruncate(file.get(), disk.size) != 0) {
+    return MakeSystemError(errno, "cannot resize " + disk.path);
+  }
+  const std::vector<char> zeros(kMiB);
+  for (uint64_t offset = 0; !disk.is_sparse && offset < disk.size;) {
+    const ssize_t length = write(file.get(), zeros.data(), std::min<uint64_t>(zeros.size(), disk.size - offset));
+    if (length < 0) return MakeSystemError(errno, "cannot write " + disk.path);
+    offset += length;
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::vector<uint64_t>> ChooseDiskSizes(const Workload& workload, uint64_t available_bytes) {
+  std::vector<double> minimum_sizes(workload.server_count, static_cast<double>(workload.disk_size));
+  if (workload.disk_size == 0) {
+    std::ranges::transform(EstimateBytesPerDisk(workload), minimum_sizes.begin(),
+                           [](double bytes) { return bytes * kStoreOverhead + kStoreReserve; });
+  }
+  const double required_bytes = std::reduce(minimum_sizes.begin(), minimum_sizes.end()) * workload.disks_per_server;
+  if (required_bytes > static_cast<double>(available_bytes)) {
+    return MakeError(ErrorCode::kNoSpace, "the disks of workload {} need {:.1f} GiB, and {} is available",
+                     workload.name, required_bytes / kGiB, FormatSize(available_bytes));
+  }
+  const double scale =
+      workload.disk_size != 0 ? 1 : std::min(1 + kMaxSlack, static_cast<double>(available_bytes) / required_bytes);
+  std::vector<uint64_t> sizes(workload.server_count);
+  std::ranges::transform(minimum_sizes, sizes.begin(),
+                         [&](double bytes) { return AlignDown(static_cast<uint64_t>(bytes * scale), kMiB); });
+  return sizes;
+}
+
+uint64_t CountBufferBytes(const JobSpec& job, uint32_t process_count) {
+  constexpr uint64_t kBytesPerSlot = 2 * kKiB;
+  return (job.request_size + kBytesPerSlot) * job.queue_depth * process_count;
+}
+
+uint64_t GetAvailableMemory() {
+  const uint64_t machine_bytes = std::min(ReadLabelledNumber("/proc/meminfo", "MemAvailable:"), UINT64_MAX / kKiB) * kKiB;
+  return std::min(machine_bytes, ReadLabelledNumber("/sys/fs/cgroup/memory.max", ""));
+}
+
+Result<void> CreateBlankDisks(std::span<const DiskConfig> disks) {
+  return RunInParallel(disks.size(), std::thread::hardware_concurrency(),
+                       [&](size_t index) { return CreateBlankDisk(disks[index]); });
+}
+
+}  // namespace fairfs

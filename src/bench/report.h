@@ -1,0 +1,37 @@
+// The summary of a run: the printed table and report.json.
+#pragma once
+
+#include "bench/job_context.h"
+#include "bench/trace.h"
+
+namespace fairfs {
+
+// Means over the measured time, for a cluster on this machine.
+struct ResourceUsage {
+  double benchmark_cores = 0;
+  double storage_cores = 0;
+  double metadata_cores = 0;  // Includes etcd.
+  double disk_busy_fraction = 0;
+  double seeks_per_disk_s = 0;
+  double flushes_per_disk_s = 0;
+};
+
+struct RunResults {
+  std::vector<TraceRow> rows;
+  std::vector<JobTotals> totals;  // Parallel to Workload::jobs.
+  std::vector<double> limits;     // Parallel too, or empty. See ComputePhysicalLimits.
+  std::optional<ResourceUsage> usage;
+  std::string cluster_failure;  // If not empty, a daemon exited although no fault stopped it.
+  uint32_t worker_index = 0;
+  uint32_t worker_count = 1;
+  int64_t start_unix_us = 0;
+};
+
+// Writes trace.csv and report.json, and prints the summary. Returns an error if any request failed
+// permanently or any data was wrong.
+Result<void> PublishResults(const Workload& workload, RunResults& results, const std::string& directory);
+
+// Combines the output directories of all workers of one run.
+Result<RunResults> MergeResults(const Workload& workload, const std::vector<std::string>& directories);
+
+}  // namespace fairfs
