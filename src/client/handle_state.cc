@@ -78,7 +78,13 @@ void HandleState::RecordDeferredError(Error error) {
   // The application has seen this write succeed, so the error must not suggest that a retry of Sync helps.
   if (ClassifyError(error.code) == ErrorClass::kRetryable) error.code = ErrorCode::kIoError;
   error.message = "write-behind failed: " + error.message;
-  if (deferred_result_) deferred_result_ = tl::unexpected(std::move(error));
+  if (!deferred_error_) deferred_error_ = std::move(error);
+}
+
+Result<void> HandleState::TakeDeferredError() {
+  std::optional<Error> error = std::exchange(deferred_error_, std::nullopt);
+  if (!error) return {};
+  return tl::unexpected(std::move(*error));
 }
 
 void HandleState::SendReport(const Deadline& deadline, Callback<void> done) {

@@ -49,7 +49,7 @@ class HandleState : public std::enable_shared_from_this<HandleState> {
   void RecordUnknownOutcome() { report_.has_unknown_outcome = true; }
   // Keeps the first write-behind error for the next Sync or Close.
   void RecordDeferredError(Error error);
-  Result<void> TakeDeferredError() { return std::exchange(deferred_result_, {}); }
+  Result<void> TakeDeferredError();
 
   // Sends the size and the modification time, if anything has been written since they were last sent.
   void SendReport(const Deadline& deadline, Callback<void> done);
@@ -74,7 +74,7 @@ class HandleState : public std::enable_shared_from_this<HandleState> {
   WriteReport report_;
   uint64_t write_count_ = 0;
   uint64_t reported_write_count_ = 0;
-  Result<void> deferred_result_;
+  std::optional<Error> deferred_error_;
 };
 
 }  // namespace fairfs

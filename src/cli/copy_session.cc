@@ -1,0 +1,125 @@
+#include "cli/copy_session.h"
+
+#include <unistd.h>
+
+#include <csignal>
+#include <random>
+
+#include "common/buffer.h"
+#include "common/parse.h"
+
+namespace fairfs {
+namespace {
+
+// A small file takes a few round trips, so many must be in progress. Memory is bounded by kChunkSize for
+// each of these threads, and for each of the kChunkThreadCount threads of kLargeFileCount files.
+constexpr uint32_t kFileThreadCount = 64;
+constexpr uint32_t kChunkThreadCount = 16;
+constexpr uint32_t kLargeFileCount = 4;
+constexpr Duration kProgressInterval = 200ms;
+
+std::atomic<CancellationToken*> interruption_token = nullptr;
+
+// A second signal ends the process.
+void HandleInterruption(int signal_number) {
+  std::signal(signal_number, SIG_DFL);
+  if (CancellationToken* token = interruption_token) token->Cancel();
+}
+
+}  // namespace
+
+std::optional<std::string> ChooseDestination(const CopyArguments& arguments, bool is_destination_directory,
+                                             bool is_source_directory) {
+  const std::string name = GetBaseName(arguments.source);
+  if (is_destination_directory)
+    return JoinPath(arguments.destination, name == ".." || name.empty() ? "." : name);
+  if (!is_source_directory && arguments.destination.ends_with('/')) return std::nullopt;
+  return arguments.destination;
+}
+
+CopySession::CopySession(Client& client)
+    : client_(client),
+      options_{.cancellation = std::make_shared<CancellationToken>()},
+      tasks_(kFileThreadCount),
+      large_file_slots_(kLargeFileCount),
+      next_temporary_id_(uint64_t{std::random_device()()} << 32) {
+  interruption_token = options_.cancellation.get();
+  for (const int signal_number : {SIGINT, SIGTERM}) std::signal(signal_number, HandleInterruption);
+  if (isatty(STDERR_FILENO) != 0) {
+    progress_thread_ = std::jthread([this](const std::stop_token& stop) { ShowProgress(stop); });
+  }
+}
+
+CopySession::~CopySession() {
+  for (const int signal_number : {SIGINT, SIGTERM}) std::signal(signal_number, SIG_DFL);
+  interruption_token = nullptr;
+}
+
+Result<void> CopySession::CheckInterruption() const {
+  if (options_.cancellation->IsCancelled())
+    return MakeError(ErrorCode::kCancelled, "interrupted by a signal");
+  return {};
+}
+
+Result<void> CopySession::CopyChunks(File& file, uint64_t size,
+                                     const std::function<Result<std::unique_ptr<File>>()>& open_handle,
+                                     const ChunkCopier& copy_chunk) {
+  const uint64_t chunk_count = DivideRoundingUp(size, kChunkSize);
+  std::atomic<uint64_t> next_chunk = 0;
+  const auto copy_chunks = [&](File& handle) -> Result<void> {
+    const Buffer buffer = Buffer::Allocate(std::min(size, kChunkSize));
+    for (uint64_t chunk = next_chunk++; chunk < chunk_count; chunk = next_chunk++) {
+      const uint64_t length = std::min(kChunkSize, size - chunk * kChunkSize);
+      Result<void> copied = CheckInterruption();
+      if (copied) copied = copy_chunk(handle, chunk * kChunkSize, {buffer.data(), length});
+      if (!copied) next_chunk = chunk_count;
+      FAIRFS_RETURN_IF_ERROR(copied);
+      byte_count_ += length;
+    }
+    return {};
+  };
+  if (chunk_count <= 1) {
+    FAIRFS_RETURN_IF_ERROR(copy_chunks(file));
+    return file.Close(options_);
+  }
+
+  std::vector<std::unique_ptr<File>> extra_handles;
+  std::vector<File*> handles{&file};
+  while (handles.size() < std::min<uint64_t>(kEventLoopCount, chunk_count / kChunkThreadCount)) {
+    Result<std::unique_ptr<File>> handle = open_handle();
+    if (!handle) return ForwardError(handle);
+    if ((*handle)->GetInode() != file.GetInode()) break;  // The name now belongs to another file.
+    handles.push_back(extra_handles.emplace_back(std::move(*handle)).get());
+  }
+  ParallelTasks chunk_tasks(kChunkThreadCount);
+  large_file_slots_.acquire();
+  const Result<void> copied = chunk_tasks.Run([&] {
+    for (uint64_t index = 1; index < std::min<uint64_t>(kChunkThreadCount, chunk_count); ++index) {
+      chunk_tasks.Add([&, index] { return copy_chunks(*handles[index % handles.size()]); });
+    }
+    return copy_chunks(file);
+  });
+  large_file_slots_.release();
+  FAIRFS_RETURN_IF_ERROR(copied);
+  for (File* handle : handles) FAIRFS_RETURN_IF_ERROR(handle->Close(options_));
+  return {};
+}
+
+std::string CopySession::MakeTemporaryPath(const std::string& path) {
+  return fmt::format("{}.fairfs-{:016x}.part", path.substr(0, path.rfind('/') + 1), next_temporary_id_++);
+}
+
+void CopySession::ShowProgress(const std::stop_token& stop) {
+  const auto start_time = std::chrono::steady_clock::now();
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any stopped;
+  for (bool is_last = false; !is_last;) {
+    is_last = stopped.wait_for(lock, stop, kProgressInterval, [&] { return stop.stop_requested(); });
+    const double seconds = ConvertToSeconds(std::chrono::steady_clock::now() - start_time);
+    fmt::print(stderr, "\r{} files, {}, {}/s\033[K{}", file_count_.load(), FormatSize(byte_count_),
+               FormatSize(static_cast<uint64_t>(byte_count_ / seconds)), is_last ? "\n" : "");
+  }
+}
+
+}  // namespace fairfs

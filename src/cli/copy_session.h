@@ -1,0 +1,69 @@
+// What put and get share: threads, buffers, progress and interruption.
+#pragma once
+
+#include <atomic>
+#include <semaphore>
+
+#include "cli/client_connection.h"
+#include "cli/parallel_tasks.h"
+#include "common/units.h"
+
+namespace fairfs {
+
+struct CopyArguments {
+  std::string source;
+  std::string destination;
+  bool is_recursive = false;
+};
+
+// Copies `data.size()` bytes at `offset` through `data`, using `file` for the remote side.
+using ChunkCopier = std::function<Result<void>(File& file, uint64_t offset, std::span<char> data)>;
+
+// Thread-safe. While it exists, SIGINT and SIGTERM cancel the copy, so that it removes its temporary files.
+class CopySession {
+ public:
+  static constexpr uint32_t kEventLoopCount = 4;
+  static constexpr uint64_t kChunkSize = 4 * kMiB;
+
+  explicit CopySession(Client& client);
+  ~CopySession();
+
+  Client& client() { return client_; }
+  ParallelTasks& tasks() { return tasks_; }
+  // For every call that an interruption should end.
+  const CallOptions& options() const { return options_; }
+  Result<void> CheckInterruption() const;
+
+  // Calls `copy_chunk` for each chunk of a file of `size` bytes. A large file uses several threads, and
+  // further handles from `open_handle`, which lie on other event loops. Closes `file` and those handles.
+  Result<void> CopyChunks(File& file, uint64_t size,
+                          const std::function<Result<std::unique_ptr<File>>()>& open_handle,
+                          const ChunkCopier& copy_chunk);
+  void CountFile() { ++file_count_; }
+  void CountBytes(uint64_t byte_count) { byte_count_ += byte_count; }
+
+  // Returns an unused name in the directory of `path`.
+  std::string MakeTemporaryPath(const std::string& path);
+
+ private:
+  void ShowProgress(const std::stop_token& stop);
+
+  Client& client_;
+  const CallOptions options_;
+  ParallelTasks tasks_;
+  std::counting_semaphore<> large_file_slots_;
+  std::atomic<uint64_t> next_temporary_id_;
+  std::atomic<uint64_t> file_count_ = 0;
+  std::atomic<uint64_t> byte_count_ = 0;
+  std::jthread progress_thread_;
+};
+
+// Returns the path of the copy, as cp chooses it, or nothing if the destination of a file ends with a slash
+// but is not a directory.
+std::optional<std::string> ChooseDestination(const CopyArguments& arguments, bool is_destination_directory,
+                                             bool is_source_directory);
+
+Result<void> PutPath(Client& client, const CopyArguments& arguments);
+Result<void> GetPath(Client& client, const CopyArguments& arguments);
+
+}  // namespace fairfs

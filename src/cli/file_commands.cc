@@ -1,0 +1,246 @@
+// The commands put, get, ls, stat, mkdir, mv and rm.
+#include <fmt/chrono.h>
+
+#include <algorithm>
+
+#include "cli/copy_session.h"
+#include "client/file_mode.h"
+
+namespace fairfs {
+namespace {
+
+constexpr uint32_t kRemovalThreadCount = 64;
+
+struct PathArguments {
+  std::vector<std::string> paths;
+  bool is_long = false;
+  bool is_recursive = false;
+  bool is_forced = false;
+  bool creates_parents = false;
+};
+
+using PathAction = Result<void> (*)(Client&, const PathArguments&, const std::string& path);
+
+std::string FormatTime(FileTime time) {
+  return fmt::format("{:%Y-%m-%d %H:%M:%S}", fmt::localtime(std::chrono::system_clock::to_time_t(time)));
+}
+
+const char* GetTypeName(FileType type) {
+  constexpr std::array kNames{"file", "directory", "symlink", "fifo", "socket"};
+  return static_cast<size_t>(type) < kNames.size() ? kNames[static_cast<size_t>(type)] : "unknown";
+}
+
+std::string FormatMode(const FileAttributes& attributes) {
+  std::string text(1, "?pc?d?b?-?l?s???"[(GetPosixMode(attributes) & S_IFMT) >> 12]);
+  for (int bit = 8; bit >= 0; --bit) text += (attributes.mode >> bit & 1) != 0 ? "xwr"[bit % 3] : '-';
+  if ((attributes.mode & S_ISUID) != 0) text[3] = text[3] == 'x' ? 's' : 'S';
+  if ((attributes.mode & S_ISGID) != 0) text[6] = text[6] == 'x' ? 's' : 'S';
+  if ((attributes.mode & S_ISVTX) != 0) text[9] = text[9] == 'x' ? 't' : 'T';
+  return text;
+}
+
+Result<void> PrintLongEntry(Client& client, const std::string& path, DirectoryEntry entry) {
+  FileAttributes& attributes = entry.attributes;
+  if (!attributes.is_size_exact) {
+    const Result<FileAttributes> exact = client.Stat(path, /*follow_symlink=*/false);
+    if (!exact) return exact.error().code == ErrorCode::kNotFound ? Result<void>() : ForwardError(exact);
+    attributes = *exact;
+  }
+  if (attributes.type == FileType::kSymlink) entry.name += " -> " + client.ReadLink(path).value_or("?");
+  fmt::print("{} {:>5} {:>5} {:>14} {} {}\n", FormatMode(attributes), attributes.uid, attributes.gid,
+             attributes.size, FormatTime(attributes.modification_time), EscapeText(entry.name));
+  return {};
+}
+
+Result<void> ListPath(Client& client, const PathArguments& arguments, const std::string& path) {
+  Result<std::vector<DirectoryEntry>> entries = client.List(path);
+  const bool is_directory = entries.has_value();
+  if (!is_directory) {
+    const Result<FileAttributes> attributes = client.Stat(path, /*follow_symlink=*/false);
+    if (!attributes || attributes->type == FileType::kDirectory) return ForwardError(entries);
+    entries = std::vector<DirectoryEntry>{{.name = path, .attributes = *attributes}};
+  } else if (arguments.paths.size() > 1) {
+    fmt::print("{}:\n", EscapeText(path));
+  }
+  for (const DirectoryEntry& entry : *entries) {
+    if (arguments.is_long) {
+      FAIRFS_RETURN_IF_ERROR(PrintLongEntry(client, is_directory ? JoinPath(path, entry.name) : path, entry));
+    } else {
+      fmt::print("{}\n", EscapeText(entry.name));
+    }
+  }
+  return {};
+}
+
+Result<void> StatPath(Client& client, const PathArguments&, const std::string& path) {
+  const Result<FileAttributes> attributes = client.Stat(path, /*follow_symlink=*/false);
+  if (!attributes) return ForwardError(attributes);
+  fmt::print(
+      "path: {}\ntype: {}\nsize: {}\ninode: {}\nmode: {:04o}\nlinks: {}\nuid: {}\ngid: {}\nmodified: "
+      "{}\nchanged: {}\n",
+      EscapeText(path), GetTypeName(attributes->type), attributes->size, attributes->inode, attributes->mode,
+      attributes->link_count, attributes->uid, attributes->gid, FormatTime(attributes->modification_time),
+      FormatTime(attributes->change_time));
+  if (attributes->type != FileType::kSymlink) return {};
+  const Result<std::string> target = client.ReadLink(path);
+  if (!target) return ForwardError(target);
+  fmt::print("target: {}\n", EscapeText(*target));
+  return {};
+}
+
+bool IsDirectory(Client& client, const std::string& path) {
+  const Result<FileAttributes> attributes = client.Stat(path);
+  return attributes && attributes->type == FileType::kDirectory;
+}
+
+Result<void> MakeDirectory(Client& client, const PathArguments& arguments, const std::string& path) {
+  const mode_t mask = umask(0);
+  umask(mask);
+  if (!arguments.creates_parents) return client.MakeDirectory(path, ACCESSPERMS & ~mask);
+  for (size_t end = 0; end != std::string::npos;) {
+    end = path.find('/', end + 1);
+    const std::string prefix = path.substr(0, end);
+    const Result<void> made = client.MakeDirectory(prefix, ACCESSPERMS & ~mask);
+    if (!made && !IsDirectory(client, prefix)) return made;
+  }
+  return {};
+}
+
+// Removes a tree with many requests in flight. The task that removes a directory's last entry also removes
+// the directory.
+class TreeRemover {
+ public:
+  explicit TreeRemover(Client& client) : client_(client) {}
+
+  Result<void> Run(const std::string& path) {
+    return tasks_.Run([&] { return RemoveEntry(nullptr, path, FileType::kDirectory); });
+  }
+
+ private:
+  struct Directory {
+    std::shared_ptr<Directory> parent;
+    std::string path;
+    std::atomic<size_t> entry_count = 0;
+  };
+
+  Result<void> RemoveEntry(std::shared_ptr<Directory> parent, const std::string& path, FileType type) {
+    if (type == FileType::kDirectory) {
+      const Result<std::vector<DirectoryEntry>> entries = AddPathToError(path, client_.List(path));
+      if (!entries) return ForwardError(entries);
+      parent = std::make_shared<Directory>(parent, path, entries->size() + 1);
+      for (const DirectoryEntry& entry : *entries) {
+        tasks_.Add([this, parent, name = entry.name, type = entry.attributes.type] {
+          return RemoveEntry(parent, JoinPath(parent->path, name), type);
+        });
+      }
+    } else {
+      FAIRFS_RETURN_IF_ERROR(AddPathToError(path, client_.Unlink(path)));
+    }
+    for (; parent != nullptr && --parent->entry_count == 0; parent = parent->parent) {
+      FAIRFS_RETURN_IF_ERROR(AddPathToError(parent->path, client_.RemoveDirectory(parent->path)));
+    }
+    return {};
+  }
+
+  Client& client_;
+  ParallelTasks tasks_{kRemovalThreadCount};
+};
+
+Result<void> RemovePath(Client& client, const PathArguments& arguments, const std::string& path) {
+  const std::string name = GetBaseName(path);
+  if (name.empty() || name == "." || name == "..") {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "refusing to remove \"{}\": it is the root or ends with . or ..", EscapeText(path));
+  }
+  // With a trailing slash, the path of a symlink would name its target.
+  const std::string entry_path = path.substr(0, path.find_last_not_of('/') + 1);
+  Result<void> removed = client.Unlink(entry_path);
+  if (removed || (arguments.is_forced && removed.error().code == ErrorCode::kNotFound)) return {};
+  if (removed.error().code != ErrorCode::kIsDirectory) return removed;
+  if (arguments.is_recursive) return TreeRemover(client).Run(entry_path);
+  removed = client.RemoveDirectory(entry_path);
+  if (!removed && removed.error().code == ErrorCode::kNotEmpty) removed.error().message += "; use -r";
+  return removed;
+}
+
+// Runs `action` for each path, and stops at the first error.
+CommandAction MakePathAction(std::shared_ptr<PathArguments> arguments, PathAction action) {
+  return MakeClientAction([arguments, action](Client& client) -> Result<void> {
+    if (arguments->paths.empty()) arguments->paths = {"/"};
+    for (const std::string& path : arguments->paths) {
+      if (path.empty()) return MakeError(ErrorCode::kInvalidArgument, "the path is empty");
+      FAIRFS_RETURN_IF_ERROR(AddPathToError(path, action(client, *arguments, path)));
+    }
+    return {};
+  });
+}
+
+Result<void> CheckNotEmpty(const CopyArguments& arguments) {
+  if (!arguments.source.empty() && !arguments.destination.empty()) return {};
+  return MakeError(ErrorCode::kInvalidArgument, "the {} path is empty",
+                   arguments.source.empty() ? "source" : "destination");
+}
+
+CommandAction MakeCopyAction(std::shared_ptr<CopyArguments> arguments,
+                             Result<void> (*copy)(Client&, const CopyArguments&)) {
+  return [arguments, copy](const GlobalOptions& options) -> Result<void> {
+    FAIRFS_RETURN_IF_ERROR(CheckNotEmpty(*arguments));
+    const Result<std::unique_ptr<Client>> client = ConnectClient(options, CopySession::kEventLoopCount);
+    if (!client) return ForwardError(client);
+    return copy(**client, *arguments);
+  };
+}
+
+Result<void> MovePath(Client& client, const CopyArguments& arguments) {
+  FAIRFS_RETURN_IF_ERROR(CheckNotEmpty(arguments));
+  const std::string destination = IsDirectory(client, arguments.destination)
+                                      ? JoinPath(arguments.destination, GetBaseName(arguments.source))
+                                      : arguments.destination;
+  const Result<void> renamed = client.Rename(arguments.source, destination);
+  if (renamed) return {};
+  return MakeError(renamed.error().code, "cannot move {} to {}: {}", EscapeText(arguments.source),
+                   EscapeText(destination), renamed.error().message);
+}
+
+void RegisterCommands(Command root) {
+  const auto copy = std::make_shared<CopyArguments>();
+  root.AddSubcommand("put", "Copy a local file or directory into the file system")
+      .AddRequiredOption("LOCAL", copy->source, "The source; /dev/stdin reads standard input")
+      .AddRequiredOption("REMOTE", copy->destination, "The new path, or an existing directory")
+      .AddOption("-r,--recursive", copy->is_recursive, "Copy a directory")
+      .SetAction(MakeCopyAction(copy, PutPath));
+  root.AddSubcommand("get", "Copy a file or directory out of the file system")
+      .AddRequiredOption("REMOTE", copy->source, "The source")
+      .AddRequiredOption("LOCAL", copy->destination,
+                         "The new path, an existing directory, or - for standard output")
+      .AddOption("-r,--recursive", copy->is_recursive, "Copy a directory")
+      .SetAction(MakeCopyAction(copy, GetPath));
+  root.AddSubcommand("mv", "Rename a file or directory atomically")
+      .AddRequiredOption("SOURCE", copy->source, "The current path")
+      .AddRequiredOption("DESTINATION", copy->destination, "The new path, or an existing directory")
+      .SetAction(MakeClientAction([copy](Client& client) { return MovePath(client, *copy); }));
+
+  const auto arguments = std::make_shared<PathArguments>();
+  root.AddSubcommand("ls", "List directories")
+      .AddOption("PATH", arguments->paths, "The directories or files (default /)")
+      .AddOption("-l,--long", arguments->is_long, "Show the mode, owner, size and modification time")
+      .SetAction(MakePathAction(arguments, ListPath));
+  root.AddSubcommand("stat", "Show the attributes of files")
+      .AddRequiredOption("PATH", arguments->paths, "The files")
+      .SetAction(MakePathAction(arguments, StatPath));
+  root.AddSubcommand("mkdir", "Create directories")
+      .AddRequiredOption("PATH", arguments->paths, "The new directories")
+      .AddOption("-p,--parents", arguments->creates_parents,
+                 "Create missing parents; an existing directory is no error")
+      .SetAction(MakePathAction(arguments, MakeDirectory));
+  root.AddSubcommand("rm", "Remove files and empty directories")
+      .AddRequiredOption("PATH", arguments->paths, "The files")
+      .AddOption("-r,--recursive", arguments->is_recursive, "Remove directories with their contents")
+      .AddOption("-f,--force", arguments->is_forced, "A missing path is no error")
+      .SetAction(MakePathAction(arguments, RemovePath));
+}
+
+const CommandRegistrar kRegistrar(RegisterCommands);
+
+}  // namespace
+}  // namespace fairfs
