@@ -1,0 +1,23 @@
+#include "client/job_identity.h"
+
+#include <gtest/gtest.h>
+
+namespace fairfs {
+namespace {
+
+using namespace std::string_view_literals;
+
+TEST(JobIdentityTest, CgroupOverridesEnvironment) {
+  constexpr auto kEnvironment = "SLURM_JOB_ID=9\0FAIRFS_JOB=ocean\0"sv;
+  EXPECT_EQ(IdentifyJob("0::/system.slice/slurmstepd.scope/job_41/step_0/user\n", kEnvironment), "slurm.41");
+  EXPECT_EQ(IdentifyJob("5:cpuset:/slurm/uid_1000/job_42/step_batch\n", kEnvironment), "slurm.42");
+  EXPECT_EQ(IdentifyJob("0::/user.slice/job_43\n", kEnvironment), "slurm.9");
+}
+
+TEST(JobIdentityTest, FallsBackToVariableAndThenToUser) {
+  EXPECT_EQ(IdentifyJob("0::/\n", "FAIRFS_JOBS=x\0FAIRFS_JOB=ocean"sv), "ocean");
+  EXPECT_EQ(IdentifyJob("", "MY_FAIRFS_JOB=x\0"sv), "");
+}
+
+}  // namespace
+}  // namespace fairfs

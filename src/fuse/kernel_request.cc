@@ -1,0 +1,105 @@
+#include "fuse/kernel_request.h"
+
+#include <array>
+
+#include "common/concurrent_loop.h"
+
+namespace fairfs {
+namespace {
+
+constexpr Duration kKillPollInterval = 100ms;
+constexpr uint64_t kStatBlockSize = 512;
+
+// Lives as long as any copy of its request, or any operation that was given its token.
+struct Interruption : CancellationToken, std::enable_shared_from_this<Interruption> {
+  EventLoop* loop = nullptr;
+  uint32_t thread_id = 0;
+  bool is_interruptible = false;
+};
+
+// The kernel reports only the first signal, and a fatal one may follow.
+void CancelIfKilled(const std::weak_ptr<Interruption>& weak) {
+  const std::shared_ptr<Interruption> interruption = weak.lock();
+  if (!interruption) return;
+  const ProcessStatus status = ReadProcessStatus(interruption->thread_id);
+  if (interruption->is_interruptible || status.is_being_killed || status.process_id == 0)
+    return interruption->Cancel();
+  interruption->loop->ScheduleAfter(kKillPollInterval, [weak] { CancelIfKilled(weak); });
+}
+
+timespec ConvertToTimespec(FileTime time) {
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(time.time_since_epoch());
+  return {seconds.count(), (time.time_since_epoch() - seconds).count()};
+}
+
+}  // namespace
+
+KernelRequest::KernelRequest(fuse_req_t request, bool is_interruptible)
+    : request_(request), mount_(*static_cast<MountState*>(fuse_req_userdata(request))) {
+  const auto interruption = std::make_shared<Interruption>();
+  interruption->loop = &mount_.loop;
+  interruption->thread_id = GetThreadId();
+  interruption->is_interruptible = is_interruptible;
+  options_ = {kNoTimeout, interruption};
+  // The reply removes this registration, and until then a copy of this object keeps `interruption` alive.
+  fuse_req_interrupt_func(
+      request,
+      [](fuse_req_t, void* data) { CancelIfKilled(static_cast<Interruption*>(data)->weak_from_this()); },
+      interruption.get());
+}
+
+RequestContext KernelRequest::BuildContext() const {
+  const fuse_ctx& caller = *fuse_req_ctx(request_);
+  RequestContext context{{caller.uid, caller.gid}, mount_.inspector.GetRecentJob(caller.pid)};
+  if (caller.uid != 0) context.credentials.groups = ReadProcessStatus(caller.pid).groups;
+  context.credentials.groups.resize(std::min(context.credentials.groups.size(), kMaxSupplementaryGroupCount));
+  return context;
+}
+
+fuse_entry_param BuildEntry(NodeId node, const FileAttributes& attributes) {
+  constexpr std::array<mode_t, 5> kTypeBits = {S_IFREG, S_IFDIR, S_IFLNK, S_IFIFO, S_IFSOCK};
+  fuse_entry_param entry{.ino = node};
+  entry.attr.st_ino = attributes.inode;
+  entry.attr.st_mode = kTypeBits.at(static_cast<size_t>(attributes.type)) | attributes.mode;
+  entry.attr.st_nlink = attributes.link_count;
+  entry.attr.st_uid = attributes.uid;
+  entry.attr.st_gid = attributes.gid;
+  entry.attr.st_size = attributes.size;
+  entry.attr.st_blksize = kMaxStripeUnit;
+  entry.attr.st_blocks = DivideRoundingUp(attributes.size, kStatBlockSize);
+  entry.attr.st_atim = ConvertToTimespec(attributes.access_time);
+  entry.attr.st_mtim = ConvertToTimespec(attributes.modification_time);
+  entry.attr.st_ctim = ConvertToTimespec(attributes.change_time);
+  return entry;
+}
+
+void SyncWriters(const KernelRequest& request, FileId file, const MountHandle* reader, Task done) {
+  const MountFile* state = request.mount().files.Find(file);
+  if (state == nullptr) return done();
+  std::vector<std::shared_ptr<MountHandle>> writers;
+  std::ranges::copy_if(state->handles, std::back_inserter(writers), [&](const auto& handle) {
+    return (handle->is_dirty || handle->running_sync_count != 0) &&
+           (reader == nullptr || (handle->has_write_behind && handle.get() != reader));
+  });
+  if (writers.empty()) return done();
+  RunConcurrentLoop(
+      writers.size(), writers.size(),
+      [writers, options = request.options()](size_t index, Callback<void> synced) {
+        const std::shared_ptr<MountHandle>& handle = writers[index];
+        handle->is_dirty = false;
+        ++handle->running_sync_count;
+        handle->file->Sync(options,
+                           [handle, options, synced = std::move(synced)](Result<void> result) mutable {
+                             --handle->running_sync_count;
+                             if (options.cancellation->IsCancelled()) {
+                               handle->is_dirty = true;
+                             } else if (!result) {
+                               handle->sync_error = result.error();
+                             }
+                             synced({});
+                           });
+      },
+      [done = std::move(done)](const Result<void>&) mutable { done(); });
+}
+
+}  // namespace fairfs

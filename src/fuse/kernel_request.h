@@ -1,0 +1,90 @@
+// One request from the kernel, from its arrival to its reply.
+#pragma once
+
+#include <fuse_lowlevel.h>
+
+#include "client/client_core.h"
+#include "fuse/open_file_table.h"
+#include "fuse/process_inspector.h"
+
+namespace fairfs {
+
+// The state of a mount. Everything runs on `loop`.
+struct MountState {
+  EventLoop& loop;
+  ClientCore& client;
+  ProcessInspector inspector{loop};
+  OpenFileTable files;
+  bool is_initialized = false;  // FUSE_INIT has been answered.
+};
+
+// A copyable handle; exactly one copy replies. Operations retry without a deadline, and are cancelled only
+// if the calling process is being killed, so that programs see a delay and no EINTR.
+class KernelRequest {
+ public:
+  // If `is_interruptible`, any signal cancels the request, as a wait for a lock requires.
+  explicit KernelRequest(fuse_req_t request, bool is_interruptible = false);
+
+  fuse_req_t get() const { return request_; }
+  MountState& mount() const { return mount_; }
+  const CallOptions& options() const { return options_; }
+  uint32_t GetThreadId() const { return fuse_req_ctx(request_)->pid; }
+  RequestContext BuildContext() const;
+
+  void ReplyError(int error_number) const { fuse_reply_err(request_, error_number); }
+
+  // Returns a callback that replies with the error, or calls `on_success` with the value.
+  template <typename T, typename OnSuccess>
+  Callback<T> Continue(OnSuccess on_success) const {
+    return [self = *this, on_success = std::move(on_success)](Result<T> result) mutable {
+      if (!result) return self.ReplyError(ConvertToErrno(result.error().code));
+      if constexpr (std::is_void_v<T>) {
+        on_success(self);
+      } else {
+        on_success(self, std::move(*result));
+      }
+    };
+  }
+
+  // Sends `request` with the caller's context. `on_success` is called as (const KernelRequest&, Reply).
+  template <typename Request, typename OnSuccess>
+  void CallMetadata(Request request, OnSuccess on_success) const {
+    request.context = BuildContext();
+    mount_.client.CallMetadata(std::move(request), options_,
+                               Continue<typename Request::Reply>(std::move(on_success)));
+  }
+
+  // Sends `request` and replies with its status.
+  template <typename Request>
+  void CallMetadata(Request request) const {
+    CallMetadata(std::move(request), [](const KernelRequest& self, const auto&) { self.ReplyError(0); });
+  }
+
+ private:
+  fuse_req_t request_;
+  MountState& mount_;
+  CallOptions options_;
+};
+
+// Nothing is cached in the kernel, because another mount may change it at any time.
+fuse_entry_param BuildEntry(NodeId node, const FileAttributes& attributes);
+
+// Runs `done` once the file's size and modification time include the earlier writes through this mount.
+// With `reader`, waits only for the write-behind data of other handles.
+void SyncWriters(const KernelRequest& request, FileId file, const MountHandle* reader, Task done);
+
+inline MountHandle& GetHandle(const fuse_file_info* info) {
+  return *reinterpret_cast<MountHandle*>(info->fh);
+}
+
+// Each adds its handlers to `operations`.
+void AddNamespaceOperations(fuse_lowlevel_ops& operations);
+void AddAttributeOperations(fuse_lowlevel_ops& operations);
+void AddFileOperations(fuse_lowlevel_ops& operations);
+void AddLockOperations(fuse_lowlevel_ops& operations);
+
+// Releases the range locks of `range_owner`, or else all locks that were set through `handle`.
+void ReleaseLocks(MountState& mount, const MountHandle& handle, std::optional<uint64_t> range_owner,
+                  Task done);
+
+}  // namespace fairfs

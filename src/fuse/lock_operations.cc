@@ -1,0 +1,87 @@
+// fcntl and flock locks. The metadata leader holds them, so they exclude across mounts.
+#include <sys/file.h>
+
+#include "common/concurrent_loop.h"
+#include "fuse/kernel_request.h"
+
+namespace fairfs {
+namespace {
+
+FileLock ConvertRangeLock(const struct flock& lock, uint64_t owner) {
+  const LockMode held_mode = lock.l_type == F_RDLCK ? LockMode::kShared : LockMode::kExclusive;
+  const uint64_t begin = lock.l_start;
+  return {LockKind::kRange,
+          lock.l_type == F_UNLCK ? LockMode::kUnlocked : held_mode,
+          begin,
+          lock.l_len == 0 ? UINT64_MAX : begin + lock.l_len,
+          owner,
+          static_cast<uint32_t>(lock.l_pid)};
+}
+
+void SetLock(fuse_req_t raw_request, const MountHandle& handle, const FileLock& lock, bool wait) {
+  const bool is_unlock = lock.mode == LockMode::kUnlocked;
+  const KernelRequest request(raw_request, /*is_interruptible=*/wait && !is_unlock);
+  const FileId file = GetFileId(handle.node);
+  if (!is_unlock) request.mount().files.Find(file)->lock_owners[{lock.kind, lock.owner}] = &handle;
+  // The next holder must see this one's write-behind data.
+  const MountHandle no_reader;
+  SyncWriters(request, file, &no_reader, [request, &handle, lock, wait] {
+    handle.file->SetLock(lock, wait, request.options(), [request](Result<void> result) {
+      const bool is_interrupted = !result && request.options().cancellation->IsCancelled();
+      request.ReplyError(result ? 0 : is_interrupted ? EINTR : ConvertToErrno(result.error().code));
+    });
+  });
+}
+
+void TestRangeLock(fuse_req_t raw_request, fuse_ino_t, fuse_file_info* info, struct flock* lock) {
+  const KernelRequest request(raw_request);
+  GetHandle(info).file->TestLock(
+      ConvertRangeLock(*lock, info->lock_owner), request.options(),
+      request.Continue<std::optional<FileLock>>(
+          [](const KernelRequest& self, const std::optional<FileLock>& conflict) {
+            struct flock result {};
+            result.l_type = F_UNLCK;
+            if (conflict) {
+              result.l_type = conflict->mode == LockMode::kShared ? F_RDLCK : F_WRLCK;
+              result.l_start = conflict->begin;
+              result.l_len = conflict->end == UINT64_MAX ? 0 : conflict->end - conflict->begin;
+              result.l_pid = conflict->pid;
+            }
+            fuse_reply_lock(self.get(), &result);
+          }));
+}
+
+}  // namespace
+
+void ReleaseLocks(MountState& mount, const MountHandle& handle, std::optional<uint64_t> range_owner,
+                  Task done) {
+  std::vector<FileLock> unlocks;
+  std::erase_if(mount.files.Find(GetFileId(handle.node))->lock_owners, [&](const auto& entry) {
+    const bool is_released =
+        range_owner ? entry.first == std::pair(LockKind::kRange, *range_owner) : entry.second == &handle;
+    if (is_released) unlocks.push_back({.kind = entry.first.first, .owner = entry.first.second});
+    return is_released;
+  });
+  RunConcurrentLoop(
+      unlocks.size(), unlocks.size(),
+      [unlocks, file = handle.file](size_t index, Callback<void> unlocked) {
+        file->SetLock(unlocks[index], /*wait=*/false, {kNoTimeout}, std::move(unlocked));
+      },
+      [done = std::move(done)](const Result<void>&) mutable { done(); });
+}
+
+void AddLockOperations(fuse_lowlevel_ops& operations) {
+  operations.getlk = TestRangeLock;
+  operations.setlk = [](fuse_req_t request, fuse_ino_t, fuse_file_info* info, struct flock* lock, int wait) {
+    SetLock(request, GetHandle(info), ConvertRangeLock(*lock, info->lock_owner), wait != 0);
+  };
+  operations.flock = [](fuse_req_t request, fuse_ino_t, fuse_file_info* info, int operation) {
+    const LockMode held_mode = (operation & LOCK_SH) != 0 ? LockMode::kShared : LockMode::kExclusive;
+    const FileLock lock{.kind = LockKind::kFlock,
+                        .mode = (operation & LOCK_UN) != 0 ? LockMode::kUnlocked : held_mode,
+                        .owner = info->lock_owner};
+    SetLock(request, GetHandle(info), lock, (operation & LOCK_NB) == 0);
+  };
+}
+
+}  // namespace fairfs

@@ -1,0 +1,129 @@
+#include "fuse/mount.h"
+
+#include <fcntl.h>
+#include <linux/fuse.h>
+#include <sys/uio.h>
+
+#include "common/cluster_config.h"
+#include "fuse/kernel_request.h"
+#include "rpc/stop_signals.h"
+#include "security/process_identity.h"
+
+namespace fairfs {
+namespace {
+
+constexpr Duration kConnectTimeout = 15s;
+constexpr Duration kSessionCloseTimeout = 2s;
+constexpr unsigned kMaxBackgroundRequestCount = 1024;
+constexpr int kRequestsPerTurn = 16;           // Then replies and timers get their turn.
+constexpr uint32_t kAllowMmapFlag2 = 1U << 4;  // FUSE_DIRECT_IO_ALLOW_MMAP, since Linux 6.6.
+
+// libfuse 3.14 does not know the flag that permits shared mappings of files opened for direct I/O, so this
+// adds it to the first reply, which answers FUSE_INIT. An older kernel ignores it.
+ssize_t WriteReply(int descriptor, iovec* parts, int part_count, void* state) {
+  const bool is_first = !std::exchange(static_cast<MountState*>(state)->is_initialized, true);
+  if (is_first && part_count == 2 && parts[1].iov_len == sizeof(fuse_init_out)) {
+    auto* reply = static_cast<fuse_init_out*>(parts[1].iov_base);
+    reply->flags |= FUSE_INIT_EXT;
+    reply->flags2 |= kAllowMmapFlag2;
+  }
+  return writev(descriptor, parts, part_count);
+}
+
+fuse_lowlevel_ops BuildOperations() {
+  fuse_lowlevel_ops operations{};
+  operations.init = [](void*, fuse_conn_info* connection) {
+    connection->want &= ~(FUSE_CAP_SPLICE_READ | FUSE_CAP_HANDLE_KILLPRIV);
+    connection->max_write = kMaxStripeUnit;
+    connection->max_background = connection->congestion_threshold = kMaxBackgroundRequestCount;
+  };
+  AddNamespaceOperations(operations);
+  AddAttributeOperations(operations);
+  AddFileOperations(operations);
+  AddLockOperations(operations);
+  return operations;
+}
+
+using Session = std::unique_ptr<fuse_session, decltype(&fuse_session_destroy)>;
+
+Result<Session> MountSession(const MountOptions& options, const std::string& cluster_name,
+                             MountState& state) {
+  std::vector<std::string> words = {"fairfs", "-osubtype=fairfs", "-ofsname=" + cluster_name};
+  // The metadata servers check each caller's permissions. Only root may speak for other users.
+  if (geteuid() == 0) words.emplace_back("-oallow_other");
+  for (const std::string& option : options.fuse_options) words.push_back("-o" + option);
+  fuse_args arguments = FUSE_ARGS_INIT(0, nullptr);
+  for (const std::string& word : words) fuse_opt_add_arg(&arguments, word.c_str());
+  const fuse_lowlevel_ops operations = BuildOperations();
+  Session session(fuse_session_new(&arguments, &operations, sizeof(operations), &state),
+                  fuse_session_destroy);
+  fuse_opt_free_args(&arguments);
+  if (!session)
+    return MakeError(ErrorCode::kInvalidArgument, "invalid mount options: {}",
+                     fmt::join(options.fuse_options, ","));
+  if (fuse_session_mount(session.get(), options.directory.c_str()) != 0) {
+    return MakeError(ErrorCode::kIoError, "cannot mount on {}", options.directory);
+  }
+  const fuse_custom_io io{.writev = WriteReply, .read = [](int descriptor, void* data, size_t size, void*) {
+                            return read(descriptor, data, size);
+                          }};
+  FAIRFS_CHECK(fuse_session_custom_io(session.get(), &io, fuse_session_fd(session.get())) == 0);
+  FAIRFS_CHECK(fcntl(fuse_session_fd(session.get()), F_SETFL, O_NONBLOCK) == 0);
+  return session;
+}
+
+// Runs the loop until the operation that `start` begins has completed, or a signal arrives.
+template <typename T, typename Start>
+Result<T> RunUntilComplete(EventLoop& loop, Start start) {
+  auto result = std::make_shared<Result<T>>(MakeError(ErrorCode::kCancelled, "interrupted by a signal"));
+  start([&loop, result](Result<T> value) {
+    *result = std::move(value);
+    loop.Stop();
+  });
+  loop.Run();
+  return *result;
+}
+
+}  // namespace
+
+Result<void> RunMount(const MountOptions& options, Task on_ready) {
+  const Result<ClusterConfig> config = LoadClusterConfig(options.config_path);
+  FAIRFS_RETURN_IF_ERROR(config);
+  const Result<TransportOptions> transport_options = LoadClientTransportOptions(config->security);
+  FAIRFS_RETURN_IF_ERROR(transport_options);
+  const std::unique_ptr<EventLoop> loop = EventLoop::Create();
+  FAIRFS_RETURN_IF_ERROR(StopOnTerminationSignal(*loop));
+  const std::unique_ptr<Transport> transport = loop->CreateTransport(*transport_options);
+  ClientCore client(
+      *loop, *transport,
+      {.metadata_addresses = config->ListMetadataAddresses(), .timeout = kNoTimeout, .is_zero_copy = true});
+  FAIRFS_RETURN_IF_ERROR(RunUntilComplete<FileAttributes>(*loop, [&](auto done) {
+    client.Stat({.context = {{geteuid(), getegid()}}}, {kConnectTimeout}, std::move(done));
+  }));
+
+  MountState state{*loop, client};
+  const Result<Session> mounted = MountSession(options, config->name, state);
+  FAIRFS_RETURN_IF_ERROR(mounted);
+  fuse_session* session = mounted->get();
+  fuse_buf buffer{};
+  bool is_serving = true;
+  loop->WatchDescriptor(fuse_session_fd(session), [&] {
+    for (int count = 0;
+         is_serving && count < kRequestsPerTurn && fuse_session_receive_buf(session, &buffer) > 0; ++count) {
+      fuse_session_process_buf(session, &buffer);
+    }
+    if (is_serving && fuse_session_exited(session) != 0) loop->Stop();
+  });
+  on_ready();
+  loop->Run();
+
+  is_serving = false;
+  fuse_session_unmount(session);
+  std::free(buffer.mem);
+  // The kernel does not wait for the last handles to close. With the servers down the session expires
+  // instead.
+  return RunUntilComplete<void>(
+      *loop, [&](auto done) { client.CloseSession({kSessionCloseTimeout}, std::move(done)); });
+}
+
+}  // namespace fairfs

@@ -1,0 +1,132 @@
+// Lookups, directories and links.
+#include <linux/fs.h>
+
+#include "fuse/kernel_request.h"
+
+namespace fairfs {
+namespace {
+
+constexpr size_t kMinDirectoryEntrySize = 32;
+
+void ReplyEntry(const KernelRequest& request, const FileAttributes& attributes) {
+  OpenFileTable& files = request.mount().files;
+  const FileId file{attributes.inode};
+  const MountFile* state = files.Find(file);
+  const bool has_aliases = state != nullptr && !state->aliased_processes.empty();
+  const fuse_entry_param entry =
+      BuildEntry(files.GetNodeId(file, has_aliases ? ReadProcessStatus(request.GetThreadId()).process_id : 0),
+                 attributes);
+  fuse_reply_entry(request.get(), &entry);
+}
+
+// The kernel takes the size from every entry, and would cut off a mapping at a size that is too small.
+void ReplyEntryWithExactSize(const KernelRequest& request, const FileAttributes& attributes) {
+  if (attributes.is_size_exact) return ReplyEntry(request, attributes);
+  request.mount().client.ResolveSize(request.BuildContext(), attributes, request.options(),
+                                     request.Continue<FileAttributes>(ReplyEntry));
+}
+
+void LookUp(fuse_req_t request, fuse_ino_t parent, const char* name) {
+  KernelRequest(request).CallMetadata(StatRequest{.path = {GetFileId(parent), name}},
+                                      ReplyEntryWithExactSize);
+}
+
+void MakeNode(fuse_req_t request, fuse_ino_t parent, const char* name, FileType type, mode_t mode,
+              const char* target = "") {
+  KernelRequest(request).CallMetadata(
+      MakeNodeRequest{
+          .path = {GetFileId(parent), name}, .type = type, .mode = mode & ALLPERMS, .symlink_target = target},
+      ReplyEntry);
+}
+
+void MakeSpecialNode(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode, dev_t) {
+  if (S_ISREG(mode)) return MakeNode(request, parent, name, FileType::kRegular, mode);
+  if (S_ISFIFO(mode)) return MakeNode(request, parent, name, FileType::kFifo, mode);
+  if (S_ISSOCK(mode)) return MakeNode(request, parent, name, FileType::kSocket, mode);
+  fuse_reply_err(request, EPERM);
+}
+
+void Rename(fuse_req_t request, fuse_ino_t parent, const char* name, fuse_ino_t new_parent,
+            const char* new_name, unsigned flags) {
+  RenameRequest rename{.source = {GetFileId(parent), name}, .destination = {GetFileId(new_parent), new_name}};
+  if (flags == RENAME_NOREPLACE) {
+    rename.mode = RenameMode::kNoReplace;
+  } else if (flags == RENAME_EXCHANGE) {
+    rename.mode = RenameMode::kExchange;
+  } else if (flags != 0) {
+    fuse_reply_err(request, EINVAL);
+    return;
+  }
+  KernelRequest(request).CallMetadata(std::move(rename));
+}
+
+// The offsets of "." and ".." are 1 and 2, and each entry's is its cookie.
+void ReplyDirectoryPage(const KernelRequest& request, ListReply page, size_t size, uint64_t offset) {
+  const auto build_dot = [](const char* name, uint64_t cookie, FileId directory) {
+    return DirectoryEntry{name, cookie, {.inode = directory.value, .type = FileType::kDirectory}};
+  };
+  page.entries.insert(page.entries.begin(),
+                      {build_dot(".", 1, page.directory), build_dot("..", 2, page.parent)});
+  std::vector<char> buffer(size);
+  size_t used_size = 0;
+  for (const DirectoryEntry& entry : page.entries) {
+    if (entry.cookie <= offset) continue;
+    const struct stat attributes = BuildEntry(0, entry.attributes).attr;
+    const size_t entry_size = fuse_add_direntry(request.get(), buffer.data() + used_size, size - used_size,
+                                                entry.name.c_str(), &attributes, entry.cookie);
+    if (entry_size > size - used_size) break;
+    used_size += entry_size;
+  }
+  fuse_reply_buf(request.get(), buffer.data(), used_size);
+}
+
+void ReadDirectory(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset, fuse_file_info*) {
+  const uint32_t entry_count = std::clamp<size_t>(size / kMinDirectoryEntrySize, 1, kMaxListPageSize);
+  KernelRequest(request).CallMetadata(
+      ListRequest{
+          .path = {GetFileId(node)}, .cookie = static_cast<uint64_t>(offset), .max_entry_count = entry_count},
+      [size, offset](const KernelRequest& self, ListReply page) {
+        ReplyDirectoryPage(self, std::move(page), size, offset);
+      });
+}
+
+}  // namespace
+
+void AddNamespaceOperations(fuse_lowlevel_ops& operations) {
+  operations.lookup = LookUp;
+  operations.mknod = MakeSpecialNode;
+  operations.rename = Rename;
+  operations.readdir = ReadDirectory;
+  operations.mkdir = [](fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode) {
+    MakeNode(request, parent, name, FileType::kDirectory, mode);
+  };
+  operations.symlink = [](fuse_req_t request, const char* target, fuse_ino_t parent, const char* name) {
+    MakeNode(request, parent, name, FileType::kSymlink, ACCESSPERMS, target);
+  };
+  operations.unlink = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
+    KernelRequest(request).CallMetadata(RemoveRequest{.path = {GetFileId(parent), name}});
+  };
+  operations.rmdir = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
+    KernelRequest(request).CallMetadata(
+        RemoveRequest{.path = {GetFileId(parent), name}, .is_directory = true});
+  };
+  operations.link = [](fuse_req_t request, fuse_ino_t node, fuse_ino_t parent, const char* name) {
+    KernelRequest(request).CallMetadata(
+        LinkRequest{.source = {GetFileId(node)}, .destination = {GetFileId(parent), name}},
+        ReplyEntryWithExactSize);
+  };
+  operations.readlink = [](fuse_req_t request, fuse_ino_t node) {
+    KernelRequest(request).CallMetadata(ReadLinkRequest{.path = {GetFileId(node)}},
+                                        [](const KernelRequest& self, const ReadLinkReply& reply) {
+                                          fuse_reply_readlink(self.get(), reply.target.c_str());
+                                        });
+  };
+  operations.opendir = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* info) {
+    KernelRequest(request).CallMetadata(StatRequest{.path = {GetFileId(node)}, .access_mask = R_OK},
+                                        [info = *info](const KernelRequest& self, const FileAttributes&) {
+                                          fuse_reply_open(self.get(), &info);
+                                        });
+  };
+}
+
+}  // namespace fairfs

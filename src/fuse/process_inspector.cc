@@ -1,0 +1,88 @@
+#include "fuse/process_inspector.h"
+
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+#include <sstream>
+
+#include "client/job_identity.h"
+#include "common/parse.h"
+
+namespace fairfs {
+namespace {
+
+constexpr Duration kEnvironmentTimeout = 500ms;
+constexpr Duration kJobCacheTime = 5s;
+
+std::istringstream GetField(std::string_view status, std::string_view label) {
+  const size_t begin = status.find(label);
+  if (begin == std::string_view::npos) return {};
+  status.remove_prefix(begin + label.size());
+  return std::istringstream(std::string(status.substr(0, status.find('\n'))));
+}
+
+ProcessSettings BuildSettings(uint32_t thread_id, std::string_view environment) {
+  ProcessSettings settings{IdentifyJob(ReadProcessFile(std::to_string(thread_id), "cgroup"), environment)};
+  const std::string_view write_behind = FindEnvironmentValue(environment, "FAIRFS_WRITE_BEHIND");
+  if (write_behind.empty()) return settings;
+  const Result<uint64_t> size = ParseSize(write_behind);
+  if (!size) spdlog::warn("process {}: ignoring FAIRFS_WRITE_BEHIND: {}", thread_id, size.error().message);
+  settings.write_behind_bytes = size.value_or(0);
+  return settings;
+}
+
+}  // namespace
+
+ProcessStatus ReadProcessStatus(uint32_t thread_id) {
+  const std::string text = ReadProcessFile(std::to_string(thread_id), "status");
+  ProcessStatus status;
+  GetField(text, "\nTgid:") >> status.process_id;
+  std::istringstream groups = GetField(text, "\nGroups:");
+  for (uint32_t group = 0; groups >> group;) status.groups.push_back(group);
+  // The kernel marks every thread with SIGKILL when any signal is about to terminate the process.
+  uint64_t pending_signals = 0;
+  GetField(text, "\nSigPnd:") >> std::hex >> pending_signals;
+  uint64_t shared_signals = 0;
+  GetField(text, "\nShdPnd:") >> std::hex >> shared_signals;
+  status.is_being_killed = ((pending_signals | shared_signals) >> (SIGKILL - 1) & 1) != 0;
+  status.is_exiting = text.find("\nVmSize:") == std::string::npos;
+  return status;
+}
+
+ProcessInspector::ProcessInspector(EventLoop& loop)
+    : loop_(loop), reader_thread_([this] { reader_loop_->Run(); }) {
+  loop_.SchedulePeriodically(kJobCacheTime, [this] { older_jobs_ = std::exchange(recent_jobs_, {}); });
+}
+
+ProcessInspector::~ProcessInspector() {
+  reader_loop_->PostFromAnyThread([this] { reader_loop_->Stop(); });
+  reader_thread_.join();
+}
+
+void ProcessInspector::Inspect(uint32_t thread_id, absl::AnyInvocable<void(ProcessSettings)> done) {
+  const auto finish = [this, thread_id, callback = std::make_shared<decltype(done)>(std::move(done))](
+                          ProcessSettings settings) {
+    if (!*callback) return;
+    recent_jobs_[thread_id] = settings.job;
+    std::exchange(*callback, nullptr)(std::move(settings));
+  };
+  const TimerId timer =
+      loop_.ScheduleAfter(kEnvironmentTimeout, [finish, thread_id] { finish(BuildSettings(thread_id, "")); });
+  reader_loop_->PostFromAnyThread([this, thread_id, finish, timer] {
+    ProcessSettings settings =
+        BuildSettings(thread_id, ReadProcessFile(std::to_string(thread_id), "environ"));
+    loop_.PostFromAnyThread([this, finish, timer, settings = std::move(settings)] {
+      loop_.CancelTimer(timer);
+      finish(settings);
+    });
+  });
+}
+
+std::string ProcessInspector::GetRecentJob(uint32_t thread_id) const {
+  for (const auto* jobs : {&recent_jobs_, &older_jobs_}) {
+    if (const auto entry = jobs->find(thread_id); entry != jobs->end()) return entry->second;
+  }
+  return "";
+}
+
+}  // namespace fairfs

@@ -1,0 +1,50 @@
+// What the mount learns about a calling process from /proc.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "rpc/event_loop.h"
+
+namespace fairfs {
+
+struct ProcessStatus {
+  uint32_t process_id = 0;  // The thread group; 0 if the thread is gone or in another pid namespace.
+  std::vector<uint32_t> groups;
+  bool is_being_killed = false;
+  bool is_exiting = false;  // It has released its memory, or is gone.
+};
+
+// Does not block on the process.
+ProcessStatus ReadProcessStatus(uint32_t thread_id);
+
+struct ProcessSettings {
+  std::string job;
+  uint64_t write_behind_bytes = 0;  // From FAIRFS_WRITE_BEHIND.
+};
+
+// Reading a process's environment waits for its memory map, which the process may hold while it waits for
+// this mount. So another thread reads it, and a timeout falls back to the cgroup.
+class ProcessInspector {
+ public:
+  explicit ProcessInspector(EventLoop& loop);
+  ~ProcessInspector();
+
+  // Invokes `done` on the loop, once.
+  void Inspect(uint32_t thread_id, absl::AnyInvocable<void(ProcessSettings)> done);
+  // Returns the job that a recent Inspect found for the thread, or "".
+  std::string GetRecentJob(uint32_t thread_id) const;
+
+ private:
+  EventLoop& loop_;
+  const std::unique_ptr<EventLoop> reader_loop_ = EventLoop::Create();
+  std::thread reader_thread_;
+  // The second generation is discarded periodically, which bounds memory and the effect of pid reuse.
+  absl::flat_hash_map<uint32_t, std::string> recent_jobs_;
+  absl::flat_hash_map<uint32_t, std::string> older_jobs_;
+};
+
+}  // namespace fairfs

@@ -1,0 +1,42 @@
+"""Fixtures and helpers for tests that use mounts."""
+import contextlib
+import subprocess
+import sys
+import textwrap
+
+import pytest
+
+
+@contextlib.contextmanager
+def mount_cluster(cluster, directory):
+    directory.mkdir(exist_ok=True)
+    cluster.run("mount", directory)
+    try:
+        yield directory
+    finally:
+        cluster.run("umount", "--force", directory, check=False)
+
+
+@pytest.fixture(scope="module")
+def mount_roots(cluster):
+    with mount_cluster(cluster, cluster.directory / "a") as first, mount_cluster(cluster, cluster.directory / "b") as second:
+        yield first, second
+
+
+@pytest.fixture
+def mounts(mount_roots, tmp_path):
+    """One new directory, as seen through two mounts."""
+    (mount_roots[0] / tmp_path.name).mkdir()
+    return [root / tmp_path.name for root in mount_roots]
+
+
+def start_python(source, *arguments, **options):
+    return subprocess.Popen([sys.executable, "-c", "import os, sys\n" + textwrap.dedent(source), *map(str, arguments)],
+                            text=True, **options)
+
+
+def run_shell(script, directory, **options):
+    result = subprocess.run(["bash", "-euo", "pipefail", "-c", textwrap.dedent(script)], cwd=directory,
+                            capture_output=True, text=True, timeout=600, **options)
+    assert result.returncode == 0, result.stdout + result.stderr
+    return result.stdout
