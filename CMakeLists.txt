@@ -16,6 +16,8 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
 set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/lib)
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -Werror=unused-result
                     -fno-omit-frame-pointer $<$<COMPILE_LANGUAGE:CXX>:-fno-semantic-interposition>)
+# GCC 12 reports the inactive member of tl::expected as uninitialized.
+add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)
 if(FAIRFS_SANITIZE)
   add_compile_options(-fsanitize=${FAIRFS_SANITIZE} -fno-sanitize-recover=all)
   add_compile_definitions(FAIRFS_SANITIZED)
@@ -31,10 +33,10 @@ include(cmake/FairfsComponent.cmake)
 
 # In dependency order: a component may use only those before it.
 set(directories src/common src/rpc src/protocol src/security src/disk src/scheduler src/store src/replication
-                src/metadata src/storage_server src/client src/fuse src/cluster src/bench src/cli)
+                src/metadata src/storage_server src/client src/fuse src/cluster src/admin src/bench src/cli)
 if(FAIRFS_BUILD_TESTS)
   list(APPEND directories tests/history tests/simulation tests/fairness tests/faults tests/integration
-                          tests/fuzz tools examples)
+                          tests/fuzz tools tools/peers examples)
 endif()
 foreach(directory IN LISTS directories)
   file(GLOB list_file CONFIGURE_DEPENDS ${directory}/CMakeLists.txt)

@@ -3,6 +3,6 @@ file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_executable(fairfs ${sources})
 set_source_files_properties(command_line.cc PROPERTIES COMPILE_OPTIONS -O0
                             COMPILE_DEFINITIONS FAIRFS_VERSION="${PROJECT_VERSION}")
-foreach(component common rpc protocol security disk metadata storage_server client fuse cluster bench)
+foreach(component common rpc protocol security disk metadata storage_server client fuse cluster admin bench)
   target_link_libraries(fairfs $<TARGET_NAME_IF_EXISTS:fairfs_${component}>)
 endforeach()

@@ -104,6 +104,12 @@ Result<EmptyReply> Execute(Operation& operation, const SetDiskModeRequest& reque
   return EmptyReply();
 }
 
+Result<EmptyReply> Execute(Operation& operation, const ChangeGroupRequest& request) {
+  FAIRFS_RETURN_IF_ERROR(CheckAdministrator(operation));
+  FAIRFS_RETURN_IF_ERROR(operation.cluster.ChangeGroup(request));
+  return EmptyReply();
+}
+
 Result<UserQuota> Execute(Operation& operation, const SetQuotaRequest& request) {
   FAIRFS_RETURN_IF_ERROR(CheckAdministrator(operation));
   UserQuota quota = LoadQuota(operation.transaction, request.uid);

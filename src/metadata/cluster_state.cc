@@ -128,6 +128,36 @@ Result<void> ClusterState::SetDiskMode(DiskId id, DiskMode mode) {
   return {};
 }
 
+Result<void> ClusterState::ChangeGroup(const ChangeGroupRequest& request) {
+  const GroupInfo* current = map_.FindGroup(request.group);
+  if (current == nullptr || current->epoch != request.epoch ||
+      current->FindMember(request.member) == nullptr) {
+    return MakeError(ErrorCode::kAlreadyExists, "group {} is no longer in epoch {} with disk {}",
+                     request.group, request.epoch, request.member);
+  }
+  GroupInfo group = *current;
+  const auto member = std::ranges::find(group.members, request.member, &GroupMember::disk);
+  if (request.replacement) {
+    const DiskInfo* disk = map_.FindDisk(*request.replacement);
+    if (!IsHealthy(map_, group) || disk == nullptr || !disk->IsPlaceable() ||
+        group.FindMember(disk->id) != nullptr) {
+      return MakeError(ErrorCode::kInvalidArgument, "disk {} cannot join group {} now", *request.replacement,
+                       group.id);
+    }
+    member->is_leaving = true;
+    group.members.push_back({disk->id, disk->incarnation});
+  } else {
+    if (group.CountSyncedMembers() != 0) {
+      return MakeError(ErrorCode::kInvalidArgument, "group {} still has a complete copy", group.id);
+    }
+    member->is_synced = true;
+    std::iter_swap(group.members.begin(), member);
+  }
+  ++group.epoch.value;
+  SubmitChanges({.groups = {group}});
+  return {};
+}
+
 Result<void> ClusterState::ValidatePolicy(const LayoutPolicy& policy) const {
   const uint32_t unit = policy.stripe_unit;
   if (unit != 0 && (unit < kMinStripeUnit || unit > kMaxStripeUnit || !std::has_single_bit(unit))) {

@@ -44,6 +44,7 @@ Result<EmptyReply> Execute(Operation& operation, const RemoveJobRequest& request
 Result<EmptyReply> Execute(Operation& operation, const SetAccountRequest& request);
 Result<FileSystemUsage> Execute(Operation& operation, const GetUsageRequest& request);
 Result<EmptyReply> Execute(Operation& operation, const SetDiskModeRequest& request);
+Result<EmptyReply> Execute(Operation& operation, const ChangeGroupRequest& request);
 Result<UserQuota> Execute(Operation& operation, const SetQuotaRequest& request);
 Result<ListQuotasReply> Execute(Operation& operation, const ListQuotasRequest& request);
 

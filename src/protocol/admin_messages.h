@@ -106,6 +106,19 @@ struct SetDiskModeRequest {
   DiskMode mode = DiskMode::kActive;
 };
 
+// Starts the next epoch of a group with other members. Fails with kAlreadyExists if `epoch` has ended.
+struct ChangeGroupRequest {
+  FAIRFS_METADATA_REQUEST(620, EmptyReply, true);
+
+  RequestContext context;
+  GroupId group;
+  Epoch epoch;
+  DiskId member;
+  // If present, this disk joins, and `member` leaves once it is synced. Otherwise `member` becomes the
+  // primary of a group that has no synced member, and whatever it lacks is lost.
+  std::optional<DiskId> replacement;
+};
+
 // Bytes are the sizes in the inodes that the user owns, holes included.
 struct UserQuota {
   uint32_t uid = 0;

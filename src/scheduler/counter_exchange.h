@@ -2,6 +2,7 @@
 #pragma once
 
 #include "protocol/cluster_map.h"
+#include "protocol/statistics_messages.h"
 #include "rpc/typed_rpc.h"
 #include "scheduler/fair_queue.h"
 
@@ -18,17 +19,6 @@ struct GetJobUsageRequest {
   using Reply = GetJobUsageReply;
 
   uint32_t level = 0;
-};
-
-// Cluster-wide, averaged over about a second.
-struct JobStatistics {
-  JobId job;
-  double weight = 1;  // After the division of its account's weight.
-  double bytes_per_s = 0;
-  // Fractions of the cost that all jobs receive.
-  double delivered_share = 0;
-  double entitled_share = 0;
-  uint32_t disk_count = 0;
 };
 
 // One for each shard. The shards form a butterfly of radix 4: at each level a shard asks one member of each

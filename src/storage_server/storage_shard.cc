@@ -43,15 +43,20 @@ Callback<Reply> OmitPayload(Callback<WithPayload<Reply>> done) {
 
 // Returns the callback for an admitted request, or replies that it is deferred and returns null.
 template <typename Reply>
-Callback<WithPayload<Reply>> AdmitRequest(ServedDisk& disk, const RequestTag& tag, uint64_t size,
-                                          Callback<WithPayload<Reply>> done) {
+Callback<WithPayload<Reply>> AdmitRequest(ServedDisk& disk, RequestRecorder& recorder, const RequestTag& tag,
+                                          uint64_t size, Callback<WithPayload<Reply>> done) {
   if (const std::optional<ServiceReceipt> deferral = disk.admission().Admit(tag, size)) {
     done(WithPayload<Reply>{{.receipt = *deferral}});
     return nullptr;
   }
-  return [&disk, job = tag.job, size, done = std::move(done)](Result<WithPayload<Reply>> reply) mutable {
+  return [&disk, &recorder, job = tag.job, size, client_wait = tag.client_wait,
+          admission_time = recorder.GetTime(),
+          done = std::move(done)](Result<WithPayload<Reply>> reply) mutable {
     const uint64_t credit_bytes = disk.admission().Release(job, size);
-    if (reply) reply->body.receipt.credit_bytes = credit_bytes;
+    if (reply) {
+      reply->body.receipt.credit_bytes = credit_bytes;
+      recorder.RecordRequest(job, size, client_wait, admission_time, reply->body.receipt);
+    }
     done(std::move(reply));
   };
 }
@@ -140,15 +145,15 @@ void StorageShard::RouteToReplica(Handler handler, bool may_refresh, Request req
 
 void StorageShard::RegisterClientHandlers() {
   RegisterGroupHandler<WriteRequest>(
-      [](ServedDisk& disk, GroupReplica& replica, WriteRequest request, Buffer payload, auto done) {
-        if (auto admitted = AdmitRequest(disk, request.tag, payload.size(), std::move(done))) {
+      [this](ServedDisk& disk, GroupReplica& replica, WriteRequest request, Buffer payload, auto done) {
+        if (auto admitted = AdmitRequest(disk, recorder_, request.tag, payload.size(), std::move(done))) {
           replica.Write(std::move(request), std::move(payload), OmitPayload(std::move(admitted)));
         }
       });
   RegisterGroupHandler<ReadRequest>(
-      [](ServedDisk& disk, GroupReplica& replica, const ReadRequest& request, const Buffer&, auto done) {
-        if (auto admitted =
-                AdmitRequest(disk, request.tag, std::min(request.length, kMaxStripeUnit), std::move(done))) {
+      [this](ServedDisk& disk, GroupReplica& replica, const ReadRequest& request, const Buffer&, auto done) {
+        if (auto admitted = AdmitRequest(disk, recorder_, request.tag,
+                                         std::min(request.length, kMaxStripeUnit), std::move(done))) {
           replica.Read(request, std::move(admitted));
         }
       });
@@ -195,7 +200,19 @@ void StorageShard::RegisterMemberHandlers() {
       });
 }
 
+ShardStatistics StorageShard::BuildStatistics() const {
+  ShardStatistics statistics{recorder_.ListTotals(), counters_.GetJobStatistics()};
+  for (const auto& disk : disks_) {
+    statistics.slots.push_back(
+        {disk->slot(), disk->failure() ? disk->failure()->message : "",
+         disk->engine() != nullptr ? disk->engine()->GetDiskCounters().read_error_count : 0});
+  }
+  return statistics;
+}
+
 void StorageShard::RegisterDiskHandlers() {
+  dispatcher_.Register<GetShardStatisticsRequest>(
+      [this](const Peer&, auto, auto done) { done(BuildStatistics()); });
   dispatcher_.Register<LeaseRequest>(
       [this](const Peer&, const LeaseRequest& request, Callback<LeaseReply> done) {
         const Result<ServedDisk*> disk = FindDisk(request.disk);

@@ -7,6 +7,7 @@
 #include "scheduler/counter_exchange.h"
 #include "security/capability_key.h"
 #include "storage_server/heartbeat_sender.h"
+#include "storage_server/request_recorder.h"
 #include "storage_server/served_disk.h"
 
 namespace fairfs {
@@ -38,6 +39,7 @@ class StorageShard final : private HeartbeatSender::Listener {
   void HandleJobTable(const JobTable& table) override { counters_.SetJobTable(table); }
 
   Result<ServedDisk*> FindDisk(DiskId id) const;
+  ShardStatistics BuildStatistics() const;
   void RegisterClientHandlers();
   void RegisterMemberHandlers();
   void RegisterDiskHandlers();
@@ -57,6 +59,7 @@ class StorageShard final : private HeartbeatSender::Listener {
   LeaderClient leader_;
   HeartbeatSender heartbeats_;
   CounterExchange counters_;
+  RequestRecorder recorder_{executor_};
   std::vector<std::unique_ptr<ServedDisk>> disks_;
 };
 

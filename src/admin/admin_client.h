@@ -1,0 +1,66 @@
+// Blocking calls to the metadata leader and to storage shards, for administrative tools.
+#pragma once
+
+#include <unistd.h>
+
+#include <memory>
+
+#include "client/metadata_client.h"
+#include "common/cluster_config.h"
+#include "common/concurrent_loop.h"
+#include "protocol/admin_messages.h"
+#include "rpc/event_loop.h"
+
+namespace fairfs {
+
+// Not thread-safe.
+class AdminClient {
+ public:
+  static Result<std::unique_ptr<AdminClient>> Connect(const std::string& config_path);
+  AdminClient(ClusterConfig config, const TransportOptions& options);
+
+  const ClusterConfig& config() const { return config_; }
+
+  // Retries for a few seconds, which is enough for an election.
+  template <typename Request>
+  Result<typename Request::Reply> CallLeader(Request request) {
+    request.context.credentials = {geteuid(), getegid()};
+    Result<typename Request::Reply> result;
+    metadata_.Call(std::move(request), metadata_.MakeDeadline({}),
+                   [&](Result<typename Request::Reply> reply) {
+                     result = std::move(reply);
+                     loop_->Stop();
+                   });
+    loop_->Run();
+    return result;
+  }
+
+  // Makes one attempt at each call, many at a time, and returns the results in the same order.
+  template <typename Request>
+  std::vector<Result<typename Request::Reply>> CallShards(
+      const std::vector<std::pair<Address, Request>>& calls, Duration timeout) {
+    std::vector<Result<typename Request::Reply>> results(calls.size());
+    if (calls.empty()) return results;
+    const auto call_shard = [&](size_t index, Callback<void> done) {
+      SendRequest(*transport_, calls[index].first, calls[index].second, timeout,
+                  [&results, index, done = std::move(done)](Result<typename Request::Reply> reply) mutable {
+                    results[index] = std::move(reply);
+                    done({});
+                  });
+    };
+    RunConcurrentLoop(calls.size(), kMaxCallCount, call_shard,
+                      [this](const Result<void>&) { loop_->Stop(); });
+    loop_->Run();
+    return results;
+  }
+
+ private:
+  static constexpr size_t kMaxCallCount = 1024;
+
+  const ClusterConfig config_;
+  const std::unique_ptr<EventLoop> loop_;
+  const std::unique_ptr<Transport> transport_;
+  MetadataClient metadata_;
+};
+
+}  // namespace fairfs

@@ -1,0 +1,121 @@
+#include "admin/checker.h"
+
+#include <map>
+#include <thread>
+
+#include "admin/group_contents.h"
+#include "admin/health.h"
+
+namespace fairfs {
+namespace {
+
+// Longer than a write may be durable on one member only.
+constexpr Duration kSettleTime = 3s;
+constexpr Duration kScrubTimeout = 10min;
+
+// The digest and generation of each object on each synced member.
+using Copies = std::map<ObjectId, std::map<DiskId, std::pair<uint64_t, uint64_t>>>;
+
+class Checker {
+ public:
+  Checker(AdminClient& client, ClusterMap map) : client_(client), map_(std::move(map)) {}
+
+  CheckReport Run(bool verifies_data) {
+    std::map<GroupId, Copies> differences;
+    std::map<DiskId, std::vector<ObjectId>> objects_by_disk;
+    for (const GroupInfo& group : map_.groups) {
+      ++report_.group_count;
+      if (GetGroupState(map_, group) > GroupState::kMoving) {
+        report_.problems.push_back(fmt::format("group {} has fewer than two full copies online", group.id));
+      }
+      for (const auto& [object, copies] : ListCopies(group)) {
+        ++report_.object_count;
+        if (!AreEqual(group, copies)) differences[group.id][object] = copies;
+        for (const auto& [disk, state] : copies) {
+          if (verifies_data) objects_by_disk[disk].push_back(object);
+        }
+      }
+    }
+    if (!differences.empty()) std::this_thread::sleep_for(kSettleTime);
+    for (const auto& [group, earlier] : differences) ConfirmDifferences(map_.groups[group.value], earlier);
+    ScrubObjects(objects_by_disk);
+    return report_;
+  }
+
+ private:
+  static bool AreEqual(const GroupInfo& group, const Copies::mapped_type& copies) {
+    return copies.size() == group.CountSyncedMembers() && std::ranges::all_of(copies, [&](const auto& copy) {
+             return copy.second == copies.begin()->second;
+           });
+  }
+
+  // Returns nothing if a member cannot be listed.
+  Copies ListCopies(const GroupInfo& group) {
+    Copies copies;
+    for (const GroupMember& member : group.members) {
+      if (!member.is_synced) continue;
+      const Result<std::vector<ObjectSummary>> objects = ListGroupObjects(client_, map_, group, member.disk);
+      if (!objects) {
+        report_.problems.push_back(fmt::format("cannot list group {} on disk {}: {}", group.id, member.disk,
+                                               objects.error().message));
+        return {};
+      }
+      for (const ObjectSummary& summary : *objects)
+        copies[summary.object][member.disk] = {summary.digest, summary.generation};
+    }
+    return copies;
+  }
+
+  void ConfirmDifferences(const GroupInfo& group, const Copies& earlier) {
+    for (const auto& [object, copies] : ListCopies(group)) {
+      const auto before = earlier.find(object);
+      if (before == earlier.end() || AreEqual(group, copies)) continue;
+      if (copies != before->second) {
+        ++report_.changing_object_count;
+        continue;
+      }
+      report_.problems.push_back(fmt::format("the copies of segment {} of inode {} in group {} differ",
+                                             object.segment, object.file, group.id));
+    }
+  }
+
+  // Each round reads one object on every disk.
+  void ScrubObjects(std::map<DiskId, std::vector<ObjectId>>& objects_by_disk) {
+    while (!objects_by_disk.empty()) {
+      std::vector<std::pair<Address, ScrubRequest>> calls;
+      for (auto& [disk, objects] : objects_by_disk) {
+        calls.emplace_back(map_.disks[disk.value].address,
+                           ScrubRequest{disk, map_.groups[objects.back().group.value].epoch, objects.back()});
+        objects.pop_back();
+      }
+      std::erase_if(objects_by_disk, [](const auto& entry) { return entry.second.empty(); });
+      const std::vector<Result<ScrubReply>> replies = client_.CallShards(calls, kScrubTimeout);
+      for (size_t index = 0; index < calls.size(); ++index) RecordScrub(calls[index].second, replies[index]);
+    }
+  }
+
+  void RecordScrub(const ScrubRequest& request, const Result<ScrubReply>& reply) {
+    if (reply) {
+      report_.verified_bytes += reply->verified_bytes;
+      report_.repaired_count += reply->repaired_count;
+      if (reply->unrepaired_count == 0) return;
+    }
+    report_.problems.push_back(fmt::format("segment {} of inode {} on disk {}: {}", request.object.segment,
+                                           request.object.file, request.disk,
+                                           reply ? "damaged, and not repaired" : reply.error().message));
+  }
+
+  AdminClient& client_;
+  const ClusterMap map_;
+  CheckReport report_;
+};
+
+}  // namespace
+
+Result<CheckReport> CheckCluster(AdminClient& client, bool verifies_data) {
+  Result<ClusterStatus> status = client.CallLeader(GetClusterStatusRequest{});
+  FAIRFS_RETURN_IF_ERROR(status);
+  return Checker(client, std::move(status->map)).Run(verifies_data);
+}
+
+}  // namespace fairfs

@@ -1,0 +1,13 @@
+// Lists what the members of groups store.
+#pragma once
+
+#include "admin/admin_client.h"
+#include "protocol/storage_messages.h"
+
+namespace fairfs {
+
+// Returns the objects that `member` has of `group`, in order. Retries while the group activates.
+Result<std::vector<ObjectSummary>> ListGroupObjects(AdminClient& client, const ClusterMap& map,
+                                                    const GroupInfo& group, DiskId member);
+
+}  // namespace fairfs

@@ -1,0 +1,96 @@
+#include "admin/metrics.h"
+
+#include <prometheus/metric_family.h>
+#include <prometheus/text_serializer.h>
+
+namespace fairfs {
+namespace {
+
+using Labels = std::vector<prometheus::ClientMetric::Label>;
+
+struct MetricField {
+  const char* name;
+  const char* field;
+  const char* help;
+  double scale = 1;
+};
+
+constexpr auto kJobMetrics = std::to_array<MetricField>({
+    {"job_weight", "weight", "The job's effective weight."},
+    {"job_entitled_share", "entitled_share",
+     "The fraction of all service that the job is owed and asks for."},
+    {"job_delivered_share", "delivered_share", "The fraction of all service that the job receives."},
+    {"job_bytes_per_second", "bytes_per_s", "The job's application bandwidth."},
+    {"job_requests_per_second", "requests_per_s", "The job's completed requests."},
+    {"job_overdue_requests_per_second", "overdue_requests_per_s",
+     "Requests that took over 2 s after admission."},
+    {"job_p99_latency_seconds", "p99_ms", "The 99th percentile of the job's request latency.", 1e-3},
+    {"job_client_wait_seconds", "client_wait_ms", "The mean wait of a request in its client.", 1e-3},
+    {"job_queue_wait_seconds", "queue_wait_ms", "The mean wait of a request in the fair queue.", 1e-3},
+    {"job_disk_wait_seconds", "disk_wait_ms", "The mean time from dispatch to reply.", 1e-3},
+});
+
+constexpr auto kDiskMetrics = std::to_array<MetricField>({
+    {"disk_up", "is_up", "Whether the disk is online."},
+    {"disk_capacity_bytes", "capacity_bytes", "The disk's space for file data."},
+    {"disk_free_bytes", "free_bytes", "The unused part of that space."},
+    {"disk_utilization_ratio", "utilization", "The fraction of the time for which the disk is busy."},
+    {"disk_read_errors_total", "read_error_count", "Reads that failed or had a bad checksum."},
+});
+
+class MetricList {
+ public:
+  void AddValue(std::string_view name, const char* help, Labels labels, const Json& value, double scale = 1) {
+    const std::string full_name = fmt::format("fairfs_{}", name);
+    if (families_.empty() || families_.back().name != full_name) {
+      families_.push_back(
+          {full_name, help,
+           name.ends_with("_total") ? prometheus::MetricType::Counter : prometheus::MetricType::Gauge});
+    }
+    prometheus::ClientMetric& metric = families_.back().metric.emplace_back();
+    metric.label = std::move(labels);
+    metric.counter.value = metric.gauge.value =
+        value.is_boolean() ? static_cast<double>(value.get<bool>()) : scale * value.get<double>();
+  }
+
+  std::string Serialize() const { return prometheus::TextSerializer().Serialize(families_); }
+
+ private:
+  std::vector<prometheus::MetricFamily> families_;
+};
+
+}  // namespace
+
+std::string FormatMetrics(const Json& sample) {
+  MetricList metrics;
+  metrics.AddValue("metadata_leader_up", "Whether a metadata leader answers.", {}, sample["has_leader"]);
+  metrics.AddValue("problems", "The number of problems that fairfs status lists.", {},
+                   sample["problems"].size());
+  for (const MetricField& metric : kJobMetrics) {
+    for (const Json& job : sample["jobs"]) {
+      // The round trip makes the name valid UTF-8.
+      metrics.AddValue(metric.name, metric.help, {{"job_name", Json::parse(FormatJson(job["name"]))}},
+                       job[metric.field], metric.scale);
+    }
+  }
+  if (!sample["has_leader"].get<bool>()) return metrics.Serialize();
+  for (const Json& server : sample["metadata_servers"]) {
+    metrics.AddValue("metadata_server_up", "Whether the server answers the leader.",
+                     {{"address", server["address"]}}, server["is_up"]);
+  }
+  for (const auto& [state, count] : sample["groups"].items()) {
+    metrics.AddValue("replica_groups", "The number of replica groups in each state.", {{"state", state}},
+                     count);
+  }
+  metrics.AddValue("files", "The number of inodes.", {}, sample["usage"]["file_count"]);
+  for (const MetricField& metric : kDiskMetrics) {
+    for (const Json& disk : sample["disks"]) {
+      if (disk["mode"] == "removed") continue;
+      metrics.AddValue(metric.name, metric.help,
+                       {{"disk", disk["id"].dump()}, {"server", disk["server"].dump()}}, disk[metric.field]);
+    }
+  }
+  return metrics.Serialize();
+}
+
+}  // namespace fairfs

@@ -1,0 +1,75 @@
+#include "admin/rebalancer.h"
+
+#include <algorithm>
+#include <set>
+
+#include "admin/health.h"
+
+namespace fairfs {
+namespace {
+
+struct DiskFill {
+  const DiskInfo* disk = nullptr;
+  double fraction = 0;
+  std::vector<const GroupInfo*> groups;
+};
+
+// Returns the group whose move leaves the two disks closest together, if one brings them closer.
+const GroupInfo* ChooseGroup(const ClusterMap& map, const std::vector<uint64_t>& group_bytes,
+                             const DiskFill& source, const DiskFill& destination,
+                             const std::set<GroupId>& moving_groups) {
+  const double gap = source.fraction - destination.fraction;
+  const GroupInfo* best = nullptr;
+  double best_gap = 0.9 * gap;
+  for (const GroupInfo* group : source.groups) {
+    if (GetGroupState(map, *group) != GroupState::kHealthy || moving_groups.contains(group->id)) continue;
+    const DiskId partner = group->members[group->members[0].disk == source.disk->id ? 1 : 0].disk;
+    const double bytes = group_bytes[group->id.value];
+    const double new_gap =
+        std::abs(gap - bytes / source.disk->capacity_bytes - bytes / destination.disk->capacity_bytes);
+    if (map.disks[partner.value].failure_domain != destination.disk->failure_domain && new_gap < best_gap) {
+      best = group;
+      best_gap = new_gap;
+    }
+  }
+  return best;
+}
+
+}  // namespace
+
+std::vector<ChangeGroupRequest> PlanMoves(const ClusterMap& map, const std::vector<uint64_t>& group_bytes,
+                                          double tolerance) {
+  std::vector<DiskFill> fills;
+  for (const DiskInfo& disk : map.disks) fills.push_back({&disk});
+  for (const GroupInfo& group : map.groups) {
+    for (const GroupMember& member : group.members) {
+      DiskFill& fill = fills[member.disk.value];
+      fill.fraction += static_cast<double>(group_bytes[group.id.value]) / fill.disk->capacity_bytes;
+      fill.groups.push_back(&group);
+    }
+  }
+  std::erase_if(fills, [](const DiskFill& fill) { return !fill.disk->IsPlaceable(); });
+  std::ranges::stable_sort(fills, {}, &DiskFill::fraction);
+
+  std::vector<ChangeGroupRequest> moves;
+  std::set<GroupId> moving_groups;
+  while (!fills.empty()) {
+    const DiskFill source = std::move(fills.back());
+    fills.pop_back();
+    for (auto destination = fills.begin();
+         destination != fills.end() && source.fraction - destination->fraction > tolerance; ++destination) {
+      const GroupInfo* group = ChooseGroup(map, group_bytes, source, *destination, moving_groups);
+      if (group == nullptr) continue;
+      moves.push_back({.group = group->id,
+                       .epoch = group->epoch,
+                       .member = source.disk->id,
+                       .replacement = destination->disk->id});
+      moving_groups.insert(group->id);
+      fills.erase(destination);
+      break;
+    }
+  }
+  return moves;
+}
+
+}  // namespace fairfs

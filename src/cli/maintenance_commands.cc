@@ -1,0 +1,193 @@
+// fairfs fsck, rebalance and disk.
+#include <set>
+#include <thread>
+
+#include "admin/checker.h"
+#include "admin/group_contents.h"
+#include "admin/health.h"
+#include "admin/rebalancer.h"
+#include "cli/commands.h"
+#include "common/parse.h"
+
+namespace fairfs {
+namespace {
+
+constexpr Duration kPollInterval = 500ms;
+
+struct MaintenanceArguments {
+  bool is_quick = false;
+  bool is_json = false;
+  double tolerance_percent = 5;
+  std::optional<uint32_t> disk;
+  std::optional<uint32_t> server;
+};
+
+Result<void> CheckFileSystem(AdminClient& client, const MaintenanceArguments& arguments) {
+  const Result<CheckReport> report = CheckCluster(client, /*verifies_data=*/!arguments.is_quick);
+  FAIRFS_RETURN_IF_ERROR(report);
+  if (arguments.is_json) {
+    fmt::print("{}\n", FormatJson({{"group_count", report->group_count},
+                                   {"object_count", report->object_count},
+                                   {"changing_object_count", report->changing_object_count},
+                                   {"verified_bytes", report->verified_bytes},
+                                   {"repaired_count", report->repaired_count},
+                                   {"problems", report->problems}},
+                                  2));
+  } else {
+    for (const std::string& problem : report->problems) fmt::print("{}\n", problem);
+    fmt::print("{} groups, {} objects ({} being written), {} verified, {} ranges repaired, {} problems\n",
+               report->group_count, report->object_count, report->changing_object_count,
+               FormatSize(report->verified_bytes), report->repaired_count, report->problems.size());
+  }
+  if (report->problems.empty()) return {};
+  return MakeError(ErrorCode::kCorrupt, "the check found {} problems", report->problems.size());
+}
+
+// Polls the cluster map until it satisfies `condition`, and returns it.
+template <typename Condition>
+Result<ClusterMap> WaitForMap(AdminClient& client, Condition condition) {
+  while (true) {
+    Result<ClusterStatus> status = client.CallLeader(GetClusterStatusRequest{});
+    FAIRFS_RETURN_IF_ERROR(status);
+    if (condition(status->map)) return std::move(status->map);
+    std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
+Result<void> Rebalance(AdminClient& client, const MaintenanceArguments& arguments) {
+  if (!(arguments.tolerance_percent > 0 && arguments.tolerance_percent <= 100)) {
+    return MakeError(ErrorCode::kInvalidArgument, "--tolerance {} is not in (0, 100]",
+                     arguments.tolerance_percent);
+  }
+  while (true) {
+    const Result<ClusterMap> map = WaitForMap(client, [](const ClusterMap& current) {
+      return std::ranges::none_of(current.groups, [&](const GroupInfo& group) {
+        return GetGroupState(current, group) == GroupState::kMoving;
+      });
+    });
+    FAIRFS_RETURN_IF_ERROR(map);
+    std::vector<uint64_t> group_bytes(map->groups.size());
+    for (const GroupInfo& group : map->groups) {
+      const auto objects = ListGroupObjects(client, *map, group, group.members.front().disk);
+      FAIRFS_RETURN_IF_ERROR(objects);
+      for (const ObjectSummary& object : *objects) group_bytes[group.id.value] += object.data_bytes;
+    }
+    const std::vector<ChangeGroupRequest> moves =
+        PlanMoves(*map, group_bytes, arguments.tolerance_percent / 100);
+    if (moves.empty()) break;
+    for (const ChangeGroupRequest& move : moves) {
+      fmt::print("Moving {} of group {} from disk {} to disk {}\n", FormatSize(group_bytes[move.group.value]),
+                 move.group, move.member, *move.replacement);
+      FAIRFS_RETURN_IF_ERROR(client.CallLeader(move));
+    }
+  }
+  fmt::print("No further move makes the disks more even\n");
+  return {};
+}
+
+Result<std::vector<DiskId>> SelectDisks(const ClusterMap& map, const MaintenanceArguments& arguments) {
+  if (arguments.disk.has_value() == arguments.server.has_value())
+    return MakeError(ErrorCode::kInvalidArgument, "give either DISK or --server");
+  std::vector<DiskId> disks;
+  for (const DiskInfo& disk : map.disks) {
+    if (disk.mode != DiskMode::kRemoved &&
+        (disk.id.value == arguments.disk || disk.server.value == arguments.server))
+      disks.push_back(disk.id);
+  }
+  if (!disks.empty()) return disks;
+  return MakeError(ErrorCode::kNotFound, "{} {} is not in use; see fairfs df",
+                   arguments.disk ? "disk" : "server", arguments.disk ? *arguments.disk : *arguments.server);
+}
+
+// Refuses a drain that could never finish, or that would leave no room for a second copy.
+Result<void> CheckRoomToDrain(const ClusterStatus& status, const std::vector<DiskId>& drained) {
+  std::set<std::string> domains;
+  int64_t spare_bytes = 0;
+  for (const DiskInfo& disk : status.map.disks) {
+    if (!disk.IsPlaceable()) continue;
+    spare_bytes += status.disks.at(disk.id.value).free_bytes;
+    if (std::ranges::count(drained, disk.id) == 0) {
+      domains.insert(disk.failure_domain);
+    } else {
+      spare_bytes -= disk.capacity_bytes;
+    }
+  }
+  if (domains.size() < 2)
+    return MakeError(ErrorCode::kInvalidArgument, "fewer than two failure domains would remain");
+  if (spare_bytes < 0)
+    return MakeError(ErrorCode::kNoSpace, "the other disks lack {} for the data", FormatSize(-spare_bytes));
+  return {};
+}
+
+template <DiskMode Mode>
+Result<void> SetMode(AdminClient& client, const MaintenanceArguments& arguments) {
+  const Result<ClusterStatus> status = client.CallLeader(GetClusterStatusRequest{});
+  FAIRFS_RETURN_IF_ERROR(status);
+  const Result<std::vector<DiskId>> disks = SelectDisks(status->map, arguments);
+  FAIRFS_RETURN_IF_ERROR(disks);
+  if (Mode == DiskMode::kDraining) FAIRFS_RETURN_IF_ERROR(CheckRoomToDrain(*status, *disks));
+  for (const DiskId disk : *disks)
+    FAIRFS_RETURN_IF_ERROR(client.CallLeader(SetDiskModeRequest{.disk = disk, .mode = Mode}));
+  const Result<ClusterMap> map = WaitForMap(client, [&](const ClusterMap& current) {
+    return std::ranges::none_of(
+        *disks, [&](DiskId disk) { return current.disks[disk.value].mode == DiskMode::kDraining; });
+  });
+  FAIRFS_RETURN_IF_ERROR(map);
+  for (const DiskId disk : *disks) {
+    fmt::print(
+        "Disk {} is {}\n", disk,
+        map->disks[disk.value].mode == DiskMode::kRemoved ? "removed, and can be taken out" : "in use");
+  }
+  return {};
+}
+
+Result<void> AcceptLoss(AdminClient& client, const MaintenanceArguments& arguments) {
+  const Result<ClusterStatus> status = client.CallLeader(GetClusterStatusRequest{});
+  FAIRFS_RETURN_IF_ERROR(status);
+  const DiskId disk{*arguments.disk};
+  size_t group_count = 0;
+  for (const GroupInfo& group : status->map.groups) {
+    if (group.CountSyncedMembers() != 0 || group.FindMember(disk) == nullptr) continue;
+    FAIRFS_RETURN_IF_ERROR(
+        client.CallLeader(ChangeGroupRequest{.group = group.id, .epoch = group.epoch, .member = disk}));
+    ++group_count;
+  }
+  fmt::print("Disk {} is now the full copy of {} more groups\n", disk, group_count);
+  return {};
+}
+
+void RegisterCommands(Command root) {
+  auto arguments = std::make_shared<MaintenanceArguments>();
+  const auto add_command = [&](Command parent, const char* name, const char* description,
+                               Result<void> (*run)(AdminClient&, const MaintenanceArguments&)) {
+    const Command command = parent.AddSubcommand(name, description);
+    command.SetAction([arguments, run](const GlobalOptions& options) -> Result<void> {
+      const auto client = AdminClient::Connect(options.config_path);
+      return client ? run(**client, *arguments) : ForwardError(client);
+    });
+    return command;
+  };
+  add_command(root, "fsck", "Compare the copies of all data, verify checksums and repair damage",
+              CheckFileSystem)
+      .AddOption("--quick", arguments->is_quick, "Compare the indexes without reading the data")
+      .AddOption("--json", arguments->is_json, "Print JSON");
+  add_command(root, "rebalance", "Move data until the disks are evenly full", Rebalance)
+      .AddOption("--tolerance", arguments->tolerance_percent,
+                 "The accepted difference in percent; default 5");
+  const Command disk = root.AddSubcommand("disk", "Take disks out of service");
+  for (const Command& command :
+       {add_command(disk, "drain", "Move all data off a disk, and remove it", SetMode<DiskMode::kDraining>),
+        add_command(disk, "keep", "Stop draining a disk", SetMode<DiskMode::kActive>)}) {
+    command.AddOption("DISK", arguments->disk, "The disk's id, as in fairfs df")
+        .AddOption("--server", arguments->server, "All disks of this storage server");
+  }
+  add_command(disk, "accept-loss",
+              "Serve groups that have no full copy from this disk; missing data reads as old data or zeros",
+              AcceptLoss)
+      .AddRequiredOption("DISK", arguments->disk, "The disk's id, as in fairfs df");
+}
+
+const CommandRegistrar kRegistrar(RegisterCommands);
+
+}  // namespace
+}  // namespace fairfs

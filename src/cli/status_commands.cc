@@ -1,0 +1,168 @@
+// fairfs status, df, top and monitor.
+#include <unistd.h>
+
+#include "admin/monitor.h"
+#include "cli/commands.h"
+#include "common/parse.h"
+
+namespace fairfs {
+namespace {
+
+constexpr size_t kMonitorSampleCount = 300;
+
+struct StatusArguments {
+  bool is_json = false;
+  double wait_s = 0;
+  std::optional<uint32_t> sample_count;
+  double interval_s = 1;
+  std::string listen_address = "127.0.0.1:9464";
+};
+
+// Job names come from users, and must not control the terminal.
+std::string EscapeText(const Json& text) {
+  const std::string quoted = FormatJson(text);
+  return quoted.substr(1, quoted.size() - 2);
+}
+
+void PrintHealth(const Json& sample) {
+  fmt::print("cluster {}: {}\n", EscapeText(sample["cluster"]), EscapeText(sample["health"]));
+  for (const Json& problem : sample["problems"]) fmt::print("  - {}\n", EscapeText(problem));
+}
+
+void PrintSummary(const Json& sample) {
+  const auto count_up = [](const Json& entries) {
+    const auto is_in_use = [](const Json& entry) { return entry.value("mode", "") != "removed"; };
+    const auto is_up = [&](const Json& entry) { return is_in_use(entry) && entry["is_up"] == true; };
+    return fmt::format("{} of {} up", std::count_if(entries.begin(), entries.end(), is_up),
+                       std::count_if(entries.begin(), entries.end(), is_in_use));
+  };
+  fmt::print("metadata servers  {}\ndisks             {}\nreplica groups   ",
+             count_up(sample["metadata_servers"]), count_up(sample["disks"]));
+  const char* separator = " ";
+  for (const auto& [state, count] : sample["groups"].items()) {
+    if (count != 0 || state == "healthy")
+      fmt::print("{}{} {}", std::exchange(separator, ", "), count.dump(), state);
+  }
+  const Json& usage = sample["usage"];
+  fmt::print("\nspace             {} of {} free, {} files\n", FormatSize(usage["free_bytes"]),
+             FormatSize(usage["capacity_bytes"]), usage["file_count"].dump());
+}
+
+Result<void> ShowStatus(AdminClient& client, const StatusArguments& arguments) {
+  const auto is_settled = [](const Json& sample) {
+    return sample["health"] == "healthy" && sample["groups"]["moving"] == 0;
+  };
+  const TimePoint deadline =
+      std::chrono::steady_clock::now() + ConvertFromSeconds(std::clamp(arguments.wait_s, 0.0, 1e8));
+  Json sample = Sampler(client).TakeSample();
+  while (!is_settled(sample) && std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(kHeartbeatInterval);
+    sample = Sampler(client).TakeSample();
+  }
+  sample.erase("jobs");
+  if (arguments.is_json) {
+    fmt::print("{}\n", FormatJson(sample, 2));
+  } else {
+    PrintHealth(sample);
+    if (sample["has_leader"]) PrintSummary(sample);
+  }
+  if (!sample["has_leader"]) return MakeError(ErrorCode::kUnavailable, "no metadata leader answers");
+  if (arguments.wait_s <= 0 || is_settled(sample)) return {};
+  return MakeError(ErrorCode::kDeadlineExceeded, "the cluster has not settled within {} s", arguments.wait_s);
+}
+
+Result<void> ShowSpace(AdminClient& client, const StatusArguments& arguments) {
+  const Result<ClusterStatus> status = client.CallLeader(GetClusterStatusRequest{});
+  FAIRFS_RETURN_IF_ERROR(status);
+  const Json health = DescribeHealth(client.config(), status, {});
+  if (arguments.is_json) {
+    fmt::print("{}\n", FormatJson({{"usage", health["usage"]}, {"disks", health["disks"]}}, 2));
+    return {};
+  }
+  constexpr std::string_view kRow = "{:>5} {:>6} {:<8} {:>10} {:>10} {:>4}  {}\n";
+  const auto print_row = [&](const std::string& id, const std::string& server, const std::string& state,
+                             const Json& space, const std::string& path) {
+    const uint64_t capacity = space["capacity_bytes"];
+    const uint64_t free = space["free_bytes"];
+    fmt::print(kRow, id, server, state, FormatSize(capacity), FormatSize(free),
+               fmt::format("{}%", 100 * (capacity - free) / std::max<uint64_t>(capacity, 1)), path);
+  };
+  fmt::print(kRow, "DISK", "SERVER", "STATE", "SIZE", "FREE", "USE", "PATH");
+  for (const Json& disk : health["disks"]) {
+    if (disk["mode"] == "removed") continue;
+    print_row(disk["id"].dump(), disk["server"].dump(),
+              disk["is_up"] ? disk["mode"].get<std::string>() : "down", disk, EscapeText(disk["path"]));
+  }
+  print_row("total", "", "", health["usage"], "(for files, which are stored twice)");
+  return {};
+}
+
+void PrintJobs(const Json& sample) {
+  PrintHealth(sample);
+  fmt::print("{:<24} {:>7} {:>9} {:>9} {:>9} {:>8} {:>8}  {}\n", "JOB", "WEIGHT", "ENTITLED", "DELIVERED",
+             "MiB/s", "REQ/s", "P99 ms", "WAIT ms: CLIENT   QUEUE    DISK");
+  for (const Json& job : sample["jobs"]) {
+    const auto get = [&](const char* field) { return job[field].get<double>(); };
+    fmt::print(
+        "{:<24} {:>7.3g} {:>8.1f}% {:>8.1f}% {:>9.1f} {:>8.0f} {:>8.1f}  {:>15.1f} {:>7.1f} {:>7.1f}\n",
+        EscapeText(job["name"]), get("weight"), 100 * get("entitled_share"), 100 * get("delivered_share"),
+        get("bytes_per_s") / kMiB, get("requests_per_s"), get("p99_ms"), get("client_wait_ms"),
+        get("queue_wait_ms"), get("disk_wait_ms"));
+  }
+}
+
+Result<void> ShowJobs(AdminClient& client, const StatusArguments& arguments) {
+  if (!(arguments.interval_s >= 0.1 && arguments.interval_s <= 60)) {
+    return MakeError(ErrorCode::kInvalidArgument, "--interval {} is not in [0.1, 60]", arguments.interval_s);
+  }
+  const bool is_live = isatty(STDOUT_FILENO) != 0 && !arguments.is_json;
+  Sampler sampler(client);
+  sampler.TakeSample();
+  for (uint32_t index = 0; index < arguments.sample_count.value_or(is_live ? UINT32_MAX : 1); ++index) {
+    std::this_thread::sleep_for(ConvertFromSeconds(arguments.interval_s));
+    const Json sample = sampler.TakeSample();
+    if (is_live) fmt::print("\033[H\033[J");
+    if (arguments.is_json) {
+      fmt::print(
+          "{}\n",
+          FormatJson({{"time", sample["time"]}, {"health", sample["health"]}, {"jobs", sample["jobs"]}}));
+    } else {
+      PrintJobs(sample);
+    }
+    std::fflush(stdout);
+  }
+  return {};
+}
+
+void RegisterCommands(Command root) {
+  auto arguments = std::make_shared<StatusArguments>();
+  const auto add_command = [&](const char* name, const char* description, auto* show) {
+    const Command command =
+        root.AddSubcommand(name, description).AddOption("--json", arguments->is_json, "Print JSON");
+    command.SetAction([arguments, show](const GlobalOptions& options) -> Result<void> {
+      const auto client = AdminClient::Connect(options.config_path);
+      return client ? show(**client, *arguments) : ForwardError(client);
+    });
+    return command;
+  };
+  add_command("status", "Say whether the cluster is healthy, and if not, why", ShowStatus)
+      .AddOption("--wait", arguments->wait_s,
+                 "Wait up to this many seconds until it is healthy and no data is moving");
+  add_command("df", "Show the space on each disk", ShowSpace);
+  add_command("top", "Show each job's share, bandwidth, latency and waits", ShowJobs)
+      .AddOption("-n,--count", arguments->sample_count,
+                 "The number of samples; default: endless on a terminal, else 1")
+      .AddOption("--interval", arguments->interval_s, "Seconds between samples");
+  root.AddSubcommand("monitor", "Serve a read-only web page and Prometheus metrics")
+      .AddOption("--listen", arguments->listen_address, "HOST:PORT; default 127.0.0.1:9464")
+      .SetAction([arguments](const GlobalOptions& options) -> Result<void> {
+        auto client = AdminClient::Connect(options.config_path);
+        FAIRFS_RETURN_IF_ERROR(client);
+        return ServeMonitor(Monitor(std::move(*client), kMonitorSampleCount), arguments->listen_address);
+      });
+}
+
+const CommandRegistrar kRegistrar(RegisterCommands);
+
+}  // namespace
+}  // namespace fairfs

@@ -1,0 +1,65 @@
+// The counters that a storage shard reports to monitoring tools.
+#pragma once
+
+#include <array>
+#include <cmath>
+#include <string>
+#include <vector>
+
+#include "common/ids.h"
+#include "rpc/typed_rpc.h"
+
+namespace fairfs {
+
+// Bucket i counts latencies of at most 2^(i/4) x 10 us; the last one counts all longer ones too.
+using LatencyHistogram = std::array<uint32_t, 96>;
+
+inline size_t GetLatencyBucket(Duration latency) {
+  const double bucket = std::ceil(4 * std::log2(std::max(1.0, ConvertToSeconds(latency) / 10e-6)));
+  return std::min<size_t>(bucket, LatencyHistogram().size() - 1);
+}
+
+inline double GetBucketLimitSeconds(size_t bucket) { return 10e-6 * std::exp2(bucket / 4.0); }
+
+// Totals of the client requests that a shard has completed for a job since the job was last idle.
+struct JobTotals {
+  JobId job;
+  uint64_t bytes = 0;
+  uint64_t request_count = 0;
+  uint64_t overdue_count = 0;  // Requests that took over 2 s after their admission.
+  Duration client_wait{};
+  Duration queue_time{};
+  Duration disk_time{};  // From dispatch to the reply, so it includes the wait for the other copy.
+  LatencyHistogram latencies{};
+};
+
+// Cluster-wide, averaged over about a second.
+struct JobStatistics {
+  JobId job;
+  double weight = 1;  // After the division of its account's weight.
+  double bytes_per_s = 0;
+  // Fractions of the cost that all jobs receive.
+  double delivered_share = 0;
+  double entitled_share = 0;
+  uint32_t disk_count = 0;
+};
+
+struct SlotStatistics {
+  uint32_t slot = 0;
+  std::string failure;  // Also for a disk that could not be opened, which is in no heartbeat.
+  uint64_t read_error_count = 0;
+};
+
+struct ShardStatistics {
+  std::vector<JobTotals> totals;
+  std::vector<JobStatistics> shares;
+  std::vector<SlotStatistics> slots;
+};
+
+struct GetShardStatisticsRequest {
+  static constexpr MessageType kType = 110;
+  static constexpr Access kAccess = Access::kAnyPeer;
+  using Reply = ShardStatistics;
+};
+
+}  // namespace fairfs
