@@ -145,7 +145,9 @@ Result<Inode> OpenExistingFile(Operation& operation, Inode inode, const OpenRequ
     return MakeError(ErrorCode::kSymlinkLoop, "'{}' is a symlink", request.path.path);
   }
   FAIRFS_RETURN_IF_ERROR(CheckRegular(inode, request.path.path));
-  const uint32_t read_mask = request.is_for_execution ? X_OK : R_OK;
+  // Only a trusted mount keeps the user from reading the bytes of a file that the user may just execute.
+  const uint32_t execute_mask = operation.peer.is_server ? X_OK : X_OK | R_OK;
+  const uint32_t read_mask = request.is_for_execution ? execute_mask : R_OK;
   const uint32_t mask = (request.is_readable || !request.is_writable ? read_mask : 0) |
                         (request.is_writable || request.truncate ? W_OK : 0);
   FAIRFS_RETURN_IF_ERROR(CheckAccess(operation.credentials(), inode, mask));
@@ -274,7 +276,7 @@ Result<FileView> Execute(Operation& operation, const GetSegmentsRequest& request
 
 Result<FileView> Execute(Operation& operation, const GetLastSegmentsRequest& request) {
   FAIRFS_RETURN_IF_ERROR(CheckSegmentCount(request.count));
-  const Result<Inode> inode = LoadInode(operation.transaction, request.file);
+  const Result<Inode> inode = LoadReachableInode(operation, request.file);
   if (!inode) return ForwardError(inode);
   FAIRFS_RETURN_IF_ERROR(CheckRegular(*inode, fmt::format("inode {}", request.file)));
   FAIRFS_RETURN_IF_ERROR(operation.WaitForTruncation(*inode));

@@ -9,7 +9,6 @@ namespace fairfs {
 namespace {
 
 constexpr uint32_t kMaxLinkCount = 65000;
-constexpr int kMaxDirectoryDepth = 4096;
 
 Result<ResolvedPath> ResolveNewName(Operation& operation, const PathReference& reference) {
   Result<ResolvedPath> path = ResolvePath(operation, reference, LastComponent::kNoFollow);
@@ -73,7 +72,7 @@ Result<void> CheckMovable(Operation& operation, const Inode& inode, const Inode&
 
 void MoveInto(Transaction& transaction, Inode& directory, std::string_view name, Inode& inode) {
   AddEntry(transaction, directory, name, inode);
-  if (inode.IsDirectory()) inode.parent = directory.GetId();
+  inode.parent = directory.GetId();
   inode.attributes.change_time = transaction.time();
   StoreInode(transaction, inode);
 }

@@ -235,6 +235,29 @@ TEST_F(NamespaceTest, UserCannotClaimGroupsThatItHasNotProved) {
   EXPECT_ERROR(alice.Stat("/"), ErrorCode::kNotPermitted);
 }
 
+TEST_F(NamespaceTest, GuessedIdDoesNotBypassPrivateDirectory) {
+  ASSERT_OK(alice.MakeDirectory("home", 0700));
+  const FileId directory{alice.MakeDirectory("home/d", 0755)->inode};
+  ASSERT_OK(alice.MakeFile("home/d/f", 0644));
+  const FileId file{alice.Stat("home/d/f")->inode};
+  EXPECT_ERROR(bob.Call(OpenRequest{.path = {file}}), ErrorCode::kPermissionDenied);
+  EXPECT_ERROR(bob.Call(OpenRequest{.path = {directory, "f"}}), ErrorCode::kPermissionDenied);
+  EXPECT_ERROR(bob.Call(GetLastSegmentsRequest{.file = file}), ErrorCode::kPermissionDenied);
+
+  ASSERT_OK(alice.Call(SetAttributesRequest{.path = {.path = "home"}, .mode = 0711}));
+  ASSERT_OK(bob.Call(OpenRequest{.path = {file}}));
+  ASSERT_OK(alice.Call(SetAttributesRequest{.path = {.path = "home"}, .mode = 0700}));
+  EXPECT_OK(bob.Call(GetLastSegmentsRequest{.file = file}));  // The file is still open.
+}
+
+TEST_F(NamespaceTest, ExecutePermissionGivesUserNoReadCapability) {
+  ASSERT_OK(root.MakeFile("program", 0711));
+  const OpenRequest request{.path = {.path = "program"}, .is_for_execution = true};
+  EXPECT_ERROR(bob.Call(request), ErrorCode::kPermissionDenied);
+  TestClient mount{cluster, 1002};
+  EXPECT_OK(mount.Call(request));
+}
+
 TEST_F(NamespaceTest, UserChargesOnlyOwnJobsDirectlyAndThroughMount) {
   ASSERT_OK(root.MakeFile("f", 0644));
   ASSERT_OK(root.Call(SetJobRequest{.name = "own", .owner_uid = 1001}));

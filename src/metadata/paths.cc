@@ -11,6 +11,7 @@ namespace fairfs {
 namespace {
 
 constexpr int kMaxSymlinkCount = 40;
+constexpr size_t kMaxScannedHandleCount = 4096;
 
 // Removes the first component of `path` and the slashes around it, and returns it.
 std::string_view ConsumeComponent(std::string_view& path) {
@@ -49,6 +50,22 @@ Result<void> LookUpComponent(Operation& operation, Inode current, std::string_vi
   return {};
 }
 
+bool AreAncestorsSearchable(Operation& operation, FileId ancestor) {
+  for (int depth = 0; depth < kMaxDirectoryDepth; ++depth) {
+    const Result<Inode> directory = LoadInode(operation.transaction, ancestor);
+    if (!directory || !CheckAccess(operation.credentials(), *directory, X_OK)) return false;
+    if (ancestor == kRootDirectory) return true;
+    ancestor = directory->parent;
+  }
+  return false;
+}
+
+bool HasOpenHandle(Operation& operation, FileId file) {
+  const KeyRange range = MakePrefixRange(MakeKey(Table::kHandle, operation.context.id.client));
+  return std::ranges::any_of(operation.transaction.Scan<HandleRecord>(range, kMaxScannedHandleCount),
+                             [&](const auto& row) { return row.record.file == file; });
+}
+
 void TouchDirectory(Transaction& transaction, Inode& directory) {
   directory.attributes.modification_time = directory.attributes.change_time = transaction.time();
   StoreInode(transaction, directory);
@@ -82,6 +99,17 @@ Result<void> CheckOwner(const Credentials& credentials, const Inode& inode) {
   return MakeError(ErrorCode::kNotPermitted, "uid {} does not own inode {}", credentials.uid, inode.GetId());
 }
 
+Result<Inode> LoadReachableInode(Operation& operation, FileId id) {
+  Result<Inode> inode = LoadInode(operation.transaction, id);
+  if (!inode || operation.peer.is_server || id == kRootDirectory ||
+      CheckOwner(operation.credentials(), *inode) || AreAncestorsSearchable(operation, inode->parent) ||
+      (inode->handle_count != 0 && HasOpenHandle(operation, id))) {
+    return inode;
+  }
+  return MakeError(ErrorCode::kPermissionDenied, "uid {} may not search a directory above inode {}",
+                   operation.credentials().uid, id);
+}
+
 Result<void> ValidatePath(std::string_view path) {
   if (path.size() > kMaxPathLength) {
     return MakeError(ErrorCode::kNameTooLong, "path length {} exceeds {}", path.size(), kMaxPathLength);
@@ -98,7 +126,7 @@ Result<ResolvedPath> ResolvePath(Operation& operation, const PathReference& refe
   std::string_view path = reference.path;
   FileId base = reference.base;
   for (int symlink_count = 0; symlink_count <= kMaxSymlinkCount; ++symlink_count) {
-    Result<Inode> start = LoadInode(operation.transaction, path.starts_with('/') ? kRootDirectory : base);
+    Result<Inode> start = LoadReachableInode(operation, path.starts_with('/') ? kRootDirectory : base);
     if (!start) return ForwardError(start);
     ResolvedPath resolved{.inode = std::move(*start), .has_trailing_slash = path.ends_with('/')};
     const bool follows_last = last == LastComponent::kFollow ||
@@ -168,7 +196,7 @@ Result<Inode> CreateChild(Operation& operation, ResolvedPath& path, FileType typ
   }
   Result<Inode> inode = AllocateInode(operation.transaction, type, mode, credentials.uid, gid);
   if (!inode) return inode;
-  if (is_directory) inode->parent = path.directory.GetId();
+  inode->parent = path.directory.GetId();
   if (is_directory || type == FileType::kRegular) inode->policy = path.directory.policy;
   if (type == FileType::kRegular) inode->segment_size = operation.cluster.GetSegmentSize(inode->policy);
   AddEntry(operation.transaction, path.directory, path.name, *inode);

@@ -5,11 +5,17 @@
 
 namespace fairfs {
 
+inline constexpr int kMaxDirectoryDepth = 4096;
+
 bool IsGroupMember(const Credentials& credentials, uint32_t gid);
 // `mask` is a combination of R_OK, W_OK and X_OK. Returns kPermissionDenied.
 Result<void> CheckAccess(const Credentials& credentials, const Inode& inode, uint32_t mask);
 // Returns kNotPermitted unless the caller is root or the owner.
 Result<void> CheckOwner(const Credentials& credentials, const Inode& inode);
+
+// Loads an inode that a request names by id. Ids are easy to guess, so a peer without the cluster key must
+// own the inode, have search permission on every directory above it, or have it open (kPermissionDenied).
+Result<Inode> LoadReachableInode(Operation& operation, FileId id);
 
 struct ResolvedPath {
   // The directory and name of the last component. `name` is empty, and `directory` is meaningless, if the

@@ -32,7 +32,7 @@ enum class Table : char {
 struct Inode {
   // `is_size_exact` is not maintained here; see GetAttributes. A directory's size is its entry count.
   FileAttributes attributes;
-  FileId parent;  // Of a directory.
+  FileId parent;  // The directory in which the inode last got a name.
   LayoutPolicy policy;
   std::string symlink_target;
   uint32_t extended_attribute_count = 0;
