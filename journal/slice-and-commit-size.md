@@ -1,0 +1,60 @@
+# Slice size, commit size and the device queue
+
+## Problem
+
+A small read cannot preempt a write that the device already has, so writes should be short and submitted
+late. The disk must never idle, so they should be submitted early. A flush costs 1 ms, so commits should be
+large; but 2,000 blocking ranks have only 3.9 MiB in flight on each of 64 disks, and ranks that wait for a
+commit send nothing.
+
+Unless marked as real, figures are single runs of `engine_benchmark` (see [aioli.md](aioli.md)). "With
+reads" is `--disks 8 --writers 250 --small_reads_per_s 10 --seconds 20`, whose limit is 91%.
+
+## When to submit
+
+`DevicePipeline` learns transfer, seek and flush times from completions and submits the next operation one
+lead time before the predicted end of the submitted work: 150 us plus three times the mean lateness of its
+own timers. We did not build a fixed depth of two: by arithmetic a read could then wait for another read
+(4.5 ms) and the write behind it with its seek (6.5 ms), and end at 15.5 ms. The same rule gives flash a deep
+queue, since many short operations fit in the lead time.
+
+## Slice size
+
+| Slice | Write, with reads | Read p50 | Read p99 |
+| --- | --- | --- | --- |
+| 0.5 ms (64 KiB) | 83.7% | 5.2 ms | 9.4 ms |
+| 1 ms | 83.1% | 5.4 ms | 9.9 ms |
+| **2 ms (256 KiB)** | 84.3% | 5.9 ms | 10.9 ms |
+| 4 ms | 83.6% | 6.8 ms | 12.8 ms |
+| 8 ms | 83.8% | 8.1 ms | 16.7 ms |
+
+The model has no cost for each operation, so short slices look free. On a real machine each is a timer, a
+system call and a chance of a gap, so we keep 2 ms.
+
+## Commit size
+
+The log is flushed when no write is queued, before a long turn of reads, or when it holds a multiple of the
+bytes that the disk transfers in one flush time.
+
+| Multiple | Alone (16 disks, 500 writers) | With reads |
+| --- | --- | --- |
+| 4 (0.5 MiB) | 81.1% | 72.9% |
+| 8 | 89.2% | 79.5% |
+| 12 | 92.2% | 82.6% |
+| **20 (2.5 MiB)** | 94.9% | 84.3% |
+| 32 | 96.0% | 83.3% |
+| 64 (in effect, only on an empty queue) | 93.7% | 79.0% |
+
+Large commits leave too few requests queued to cover a partner's seeks, and the disk idles. They also let
+ranks drift: with 10 ms pauses, a multiple of 12 read back at 79% and 20 at 65% ([read-ahead.md](read-ahead.md)).
+
+Flushing on an empty queue makes the size follow the backlog:
+
+| Case | Result | Limit |
+| --- | --- | --- |
+| 8 ms flush, 500 writers on 16 disks | 77.9% | 79%: everything in flight (3.9 MiB) in each commit |
+| 1.3 writers for each disk | 40.1%, p50 2.9 ms | The design's model gave 36% |
+| Flash (2,000 MiB/s, 50 us flush) | 94.6% | |
+
+A wrong guess: commits were first at least one slice time (2 ms) long. On flash that is all the data in
+flight, so the disks idled for each round trip and gave 85.9%. The minimum is now one slice of at most 1 MiB.
