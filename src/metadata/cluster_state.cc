@@ -179,7 +179,9 @@ uint64_t ClusterState::GetSegmentSize(const LayoutPolicy& policy) const {
                                                             : ChooseSegmentSize(map_, policy);
 }
 
-Result<SegmentLayout> ClusterState::AllocateLayout(const Inode& inode, uint32_t index, uint64_t write_size) {
+Result<SegmentLayout> ClusterState::AllocateLayout(JobId job, const Inode& inode, uint32_t index,
+                                                   uint64_t write_size) {
+  planner_.RecordAllocation(job, inode.policy, state_.executor().GetTime());
   Result<std::vector<StripeTarget>> targets =
       index == 0 && inode.policy.servers.empty() ? ChooseFirstTarget(inode.GetId())
                                                  : ChooseTargets(inode.policy, index, inode.attributes.inode);
@@ -202,11 +204,11 @@ Result<std::vector<StripeTarget>> ClusterState::ChooseFirstTarget(FileId file) {
 
 Result<std::vector<StripeTarget>> ClusterState::ChooseTargets(const LayoutPolicy& policy, uint32_t index,
                                                               uint64_t seed) {
-  const Result<std::vector<WeightedPair>> pairs = PlaceSegment(map_, disk_statuses_,
-                                                               {.policy = policy,
-                                                                .segment_index = index,
-                                                                .file_seed = seed,
-                                                                .is_load_aware = is_placement_load_aware_});
+  PlacementRequest request{.policy = policy, .segment_index = index, .file_seed = seed};
+  if (is_placement_load_aware_) {
+    request.disk_preferences = planner_.GetPreferences(map_, disk_statuses_, state_.executor().GetTime());
+  }
+  const Result<std::vector<WeightedPair>> pairs = PlaceSegment(map_, disk_statuses_, request);
   if (!pairs) return ForwardError(pairs);
   std::vector<StripeTarget> targets;
   ClusterMapUpdate changes;

@@ -3,7 +3,7 @@
 
 #include "metadata/transaction.h"
 #include "replication/membership_controller.h"
-#include "scheduler/placement.h"
+#include "scheduler/load_planner.h"
 
 namespace fairfs {
 
@@ -24,7 +24,7 @@ class ClusterState {
   Result<void> ValidatePolicy(const LayoutPolicy& policy) const;
   uint64_t GetSegmentSize(const LayoutPolicy& policy) const;
   // Creates the groups that the layout needs.
-  Result<SegmentLayout> AllocateLayout(const Inode& inode, uint32_t index, uint64_t write_size);
+  Result<SegmentLayout> AllocateLayout(JobId job, const Inode& inode, uint32_t index, uint64_t write_size);
 
   FileSystemUsage GetUsage() const;  // Without the file count.
   std::vector<DiskHealth> GetDiskHealth() const;
@@ -48,6 +48,7 @@ class ClusterState {
   MembershipController controller_;
   std::map<Address, ShardContact> contacts_;
   std::vector<PlacementDisk> disk_statuses_;  // Indexed by disk id.
+  LoadPlanner planner_;
 
   // Derived from `map_`.
   std::map<std::pair<DiskId, DiskId>, GroupId> healthy_groups_;  // By their members, the lower id first.

@@ -110,7 +110,8 @@ Result<SegmentLayout> AllocateSegment(Operation& operation, Inode& inode, uint32
         CheckQuota(transaction, inode.attributes.uid, charged_bytes - inode.charged_bytes + 1, 0));
   }
   if (transaction.IsAborted()) return MakeError(ErrorCode::kUnavailable, "the transaction was aborted");
-  Result<SegmentLayout> layout = operation.cluster.AllocateLayout(inode, index, write_size);
+  Result<SegmentLayout> layout =
+      operation.cluster.AllocateLayout(MakeJobId(operation.context.job), inode, index, write_size);
   if (!layout) return layout;
   SetChargedBytes(transaction, inode, charged_bytes);
   if (index == 0) {

@@ -57,20 +57,24 @@ struct JobTable {
   std::vector<AccountSettings> accounts;
 };
 
-// The load of some jobs on one disk.
-struct LoadClass {
-  float time_fraction = 0;  // Of the disk's time.
-  float level = 0;          // The jobs' cluster-wide cost per second, divided by their weights.
-  uint32_t disk_count = 0;  // The number of disks that each of the jobs uses.
-  bool is_write = false;
-  bool is_backlogged = false;  // The jobs would use more of this disk.
+// The load of one job on one disk, averaged over about a second.
+struct JobLoad {
+  JobId job;
+  float weight = 1;
+  float cost_per_s = 0;
+  // Fractions of the disk's time.
+  float read_fraction = 0;
+  float write_fraction = 0;
+  float backlog_fraction = 0;  // In which the job has queued work.
+  bool is_limited = false;
 };
 
 // What placement knows about the load on a disk.
 struct DiskLoad {
   float utilization = 0;
-  float streaming_bytes_per_s = 0;  // Zero until the disk has measured it.
-  std::vector<LoadClass> classes;
+  float streaming_bytes_per_s = 0;  // Zero until the disk has served a request.
+  std::vector<JobLoad> jobs;        // The busiest client jobs.
+  float other_fraction = 0;         // The time that the remaining client jobs use.
 };
 
 }  // namespace fairfs

@@ -8,7 +8,7 @@ namespace fairfs {
 namespace {
 
 constexpr Duration kMinRetryDelay = 20ms;
-constexpr Duration kMaxRetryDelay = 1s;
+constexpr Duration kMaxRetryDelay = 500ms;
 constexpr Duration kCohortSpan = 50ms;
 // A client that has not come back this long after its retry time has given up.
 constexpr Duration kCohortGracePeriod = 200ms;
@@ -64,10 +64,9 @@ std::optional<ServiceReceipt> AdmissionController::Admit(const RequestTag& tag, 
   if (job.cohorts.size() >= kMaxCohortCount) job.cohorts.erase(std::prev(job.cohorts.end()));
   Cohort& cohort = job.cohorts[cohort_key];
   // Requests come back at the job's rate, a little before their turn.
-  const double drain_seconds = (std::max(excess_bytes, 0.0) + cohort.bytes) / 2 / forecast.bytes_per_s;
-  const Duration delay = ConvertFromSeconds(std::min(drain_seconds, ConvertToSeconds(kMaxRetryDelay)));
-  const Duration retry_delay =
-      std::clamp(std::max(delay, forecast.delay - kAdmittedWait), kMinRetryDelay, kMaxRetryDelay);
+  const double drain_bytes = std::max((std::max(excess_bytes, 0.0) + cohort.bytes) / 2, -forecast.bytes);
+  const double drain_seconds = std::min(drain_bytes / forecast.bytes_per_s, ConvertToSeconds(kMaxRetryDelay));
+  const Duration retry_delay = std::max(ConvertFromSeconds(drain_seconds), kMinRetryDelay);
   cohort.bytes += bytes;
   cohort.expiry_time = std::max(cohort.expiry_time, now + retry_delay + kCohortGracePeriod);
   return ServiceReceipt{.is_admitted = false,
@@ -97,15 +96,12 @@ uint64_t AdmissionController::Release(JobId job_id, uint64_t bytes) {
 }
 
 double AdmissionController::ComputeAllowance(const Job& job, const ServiceForecast& forecast) const {
-  // A job that is between two turns always has some delay, which the margin to kDeadline absorbs.
-  const Duration wait = std::clamp<Duration>(kMaxDrainTime - forecast.delay, 0s, kAdmittedWait);
-  return std::min(forecast.bytes_per_s * job.allowance_scale * ConvertToSeconds(wait),
-                  max_admitted_bytes_ / 2.0);
+  return std::clamp(forecast.bytes * job.allowance_scale, 0.0, max_admitted_bytes_ / 2.0);
 }
 
 bool AdmissionController::HasCapacity(const Job& job, const ServiceForecast& forecast, uint64_t bytes,
                                       TimePoint now) const {
-  if (forecast.delay > kAdmittedWait) return false;
+  if (forecast.bytes < 0) return false;
   // A quarter of the memory is kept for the first request of each job, so that heavy jobs cannot exclude
   // others.
   if (job.admitted_count == 0) return admitted_bytes_ == 0 || admitted_bytes_ + bytes <= max_admitted_bytes_;

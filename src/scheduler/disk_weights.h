@@ -1,19 +1,20 @@
-// Decides how much of a new segment each disk should take.
+// Decides how much of a new segment each disk takes.
 #pragma once
 
-#include <span>
+#include <cstdint>
 #include <vector>
-
-#include "scheduler/placement.h"
 
 namespace fairfs {
 
 // The weight of a typical disk.
 inline constexpr uint32_t kNominalDiskWeight = 32;
 
-// Returns one weight for each of `disks`, in proportion to the bandwidth that less flexible jobs are not
-// entitled to and to free space. Disks that differ only by measurement noise get equal weights. Some may be
-// 0.
-std::vector<uint32_t> ComputeDiskWeights(std::span<const PlacementDisk* const> disks, bool is_load_aware);
+// Returns `values` divided by their median. Those within `tolerance` of it become 1, and so do unknown
+// values, which are not positive.
+std::vector<double> DivideByMedian(std::vector<double> values, double tolerance);
+
+// Returns one weight for each disk, in proportion to its preference and its free space; a value of 0 is
+// unknown. Disks that differ only by measurement noise get equal weights. Some weights may be 0.
+std::vector<uint32_t> ComputeDiskWeights(std::vector<double> preferences, std::vector<double> free_bytes);
 
 }  // namespace fairfs

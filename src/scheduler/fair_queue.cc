@@ -16,13 +16,13 @@ constexpr int kReadQuantumSeekCount = 8;
 // Only a job with this much credit preempts, so a backlog of small reads is served in batches.
 constexpr Duration kBurstCredit = 100ms;
 // Service ahead of the weight tag's order leaves at most this much debt, or that of a few slices.
-constexpr Duration kMaxDebt = 1s;
+constexpr Duration kMaxDebt = kAdmittedWait;
 constexpr double kMaxDebtSliceCount = 8;
 // A striped operation may overtake younger ones while its job is at most this far ahead of its share.
 constexpr Duration kCoordinationSlack = 250ms;
 constexpr uint32_t kMinCoordinatedFragmentCount = 4;
 // The reservation and limit tags stay within this distance behind the clock.
-constexpr Duration kRateSlack = 100ms;
+constexpr Duration kRateSlack = kMaxCredit;
 constexpr double kMaxTagStepSeconds = 3600;
 constexpr double kSliceAverageGain = 1.0 / 8;
 
@@ -253,24 +253,31 @@ ServiceForecast FairQueue::ForecastService(JobId job) {
   Refresh(now);
   const Flow& flow = TouchFlow(job, now);
   const double disk_bytes_per_s = flow.slice_bytes / flow.slice_seconds;
-  if (options_.policy == SchedulingPolicy::kArrivalOrder) return {.bytes_per_s = disk_bytes_per_s};
+  const auto build_forecast = [](double bytes_per_s, double delay_seconds) {
+    return ServiceForecast{
+        .bytes = bytes_per_s * (ConvertToSeconds(kAdmittedWait) - std::max(delay_seconds, 0.0)),
+        .bytes_per_s = bytes_per_s};
+  };
+  if (options_.policy == SchedulingPolicy::kArrivalOrder) return build_forecast(disk_bytes_per_s, 0);
 
+  ServiceForecast forecast = build_forecast(flow.admitted_fraction * disk_bytes_per_s,
+                                            (flow.weight_tag - virtual_time_) / flow.tag_per_s);
+  const auto include_guarantee = [&](const ServiceForecast& guarantee) {
+    if (guarantee.bytes > forecast.bytes) forecast = guarantee;
+  };
   const double weight_sum = SumBackloggedWeights(flow);
-  const double floor_fraction = kFloorFraction * flow.share.weight / weight_sum;
-  const double weight_delay = (flow.weight_tag - virtual_time_) / flow.tag_per_s;
-  const double floor_delay = (flow.floor_tag - floor_time_) * weight_sum;
-  ServiceForecast forecast{
-      .delay = ConvertFromSeconds(std::clamp(std::min(weight_delay, floor_delay), 0.0, kMaxTagStepSeconds)),
-      .bytes_per_s = std::max(flow.admitted_fraction, floor_fraction) * disk_bytes_per_s};
+  include_guarantee(build_forecast(kFloorFraction * flow.share.weight / weight_sum * disk_bytes_per_s,
+                                   (flow.floor_tag - floor_time_) * weight_sum));
   // The tags count half of each write.
   const double local_fraction = (flow.is_reading ? 1 : 2) / flow.multiplier;
   if (const double rate = flow.share.reservation_bytes_per_s; rate > 0) {
-    forecast.delay = std::clamp<Duration>(flow.reservation_tag - now, 0s, forecast.delay);
-    forecast.bytes_per_s = std::max(forecast.bytes_per_s, std::min(rate * local_fraction, disk_bytes_per_s));
+    include_guarantee(build_forecast(std::min(rate * local_fraction, disk_bytes_per_s),
+                                     ConvertToSeconds(flow.reservation_tag - now)));
   }
   if (const double rate = flow.share.limit_bytes_per_s; rate > 0) {
-    forecast.delay = std::max(forecast.delay, flow.limit_tag - now);
-    forecast.bytes_per_s = std::min(forecast.bytes_per_s, rate * local_fraction);
+    const ServiceForecast limit =
+        build_forecast(rate * local_fraction, ConvertToSeconds(flow.limit_tag - now));
+    if (limit.bytes < forecast.bytes) forecast = limit;
   }
   return forecast;
 }

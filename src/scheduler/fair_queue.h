@@ -33,9 +33,9 @@ struct Pick {
   TimePoint retry_time = TimePoint::max();
 };
 
-// How long a job's new request would wait: `delay` plus the bytes ahead of it at `bytes_per_s`.
+// What the disk expects to do for a job within kAdmittedWait.
 struct ServiceForecast {
-  Duration delay{};
+  double bytes = 0;  // Negative while the job's debt lasts longer than that.
   double bytes_per_s = 0;
 };
 

@@ -10,7 +10,7 @@ namespace {
 constexpr Duration kRefreshInterval = 25ms;
 constexpr Duration kFastAverageTime = 150ms;
 constexpr Duration kSlowAverageTime = 1s;
-constexpr Duration kAdmittedFractionTime = 1s;
+constexpr Duration kAdmittedFractionTime = 300ms;
 // The time until the counters cover a job that has just started.
 constexpr Duration kStartTime = 300ms;
 constexpr Duration kCounterTimeout = 1s;
@@ -20,8 +20,8 @@ constexpr Duration kMaxUnpaidTime = 1500ms;
 constexpr uint64_t kInitialSliceBytes = 256 * kKiB;
 // Charges omit some of the disk's time, such as flushes, so a disk counts as idle only below this load.
 constexpr double kSaturatedFraction = 0.8;
-constexpr size_t kMaxLoadClassCount = 12;
-constexpr double kMinReportedFraction = 0.001;
+constexpr size_t kMaxReportedJobCount = 128;
+constexpr double kMinReportedFraction = 0.0002;
 
 bool IsActive(const Flow& flow, TimePoint now) {
   return flow.backlog || now - flow.active_time < kActivityTimeout;
@@ -30,30 +30,6 @@ bool IsActive(const Flow& flow, TimePoint now) {
 TimeClaim BuildClaim(const Flow& flow) {
   const bool is_unlimited = flow.IsMostlyBacklogged() && flow.share.limit_bytes_per_s == 0;
   return {.weight = flow.GetTimeWeight(), .demand = is_unlimited ? 1 : flow.slow.time_fraction};
-}
-
-// Merges the classes that placement treats most alike until at most kMaxLoadClassCount remain.
-void MergeLoadClasses(std::vector<LoadClass>& classes) {
-  for (float ratio = 1.25; classes.size() > kMaxLoadClassCount; ratio *= ratio) {
-    const auto is_near = [ratio](float left, float right) {
-      return left <= right * ratio && right <= left * ratio;
-    };
-    std::vector<LoadClass> merged;
-    for (const LoadClass& load : classes) {
-      const auto similar = std::ranges::find_if(merged, [&](const LoadClass& other) {
-        return other.is_write == load.is_write && other.is_backlogged == load.is_backlogged &&
-               is_near(other.level, load.level) && is_near(other.disk_count, load.disk_count);
-      });
-      if (similar == merged.end()) {
-        merged.push_back(load);
-        continue;
-      }
-      const float time_per_level = similar->time_fraction / similar->level + load.time_fraction / load.level;
-      similar->time_fraction += load.time_fraction;
-      similar->level = similar->time_fraction / time_per_level;
-    }
-    classes = std::move(merged);
-  }
 }
 
 }  // namespace
@@ -75,6 +51,7 @@ Flow& FairQueue::TouchFlow(JobId job, TimePoint now) {
     flow.fast = flow.slow = {};
     flow.multiplier = typical_multiplier_;
     RefreshEntitlement(flow);
+    flow.admitted_fraction = flow.entitled_fraction;
     ClampCredit(flow);
   }
   flow.active_time = now;
@@ -131,8 +108,8 @@ void FairQueue::Refresh(TimePoint now) {
   allocation_ = MaxMinAllocation(std::move(claims));
   const double admitted_decay = ComputeDecay(elapsed, kAdmittedFractionTime);
   for (auto& [job, flow] : flows_) {
-    flow.admitted_fraction *= admitted_decay;
     RefreshEntitlement(flow);
+    flow.admitted_fraction += (1 - admitted_decay) * (flow.entitled_fraction - flow.admitted_fraction);
     if (flow.weight_tag > 0 && idle_seconds > 0) {
       // Nobody wanted the idle time, so it repays debts.
       flow.weight_tag = std::max(0.0, flow.weight_tag - idle_seconds / flow.GetTimeWeight());
@@ -179,7 +156,7 @@ void FairQueue::RefreshMultiplier(Flow& flow, TimePoint now, Duration elapsed) {
 
 void FairQueue::RefreshEntitlement(Flow& flow) const {
   flow.entitled_fraction = allocation_.ComputeEntitlement(BuildClaim(flow));
-  flow.admitted_fraction = std::max(flow.admitted_fraction, flow.entitled_fraction);
+
   flow.tag_per_s = flow.entitled_fraction / flow.GetTimeWeight();
 }
 
@@ -221,20 +198,21 @@ DiskLoad FairQueue::GetLoad() {
     const FlowAverages& average = flow.slow;
     load.utilization += average.time_fraction;
     if (average.time_fraction < kMinReportedFraction || IsSystemJob(job)) continue;
-    // Without counters, the job's width is unknown and placement has nothing to steer by.
-    if (flow.cluster_usage.disk_count == 0) continue;
-    const double cost_per_s = std::max({average.cluster_cost_per_s, average.cost_per_s, 1.0});
-    load.classes.push_back(
-        {.time_fraction = static_cast<float>(average.time_fraction + average.displaced_fraction),
-         .level = static_cast<float>(cost_per_s / flow.share.weight),
-         .disk_count = flow.cluster_usage.disk_count,
-         .is_write =
-             average
-                 .read_fraction<average.time_fraction / 2, .is_backlogged = average.backlog_fraction> 0.7 &&
-             flow.share.limit_bytes_per_s == 0});
+    load.jobs.push_back(
+        {.job = job,
+         .weight = static_cast<float>(flow.share.weight),
+         .cost_per_s = static_cast<float>(average.cost_per_s),
+         .read_fraction = static_cast<float>(average.read_fraction + average.displaced_fraction),
+         .write_fraction = static_cast<float>(std::max(0.0, average.time_fraction - average.read_fraction)),
+         .backlog_fraction = static_cast<float>(average.backlog_fraction),
+         .is_limited = flow.share.limit_bytes_per_s > 0});
   }
   load.utilization = std::min(load.utilization, 1.0F);
-  MergeLoadClasses(load.classes);
+  const auto get_time_fraction = [](const JobLoad& job) { return job.read_fraction + job.write_fraction; };
+  std::ranges::stable_sort(load.jobs, std::greater<>(), get_time_fraction);
+  for (; load.jobs.size() > kMaxReportedJobCount; load.jobs.pop_back()) {
+    load.other_fraction += get_time_fraction(load.jobs.back());
+  }
   return load;
 }
 

@@ -101,7 +101,7 @@ struct Flow {
   double slice_cost = 0;
   double slice_bytes = 0;
   double slice_seconds = 0;
-  // The fraction of the disk's time that the job gets if it is backlogged, and its slowly falling envelope.
+  // The fraction of the disk's time that the job gets if it is backlogged, and its recent average.
   double entitled_fraction = 1;
   double admitted_fraction = 0;
   double tag_per_s = 0;  // The rate of `weight_tag` at `entitled_fraction`.

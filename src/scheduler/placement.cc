@@ -71,17 +71,20 @@ Result<std::vector<WeightedPair>> PlaceSegment(const ClusterMap& map, std::span<
                                                const PlacementRequest& request) {
   const PlacementDisk unreported_status;
   std::vector<PairingDisk> disks;
-  std::vector<const PlacementDisk*> disk_statuses;
+  std::vector<double> preferences;
+  std::vector<double> free_bytes;
   for (const PairingDisk& disk : ListDisksByBlock(map)) {
     const DiskInfo& info = map.disks[disk.id.value];
     const PlacementDisk& status =
         disk.id.value < statuses.size() ? statuses[disk.id.value] : unreported_status;
-    const bool is_full = status.free_bytes && *status.free_bytes < kFirstSegmentSize;
-    if (!info.IsPlaceable() || !IsAllowed(info, request.policy) || is_full) continue;
+
+    if (!info.IsPlaceable() || !IsAllowed(info, request.policy) || status.IsFull()) continue;
     disks.push_back(disk);
-    disk_statuses.push_back(&status);
+    preferences.push_back(
+        disk.id.value < request.disk_preferences.size() ? request.disk_preferences[disk.id.value] : 0);
+    free_bytes.push_back(status.free_bytes.value_or(0));
   }
-  const std::vector<uint32_t> weights = ComputeDiskWeights(disk_statuses, request.is_load_aware);
+  const std::vector<uint32_t> weights = ComputeDiskWeights(std::move(preferences), std::move(free_bytes));
   for (size_t index = 0; index < disks.size(); ++index) disks[index].weight = weights[index];
 
   const size_t stripe_count = request.segment_index == 0 ? 1 : request.policy.stripe_count;

@@ -14,6 +14,8 @@ namespace fairfs {
 struct PlacementDisk {
   std::optional<uint64_t> free_bytes;  // Absent until the first report; the disk then counts as empty.
   DiskLoad load;
+
+  bool IsFull() const { return free_bytes && *free_bytes < kFirstSegmentSize; }
 };
 
 struct PlacementRequest {
@@ -21,7 +23,7 @@ struct PlacementRequest {
   uint64_t segment_index = 0;
   // The same for all segments of a file, such as its id. Consecutive values spread files evenly.
   uint64_t file_seed = 0;
-  bool is_load_aware = true;  // SchedulerOptions::is_placement_enabled.
+  std::span<const double> disk_preferences;  // From LoadPlanner, by disk id. If empty, load is ignored.
 };
 
 // The caller finds or creates a group with these two members.

@@ -1,0 +1,147 @@
+#include "scheduler/load_planner.h"
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+#include <numeric>
+
+#include "scheduler/disk_weights.h"
+#include "scheduler/level_solver.h"
+
+namespace fairfs {
+namespace {
+
+// A job that has allocated no segment for this long overwrites, or writes too slowly to be steered.
+constexpr Duration kWriterTimeout = 15s;
+constexpr size_t kMaxWriterCount = 4096;
+// A plan lives long enough that planning takes a few percent of the caller's time.
+constexpr Duration kMinPlanLifetime = 100ms;
+constexpr Duration kPlanLifetimePerEntry = 8us;
+// A disk's learned bandwidth counts as the median if it is within this fraction of it.
+constexpr double kBandwidthTolerance = 0.25;
+// An imaginary writer of this size may use every disk. It reveals the idle time when no real job would take
+// it.
+constexpr double kProbeFraction = 0.01;
+
+// The sum of one job's load reports.
+struct JobTotals {
+  double weight = 1;
+  double cost_per_s = 0;
+  double time = 0;
+  double backlog_time = 0;
+  double max_backlog_fraction = 0;
+  double write_bandwidth = 0;
+  bool is_limited = false;
+  std::vector<std::pair<size_t, double>> time_fractions;
+  std::vector<std::pair<size_t, double>> read_fractions;
+
+  // A closed-loop job queues at whichever of its disks is slowest at the moment, so it may be backlogged as a
+  // whole without being so at any one disk.
+  JobDemand GetDemand() const {
+    const bool is_waiting = max_backlog_fraction > 0.85 || backlog_time > std::max(1.0, 2 * time);
+    return {.current_level = cost_per_s / weight, .is_backlogged = is_waiting && !is_limited};
+  }
+};
+
+bool IsValid(const JobLoad& load) {
+  const auto is_fraction = [](float value) { return value >= 0 && value < 10; };
+  return is_fraction(load.read_fraction) && is_fraction(load.write_fraction) &&
+         is_fraction(load.backlog_fraction) && load.read_fraction + load.write_fraction > 0 &&
+         std::isnormal(load.weight) && load.weight > 0 && std::isnormal(load.cost_per_s) &&
+         load.cost_per_s > 0;
+}
+
+// Fills the per-disk fields of `problem` and returns the jobs' totals.
+absl::btree_map<JobId, JobTotals> SumLoads(std::span<const DiskLoad* const> loads, LevelProblem& problem) {
+  for (const DiskLoad* load : loads) problem.bandwidths.push_back(load->streaming_bytes_per_s);
+  problem.bandwidths = DivideByMedian(std::move(problem.bandwidths), kBandwidthTolerance);
+  absl::btree_map<JobId, JobTotals> jobs;
+  for (size_t disk = 0; disk < loads.size(); ++disk) {
+    const float other_fraction = loads[disk]->other_fraction;
+    problem.background_fractions.push_back(other_fraction > 0 ? std::min(other_fraction, 0.9F) : 0);
+    for (const JobLoad& load : loads[disk]->jobs) {
+      if (!IsValid(load)) continue;
+      JobTotals& job = jobs[load.job];
+      job.weight = load.weight;
+      job.is_limited = load.is_limited;
+      job.cost_per_s += load.cost_per_s;
+      job.time += load.read_fraction + load.write_fraction;
+      job.backlog_time += load.backlog_fraction;
+      job.max_backlog_fraction = std::max<double>(job.max_backlog_fraction, load.backlog_fraction);
+      job.write_bandwidth += load.write_fraction * problem.bandwidths[disk];
+      job.time_fractions.emplace_back(disk, load.read_fraction + load.write_fraction);
+      if (load.read_fraction > 0) job.read_fractions.emplace_back(disk, load.read_fraction);
+    }
+  }
+  return jobs;
+}
+
+std::vector<size_t> SelectDisks(const std::vector<const DiskInfo*>& disks,
+                                const std::vector<ServerId>& servers) {
+  std::vector<size_t> indexes;
+  for (size_t index = 0; index < disks.size(); ++index) {
+    if (servers.empty() || std::ranges::binary_search(servers, disks[index]->server))
+      indexes.push_back(index);
+  }
+  return indexes;
+}
+
+}  // namespace
+
+void LoadPlanner::RecordAllocation(JobId job, const LayoutPolicy& policy, TimePoint now) {
+  if (writers_.size() >= kMaxWriterCount && !writers_.contains(job)) return;
+  Writer& writer = writers_[job];
+  writer = {policy.servers, now};
+  std::ranges::sort(writer.servers);
+}
+
+std::span<const double> LoadPlanner::GetPreferences(const ClusterMap& map,
+                                                    std::span<const PlacementDisk> statuses, TimePoint now) {
+  if (now < expiry_time_ && preferences_.size() == map.disks.size()) return preferences_;
+  absl::erase_if(writers_,
+                 [now](const auto& entry) { return now - entry.second.allocation_time > kWriterTimeout; });
+  const PlacementDisk unreported_status;
+  std::vector<const DiskInfo*> disks;
+  std::vector<const DiskLoad*> loads;
+  for (const DiskInfo& disk : map.disks) {
+    const PlacementDisk& status =
+        disk.id.value < statuses.size() ? statuses[disk.id.value] : unreported_status;
+    if (!disk.IsPlaceable() || status.IsFull()) continue;
+    disks.push_back(&disk);
+    loads.push_back(&status.load);
+  }
+
+  LevelProblem problem;
+  std::map<std::vector<ServerId>, WriterClass> classes;
+  double total_time = 0;
+  double weighted_log_level = 0;
+  size_t entry_count = 0;
+  for (auto& [id, job] : SumLoads(loads, problem)) {
+    const JobDemand demand = job.GetDemand();
+    total_time += job.time;
+    weighted_log_level += job.time * std::log(demand.current_level);
+    const auto writer = writers_.find(id);
+    const bool is_movable = writer != writers_.end() && job.write_bandwidth > 0;
+    if (is_movable) classes[writer->second.servers].jobs.emplace_back(demand, job.write_bandwidth);
+    auto& fixed_fractions = is_movable ? job.read_fractions : job.time_fractions;
+    entry_count += fixed_fractions.size();
+    if (!fixed_fractions.empty()) problem.fixed_jobs.push_back({demand, std::move(fixed_fractions)});
+  }
+  if (total_time > 0) problem.typical_level = std::exp(weighted_log_level / total_time);
+  const double total_bandwidth = std::accumulate(problem.bandwidths.begin(), problem.bandwidths.end(), 0.0);
+  classes[{}].jobs.emplace_back(JobDemand{problem.typical_level, true}, kProbeFraction * total_bandwidth);
+  for (auto& [servers, writers] : classes) {
+    writers.disks = SelectDisks(disks, servers);
+    entry_count += 4 * writers.disks.size();
+    if (!writers.disks.empty()) problem.writer_classes.push_back(std::move(writers));
+  }
+
+  const std::vector<double> preferences = SolvePreferences(problem);
+  preferences_.assign(map.disks.size(), 0);
+  for (size_t index = 0; index < disks.size(); ++index)
+    preferences_[disks[index]->id.value] = preferences[index];
+  expiry_time_ = now + std::max<Duration>(kMinPlanLifetime, entry_count * kPlanLifetimePerEntry);
+  return preferences_;
+}
+
+}  // namespace fairfs

@@ -1,0 +1,72 @@
+// Measures random mixes against the ideal allocation, and prints one CSV row for each.
+#include <CLI/CLI.hpp>
+
+#include "fairness/simulation.h"
+
+namespace fairfs {
+namespace {
+
+void PrintJobs(Simulation& simulation, Duration begin, Duration end) {
+  const std::vector<JobSpec>& jobs = simulation.scenario().jobs;
+  const std::vector<double> ideal_rates = ComputeIdealRates(jobs, simulation.GetCapacities());
+  for (size_t index = 0; index < jobs.size(); ++index) {
+    const JobSpec& job = jobs[index];
+    fmt::print("# {} {} weight {:.1f} disks {}+{} zipf {} {}x{} KiB: {:.2f} of {:.2f} MiB/s, p50 {:.3f} s\n",
+               index, job.IsWriter() ? "write" : "read", job.settings.weight, job.first_disk, job.disk_count,
+               job.zipf_exponent, job.process_count, job.request_size / kKiB,
+               simulation.GetRate(index, begin, end) / ideal_rates[index], ideal_rates[index] / kMiB,
+               ConvertToSeconds(simulation.GetLatencyPercentile(index, 0.5)));
+  }
+  fmt::print("# utilization");
+  for (size_t index = 0; index < simulation.scenario().disks.size(); ++index) {
+    fmt::print(" {:.2f}", ConvertToSeconds(simulation.GetServer(index).totals().busy_time) /
+                              ConvertToSeconds(end - begin));
+  }
+  fmt::print("\n");
+}
+
+}  // namespace
+}  // namespace fairfs
+
+int main(int argc, char** argv) {
+  using namespace fairfs;
+  uint64_t first_seed = 1;
+  uint64_t count = 20;
+  int warmup_s = 9;
+  int rotation_count = 2;
+  int duration_s = 20;
+  MixLimits limits;
+  SchedulerOptions options;
+  bool is_per_server = false;
+  bool is_verbose = false;
+  CLI::App app("Compares the scheduler with the weighted max-min allocation on random mixes of jobs.");
+  app.add_option("--first-seed", first_seed);
+  app.add_option("--count", count);
+  app.add_option("--warmup-s", warmup_s)->check(CLI::Range(0, 3600));
+  app.add_option("--rotations", rotation_count, "New files during the warmup")->check(CLI::Range(0, 100));
+  app.add_option("--duration-s", duration_s)->check(CLI::Range(10, 3600));
+  app.add_option("--min-disks", limits.min_disk_count)->check(CLI::Range(2, 10000));
+  app.add_option("--max-disks", limits.max_disk_count)->check(CLI::Range(2, 10000));
+  app.add_option("--max-jobs", limits.max_job_count)->check(CLI::Range(2, 10000));
+  app.add_flag("--per-server", is_per_server);
+  app.add_flag("!--no-notes", options.is_notes_enabled);
+  app.add_flag("!--no-counters", options.is_counters_enabled);
+  app.add_flag("!--no-placement", options.is_placement_enabled);
+  app.add_flag("--verbose", is_verbose, "Print each job");
+  CLI11_PARSE(app, argc, argv);
+  if (is_per_server) options.policy = SchedulingPolicy::kPerServer;
+
+  fmt::print("seed,disks,disk_mib_s,jobs,unmeasured_jobs,min_share,worst_job,throughput_ratio,max_queue_s\n");
+  for (uint64_t seed = first_seed; seed < first_seed + count; ++seed) {
+    Scenario scenario = GenerateMix(seed, limits);
+    scenario.options = options;
+    Simulation simulation(scenario);
+    const MixResult result = MeasureMix(simulation, warmup_s * 1s, duration_s * 1s, rotation_count);
+    fmt::print("{},{},{:.0f},{},{},{:.3f},{},{:.3f},{:.2f}\n", seed, scenario.disks.size(),
+               scenario.disks[0].streaming_bytes_per_s / kMiB, scenario.jobs.size(),
+               result.unmeasured_job_count, result.min_share, result.worst_job_index, result.throughput_ratio,
+               ConvertToSeconds(result.max_queue_time));
+    if (is_verbose) PrintJobs(simulation, warmup_s * 1s, (warmup_s + duration_s) * 1s);
+    std::fflush(stdout);
+  }
+}
