@@ -191,11 +191,17 @@ class ReadTransfer final : public Transfer {
       : Transfer(std::move(access), /*is_write=*/false, std::move(deadline)),
         is_streaming_(is_streaming),
         done_(std::move(done)) {
-    for (const ReadExtent& extent : extents)
-      results_.push_back({extent.offset, extent.offset + extent.data.size()});
+    for (const ReadExtent& extent : extents) results_.push_back({extent, extent.offset + extent.data.size()});
   }
 
  private:
+  struct ExtentResult {
+    ReadExtent extent;
+    uint64_t end = 0;  // The end of the extent, or the first end of file that was seen in it.
+    // The piece at `end` saw a size below its own offset, although the piece before it was complete.
+    bool is_end_contradictory = false;
+  };
+
   void SendPiece(Piece piece, StorageRequest request) override {
     if (is_streaming_) request.replica_run_size = access().file->layouts->segment_size() / 2;
     context().storage.Submit(std::move(request), [this, self = shared_from_this(), piece](
@@ -237,8 +243,11 @@ class ReadTransfer final : public Transfer {
     } else {
       std::memcpy(piece.data, payload.data(), end - piece.offset);
     }
-    ByteRange& result = results_[piece.extent_index];
-    if (end < piece.GetEnd()) result.end = std::min(result.end, end);
+    ExtentResult& result = results_[piece.extent_index];
+    if (end < piece.GetEnd() && end < result.end) {
+      result.end = end;
+      result.is_end_contradictory = file_size < end && end != result.extent.offset;
+    }
     EndPiece(piece);
   }
 
@@ -248,15 +257,24 @@ class ReadTransfer final : public Transfer {
 
   void Finish() override {
     if (error()) return done_(tl::unexpected(std::move(*error())));
+    if (std::ranges::any_of(results_, &ExtentResult::is_end_contradictory)) return ReadAgain();
     std::vector<size_t> lengths;
     lengths.reserve(results_.size());
-    for (const ByteRange& result : results_) lengths.push_back(result.end - result.begin);
+    for (const ExtentResult& result : results_) lengths.push_back(result.end - result.extent.offset);
     done_(std::move(lengths));
+  }
+
+  // The size changed between two pieces, so the length would imply a size that the file never had.
+  void ReadAgain() {
+    std::vector<ReadExtent> extents;
+    extents.reserve(results_.size());
+    for (const ExtentResult& result : results_) extents.push_back(result.extent);
+    StartRead(access(), extents, is_streaming_, deadline(), std::move(done_));
   }
 
   const bool is_streaming_;
   Callback<std::vector<size_t>> done_;
-  absl::InlinedVector<ByteRange, 1> results_;  // Each extent, up to the first end of file that was seen.
+  absl::InlinedVector<ExtentResult, 1> results_;
 };
 
 class WriteTransfer final : public Transfer {

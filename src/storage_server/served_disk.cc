@@ -32,7 +32,7 @@ void ServedDisk::HandleOpenedStore(Result<std::unique_ptr<Store>> store, const D
   if (!store) return GoOffline(store.error());
   store_ = std::move(*store);
   engine_ = std::make_unique<DiskEngine>(executor_, *disk_.device, *store_, queue_, options);
-  opened_sequence_ = store_->GetDurableSequence();
+  opened_sequence_ = store_->GetRecordSequence();
 }
 
 const DiskInfo* ServedDisk::FindInMap() const {
@@ -69,7 +69,7 @@ std::optional<DiskReport> ServedDisk::BuildReport() {
                     .incarnation = incarnation_,
                     .replaced_incarnation = info == nullptr ? 0 : info->incarnation,
                     .opened_sequence = opened_sequence_,
-                    .log_sequence = store_->GetDurableSequence(),
+                    .log_sequence = store_->GetRecordSequence(),
                     .has_lost_records = store_->HasLostRecords(),
                     .failure = failure_ ? failure_->message : "",
                     .capacity_bytes = usage.capacity_bytes,

@@ -82,7 +82,10 @@ void Index::SkipTo(LogCursor cursor) {
 }
 
 Result<void> Index::ApplyFrame(const Frame& frame) {
-  if (const auto* record = std::get_if<Record>(&frame.entry)) return ApplyRecord(*record, frame.ranges);
+  if (const auto* record = std::get_if<Record>(&frame.entry)) {
+    record_sequence_ = frame.end.sequence;
+    return ApplyRecord(*record, frame.ranges);
+  }
   if (const auto* relocation = std::get_if<Relocation>(&frame.entry)) {
     objects_.ApplyRelocation(*relocation, frame.ranges);
   }
@@ -133,6 +136,7 @@ std::vector<GroupId> Index::ListGroups() const {
 TableChunk Index::TakeChanges(Manifest& manifest) {
   manifest.uptime = GetUptime();
   manifest.has_lost_records = has_lost_records_;
+  manifest.record_sequence = record_sequence_;
   PassState& pass = manifest.pass;
   const bool is_last_step = ++pass.completed_step_count == pass.step_count;
   const Duration expiry_time = manifest.uptime - kRetentionTime;
@@ -156,6 +160,7 @@ Result<void> Index::FinishRestore(const Manifest& manifest) {
   }
   uptime_origin_ = context_.executor.GetTime() - manifest.uptime;
   has_lost_records_ = manifest.has_lost_records;
+  record_sequence_ = manifest.record_sequence;
   FAIRFS_RETURN_IF_ERROR(requests_.FinishRestore());
   return objects_.FinishRestore();
 }

@@ -32,6 +32,7 @@ struct Manifest {
   PassState pass;
   Duration uptime{};
   bool has_lost_records = false;
+  uint64_t record_sequence = 0;
 };
 
 // Applies frames in log order. A frame whose object needs a page load delays those after it.
@@ -55,6 +56,7 @@ class Index {
   const RequestTable& requests() const { return requests_; }
   bool IsFileDeleted(FileId file) const { return tombstones_.rows().contains(file); }
   std::vector<GroupId> ListGroups() const;
+  uint64_t record_sequence() const { return record_sequence_; }
   bool has_lost_records() const { return has_lost_records_; }
   void MarkRecordsLost() { has_lost_records_ = true; }
 
@@ -84,6 +86,7 @@ class Index {
   RequestTable requests_;
   TombstoneTable tombstones_;
   bool has_lost_records_ = false;
+  uint64_t record_sequence_ = 0;  // Of the last frame with a Record.
   TimePoint uptime_origin_;
 
   std::deque<PendingFrame> pending_frames_;

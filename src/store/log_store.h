@@ -15,6 +15,7 @@ class LogStore final : public Store {
 
   uint64_t GetUuid() const override { return checkpointer_.superblock().uuid; }
   uint64_t GetDurableSequence() const override { return log_.durable_sequence(); }
+  uint64_t GetRecordSequence() const override { return index_.record_sequence(); }
   bool HasLostRecords() const override { return index_.has_lost_records(); }
   const std::optional<Error>& GetFailure() const override { return log_.failure(); }
   StoreUsage GetUsage() const override { return space_manager_.GetUsage(); }

@@ -90,6 +90,9 @@ class Store {
   virtual uint64_t GetUuid() const = 0;
   // Increases with each flush that makes a record durable, and never decreases across a crash.
   virtual uint64_t GetDurableSequence() const = 0;
+  // The sequence of the last visible record. The store's own frames, which every Open appends, do not raise
+  // it, so it reveals an old image however often that is opened.
+  virtual uint64_t GetRecordSequence() const = 0;
   // True if recovery found damage before the end of the log. Persists until an AcknowledgeLossRecord.
   virtual bool HasLostRecords() const = 0;
   // Present after a failed write or flush. All later appends fail.

@@ -17,7 +17,7 @@ enum class ViolationKind : uint8_t {
   kNotLinearizable,     // No order of the operations on one unit explains its reads.
   kWrongSize,           // A file size or the length of a read is too small or too large.
   kWrongExistence,      // A file was opened after its unlink, or was reported missing before it.
-  kUnexpectedError,     // An operation failed with a permanent error.
+  kUnexpectedError,     // An operation failed with a permanent error, or before its long timeout.
 };
 
 struct Violation {

@@ -218,6 +218,11 @@ TEST_F(CheckerTest, RejectsPermanentError) {
   EXPECT_THAT(Check(), ElementsAre(kUnexpectedError));
 }
 
+TEST_F(CheckerTest, RejectsRetryableErrorDespiteLongTimeout) {
+  Fail(history_.Begin({.kind = kGetSize, .is_timeout_long = true}, {}), ErrorCode::kUnavailable);
+  EXPECT_THAT(Check(), ElementsAre(kUnexpectedError));
+}
+
 // Applies a write or truncation to `content`; returns what a read returns.
 std::string ApplyOperation(const Operation& operation, std::string& content) {
   if (operation.kind == kTruncate) content.resize(operation.offset);

@@ -36,6 +36,7 @@ struct Operation {
   uint32_t file = 0;    // Every file exists and is empty when the history begins.
   uint64_t offset = 0;  // For kTruncate, the new size.
   uint64_t length = 0;
+  bool is_timeout_long = false;  // The timeout outlasts every fault, so the client must see only a delay.
 
   OperationId id = 0;
   TimePoint start_time;
@@ -62,7 +63,7 @@ std::string DescribeOperation(const Operation& operation);
 // Not thread-safe. Events get strictly increasing times, so those with equal `now` keep their order.
 class History {
  public:
-  // Uses the fields of `request` up to `length`. An operation that never ends has an unknown outcome.
+  // Uses the fields of `request` before `id`. An operation that never ends has an unknown outcome.
   OperationId Begin(Operation request, TimePoint now);
   // `result_size` is the result of kGetSize.
   void Complete(OperationId id, TimePoint now, uint64_t result_size = 0);

@@ -1,0 +1,5 @@
+fairfs_add_component(faults DEPENDS fairfs_client fairfs_cluster fairfs_simulation)
+
+find_package(CLI11 REQUIRED)
+add_executable(fairfs_inject_faults inject_faults_main.cc)
+target_link_libraries(fairfs_inject_faults fairfs_faults CLI11::CLI11)

@@ -1,0 +1,66 @@
+// Faults of the processes, disks and directories of a local cluster.
+#pragma once
+
+#include "cluster/cluster_probe.h"
+#include "cluster/local_cluster.h"
+#include "history/random.h"
+
+namespace fairfs {
+
+enum class FaultAction : uint8_t {
+  kKill,
+  kPause,
+  kPowerLoss,  // Also drops the unflushed writes of storage servers.
+  kWipe,       // The daemon returns with no data.
+  kOldImage,   // The daemon returns with a copy of its earlier data.
+};
+
+struct ProcessFault {
+  std::string_view name;
+  FaultAction action = FaultAction::kKill;
+  std::optional<DaemonKind> target;  // One daemon of this kind, for metadata the leader. Absent: all daemons.
+};
+
+inline constexpr std::array<ProcessFault, 15> kProcessFaults = {{
+    {"storage_kill", FaultAction::kKill, DaemonKind::kStorage},
+    {"storage_pause", FaultAction::kPause, DaemonKind::kStorage},
+    {"storage_power_loss", FaultAction::kPowerLoss, DaemonKind::kStorage},
+    {"storage_wipe", FaultAction::kWipe, DaemonKind::kStorage},
+    {"storage_old_image", FaultAction::kOldImage, DaemonKind::kStorage},
+    {"leader_kill", FaultAction::kKill, DaemonKind::kMetadata},
+    {"leader_pause", FaultAction::kPause, DaemonKind::kMetadata},
+    {"leader_wipe", FaultAction::kWipe, DaemonKind::kMetadata},
+    {"leader_old_image", FaultAction::kOldImage, DaemonKind::kMetadata},
+    {"etcd_kill", FaultAction::kKill, DaemonKind::kEtcd},
+    {"etcd_pause", FaultAction::kPause, DaemonKind::kEtcd},
+    {"etcd_wipe", FaultAction::kWipe, DaemonKind::kEtcd},
+    {"etcd_old_image", FaultAction::kOldImage, DaemonKind::kEtcd},
+    {"cluster_kill", FaultAction::kKill},
+    {"cluster_power_loss", FaultAction::kPowerLoss},
+}};
+
+class ProcessFaultInjector {
+ public:
+  // `cluster` must outlive this object, and its disks must have a model.
+  ProcessFaultInjector(const LocalCluster& cluster, uint64_t seed)
+      : cluster_(cluster), probe_(cluster.config()), random_(seed) {}
+
+  // Injects `fault` into the settled cluster, ends it after up to four seconds (at once if it affects all
+  // daemons), and waits until the cluster has settled again.
+  Result<void> InjectFault(const ProcessFault& fault);
+  // Waits until every daemon runs and every group has two synced members. Fails if a daemon has exited.
+  Result<ClusterStatus> WaitUntilSettled();
+
+ private:
+  Result<void> CheckSettled(const ClusterStatus& status) const;
+  std::vector<DaemonId> ChooseTargets(const ProcessFault& fault, const ClusterStatus& status);
+  std::string GetDataDirectory(DaemonId daemon) const;
+  Result<void> SaveImage(DaemonId daemon);
+  Result<void> ChangeData(FaultAction action, DaemonId daemon) const;
+
+  const LocalCluster& cluster_;
+  ClusterProbe probe_;
+  Random random_;
+};
+
+}  // namespace fairfs

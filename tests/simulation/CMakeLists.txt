@@ -1,0 +1,7 @@
+fairfs_add_component(simulation DEPENDS fairfs_history fairfs_client fairfs_metadata fairfs_storage_server)
+
+find_package(CLI11 REQUIRED)
+add_executable(fairfs_simulate simulate_main.cc)
+target_link_libraries(fairfs_simulate fairfs_simulation CLI11::CLI11)
+add_test(NAME simulation_seeds COMMAND fairfs_simulate --first-seed 1 --seed-count 200 --jobs 2)
+set_tests_properties(simulation_seeds PROPERTIES LABELS simulation TIMEOUT 1800)

@@ -1,0 +1,327 @@
+#include "simulation/fault_schedule.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "replication/peer_messages.h"
+
+namespace fairfs {
+namespace {
+
+using enum FaultKind;
+
+constexpr size_t kOverlappingKindCount = static_cast<size_t>(kEmptyDisk);
+
+// The steps of the protocols, at which a fault is most likely to find a bug.
+constexpr std::array kCriticalTypes = {
+    WriteRequest::kType,          ReadRequest::kType,        DataEndRequest::kType,
+    TruncateObjectRequest::kType, DeleteFilesRequest::kType, ListObjectsRequest::kType,
+    ReplicateRequest::kType,      FenceRequest::kType,       MergeRequest::kType,
+    LeaseRequest::kType,          ListExtentsRequest::kType, FetchRequest::kType,
+    ListRequestsRequest::kType,   HeartbeatRequest::kType,   GetClusterMapRequest::kType,
+    TruncateRequest::kType,       GetSegmentsRequest::kType, CloseRequest::kType};
+
+template <typename Host>
+Host* FindHost(std::deque<Host>& hosts, const SimulatedHost& target) {
+  const auto host = std::ranges::find(hosts, target.name(), &Host::name);
+  return host == hosts.end() ? nullptr : &*host;
+}
+
+}  // namespace
+
+FaultSchedule::FaultSchedule(SimulatedCluster& cluster) : cluster_(cluster), random_(cluster.random()) {
+  for (uint32_t& weight : weights_) weight = random_.DrawChance(0.5) ? random_.DrawBetween(1, 10) : 0;
+  ++weights_[random_.DrawBelow(kOverlappingKindCount)];
+  cluster.network().AddDeliveryFilter([this](const Envelope& envelope, Delivery& delivery) {
+    if (envelope.source == "admin" || envelope.destination == "admin") return;
+    delivery.is_dropped |= lost_types_.contains({envelope.type, envelope.is_reply});
+    if (envelope.type != awaited_type_ || envelope.is_reply != is_reply_awaited_) return;
+    observed_message_ = {std::string(envelope.source), std::string(envelope.destination)};
+  });
+  SaveImages();
+}
+
+Result<void> FaultSchedule::RunRound() {
+  RunUntil([] { return false; }, random_.DrawDuration(10ms, 1s));
+  if (random_.DrawChance(0.3)) SaveImages();
+  const auto kind = static_cast<FaultKind>(random_.DrawIndex(weights_));
+  if (kind >= kEmptyDisk) return DestroyCopy(kind);
+  RunOverlappingFaults();
+  return {};
+}
+
+void FaultSchedule::RunOverlappingFaults() {
+  for (uint64_t remaining = random_.DrawLogarithmic(1, 6); remaining != 0; --remaining) {
+    SimulatedHost& target = WaitForTarget();
+    BeginFault(static_cast<FaultKind>(random_.DrawIndex(std::span(weights_).first(kOverlappingKindCount))),
+               target);
+    // Half of the gaps are near the failure timeout, so that the next fault hits the failover.
+    RunUntil([] { return false; },
+             random_.DrawChance(0.5) ? random_.DrawDuration(100us, 1s) : random_.DrawDuration(1s, 2s));
+  }
+  RunUntil([&] { return ends_.empty(); }, 1h);
+}
+
+void FaultSchedule::RunUntil(const std::function<bool()>& condition, Duration timeout) {
+  EventScheduler& scheduler = cluster_.scheduler();
+  const TimePoint deadline = scheduler.GetTime() + timeout;
+  while (!ends_.empty() && ends_.begin()->first <= deadline) {
+    if (scheduler.RunUntil(condition, std::max(0ns, ends_.begin()->first - scheduler.GetTime()))) return;
+    ends_.extract(ends_.begin()).mapped()();
+  }
+  scheduler.RunUntil(condition, deadline - scheduler.GetTime());
+}
+
+SimulatedHost& FaultSchedule::WaitForTarget() {
+  observed_message_.reset();
+  if (random_.DrawChance(0.7)) {
+    awaited_type_ = DrawElement(kCriticalTypes);
+    is_reply_awaited_ = random_.DrawChance(0.5);
+    RunUntil([&] { return observed_message_.has_value(); }, 600ms);
+    awaited_type_.reset();
+  }
+  if (observed_message_) {
+    const std::string name =
+        random_.DrawChance(0.5) ? observed_message_->source : observed_message_->destination;
+    RunUntil([] { return false; }, random_.DrawDuration(1us, 10ms));
+    return **std::ranges::find(cluster_.hosts(), name, &SimulatedHost::name);
+  }
+  if (MetadataHost* leader = cluster_.FindLeader(); leader != nullptr && random_.DrawChance(0.2))
+    return *leader;
+  return random_.DrawChance(0.7) ? DrawElement(cluster_.storage_hosts()) : *DrawElement(cluster_.hosts());
+}
+
+void FaultSchedule::BeginFault(FaultKind kind, SimulatedHost& target) {
+  Duration duration = random_.DrawChance(0.4) ? random_.DrawDuration(1ms, 1s) : random_.DrawDuration(1s, 5s);
+  if (random_.DrawChance(0.005)) duration += kSessionTimeout;
+  ++counts_[static_cast<size_t>(kind)];
+  spdlog::info("fault {} at {} for {:.3f} s", kFaultNames[static_cast<size_t>(kind)], target.name(),
+               ConvertToSeconds(duration));
+  switch (kind) {
+    case kKill:
+      target.Kill();
+      return ScheduleEnd(duration, [&target] { target.Start(); });
+    case kPowerLoss:
+      target.CutPower();
+      return ScheduleEnd(duration, [&target] { target.Start(); });
+    case kPause:
+      target.SetPaused(true);
+      return ScheduleEnd(duration, [&target] { target.SetPaused(false); });
+    case kIsolation: {
+      // Clients often keep their links, so that they can still reach a server that has been replaced.
+      std::vector<SimulatedHost*> peers = cluster_.hosts();
+      if (random_.DrawChance(0.7)) peers.resize(peers.size() - cluster_.client_hosts().size());
+      return BlockLinks(target, peers, duration);
+    }
+    case kBrokenLink: {
+      std::vector<SimulatedHost*> peers = cluster_.hosts();
+      std::erase_if(peers, [&](const SimulatedHost*) { return random_.DrawChance(0.6); });
+      return BlockLinks(target, peers, duration);
+    }
+    case kNetworkNoise:
+      cluster_.network().SetNoise({0.3 * std::pow(random_.DrawFraction(), 2), 0.3 * random_.DrawFraction(),
+                                   0.3 * random_.DrawFraction()});
+      return ScheduleEnd(duration, [this] { cluster_.network().SetNoise({}); });
+    case kLostMessageType: {
+      const auto entry = lost_types_.emplace(DrawElement(kCriticalTypes), random_.DrawChance(0.5));
+      spdlog::info("dropping {} of type {}", entry->second ? "replies" : "requests", entry->first);
+      return ScheduleEnd(duration, [this, entry] { lost_types_.erase(entry); });
+    }
+    case kDiskFailure: {
+      StorageHost* host = FindHost(cluster_.storage_hosts(), target);
+      if (host == nullptr) host = &DrawElement(cluster_.storage_hosts());
+      spdlog::info("failing a disk of {}", host->name());
+      DrawElement(host->disks())
+          .FailNext(random_.DrawChance(0.5) ? DiskOperation::kWrite : DiskOperation::kFlush);
+      return ScheduleEnd(duration, [host] {
+        host->Kill();
+        host->Start();
+      });
+    }
+    case kLogOutage: {
+      const bool is_total = random_.DrawChance(0.4);
+      const double loss_probability = random_.DrawChance(0.5) ? 1 : 0.3;
+      for (MetadataHost& host : cluster_.metadata_hosts()) {
+        if (!is_total && !host.IsLeader()) continue;
+        host.SetLogLossProbability(loss_probability);
+        ScheduleEnd(duration, [&host] { host.SetLogLossProbability(0); });
+      }
+      return;
+    }
+    default:
+      return CutAllPower(duration);
+  }
+}
+
+void FaultSchedule::BlockLinks(SimulatedHost& target, const std::vector<SimulatedHost*>& peers,
+                               Duration duration) {
+  const uint64_t directions = random_.DrawBetween(1, 4);  // Outgoing, incoming, or (3 and 4) both.
+  const auto block = [&](const SimulatedHost& source, const SimulatedHost& destination) {
+    spdlog::info("blocking {} -> {}", source.name(), destination.name());
+    cluster_.network().BlockLink(source.name(), destination.name());
+    ScheduleEnd(duration, [this, &source, &destination] {
+      cluster_.network().UnblockLink(source.name(), destination.name());
+    });
+  };
+  for (const SimulatedHost* peer : peers) {
+    if (peer == &target) continue;
+    if (directions != 2) block(target, *peer);
+    if (directions != 1) block(*peer, target);
+  }
+}
+
+void FaultSchedule::ScheduleEnd(Duration duration, Task end) {
+  ends_.emplace(cluster_.scheduler().GetTime() + duration, std::move(end));
+}
+
+void FaultSchedule::CutAllPower(Duration duration) {
+  const bool includes_clients = random_.DrawChance(0.3);
+  for (SimulatedHost* host : cluster_.hosts()) {
+    if (!includes_clients && FindHost(cluster_.client_hosts(), *host) != nullptr) continue;
+    host->CutPower();
+    ScheduleEnd(Duration(random_.DrawBelow(duration.count())), [host] { host->Start(); });
+  }
+}
+
+Result<void> FaultSchedule::DestroyCopy(FaultKind kind) {
+  const Result<ClusterStatus> status = cluster_.WaitUntilSettled();
+  FAIRFS_RETURN_IF_ERROR(status);
+  ++counts_[static_cast<size_t>(kind)];
+  spdlog::info("fault {}", kFaultNames[static_cast<size_t>(kind)]);
+  if (kind == kCorruption) return CorruptDisk();
+  if (kind == kMetadataRollback) return RollBackMetadata();
+  return kind == kDrain ? DrainDisk(status->map) : ReplaceDisks(kind);
+}
+
+Result<void> FaultSchedule::ReplaceDisks(FaultKind kind) {
+  StorageHost& host = DrawElement(cluster_.storage_hosts());
+  // In a full restart no member keeps running, so the disk's own report must reveal that it is old.
+  if (random_.DrawChance(0.3)) {
+    CutAllPower(100ms);
+  } else if (random_.DrawChance(0.4) && WaitUntilImagesAreOutdated(host)) {
+    for (StorageHost& other : cluster_.storage_hosts()) {
+      other.CutPower();
+      ScheduleEnd(random_.DrawDuration(1s, 6s), [&other] { other.Start(); });
+    }
+  }
+  host.CutPower();
+  for (size_t slot = 0; slot < host.disks().size(); ++slot) {
+    SimulatedDisk& disk = host.disks()[slot];
+    disk.ReplaceImage(kind == kOldDisk ? old_disks_.at(host.name())[slot]
+                                       : MemoryImage(disk.image().GetSize()));
+  }
+  ScheduleEnd(random_.DrawDuration(1ms, 3s), [&host] { host.Start(); });
+  RunUntil([&] { return ends_.empty(); }, 1h);
+  FAIRFS_RETURN_IF_ERROR(WaitUntilRegistered(host));
+  if (random_.DrawChance(0.7)) RunOverlappingFaults();
+  return {};
+}
+
+// Returns true once the leader has seen each disk ahead of its saved image. Until then only the peer can tell
+// that the image is old, and the peer must not be down when the image returns.
+bool FaultSchedule::WaitUntilImagesAreOutdated(StorageHost& host) {
+  const std::vector<DiskReport> earlier_reports = host.reports();
+  const auto have_advanced = [&] {
+    return std::ranges::equal(earlier_reports, host.reports(), std::less(), &DiskReport::log_sequence,
+                              &DiskReport::log_sequence);
+  };
+  RunUntil(have_advanced, 1s);
+  if (!have_advanced()) return false;
+  RunUntil([] { return false; }, kHeartbeatInterval);
+  return true;
+}
+
+// Until the map shows the loss, a second fault could make the controller rely on the lost copy.
+Result<void> FaultSchedule::WaitUntilRegistered(StorageHost& host) {
+  const TimePoint deadline = cluster_.scheduler().GetTime() + 60s;
+  while (cluster_.scheduler().GetTime() < deadline) {
+    const Result<ClusterStatus> status = cluster_.GetStatus();
+    FAIRFS_RETURN_IF_ERROR(status);
+    const auto is_accounted_for = [&](const GroupMember& member) {
+      return status->map.FindDisk(member.disk)->address != host.GetAddress() ||
+             std::ranges::count(host.reports(), member.incarnation, &DiskReport::incarnation) != 0;
+    };
+    const auto has_replaced_members = [&](const GroupInfo& group) {
+      return std::ranges::all_of(group.members, is_accounted_for);
+    };
+    if (std::ranges::all_of(status->map.groups, has_replaced_members)) return {};
+    cluster_.scheduler().RunFor(20ms);
+  }
+  return MakeError(ErrorCode::kDeadlineExceeded, "groups still have the former disks of {}", host.name());
+}
+
+Result<void> FaultSchedule::CorruptDisk() {
+  StorageHost& host = DrawElement(cluster_.storage_hosts());
+  SimulatedDisk& disk = DrawElement(host.disks());
+  const std::vector<uint64_t> blocks = disk.ListWrittenBlocks();
+  for (uint64_t remaining = random_.DrawLogarithmic(1, 4); remaining != 0; --remaining) {
+    // Recent blocks are the most likely to be live.
+    const uint64_t address = blocks[blocks.size() - random_.DrawLogarithmic(1, blocks.size())];
+    const uint64_t offset = random_.DrawLogarithmic(1, BlockDevice::kBlockSize) - 1;
+    const uint64_t length = random_.DrawLogarithmic(1, BlockDevice::kBlockSize - offset);
+    spdlog::info("corrupting {} bytes at address {} of {}", length, address + offset, host.name());
+    disk.image().Corrupt(address + offset, length);
+  }
+  if (random_.DrawChance(0.3)) disk.FailNext(DiskOperation::kRead);
+  RunUntil([] { return false; }, random_.DrawDuration(1ms, 1s));
+  // Only a restart reads frame headers and index pages, and only a scrub reads all data. After both, the
+  // disk is a good copy again.
+  host.Kill();
+  host.Start();
+  Result<void> scrubbed;
+  for (int attempt = 0; attempt < 5; ++attempt) {
+    const Result<ClusterStatus> status = cluster_.WaitUntilSettled();
+    FAIRFS_RETURN_IF_ERROR(status);
+    // A damaged index page is replaced by a backfill, which this scrub only starts.
+    scrubbed = cluster_.ScrubObjects(status->map);
+    if (scrubbed) break;
+  }
+  return scrubbed;
+}
+
+Result<void> FaultSchedule::RollBackMetadata() {
+  MetadataHost* leader = cluster_.FindLeader();
+  MetadataHost& host =
+      leader != nullptr && random_.DrawChance(0.5) ? *leader : DrawElement(cluster_.metadata_hosts());
+  // The log is trimmed behind a majority of copies, so a single server holds the only one.
+  if (cluster_.metadata_hosts().size() == 1) return {};
+  host.CutPower();
+  host.image() = random_.DrawChance(0.5) ? old_metadata_.at(host.name()) : MemoryStoreImage();
+  ScheduleEnd(random_.DrawDuration(1ms, 3s), [&host] { host.Start(); });
+  RunOverlappingFaults();
+  // The next loss of a copy must wait until this server's image is durable again.
+  const uint64_t trimmed_index = cluster_.GetTrimmedLogIndex();
+  if (cluster_.scheduler().RunUntil([&] { return host.GetDurableIndex() >= trimmed_index; }, 60s)) return {};
+  return MakeError(ErrorCode::kDeadlineExceeded, "{} has not reached log index {}", host.name(),
+                   trimmed_index);
+}
+
+Result<void> FaultSchedule::DrainDisk(const ClusterMap& map) {
+  // Two other servers must remain.
+  if (cluster_.storage_hosts().size() < 3) return {};
+  StorageHost& host = DrawElement(cluster_.storage_hosts());
+  const size_t slot = random_.DrawBelow(host.disks().size());
+  const auto report = std::ranges::find(host.reports(), slot, &DiskReport::slot);
+  const DiskInfo& disk = *std::ranges::find(map.disks, report->uuid, &DiskInfo::uuid);
+  FAIRFS_RETURN_IF_ERROR(cluster_.SetDiskMode(disk.id, DiskMode::kDraining));
+  if (random_.DrawChance(0.7)) RunOverlappingFaults();
+  FAIRFS_RETURN_IF_ERROR(cluster_.WaitUntilSettled());
+  // An administrator now replaces the disk, which no group needs any more.
+  host.Kill();
+  host.disks()[slot].ReplaceImage(MemoryImage(host.disks()[slot].image().GetSize()));
+  host.Start();
+  SaveImages();
+  return {};
+}
+
+void FaultSchedule::SaveImages() {
+  for (StorageHost& host : cluster_.storage_hosts()) {
+    std::vector<MemoryImage>& images = old_disks_[host.name()];
+    images.clear();
+    for (SimulatedDisk& disk : host.disks()) images.push_back(disk.image());
+  }
+  for (MetadataHost& host : cluster_.metadata_hosts()) old_metadata_[host.name()] = host.image();
+}
+
+}  // namespace fairfs

@@ -1,0 +1,43 @@
+#include "simulation/planted_bugs.h"
+
+#include "replication/peer_messages.h"
+
+namespace fairfs {
+namespace {
+
+void ForgeReplicaReply(const InterceptedCall& call) {
+  if (call.request.type != ReplicateRequest::kType) return;
+  call.executor.Post([done = std::exchange(call.done, [](const Result<Message>&) {})]() mutable {
+    done(Message{ReplicateRequest::kType, Encode(ReplicateReply{.free_bytes = kGiB})});
+  });
+}
+
+void ForgeLeaseGrant(const InterceptedCall& call) {
+  if (call.request.type != LeaseRequest::kType) return;
+  LeaseReply forged{.free_bytes = kGiB};
+  const LeaseRequest request = Decode<LeaseRequest>(call.request.body).value();
+  for (const LeaseEntry& entry : request.entries) forged.granted.push_back({entry.group, entry.epoch});
+  call.executor.Post([forged, done = std::exchange(call.done, [](const Result<Message>&) {})]() mutable {
+    done(Message{LeaseRequest::kType, Encode(forged)});
+  });
+}
+
+void ChangeRequestId(const InterceptedCall& call) {
+  if (call.request.type != WriteRequest::kType) return;
+  WriteRequest request = Decode<WriteRequest>(call.request.body).value();
+  request.id.client.value = call.executor.GenerateRandom();
+  call.request.body = Encode(request);
+}
+
+}  // namespace
+
+std::unique_ptr<SimulatedCluster> CreateCluster(uint64_t seed, ClusterOptions options, PlantedBug bug) {
+  options.disk.ignores_flushes = bug == PlantedBug::kAcknowledgeBeforeFlush;
+  auto cluster = std::make_unique<SimulatedCluster>(seed, options);
+  if (bug == PlantedBug::kAcknowledgeOneCopy) cluster->network().InterceptOutgoing(ForgeReplicaReply);
+  if (bug == PlantedBug::kReadWithoutLease) cluster->network().InterceptOutgoing(ForgeLeaseGrant);
+  if (bug == PlantedBug::kApplyRetryTwice) cluster->network().InterceptOutgoing(ChangeRequestId);
+  return cluster;
+}
+
+}  // namespace fairfs

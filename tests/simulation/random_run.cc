@@ -1,0 +1,102 @@
+#include "simulation/random_run.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "common/ids.h"
+
+namespace fairfs {
+namespace {
+
+constexpr Duration kProgressTimeout = 60s;
+
+ClusterOptions DrawClusterOptions(Random& random) {
+  ClusterOptions options;
+  options.storage_host_count = random.DrawChance(0.1) ? 2 : random.DrawBetween(3, 5);
+  options.disks_per_host = options.storage_host_count <= 3 && random.DrawChance(0.3) ? 2 : 1;
+  options.metadata_host_count = random.DrawChance(0.2) ? 1 : 3;
+  options.client_host_count = random.DrawBetween(2, 4);
+  options.max_network_delay = random.DrawDuration(100us, 20ms);
+  // Leases tolerate clock rates that are 10% apart.
+  options.max_clock_drift = random.DrawChance(0.5) ? 0.045 : 0;
+  options.disk.max_latency = random.DrawDuration(100us, 50ms);
+  options.disk.is_modelled = random.DrawChance(0.3);
+  // Small values make short runs reach checkpoints and index eviction.
+  if (random.DrawChance(0.5))
+    options.store.checkpoint_interval_bytes = random.DrawLogarithmic(32 * kKiB, kMiB);
+  if (random.DrawChance(0.3)) options.store.index_cache_bytes = random.DrawLogarithmic(1, 16 * kKiB);
+  spdlog::info("{} storage hosts with {} disks each, {} metadata hosts, {} clients",
+               options.storage_host_count, options.disks_per_host, options.metadata_host_count,
+               options.client_host_count);
+  return options;
+}
+
+Result<void> WaitForClients(SimulatedCluster& cluster) {
+  for (const ClientHost& client : cluster.client_hosts()) {
+    if (cluster.scheduler().RunUntil([&] { return client.pending_operations().empty(); }, kProgressTimeout))
+      continue;
+    return MakeError(ErrorCode::kDeadlineExceeded, "an operation makes no progress without faults\n  {}",
+                     DescribeOperation(cluster.history().GetOperation(*client.pending_operations().begin())));
+  }
+  return {};
+}
+
+// Writes, truncations and deletions that clients have abandoned may still be in progress at first.
+Result<void> WaitForEqualReplicas(SimulatedCluster& cluster) {
+  const TimePoint deadline = cluster.scheduler().GetTime() + kProgressTimeout;
+  while (true) {
+    const Result<ClusterStatus> status = cluster.WaitUntilSettled();
+    FAIRFS_RETURN_IF_ERROR(status);
+    Result<void> checked = cluster.CheckReplicasAreEqual(status->map);
+    if (checked) checked = cluster.ScrubObjects(status->map);
+    if (checked && status->pending_truncation_count + status->pending_deletion_count != 0) {
+      checked = MakeError(ErrorCode::kDeadlineExceeded, "{} truncations and {} deletions make no progress",
+                          status->pending_truncation_count, status->pending_deletion_count);
+    }
+    if (checked || cluster.scheduler().GetTime() > deadline) return checked;
+  }
+}
+
+Result<void> RunPhases(SimulatedCluster& cluster, const OperationMix& mix, OperationGenerator& generator,
+                       FaultSchedule& faults) {
+  Random& random = cluster.random();
+  FAIRFS_RETURN_IF_ERROR(cluster.WaitUntilSettled());
+  for (uint32_t file = 0; file < mix.file_count; ++file) FAIRFS_RETURN_IF_ERROR(cluster.CreateFile(file));
+  const double short_timeout_probability = random.DrawChance(0.5) ? 0.5 * random.DrawFraction() : 0;
+  for (ClientHost& client : cluster.client_hosts()) {
+    client.StartLoad(generator, {static_cast<uint32_t>(random.DrawBetween(1, 3)),
+                                 random.DrawDuration(200ms, 2s), short_timeout_probability});
+  }
+  for (uint64_t remaining = random.DrawBetween(1, 4); remaining != 0; --remaining) {
+    FAIRFS_RETURN_IF_ERROR(faults.RunRound());
+  }
+  FAIRFS_RETURN_IF_ERROR(cluster.WaitUntilSettled());
+  spdlog::info("stopping the load");
+  for (ClientHost& client : cluster.client_hosts()) client.StopLoad();
+  FAIRFS_RETURN_IF_ERROR(WaitForClients(cluster));
+  for (const Operation& read : generator.ListFinalReads()) cluster.client_hosts().back().Submit(read);
+  FAIRFS_RETURN_IF_ERROR(WaitForClients(cluster));
+  return WaitForEqualReplicas(cluster);
+}
+
+}  // namespace
+
+RunReport RunSimulation(uint64_t seed, PlantedBug bug) {
+  Random random(MixBits(seed));
+  const OperationMix mix = DrawOperationMix(random);
+  OperationGenerator generator(mix, random.DrawBits());
+  const std::unique_ptr<SimulatedCluster> cluster = CreateCluster(seed, DrawClusterOptions(random), bug);
+  FaultSchedule faults(*cluster);
+  const Result<void> result = RunPhases(*cluster, mix, generator, faults);
+  RunReport report{.violations = cluster->ListViolations(),
+                   .digest = cluster->scheduler().digest(),
+                   .operation_count = cluster->history().operations().size(),
+                   .event_count = cluster->scheduler().event_count(),
+                   .virtual_time = cluster->scheduler().GetTime().time_since_epoch(),
+                   .fault_counts = faults.counts()};
+  if (!result) report.violations.push_back(result.error().message);
+  return report;
+}
+
+}  // namespace fairfs

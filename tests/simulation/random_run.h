@@ -1,0 +1,20 @@
+// One simulation, in which the seed decides the cluster, the workload and the faults.
+#pragma once
+
+#include "simulation/fault_schedule.h"
+#include "simulation/planted_bugs.h"
+
+namespace fairfs {
+
+struct RunReport {
+  std::vector<std::string> violations;
+  uint64_t digest = 0;
+  uint64_t operation_count = 0;
+  uint64_t event_count = 0;
+  Duration virtual_time{};
+  FaultCounts fault_counts{};
+};
+
+RunReport RunSimulation(uint64_t seed, PlantedBug bug = PlantedBug::kNone);
+
+}  // namespace fairfs

@@ -1,0 +1,225 @@
+#include "simulation/simulated_cluster.h"
+
+#include <algorithm>
+
+#include "history/checker.h"
+#include "protocol/storage_messages.h"
+#include "simulation/group_checks.h"
+
+namespace fairfs {
+namespace {
+
+constexpr Duration kSettleTimeout = 60s;
+constexpr Duration kPollInterval = 100ms;
+constexpr Duration kStableTime = 2 * kHeartbeatInterval;
+constexpr ClientId kAdminClient{1};
+
+std::vector<Address> ListMetadataAddresses(uint32_t host_count) {
+  std::vector<Address> addresses;
+  for (uint32_t index = 0; index < host_count; ++index)
+    addresses.push_back(fmt::format("metadata{}:1", index));
+  return addresses;
+}
+
+std::string DescribeObjects(const std::vector<ObjectSummary>& objects) {
+  std::string text;
+  for (const ObjectSummary& summary : objects) {
+    text += fmt::format(" (file {}, segment {}, generation {}, end {}, {} bytes, digest {:x})",
+                        summary.object.file, summary.object.segment, summary.generation, summary.data_end,
+                        summary.data_bytes, summary.digest);
+  }
+  return text;
+}
+
+}  // namespace
+
+SimulatedCluster::SimulatedCluster(uint64_t seed, const ClusterOptions& options)
+    : scheduler_(seed),
+      network_(scheduler_, options.max_network_delay),
+      context_{scheduler_, network_, ListMetadataAddresses(options.metadata_host_count),
+               options.max_clock_drift},
+      admin_executor_(scheduler_, "admin"),
+      admin_transport_(network_.CreateTransport(admin_executor_, "admin", {.is_server = true})),
+      leader_client_(*admin_transport_, context_.metadata_addresses) {
+  for (uint32_t index = 0; index < options.storage_host_count; ++index) {
+    hosts_.push_back(&storage_hosts_.emplace_back(context_, ServerId{index}, options.disks_per_host,
+                                                  options.disk, options.store));
+  }
+  for (uint32_t index = 0; index < options.metadata_host_count; ++index) {
+    hosts_.push_back(&metadata_hosts_.emplace_back(context_, index, log_state_));
+  }
+  for (uint32_t index = 0; index < options.client_host_count; ++index) {
+    hosts_.push_back(&client_hosts_.emplace_back(context_, index, history_));
+  }
+  network_.InterceptOutgoing([this](const InterceptedCall& call) { ObserveHeartbeat(call); });
+  network_.InterceptIncoming([this](const InterceptedCall& call) { ObserveWrite(call); });
+  network_.AddDeliveryFilter([](const Envelope& envelope, Delivery& delivery) {
+    if (envelope.source == "admin" || envelope.destination == "admin") delivery = {};
+  });
+  for (SimulatedHost* host : hosts_) host->Start();
+}
+
+MetadataHost* SimulatedCluster::FindLeader() {
+  const auto leader = std::ranges::find_if(metadata_hosts_, &MetadataHost::IsLeader);
+  return leader == metadata_hosts_.end() ? nullptr : &*leader;
+}
+
+template <typename Request>
+Result<typename Request::Reply> SimulatedCluster::CallLeader(const Request& request) {
+  const TimePoint deadline = scheduler_.GetTime() + kSettleTimeout;
+  while (true) {
+    auto reply = WaitForCallback<typename Request::Reply>(
+        [&](auto done) { leader_client_.Send(request, 1s, std::move(done)); });
+    if (reply || ClassifyError(reply.error().code) == ErrorClass::kPermanent ||
+        scheduler_.GetTime() > deadline) {
+      return reply;
+    }
+    scheduler_.RunFor(20ms);
+  }
+}
+
+Result<ClusterStatus> SimulatedCluster::GetStatus() {
+  return CallLeader(GetClusterStatusRequest{{.id = {kAdminClient}}});
+}
+
+Result<void> SimulatedCluster::SetDiskMode(DiskId disk, DiskMode mode) {
+  ++admin_sequence_;
+  FAIRFS_RETURN_IF_ERROR(
+      CallLeader(SetDiskModeRequest{{.id = {kAdminClient, admin_sequence_, admin_sequence_}}, disk, mode}));
+  return {};
+}
+
+Result<void> SimulatedCluster::CreateFile(uint32_t file, const std::optional<LayoutPolicy>& policy) {
+  return WaitForCallback<void>(
+      [&](auto done) { client_hosts_.front().CreateFile(file, policy, std::move(done)); });
+}
+
+Operation SimulatedCluster::WaitForOperation(OperationId id, Duration timeout) {
+  scheduler_.RunUntil([&] { return history_.GetOperation(id).end_time != TimePoint::max(); }, timeout);
+  return history_.GetOperation(id);
+}
+
+Result<ClusterStatus> SimulatedCluster::WaitUntilSettled() {
+  const TimePoint deadline = scheduler_.GetTime() + kSettleTimeout;
+  uint64_t stable_version = 0;
+  TimePoint stable_since;
+  while (true) {
+    Result<ClusterStatus> status = GetStatus();
+    FAIRFS_RETURN_IF_ERROR(status);
+    const Result<void> settled = CheckSettled(*status);
+    if (!settled || status->map.version != stable_version) stable_since = scheduler_.GetTime();
+    stable_version = status->map.version;
+    if (scheduler_.GetTime() - stable_since >= kStableTime) return status;
+    if (scheduler_.GetTime() > deadline) {
+      return MakeError(ErrorCode::kDeadlineExceeded, "the cluster has not settled: {}",
+                       settled ? "the map keeps changing" : settled.error().message);
+    }
+    scheduler_.RunFor(kPollInterval);
+  }
+}
+
+Result<void> SimulatedCluster::CheckSettled(const ClusterStatus& status) {
+  const ClusterMap& map = status.map;
+  std::set<DiskId> working_disks;
+  for (StorageHost& host : storage_hosts_) {
+    if (host.reports().size() != host.disks().size()) {
+      return MakeError(ErrorCode::kUnavailable, "{} reports {} disks", host.name(), host.reports().size());
+    }
+    for (const DiskReport& report : host.reports()) {
+      const auto disk = std::ranges::find(map.disks, report.uuid, &DiskInfo::uuid);
+      if (disk == map.disks.end() || disk->incarnation != report.incarnation || !disk->is_up ||
+          status.disks[disk->id.value].heartbeat_age.value_or(1h) > kStableTime || !report.failure.empty() ||
+          report.has_lost_records || !report.damaged_groups.empty() || !report.silent_peers.empty()) {
+        return MakeError(ErrorCode::kUnavailable, "slot {} of {} is not healthy: {}", report.slot,
+                         host.name(), report.failure);
+      }
+      if (disk->mode == DiskMode::kActive) working_disks.insert(disk->id);
+    }
+  }
+  return CheckGroupsAreSettled(map, working_disks);
+}
+
+Result<std::vector<ObjectSummary>> SimulatedCluster::ListObjects(const ClusterMap& map,
+                                                                 const GroupInfo& group, DiskId disk) {
+  // One page holds more objects than any simulation creates.
+  Result<ListObjectsReply> reply =
+      CallServer(map.FindDisk(disk)->address, ListObjectsRequest{disk, group.epoch, {group.id}});
+  FAIRFS_RETURN_IF_ERROR(reply);
+  return std::move(reply->objects);
+}
+
+Result<void> SimulatedCluster::ScrubObjects(const ClusterMap& map) {
+  for (const GroupInfo& group : map.groups) {
+    for (const GroupMember& member : group.members) {
+      const auto objects = ListObjects(map, group, member.disk);
+      FAIRFS_RETURN_IF_ERROR(objects);
+      for (const ObjectSummary& summary : *objects) {
+        const auto reply = CallServer(map.FindDisk(member.disk)->address,
+                                      ScrubRequest{member.disk, group.epoch, summary.object});
+        FAIRFS_RETURN_IF_ERROR(reply);
+        if (reply->unrepaired_count == 0) continue;
+        return MakeError(ErrorCode::kCorrupt, "file {} is damaged on disk {} of {}", summary.object.file,
+                         member.disk, DescribeGroup(group));
+      }
+    }
+  }
+  return {};
+}
+
+Result<void> SimulatedCluster::CheckReplicasAreEqual(const ClusterMap& map) {
+  for (const GroupInfo& group : map.groups) {
+    const auto primary = ListObjects(map, group, group.members[0].disk);
+    const auto secondary = ListObjects(map, group, group.members[1].disk);
+    FAIRFS_RETURN_IF_ERROR(primary);
+    FAIRFS_RETURN_IF_ERROR(secondary);
+    if (Encode(*primary) == Encode(*secondary)) continue;
+    return MakeError(ErrorCode::kCorrupt, "the members of {} differ:\n {}\n {}", DescribeGroup(group),
+                     DescribeObjects(*primary), DescribeObjects(*secondary));
+  }
+  return {};
+}
+
+std::vector<std::string> SimulatedCluster::ListViolations() const {
+  std::vector<std::string> descriptions;
+  if (durability_violation_) descriptions.push_back(*durability_violation_);
+  for (Violation& violation : CheckHistory(history_))
+    descriptions.push_back(std::move(violation.description));
+  return descriptions;
+}
+
+void SimulatedCluster::ObserveHeartbeat(const InterceptedCall& call) {
+  if (call.request.type != HeartbeatRequest::kType) return;
+  HeartbeatRequest heartbeat = Decode<HeartbeatRequest>(call.request.body).value();
+  storage_hosts_.at(heartbeat.server.value).reports() = std::move(heartbeat.disks);
+}
+
+void SimulatedCluster::ObserveWrite(const InterceptedCall& call) {
+  if (call.request.type != WriteRequest::kType) return;
+  call.done = [this, offset = Decode<WriteRequest>(call.request.body).value().offset,
+               payload = call.request.payload, done = std::move(call.done)](Result<Message> reply) mutable {
+    if (reply && Decode<WriteReply>(reply->body).value().receipt.is_admitted)
+      CheckDurability(offset, payload.view());
+    done(std::move(reply));
+  };
+}
+
+// Looks for the data itself on the disks, so it relies on nothing that the servers say.
+void SimulatedCluster::CheckDurability(uint64_t offset, std::string_view data) {
+  const std::string_view first_word = data.substr(0, kWordSize);
+  const std::string_view last_word = data.substr(data.size() - kWordSize);
+  const Operation& write = history_.GetOperation(DecodeData(offset, first_word).front().source);
+  size_t host_count = 0;
+  for (StorageHost& host : storage_hosts_) {
+    host_count += std::ranges::any_of(host.disks(), [&](const SimulatedDisk& disk) {
+      return disk.HasPersisted(last_word, write.start_time) &&
+             disk.HasPersisted(first_word, write.start_time);
+    });
+    if (host_count == 2) return;
+  }
+  if (durability_violation_) return;
+  durability_violation_ = fmt::format(
+      "a write at offset {} was acknowledged at time {:.6f} while durable on {} servers\n  {}", offset,
+      ConvertToSeconds(scheduler_.GetTime().time_since_epoch()), host_count, DescribeOperation(write));
+}
+
+}  // namespace fairfs

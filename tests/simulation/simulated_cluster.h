@@ -1,0 +1,97 @@
+// A whole cluster of production components in virtual time, and the checks that apply to every run.
+#pragma once
+
+#include "protocol/admin_messages.h"
+#include "protocol/leader_client.h"
+#include "simulation/client_host.h"
+#include "simulation/log_redirection.h"
+
+namespace fairfs {
+
+struct ClusterOptions {
+  uint32_t storage_host_count = 3;
+  uint32_t disks_per_host = 1;
+  uint32_t metadata_host_count = 3;
+  uint32_t client_host_count = 3;
+  Duration max_network_delay = 500us;
+  double max_clock_drift = 0;
+  SimulatedDiskOptions disk;
+  StoreOptions store;
+};
+
+// The methods that wait advance virtual time, so they must not be called from a task.
+class SimulatedCluster {
+ public:
+  // Starts every host.
+  SimulatedCluster(uint64_t seed, const ClusterOptions& options);
+
+  EventScheduler& scheduler() { return scheduler_; }
+  Random& random() { return scheduler_.random(); }
+  SimulatedNetwork& network() { return network_; }
+  const History& history() const { return history_; }
+  std::deque<StorageHost>& storage_hosts() { return storage_hosts_; }
+  std::deque<MetadataHost>& metadata_hosts() { return metadata_hosts_; }
+  std::deque<ClientHost>& client_hosts() { return client_hosts_; }
+  const std::vector<SimulatedHost*>& hosts() const { return hosts_; }
+  // Returns nullptr if no metadata server holds the lease.
+  MetadataHost* FindLeader();
+  uint64_t GetTrimmedLogIndex() const { return log_state_.trimmed_index; }
+
+  // Sends a request from a host that no fault affects, and waits for the reply.
+  template <typename Request>
+  Result<typename Request::Reply> CallServer(const Address& address, const Request& request) {
+    return WaitForCallback<typename Request::Reply>(
+        [&](auto done) { SendRequest(*admin_transport_, address, request, 30s, std::move(done)); });
+  }
+
+  Result<ClusterStatus> GetStatus();
+  Result<void> SetDiskMode(DiskId disk, DiskMode mode);
+  Result<void> CreateFile(uint32_t file, const std::optional<LayoutPolicy>& policy = std::nullopt);
+  // Returns the operation once it has completed or `timeout` has passed.
+  Operation WaitForOperation(OperationId id, Duration timeout = 60s);
+  // Waits until every disk is up, every group has exactly two synced members, and the map has stopped
+  // changing. Requires that no fault is in effect.
+  Result<ClusterStatus> WaitUntilSettled();
+
+  Result<std::vector<ObjectSummary>> ListObjects(const ClusterMap& map, const GroupInfo& group, DiskId disk);
+  // Verifies and repairs every copy of every object. Fails if damage remains.
+  Result<void> ScrubObjects(const ClusterMap& map);
+  // Requires a settled cluster with no operation in progress.
+  Result<void> CheckReplicasAreEqual(const ClusterMap& map);
+  // Returns the violations of the history, and acknowledgements of writes that were not on two servers.
+  std::vector<std::string> ListViolations() const;
+
+ private:
+  template <typename T, typename Start>
+  Result<T> WaitForCallback(Start start) {
+    const auto result = std::make_shared<std::optional<Result<T>>>();
+    start(Callback<T>([result](Result<T> value) { result->emplace(std::move(value)); }));
+    if (scheduler_.RunUntil([&] { return result->has_value(); }, 60s)) return std::move(**result);
+    return MakeError(ErrorCode::kDeadlineExceeded, "no result within 60 s");
+  }
+
+  template <typename Request>
+  Result<typename Request::Reply> CallLeader(const Request& request);
+  Result<void> CheckSettled(const ClusterStatus& status);
+  void ObserveHeartbeat(const InterceptedCall& call);
+  void ObserveWrite(const InterceptedCall& call);
+  void CheckDurability(uint64_t offset, std::string_view data);
+
+  EventScheduler scheduler_;
+  LogRedirection log_redirection_{scheduler_};
+  SimulatedNetwork network_;
+  SimulationContext context_;
+  History history_;
+  MemoryLogState log_state_;
+  ProcessExecutor admin_executor_;
+  const std::unique_ptr<Transport> admin_transport_;
+  LeaderClient leader_client_;
+  uint64_t admin_sequence_ = 0;
+  std::deque<StorageHost> storage_hosts_;
+  std::deque<MetadataHost> metadata_hosts_;
+  std::deque<ClientHost> client_hosts_;
+  std::vector<SimulatedHost*> hosts_;
+  std::optional<std::string> durability_violation_;
+};
+
+}  // namespace fairfs

@@ -1,0 +1,99 @@
+#include "simulation/simulated_disk.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "disk/modelled_device.h"
+#include "store/format.h"
+
+namespace fairfs {
+
+class SimulatedDisk::ObservedDevice final : public BlockDevice {
+ public:
+  ObservedDevice(SimulatedDisk& disk, Executor& executor, std::function<TimePoint()> get_true_time)
+      : disk_(disk),
+        executor_(executor),
+        get_true_time_(std::move(get_true_time)),
+        device_(executor, disk.image_) {
+    device_.SetMaxLatency(disk.options_.max_latency);
+    device_.SetFaultInjector([&disk](DiskOperation operation, uint64_t, uint64_t) {
+      if (disk.failing_operation_ != operation) return false;
+      disk.failing_operation_.reset();
+      disk.has_failed_ |= operation != DiskOperation::kRead;
+      return true;
+    });
+  }
+
+  uint64_t GetSize() const override { return device_.GetSize(); }
+  void Read(uint64_t offset, uint64_t length, Callback<Buffer> done) override {
+    device_.Read(offset, length, std::move(done));
+  }
+
+  void Write(uint64_t offset, Buffer data, Callback<void> done) override {
+    // A superblock could separate the halves of a word that spans two writes to the log.
+    if (offset >= store::kFirstZoneAddress && disk_.failing_operation_ != DiskOperation::kWrite) {
+      disk_.writes_.push_back({get_true_time_(), offset, data.size(), disk_.written_bytes_.size()});
+      disk_.written_bytes_.append(data.view());
+    }
+    device_.Write(offset, std::move(data), std::move(done));
+  }
+
+  void Flush(Callback<void> done) override {
+    if (disk_.options_.ignores_flushes)
+      return executor_.Post([done = std::move(done)]() mutable { done({}); });
+    device_.Flush(
+        [this, length = disk_.written_bytes_.size(), done = std::move(done)](Result<void> result) mutable {
+          if (result) disk_.durable_length_ = std::max(disk_.durable_length_, length);
+          done(std::move(result));
+        });
+  }
+
+ private:
+  SimulatedDisk& disk_;
+  Executor& executor_;
+  const std::function<TimePoint()> get_true_time_;
+  MemoryDevice device_;
+};
+
+std::shared_ptr<BlockDevice> SimulatedDisk::OpenDevice(Executor& executor,
+                                                       std::function<TimePoint()> get_true_time) {
+  failing_operation_.reset();
+  // After a failed flush, nothing is known about the writes before it.
+  if (std::exchange(has_failed_, false)) LosePower(executor.GenerateRandom(), PowerLossMode::kRandom);
+  auto device = std::make_shared<ObservedDevice>(*this, executor, std::move(get_true_time));
+  if (!options_.is_modelled) return device;
+  return std::make_shared<ModelledDevice>(executor, std::move(device));
+}
+
+void SimulatedDisk::LosePower(uint64_t seed, PowerLossMode mode) {
+  image_->SimulatePowerLoss(seed, mode);
+  for (auto write = writes_.rbegin(); write != writes_.rend() && write->position >= durable_length_;
+       ++write) {
+    written_bytes_.replace(write->position, write->length, image_->Read(write->offset, write->length).view());
+  }
+  durable_length_ = written_bytes_.size();
+}
+
+void SimulatedDisk::ReplaceImage(const MemoryImage& image) {
+  LosePower(/*seed=*/0, PowerLossMode::kDropAll);
+  *image_ = image;
+}
+
+bool SimulatedDisk::HasPersisted(std::string_view bytes, TimePoint since) const {
+  const auto first = std::ranges::lower_bound(writes_, since, {}, &LoggedWrite::time);
+  if (first == writes_.end() || first->position >= durable_length_) return false;
+  return memmem(&written_bytes_[first->position], durable_length_ - first->position, bytes.data(),
+                bytes.size()) != nullptr;
+}
+
+std::vector<uint64_t> SimulatedDisk::ListWrittenBlocks() const {
+  std::vector<uint64_t> blocks;
+  for (const LoggedWrite& write : writes_) {
+    for (uint64_t offset = 0; offset < write.length; offset += BlockDevice::kBlockSize) {
+      blocks.push_back(write.offset + offset);
+    }
+  }
+  return blocks;
+}
+
+}  // namespace fairfs

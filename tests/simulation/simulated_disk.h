@@ -1,0 +1,59 @@
+// A disk that outlives its server's processes and remembers what has been made durable on it.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "disk/memory_device.h"
+
+namespace fairfs {
+
+struct SimulatedDiskOptions {
+  uint64_t size = 8 * kMiB;
+  Duration max_latency = 2ms;    // Operations complete out of order within this time.
+  bool is_modelled = false;      // Adds the service times of the reference disk.
+  bool ignores_flushes = false;  // A planted bug: its server acknowledges writes that are not durable.
+};
+
+class SimulatedDisk {
+ public:
+  explicit SimulatedDisk(const SimulatedDiskOptions& options)
+      : options_(options), image_(std::make_shared<MemoryImage>(options.size)) {}
+
+  // At most one device may be open at a time.
+  std::shared_ptr<BlockDevice> OpenDevice(Executor& executor, std::function<TimePoint()> get_true_time);
+
+  MemoryImage& image() { return *image_; }
+
+  // Fails the next operation of this kind. Opening a device cancels a failure that has not happened.
+  void FailNext(DiskOperation operation) { failing_operation_ = operation; }
+  // Loses, keeps or tears each unflushed write. No device may be open.
+  void LosePower(uint64_t seed, PowerLossMode mode);
+  // No device may be open.
+  void ReplaceImage(const MemoryImage& image);
+
+  // True if `bytes` were written at or after `since` and have been durable, even if destroyed later.
+  bool HasPersisted(std::string_view bytes, TimePoint since) const;
+  // Returns the addresses of the blocks that have been written, in order of writing.
+  std::vector<uint64_t> ListWrittenBlocks() const;
+
+ private:
+  class ObservedDevice;
+
+  struct LoggedWrite {
+    TimePoint time;
+    uint64_t offset = 0;
+    uint64_t length = 0;
+    size_t position = 0;  // In `written_bytes_`.
+  };
+
+  const SimulatedDiskOptions options_;
+  const std::shared_ptr<MemoryImage> image_;
+  std::optional<DiskOperation> failing_operation_;
+  bool has_failed_ = false;
+  std::vector<LoggedWrite> writes_;
+  std::string written_bytes_;  // The data of `writes_`, concatenated.
+  size_t durable_length_ = 0;  // Of `written_bytes_`.
+};
+
+}  // namespace fairfs

@@ -1,0 +1,114 @@
+#include "simulation/simulated_host.h"
+
+#include <spdlog/spdlog.h>
+
+#include "metadata/metadata_service.h"
+#include "storage_server/storage_shard.h"
+
+namespace fairfs {
+
+void SimulatedHost::Start() {
+  if (IsRunning()) return;
+  spdlog::info("starting {}", name_);
+  const double drift = context_.max_clock_drift * (2 * context_.scheduler.random().DrawFraction() - 1);
+  executor_ = std::make_unique<ProcessExecutor>(context_.scheduler, name_, 1 + drift);
+  transport_ = context_.network.CreateTransport(*executor_, name_, {.is_server = true});
+  context_.network.SetPowered(name_, true);
+  StartComponents();
+}
+
+void SimulatedHost::Kill() {
+  if (!IsRunning()) return;
+  spdlog::info("killing {}", name_);
+  DestroyComponents();
+  transport_.reset();
+  executor_.reset();
+}
+
+void SimulatedHost::CutPower(PowerLossMode mode) {
+  spdlog::info("cutting the power of {}", name_);
+  context_.network.SetPowered(name_, false);
+  Kill();
+  DropVolatileData(mode);
+}
+
+void SimulatedHost::SetPaused(bool is_paused) {
+  if (!IsRunning() || executor_->IsPaused() == is_paused) return;
+  spdlog::info("{} {}", is_paused ? "pausing" : "resuming", name_);
+  executor_->SetPaused(is_paused);
+}
+
+struct StorageHost::Components {
+  std::vector<std::shared_ptr<BlockDevice>> devices;
+  std::optional<StorageShard> shard;
+};
+
+StorageHost::StorageHost(SimulationContext& context, ServerId id, uint32_t disk_count,
+                         const SimulatedDiskOptions& disk_options, const StoreOptions& store_options)
+    : SimulatedHost(context, fmt::format("storage{}", id)), id_(id), store_options_(store_options) {
+  for (uint32_t slot = 0; slot < disk_count; ++slot) disks_.emplace_back(disk_options);
+}
+
+StorageHost::~StorageHost() { Kill(); }
+
+void StorageHost::StartComponents() {
+  components_ = std::make_unique<Components>();
+  std::vector<ShardDisk> shard_disks;
+  for (SimulatedDisk& disk : disks_) {
+    components_->devices.push_back(
+        disk.OpenDevice(executor(), [this] { return context().scheduler.GetTime(); }));
+    shard_disks.push_back({static_cast<uint32_t>(shard_disks.size()), components_->devices.back().get()});
+  }
+  ShardOptions options;
+  options.server = id_;
+  options.failure_domain = name();
+  options.address = GetAddress();
+  options.metadata_addresses = context().metadata_addresses;
+  options.disk.store = store_options_;
+  components_->shard.emplace(executor(), transport(), std::move(options), std::move(shard_disks));
+  FAIRFS_CHECK(components_->shard->Start());
+}
+
+void StorageHost::DestroyComponents() {
+  components_.reset();
+  reports_.clear();
+}
+
+void StorageHost::DropVolatileData(PowerLossMode mode) {
+  for (SimulatedDisk& disk : disks_) disk.LosePower(context().scheduler.random().DrawBits(), mode);
+}
+
+struct MetadataHost::Components {
+  MemoryLog log;
+  MemoryStore store;
+  std::optional<MetadataService> service;
+};
+
+MetadataHost::MetadataHost(SimulationContext& context, size_t index, MemoryLogState& log_state)
+    : SimulatedHost(context, fmt::format("metadata{}", index)), index_(index), log_state_(log_state) {}
+
+MetadataHost::~MetadataHost() { Kill(); }
+
+bool MetadataHost::IsLeader() const { return components_ && components_->service->IsLeader(); }
+
+uint64_t MetadataHost::GetDurableIndex() const {
+  return components_ ? components_->service->GetStatus().durable_index : 0;
+}
+
+void MetadataHost::SetLogLossProbability(double probability) {
+  log_loss_probability_ = probability;
+  if (components_) components_->log.options().loss_probability = probability;
+}
+
+void MetadataHost::StartComponents() {
+  components_.reset(new Components{{executor(), log_state_}, {executor(), image_}});
+  components_->log.options().delay = context().scheduler.random().DrawDuration(100us, 10ms);
+  components_->log.options().loss_probability = log_loss_probability_;
+  components_->service.emplace(executor(), transport(), components_->log, components_->store,
+                               MetadataOptions{.addresses = context().metadata_addresses, .index = index_});
+  FAIRFS_CHECK(components_->service->Start());
+}
+
+void MetadataHost::DestroyComponents() { components_.reset(); }
+
+}  // namespace fairfs
