@@ -10,6 +10,7 @@ namespace fairfs {
 using FileTime = std::chrono::time_point<std::chrono::system_clock, std::chrono::nanoseconds>;
 
 inline constexpr uint64_t kRootInode = 1;
+inline constexpr uint32_t kAnyUid = UINT32_MAX;  // The owner of a job that every user may charge.
 inline constexpr size_t kMaxNameLength = 255;
 inline constexpr size_t kMaxPathLength = 4095;
 

@@ -58,6 +58,13 @@ Result<uint32_t> ParseUser(const std::string& text) {
   return MakeError(ErrorCode::kNotFound, "\"{}\" is neither a user name nor a uid", EscapeText(text));
 }
 
+Result<uint32_t> ParseOwner(const std::string& text) { return text == "any" ? kAnyUid : ParseUser(text); }
+
+std::string FormatOwner(std::optional<uint32_t> uid) {
+  if (!uid) return "-";
+  return *uid == kAnyUid ? "any" : std::to_string(*uid);
+}
+
 Result<uint32_t> ParseStripeUnit(const std::string& text) {
   const Result<uint64_t> size = ParseSize(text);
   if (!size) return ForwardError(size);
@@ -101,7 +108,7 @@ Result<void> SetJob(Client& client, const JobArguments& arguments) {
   FAIRFS_RETURN_IF_ERROR(
       ParseOption("--reservation", arguments.reservation, ParseRate, changes.reservation_bytes_per_s));
   FAIRFS_RETURN_IF_ERROR(ParseOption("--limit", arguments.limit, ParseRate, changes.limit_bytes_per_s));
-  FAIRFS_RETURN_IF_ERROR(ParseOption("--owner", arguments.owner, ParseUser, changes.owner_uid));
+  FAIRFS_RETURN_IF_ERROR(ParseOption("--owner", arguments.owner, ParseOwner, changes.owner_uid));
   return client.SetJob(arguments.name, changes);
 }
 
@@ -113,7 +120,7 @@ Result<void> PrintJobs(Client& client) {
   fmt::print(kRow, "JOB", "WEIGHT", "RESERVATION", "LIMIT", "OWNER", "ACCOUNT");
   for (const JobDescription& job : *jobs) {
     fmt::print(kRow, EscapeText(job.name), job.weight, format_rate(job.reservation_bytes_per_s),
-               format_rate(job.limit_bytes_per_s), job.owner_uid ? std::to_string(*job.owner_uid) : "-",
+               format_rate(job.limit_bytes_per_s), FormatOwner(job.owner_uid),
                job.account.empty() ? "-" : EscapeText(job.account));
   }
   return {};
@@ -165,7 +172,8 @@ void RegisterJobCommands(Command root) {
       .AddOption("--reservation", arguments->reservation, "A guaranteed rate such as 200MiB/s; 0 is none")
       .AddOption("--limit", arguments->limit, "A maximum rate; 0 is none")
       .AddOption("--account", arguments->account, "The account whose weight the job shares")
-      .AddOption("--owner", arguments->owner, "The only user who may use the job")
+      .AddOption("--owner", arguments->owner,
+                 "The user who may charge the job, or any (default: only administrators)")
       .SetAction(MakeClientAction([arguments](Client& client) { return SetJob(client, *arguments); }));
   job.AddSubcommand("list", "List the configured and the recently active jobs")
       .SetAction(MakeClientAction(PrintJobs));

@@ -86,7 +86,7 @@ Result<void> JobRegistry::ResolveJob(std::string& name, uint32_t uid, bool is_ad
   if (name != user_job && (job != jobs_.end() || IsSystemJob(name) || name.starts_with("user."))) {
     return MakeError(
         ErrorCode::kNotPermitted,
-        "job '{}' does not belong to uid {}; an administrator can assign it with `fairfs job set --user`",
+        "job '{}' does not belong to uid {}; an administrator can assign it with `fairfs job set --owner`",
         name, uid);
   }
   name = std::move(user_job);

@@ -9,9 +9,6 @@
 
 namespace fairfs {
 
-// The owner of a job that every user may charge.
-inline constexpr uint32_t kAnyUid = UINT32_MAX;
-
 // Creates the job or changes the given settings.
 struct SetJobRequest {
   FAIRFS_METADATA_REQUEST(600, JobSettings, true);

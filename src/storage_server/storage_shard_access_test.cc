@@ -1,0 +1,66 @@
+#include "common/test_support.h"
+#include "rpc/memory_transport.h"
+#include "storage_server/storage_shard.h"
+
+namespace fairfs {
+namespace {
+
+constexpr FileId kFile{7};
+constexpr JobId kJob = MakeJobId("ocean");
+constexpr uint32_t kUid = 1000;
+
+// The shard has no disks, so a request that passes the access check gets kUnavailable.
+class StorageShardAccessTest : public testing::Test {
+ protected:
+  void SetUp() override { ASSERT_OK(shard_.Start()); }
+
+  ObjectTarget BuildTarget(bool is_readable, bool is_writable) const {
+    ObjectTarget target{
+        .object = {.file = kFile},
+        .capability = {kFile, kJob, kUid, is_readable, is_writable, executor_.GetWallTime() + 1min}};
+    key_.Sign(target.capability);
+    return target;
+  }
+
+  template <typename Request>
+  Result<typename Request::Reply> Call(const Request& request) {
+    return WaitForResult<typename Request::Reply>(
+        executor_, [&](auto done) { SendRequest(*user_, "storage:1", request, 30s, std::move(done)); });
+  }
+
+  ManualExecutor executor_;
+  MemoryNetwork network_;
+  const CapabilityKey key_{ClusterKey::Generate()};
+  std::unique_ptr<Transport> user_ = network_.CreateTransport(executor_, "client", {.uid = kUid});
+  std::unique_ptr<Transport> server_ = network_.CreateTransport(executor_, "storage");
+  StorageShard shard_{executor_,
+                      *server_,
+                      {.address = "storage:1", .metadata_addresses = {"metadata:1"}, .capability_key = key_},
+                      {}};
+};
+
+TEST_F(StorageShardAccessTest, EachRequestNeedsItsMode) {
+  EXPECT_ERROR(Call(ReadRequest{BuildTarget(true, false), {kJob}}), ErrorCode::kUnavailable);
+  EXPECT_ERROR(Call(ReadRequest{BuildTarget(false, true), {kJob}}), ErrorCode::kPermissionDenied);
+  EXPECT_ERROR(Call(WriteRequest{BuildTarget(false, true), {kJob}}), ErrorCode::kUnavailable);
+  EXPECT_ERROR(Call(WriteRequest{BuildTarget(true, false), {kJob}}), ErrorCode::kPermissionDenied);
+  EXPECT_ERROR(Call(DataEndRequest{BuildTarget(false, false)}), ErrorCode::kUnavailable);
+  EXPECT_ERROR(Call(DataEndRequest{}), ErrorCode::kPermissionDenied);
+}
+
+TEST_F(StorageShardAccessTest, CapabilityCoversOneFileAndJobUntilItExpires) {
+  ObjectTarget target = BuildTarget(true, true);
+  EXPECT_ERROR(Call(WriteRequest{target, {MakeJobId("other")}}), ErrorCode::kPermissionDenied);
+  executor_.RunFor(1min);
+  EXPECT_ERROR(Call(ReadRequest{target, {kJob}}), ErrorCode::kCapabilityExpired);
+  target.object.file = FileId{8};
+  EXPECT_ERROR(Call(ReadRequest{target, {kJob}}), ErrorCode::kPermissionDenied);
+}
+
+TEST_F(StorageShardAccessTest, MaintenanceRequestsNeedClusterKey) {
+  EXPECT_ERROR(Call(TruncateObjectRequest{BuildTarget(true, true)}), ErrorCode::kNotPermitted);
+  EXPECT_ERROR(Call(DeleteFilesRequest{.files = {kFile}}), ErrorCode::kNotPermitted);
+}
+
+}  // namespace
+}  // namespace fairfs
