@@ -5,4 +5,4 @@ add_executable(store_benchmark store_benchmark_main.cc)
 target_link_libraries(store_benchmark fairfs_store GTest::gtest)
 
 add_executable(metadata_benchmark metadata_benchmark_main.cc)
-target_link_libraries(metadata_benchmark fairfs_metadata)
+target_link_libraries(metadata_benchmark fairfs_metadata fairfs_allocator)

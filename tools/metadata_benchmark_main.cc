@@ -4,6 +4,7 @@
 
 #include <CLI/CLI.hpp>
 #include <atomic>
+#include <iostream>
 #include <thread>
 
 #include "metadata/test_processes.h"
@@ -15,7 +16,8 @@ using Clock = std::chrono::steady_clock;
 
 struct BenchmarkOptions {
   std::string directory = "/var/tmp";
-  std::vector<std::string> phases = {"create", "stat", "storm", "herd", "large", "failover"};
+  std::vector<std::string> phases = {"populate", "create", "mknod", "stat",
+                                     "storm",    "herd",   "large", "failover"};
   uint64_t file_count = 500'000;
   uint32_t thread_count = 4;
   uint32_t request_count = 1024;  // In flight.
@@ -80,7 +82,9 @@ class Benchmark {
   }
 
   void RunPhase(const std::string& phase) {
-    if (phase == "create") MeasureCreates();
+    if (phase == "create") RunLoad(MakeCreateLoad("create+close"));
+    if (phase == "mknod") RunLoad(MakeNodeLoad());
+    if (phase == "populate") Populate();
     if (phase == "stat") MeasureStats();
     if (phase == "storm") MeasureStorm();
     if (phase == "herd") MeasureHerds();
@@ -90,6 +94,7 @@ class Benchmark {
     storage_loop_->PostFromAnyThread([&] {
       fmt::print("  slowest heartbeat: {:.1f} ms\n",
                  ConvertToSeconds(std::exchange(storage_.max_heartbeat_time, {})) * 1e3);
+      fflush(stdout);
       is_printed = true;
     });
     while (!is_printed) std::this_thread::yield();
@@ -172,14 +177,19 @@ class Benchmark {
     });
   }
 
-  void MeasureCreates() {
-    constexpr uint64_t kFilesPerReport = 2'000'000;
-    for (const uint64_t end_count = file_count_ + options_.file_count; file_count_ < end_count;) {
-      Load load = MakeCreateLoad("create+close");
-      load.duration = 24h;
-      load.end_index = std::min(kFilesPerReport, end_count - file_count_);
-      RunLoad(load);
-    }
+  Load MakeNodeLoad() {
+    return MakeSaturatingLoad("mknod", [this](RetryingClient& client, uint64_t, Task done) {
+      CallOrAbort(client,
+                  MakeNodeRequest{.path = {.path = GetFilePath(file_count_++)}, .type = FileType::kRegular},
+                  [done = std::move(done)](const FileAttributes&) mutable { done(); });
+    });
+  }
+
+  void Populate() {
+    Load load = MakeNodeLoad();
+    load.duration = 24h;
+    load.end_index = options_.file_count;
+    RunLoad(load);
   }
 
   void MeasureStats() {
@@ -305,8 +315,10 @@ int main(int argument_count, char** arguments) {
   fairfs::BenchmarkOptions options;
   CLI::App app("Measures the metadata servers");
   app.add_option("--directory", options.directory, "Holds the servers' data")->check(CLI::ExistingDirectory);
-  app.add_option("--phases", options.phases)->check(CLI::IsMember(std::vector(options.phases)));
-  app.add_option("--files", options.file_count, "Files for the create phase")
+  std::vector<std::string> phases = options.phases;
+  phases.emplace_back("stdin");  // Runs the phases that standard input names.
+  app.add_option("--phases", options.phases)->check(CLI::IsMember(phases));
+  app.add_option("--files", options.file_count, "Files for the populate phase")
       ->check(CLI::Range(10'000, 1'000'000'000));
   app.add_option("--threads", options.thread_count)->check(CLI::Range(1, 64));
   app.add_option("--requests", options.request_count, "Operations in flight")->check(CLI::Range(64, 16384));
@@ -319,5 +331,8 @@ int main(int argument_count, char** arguments) {
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
   fairfs::Benchmark benchmark(options);
-  for (const std::string& phase : options.phases) benchmark.RunPhase(phase);
+  for (const std::string& phase : options.phases) {
+    if (phase != "stdin") benchmark.RunPhase(phase);
+    for (std::string name; phase == "stdin" && std::cin >> name;) benchmark.RunPhase(name);
+  }
 }

@@ -17,5 +17,13 @@ add_library(fairfs_etcd_protocol STATIC ${generated_directory}/etcd.pb.cc
 target_include_directories(fairfs_etcd_protocol SYSTEM PUBLIC ${generated_directory})
 target_link_libraries(fairfs_etcd_protocol PUBLIC PkgConfig::grpc)
 
+# For executables that run a metadata server, which is much slower with glibc's allocator
+# (journal/metadata-log.md). The sanitizers need their own allocators.
+add_library(fairfs_allocator INTERFACE)
+if(NOT FAIRFS_SANITIZE)
+  pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET GLOBAL jemalloc)
+  target_link_libraries(fairfs_allocator INTERFACE PkgConfig::jemalloc)
+endif()
+
 fairfs_add_component(metadata DEPENDS fairfs_replication fairfs_scheduler fairfs_security fairfs_rpc)
 target_link_libraries(fairfs_metadata PRIVATE fairfs_etcd_protocol PkgConfig::lz4 PkgConfig::rocksdb)

@@ -39,4 +39,17 @@ Result<std::vector<Change>> ParseChanges(std::string_view changes) {
   return parsed;
 }
 
+Result<std::vector<LoadedValue>> KeyValueStore::LoadNow(std::vector<std::string> keys, LinkFinder find_link) {
+  std::vector<LoadedValue> values;
+  for (size_t index = 0; index < keys.size(); ++index) {
+    Result<std::optional<std::string>> loaded = Get(keys[index]);
+    if (!loaded) return ForwardError(loaded);
+    std::optional<std::string>& value = *loaded;
+    std::string link = value ? find_link(keys[index], *value) : std::string();
+    values.push_back({std::move(keys[index]), std::move(value)});
+    if (!link.empty()) keys.push_back(std::move(link));
+  }
+  return values;
+}
+
 }  // namespace fairfs

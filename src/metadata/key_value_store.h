@@ -34,6 +34,14 @@ struct Change {
 // Returns views of `changes`, or kCorrupt.
 Result<std::vector<Change>> ParseChanges(std::string_view changes);
 
+struct LoadedValue {
+  std::string key;
+  std::optional<std::string> value;
+};
+
+// Returns the key that a record refers to, or an empty string. May run on any thread.
+using LinkFinder = std::string (*)(std::string_view key, std::string_view value);
+
 // The contents of a store at one moment.
 class StoreSnapshot {
  public:
@@ -54,9 +62,9 @@ class KeyValueStore {
   // These see every completed write, and may see later ones.
   virtual Result<std::optional<std::string>> Get(std::string_view key) = 0;
   virtual Result<std::vector<KeyValue>> Scan(const KeyRange& range, size_t max_count, ScanOrder order) = 0;
-  // Get for several keys, without blocking the executor. Calls may complete in any order.
-  virtual void Load(std::vector<std::string> keys,
-                    Callback<std::vector<std::optional<std::string>>> done) = 0;
+  // Runs LoadNow without blocking the executor. Calls may complete in any order.
+  virtual void Load(std::vector<std::string> keys, LinkFinder find_link,
+                    Callback<std::vector<LoadedValue>> done) = 0;
   // The snapshot must not outlive this store.
   virtual std::shared_ptr<StoreSnapshot> CreateSnapshot() = 0;
 
@@ -64,6 +72,10 @@ class KeyValueStore {
   virtual void Write(std::string changes, Callback<void> done) = 0;
   virtual void Clear(Callback<void> done) = 0;
   virtual void Flush(Callback<void> done) = 0;
+
+ protected:
+  // Reads `keys` and the keys that their records refer to.
+  Result<std::vector<LoadedValue>> LoadNow(std::vector<std::string> keys, LinkFinder find_link);
 };
 
 }  // namespace fairfs

@@ -6,6 +6,7 @@ namespace {
 constexpr size_t kMaxRequestSize = kMaxExtendedAttributeSize + 32 * kKiB;
 // The event loop serves heartbeats and commits between slices.
 constexpr int kRequestsPerSlice = 64;
+constexpr Duration kMaxSliceTime = 1ms;
 // Clients wait while the store is this far behind the log, or this many reads from it are in progress.
 constexpr size_t kMaxPendingBytes = 32 * kMiB;
 constexpr size_t kMaxPrefetchingRequestCount = 512;
@@ -139,7 +140,8 @@ void Leader::ExecuteRequests() {
     executor_.ScheduleAfter(1ms, lifetime_.Guard([this] { ExecuteRequests(); }));
     return;
   }
-  for (int count = 0; count < kRequestsPerSlice; ++count) {
+  const TimePoint end_time = executor_.GetTime() + kMaxSliceTime;
+  for (int count = 0; count < kRequestsPerSlice && executor_.GetTime() < end_time; ++count) {
     std::unique_ptr<ClientRequest> request =
         prefetching_requests_.size() < kMaxPrefetchingRequestCount ? queue_.Pop() : nullptr;
     if (!request) {

@@ -43,14 +43,13 @@ Result<std::vector<KeyValue>> MemoryStore::Scan(const KeyRange& range, size_t ma
   return result;
 }
 
-void MemoryStore::Load(std::vector<std::string> keys,
-                       Callback<std::vector<std::optional<std::string>>> done) {
-  std::vector<std::optional<std::string>> values;
-  values.reserve(keys.size());
-  for (const std::string& key : keys) values.push_back(*Get(key));
-  // The delay lets writes overtake the load, as they do in production.
+void MemoryStore::Load(std::vector<std::string> keys, LinkFinder find_link,
+                       Callback<std::vector<LoadedValue>> done) {
+  Result<std::vector<LoadedValue>> values = LoadNow(std::move(keys), find_link);
+  // An occasional long delay lets writes overtake the load, as they do in production.
+  const Duration delay = executor_.GenerateRandom() % 16 == 0 ? 5ms : 100us;
   executor_.ScheduleAfter(
-      100us, [values = std::move(values), done = std::move(done)]() mutable { done(std::move(values)); });
+      delay, [values = std::move(values), done = std::move(done)]() mutable { done(std::move(values)); });
 }
 
 std::shared_ptr<StoreSnapshot> MemoryStore::CreateSnapshot() {

@@ -18,7 +18,8 @@ class MemoryStore final : public KeyValueStore {
 
   Result<std::optional<std::string>> Get(std::string_view key) override;
   Result<std::vector<KeyValue>> Scan(const KeyRange& range, size_t max_count, ScanOrder order) override;
-  void Load(std::vector<std::string> keys, Callback<std::vector<std::optional<std::string>>> done) override;
+  void Load(std::vector<std::string> keys, LinkFinder find_link,
+            Callback<std::vector<LoadedValue>> done) override;
   std::shared_ptr<StoreSnapshot> CreateSnapshot() override;
   void Write(std::string changes, Callback<void> done) override;
   void Clear(Callback<void> done) override;

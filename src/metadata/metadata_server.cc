@@ -3,6 +3,7 @@
 #include "metadata/etcd_log.h"
 #include "metadata/metadata_service.h"
 #include "metadata/rocksdb_store.h"
+#include "rpc/stop_signals.h"
 #include "security/process_identity.h"
 
 namespace fairfs {
@@ -30,6 +31,7 @@ Result<void> RunMetadataServer(const ClusterConfig& config, uint32_t index) {
   if (!identity) return ForwardError(identity);
   identity->transport_options.max_connection_count = kMaxConnectionCount;
   const std::unique_ptr<EventLoop> loop = EventLoop::Create();
+  FAIRFS_RETURN_IF_ERROR(StopOnTerminationSignal(*loop));
   const auto store = OpenRocksDbStore(*loop, config.metadata_servers[index].directory);
   if (!store) return ForwardError(store);
   const std::unique_ptr<ConsensusLog> log =

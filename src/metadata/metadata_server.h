@@ -5,8 +5,8 @@
 
 namespace fairfs {
 
-// Runs metadata server number `index` of `config`, and returns only if it fails. The process may be killed at
-// any moment.
+// Runs metadata server number `index` of `config` until SIGTERM or SIGINT. The process may also be
+// killed at any moment.
 Result<void> RunMetadataServer(const ClusterConfig& config, uint32_t index);
 
 // Returns kInvalidArgument unless `config` has etcd members and a metadata server number `index`.

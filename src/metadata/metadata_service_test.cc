@@ -1,5 +1,3 @@
-#include <spdlog/spdlog.h>
-
 #include "metadata/test_cluster.h"
 
 namespace fairfs {
@@ -7,8 +5,6 @@ namespace {
 
 class MetadataServiceTest : public testing::Test {
  protected:
-  MetadataServiceTest() { spdlog::set_level(spdlog::level::off); }
-
   void MakeFiles(std::string_view prefix, int count) {
     for (int index = 0; index < count; ++index)
       ASSERT_OK(client.MakeFile(fmt::format("{}{}", prefix, index)));
@@ -78,6 +74,18 @@ TEST_F(MetadataServiceTest, UncommittedChangeIsInvisibleWhileHeartbeatsAreAnswer
   EXPECT_LT(cluster.executor.GetTime() - start_time, 1ms);
   EXPECT_OK(client.CallServer(cluster.addresses[leader], StatRequest{.path = {.path = "d"}}));
   EXPECT_GT(cluster.executor.GetTime() - start_time, 200ms);
+}
+
+TEST_F(MetadataServiceTest, SlowPrefetchDoesNotHideALaterWrite) {
+  TestClient reader(cluster);
+  for (int index = 0; index < 200; ++index) {
+    const std::string name = fmt::format("f{}", index);
+    reader.Send(reader.Prepare(StatRequest{.path = {.path = name}}), [](auto) {});
+    cluster.executor.RunFor(60us);
+    ASSERT_OK(client.MakeFile(name));
+    cluster.executor.RunFor(10ms);
+    ASSERT_OK(client.Stat(name));
+  }
 }
 
 TEST_F(MetadataServiceTest, LogIsTrimmedOnlyBehindAMajority) {
@@ -235,7 +243,6 @@ void InjectFault(TestCluster& cluster, std::mt19937& random, std::vector<MemoryS
 }
 
 TEST(MetadataFaultTest, MutationsApplyExactlyOnceUnderRandomFaults) {
-  spdlog::set_level(spdlog::level::off);
   for (uint64_t seed = 1; seed <= 12; ++seed) {
     SCOPED_TRACE(seed);
     TestCluster cluster(3, seed);

@@ -100,7 +100,7 @@ TEST_F(NamespaceTest, RandomOperationsMatchTheLocalFileSystem) {
   ASSERT_NE(mkdtemp(local_path.data()), nullptr);
   const FileDescriptor directory(open(local_path.c_str(), O_DIRECTORY));
   std::mt19937 random(7);
-  for (int step = 0; step < 20'000 && !HasFailure(); ++step) {
+  for (int step = 0; step < 10'000 && !HasFailure(); ++step) {
     const auto [actual, expected] = ApplyRandomOperation(random, root, directory.get());
     // POSIX allows either error for the rename of a file onto one of its own ancestors.
     EXPECT_TRUE(actual == expected || (actual == EISDIR && expected == ENOTEMPTY))

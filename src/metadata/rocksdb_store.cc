@@ -6,6 +6,9 @@
 #include <rocksdb/table.h>
 #include <rocksdb/write_batch.h>
 
+#include <algorithm>
+#include <mutex>
+
 #include "common/units.h"
 #include "metadata/worker_pool.h"
 
@@ -47,6 +50,20 @@ Result<void> WriteWithoutLog(rocksdb::DB& database, rocksdb::WriteBatch& batch) 
   rocksdb::WriteOptions options;
   options.disableWAL = true;
   return ConvertStatus(database.Write(options, &batch));
+}
+
+// Sorted keys are cheaper to insert into RocksDB's skip list.
+Result<void> WriteChanges(rocksdb::DB& database, std::string_view changes) {
+  Result<std::vector<Change>> parsed = ParseChanges(changes);
+  if (!parsed) return ForwardError(parsed);
+  std::ranges::stable_sort(*parsed, {}, &Change::key);
+  rocksdb::WriteBatch batch(changes.size());
+  for (size_t index = 0; index < parsed->size(); ++index) {
+    const auto& [key, value] = (*parsed)[index];
+    if (index + 1 < parsed->size() && (*parsed)[index + 1].key == key) continue;
+    FAIRFS_RETURN_IF_ERROR(ConvertStatus(value ? batch.Put(key, *value) : batch.Delete(key)));
+  }
+  return WriteWithoutLog(database, batch);
 }
 
 class RocksDbSnapshot final : public StoreSnapshot, public std::enable_shared_from_this<RocksDbSnapshot> {
@@ -116,18 +133,10 @@ class RocksDbStore final : public KeyValueStore {
     return entries;
   }
 
-  void Load(std::vector<std::string> keys, Callback<std::vector<std::optional<std::string>>> done) override {
-    using Values = std::vector<std::optional<std::string>>;
-    readers_.Run<Values>(
-        [this, keys = std::move(keys)]() -> Result<Values> {
-          Values values;
-          for (const std::string& key : keys) {
-            Result<std::optional<std::string>> value = Get(key);
-            if (!value) return ForwardError(value);
-            values.push_back(std::move(*value));
-          }
-          return values;
-        },
+  void Load(std::vector<std::string> keys, LinkFinder find_link,
+            Callback<std::vector<LoadedValue>> done) override {
+    readers_.Run<std::vector<LoadedValue>>(
+        [this, keys = std::move(keys), find_link]() mutable { return LoadNow(std::move(keys), find_link); },
         std::move(done));
   }
 
@@ -135,21 +144,17 @@ class RocksDbStore final : public KeyValueStore {
     return std::make_shared<RocksDbSnapshot>(database_, readers_);
   }
 
+  // Writes that queue up behind a busy writer are applied together, which drops most short-lived records.
   void Write(std::string changes, Callback<void> done) override {
-    writer_.Run<void>(
-        [this, changes = std::move(changes)]() -> Result<void> {
-          const Result<std::vector<Change>> parsed = ParseChanges(changes);
-          if (!parsed) return ForwardError(parsed);
-          rocksdb::WriteBatch batch(changes.size());
-          for (const auto& [key, value] : *parsed) {
-            FAIRFS_RETURN_IF_ERROR(ConvertStatus(value ? batch.Put(key, *value) : batch.Delete(key)));
-          }
-          return WriteWithoutLog(*database_, batch);
-        },
-        std::move(done));
+    const std::lock_guard lock(group_mutex_);
+    if (!open_group_) open_group_ = std::make_shared<WriteGroup>();
+    open_group_->changes += changes;
+    writer_.Run<void>([this, group = open_group_] { return ApplyGroup(*group); }, std::move(done));
   }
 
   void Clear(Callback<void> done) override {
+    const std::lock_guard lock(group_mutex_);
+    open_group_.reset();
     writer_.Run<void>(
         [this]() -> Result<void> {
           const std::unique_ptr<rocksdb::Iterator> iterator(database_->NewIterator(rocksdb::ReadOptions()));
@@ -172,7 +177,27 @@ class RocksDbStore final : public KeyValueStore {
   }
 
  private:
+  struct WriteGroup {
+    std::string changes;
+    std::optional<Result<void>> result;
+  };
+
+  Result<void> ApplyGroup(WriteGroup& group) {
+    if (!group.result) {
+      std::unique_lock lock(group_mutex_);
+      if (open_group_.get() == &group) open_group_.reset();
+      lock.unlock();
+      // A later group must not record a position that covers a failed one.
+      if (write_status_) write_status_ = WriteChanges(*database_, group.changes);
+      group.result = write_status_;
+    }
+    return *group.result;
+  }
+
   const std::shared_ptr<rocksdb::DB> database_;
+  std::mutex group_mutex_;
+  std::shared_ptr<WriteGroup> open_group_;  // Guarded by group_mutex_.
+  Result<void> write_status_;               // Used only by the writer.
   WorkerPool readers_;
   WorkerPool flusher_;
   WorkerPool writer_;

@@ -29,6 +29,20 @@ enum class Table : char {
   kExtendedAttribute = 'x',  // file, name: string
 };
 
+// Whether a scan sees the table's writes that have not reached the store. The other tables are scanned only
+// before the leader has written to the range.
+constexpr bool IsScanned(Table table) {
+  return table == Table::kEntry || table == Table::kHandle || table == Table::kLockHolder ||
+         table == Table::kQuota || table == Table::kSegment || table == Table::kExtendedAttribute;
+}
+
+// Whether the leader acts on the table's writes when they commit.
+constexpr bool IsObserved(Table table) {
+  return table == Table::kAccount || table == Table::kDisk || table == Table::kGroup ||
+         table == Table::kJob || table == Table::kJobTableHeader || table == Table::kDeletion ||
+         table == Table::kTruncation;
+}
+
 struct Inode {
   // `is_size_exact` is not maintained here; see GetAttributes. A directory's size is its entry count.
   FileAttributes attributes;

@@ -138,10 +138,11 @@ void SessionTable::ExpireSessions() {
   if (now - std::exchange(check_time_, now) > 2 * kCheckInterval || !state_.IsConfirmed(0)) {
     available_since_ = now;
   }
+  overdue_clients_.clear();
   Transaction transaction(state_);
   for (auto entry = sessions_.begin(); entry != sessions_.end();) {
     auto& [client, session] = *entry;
-    SessionState& state = session.record.state;
+    const SessionState state = session.record.state;
     const Duration idle_time = now - std::max(session.request_time, available_since_);
     if ((state == SessionState::kExpired && idle_time > 2 * kMaxRetryAge) ||
         (state == SessionState::kClosed && now - session.request_time > kClosedSessionRetention)) {
@@ -150,16 +151,27 @@ void SessionTable::ExpireSessions() {
       entry = sessions_.erase(entry);
       continue;
     }
-    if (state == SessionState::kActive && idle_time > kSessionTimeout) {
-      state = SessionState::kExpiring;
-      releasing_clients_.push_back(client);
-    }
+    if (IsOverdue(session)) overdue_clients_.push_back(client);
     ++entry;
   }
   transaction.Submit();
 }
 
+bool SessionTable::IsOverdue(const Session& session) const {
+  return session.record.state == SessionState::kActive &&
+         check_time_ - std::max(session.request_time, available_since_) > kSessionTimeout;
+}
+
 void SessionTable::ContinueReleases() {
+  // A session stays usable until its turn, so a mass expiry does not block the clients that return.
+  while (releasing_clients_.size() < kReleasePagesPerStep && !overdue_clients_.empty()) {
+    const ClientId client = overdue_clients_.back();
+    overdue_clients_.pop_back();
+    Session& session = sessions_.at(client);
+    if (!IsOverdue(session)) continue;
+    session.record.state = SessionState::kExpiring;
+    releasing_clients_.push_back(client);
+  }
   for (size_t count = 0; count < kReleasePagesPerStep && !releasing_clients_.empty(); ++count) {
     const ClientId client = releasing_clients_.front();
     releasing_clients_.pop_front();

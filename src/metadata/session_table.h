@@ -34,12 +34,14 @@ class SessionTable {
 
   absl::btree_set<uint64_t>& GetReplySequences(Transaction& transaction, ClientId client, Session& session);
   void EraseReplies(Transaction& transaction, ClientId client, Session& session, uint64_t end_sequence);
+  bool IsOverdue(const Session& session) const;
   void ExpireSessions();
   void ReleasePage(ClientId client);
   void ContinueReleases();
 
   SpeculativeState& state_;
   std::map<ClientId, Session> sessions_;
+  std::vector<ClientId> overdue_clients_;
   std::deque<ClientId> releasing_clients_;
   TimePoint check_time_;
   TimePoint available_since_;  // Clients have been able to reach this leader since then.

@@ -1,24 +1,17 @@
 #include "metadata/speculative_state.h"
 
-#include <ranges>
-
 namespace fairfs {
 namespace {
 
 constexpr size_t kMaxPrefetchKeyCount = 32;
 
-// These records are written with every mutation and almost never read.
-bool IsCacheable(std::string_view key) {
-  const auto table = static_cast<Table>(key[0]);
-  return table != Table::kReply && table != Table::kSession;
-}
+Table GetTable(std::string_view key) { return static_cast<Table>(key[0]); }
 
-// Copies the changes of `writes` in `range` to `merged`. Returns whether there were any.
-bool OverlayWrites(const WriteSet& writes, const KeyRange& range, WriteSet& merged) {
-  const auto first = writes.lower_bound(range.begin);
-  const auto last = writes.lower_bound(range.end);
-  for (auto change = first; change != last; ++change) merged.insert_or_assign(change->first, change->second);
-  return first != last;
+absl::string_view ConvertToAbslView(std::string_view key) { return {key.data(), key.size()}; }
+
+std::string FindInodeKey(std::string_view key, std::string_view value) {
+  FileId file;
+  return GetTable(key) == Table::kEntry && ConsumeEncoded(value, file) ? MakeKey(Table::kInode, file) : "";
 }
 
 }  // namespace
@@ -34,28 +27,19 @@ SpeculativeState::SpeculativeState(Executor& executor, LogReplica& replica, KeyV
   lifetime_.SchedulePeriodically(executor_, kLeaderLeaseRenewalInterval, [this] { ScheduleAppend(); });
 }
 
-const CachedValue* SpeculativeState::Remember(std::string_view key, std::optional<std::string_view> value,
-                                              uint64_t batch) {
-  if (IsCacheable(key)) return cache_.Insert(key, value, batch);
-  uncached_value_ = {std::optional<std::string>(value), batch};
-  return &uncached_value_;
-}
-
 Result<const CachedValue*> SpeculativeState::Get(std::string_view key, bool may_block) {
-  if (const CachedValue* cached = cache_.Find(key)) return cached;
-  for (const Batch& batch : std::views::reverse(batches_)) {
-    const auto change = batch.writes.find(key);
-    if (change != batch.writes.end()) return Remember(key, change->second, batch.number);
+  if (const auto write = pending_writes_.find(ConvertToAbslView(key)); write != pending_writes_.end()) {
+    return &write->second;
   }
+  if (const CachedValue* cached = cache_.Find(key)) return cached;
   if (!may_block) return nullptr;
-  const Result<std::optional<std::string>> value = store_.Get(key);
+  Result<std::optional<std::string>> value = store_.Get(key);
   if (!value) return ForwardError(value);
-  return Remember(key, *value, 0);
+  return cache_.Insert(std::string(key), std::move(*value));
 }
 
 void SpeculativeState::Prefetch(std::string key, Task done) {
   if (next_prefetch_.keys.empty()) executor_.Post(lifetime_.Guard([this] { StartPrefetch(); }));
-  next_prefetch_.stamps.push_back(cache_.GetStamp(key));
   next_prefetch_.keys.push_back(std::move(key));
   next_prefetch_.callbacks.push_back(std::move(done));
   if (next_prefetch_.keys.size() == kMaxPrefetchKeyCount) StartPrefetch();
@@ -63,17 +47,17 @@ void SpeculativeState::Prefetch(std::string key, Task done) {
 
 void SpeculativeState::StartPrefetch() {
   if (next_prefetch_.keys.empty()) return;
-  std::vector<std::string> keys = next_prefetch_.keys;
-  store_.Load(std::move(keys),
-              lifetime_.Guard([this, prefetch = std::exchange(next_prefetch_, {})](
-                                  Result<std::vector<std::optional<std::string>>> values) mutable {
-                if (!values) return ReportDamage(values.error());
-                for (size_t index = 0; index < prefetch.keys.size(); ++index) {
-                  const std::string& key = prefetch.keys[index];
-                  if (cache_.GetStamp(key) == prefetch.stamps[index]) cache_.Insert(key, (*values)[index], 0);
-                  prefetch.callbacks[index]();
-                }
-              }));
+  PrefetchBatch prefetch = std::exchange(next_prefetch_, {});
+  auto finish = [this, callbacks = std::move(prefetch.callbacks),
+                 first_batch = batches_.front().number](Result<std::vector<LoadedValue>> values) mutable {
+    if (!values) return ReportDamage(values.error());
+    for (auto& [key, value] : *values) {
+      // The store may have been read before such a write.
+      if (!cache_.MayHaveBeenWrittenSince(key, first_batch)) cache_.Insert(std::move(key), std::move(value));
+    }
+    for (Task& callback : callbacks) callback();
+  };
+  store_.Load(std::move(prefetch.keys), FindInodeKey, lifetime_.Guard(std::move(finish)));
 }
 
 Result<std::vector<KeyValue>> SpeculativeState::Scan(KeyRange range, size_t max_count, ScanOrder order,
@@ -92,13 +76,16 @@ Result<std::vector<KeyValue>> SpeculativeState::Scan(KeyRange range, size_t max_
     } else {
       range.end = covered.begin = page->back().key;
     }
-    WriteSet merged;
+    std::map<std::string, std::optional<std::string>> merged;
     for (KeyValue& entry : *page) merged.emplace(std::move(entry.key), std::move(entry.value));
-    for (const Batch& batch : batches_) {
-      if (OverlayWrites(batch.writes, covered, merged))
-        required_batch = std::max(required_batch, batch.number);
+    for (auto write = ordered_writes_.lower_bound(covered.begin);
+         write != ordered_writes_.end() && write->first < covered.end; ++write) {
+      merged.insert_or_assign(std::string(write->first), write->second->value);
+      required_batch = std::max(required_batch, write->second->batch);
     }
-    OverlayWrites(writes, covered, merged);
+    for (const auto& [key, value] : writes) {
+      if (covered.begin <= key && key < covered.end) merged.insert_or_assign(key, value);
+    }
     while (!merged.empty() && result.size() < max_count) {
       auto node = merged.extract(is_ascending ? merged.begin() : std::prev(merged.end()));
       std::optional<std::string>& value = node.mapped();
@@ -108,18 +95,18 @@ Result<std::vector<KeyValue>> SpeculativeState::Scan(KeyRange range, size_t max_
   return result;
 }
 
-size_t SpeculativeState::Merge(WriteSet writes) {
-  if (writes.empty() || is_damaged_) return 0;
+size_t SpeculativeState::Merge(WriteSet& writes) {
+  if (is_damaged_) return 0;
   Batch& batch = batches_.back();
   size_t byte_count = 0;
-  while (!writes.empty()) {
-    auto node = writes.extract(writes.begin());
-    const std::optional<std::string>& value = node.mapped();
-    byte_count += node.key().size() + (value ? value->size() : 0);
-    if (IsCacheable(node.key())) cache_.Insert(node.key(), value, batch.number);
-    auto inserted = batch.writes.insert(std::move(node));
-    if (!inserted.inserted) inserted.position->second = std::move(inserted.node.mapped());
+  for (auto& [key, value] : writes) {
+    byte_count += key.size() + (value ? value->size() : 0);
+    const auto [write, is_new] = pending_writes_.try_emplace(std::move(key));
+    if (is_new && IsScanned(GetTable(write->first))) ordered_writes_.emplace(write->first, &write->second);
+    if (std::exchange(write->second.batch, batch.number) != batch.number) batch.writes.push_back(&*write);
+    write->second.value = std::move(value);
   }
+  writes.clear();
   batch.byte_count += byte_count;
   pending_bytes_ += byte_count;
   ScheduleAppend();
@@ -154,15 +141,34 @@ void SpeculativeState::ScheduleAppend() {
 
 void SpeculativeState::AppendOpenBatch() {
   if (is_damaged_) return;
+  Batch& batch = batches_.back();
   std::string changes;
-  changes.reserve(batches_.back().byte_count * 5 / 4);
-  for (const auto& [key, value] : batches_.back().writes) AppendChange(key, value, changes);
+  changes.reserve(batch.byte_count * 5 / 4);
+  for (const PendingWrite* write : batch.writes) {
+    AppendChange(write->first, write->second.value, changes);
+    if (IsObserved(GetTable(write->first)))
+      batch.observed_writes.emplace_back(write->first, write->second.value);
+  }
+  std::ranges::sort(batch.observed_writes);
   const uint64_t next_number = GetOpenBatch() + 1;
   batches_.emplace_back().number = next_number;
-  replica_.Append(std::move(changes), lifetime_.Guard([this] { HandleCommit(); }), lifetime_.Guard([this] {
-    pending_bytes_ -= batches_.front().byte_count;
-    batches_.pop_front();
-  }));
+  replica_.Append(std::move(changes), lifetime_.Guard([this] { HandleCommit(); }),
+                  lifetime_.Guard([this] { RetireBatch(); }));
+}
+
+void SpeculativeState::RetireBatch() {
+  const Batch& batch = batches_.front();
+  for (const PendingWrite* write : batch.writes) {
+    if (write->second.batch != batch.number) continue;
+    const Table table = GetTable(write->first);
+    if (IsScanned(table)) ordered_writes_.erase(write->first);
+    auto node = pending_writes_.extract(write->first);
+    std::optional<std::string>& value = node.mapped().value;
+    if (table == Table::kReply || table == Table::kSession) value.reset();  // These are seldom read.
+    cache_.RecordWrite(std::move(node.key()), std::move(value), batch.number);
+  }
+  pending_bytes_ -= batch.byte_count;
+  batches_.pop_front();
 }
 
 void SpeculativeState::HandleCommit() {
@@ -170,7 +176,7 @@ void SpeculativeState::HandleCommit() {
   // The next append starts before the replies are encoded and sent.
   is_appending_ = !batches_.back().writes.empty() || !batches_.back().waiters.empty();
   if (is_appending_) AppendOpenBatch();
-  observer_(batch.writes);
+  observer_(batch.observed_writes);
   for (Callback<void>& waiter : std::exchange(batch.waiters, {})) waiter({});
 }
 

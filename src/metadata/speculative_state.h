@@ -1,6 +1,9 @@
 // The leader's view of the state: the store, overlaid with the batches that have not reached it yet.
 #pragma once
 
+#include <absl/container/btree_map.h>
+#include <absl/container/node_hash_map.h>
+
 #include <deque>
 #include <map>
 
@@ -11,13 +14,14 @@
 
 namespace fairfs {
 
-using WriteSet = std::map<std::string, std::optional<std::string>, std::less<>>;
+// Keys with their new values, or with none for deletions. A later element overrides an earlier one.
+using WriteSet = std::vector<std::pair<std::string, std::optional<std::string>>>;
 
 // Writes collect in the open batch while the previous batch is being appended to the log, so batches grow
 // with the load. Batches are numbered from 1. Exists for one term.
 class SpeculativeState {
  public:
-  // Receives each committed batch, before the callbacks that wait for it.
+  // Receives each batch's committed writes to tables with IsObserved, before the callbacks that wait for it.
   using CommitObserver = absl::AnyInvocable<void(const WriteSet&)>;
 
   SpeculativeState(Executor& executor, LogReplica& replica, KeyValueStore& store, size_t cache_bytes,
@@ -37,8 +41,8 @@ class SpeculativeState {
   Result<std::vector<KeyValue>> Scan(KeyRange range, size_t max_count, ScanOrder order,
                                      const WriteSet& writes, uint64_t& required_batch);
 
-  // Adds `writes` to the open batch, which stays open until the current task ends. Returns their size.
-  size_t Merge(WriteSet writes);
+  // Moves `writes` to the open batch, which stays open until the current task ends. Returns their size.
+  size_t Merge(WriteSet& writes);
 
   // Returns whether a result that was just computed from `required_batch` and earlier ones is linearizable.
   bool IsConfirmed(uint64_t required_batch) const {
@@ -52,32 +56,36 @@ class SpeculativeState {
   void ReportDamage(const Error& error);
 
  private:
+  // The latest write of a key that may not have reached the store.
+  using PendingWrite = std::pair<const std::string, CachedValue>;
+
   struct Batch {
     uint64_t number = 0;
-    WriteSet writes;
+    std::vector<PendingWrite*> writes;
+    WriteSet observed_writes;
     size_t byte_count = 0;
     std::vector<Callback<void>> waiters;
   };
 
   struct PrefetchBatch {
     std::vector<std::string> keys;
-    std::vector<uint64_t> stamps;
     std::vector<Task> callbacks;
   };
 
   Batch& GetBatch(uint64_t number) { return batches_[number - batches_.front().number]; }
-  const CachedValue* Remember(std::string_view key, std::optional<std::string_view> value, uint64_t batch);
   void StartPrefetch();
   void ScheduleAppend();
   void AppendOpenBatch();
   void HandleCommit();
+  void RetireBatch();
 
   Executor& executor_;
   LogReplica& replica_;
   KeyValueStore& store_;
   CommitObserver observer_;
-  ValueCache cache_;
-  CachedValue uncached_value_;
+  absl::node_hash_map<std::string, CachedValue> pending_writes_;
+  absl::btree_map<std::string_view, const CachedValue*> ordered_writes_;  // Those to tables with IsScanned.
+  ValueCache cache_;  // Out of date for the keys in `pending_writes_`.
   PrefetchBatch next_prefetch_;
 
   std::deque<Batch> batches_;  // Never empty; the last one is open.

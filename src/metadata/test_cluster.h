@@ -1,6 +1,8 @@
 // Metadata servers and their peers in virtual time, for tests.
 #pragma once
 
+#include <spdlog/spdlog.h>
+
 #include "common/test_support.h"
 #include "metadata/memory_log.h"
 #include "metadata/memory_store.h"
@@ -71,6 +73,7 @@ class TestCluster {
 
   explicit TestCluster(size_t server_count = 3, uint64_t seed = 1)
       : executor(seed), images(server_count), servers(server_count) {
+    spdlog::set_level(spdlog::level::err);
     for (size_t index = 0; index < server_count; ++index)
       addresses.push_back(fmt::format("metadata{}:1", index));
     for (size_t index = 0; index < server_count; ++index) Start(index);

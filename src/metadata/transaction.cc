@@ -1,11 +1,15 @@
 #include "metadata/transaction.h"
 
+#include <algorithm>
+
 namespace fairfs {
 
 const std::string* Transaction::GetValue(std::string_view key) {
   if (is_aborted_) return nullptr;
   const std::optional<std::string>* value = nullptr;
-  if (const auto change = writes_.find(key); change != writes_.end()) {
+  const auto change =
+      std::find_if(writes_.rbegin(), writes_.rend(), [&](const auto& write) { return write.first == key; });
+  if (change != writes_.rend()) {
     value = &change->second;
   } else {
     const auto table = static_cast<Table>(key[0]);
@@ -35,10 +39,16 @@ std::vector<KeyValue> Transaction::ScanValues(KeyRange range, size_t max_count, 
   return {};
 }
 
+void Transaction::AddWrite(std::string key, std::optional<std::string> value) {
+  constexpr size_t kUsualWriteCount = 12;
+  if (writes_.empty()) writes_.reserve(kUsualWriteCount);
+  writes_.emplace_back(std::move(key), std::move(value));
+}
+
 size_t Transaction::Submit() {
   if (is_aborted_ || writes_.empty()) return 0;
   DependOnOpenBatch();
-  return state_.Merge(std::exchange(writes_, {}));
+  return state_.Merge(writes_);
 }
 
 void Transaction::AbortOnDamage(const Error& error) {

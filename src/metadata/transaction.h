@@ -50,9 +50,12 @@ class Transaction {
 
   template <typename Record>
   void Put(std::string key, const Record& record) {
-    writes_.insert_or_assign(std::move(key), Encode(record));
+    static thread_local std::string buffer;  // The copy then has the exact size.
+    buffer.clear();
+    AppendEncoded(record, buffer);
+    AddWrite(std::move(key), buffer);
   }
-  void Erase(std::string key) { writes_.insert_or_assign(std::move(key), std::nullopt); }
+  void Erase(std::string key) { AddWrite(std::move(key), std::nullopt); }
   void DiscardWrites() { writes_.clear(); }
 
   // Makes the writes visible to later transactions and queues them for the log. Returns their size.
@@ -60,6 +63,7 @@ class Transaction {
 
  private:
   const std::string* GetValue(std::string_view key);
+  void AddWrite(std::string key, std::optional<std::string> value);
   void AbortOnDamage(const Error& error);
 
   template <typename Record>
@@ -79,13 +83,12 @@ class Transaction {
   std::string missing_key_;
 };
 
-// Calls `visit(key, optional<Record>)` for each change of `table` in a batch that this leader wrote.
+// Calls `visit(key, optional<Record>)` for each change of `table` among a batch's observed writes.
 template <typename Record, typename Visitor>
 void ForEachWrite(const WriteSet& writes, Table table, Visitor visit) {
-  for (auto change = writes.lower_bound(MakeKey(table));
-       change != writes.end() && change->first[0] == static_cast<char>(table); ++change) {
-    const std::optional<std::string>& value = change->second;
-    visit(change->first, value ? std::optional(Decode<Record>(*value).value()) : std::nullopt);
+  for (const auto& [key, value] : writes) {
+    if (key[0] != static_cast<char>(table)) continue;
+    visit(key, value ? std::optional(Decode<Record>(*value).value()) : std::nullopt);
   }
 }
 

@@ -8,24 +8,34 @@ constexpr size_t kBytesPerSlot = 256;
 }  // namespace
 
 ValueCache::ValueCache(size_t capacity_bytes)
-    : capacity_bytes_(capacity_bytes), slots_(capacity_bytes / kBytesPerSlot + 1) {}
+    : capacity_bytes_(capacity_bytes), tags_(capacity_bytes / kBytesPerSlot + 1), slots_(tags_.size()) {}
 
 const CachedValue* ValueCache::Find(std::string_view key) const {
-  const Slot& slot = slots_[GetSlotIndex(key)];
-  return slot.key == key ? &slot.cached : nullptr;
+  const uint64_t hash = Hash(key);
+  const size_t index = hash % slots_.size();
+  return tags_[index].hash == hash >> 32 && slots_[index].key == key ? &slots_[index].cached : nullptr;
 }
 
-const CachedValue* ValueCache::Insert(std::string_view key, std::optional<std::string_view> value,
-                                      uint64_t batch) {
-  Slot& slot = slots_[GetSlotIndex(key)];
+const CachedValue* ValueCache::Insert(std::string key, std::optional<std::string> value) {
+  const uint64_t hash = Hash(key);
+  tags_[hash % tags_.size()].hash = hash >> 32;
+  Slot& slot = slots_[hash % slots_.size()];
   Evict(slot);
   while (used_bytes_ > capacity_bytes_) Evict(slots_[eviction_index_++ % slots_.size()]);
-  slot.key = key;
-  if (value) slot.cached.value.emplace(*value);
-  slot.cached.batch = batch;
-  ++slot.stamp;
-  used_bytes_ += key.size() + value.value_or("").size();
+  used_bytes_ += key.size() + (value ? value->size() : 0);
+  slot = {std::move(key), {std::move(value)}};
   return &slot.cached;
+}
+
+void ValueCache::RecordWrite(std::string key, std::optional<std::string> value, uint64_t batch) {
+  const uint64_t hash = Hash(key);
+  const size_t index = hash % slots_.size();
+  tags_[index].write_batch = batch;
+  if (value) {
+    Insert(std::move(key), std::move(value));
+  } else if (tags_[index].hash == hash >> 32) {
+    Evict(slots_[index]);
+  }
 }
 
 void ValueCache::Evict(Slot& slot) {
