@@ -42,7 +42,9 @@ struct Peer {
 
 using RequestHandler = absl::AnyInvocable<void(const Peer&, Message, Callback<Message>)>;
 
-// Bound to one executor; not thread-safe. Messages may be lost, duplicated or reordered.
+// Bound to one executor; not thread-safe. Messages may be lost, duplicated or reordered. A retryable error
+// promises that the call had no effect, so a transport that may have delivered a request twice reports
+// kOutcomeUnknown in its place.
 class Transport {
  public:
   virtual ~Transport() = default;

@@ -196,8 +196,8 @@ Result<void> FaultSchedule::DestroyCopy(FaultKind kind) {
 
 Result<void> FaultSchedule::ReplaceDisks(FaultKind kind) {
   StorageHost& host = DrawElement(cluster_.storage_hosts());
-  // In a full restart no member keeps running, so the disk's own report must reveal that it is old.
-  if (random_.DrawChance(0.3)) {
+  const bool is_full_restart = random_.DrawChance(0.3);
+  if (is_full_restart) {
     CutAllPower(100ms);
   } else if (random_.DrawChance(0.4) && WaitUntilImagesAreOutdated(host)) {
     for (StorageHost& other : cluster_.storage_hosts()) {
@@ -214,6 +214,8 @@ Result<void> FaultSchedule::ReplaceDisks(FaultKind kind) {
   ScheduleEnd(random_.DrawDuration(1ms, 3s), [&host] { host.Start(); });
   RunUntil([&] { return ends_.empty(); }, 1h);
   FAIRFS_RETURN_IF_ERROR(WaitUntilRegistered(host));
+  // A new leader cannot tell that a recent image is old, so the peer is the only good copy until they merge.
+  if (is_full_restart && kind == kOldDisk) FAIRFS_RETURN_IF_ERROR(cluster_.WaitUntilSettled());
   if (random_.DrawChance(0.7)) RunOverlappingFaults();
   return {};
 }
@@ -255,7 +257,8 @@ Result<void> FaultSchedule::CorruptDisk() {
   StorageHost& host = DrawElement(cluster_.storage_hosts());
   SimulatedDisk& disk = DrawElement(host.disks());
   const std::vector<uint64_t> blocks = disk.ListWrittenBlocks();
-  for (uint64_t remaining = random_.DrawLogarithmic(1, 4); remaining != 0; --remaining) {
+  const uint64_t block_count = random_.DrawLogarithmic(1, 4);
+  for (uint64_t remaining = block_count; remaining != 0; --remaining) {
     // Recent blocks are the most likely to be live.
     const uint64_t address = blocks[blocks.size() - random_.DrawLogarithmic(1, blocks.size())];
     const uint64_t offset = random_.DrawLogarithmic(1, BlockDevice::kBlockSize) - 1;
@@ -269,6 +272,13 @@ Result<void> FaultSchedule::CorruptDisk() {
   // disk is a good copy again.
   host.Kill();
   host.Start();
+  // Damage to both copies of the checkpoint makes the server refuse the disk. An administrator replaces it.
+  RunUntil([&] { return host.reports().size() == host.disks().size(); }, 10s);
+  if (block_count > 1 && host.reports().size() != host.disks().size()) {
+    host.Kill();
+    disk.ReplaceImage(MemoryImage(disk.image().GetSize()));
+    host.Start();
+  }
   Result<void> scrubbed;
   for (int attempt = 0; attempt < 5; ++attempt) {
     const Result<ClusterStatus> status = cluster_.WaitUntilSettled();

@@ -106,10 +106,13 @@ Result<ClusterStatus> SimulatedCluster::WaitUntilSettled() {
   while (true) {
     Result<ClusterStatus> status = GetStatus();
     FAIRFS_RETURN_IF_ERROR(status);
-    const Result<void> settled = CheckSettled(*status);
+    Result<void> settled = CheckSettled(*status);
+    const bool is_due =
+        status->map.version == stable_version && scheduler_.GetTime() - stable_since >= kStableTime;
+    if (settled && is_due) settled = CheckGroupsAreActive(status->map);
+    if (settled && is_due) return status;
     if (!settled || status->map.version != stable_version) stable_since = scheduler_.GetTime();
     stable_version = status->map.version;
-    if (scheduler_.GetTime() - stable_since >= kStableTime) return status;
     if (scheduler_.GetTime() > deadline) {
       return MakeError(ErrorCode::kDeadlineExceeded, "the cluster has not settled: {}",
                        settled ? "the map keeps changing" : settled.error().message);
@@ -137,6 +140,16 @@ Result<void> SimulatedCluster::CheckSettled(const ClusterStatus& status) {
     }
   }
   return CheckGroupsAreSettled(map, working_disks);
+}
+
+// Members that are marked as synced may still differ until their primary has activated the epoch.
+Result<void> SimulatedCluster::CheckGroupsAreActive(const ClusterMap& map) {
+  for (const GroupInfo& group : map.groups) {
+    const DiskId primary = group.members.front().disk;
+    FAIRFS_RETURN_IF_ERROR(
+        CallServer(map.FindDisk(primary)->address, DataEndRequest{{{group.id}, primary, group.epoch}}));
+  }
+  return {};
 }
 
 Result<std::vector<ObjectSummary>> SimulatedCluster::ListObjects(const ClusterMap& map,

@@ -73,6 +73,7 @@ class SimulatedCluster {
   template <typename Request>
   Result<typename Request::Reply> CallLeader(const Request& request);
   Result<void> CheckSettled(const ClusterStatus& status);
+  Result<void> CheckGroupsAreActive(const ClusterMap& map);
   void ObserveHeartbeat(const InterceptedCall& call);
   void ObserveWrite(const InterceptedCall& call);
   void CheckDurability(uint64_t offset, std::string_view data);

@@ -44,9 +44,18 @@ class SimulatedNetwork::InterceptedTransport final : public Transport {
             Callback<Message> done) override {
     network_.scheduler_.AddToDigest(ComputeChecksum(request.body, request.type));
     if (spdlog::should_log(spdlog::level::trace)) TraceCall(address, request, ++call_count_, done);
-    if (RunInterceptors(network_.outgoing_interceptors_, {host_, address, executor_, request, done})) {
-      transport_->Call(address, lane, std::move(request), timeout, std::move(done));
-    }
+    if (!RunInterceptors(network_.outgoing_interceptors_, {host_, address, executor_, request, done})) return;
+    const auto is_duplicated = std::make_shared<bool>();
+    transport_->Call(
+        address, lane, std::move(request), timeout,
+        [is_duplicated, done = std::move(done)](Result<Message> reply) mutable {
+          // The refusal of one copy says nothing about the other.
+          if (*is_duplicated && !reply && ClassifyError(reply.error().code) == ErrorClass::kRetryable) {
+            reply.error().code = ErrorCode::kOutcomeUnknown;
+          }
+          done(std::move(reply));
+        });
+    *is_duplicated = network_.is_last_message_duplicated_;
   }
 
   Result<Address> Listen(const Address& address, RequestHandler handler) override {
@@ -109,6 +118,7 @@ Delivery SimulatedNetwork::ChooseDelivery(const Envelope& envelope) {
                           return link.first == envelope.source && link.second == envelope.destination;
                         });
   for (const DeliveryFilter& filter : filters_) filter(envelope, delivery);
+  is_last_message_duplicated_ = delivery.duplicate_delay.has_value();
   return delivery;
 }
 

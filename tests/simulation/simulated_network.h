@@ -65,6 +65,7 @@ class SimulatedNetwork {
   const Duration max_delay_;
   MemoryNetwork network_;
   NetworkNoise noise_;
+  bool is_last_message_duplicated_ = false;
   std::vector<std::pair<std::string, std::string>> blocked_links_;
   std::set<std::string, std::less<>> unpowered_hosts_;
   std::vector<DeliveryFilter> filters_;
