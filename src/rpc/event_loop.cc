@@ -19,6 +19,14 @@
 namespace fairfs {
 namespace {
 
+// Abseil's default seeds come from a pool that fork duplicates, so sibling processes would draw the same
+// client ids, and servers would take one's requests for retries of the other's.
+std::seed_seq ReadKernelSeed() {
+  std::array<uint32_t, 8> words{};
+  FAIRFS_CHECK(getentropy(words.data(), sizeof(words)) == 0);
+  return {words.begin(), words.end()};
+}
+
 constexpr size_t kBackgroundThreadCount = 4;
 // Tasks that post further tasks get this many rounds in a turn, and then the loop polls again.
 constexpr int kMaxTaskRoundCount = 8;
@@ -230,7 +238,7 @@ class EpollEventLoop final : public Reactor {
   FileDescriptor wakeup_timer_{timerfd_create(CLOCK_BOOTTIME, TFD_NONBLOCK | TFD_CLOEXEC)};
   TimePoint wakeup_time_;
   TimePoint turn_time_;
-  absl::BitGen random_;
+  absl::BitGen random_{ReadKernelSeed()};
   uint64_t last_watch_id_ = 0;
   absl::flat_hash_map<uint64_t, Watch*> watches_;  // Events name watches by id, which is never reused.
   std::vector<std::unique_ptr<DescriptorWatch>> owned_watches_;

@@ -1,0 +1,178 @@
+"""The declarations of fairfs.h, and calls that raise OSError and that signals can interrupt."""
+import ctypes
+import functools
+import os
+import queue
+import sys
+import threading
+from collections.abc import Callable
+from concurrent.futures import Future, wait
+from ctypes import POINTER, c_char_p, c_int, c_int64, c_size_t, c_uint32, c_uint64, c_void_p
+from typing import Any
+
+from fairfs.records import Attributes, Layout
+
+Path = str | os.PathLike[str]
+NO_TIMEOUT = 2**63 - 1
+
+
+class ClientOptions(ctypes.Structure):
+    _fields_ = [("config_path", c_char_p), ("job", c_char_p), ("thread_count", c_uint32),
+                ("timeout_ms", c_int64)]
+
+
+class CallOptions(ctypes.Structure):
+    _fields_ = [("timeout_ms", c_int64), ("cancellation", c_void_p)]
+
+
+class RawAttributes(ctypes.Structure):
+    _fields_ = [("inode", c_uint64), ("mode", c_uint32), ("link_count", c_uint32), ("uid", c_uint32),
+                ("gid", c_uint32), ("size", c_uint64), ("is_size_exact", c_int), ("access_time_ns", c_int64),
+                ("modification_time_ns", c_int64), ("change_time_ns", c_int64)]
+
+    def convert(self) -> Attributes:
+        values = {field[0]: getattr(self, field[0]) for field in self._fields_}
+        values["is_size_exact"] = bool(self.is_size_exact)
+        return Attributes(**values)
+
+
+class AttributeChanges(ctypes.Structure):
+    _fields_ = [("mode", POINTER(c_uint32)), ("uid", POINTER(c_uint32)), ("gid", POINTER(c_uint32)),
+                ("access_time_ns", POINTER(c_int64)), ("modification_time_ns", POINTER(c_int64))]
+
+
+class RawLayout(ctypes.Structure):
+    _fields_ = [("stripe_unit", c_uint32), ("stripe_count", c_uint32)]
+
+
+class RawUsage(ctypes.Structure):
+    _fields_ = [("capacity_bytes", c_uint64), ("free_bytes", c_uint64), ("file_count", c_uint64)]
+
+
+class OpenOptions(ctypes.Structure):
+    _fields_ = [("job", c_char_p), ("layout", POINTER(RawLayout)), ("write_behind_bytes", c_uint64)]
+
+
+EntryVisitor = ctypes.CFUNCTYPE(c_int, c_void_p, c_char_p, POINTER(RawAttributes))
+
+# The parameters between the client or file and the call options.
+_OPERATIONS: dict[str, list[Any]] = {
+    "stat": [c_char_p, c_int, POINTER(RawAttributes)],
+    "list_directory": [c_char_p, EntryVisitor, c_void_p],
+    "make_directory": [c_char_p, c_uint32],
+    "remove_directory": [c_char_p],
+    "unlink": [c_char_p],
+    "rename": [c_char_p, c_char_p, c_int],
+    "link": [c_char_p, c_char_p],
+    "make_symlink": [c_char_p, c_char_p],
+    "read_link": [c_char_p, c_char_p, c_size_t],
+    "set_attributes": [c_char_p, POINTER(AttributeChanges)],
+    "get_layout": [c_char_p, POINTER(RawLayout)],
+    "set_layout": [c_char_p, POINTER(RawLayout)],
+    "get_usage": [POINTER(RawUsage)],
+    "open": [c_char_p, c_int, c_uint32, POINTER(OpenOptions), POINTER(c_void_p)],
+    "close": [],
+    "read": [c_uint64, c_void_p, c_size_t, POINTER(c_size_t)],
+    "write": [c_uint64, c_void_p, c_size_t],
+    "append": [c_void_p, c_size_t, POINTER(c_uint64)],
+    "stat_file": [POINTER(RawAttributes)],
+    "truncate_file": [c_uint64],
+    "sync": [],
+}
+
+
+@functools.cache
+def load_library() -> ctypes.CDLL:
+    library = ctypes.CDLL(os.environ.get("FAIRFS_LIBRARY", "libfairfs.so.0"))
+    for name, parameters in _OPERATIONS.items():
+        getattr(library, f"fairfs_{name}").argtypes = [c_void_p, *parameters, POINTER(CallOptions)]
+    library.fairfs_connect.argtypes = [POINTER(ClientOptions), POINTER(c_void_p)]
+    library.fairfs_get_error_message.restype = c_char_p
+    library.fairfs_create_cancellation.restype = c_void_p
+    for function in (library.fairfs_disconnect, library.fairfs_cancel, library.fairfs_destroy_cancellation):
+        function.argtypes, function.restype = [c_void_p], None
+    return library
+
+
+def encode_text(text: Path) -> bytes:
+    encoded = os.fsencode(text)
+    if b"\0" in encoded:
+        raise ValueError(f"embedded null byte in {text!r}")
+    return encoded
+
+
+def check_unsigned(name: str, value: int, bit_count: int = 63) -> int:
+    """Return `value`, which ctypes would silently wrap if it were out of range."""
+    if not 0 <= value < 1 << bit_count:
+        raise ValueError(f"{name} {value} is not in [0, 2**{bit_count})")
+    return value
+
+
+def convert_layout(layout: Layout) -> RawLayout:
+    return RawLayout(check_unsigned("stripe_unit", layout.stripe_unit, 32),
+                     check_unsigned("stripe_count", layout.stripe_count, 32))
+
+
+def check_error(error: int, path: Path | None) -> None:
+    """Raise the subclass of OSError for `error`. Must run on the thread that made the call."""
+    if error:
+        library = load_library()
+        message = library.fairfs_get_error_message().decode(errors="replace")
+        raise OSError(library.fairfs_convert_to_errno(error), message, path and os.fspath(path))
+
+
+@functools.cache
+def _start_worker(process_id: int) -> queue.SimpleQueue[tuple[Callable[[], None], Future[None]]]:
+    """Return the queue of this process's worker. Unlike a thread pool, it still runs in exit handlers."""
+    calls: queue.SimpleQueue[tuple[Callable[[], None], Future[None]]] = queue.SimpleQueue()
+
+    def run_call(function: Callable[[], None], future: Future[None]) -> None:
+        if future.set_running_or_notify_cancel():
+            try:
+                function()
+                future.set_result(None)
+            except Exception as error:
+                future.set_exception(error)
+
+    def serve_calls() -> None:
+        while True:
+            run_call(*calls.get())
+
+    threading.Thread(target=serve_calls, name="fairfs-calls", daemon=True).start()
+    return calls
+
+
+def call(operation: str, path: Path | None, *arguments: object) -> None:
+    """Call fairfs_<operation>. `path` is for the exception."""
+    library = load_library()
+    function = getattr(library, f"fairfs_{operation}")
+    if threading.current_thread() is not threading.main_thread() or sys.is_finalizing():
+        return check_error(function(*arguments, None), path)
+    # Signal handlers run only on the main thread, and not during a foreign call.
+    options = CallOptions(0, library.fairfs_create_cancellation())
+    future: Future[None] = Future()
+    try:
+        _start_worker(os.getpid()).put((lambda: check_error(function(*arguments, options), path), future))
+        future.result()
+    finally:
+        if not future.done() and not future.cancel():
+            library.fairfs_cancel(options.cancellation)
+            wait([future])  # The call uses the caller's buffers until it completes.
+        library.fairfs_destroy_cancellation(options.cancellation)
+
+
+class _BufferView(ctypes.Structure):
+    """Py_buffer, which is in the stable ABI since Python 3.11."""
+
+    _fields_ = [("address", c_void_p), ("owner", c_void_p), ("length", ctypes.c_ssize_t),
+                ("item_size", ctypes.c_ssize_t), ("is_read_only", c_int), ("dimension_count", c_int),
+                ("pointers", c_void_p * 5)]
+
+
+def get_address(view: memoryview) -> int:
+    """Return the address of contiguous memory, valid while `view` is. ctypes refuses read-only views."""
+    buffer = _BufferView()
+    ctypes.pythonapi.PyObject_GetBuffer(ctypes.py_object(view), ctypes.byref(buffer), 0)
+    address = buffer.address or 0
+    ctypes.pythonapi.PyBuffer_Release(ctypes.byref(buffer))
+    return address

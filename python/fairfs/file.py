@@ -1,0 +1,193 @@
+"""Open files."""
+import ctypes
+import errno
+import io
+import os
+import threading
+from typing import TYPE_CHECKING, Any
+
+from fairfs import _library
+from fairfs._library import Path, check_unsigned, get_address
+from fairfs.records import Attributes, Layout
+
+if TYPE_CHECKING:
+    from fairfs.client import Client
+
+_READ, _WRITE, _CREATE, _EXCLUSIVE, _TRUNCATE = 1, 2, 4, 8, 16
+_FLAGS_BY_MODE = {"r": _READ, "w": _WRITE | _CREATE | _TRUNCATE, "x": _WRITE | _CREATE | _EXCLUSIVE,
+                  "a": _WRITE | _CREATE}
+
+
+class _Handle:
+    """A fairfs_file of one process. Closing it waits for the calls of other threads."""
+
+    def __init__(self, pointer: ctypes.c_void_p, path: str) -> None:
+        self._pointer: ctypes.c_void_p | None = pointer
+        self._path = path
+        self._call_count = 0
+        self._condition = threading.Condition()
+
+    def call(self, operation: str, *arguments: object) -> None:
+        with self._condition:
+            pointer = self._pointer
+            if pointer is None:
+                raise ValueError(f"{self._path} is closed")
+            self._call_count += 1
+        try:
+            _library.call(operation, self._path, pointer, *arguments)
+        finally:
+            with self._condition:
+                self._call_count -= 1
+                self._condition.notify_all()
+
+    def close(self) -> None:
+        with self._condition:
+            pointer, self._pointer = self._pointer, None
+            self._condition.wait_for(lambda: self._call_count == 0)
+        if pointer is not None:
+            _library.call("close", self._path, pointer)
+
+
+class File(io.RawIOBase):
+    """An unbuffered binary file. A write returns once the data is on two servers, unless write-behind is on.
+
+    The methods that take an offset are thread-safe. After a fork or unpickling the path is opened again, and
+    ESTALE is raised if it names another file by then.
+    """
+
+    def __init__(self, client: "Client", path: Path, mode: str = "r", *, permissions: int = 0o644,
+                 layout: Layout | None = None, write_behind_bytes: int = 0) -> None:
+        self._handles: dict[int, _Handle] = {}  # By process id.
+        kind = mode.replace("b", "", 1).replace("+", "", 1)
+        if kind not in _FLAGS_BY_MODE:
+            raise ValueError(f"mode {mode!r} is not r, w, x or a with an optional + and b")
+        self.name, self.mode = os.fspath(path), mode
+        self._client = client
+        self._flags = _FLAGS_BY_MODE[kind] | (_READ | _WRITE if "+" in mode else 0)
+        self._write_behind_bytes = check_unsigned("write_behind_bytes", write_behind_bytes)
+        check_unsigned("permissions", permissions, 12)
+        self._handles[os.getpid()] = self._open_handle(self._flags, permissions, layout)
+        attributes = self.stat()
+        self._inode = attributes.inode
+        self._position = attributes.size if kind == "a" else 0
+
+    def __getstate__(self) -> dict[str, Any]:
+        self._check_open()
+        return self.__dict__ | {"_handles": {}}
+
+    def _check_open(self) -> None:
+        if self.closed:
+            raise ValueError(f"{self.name} is closed")
+
+    def _open_handle(self, flags: int, permissions: int = 0, layout: Layout | None = None) -> _Handle:
+        options = _library.OpenOptions(write_behind_bytes=self._write_behind_bytes)
+        if layout is not None:
+            options.layout = ctypes.pointer(_library.convert_layout(layout))
+        pointer = ctypes.c_void_p()
+        self._client._call("open", self.name, flags, permissions, options, pointer)
+        return _Handle(pointer, self.name)
+
+    def _reopen(self) -> _Handle:
+        handle = self._open_handle(self._flags & (_READ | _WRITE))
+        attributes = _library.RawAttributes()
+        handle.call("stat_file", attributes)
+        if attributes.inode != self._inode:
+            handle.close()
+            raise OSError(errno.ESTALE, "the file was replaced after it was opened", self.name)
+        return handle
+
+    def _call(self, operation: str, *arguments: object) -> None:
+        self._check_open()
+        if os.getpid() not in self._handles:
+            handle = self._reopen()
+            if self._handles.setdefault(os.getpid(), handle) is not handle:
+                handle.close()  # Another thread was first.
+        self._handles[os.getpid()].call(operation, *arguments)
+
+    def close(self) -> None:
+        super().close()
+        if os.getpid() in self._handles:
+            self._handles[os.getpid()].close()
+
+    def stat(self) -> Attributes:
+        attributes = _library.RawAttributes()
+        self._call("stat_file", attributes)
+        return attributes.convert()
+
+    @property
+    def size(self) -> int:
+        return self.stat().size
+
+    def sync(self) -> None:
+        """Wait for earlier writes, and record the size and the modification time."""
+        self._call("sync")
+
+    def read_into_at(self, offset: int, buffer: Any) -> int:
+        """Fill a contiguous buffer. The returned byte count is short only at the end of the file."""
+        read_length = ctypes.c_size_t()
+        with memoryview(buffer) as view:
+            if view.readonly:
+                raise TypeError("buffer is read-only")
+            self._call("read", check_unsigned("offset", offset), get_address(view), view.nbytes, read_length)
+        return read_length.value
+
+    def read_at(self, offset: int, length: int) -> bytes:
+        buffer = bytearray(length)
+        return bytes(memoryview(buffer)[:self.read_into_at(offset, buffer)])
+
+    def write_at(self, offset: int, data: Any) -> int:
+        """Write all of a contiguous buffer, and return its byte count."""
+        with memoryview(data) as view:
+            self._call("write", check_unsigned("offset", offset), get_address(view), view.nbytes)
+            return view.nbytes
+
+    def append(self, data: Any) -> int:
+        """Write at the end, atomically with respect to other appends, and return the offset."""
+        offset = ctypes.c_uint64()
+        with memoryview(data) as view:
+            self._call("append", get_address(view), view.nbytes, offset)
+        return offset.value
+
+    def readable(self) -> bool:
+        return bool(self._flags & _READ)
+
+    def writable(self) -> bool:
+        return bool(self._flags & _WRITE)
+
+    def seekable(self) -> bool:
+        return True
+
+    def readinto(self, buffer: Any) -> int:
+        byte_count = self.read_into_at(self._position, buffer)
+        self._position += byte_count
+        return byte_count
+
+    def readall(self) -> bytes:
+        data = self.read_at(self._position, max(self.size - self._position, 0))
+        self._position += len(data)
+        return data
+
+    def write(self, data: Any) -> int:
+        byte_count = memoryview(data).nbytes
+        if "a" in self.mode:
+            self._position = self.append(data)
+        else:
+            self.write_at(self._position, data)
+        self._position += byte_count
+        return byte_count
+
+    def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
+        self._check_open()
+        if whence == os.SEEK_CUR:
+            offset += self._position
+        elif whence == os.SEEK_END:
+            offset += self.size
+        elif whence != os.SEEK_SET:
+            raise ValueError(f"whence {whence} is not SEEK_SET, SEEK_CUR or SEEK_END")
+        self._position = check_unsigned("offset", offset)
+        return offset
+
+    def truncate(self, size: int | None = None) -> int:
+        size = self._position if size is None else size
+        self._call("truncate_file", check_unsigned("size", size))
+        return size

@@ -1,0 +1,182 @@
+"""The Python package, alone and under fsspec, xarray and Zarr."""
+import errno
+import multiprocessing
+import os
+import pickle
+import random
+import shutil
+import signal
+import stat
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+
+import fsspec
+import numpy
+import pytest
+import xarray
+from conftest import BINARY, REPOSITORY
+
+os.environ.setdefault("FAIRFS_LIBRARY", str(BINARY.parents[1] / "lib/libfairfs.so"))
+sys.path.insert(0, str(REPOSITORY / "python"))
+import fairfs  # noqa: E402
+from fairfs.filesystem import FairfsFileSystem  # noqa: E402
+
+fsspec.register_implementation("fairfs", FairfsFileSystem)
+
+
+@pytest.fixture
+def client(cluster):
+    with fairfs.Client(cluster.config_path) as connected_client:
+        yield connected_client
+
+
+@pytest.fixture
+def directory(client, tmp_path):
+    client.make_directory(tmp_path.name)
+    return f"/{tmp_path.name}"
+
+
+@pytest.fixture
+def filesystem(cluster):
+    return fsspec.filesystem("fairfs", config_path=str(cluster.config_path))
+
+
+def test_file_matches_local_file(client, directory, tmp_path):
+    generator = random.Random(1)
+    with client.open(f"{directory}/f", "w+") as file, open(tmp_path / "f", "w+b", buffering=0) as reference:
+        for _ in range(200):
+            size = generator.randrange(1 << generator.randrange(22))
+            method, *arguments = generator.choice([
+                ("write", generator.randbytes(size)), ("read", size), ("read",), ("seek", size), ("tell",),
+                ("seek", size, os.SEEK_END), ("truncate", size)])
+            assert getattr(file, method)(*arguments) == getattr(reference, method)(*arguments)
+
+
+def test_arrays_and_appends_from_threads(client, directory):
+    values = numpy.arange(300_000.0).reshape(30, -1)
+    values.flags.writeable = False
+    with client.open(f"{directory}/f", "a+") as file, ThreadPoolExecutor(8) as pool:
+        for expected, offset in zip(values, pool.map(file.append, values)):
+            actual = numpy.empty_like(expected)
+            assert file.read_into_at(offset, actual) == expected.nbytes and (actual == expected).all()
+        with pytest.raises(BufferError):
+            file.write(values[:, ::2])
+        with pytest.raises(TypeError):
+            file.read_into_at(0, values)
+    with pytest.raises(ValueError, match="closed"):
+        file.read(1)
+
+
+def test_names_and_attributes(client, directory):
+    client.set_layout(directory, fairfs.Layout(1 << 16, 2))
+    client.make_directories(f"{directory}/a/b")
+    with client.open(f"{directory}/a/é", "x", write_behind_bytes=1 << 20) as file:
+        file.write(b"data")
+    client.link(f"{directory}/a/é", f"{directory}/link")
+    client.rename(f"{directory}/link", f"{directory}/a/c")
+    client.make_symlink("c", f"{directory}/a/d")
+    client.set_attributes(f"{directory}/a/c", permissions=0o600, modification_time_ns=123)
+    attributes = client.stat(f"{directory}/a/d")
+    assert (attributes.size, attributes.link_count, attributes.modification_time_ns) == (4, 2, 123)
+    assert attributes.mode == stat.S_IFREG | 0o600
+    assert list(client.list_directory(f"{directory}/a")) == ["b", "c", "d", "é"]
+    assert client.read_link(f"{directory}/a/d") == "c"
+    assert client.get_layout(f"{directory}/a/c") == fairfs.Layout(1 << 16, 2)
+    assert 0 < client.get_usage().free_bytes <= client.get_usage().capacity_bytes
+
+
+def test_errors_have_class_errno_and_path(client, directory):
+    with pytest.raises(FileNotFoundError) as failure:
+        client.open(f"{directory}/f")
+    assert (failure.value.errno, failure.value.filename) == (errno.ENOENT, f"{directory}/f")
+    client.open(f"{directory}/f", "x").close()
+    for expected, function in [(FileExistsError, lambda: client.open(f"{directory}/f", "x")),
+                               (FileExistsError, lambda: client.make_directories(f"{directory}/f")),
+                               (IsADirectoryError, lambda: client.open(directory)),
+                               (NotADirectoryError, lambda: client.list_directory(f"{directory}/f")),
+                               (ValueError, lambda: client.unlink(f"{directory}/f\0g")),
+                               (ValueError, lambda: client.open(f"{directory}/f", "rw")),
+                               (ValueError, lambda: client.open(f"{directory}/f").read_at(-1, 1)),
+                               (OSError, lambda: fairfs.Client("/missing.toml").stat("/"))]:
+        with pytest.raises(expected):
+            function()
+
+
+def test_file_survives_fork_and_pickling(client, directory):
+    with client.open(f"{directory}/f", "w+") as file:
+        file.write(b"parent")
+        child = multiprocessing.get_context("fork").Process(target=file.write_at, args=(6, b" child"))
+        child.start()
+        child.join()
+        assert child.exitcode == 0 and file.read_at(0, 99) == b"parent child"
+        pickled = pickle.dumps(file)
+    assert pickle.loads(pickled).read() == b" child"
+    client.unlink(f"{directory}/f")
+    client.open(f"{directory}/f", "w").close()
+    with pytest.raises(OSError) as failure:
+        pickle.loads(pickled).read()
+    assert failure.value.errno == errno.ESTALE
+
+
+def test_unreachable_cluster_is_interruptible_and_never_a_missing_file(start_cluster):
+    cluster = start_cluster("--servers", 2)
+    cluster.control("kill", "--server", "all")
+    filesystem = FairfsFileSystem(str(cluster.config_path), timeout_s=0.2)
+    for function in (filesystem.exists, lambda path: filesystem.cat([path], on_error="omit")):
+        with pytest.raises(OSError):
+            function("/f")
+    previous_handler = signal.signal(signal.SIGALRM, signal.default_int_handler)
+    with pytest.raises(KeyboardInterrupt):
+        signal.setitimer(signal.ITIMER_REAL, 0.3)
+        fairfs.Client(cluster.config_path).stat("/")
+    signal.signal(signal.SIGALRM, previous_handler)
+
+
+def test_fsspec_operations(filesystem, directory, tmp_path):
+    filesystem.pipe({f"fairfs://{directory}/a/{index}": b"012345"[:index] for index in range(7)})
+    filesystem.copy(f"{directory}/a", f"{directory}/b", recursive=True)
+    filesystem.mv(f"{directory}/b", f"{directory}/c/d")
+    assert filesystem.du(f"{directory}/c") == 21 and len(filesystem.glob(f"{directory}/c/d/*")) == 7
+    assert filesystem.cat_file(f"{directory}/c/d/6", 1, -2) == b"123"
+    with filesystem.open(f"{directory}/a/2", "at") as file:
+        file.write("\nline\n")
+    with filesystem.open(f"{directory}/a/2") as file:
+        assert file.readline() == b"01\n" and pickle.loads(pickle.dumps(file)).read() == b"line\n"
+    with pytest.raises(shutil.SameFileError):
+        filesystem.cp_file(f"{directory}/a/2", f"{directory}/a/2")
+    filesystem.get(f"{directory}/a/2", str(tmp_path / "f"))
+    filesystem.rm([f"{directory}/a", f"{directory}/c"], recursive=True)
+    filesystem.put(str(tmp_path / "f"), f"{directory}/f")
+    assert filesystem.ls(directory) == [f"{directory}/f"]
+    assert filesystem.cat(f"{directory}/f") == b"01\nline\n"
+
+
+def sum_temperature(dataset):
+    return float(dataset.temperature.sum())
+
+
+def test_xarray_and_zarr_without_mount(cluster, directory):
+    values = numpy.random.default_rng(1).random((8, 90, 180))
+    dataset = xarray.Dataset({"temperature": (("time", "y", "x"), values)})
+    url, options = f"fairfs:/{directory}/ocean.zarr", {"config_path": str(cluster.config_path)}
+    dataset.isel(time=slice(6)).to_zarr(url, storage_options=options,
+                                        encoding={"temperature": {"chunks": (2, 30, 90)}})
+    dataset.isel(time=slice(6, 8)).to_zarr(url, storage_options=options, append_dim="time")
+    stored = xarray.open_zarr(url, storage_options=options, chunks=None)
+    with multiprocessing.get_context("fork").Pool(2) as pool:
+        assert pool.map(sum_temperature, [stored] * 2) == [sum_temperature(dataset)] * 2
+    xarray.testing.assert_identical(stored.load(), dataset)
+
+
+def test_installed_package_registers_protocol(cluster, directory, tmp_path):
+    shutil.copytree(REPOSITORY / "python", tmp_path / "source")
+    subprocess.run([sys.executable, "-m", "pip", "install", "--quiet", "--no-index", "--no-build-isolation",
+                    "--target", tmp_path / "site", tmp_path / "source"], check=True)
+    assert (tmp_path / "site/fairfs/py.typed").exists()
+    # The file is left open: the interpreter must flush it as it exits.
+    source = f"import fsspec; (file := fsspec.filesystem('fairfs').open('{directory}/f', 'wb')).write(b'x')"
+    subprocess.run([sys.executable, "-c", source], check=True, timeout=60,
+                   env=cluster.environment | {"PYTHONPATH": str(tmp_path / "site")})
+    cluster.run("get", f"{directory}/f", tmp_path / "f")
+    assert (tmp_path / "f").read_bytes() == b"x"
