@@ -4,6 +4,8 @@
 
 #include <future>
 
+#include "admin/dashboard.h"
+#include "admin/monitor.h"
 #include "bench/cluster_control.h"
 #include "bench/disk_files.h"
 #include "bench/job_runner.h"
@@ -15,6 +17,7 @@ namespace {
 constexpr size_t kParallelJobCount = 32;
 // Lets the servers learn the job table, and their load reports forget the preparation.
 constexpr Duration kSettlingTime = 1s;
+constexpr size_t kMaxMonitorSampleCount = 3600;
 constexpr char kInputPrefix[] = "input";
 
 Result<void> RemoveTree(Client& client, const std::string& path) {
@@ -53,14 +56,16 @@ void VisitRunners(std::deque<JobRunner>& runners, void (JobRunner::*function)())
   });
 }
 
-// Runs the measured time, and waits for the requests in flight.
+// Runs the measured time, and waits for the requests in flight. `monitor_client` may be null.
 Result<void> RunJobs(const Workload& workload, std::deque<JobRunner>& runners, TimePoint start_time,
-                     const LocalCluster* cluster, RunResults& results) {
+                     const LocalCluster* cluster, std::unique_ptr<AdminClient> monitor_client, RunResults& results) {
   for (JobRunner& runner : runners) runner.Start(start_time);
   std::future<Result<void>> faults = std::async(std::launch::async, [&] {
     return cluster != nullptr ? InjectFaults(*cluster, workload.faults, start_time) : Result<void>();
   });
   std::this_thread::sleep_until(start_time);
+  std::optional<Monitor> monitor;
+  if (monitor_client) monitor.emplace(std::move(monitor_client), kMaxMonitorSampleCount);
   // A restarted daemon's counters start again from zero.
   const bool is_usage_measured = cluster != nullptr && workload.faults.empty();
   const ResourceUsage initial_totals = is_usage_measured ? SampleResourceTotals(*cluster) : ResourceUsage();
@@ -69,6 +74,7 @@ Result<void> RunJobs(const Workload& workload, std::deque<JobRunner>& runners, T
   if (is_usage_measured) {
     results.usage = ComputeResourceUsage(initial_totals, SampleResourceTotals(*cluster), workload.duration);
   }
+  if (monitor) results.dashboard = RenderDashboard(monitor->GetHistory(), /*is_live=*/false);
   Result<void> injected = faults.get();
   VisitRunners(runners, &JobRunner::Drain);
   return injected;
@@ -148,6 +154,9 @@ Result<RunResults> Benchmark::Run(WorkerId worker, std::optional<WallTime> start
     job_indexes.push_back(index);
     FAIRFS_RETURN_IF_ERROR(runners.back().Open(options_));
   }
+  Result<std::unique_ptr<AdminClient>> monitor_client;
+  if (!start_time) monitor_client = AdminClient::Connect(options_.config_path);
+  if (!monitor_client) return ForwardError(monitor_client);
   const WallTime now = std::chrono::system_clock::now();
   const Duration delay = start_time.value_or(now + kSettlingTime) - now;
   if (delay < 0s) {
@@ -159,7 +168,7 @@ Result<RunResults> Benchmark::Run(WorkerId worker, std::optional<WallTime> start
                      .worker_count = worker.count,
                      .start_unix_us = (now + delay).time_since_epoch() / 1us};
   fmt::print(stderr, "Running {} for {:g} s\n", workload_.name, ConvertToSeconds(workload_.duration));
-  FAIRFS_RETURN_IF_ERROR(RunJobs(workload_, runners, GetMonotonicTime() + delay, local_cluster, results));
+  FAIRFS_RETURN_IF_ERROR(RunJobs(workload_, runners, GetMonotonicTime() + delay, local_cluster, std::move(*monitor_client), results));
   VisitRunners(runners, &JobRunner::VerifyFiles);
   for (size_t index = 0; index < runners.size(); ++index) {
     results.totals[job_indexes[index]] = runners[index].CollectResults(results.rows);

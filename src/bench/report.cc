@@ -201,6 +201,7 @@ Result<void> PublishResults(const Workload& workload, RunResults& results, const
   FAIRFS_RETURN_IF_ERROR(WriteTrace(directory + "/trace.csv", workload, results.rows));
   FAIRFS_RETURN_IF_ERROR(
       ReplaceFile(directory + "/report.json", report.dump(2, ' ', false, Json::error_handler_t::replace) + "\n"));
+  if (!results.dashboard.empty()) FAIRFS_RETURN_IF_ERROR(ReplaceFile(directory + "/report.html", results.dashboard));
   return correctness;
 }
 

@@ -22,12 +22,13 @@ struct RunResults {
   std::vector<double> limits;     // Parallel too, or empty. See ComputePhysicalLimits.
   std::optional<ResourceUsage> usage;
   std::string cluster_failure;  // If not empty, a daemon exited although no fault stopped it.
+  std::string dashboard;        // The page report.html; empty for workers.
   uint32_t worker_index = 0;
   uint32_t worker_count = 1;
   int64_t start_unix_us = 0;
 };
 
-// Writes trace.csv and report.json, and prints the summary. Returns an error if any request failed
+// Writes trace.csv, report.json and report.html, and prints the summary. Returns an error if any request failed
 // permanently or any data was wrong.
 Result<void> PublishResults(const Workload& workload, RunResults& results, const std::string& directory);
 

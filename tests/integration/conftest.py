@@ -10,6 +10,8 @@ from typing import Any
 
 import pytest
 
+pytest_plugins = ["mount_support"]
+
 REPOSITORY = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("FAIRFS_BINARY", REPOSITORY / "build/bin/fairfs")).resolve()
 COMMAND_TIMEOUT_S = 300

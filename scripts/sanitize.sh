@@ -1,0 +1,15 @@
+#!/usr/bin/env bash
+# Builds and runs the unit tests with sanitizers: `address,undefined` or `thread`.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+sanitizers=${1:?expected address,undefined or thread}
+directory=build-${sanitizers%%,*}
+scripts/install-packages.sh build
+cmake -S . -B "$directory" -G Ninja -DFAIRFS_SANITIZE="$sanitizers" -DCMAKE_BUILD_TYPE=None \
+  -DCMAKE_CXX_FLAGS='-Og -g1' >/dev/null
+mapfile -t tests < <(ctest --test-dir "$directory" --show-only --label-regex unit 2>/dev/null |
+  awk '$1 == "Test" { print $3 }')
+cmake --build "$directory" --target "${tests[@]}"
+# The sanitizer runtimes of g++ 12 fail at random under the address space randomization of recent kernels.
+setarch --addr-no-randomize \
+  ctest --test-dir "$directory" --label-regex unit --parallel "$(nproc)" --output-on-failure --no-tests=error
