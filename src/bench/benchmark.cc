@@ -36,8 +36,8 @@ Result<void> CheckBuffersFit(const JobSpec& job, uint32_t process_count) {
   const uint64_t buffer_bytes = CountBufferBytes(job, process_count);
   if (buffer_bytes <= available_bytes) return {};
   return MakeError(ErrorCode::kLimitExceeded,
-                   "job {}: processes x queue_depth x request_size is {}, and {} of memory is available", job.name,
-                   FormatSize(buffer_bytes), FormatSize(available_bytes));
+                   "job {}: processes x queue_depth x request_size is {}, and {} of memory is available",
+                   job.name, FormatSize(buffer_bytes), FormatSize(available_bytes));
 }
 
 // Each client has connections to every shard.
@@ -58,7 +58,8 @@ void VisitRunners(std::deque<JobRunner>& runners, void (JobRunner::*function)())
 
 // Runs the measured time, and waits for the requests in flight. `monitor_client` may be null.
 Result<void> RunJobs(const Workload& workload, std::deque<JobRunner>& runners, TimePoint start_time,
-                     const LocalCluster* cluster, std::unique_ptr<AdminClient> monitor_client, RunResults& results) {
+                     const LocalCluster* cluster, std::unique_ptr<AdminClient> monitor_client,
+                     RunResults& results) {
   for (JobRunner& runner : runners) runner.Start(start_time);
   std::future<Result<void>> faults = std::async(std::launch::async, [&] {
     return cluster != nullptr ? InjectFaults(*cluster, workload.faults, start_time) : Result<void>();
@@ -103,13 +104,15 @@ Benchmark::Benchmark(const Workload& workload, ClientOptions options, std::uniqu
 Result<Benchmark> Benchmark::Connect(const Workload& workload, const std::string& config_path,
                                      std::string remote_directory) {
   RaiseDescriptorLimit();
-  ClientOptions options{.config_path = config_path, .job = "bench.verify", .timeout = workload.request_timeout};
+  ClientOptions options{
+      .config_path = config_path, .job = "bench.verify", .timeout = workload.request_timeout};
   Result<std::unique_ptr<Client>> client = Client::Connect(options);
   if (!client) return ForwardError(client);
   return Benchmark(workload, std::move(options), std::move(*client), std::move(remote_directory));
 }
 
-JobAssignment Benchmark::BuildAssignment(size_t job_index, ProcessRange range, std::string file_prefix) const {
+JobAssignment Benchmark::BuildAssignment(size_t job_index, ProcessRange range,
+                                         std::string file_prefix) const {
   return {.job_index = static_cast<uint16_t>(job_index),
           .first_process = range.first,
           .process_count = range.count,
@@ -122,7 +125,8 @@ JobAssignment Benchmark::BuildAssignment(size_t job_index, ProcessRange range, s
 Result<void> Benchmark::Prepare() {
   FAIRFS_RETURN_IF_ERROR(RemoveFiles());
   FAIRFS_RETURN_IF_ERROR(client_->MakeDirectory(remote_directory_));
-  return RunInParallel(workload_.jobs.size(), kParallelJobCount, [&](size_t index) { return PrepareJob(index); });
+  return RunInParallel(workload_.jobs.size(), kParallelJobCount,
+                       [&](size_t index) { return PrepareJob(index); });
 }
 
 Result<void> Benchmark::PrepareJob(size_t job_index) {
@@ -141,7 +145,8 @@ Result<void> Benchmark::PrepareJob(size_t job_index) {
 
 Result<RunResults> Benchmark::Run(WorkerId worker, std::optional<WallTime> start_time,
                                   const LocalCluster* local_cluster) {
-  const std::string output_prefix = fmt::format("output{}", start_time.value_or(WallTime()).time_since_epoch() / 1ms);
+  const std::string output_prefix =
+      fmt::format("output{}", start_time.value_or(WallTime()).time_since_epoch() / 1ms);
   std::deque<JobRunner> runners;
   std::vector<size_t> job_indexes;
   for (size_t index = 0; index < workload_.jobs.size(); ++index) {
@@ -149,8 +154,8 @@ Result<RunResults> Benchmark::Run(WorkerId worker, std::optional<WallTime> start
     const ProcessRange range = AssignProcesses(job, index, worker);
     if (range.count == 0) continue;
     FAIRFS_RETURN_IF_ERROR(CheckBuffersFit(job, range.count));
-    runners.emplace_back(job, BuildAssignment(index, range, job.CreatesFiles() ? output_prefix : kInputPrefix),
-                         *client_);
+    runners.emplace_back(
+        job, BuildAssignment(index, range, job.CreatesFiles() ? output_prefix : kInputPrefix), *client_);
     job_indexes.push_back(index);
     FAIRFS_RETURN_IF_ERROR(runners.back().Open(options_));
   }
@@ -163,12 +168,13 @@ Result<RunResults> Benchmark::Run(WorkerId worker, std::optional<WallTime> start
     return MakeError(ErrorCode::kDeadlineExceeded, "the worker was ready {:.1f} s after --start-time",
                      ConvertToSeconds(-delay));
   }
-  RunResults results{.totals = std::vector<JobTotals>(workload_.jobs.size()),
+  RunResults results{.totals = std::vector<JobMeasurements>(workload_.jobs.size()),
                      .worker_index = worker.index,
                      .worker_count = worker.count,
                      .start_unix_us = (now + delay).time_since_epoch() / 1us};
   fmt::print(stderr, "Running {} for {:g} s\n", workload_.name, ConvertToSeconds(workload_.duration));
-  FAIRFS_RETURN_IF_ERROR(RunJobs(workload_, runners, GetMonotonicTime() + delay, local_cluster, std::move(*monitor_client), results));
+  FAIRFS_RETURN_IF_ERROR(RunJobs(workload_, runners, GetMonotonicTime() + delay, local_cluster,
+                                 std::move(*monitor_client), results));
   VisitRunners(runners, &JobRunner::VerifyFiles);
   for (size_t index = 0; index < runners.size(); ++index) {
     results.totals[job_indexes[index]] = runners[index].CollectResults(results.rows);

@@ -67,7 +67,8 @@ void FileSeries::VerifyRemainingFiles() {
 }
 
 void FileSeries::RetirePredecessor(uint32_t file_index) {
-  if (file_index != 0) VerifyFile(file_index - 1, job_.spec.file_size / worker_count_ / kBytesPerLiveSample + 1);
+  if (file_index != 0)
+    VerifyFile(file_index - 1, job_.spec.file_size / worker_count_ / kBytesPerLiveSample + 1);
   const Result<bool> is_complete = worker_count_ == 1 ? Result<bool>(true) : WaitForOtherWorkers(file_index);
   if (!is_complete) {
     RecordError(is_complete.error());
@@ -88,19 +89,20 @@ void FileSeries::VerifyFile(uint32_t file_index, size_t max_sample_count) {
     if (auto file = files_.extract(file_index)) samples = std::move(file.mapped().samples);
   }
   samples.resize(std::min(samples.size(), max_sample_count));
-  JobTotals totals;
+  JobMeasurements totals;
   if (const Result<void> read = VerifySamples(file_index, samples, totals); !read) RecordError(read.error());
   job_.AddTotals(totals);
 }
 
 Result<void> FileSeries::VerifySamples(uint32_t file_index, std::span<const PlannedRequest> samples,
-                                       JobTotals& totals) {
+                                       JobMeasurements& totals) {
   const Result<std::unique_ptr<File>> file = client_.Open(GetPath(file_index), {});
   if (!file) return ForwardError(file);
   std::vector<char> buffer(kMaxSampleLength);
   for (const PlannedRequest& sample : samples) {
     const uint64_t skipped = sample.length > kMaxSampleLength
-                                 ? MixBits(sample.offset) % (sample.length - kMaxSampleLength + 1) : 0;
+                                 ? MixBits(sample.offset) % (sample.length - kMaxSampleLength + 1)
+                                 : 0;
     const std::span<char> data(buffer.data(), std::min(sample.length, kMaxSampleLength));
     const Result<size_t> length = (*file)->Read(sample.offset + skipped, data);
     if (!length) return ForwardError(length);
@@ -110,8 +112,8 @@ Result<void> FileSeries::VerifySamples(uint32_t file_index, std::span<const Plan
       continue;
     }
     totals.Add({.sample_mismatch_count = 1,
-                .first_error = fmt::format("{} has wrong data in the {} bytes at offset {}", GetPath(file_index),
-                                           data.size(), sample.offset + skipped)});
+                .first_error = fmt::format("{} has wrong data in the {} bytes at offset {}",
+                                           GetPath(file_index), data.size(), sample.offset + skipped)});
   }
   return (*file)->Close();
 }
@@ -121,7 +123,8 @@ Result<bool> FileSeries::WaitForOtherWorkers(uint32_t file_index) {
   const std::string directory = GetPath(file_index) + ".done";
   const Result<void> created = client_.MakeDirectory(directory);
   if (!created && created.error().code != ErrorCode::kAlreadyExists) return ForwardError(created);
-  FAIRFS_RETURN_IF_ERROR(client_.MakeDirectory(fmt::format("{}/{}", directory, job_.assignment.first_process)));
+  FAIRFS_RETURN_IF_ERROR(
+      client_.MakeDirectory(fmt::format("{}/{}", directory, job_.assignment.first_process)));
   for (; !job_.is_stopping; std::this_thread::sleep_for(kWorkerPollInterval)) {
     const Result<std::vector<DirectoryEntry>> entries = client_.List(directory);
     if (!entries) return ForwardError(entries);

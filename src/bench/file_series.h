@@ -11,7 +11,8 @@ namespace fairfs {
 class FileSeries {
  public:
   // `writer_count` counts this worker's processes. Blocking calls on `client` run on `background`.
-  FileSeries(JobContext& job, Client& client, TaskPool& background, uint32_t series_index, uint32_t writer_count);
+  FileSeries(JobContext& job, Client& client, TaskPool& background, uint32_t series_index,
+             uint32_t writer_count);
 
   std::string GetPath(uint32_t file_index) const;
   OverwriteHistory& history() { return history_; }
@@ -34,7 +35,8 @@ class FileSeries {
 
   void RetirePredecessor(uint32_t file_index);
   void VerifyFile(uint32_t file_index, size_t max_sample_count);
-  Result<void> VerifySamples(uint32_t file_index, std::span<const PlannedRequest> samples, JobTotals& totals);
+  Result<void> VerifySamples(uint32_t file_index, std::span<const PlannedRequest> samples,
+                             JobMeasurements& totals);
   // Returns whether all workers completed the file before the job stopped.
   Result<bool> WaitForOtherWorkers(uint32_t file_index);
   Result<void> DeleteFile(uint32_t file_index);

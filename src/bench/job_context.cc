@@ -5,8 +5,8 @@
 
 namespace fairfs {
 
-void JobTotals::Add(const JobTotals& other) {
-  constexpr size_t kCounterCount = boost::pfr::tuple_size_v<JobTotals> - 1;
+void JobMeasurements::Add(const JobMeasurements& other) {
+  constexpr size_t kCounterCount = boost::pfr::tuple_size_v<JobMeasurements> - 1;
   const auto add_counters = [&]<size_t... Index>(std::index_sequence<Index...>) {
     ((boost::pfr::get<Index>(*this) += boost::pfr::get<Index>(other)), ...);
   };
@@ -56,12 +56,12 @@ Duration JobContext::ClaimArrival() {
   return last_arrival_;
 }
 
-void JobContext::AddTotals(const JobTotals& totals) {
+void JobContext::AddTotals(const JobMeasurements& totals) {
   const std::scoped_lock lock(mutex_);
   totals_.Add(totals);
 }
 
-JobTotals JobContext::GetTotals() const {
+JobMeasurements JobContext::GetTotals() const {
   const std::scoped_lock lock(mutex_);
   return totals_;
 }

@@ -11,7 +11,7 @@
 namespace fairfs {
 
 // What a job measures besides its trace. The totals of several processes or workers add up.
-struct JobTotals {
+struct JobMeasurements {
   uint64_t fragment_count = 0;  // Requests to storage servers.
   uint64_t retry_count = 0;
   uint64_t client_wait_us = 0;
@@ -24,7 +24,7 @@ struct JobTotals {
   uint64_t sample_error_count = 0;  // Samples that could not be read, and files that could not be deleted.
   std::string first_error;
 
-  void Add(const JobTotals& other);
+  void Add(const JobMeasurements& other);
 };
 
 // The part of a job that one worker runs.
@@ -66,8 +66,8 @@ class JobContext {
 
   // Claims the next arrival of the job's Poisson stream, or returns Duration::max() after the last one.
   Duration ClaimArrival();
-  void AddTotals(const JobTotals& totals);
-  JobTotals GetTotals() const;
+  void AddTotals(const JobMeasurements& totals);
+  JobMeasurements GetTotals() const;
 
   const JobSpec spec;
   const JobAssignment assignment;
@@ -80,7 +80,7 @@ class JobContext {
   mutable std::mutex mutex_;
   SplitMixRandom random_;
   Duration last_arrival_;
-  JobTotals totals_;
+  JobMeasurements totals_;
 };
 
 }  // namespace fairfs

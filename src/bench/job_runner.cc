@@ -77,8 +77,8 @@ void JobRunner::VerifyFiles() {
   });
 }
 
-JobTotals JobRunner::CollectResults(std::vector<TraceRow>& rows) {
-  JobTotals totals = job_.GetTotals();
+JobMeasurements JobRunner::CollectResults(std::vector<TraceRow>& rows) {
+  JobMeasurements totals = job_.GetTotals();
   for (const EmulatedProcess& process : processes_) {
     rows.insert(rows.end(), process.rows().begin(), process.rows().end());
     totals.unissued_count += process.CountUnissuedArrivals();

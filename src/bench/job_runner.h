@@ -23,7 +23,7 @@ class JobRunner {
   void Drain();
   void VerifyFiles();
   // Appends the job's requests to `rows`.
-  JobTotals CollectResults(std::vector<TraceRow>& rows);
+  JobMeasurements CollectResults(std::vector<TraceRow>& rows);
 
  private:
   void WaitUntilIdle() const;

@@ -11,9 +11,9 @@
 
 namespace fairfs {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobTotals, fragment_count, retry_count, client_wait_us, queue_time_us,
-                                   disk_time_us, rotation_wait_us, unissued_count, sample_count,
-                                   sample_mismatch_count, sample_error_count, first_error)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobMeasurements, fragment_count, retry_count, client_wait_us,
+                                   queue_time_us, disk_time_us, rotation_wait_us, unissued_count,
+                                   sample_count, sample_mismatch_count, sample_error_count, first_error)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ResourceUsage, benchmark_cores, storage_cores, metadata_cores,
                                    disk_busy_fraction, seeks_per_disk_s, flushes_per_disk_s)
 
@@ -40,7 +40,8 @@ struct JobSummary {
 
 std::vector<JobSummary> SummarizeTrace(const Workload& workload, const std::vector<TraceRow>& rows) {
   const size_t second_count = std::chrono::ceil<std::chrono::seconds>(workload.duration).count();
-  std::vector<JobSummary> summaries(workload.jobs.size(), {.bytes_by_second = std::vector<uint64_t>(second_count)});
+  std::vector<JobSummary> summaries(workload.jobs.size(),
+                                    {.bytes_by_second = std::vector<uint64_t>(second_count)});
   for (const TraceRow& row : rows) {
     JobSummary& summary = summaries[row.job];
     ++summary.status_counts.at(static_cast<size_t>(row.status));
@@ -55,10 +56,14 @@ std::vector<JobSummary> SummarizeTrace(const Workload& workload, const std::vect
 
 double Divide(double dividend, double divisor) { return divisor == 0 ? 0 : dividend / divisor; }
 
-Json BuildJobReport(const JobSpec& job, const JobSummary& summary, const JobTotals& totals, uint64_t all_bytes) {
+Json BuildJobReport(const JobSpec& job, const JobSummary& summary, const JobMeasurements& totals,
+                    uint64_t all_bytes) {
   const double active_seconds = ConvertToSeconds(job.schedule.GetActiveDuration());
-  const auto get_mean_ms = [&](uint64_t total_us) { return Divide(total_us / 1000.0, totals.fragment_count); };
-  const double latency_sum_us = std::accumulate(summary.latencies_us.begin(), summary.latencies_us.end(), 0.0);
+  const auto get_mean_ms = [&](uint64_t total_us) {
+    return Divide(total_us / 1000.0, totals.fragment_count);
+  };
+  const double latency_sum_us =
+      std::accumulate(summary.latencies_us.begin(), summary.latencies_us.end(), 0.0);
   return {{"name", job.name},
           {"weight", job.weight},
           {"bytes", summary.bytes},
@@ -110,20 +115,22 @@ void PrintJobRow(const Json& job, size_t name_width) {
   const double limit = job["limit_mib_s"].is_null() ? 0 : job["limit_mib_s"].get<double>();
   const Json& latency = job["latency_ms"];
   const Json& wait = job["mean_wait_ms"];
-  fmt::print("{:<{}} {:>6g} {:>9.2f} {:>9} {:>8} {:>5.1f}% {:>7.1f} {:>7.1f} {:>7.1f} {:>7.1f} {:>7.1f} {:>7.1f}\n",
-             job["name"].get<std::string>(), name_width, job["weight"].get<double>(), rate,
-             limit > 0 ? fmt::format("{:.2f}", limit) : "-",
-             limit > 0 ? fmt::format("{:.1f}%", 100 * rate / limit) : "-", 100 * job["share"].get<double>(),
-             latency["p50"].get<double>(), latency["p99"].get<double>(), latency["max"].get<double>(),
-             wait["client"].get<double>(), wait["queue"].get<double>(), wait["disk"].get<double>());
+  fmt::print(
+      "{:<{}} {:>6g} {:>9.2f} {:>9} {:>8} {:>5.1f}% {:>7.1f} {:>7.1f} {:>7.1f} {:>7.1f} {:>7.1f} {:>7.1f}\n",
+      job["name"].get<std::string>(), name_width, job["weight"].get<double>(), rate,
+      limit > 0 ? fmt::format("{:.2f}", limit) : "-",
+      limit > 0 ? fmt::format("{:.1f}%", 100 * rate / limit) : "-", 100 * job["share"].get<double>(),
+      latency["p50"].get<double>(), latency["p99"].get<double>(), latency["max"].get<double>(),
+      wait["client"].get<double>(), wait["queue"].get<double>(), wait["disk"].get<double>());
 }
 
 void PrintSummary(const Workload& workload, const RunResults& results, const Json& report) {
   size_t name_width = 3;
   for (const JobSpec& job : workload.jobs) name_width = std::max(name_width, job.name.size());
   fmt::print("\n{:<{}} {:^23} {:^23}\n", "", name_width + 43, "latency (ms)", "mean wait (ms)");
-  fmt::print("{:<{}} weight     MiB/s     limit of limit  share     p50     p99     max  client   queue    disk\n",
-             "job", name_width);
+  fmt::print(
+      "{:<{}} weight     MiB/s     limit of limit  share     p50     p99     max  client   queue    disk\n",
+      "job", name_width);
   for (const Json& job : report["jobs"]) PrintJobRow(job, name_width);
   fmt::print("\n{}: {:.1f} MiB/s in all over {:g} s\n", workload.name, report["mib_s"].get<double>(),
              ConvertToSeconds(workload.duration));
@@ -131,17 +138,19 @@ void PrintSummary(const Workload& workload, const RunResults& results, const Jso
     fmt::print("CPU cores: {:.1f} benchmark and clients, {:.1f} storage, {:.1f} metadata and etcd\n",
                usage->benchmark_cores, usage->storage_cores, usage->metadata_cores);
     if (usage->disk_busy_fraction > 0) {
-      fmt::print("Each disk: {:.1f}% busy, {:.1f} seeks/s, {:.1f} flushes/s\n", 100 * usage->disk_busy_fraction,
-                 usage->seeks_per_disk_s, usage->flushes_per_disk_s);
+      fmt::print("Each disk: {:.1f}% busy, {:.1f} seeks/s, {:.1f} flushes/s\n",
+                 100 * usage->disk_busy_fraction, usage->seeks_per_disk_s, usage->flushes_per_disk_s);
     }
   }
   for (size_t index = 0; index < workload.jobs.size(); ++index) {
     const JobSpec& job = workload.jobs[index];
-    const JobTotals& totals = results.totals[index];
-    const double rotation_fraction = Divide(totals.rotation_wait_us / 1e6 / job.process_count / job.queue_depth,
-                                            ConvertToSeconds(workload.duration));
+    const JobMeasurements& totals = results.totals[index];
+    const double rotation_fraction =
+        Divide(totals.rotation_wait_us / 1e6 / job.process_count / job.queue_depth,
+               ConvertToSeconds(workload.duration));
     if (rotation_fraction >= 0.01) {
-      fmt::print("{}: writers waited {:.0f}% of the time for older files\n", job.name, 100 * rotation_fraction);
+      fmt::print("{}: writers waited {:.0f}% of the time for older files\n", job.name,
+                 100 * rotation_fraction);
     }
     if (totals.unissued_count != 0) {
       fmt::print("{}: {} arrivals found no free process in time\n", job.name, totals.unissued_count);
@@ -151,8 +160,8 @@ void PrintSummary(const Workload& workload, const RunResults& results, const Jso
 }
 
 Result<void> CheckCorrectness(const RunResults& results) {
-  JobTotals totals;
-  for (const JobTotals& job_totals : results.totals) totals.Add(job_totals);
+  JobMeasurements totals;
+  for (const JobMeasurements& job_totals : results.totals) totals.Add(job_totals);
   const auto count_status = [&](RequestStatus status) -> uint64_t {
     return std::ranges::count(results.rows, status, &TraceRow::status);
   };
@@ -161,7 +170,8 @@ Result<void> CheckCorrectness(const RunResults& results) {
   fmt::print("{} requests and {} read-back samples: {} mismatches, {} errors, {} retryable errors\n",
              results.rows.size(), totals.sample_count, mismatch_count, error_count,
              count_status(RequestStatus::kRetryable));
-  if (!results.cluster_failure.empty()) return MakeError(ErrorCode::kUnavailable, "{}", results.cluster_failure);
+  if (!results.cluster_failure.empty())
+    return MakeError(ErrorCode::kUnavailable, "{}", results.cluster_failure);
   if (mismatch_count + error_count == 0) return {};
   return MakeError(mismatch_count != 0 ? ErrorCode::kCorrupt : ErrorCode::kIoError,
                    "the run had {} mismatches and {} errors", mismatch_count, error_count);
@@ -176,15 +186,16 @@ Result<RunResults> ReadReport(const std::string& path, const Workload& workload)
     if (report.at("version") != kReportVersion || report.at("name") != workload.name ||
         report.at("jobs").size() != workload.jobs.size() ||
         report.at("duration_s") != ConvertToSeconds(workload.duration)) {
-      return MakeError(ErrorCode::kInvalidArgument, "{} is not a report of workload {} with duration_s = {}", path,
-                       workload.name, ConvertToSeconds(workload.duration));
+      return MakeError(ErrorCode::kInvalidArgument, "{} is not a report of workload {} with duration_s = {}",
+                       path, workload.name, ConvertToSeconds(workload.duration));
     }
     RunResults results{.worker_index = report.at("worker_index"),
                        .worker_count = report.at("worker_count"),
                        .start_unix_us = report.at("start_unix_us")};
     for (const Json& job : report.at("jobs")) {
-      results.totals.push_back(job.at("totals").get<JobTotals>());
-      results.limits.push_back(job.at("limit_mib_s").is_null() ? 0 : job.at("limit_mib_s").get<double>() * kMiB);
+      results.totals.push_back(job.at("totals").get<JobMeasurements>());
+      results.limits.push_back(job.at("limit_mib_s").is_null() ? 0
+                                                               : job.at("limit_mib_s").get<double>() * kMiB);
     }
     return results;
   } catch (const Json::exception& error) {
@@ -199,24 +210,27 @@ Result<void> PublishResults(const Workload& workload, RunResults& results, const
   PrintSummary(workload, results, report);
   Result<void> correctness = CheckCorrectness(results);
   FAIRFS_RETURN_IF_ERROR(WriteTrace(directory + "/trace.csv", workload, results.rows));
-  FAIRFS_RETURN_IF_ERROR(
-      ReplaceFile(directory + "/report.json", report.dump(2, ' ', false, Json::error_handler_t::replace) + "\n"));
-  if (!results.dashboard.empty()) FAIRFS_RETURN_IF_ERROR(ReplaceFile(directory + "/report.html", results.dashboard));
+  FAIRFS_RETURN_IF_ERROR(ReplaceFile(directory + "/report.json",
+                                     report.dump(2, ' ', false, Json::error_handler_t::replace) + "\n"));
+  if (!results.dashboard.empty())
+    FAIRFS_RETURN_IF_ERROR(ReplaceFile(directory + "/report.html", results.dashboard));
   return correctness;
 }
 
 Result<RunResults> MergeResults(const Workload& workload, const std::vector<std::string>& directories) {
-  RunResults merged{.totals = std::vector<JobTotals>(workload.jobs.size())};
+  RunResults merged{.totals = std::vector<JobMeasurements>(workload.jobs.size())};
   std::set<uint32_t> worker_indexes;
   for (const std::string& directory : directories) {
     const Result<RunResults> part = ReadReport(directory + "/report.json", workload);
     if (!part) return ForwardError(part);
     if (part->worker_count != directories.size() || !worker_indexes.insert(part->worker_index).second) {
-      return MakeError(ErrorCode::kInvalidArgument, "{} is from worker {}/{}; pass each worker's directory once",
-                       directory, part->worker_index, part->worker_count);
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "{} is from worker {}/{}; pass each worker's directory once", directory,
+                       part->worker_index, part->worker_count);
     }
     if (worker_indexes.size() > 1 && part->start_unix_us != merged.start_unix_us) {
-      return MakeError(ErrorCode::kInvalidArgument, "{} and {} have different start times", directory, directories[0]);
+      return MakeError(ErrorCode::kInvalidArgument, "{} and {} have different start times", directory,
+                       directories[0]);
     }
     merged.start_unix_us = part->start_unix_us;
     merged.limits = part->limits;

@@ -18,8 +18,8 @@ struct ResourceUsage {
 
 struct RunResults {
   std::vector<TraceRow> rows;
-  std::vector<JobTotals> totals;  // Parallel to Workload::jobs.
-  std::vector<double> limits;     // Parallel too, or empty. See ComputePhysicalLimits.
+  std::vector<JobMeasurements> totals;  // Parallel to Workload::jobs.
+  std::vector<double> limits;           // Parallel too, or empty. See ComputePhysicalLimits.
   std::optional<ResourceUsage> usage;
   std::string cluster_failure;  // If not empty, a daemon exited although no fault stopped it.
   std::string dashboard;        // The page report.html; empty for workers.
@@ -28,8 +28,8 @@ struct RunResults {
   int64_t start_unix_us = 0;
 };
 
-// Writes trace.csv, report.json and report.html, and prints the summary. Returns an error if any request failed
-// permanently or any data was wrong.
+// Writes trace.csv, report.json and report.html, and prints the summary. Returns an error if any request
+// failed permanently or any data was wrong.
 Result<void> PublishResults(const Workload& workload, RunResults& results, const std::string& directory);
 
 // Combines the output directories of all workers of one run.

@@ -1,9 +1,9 @@
 #include "bench/temporary_cluster.h"
 
 #include <absl/random/random.h>
+#include <linux/magic.h>
 #include <sys/socket.h>
 #include <sys/vfs.h>
-#include <linux/magic.h>
 #include <sys/wait.h>
 
 #include <array>
@@ -33,7 +33,8 @@ pid_t cleaner_pid = -1;
 // Returns when the cleanup is complete. Async-signal-safe.
 void RequestCleanup() {
   char byte = 0;
-  if (send(cleaner_socket, &byte, 1, MSG_NOSIGNAL) == 1) TEMP_FAILURE_RETRY(recv(cleaner_socket, &byte, 1, 0));
+  if (send(cleaner_socket, &byte, 1, MSG_NOSIGNAL) == 1)
+    TEMP_FAILURE_RETRY(recv(cleaner_socket, &byte, 1, 0));
 }
 
 void HandleTermination(int signal_number) {
@@ -51,15 +52,17 @@ struct TemporaryPaths {
 void RemoveCluster(const TemporaryPaths& paths) {
   std::ignore = LocalCluster::StopAll(paths.cluster_directory);
   std::error_code error;
-  fs::copy(paths.cluster_directory + "/logs", paths.log_directory, fs::copy_options::overwrite_existing, error);
+  fs::copy(paths.cluster_directory + "/logs", paths.log_directory,
+           fs::copy_options::recursive | fs::copy_options::overwrite_existing, error);
   fs::remove_all(paths.cluster_directory, error);
   // Freeing tens of gigabytes of memory takes seconds on one core.
   std::vector<fs::path> server_directories(fs::directory_iterator(paths.disk_directory, error), {});
-  std::ignore = RunInParallel(server_directories.size(), std::thread::hardware_concurrency(), [&](size_t index) {
-    std::error_code removal_error;
-    fs::remove_all(server_directories[index], removal_error);
-    return Result<void>();
-  });
+  std::ignore =
+      RunInParallel(server_directories.size(), std::thread::hardware_concurrency(), [&](size_t index) {
+        std::error_code removal_error;
+        fs::remove_all(server_directories[index], removal_error);
+        return Result<void>();
+      });
   fs::remove_all(paths.disk_directory, error);
 }
 
@@ -91,8 +94,9 @@ Result<uint64_t> GetAvailableDiskSpace(const std::string& directory, const Workl
   const uint64_t free_bytes = status.f_bavail * status.f_bsize;
   if (status.f_type != TMPFS_MAGIC) return free_bytes;
   uint64_t memory = GetAvailableMemory();
-  memory -= std::min(memory, kFixedMemory + workload.server_count *
-                                                (kMemoryPerServer + workload.disks_per_server * kMemoryPerDisk));
+  memory -=
+      std::min(memory, kFixedMemory + workload.server_count *
+                                          (kMemoryPerServer + workload.disks_per_server * kMemoryPerDisk));
   for (const JobSpec& job : workload.jobs) {
     // The data of a request in flight is in its process and in two servers.
     memory -= std::min(memory / 3, CountBufferBytes(job, job.process_count)) * 3;
@@ -115,7 +119,8 @@ Result<std::unique_ptr<TemporaryCluster>> TemporaryCluster::Start(const Workload
   }
   const auto id = absl::Uniform<uint64_t>(absl::BitGen());
   const TemporaryPaths paths{fmt::format("{}/cluster-{:016x}", output_directory, id),
-                             fmt::format("{}/fairfs-bench-{:016x}", disk_directory, id), output_directory + "/logs"};
+                             fmt::format("{}/fairfs-bench-{:016x}", disk_directory, id),
+                             output_directory + "/logs"};
   FAIRFS_RETURN_IF_ERROR(StartCleaner(paths));
   std::unique_ptr<TemporaryCluster> result(new TemporaryCluster);
 
@@ -127,7 +132,8 @@ Result<std::unique_ptr<TemporaryCluster>> TemporaryCluster::Start(const Workload
                               .disk_model = workload.disk_model,
                               .disk_directory = paths.disk_directory,
                               .scheduler = workload.scheduler};
-  if (!options.disk_model && std::ranges::count(workload.faults, FaultAction::kPowerLoss, &FaultSpec::action) != 0) {
+  if (!options.disk_model &&
+      std::ranges::count(workload.faults, FaultAction::kPowerLoss, &FaultSpec::action) != 0) {
     options.disk_model = kInstantDiskModel;
   }
   Result<LocalCluster> cluster = LocalCluster::Create(paths.cluster_directory, options);
