@@ -1,5 +1,5 @@
 add_executable(transport_benchmark transport_benchmark_main.cc)
-target_link_libraries(transport_benchmark fairfs_rpc)
+target_link_libraries(transport_benchmark fairfs_security)
 
 add_executable(store_benchmark store_benchmark_main.cc)
 target_link_libraries(store_benchmark fairfs_store GTest::gtest)

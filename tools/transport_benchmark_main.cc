@@ -8,6 +8,7 @@
 #include "common/codec.h"
 #include "rpc/event_loop.h"
 #include "rpc/socket.h"
+#include "security/handshake.h"
 
 namespace fairfs {
 namespace {
@@ -18,6 +19,8 @@ struct BenchmarkOptions {
   size_t connection_count = 1;
   size_t call_count = 1;  // In flight, over all connections.
   double duration_s = 2;
+  std::string authentication = "none";
+  std::string munge_socket;
 };
 
 struct ResourceUsage {
@@ -137,9 +140,15 @@ int main(int argc, char** argv) {
   app.add_option("--connections", options.connection_count)->check(CLI::PositiveNumber);
   app.add_option("--in-flight", options.call_count)->check(CLI::PositiveNumber);
   app.add_option("--seconds", options.duration_s);
+  app.add_option("--authentication", options.authentication)->check(CLI::IsMember({"none", "key", "munge"}));
+  app.add_option("--munge-socket", options.munge_socket);
   CLI11_PARSE(app, argc, argv);
 
-  const fairfs::TransportOptions transport_options;
+  const auto key = fairfs::ClusterKey::Generate();
+  fairfs::TransportOptions transport_options;
+  if (options.authentication != "none") {
+    transport_options.authenticator = fairfs::CreateKeyAuthenticator(key, {options.munge_socket});
+  }
   fairfs::RaiseDescriptorLimit();
   std::array<int, 2> address_pipe{};
   FAIRFS_CHECK(pipe(address_pipe.data()) == 0);
@@ -150,6 +159,10 @@ int main(int argc, char** argv) {
     fairfs::RunServer(options, transport_options, address_pipe[1]);
   }
   close(address_pipe[1]);
+  if (options.authentication == "munge") {
+    transport_options.authenticator =
+        fairfs::CreateUserAuthenticator(key.public_key(), {options.munge_socket});
+  }
   std::array<char, 64> address{};
   FAIRFS_CHECK(read(address_pipe[0], address.data(), address.size() - 1) > 0);
   fairfs::BenchmarkClient(options, transport_options, address.data()).Run();
