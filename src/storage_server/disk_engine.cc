@@ -140,6 +140,11 @@ void DiskEngine::UpdateBacklog(JobState& job) {
       backlog->fragment_count = chunk->waiters.front()->fragment_count;
     }
   }
+  if (!job.cache_hits.empty() &&
+      (!backlog || job.cache_hits.front()->arrival_time <= backlog->oldest_arrival_time)) {
+    const PendingRead& read = *job.cache_hits.front();
+    backlog = {read.arrival_time, read.ordering_key, read.fragment_count, HasOnlyShortReads(job)};
+  }
   if (writer_.CanServe(job) &&
       (!backlog || job.writes.GetOldestArrivalTime() <= backlog->oldest_arrival_time)) {
     const QueuedWrite& write = job.writes.GetLowestKeyWrite();
@@ -150,8 +155,20 @@ void DiskEngine::UpdateBacklog(JobState& job) {
 }
 
 bool DiskEngine::HasOnlyShortReads(const JobState& job) const {
-  return job.writes.empty() && job.reads.size() <= kMaxShortReadCount &&
-         job.reads.queued_bytes() <= kMaxShortReadBytes;
+  if (!job.writes.empty() || job.reads.size() + job.cache_hits.size() > kMaxShortReadCount) return false;
+  uint64_t bytes = job.reads.queued_bytes();
+  for (const PendingRead* read : job.cache_hits) bytes += read->unpaid_bytes;
+  return bytes <= kMaxShortReadBytes;
+}
+
+bool DiskEngine::ServeCacheHits() {
+  if (!reader_.HasCacheHits()) return false;
+  const Pick pick = fair_queue_.PickNext();
+  if (!pick.job) return false;
+  JobState& job = jobs_.at(*pick.job);
+  if (job.cache_hits.empty()) return false;
+  ChargeJob(job, /*is_write=*/false, reader_.ServeCacheHits(job));
+  return true;
 }
 
 std::optional<TimePoint> DiskEngine::SubmitNextOperation() {
@@ -164,6 +181,7 @@ std::optional<TimePoint> DiskEngine::SubmitNextOperation() {
   }
 
   JobState& job = jobs_.at(*pick.job);
+  if (!job.cache_hits.empty()) return std::nullopt;  // Dispatch serves them next.
   job.turn_reason = pick.reason;
   const bool is_reading = ChooseReading(job);
   if (!is_reading && !writer_.CanServe(job)) {
@@ -171,22 +189,21 @@ std::optional<TimePoint> DiskEngine::SubmitNextOperation() {
   } else if (is_reading ? writer_.MustCommitBeforeRead(HasOnlyShortReads(job)) : writer_.IsBehind()) {
     writer_.ContinueCommit();
   } else {
-    ServeJob(job);
+    ChargeJob(job, !is_reading, is_reading ? reader_.ServeJob(job) : writer_.ServeJob(job));
   }
   return std::nullopt;
 }
 
-void DiskEngine::ServeJob(JobState& job) {
+void DiskEngine::ChargeJob(JobState& job, bool is_write, const Service& service) {
   fair_queue_.SetDiskCosts({static_cast<double>(pipeline_.GetTransferBytes(1s)), pipeline_.GetSeekTime()});
-  const Service service = job.is_reading ? reader_.ServeJob(job) : writer_.ServeJob(job);
   if (service.bytes != 0) {
     job.direction_time += service.device_time;
-    const uint64_t cost = fair_queue_.Charge(job.id, !job.is_reading, service.bytes, service.device_time);
-    if (job.is_reading) {
+    const uint64_t cost = fair_queue_.Charge(job.id, is_write, service.bytes, service.device_time);
+    if (is_write) {
+      job.write_cost_per_byte = static_cast<double>(cost) / static_cast<double>(service.bytes);
+    } else {
       job.last_read_cost = cost;
       job.unreported_read_cost = std::min(job.unreported_read_cost + cost, options_.cache_bytes);
-    } else {
-      job.write_cost_per_byte = static_cast<double>(cost) / static_cast<double>(service.bytes);
     }
   }
   UpdateBacklog(job);
@@ -204,8 +221,10 @@ void DiskEngine::Dispatch() {
   if (std::exchange(is_log_changed_, false)) {
     for (const JobId id : writer_.UnblockJobs()) UpdateBacklog(GetJob(id));
   }
+  for (JobState* job : reader_.TakeChangedJobs()) UpdateBacklog(*job);
   std::optional<TimePoint> wake_time;
   while (!wake_time) {
+    if (ServeCacheHits()) continue;
     const TimePoint submit_time = pipeline_.GetSubmitTime();
     wake_time = submit_time > executor_.GetTime() ? submit_time : SubmitNextOperation();
   }
@@ -238,6 +257,7 @@ void DiskEngine::SetTimer(TimePoint time) {
 
 void DiskEngine::RemoveIdleState() {
   reader_.read_ahead().ExpireRuns();
+  reader_.cache().ExpireLargeChunks();
   std::erase_if(jobs_, [now = executor_.GetTime()](const auto& entry) {
     const JobState& job = entry.second;
     return now - job.submit_time > kJobTimeout && job.reference_count == 0 && !job.is_backlogged &&

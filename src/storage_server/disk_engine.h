@@ -50,7 +50,9 @@ class DiskEngine final : public ReplicaStorage, public StoreScheduler {
   // Submits the next operation. If there is none, returns the time to try again, or TimePoint::max().
   std::optional<TimePoint> SubmitNextOperation();
   bool ChooseReading(JobState& job);
-  void ServeJob(JobState& job);
+  // Serves the next job's cache hits, which need not wait for the device. Returns false if it has none.
+  bool ServeCacheHits();
+  void ChargeJob(JobState& job, bool is_write, const Service& service);
   void SetTimer(TimePoint time);
   void RemoveIdleState();
 

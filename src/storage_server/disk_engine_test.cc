@@ -327,6 +327,26 @@ TEST_F(DiskEngineTest, StreamStaysInsideTheCacheLimitAndKeepsSmallBlocks) {
   EXPECT_EQ(engine().GetDiskCounters().cache_hit_count, counters.cache_hit_count + 1);
 }
 
+TEST_F(DiskEngineTest, CacheHitsCountTowardsAJobsShare) {
+  WriteUnits(kObject, 0, 16);
+  const Buffer payload = BuildData(0, kUnit);
+  uint64_t write_count = 0;
+  uint64_t read_count = 0;
+  std::function<void()> write_next = [&] {
+    StartWrite(BuildTag(kWriterJob), kObject, (16 + write_count++) * kUnit, payload,
+               [&](auto) { write_next(); });
+  };
+  std::function<void()> read_next = [&] {
+    disk_->Read(BuildTag(kReaderJob), kObject, read_count++ % 16 * kUnit, kUnit, 0,
+                [&](auto) { executor_->ScheduleAfter(10ms, read_next); });
+  };
+  for (int rank = 0; rank < 100; ++rank) write_next();
+  for (int rank = 0; rank < 100; ++rank) read_next();
+  executor_->RunFor(3s);
+  // This disk has one of each write's two copies.
+  EXPECT_NEAR(static_cast<double>(read_count) / static_cast<double>(write_count), 0.5, 0.15);
+}
+
 TEST_F(DiskEngineTest, StallTimeReportsAnOperationThatDoesNotComplete) {
   WriteUnits(kObject, 0, 1);
   EXPECT_EQ(engine().GetStallTime(), 0s);

@@ -9,6 +9,21 @@ namespace {
 // over it in the same time without transferring it.
 constexpr uint64_t kMaxMergedGap = 16 * kKiB;
 
+// Returns the bytes of `planned` that the device reads of `chunks` do not pay for.
+uint64_t ClaimPrepaidBytes(std::span<const std::shared_ptr<Chunk>> chunks, const PlannedExtent& planned) {
+  const uint64_t begin = planned.blocks.address + planned.skip_length;
+  const uint64_t end = begin + planned.extent.length;
+  uint64_t unpaid_bytes = planned.extent.length;
+  for (const auto& chunk : chunks) {
+    const uint64_t overlap =
+        std::clamp(chunk->end(), begin, end) - std::clamp(chunk->range.address, begin, end);
+    const uint64_t claimed_bytes = std::min<uint64_t>(overlap, chunk->prepaid_bytes);
+    chunk->prepaid_bytes -= claimed_bytes;
+    unpaid_bytes -= claimed_bytes;
+  }
+  return unpaid_bytes;
+}
+
 }  // namespace
 
 DiskReader::DiskReader(Executor& executor, BlockDevice& device, Store& store, DevicePipeline& pipeline,
@@ -65,7 +80,9 @@ bool DiskReader::StartRequest(PendingRead& request, bool is_private) {
   bool is_new = false;
   for (const PlannedExtent& planned : request.plan.extents) {
     if (!planned.extent.is_hole && planned.blocks.length != 0) {
+      const size_t first_chunk = request.chunks.size();
       cache_.PinRange(planned.blocks, max_chunk_length, is_private, request.chunks);
+      request.unpaid_bytes += ClaimPrepaidBytes(std::span(request.chunks).subspan(first_chunk), planned);
     }
     request.chunk_ends.push_back(request.chunks.size());
   }
@@ -80,7 +97,7 @@ bool DiskReader::StartRequest(PendingRead& request, bool is_private) {
   }
   if (request.missing_count == 0) {
     ++hit_count_;
-    executor_.Post([this, &request] { CompleteRequest(request); });
+    if (!QueueIfUnpaid(request)) executor_.Post([this, &request] { CompleteRequest(request); });
   }
   return is_new;
 }
@@ -132,7 +149,36 @@ void DiskReader::CompleteDeviceRead(const ChunkList& batch, DiskRange range, Tim
     chunk->waiters.clear();
   }
   cache_.Unpin(batch);
-  for (PendingRead* request : completed_requests) CompleteRequest(*request);
+  for (PendingRead* request : completed_requests) {
+    if (QueueIfUnpaid(*request)) {
+      changed_jobs_.push_back(request->job);
+    } else {
+      CompleteRequest(*request);
+    }
+  }
+}
+
+bool DiskReader::QueueIfUnpaid(PendingRead& request) {
+  if (request.unpaid_bytes == 0) return false;
+  request.job->cache_hits.push_back(&request);
+  ++queued_hit_count_;
+  return true;
+}
+
+Service DiskReader::ServeCacheHits(JobState& job) {
+  Service service;
+  const uint64_t max_bytes = GetMaxChunkLength();
+  while (!job.cache_hits.empty() && service.bytes < max_bytes) {
+    PendingRead& request = *job.cache_hits.front();
+    job.cache_hits.pop_front();
+    --queued_hit_count_;
+    service.bytes += request.unpaid_bytes;
+    request.dispatch_time = executor_.GetTime();
+    executor_.Post([this, &request] { CompleteRequest(request); });
+  }
+  // The fair queue's quanta and floor are in time, so a hit counts as a transfer without a seek.
+  service.device_time = pipeline_.GetTransferTime(service.bytes);
+  return service;
 }
 
 Result<Buffer> DiskReader::AssembleData(const PendingRead& request) {

@@ -20,6 +20,7 @@ struct PendingRead {
   ChunkList chunks;
   absl::InlinedVector<uint32_t, 2> chunk_ends;  // For each extent, the end of its part of `chunks`.
   uint32_t missing_count = 0;
+  uint64_t unpaid_bytes = 0;
   TimePoint arrival_time;
   TimePoint dispatch_time;  // Of the last device read that it waited for.
   std::list<PendingRead>::iterator position;
@@ -37,6 +38,11 @@ class DiskReader {
   void SubmitRawRead(JobState& job, DiskRange range, Callback<Buffer> done);
   // Submits one device read. Requires `job.reads.HasChunks()`.
   Service ServeJob(JobState& job);
+  // Completes about one slice of `job.cache_hits`, which must not be empty.
+  Service ServeCacheHits(JobState& job);
+  // Returns the jobs whose `cache_hits` have grown at the completion of a device read.
+  std::vector<JobState*> TakeChangedJobs() { return std::exchange(changed_jobs_, {}); }
+  bool HasCacheHits() const { return queued_hit_count_ != 0; }
 
   ReadCache& cache() { return cache_; }
   ReadAhead& read_ahead() { return read_ahead_; }
@@ -49,6 +55,8 @@ class DiskReader {
   void Prefetch(DiskRange range, ChunkList& chunks);
   void CompleteDeviceRead(const ChunkList& batch, DiskRange range, TimePoint dispatch_time,
                           const Result<Buffer>& data);
+  // Queues `request`, whose chunks have all been read, if it has unpaid bytes. Returns whether it did.
+  bool QueueIfUnpaid(PendingRead& request);
   void CompleteRequest(PendingRead& request);
   Result<Buffer> AssembleData(const PendingRead& request);
   uint64_t GetMaxChunkLength() const;
@@ -62,6 +70,8 @@ class DiskReader {
   ReadAhead read_ahead_;
   std::list<PendingRead> requests_;
   JobState* submitting_job_ = nullptr;  // The job that read-ahead works for.
+  std::vector<JobState*> changed_jobs_;
+  uint64_t queued_hit_count_ = 0;
   uint64_t error_count_ = 0;
   uint64_t hit_count_ = 0;
 };

@@ -12,6 +12,8 @@ struct JobState {
   JobId id;
   WriteQueue writes;
   ReadQueue reads;
+  // Requests whose data is in memory but has not been charged. They wait for a turn and use no device time.
+  std::deque<PendingRead*> cache_hits;
   JobCounters counters;
   uint64_t reference_count = 0;  // The requests and device operations that point to this state.
   TimePoint submit_time;         // Of the latest request.

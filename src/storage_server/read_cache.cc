@@ -25,6 +25,7 @@ void ReadCache::PinRange(DiskRange range, uint64_t max_chunk_length, bool is_pri
       const uint64_t limit = next == chunks_.end() ? end : std::min(end, next->second->range.address);
       chunk = std::make_shared<Chunk>();
       chunk->range = {address, std::min(limit - address, max_chunk_length)};
+      chunk->prepaid_bytes = chunk->range.length;
       chunk->is_indexed = !is_private;
       used_bytes_ += chunk->range.length;
       if (!is_private) chunks_.emplace_hint(next, chunk->end(), chunk);
@@ -83,7 +84,17 @@ bool ReadCache::Evict(uint64_t length, uint64_t protected_bytes) {
   return true;
 }
 
+void ReadCache::ExpireLargeChunks() {
+  while (!large_chunks_.empty() && large_chunks_.front().release_period < period_) {
+    Chunk& chunk = large_chunks_.front();
+    UnlinkChunk(chunk);
+    DropChunk(chunk);
+  }
+  ++period_;
+}
+
 void ReadCache::LinkChunk(Chunk& chunk) {
+  chunk.release_period = period_;
   (IsSmall(chunk) ? small_chunks_ : large_chunks_).push_back(chunk);
   if (IsSmall(chunk)) small_bytes_ += chunk.range.length;
 }

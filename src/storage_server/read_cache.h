@@ -27,7 +27,9 @@ struct Chunk : boost::intrusive::list_base_hook<> {
   DiskRange range;
   State state = State::kQueued;
   bool is_indexed = false;
-  uint32_t pin_count = 0;  // The requests, read-ahead and device reads that need the chunk.
+  uint64_t release_period = 0;  // The number of ExpireLargeChunks calls before it was last unpinned.
+  uint32_t pin_count = 0;       // The requests, read-ahead and device reads that need the chunk.
+  uint32_t prepaid_bytes = 0;   // Charged with the device read, and not yet claimed by a request.
   std::shared_ptr<ReadBuffer> buffer;
   absl::InlinedVector<PendingRead*, 1> waiters;
 
@@ -52,6 +54,9 @@ class ReadCache {
   void Fill(const ChunkList& chunks, uint64_t address, const Buffer& data);
   // Later requests for the range read the disk again. Pinned chunks remain valid for their holders.
   void Invalidate(DiskRange range);
+  // Evicts the large chunks that have been unused since before the previous call. Processes that read the
+  // same data do so at about the same time, and otherwise streamed data only holds memory.
+  void ExpireLargeChunks();
   // Evicts unpinned chunks until `length` bytes of read-ahead fit. Returns false if they do not. Read-ahead
   // leaves some of the capacity free for requests, and some to small chunks.
   bool MakeRoom(uint64_t length) { return Evict(length + capacity_bytes_ / 32, capacity_bytes_ / 8); }
@@ -69,6 +74,7 @@ class ReadCache {
   const uint64_t capacity_bytes_;
   uint64_t used_bytes_ = 0;  // Buffers, and the lengths of chunks that have none yet.
   uint64_t small_bytes_ = 0;
+  uint64_t period_ = 0;
   absl::btree_map<uint64_t, std::shared_ptr<Chunk>> chunks_;  // By end address.
   LruList small_chunks_;
   LruList large_chunks_;

@@ -1,12 +1,11 @@
 #include "storage_server/storage_server.h"
 
 #include <spdlog/spdlog.h>
-#include <sys/signalfd.h>
 
-#include <csignal>
 #include <thread>
 
 #include "disk/controlled_device.h"
+#include "rpc/stop_signals.h"
 #include "security/process_identity.h"
 #include "storage_server/storage_shard.h"
 
@@ -50,8 +49,8 @@ class StorageServer {
   StorageServer(const ClusterConfig& config, ServerId id, ServerIdentity identity)
       : config_(config), id_(id), identity_(std::move(identity)), server_(config.storage_servers[id.value]) {}
 
-  Result<void> Run(int signal_descriptor) {
-    main_loop_->WatchDescriptor(signal_descriptor, [this] { main_loop_->Stop(); });
+  Result<void> Run() {
+    FAIRFS_RETURN_IF_ERROR(StopOnTerminationSignal(*main_loop_));
     std::vector<std::unique_ptr<EventLoop>> loops;
     std::vector<std::jthread> threads;
     for (uint32_t index = 0; index < server_.shard_count; ++index) {
@@ -142,14 +141,7 @@ Result<void> RunStorageServer(const ClusterConfig& config, ServerId server) {
   }
   Result<ServerIdentity> identity = LoadServerIdentity(config.security, ServerKind::kStorage);
   if (!identity) return ForwardError(identity);
-  sigset_t signals;
-  sigemptyset(&signals);
-  sigaddset(&signals, SIGTERM);
-  sigaddset(&signals, SIGINT);
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  const FileDescriptor signal_descriptor(signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC));
-  if (signal_descriptor.get() < 0) return MakeSystemError(errno, "signalfd");
-  return StorageServer(config, server, std::move(*identity)).Run(signal_descriptor.get());
+  return StorageServer(config, server, std::move(*identity)).Run();
 }
 
 }  // namespace fairfs
