@@ -36,7 +36,7 @@ struct CallOptions {
 
 struct ClientOptions {
   std::string config_path;  // The cluster file. Default: $FAIRFS_CONFIG.
-  std::string job;          // Default: $FAIRFS_JOB, else the job of the user.
+  std::string job;          // Default: $FAIRFS_JOB, else the Slurm job, else the user's job.
   // The number of event-loop threads, each with its own connections and caches. Open files are assigned
   // to them in turn.
   uint32_t thread_count = 1;

@@ -37,7 +37,7 @@ const char* fairfs_get_error_message(void);
 
 typedef struct {
   const char* config_path; /* Default: $FAIRFS_CONFIG. */
-  const char* job;         /* Default: $FAIRFS_JOB, else the job of the user. */
+  const char* job;         /* Default: $FAIRFS_JOB, else the Slurm job, else the user's job. */
   uint32_t thread_count;   /* Default: 1. */
   int64_t timeout_ms;      /* Default: 5 minutes. */
 } fairfs_client_options;

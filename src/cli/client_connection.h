@@ -17,9 +17,13 @@ CommandAction MakeClientAction(ClientAction action);
 // Returns `text` with control characters and backslashes escaped, so that a name cannot drive the terminal.
 std::string EscapeText(std::string_view text);
 
-// Adds `path` to the message of a failed `result`, unless the message already has it.
+// Adds `path` to the message of a failed `result`, unless the message already has it, and the usual
+// words for a full file system.
 template <typename T>
 Result<T> AddPathToError(const std::string& path, Result<T> result) {
+  if (!result && result.error().code == ErrorCode::kNoSpace) {
+    result.error().message.insert(0, "No space left on device: ");
+  }
   if (!result && result.error().message.find(path) == std::string::npos) {
     result.error().message = fmt::format("{}: {}", EscapeText(path), result.error().message);
   }

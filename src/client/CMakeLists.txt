@@ -1,5 +1,6 @@
 fairfs_add_component(client
-  DEPENDS fairfs_protocol fairfs_rpc fairfs_security absl::inlined_vector absl::node_hash_map)
+  DEPENDS fairfs_protocol fairfs_rpc fairfs_security absl::inlined_vector absl::node_hash_map
+  TEST_DEPENDS fairfs_metadata fairfs_storage_server)
 
 # libfairfs.so, which applications link.
 set(export_map ${CMAKE_CURRENT_SOURCE_DIR}/c_interface/exports.map)
@@ -10,3 +11,11 @@ set_target_properties(fairfs_shared PROPERTIES OUTPUT_NAME fairfs VERSION ${PROJ
 target_include_directories(fairfs_shared PUBLIC ${PROJECT_SOURCE_DIR}/include)
 target_link_libraries(fairfs_shared PRIVATE fairfs_client)
 target_link_options(fairfs_shared PRIVATE LINKER:--version-script=${export_map} LINKER:--as-needed)
+
+if(FAIRFS_BUILD_TESTS)
+  add_executable(client_benchmark client_benchmark_main.cc)
+  target_link_libraries(client_benchmark fairfs_shared)
+  # tests/integration/test_library.py runs this against a local cluster.
+  add_executable(c_interface_check ${PROJECT_SOURCE_DIR}/tests/integration/c_interface_check.c)
+  target_link_libraries(c_interface_check fairfs_shared Threads::Threads)
+endif()

@@ -6,6 +6,7 @@
 #include <csignal>
 #include <cstdlib>
 
+#include "client/job_identity.h"
 #include "common/cluster_config.h"
 #include "security/process_identity.h"
 
@@ -19,6 +20,12 @@ constexpr Duration kCloseSessionTimeout = 1s;
 std::string GetSetting(const std::string& value, const char* variable) {
   const char* fallback = std::getenv(variable);
   return value.empty() && fallback != nullptr ? fallback : value;
+}
+
+std::string ChooseJob(const ClientOptions& options) {
+  std::string job = GetSetting(options.job, "FAIRFS_JOB");
+  if (!job.empty()) return job;
+  return IdentifyJob(ReadProcessFile("self", "cgroup"), ReadProcessFile("self", "environ"));
 }
 
 Credentials GetProcessCredentials() {
@@ -80,7 +87,7 @@ Result<std::shared_ptr<ClientRuntime>> ClientRuntime::Create(const ClientOptions
   if (!transport_options) return ForwardError(transport_options);
 
   std::shared_ptr<ClientRuntime> runtime(new ClientRuntime(), &ClientRuntime::Destroy);
-  runtime->caller_ = {.credentials = GetProcessCredentials(), .job = GetSetting(options.job, "FAIRFS_JOB")};
+  runtime->caller_ = {.credentials = GetProcessCredentials(), .job = ChooseJob(options)};
   const ClientCoreOptions core_options{config->ListMetadataAddresses(), options.timeout,
                                        /*is_zero_copy=*/true};
   for (uint32_t index = 0; index < options.thread_count; ++index) {

@@ -134,8 +134,8 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
     // The error is taken only if the caller is still waiting, so that a Sync that times out loses none.
     Callback<void> report = [this, self = shared_from_this(), deadline,
                              done = std::move(done)](Result<void> drained) mutable {
-      if (drained) drained = access_.handle->TakeDeferredError();
-      if (!drained) return context_.PostResult(std::move(done), std::move(drained));
+      const Result<void> written = drained ? access_.handle->TakeDeferredError() : drained;
+      if (!written) return context_.PostResult(std::move(done), written);
       access_.handle->SendReport(deadline, std::move(done));
     };
     report = context_.deadlines.Guard(deadline, true, "waiting for earlier writes", std::move(report));

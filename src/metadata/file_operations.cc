@@ -197,10 +197,11 @@ Result<OpenReply> Execute(Operation& operation, const OpenRequest& request) {
 }
 
 Result<EmptyReply> Execute(Operation& operation, const CloseRequest& request) {
-  const Result<HandleRecord> handle = LoadHandle(operation, request.file, request.handle);
-  if (!handle) return EmptyReply();
   Transaction& transaction = operation.transaction;
-  Result<Inode> inode = LoadInode(transaction, request.file);
+  const std::optional<HandleRecord> handle =
+      transaction.Get<HandleRecord>(MakeKey(Table::kHandle, operation.context.id.client, request.handle));
+  if (!handle || (request.file != FileId{} && request.file != handle->file)) return EmptyReply();
+  Result<Inode> inode = LoadInode(transaction, handle->file);
   if (!inode) return ForwardError(inode);
   if (handle->is_writable) {
     const WriteReport& report = request.report;

@@ -65,7 +65,7 @@ struct CloseRequest {
   FAIRFS_METADATA_REQUEST(551, EmptyReply, true);
 
   RequestContext context;
-  FileId file;
+  FileId file;  // Zero if the client has abandoned the open and so does not know the file.
   HandleId handle = 0;
   WriteReport report;
   bool keep_open = false;  // Only record `report`, as for fsync.

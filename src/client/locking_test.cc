@@ -1,0 +1,63 @@
+#include "client/test_fixture.h"
+
+namespace fairfs {
+namespace {
+
+constexpr FileLock kExclusiveLock{.mode = LockMode::kExclusive};
+
+class LockingTest : public ClientTest {
+ protected:
+  Result<void> SetLock(FileHandle& file, const FileLock& lock, bool wait, const CallOptions& options = {}) {
+    return Wait<void>([&](auto done) { file.SetLock(lock, wait, options, std::move(done)); });
+  }
+
+  Result<uint64_t> Append(FileHandle& file, std::string_view data, const CallOptions& options = {}) {
+    return Wait<uint64_t>([&](auto done) { file.Append(data, options, std::move(done)); });
+  }
+};
+
+TEST_F(LockingTest, WaiterGetsTheLockAfterItsRelease) {
+  const auto holder = Open(first);
+  const auto waiter = Open(second);
+  ASSERT_OK(SetLock(*holder, kExclusiveLock, /*wait=*/false));
+  EXPECT_ERROR(SetLock(*waiter, kExclusiveLock, /*wait=*/false), ErrorCode::kWouldBlock);
+  EXPECT_FALSE(SetLock(*waiter, kExclusiveLock, /*wait=*/true, {.timeout = 2 * kSessionTimeout}));
+  executor.ScheduleAfter(
+      1s, [&] { holder->SetLock({}, false, {}, [](Result<void> result) { EXPECT_OK(result); }); });
+  EXPECT_OK(SetLock(*waiter, kExclusiveLock, /*wait=*/true, {.timeout = 2s}));
+}
+
+TEST_F(LockingTest, ConcurrentAppendsDoNotOverlap) {
+  const std::array files{Open(first), Open(first), Open(second)};
+  constexpr size_t kRecordSize = 70'000;
+  std::vector<std::string> records(30);
+  std::map<uint64_t, size_t> record_by_offset;
+  for (size_t index = 0; index < records.size(); ++index) {
+    records[index] = GenerateBytes(kRecordSize, index + 1);
+    files[index % files.size()]->Append(records[index], {}, [&, index](Result<uint64_t> offset) {
+      ASSERT_OK(offset);
+      record_by_offset[*offset] = index;
+    });
+  }
+  ASSERT_TRUE(executor.RunUntil([&] { return record_by_offset.size() == records.size(); }));
+  EXPECT_EQ(GetSize(second), records.size() * kRecordSize);
+  for (const auto& [offset, index] : record_by_offset)
+    EXPECT_TRUE(Read(*files[0], offset, kRecordSize) == records[index]);
+}
+
+TEST_F(LockingTest, AppendThatTimesOutKeepsItsRange) {
+  const auto slow = Open(first);
+  const auto other = Open(second);
+  drop_message = [](const Envelope& envelope) {
+    return envelope.type == WriteRequest::kType && envelope.source == "first";
+  };
+  EXPECT_ERROR(Append(*slow, "slow", {.timeout = 1s}), ErrorCode::kOutcomeUnknown);
+  EXPECT_ERROR(Append(*slow, "queued", {.timeout = 1s}), ErrorCode::kDeadlineExceeded);
+  drop_message = nullptr;
+  EXPECT_EQ(Append(*other, "next").value_or(0), 4);
+  EXPECT_EQ(Append(*slow, "last").value_or(0), 8);
+  EXPECT_EQ(Read(*other, 0, 100), "slownextlast");
+}
+
+}  // namespace
+}  // namespace fairfs

@@ -1,0 +1,145 @@
+#include "client/test_fixture.h"
+
+namespace fairfs {
+namespace {
+
+constexpr uint64_t kFarOffset = 41 * kTiB + 12345;
+
+using TransferTest = ClientTest;
+
+TEST_F(TransferTest, UnalignedWriteAcrossSegmentsIsVisibleToAnotherClient) {
+  const auto writer = Open(first);
+  const auto reader = Open(second);
+  const std::string data = GenerateBytes(3 * kMiB + 17);
+  ASSERT_OK(Write(*writer, 1001, data));
+  EXPECT_TRUE(Read(*reader, 0, 4 * kMiB) == std::string(1001, 0) + data);
+  EXPECT_EQ(GetSize(second), 1001 + data.size());
+}
+
+TEST_F(TransferTest, HolesReadAsZerosAndTheEndIsExact) {
+  const auto writer = Open(first);
+  const auto reader = Open(second);
+  EXPECT_EQ(Read(*reader, 0, 10), "");
+  ASSERT_OK(Write(*writer, kFarOffset, "end"));
+  EXPECT_EQ(Read(*reader, 5, 4), std::string(4, 0));
+  EXPECT_EQ(Read(*reader, kTiB, 4), std::string(4, 0));
+  EXPECT_EQ(Read(*reader, kFarOffset - 1, 100), std::string("\0end", 4));
+  EXPECT_EQ(Read(*reader, kFarOffset + 3, 100), "");
+  EXPECT_EQ(Read(*reader, UINT64_MAX - 1, 100), "");
+}
+
+TEST_F(TransferTest, HoleThatIsFilledDuringTheSizeQueryIsReadAgain) {
+  const auto writer = Open(first);
+  const auto reader = Open(second);
+  drop_message = [](const Envelope& envelope) { return envelope.type == GetLastSegmentsRequest::kType; };
+  std::string data(4, '?');
+  std::optional<Result<size_t>> length;
+  reader->Read(0, data, {}, [&](Result<size_t> result) { length = std::move(result); });
+  executor.RunFor(100ms);
+  ASSERT_OK(Write(*writer, 0, "data"));
+  drop_message = nullptr;
+  ASSERT_TRUE(executor.RunUntil([&] { return length.has_value(); }));
+  EXPECT_EQ(length->value_or(0), 4);
+  EXPECT_EQ(data, "data");
+}
+
+TEST_F(TransferTest, CloseMakesTheSizeInTheInodeExact) {
+  const auto file = Open(first);
+  ASSERT_OK(Write(*file, 5 * kMiB, "x"));
+  ASSERT_OK(Close(*file));
+  EXPECT_EQ(GetSize(second), 5 * kMiB + 1);
+  EXPECT_EQ(second.transport.call_counts[DataEndRequest::kType], 0);
+  EXPECT_ERROR(Write(*file, 0, "x"), ErrorCode::kInvalidArgument);
+}
+
+TEST_F(TransferTest, ShrinkAndExtendByAnotherClientReplaceCachedLayouts) {
+  const auto writer = Open(first);
+  const auto truncator = Open(second);
+  ASSERT_OK(Write(*writer, 0, std::string(2 * kMiB, 'a')));
+  ASSERT_OK(Truncate(*truncator, 2));
+  EXPECT_EQ(Read(*writer, 0, 10), "aa");
+  EXPECT_EQ(Read(*writer, kMiB, 10), "");
+  ASSERT_OK(Truncate(*truncator, 2 * kMiB));
+  EXPECT_EQ(Read(*writer, 0, 3), std::string("aa\0", 3));
+  ASSERT_OK(Write(*writer, kMiB + 1, "b"));
+  EXPECT_EQ(Read(*truncator, kMiB, 3), std::string("\0b\0", 3));
+}
+
+TEST_F(TransferTest, SizeReportFromBeforeATruncationIsIgnored) {
+  const auto writer = Open(first);
+  const auto truncator = Open(second);
+  ASSERT_OK(Write(*writer, 1000, "x"));
+  ASSERT_OK(Truncate(*truncator, 0));
+  ASSERT_OK(Write(*writer, 0, "abc"));
+  ASSERT_OK(Close(*writer));
+  ASSERT_OK(Close(*truncator));
+  EXPECT_EQ(GetSize(second), 3);
+}
+
+TEST_F(TransferTest, ListOperationsReportEachExtent) {
+  const auto file = Open(first);
+  const std::vector<WriteExtent> writes{
+      {3 * kMiB, std::string_view("late")}, {7, {}}, {0, std::string_view("early")}};
+  ASSERT_OK(Wait<void>([&](auto done) { file->WriteList(writes, {}, std::move(done)); }));
+  std::array<std::string, 3> data{"?????", "??????", "?"};
+  const std::vector<ReadExtent> reads{{0, data[0]}, {3 * kMiB, data[1]}, {4 * kMiB, data[2]}};
+  const auto lengths =
+      Wait<std::vector<size_t>>([&](auto done) { file->ReadList(reads, {}, std::move(done)); });
+  ASSERT_OK(lengths);
+  EXPECT_EQ(*lengths, (std::vector<size_t>{5, 4, 0}));
+  EXPECT_EQ(data, (std::array<std::string, 3>{"early", "late??", "?"}));
+}
+
+TEST_F(TransferTest, WritePastTheMaximumSizeIsRefused) {
+  const auto file = Open(first);
+  EXPECT_ERROR(Write(*file, UINT64_MAX, "xy"), ErrorCode::kFileTooLarge);
+  EXPECT_ERROR(Write(*file, kMaxFileSize, "x"), ErrorCode::kFileTooLarge);
+  EXPECT_EQ(GetSize(first), 0);
+}
+
+TEST_F(TransferTest, HandlesOfOneFileShareOneLayoutRequest) {
+  std::vector<std::shared_ptr<FileHandle>> handles(16);
+  for (auto& handle : handles) handle = Open(first);
+  size_t success_count = 0;
+  for (size_t index = 0; index < handles.size(); ++index) {
+    handles[index]->Write(kMiB + index, std::string_view("x"), {},
+                          [&](Result<void> result) { success_count += result ? 1 : 0; });
+  }
+  ASSERT_TRUE(executor.RunUntil([&] { return success_count == handles.size(); }));
+  EXPECT_EQ(first.transport.call_counts[GetSegmentsRequest::kType], 1);
+}
+
+TEST_F(TransferTest, StridedWriterHasItsNextLayoutInAdvance) {
+  const auto file = Open(first);
+  for (uint64_t index = 1; index <= 3; ++index) ASSERT_OK(Write(*file, index * kTiB, "x"));
+  executor.RunFor(1s);
+  isolated_hosts = {"metadata"};
+  EXPECT_OK(Write(*file, 4 * kTiB, "x", {.timeout = 1s}));
+}
+
+TEST_F(TransferTest, RandomOperationsOfTwoClientsMatchAModel) {
+  const std::array files{Open(first), Open(second)};
+  std::mt19937_64 random(7);
+  std::string model;
+  for (int step = 0; step < 300; ++step) {
+    FileHandle& file = *files[random() % 2];
+    const uint64_t offset = random() % (3 * kMiB);
+    const uint64_t length = 1 + random() % (uint64_t{1} << (random() % 20));
+    if (const uint64_t choice = random() % 10; choice == 0) {
+      ASSERT_OK(Truncate(file, offset));
+      model.resize(offset);
+    } else if (choice < 5) {
+      const std::string data = GenerateBytes(length, step + 1);
+      ASSERT_OK(Write(file, offset, data));
+      model.resize(std::max(model.size(), offset + length));
+      model.replace(offset, length, data);
+    } else {
+      ASSERT_TRUE(Read(file, offset, length) == model.substr(std::min(offset, model.size()), length))
+          << "step " << step;
+    }
+    ASSERT_EQ(GetSize(first), model.size()) << "step " << step;
+  }
+}
+
+}  // namespace
+}  // namespace fairfs

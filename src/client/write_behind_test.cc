@@ -1,0 +1,67 @@
+#include "client/test_fixture.h"
+
+namespace fairfs {
+namespace {
+
+using WriteBehindTest = ClientTest;
+
+TEST_F(WriteBehindTest, SmallSequentialWritesAreMerged) {
+  const auto file = Open(first, "file", kMiB);
+  const std::string data = GenerateBytes(200 * kKiB);
+  for (size_t offset = 0; offset < data.size(); offset += 100)
+    ASSERT_OK(Write(*file, offset, data.substr(offset, 100)));
+  ASSERT_OK(Close(*file));
+  EXPECT_LT(first.transport.call_counts[WriteRequest::kType], 10);
+  EXPECT_TRUE(Read(*Open(second), 0, kMiB) == data);
+}
+
+TEST_F(WriteBehindTest, OverlappingWritesKeepTheirOrderDespiteARetry) {
+  const auto file = Open(first, "file", kMiB);
+  RefuseCalls(first, WriteRequest::kType, ErrorCode::kUnavailable, 3);
+  ASSERT_OK(Write(*file, 0, "aaaa"));
+  ASSERT_OK(Write(*file, 1, "bb"));
+  ASSERT_OK(Write(*file, 2, "ccc"));
+  EXPECT_EQ(Read(*file, 0, 10), "abccc");
+}
+
+TEST_F(WriteBehindTest, OtherHandlesAndPathsOfTheClientSeeBufferedWrites) {
+  const auto file = Open(first, "file", kMiB);
+  const auto other = Open(first);
+  RefuseCalls(first, WriteRequest::kType, ErrorCode::kUnavailable, 8);
+  ASSERT_OK(Write(*file, 0, "a"));
+  EXPECT_EQ(Read(*other, 0, 10), "a");
+  RefuseCalls(first, WriteRequest::kType, ErrorCode::kUnavailable, 8);
+  ASSERT_OK(Write(*file, 1, "b"));
+  EXPECT_EQ(GetSize(first), 2);
+  RefuseCalls(first, WriteRequest::kType, ErrorCode::kUnavailable, 8);
+  ASSERT_OK(Write(*file, 2, "c"));
+  ASSERT_OK(Wait<FileAttributes>(
+      [&](auto done) { first.core.Truncate({.path = {.path = "file"}}, {}, std::move(done)); }));
+  ASSERT_OK(Sync(*file));
+  EXPECT_EQ(GetSize(second), 0);
+}
+
+TEST_F(WriteBehindTest, FullBufferBlocksTheWriter) {
+  const auto file = Open(first, "file", 64 * kKiB);
+  isolated_hosts = {"first"};
+  ASSERT_OK(Write(*file, 0, std::string(40 * kKiB, 'a')));
+  EXPECT_ERROR(Write(*file, 40 * kKiB, std::string(40 * kKiB, 'b'), {.timeout = 1s}),
+               ErrorCode::kDeadlineExceeded);
+  EXPECT_ERROR(Sync(*file, {.timeout = 1s}), ErrorCode::kOutcomeUnknown);
+  isolated_hosts = {};
+  ASSERT_OK(Sync(*file));
+  EXPECT_EQ(GetSize(second), 40 * kKiB);
+}
+
+TEST_F(WriteBehindTest, SyncAndCloseReportEachFailureOnce) {
+  const auto file = Open(first, "file", kMiB);
+  RefuseCalls(first, WriteRequest::kType, ErrorCode::kNoSpace);
+  ASSERT_OK(Write(*file, 0, "a"));
+  EXPECT_ERROR(Sync(*file), ErrorCode::kNoSpace);
+  EXPECT_OK(Sync(*file));
+  ASSERT_OK(Write(*file, 0, "a"));
+  EXPECT_ERROR(Close(*file), ErrorCode::kNoSpace);
+}
+
+}  // namespace
+}  // namespace fairfs

@@ -1,0 +1,41 @@
+"""libfairfs.so, through a C program, on a real local cluster."""
+import os
+import signal
+import subprocess
+
+import pytest
+from conftest import BINARY, COMMAND_TIMEOUT_S, Cluster
+
+CHECK_PROGRAM = BINARY.parent / "c_interface_check"
+LIBRARY = BINARY.parents[1] / "lib/libfairfs.so"
+
+
+@pytest.mark.parametrize("scenario", ["names", "data", "locks", "fork"])
+def test_c_interface(cluster: Cluster, scenario: str) -> None:
+    subprocess.run([CHECK_PROGRAM, scenario], env=cluster.environment, check=True, timeout=COMMAND_TIMEOUT_S)
+
+
+def test_buffer_is_released_after_a_timeout(cluster: Cluster) -> None:
+    server_pids = [cluster.get_pid(f"storage-{index}") for index in range(4)]
+    with subprocess.Popen([CHECK_PROGRAM, "timeout"], env=cluster.environment, text=True,
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        assert process.stdin and process.stdout
+        assert process.stdout.readline() == "written\n"
+        try:
+            for pid in server_pids:
+                os.kill(pid, signal.SIGSTOP)
+            print(file=process.stdin, flush=True)
+            assert process.stdout.readline() == "timed out\n"
+        finally:
+            for pid in server_pids:
+                os.kill(pid, signal.SIGCONT)
+        process.communicate("\n", timeout=COMMAND_TIMEOUT_S)
+    assert process.returncode == 0
+
+
+def test_library_exports_only_its_interface() -> None:
+    symbols = subprocess.check_output(["nm", "-DC", "--defined-only", "-j", LIBRARY], text=True).splitlines()
+    other_names = {symbol.split("(")[0].split("@")[0] for symbol in symbols if not symbol.startswith("fairfs_")}
+    assert other_names == {"FAIRFS_0", "fairfs::Client::Connect", "fairfs::ConvertToErrno"}
+    dynamic_section = subprocess.check_output(["readelf", "-d", LIBRARY], text=True)
+    assert "rocksdb" not in dynamic_section and "grpc" not in dynamic_section
