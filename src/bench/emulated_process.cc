@@ -38,9 +38,9 @@ void EmulatedProcess::OpenFile(uint32_t file_index) {
                       .write = spec.operation != OperationMix::kRead,
                       .create = spec.CreatesFiles()};
   if (options.create) options.layout = spec.layout;
-  client_.OpenAsync(series_.GetPath(file_index), options, [this, file_index](Result<std::unique_ptr<File>> file) {
-    HandleOpen(file_index, std::move(file));
-  });
+  client_.OpenAsync(
+      series_.GetPath(file_index), options,
+      [this, file_index](Result<std::unique_ptr<File>> file) { HandleOpen(file_index, std::move(file)); });
 }
 
 void EmulatedProcess::HandleOpen(uint32_t file_index, Result<std::unique_ptr<File>> file) {
@@ -65,7 +65,8 @@ void EmulatedProcess::Start() {
 void EmulatedProcess::PlanRequest(Slot& slot) {
   {
     const std::scoped_lock lock(mutex_);
-    while ((slot.request = generator_.GenerateRequest()).length == 0) job_.barrier.CompleteStep(slot.request.step);
+    while ((slot.request = generator_.GenerateRequest()).length == 0)
+      job_.barrier.CompleteStep(slot.request.step);
   }
   if (job_.spec.is_preparation && slot.request.file_index != 0) return;
   series_.RunWhenWritable(slot.request.file_index, [this, &slot] {
@@ -104,7 +105,8 @@ void EmulatedProcess::BeginRequest(Slot& slot) {
     Handle& handle = handles_[file_index];
     file = handle.file.get();
     if (file == nullptr) handle.waiters.push_back(&slot);
-    is_next_file_due = job_.spec.CreatesFiles() && !job_.spec.is_preparation && opened_file_end_ <= file_index + 1;
+    is_next_file_due =
+        job_.spec.CreatesFiles() && !job_.spec.is_preparation && opened_file_end_ <= file_index + 1;
   }
   // The next file is opened a whole file ahead, so that rotation does not stall the writer.
   if (is_next_file_due) OpenFile(file_index + 1);
@@ -118,7 +120,8 @@ void EmulatedProcess::IssueRequest(Slot& slot, File& file) {
   slot.contents = {.inode = file.GetInode()};
   if (!request.is_write) {
     if (is_tracked) slot.snapshot = series_.history().BeginRead(request.offset);
-    return file.ReadAsync(request.offset, data, [this, &slot](Result<size_t> length) { HandleRead(slot, length); });
+    return file.ReadAsync(request.offset, data,
+                          [this, &slot](Result<size_t> length) { HandleRead(slot, length); });
   }
   if (is_tracked) slot.contents.version = series_.history().BeginWrite(request.offset);
   // The data is generated last, so that it is still in the CPU's cache when the client sends it.
@@ -127,7 +130,7 @@ void EmulatedProcess::IssueRequest(Slot& slot, File& file) {
     if (!written) return HandleError(slot, written.error());
     const Duration end_time = GetRunTime();
     RecordWrite(slot);
-    CompleteRequest(slot, end_time, RequestStatus::kOk);
+    CompleteRequest(slot, end_time, TraceStatus::kOk);
   });
 }
 
@@ -136,28 +139,30 @@ void EmulatedProcess::HandleRead(Slot& slot, const Result<size_t>& length) {
   const Duration end_time = GetRunTime();
   const uint64_t offset = slot.request.offset;
   const std::span<const char> data(slot.buffer.data(), slot.request.length);
-  const bool is_correct =
-      *length == data.size() &&
-      (job_.spec.OverwritesFiles() ? series_.history().VerifyRead(slot.contents.inode, offset, data, slot.snapshot)
-                                   : MatchesContents(slot.contents, offset, data));
+  const bool is_correct = *length == data.size() &&
+                          (job_.spec.OverwritesFiles() ? series_.history().VerifyRead(
+                                                             slot.contents.inode, offset, data, slot.snapshot)
+                                                       : MatchesContents(slot.contents, offset, data));
   if (!is_correct) {
-    job_.AddTotals({.first_error = fmt::format("a read of {} bytes at offset {} of {} returned {} wrong bytes",
-                                               data.size(), offset, series_.GetPath(0), *length)});
+    job_.AddTotals(
+        {.first_error = fmt::format("a read of {} bytes at offset {} of {} returned {} wrong bytes",
+                                    data.size(), offset, series_.GetPath(0), *length)});
   }
-  CompleteRequest(slot, end_time, is_correct ? RequestStatus::kOk : RequestStatus::kMismatch);
+  CompleteRequest(slot, end_time, is_correct ? TraceStatus::kOk : TraceStatus::kMismatch);
 }
 
 void EmulatedProcess::HandleError(Slot& slot, const Error& error) {
   job_.AddTotals({.first_error = error.message});
   // Repeating a write of unknown outcome is harmless here, so it counts as retryable.
   const bool is_permanent = ClassifyError(error.code) == ErrorClass::kPermanent;
-  CompleteRequest(slot, GetRunTime(), is_permanent ? RequestStatus::kError : RequestStatus::kRetryable);
+  CompleteRequest(slot, GetRunTime(), is_permanent ? TraceStatus::kError : TraceStatus::kRetryable);
 }
 
 void EmulatedProcess::RecordWrite(const Slot& slot) {
   const PlannedRequest& request = slot.request;
   series_.RecordWrite(request);
-  if (!job_.spec.CreatesFiles()) return series_.history().AcknowledgeWrite(request.offset, slot.contents.version);
+  if (!job_.spec.CreatesFiles())
+    return series_.history().AcknowledgeWrite(request.offset, slot.contents.version);
   {
     const std::scoped_lock lock(mutex_);
     if (++handles_[request.file_index].completed_count < generator_.CountRequestsPerFile()) return;
@@ -167,18 +172,20 @@ void EmulatedProcess::RecordWrite(const Slot& slot) {
   series_.CompleteFile(request.file_index);
 }
 
-void EmulatedProcess::CompleteRequest(Slot& slot, Duration end_time, RequestStatus status) {
+void EmulatedProcess::CompleteRequest(Slot& slot, Duration end_time, TraceStatus status) {
   const PlannedRequest& request = slot.request;
   if (!job_.spec.is_preparation) {
     const std::scoped_lock lock(mutex_);
-    rows_.push_back({request.offset, slot.start_time / 1us, end_time / 1us, static_cast<uint32_t>(request.length),
-                     index_, job_.assignment.job_index, request.is_write, status});
+    rows_.push_back({request.offset, slot.start_time / 1us, end_time / 1us,
+                     static_cast<uint32_t>(request.length), index_, job_.assignment.job_index,
+                     request.is_write, status});
   }
-  if (status == RequestStatus::kOk || status == RequestStatus::kMismatch) {
+  if (status == TraceStatus::kOk || status == TraceStatus::kMismatch) {
     job_.barrier.CompleteStep(request.step);
     PlanRequest(slot);
   } else {
-    job_.timers.ScheduleAt(GetMonotonicTime() + kDelayAfterFailure, [this, &slot] { WaitForStartTime(slot); });
+    job_.timers.ScheduleAt(GetMonotonicTime() + kDelayAfterFailure,
+                           [this, &slot] { WaitForStartTime(slot); });
   }
   EndOperation();
 }
@@ -223,6 +230,8 @@ bool EmulatedProcess::IsFinished() const {
   return is_finished_;
 }
 
-size_t EmulatedProcess::CountUnissuedArrivals() const { return std::ranges::count_if(slots_, &Slot::has_arrival); }
+size_t EmulatedProcess::CountUnissuedArrivals() const {
+  return std::ranges::count_if(slots_, &Slot::has_arrival);
+}
 
 }  // namespace fairfs

@@ -53,7 +53,7 @@ class EmulatedProcess {
   void WaitForStartTime(Slot& slot);
   void BeginRequest(Slot& slot);
   void IssueRequest(Slot& slot, File& file);
-  void CompleteRequest(Slot& slot, Duration end_time, RequestStatus status);
+  void CompleteRequest(Slot& slot, Duration end_time, TraceStatus status);
 
   void HandleOpen(uint32_t file_index, Result<std::unique_ptr<File>> file);
   void HandleRead(Slot& slot, const Result<size_t>& length);

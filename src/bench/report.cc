@@ -29,7 +29,7 @@ struct JobSummary {
   std::array<uint64_t, 4> status_counts{};
   std::vector<int64_t> latencies_us;  // Sorted.
 
-  uint64_t CountStatus(RequestStatus status) const { return status_counts.at(static_cast<size_t>(status)); }
+  uint64_t CountStatus(TraceStatus status) const { return status_counts.at(static_cast<size_t>(status)); }
 
   double GetLatencyMs(double quantile) const {
     if (latencies_us.empty()) return 0;
@@ -46,7 +46,7 @@ std::vector<JobSummary> SummarizeTrace(const Workload& workload, const std::vect
     JobSummary& summary = summaries[row.job];
     ++summary.status_counts.at(static_cast<size_t>(row.status));
     summary.latencies_us.push_back(row.end_us - row.start_us);
-    if (row.status != RequestStatus::kOk || row.end_us >= workload.duration / 1us) continue;
+    if (row.status != TraceStatus::kOk || row.end_us >= workload.duration / 1us) continue;
     summary.bytes += row.bytes;
     summary.bytes_by_second[row.end_us / 1'000'000] += row.bytes;
   }
@@ -72,10 +72,10 @@ Json BuildJobReport(const JobSpec& job, const JobSummary& summary, const JobMeas
           {"limit_mib_s", nullptr},
           {"share", Divide(summary.bytes, all_bytes)},
           {"requests",
-           {{"ok", summary.CountStatus(RequestStatus::kOk)},
-            {"retryable", summary.CountStatus(RequestStatus::kRetryable)},
-            {"error", summary.CountStatus(RequestStatus::kError)},
-            {"mismatch", summary.CountStatus(RequestStatus::kMismatch)}}},
+           {{"ok", summary.CountStatus(TraceStatus::kOk)},
+            {"retryable", summary.CountStatus(TraceStatus::kRetryable)},
+            {"error", summary.CountStatus(TraceStatus::kError)},
+            {"mismatch", summary.CountStatus(TraceStatus::kMismatch)}}},
           {"latency_ms",
            {{"mean", Divide(latency_sum_us / 1000, summary.latencies_us.size())},
             {"p50", summary.GetLatencyMs(0.5)},
@@ -162,14 +162,14 @@ void PrintSummary(const Workload& workload, const RunResults& results, const Jso
 Result<void> CheckCorrectness(const RunResults& results) {
   JobMeasurements totals;
   for (const JobMeasurements& job_totals : results.totals) totals.Add(job_totals);
-  const auto count_status = [&](RequestStatus status) -> uint64_t {
+  const auto count_status = [&](TraceStatus status) -> uint64_t {
     return std::ranges::count(results.rows, status, &TraceRow::status);
   };
-  const uint64_t mismatch_count = count_status(RequestStatus::kMismatch) + totals.sample_mismatch_count;
-  const uint64_t error_count = count_status(RequestStatus::kError) + totals.sample_error_count;
+  const uint64_t mismatch_count = count_status(TraceStatus::kMismatch) + totals.sample_mismatch_count;
+  const uint64_t error_count = count_status(TraceStatus::kError) + totals.sample_error_count;
   fmt::print("{} requests and {} read-back samples: {} mismatches, {} errors, {} retryable errors\n",
              results.rows.size(), totals.sample_count, mismatch_count, error_count,
-             count_status(RequestStatus::kRetryable));
+             count_status(TraceStatus::kRetryable));
   if (!results.cluster_failure.empty())
     return MakeError(ErrorCode::kUnavailable, "{}", results.cluster_failure);
   if (mismatch_count + error_count == 0) return {};

@@ -22,7 +22,8 @@ std::string QuoteCsvField(const std::string& text) {
   return '"' + absl::StrReplaceAll(text, {{"\"", "\"\""}}) + '"';
 }
 
-std::optional<TraceRow> ParseRow(const std::string& line, const std::map<std::string, uint16_t>& job_indexes) {
+std::optional<TraceRow> ParseRow(const std::string& line,
+                                 const std::map<std::string, uint16_t>& job_indexes) {
   const std::vector<absl::string_view> parts = absl::StrSplit(line, ',');
   if (parts.size() <= kFieldCountAfterJob) return {};
   const auto fields = std::span(parts).last(kFieldCountAfterJob);  // Only the job's name can hold a comma.
@@ -36,7 +37,7 @@ std::optional<TraceRow> ParseRow(const std::string& line, const std::map<std::st
     return {};
   }
   row.job = job->second;
-  row.status = static_cast<RequestStatus>(status - kStatusNames.begin());
+  row.status = static_cast<TraceStatus>(status - kStatusNames.begin());
   return row;
 }
 

@@ -8,7 +8,7 @@
 
 namespace fairfs {
 
-enum class RequestStatus : uint8_t { kOk, kRetryable, kError, kMismatch };
+enum class TraceStatus : uint8_t { kOk, kRetryable, kError, kMismatch };
 
 struct TraceRow {
   uint64_t offset = 0;
@@ -18,7 +18,7 @@ struct TraceRow {
   uint32_t process = 0;
   uint16_t job = 0;  // The index in Workload::jobs.
   bool is_write = false;
-  RequestStatus status = RequestStatus::kOk;
+  TraceStatus status = TraceStatus::kOk;
 };
 
 // Sorts `rows` by start time.

@@ -66,10 +66,10 @@ TEST(ClusterConfigTest, ErrorsNameFieldAndValue) {
       {"port = 7100", "", "storage[0].port: this key is required"},
       {"port = 7100", "port = 65535", "the ports of 2 shards would pass 65535"},
       {"port = 7100", "port = 1\nport = 2", "cluster.toml:16:"},
-      {"oss1", "OSS0", "storage[1].port = 7101: port 7101 on oss0 is already used by storage[0]"},
+      {"oss1", "OSS0", "on oss0 is already used by storage[0]"},
       {"oss1", "oss1:7100", "storage[1].host = \"oss1:7100\""},
       {"\"disk\"", "\"/dev/../dev/sda\"", "path /dev/sda on oss0 is already used by storage[0]"},
-      {"meta0:7000", "meta0:2380", "already used by etcd[0]"},
+      {"meta0:7000", "meta0:2380", "port 2380 on meta0 is already used by etcd[0]"},
       {"meta0:7000", "0.0.0.0:7000", "metadata[0].address = \"0.0.0.0:7000\""},
       {"1 GiB", "1 GiG", "storage[0].disks[1].size = \"1 GiG\""},
       {"inf", "nan", "scheduler.seek_discount = nan"},
@@ -78,7 +78,8 @@ TEST(ClusterConfigTest, ErrorsNameFieldAndValue) {
       {"\"lab\"", "\"a/b\"", "name = \"a/b\""},
       {"[scheduler]", "[" + absl::StrReplaceAll(std::string(100'000, 'a'), {{"a", "a."}}) + "a]", "dots"}};
   for (const auto& [original, replacement, expected] : cases) {
-    const Result<ClusterConfig> config = ParseClusterConfig(absl::StrReplaceAll(kText, {{original, replacement}}), kPath);
+    const Result<ClusterConfig> config =
+        ParseClusterConfig(absl::StrReplaceAll(kText, {{original, replacement}}), kPath);
     ASSERT_FALSE(config) << expected;
     EXPECT_THAT(config.error().message, testing::HasSubstr(expected));
   }

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
+#include <arpa/inet.h>
 
 #include <algorithm>
 #include <array>
@@ -29,6 +30,18 @@ std::optional<uint64_t> ParseUnit(const std::string& unit) {
   uint64_t multiplier = 1;
   for (size_t power = 0; power <= index; ++power) multiplier *= suffix == "b" ? 1000 : 1024;
   return multiplier;
+}
+
+bool IsIpv6Address(const std::string& host) {
+  in6_addr address{};
+  return inet_pton(AF_INET6, host.c_str(), &address) == 1;
+}
+
+// Also accepts an IPv4 address.
+bool IsHostName(const std::string& host) {
+  return !host.empty() && host.size() <= kMaxHostLength && std::ranges::all_of(host, [](char character) {
+    return absl::ascii_isalnum(character) || character == '.' || character == '-' || character == '_';
+  });
 }
 
 }  // namespace
@@ -86,12 +99,7 @@ Result<HostPort> ParseAddress(std::string_view text) {
   std::string host(text.substr(0, colon));
   const bool is_bracketed = host.size() > 2 && host.front() == '[' && host.back() == ']';
   if (is_bracketed) host = host.substr(1, host.size() - 2);
-  const auto is_host_character = [&](char character) {
-    return absl::ascii_isalnum(character) || character == '.' || character == '-' || character == '_' ||
-           (is_bracketed && (character == ':' || character == '%'));
-  };
-  if (colon == std::string_view::npos || host.empty() || host.size() > kMaxHostLength ||
-      !std::ranges::all_of(host, is_host_character)) {
+  if (colon == std::string_view::npos || !(is_bracketed ? IsIpv6Address(host) : IsHostName(host))) {
     return MakeError(ErrorCode::kInvalidArgument, "'{}' is not an address of the form host:port", text);
   }
   uint32_t port = 0;
