@@ -38,6 +38,7 @@ if(FAIRFS_BUILD_TESTS)
   list(APPEND directories tests/history tests/simulation tests/fairness tests/faults tests/integration
                           tests/fuzz tools tools/peers examples)
 endif()
+list(APPEND directories packaging)
 foreach(directory IN LISTS directories)
   file(GLOB list_file CONFIGURE_DEPENDS ${directory}/CMakeLists.txt)
   if(list_file)

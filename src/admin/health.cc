@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 namespace fairfs {
 namespace {
@@ -51,6 +52,10 @@ std::map<SlotKey, SlotStatistics> InspectShards(const ClusterConfig& config,
                                                 Problems& problems) {
   std::map<SlotKey, SlotStatistics> slots;
   std::optional<ServerId> last_silent_server;
+  std::set<uint64_t> incarnations;
+  if (status) {
+    for (const DiskInfo& disk : status->map.disks) incarnations.insert(disk.incarnation);
+  }
   for (const ShardObservation& shard : shards) {
     if (!shard.statistics) {
       if (std::exchange(last_silent_server, shard.server) == shard.server || IsRetired(status, shard.server))
@@ -61,10 +66,11 @@ std::map<SlotKey, SlotStatistics> InspectShards(const ClusterConfig& config,
     }
     for (const SlotStatistics& slot : shard.statistics->slots) {
       slots[{shard.server, slot.slot}] = slot;
-      if (slot.failure.empty()) continue;
-      problems.push_back(fmt::format("{} on storage server {} is offline: {}",
-                                     GetDiskPath(config, {shard.server, slot.slot}), shard.server,
-                                     slot.failure));
+      if (slot.failure.empty() && (!status || incarnations.contains(slot.incarnation))) continue;
+      problems.push_back(fmt::format(
+          "{} on storage server {} is offline: {}", GetDiskPath(config, {shard.server, slot.slot}),
+          shard.server,
+          slot.failure.empty() ? "it is starting, or cannot reach the metadata leader" : slot.failure));
     }
   }
   return slots;

@@ -8,7 +8,7 @@ file(GLOB c_interface_sources CONFIGURE_DEPENDS c_interface/*.cc)
 add_library(fairfs_shared SHARED ${c_interface_sources})
 set_target_properties(fairfs_shared PROPERTIES OUTPUT_NAME fairfs VERSION ${PROJECT_VERSION}
                       SOVERSION ${PROJECT_VERSION_MAJOR} LINK_DEPENDS ${export_map})
-target_include_directories(fairfs_shared PUBLIC ${PROJECT_SOURCE_DIR}/include)
+target_include_directories(fairfs_shared PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
 target_link_libraries(fairfs_shared PRIVATE fairfs_client)
 target_link_options(fairfs_shared PRIVATE LINKER:--version-script=${export_map} LINKER:--as-needed)
 

@@ -46,6 +46,7 @@ struct JobStatistics {
 
 struct SlotStatistics {
   uint32_t slot = 0;
+  uint64_t incarnation = 0;
   std::string failure;  // Also for a disk that could not be opened, which is in no heartbeat.
   uint64_t read_error_count = 0;
 };

@@ -60,6 +60,12 @@ void DiskMonitor::RecordRegistration(const DiskReport& report) {
   observations_[report.uuid] = {.report = report, .report_time = clock_, .registration_time = clock_};
 }
 
+void DiskMonitor::ExpireReport(const DiskInfo& disk) {
+  Observation& observation = observations_[disk.uuid];
+  observation.report.incarnation = disk.incarnation;
+  observation.report_time = clock_ - kFailureTimeout;
+}
+
 void DiskMonitor::SuspendUnreachableDisks(const ClusterMap& map) {
   const auto is_reporting = [&](const DiskInfo* disk) {
     return disk != nullptr && IsConfirmedAfter(*disk, {});

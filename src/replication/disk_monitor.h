@@ -25,6 +25,8 @@ class DiskMonitor {
   // Returns the incarnations that have asked to be registered since the last call.
   std::vector<Registration> TakeRegistrations();
   void RecordRegistration(const DiskReport& report);
+  // Treats the disk as down until it reports again.
+  void ExpireReport(const DiskInfo& disk);
   // Suspends one end of each link between disks that both reach the leader but not each other.
   void SuspendUnreachableDisks(const ClusterMap& map);
 

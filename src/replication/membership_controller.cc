@@ -91,6 +91,11 @@ class MapPlanner {
                    report.opened_sequence, monitor_.GetHighestSequence(*disk));
       incomplete_disks_.insert(disk->id);
     }
+    // Otherwise the groups of a disk that has just been swapped out would look healthy until its timeout.
+    for (const DiskInfo& other : disks_) {
+      if (other.server == registration.server && other.slot == report.slot && other.id != disk->id)
+        monitor_.ExpireReport(other);
+    }
     disk->server = registration.server;
     disk->slot = report.slot;
     disk->failure_domain = registration.failure_domain;

@@ -140,6 +140,12 @@ TEST_F(MembershipControllerTest, BrokenLinkSuspendsTheDiskWithMoreSilentPeers) {
   EXPECT_TRUE(map_.disks[3].is_up);
 }
 
+TEST_F(MembershipControllerTest, NewDiskInSameSlotReplacesOldOneAtOnce) {
+  reports_[1] = {.uuid = 200, .incarnation = 1, .capacity_bytes = kGiB, .free_bytes = kGiB};
+  RunFor(50ms);
+  EXPECT_EQ(DescribeMembers(), "0 4?");
+}
+
 TEST_F(MembershipControllerTest, FailedDiskIsReplacedAtOnce) {
   reports_[1].failure = "flush failed";
   RunFor(100ms);

@@ -35,6 +35,7 @@ class ServedDisk {
   std::optional<DiskReport> BuildReport();
 
   uint32_t slot() const { return disk_.slot; }
+  uint64_t incarnation() const { return incarnation_; }
   // Present if the disk could not be opened or has gone offline.
   const std::optional<Error>& failure() const { return failure_; }
   FairQueue& queue() { return queue_; }

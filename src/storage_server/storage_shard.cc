@@ -204,7 +204,7 @@ ShardStatistics StorageShard::BuildStatistics() const {
   ShardStatistics statistics{recorder_.ListTotals(), counters_.GetJobStatistics()};
   for (const auto& disk : disks_) {
     statistics.slots.push_back(
-        {disk->slot(), disk->failure() ? disk->failure()->message : "",
+        {disk->slot(), disk->incarnation(), disk->failure() ? disk->failure()->message : "",
          disk->engine() != nullptr ? disk->engine()->GetDiskCounters().read_error_count : 0});
   }
   return statistics;

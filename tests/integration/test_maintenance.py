@@ -1,0 +1,138 @@
+"""Growing, shrinking and repairing a cluster under load."""
+import json
+import os
+import shutil
+
+from conftest import wait_until
+from load_support import run_verified_load
+
+MIB = 1 << 20
+
+
+def list_disks(cluster):
+    return [disk for disk in json.loads(cluster.run("df", "--json").stdout)["disks"] if disk["mode"] != "removed"]
+
+
+def get_used_bytes(disk):
+    return disk["capacity_bytes"] - disk["free_bytes"]
+
+
+def get_disk_path(cluster, server):
+    return cluster.directory / cluster.load_config()["storage"][server]["disks"][0]["path"]
+
+
+def put_random_file(cluster, directory, size):
+    data = os.urandom(size)
+    (directory / "stored").write_bytes(data)
+    cluster.run("put", directory / "stored", "/stored")
+    return data
+
+
+def read_stored_file(cluster, directory):
+    cluster.run("get", "/stored", directory / "stored")
+    return (directory / "stored").read_bytes()
+
+
+def corrupt_disk(path, data):
+    """Overwrite the first copy of `data` in the disk file. Return whether there was one."""
+    with open(path, "r+b") as disk:
+        offset = disk.read(256 * MIB).find(data)
+        if offset >= 0:
+            os.pwrite(disk.fileno(), bytes(len(data)), offset)
+    return offset >= 0
+
+
+def test_add_server_and_rebalance(start_cluster, tmp_path):
+    cluster = start_cluster("--servers", 4, "--disk-size", "512MiB")
+    data = put_random_file(cluster, tmp_path, 300 * MIB)
+    last = cluster.load_config()["storage"][-1]
+    with run_verified_load(cluster, tmp_path):
+        (cluster.directory / "storage-4").mkdir()
+        with cluster.config_path.open("a") as config:
+            config.write(f'[[storage]]\nhost = "{last["host"]}"\nport = {last["port"] + 1}\nrack = "new"\n'
+                         'disks = [{ path = "storage-4/disk-0", size = "512MiB" }]\n')
+        cluster.control("restart", "--server", 4)
+        assert "to disk 4" in cluster.run("rebalance").stdout
+    wait_until(lambda: get_used_bytes(list_disks(cluster)[4]) > 50 * MIB)
+    assert read_stored_file(cluster, tmp_path) == data
+    cluster.run("fsck")
+
+
+def test_drain_and_remove_server(start_cluster, tmp_path):
+    cluster = start_cluster("--servers", 3, "--disks-per-server", 2, "--disk-size", "512MiB")
+    data = put_random_file(cluster, tmp_path, 100 * MIB)
+    with run_verified_load(cluster, tmp_path):
+        cluster.run("disk", "drain", "--server", 0)
+        cluster.control("kill", "--server", 0)
+    assert json.loads(cluster.run("status", "--json").stdout)["health"] == "healthy"
+    assert {disk["server"] for disk in list_disks(cluster)} == {1, 2}
+    assert read_stored_file(cluster, tmp_path) == data
+    assert "fewer than two failure domains" in cluster.run("disk", "drain", "--server", 1, check=False).stderr
+
+
+def test_replace_every_disk_in_turn(start_cluster, tmp_path):
+    cluster = start_cluster("--servers", 3, "--disk-size", "512MiB")
+    data = put_random_file(cluster, tmp_path, 50 * MIB)
+    with run_verified_load(cluster, tmp_path):
+        for server in range(3):
+            cluster.control("kill", "--server", server)
+            get_disk_path(cluster, server).unlink()
+            cluster.control("restart", "--server", server)
+            cluster.run("status", "--wait", 120)
+    assert [disk["id"] for disk in list_disks(cluster)] == [3, 4, 5]
+    assert read_stored_file(cluster, tmp_path) == data
+
+
+def test_restart_servers_one_at_a_time(start_cluster, tmp_path):
+    cluster = start_cluster("--servers", 3, "--disk-size", "512MiB")
+    with run_verified_load(cluster, tmp_path):
+        for server in range(3):
+            cluster.control("kill", "--server", server)
+            cluster.control("restart", "--server", server)
+            cluster.run("status", "--wait", 120)
+    assert json.loads(cluster.run("fsck", "--json").stdout)["problems"] == []
+
+
+def test_replace_metadata_servers_and_etcd_members(start_cluster, tmp_path):
+    cluster = start_cluster("--servers", 2, "--disk-size", "512MiB")
+    with run_verified_load(cluster, tmp_path):
+        for index in range(3):
+            for kind in ("metadata", "etcd"):
+                cluster.control("kill", f"--{kind}", index)
+                shutil.rmtree(cluster.directory / f"{kind}-{index}")
+                cluster.control("restart", f"--{kind}", index)
+                cluster.run("status", "--wait", 120)
+
+
+def test_fsck_repairs_one_damaged_copy_and_reports_two(start_cluster, tmp_path):
+    cluster = start_cluster("--servers", 2, "--disk-size", "256MiB")
+    data = put_random_file(cluster, tmp_path, 4 * MIB)
+    assert corrupt_disk(get_disk_path(cluster, 0), data[1000:1064])
+    assert json.loads(cluster.run("fsck", "--json").stdout)["repaired_count"] == 1
+    assert json.loads(cluster.run("fsck", "--json").stdout)["repaired_count"] == 0
+    for server in range(2):
+        assert corrupt_disk(get_disk_path(cluster, server), data[3 * MIB:3 * MIB + 64])
+    result = cluster.run("fsck", check=False)
+    assert result.returncode == 1 and "damaged, and not repaired" in result.stdout
+    assert "damaged" in cluster.run("get", "/stored", tmp_path / "stored", check=False).stderr
+
+
+def test_old_images_of_both_copies_are_served_only_after_accept_loss(start_cluster, tmp_path):
+    cluster = start_cluster("--servers", 2, "--disk-size", "64MiB")
+    data = put_random_file(cluster, tmp_path, MIB)
+    paths = [get_disk_path(cluster, server) for server in range(2)]
+    images = [path.read_bytes() for path in paths]
+    cluster.run("put", tmp_path / "stored", "/later")
+    for server in range(2):
+        cluster.control("kill", "--server", server)
+    for server in range(2):
+        cluster.control("restart", "--server", server)
+    for server in range(2):
+        cluster.control("kill", "--server", server)
+        paths[server].write_bytes(images[server])
+    for server in range(2):
+        cluster.control("restart", "--server", server)
+    assert "accept-loss" in cluster.run("status").stdout
+    cluster.run("disk", "accept-loss", 0)
+    cluster.run("status", "--wait", 120)
+    assert read_stored_file(cluster, tmp_path) == data
