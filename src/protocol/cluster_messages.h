@@ -27,11 +27,12 @@ struct DiskReport {
   uint64_t uuid = 0;
   uint32_t slot = 0;
   uint64_t incarnation = 0;
+  uint64_t number = 0;  // Increases with each report of the incarnation.
   // The incarnation that the sender's map has for `uuid`, or 0. A new incarnation is registered only if
   // this is current, so a delayed report of a dead process cannot replace a live one.
   uint64_t replaced_incarnation = 0;
-  uint64_t opened_sequence = 0;   // The durable log sequence when this incarnation began.
-  uint64_t log_sequence = 0;      // The durable log sequence now.
+  uint64_t opened_sequence = 0;   // Store::GetRecordSequence when this incarnation began.
+  uint64_t log_sequence = 0;      // Store::GetRecordSequence now.
   bool has_lost_records = false;  // Recovery found damage, so acknowledged writes may be missing.
   std::string failure;            // If not empty, the disk is offline for this reason.
   uint64_t capacity_bytes = 0;

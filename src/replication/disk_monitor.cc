@@ -36,10 +36,10 @@ void DiskMonitor::HandleHeartbeat(const ClusterMap& map, const HeartbeatRequest&
         known == disks_by_uuid_.end() ? 0 : map.disks[known->second.value].incarnation;
     if (report.incarnation == incarnation) {
       Observation& observation = observations_[report.uuid];
-      const bool is_reordered =
-          observation.report.incarnation == incarnation &&
-          (report.log_sequence < observation.report.log_sequence || !observation.report.failure.empty());
-      if (!is_reordered) observation.report = report;
+      // A late report is no evidence that the disk is still running.
+      if (observation.report.incarnation == incarnation && report.number <= observation.report.number)
+        continue;
+      observation.report = report;
       observation.report_time = clock_;
     } else if (report.replaced_incarnation == incarnation && report.failure.empty()) {
       registrations_[report.uuid] = {heartbeat.server, heartbeat.failure_domain, heartbeat.address, report};

@@ -183,13 +183,24 @@ void GroupReplica::Replicate(ReplicateRequest request, Buffer payload, Callback<
     return done(ForwardError(verified));
   }
   HandleCommitNotice(request.committed_below);
-  Store& store = group_->disk.GetStore();
-  group_->disk.storage.SubmitWrite(request.tag, /*is_replica=*/true, std::move(request.record),
-                                   std::move(payload),
-                                   [&store, done = std::move(done)](Result<ServiceReceipt> receipt) mutable {
-                                     if (!receipt) return done(ForwardError(receipt));
-                                     done(ReplicateReply{store.GetUsage().free_bytes});
-                                   });
+  const ObjectId object = request.record.object;
+  group_->disk.storage.SubmitWrite(
+      request.tag, /*is_replica=*/true, std::move(request.record), std::move(payload),
+      [this, self = shared_from_this(), object,
+       done = std::move(done)](Result<ServiceReceipt> receipt) mutable {
+        if (receipt) return done(ReplicateReply{group_->disk.GetStore().GetUsage().free_bytes});
+        if (receipt.error().code == ErrorCode::kCorrupt) HandleDamagedObject(object);
+        done(ForwardError(receipt));
+      });
+}
+
+// The controller demotes a synced member, and one that has reported its backfill. Any other must drop the
+// object now: its backfill waits for the commit of the very write that the damage makes fail.
+void GroupReplica::HandleDamagedObject(const ObjectId& object) {
+  group_->disk.damaged_objects.insert(object);
+  if (group_->IsSynced() || IsBackfilled() || !backfill_barrier_) return;
+  needs_backfill_pass_ = has_failed_pass_ = true;
+  RunBackfillPass();
 }
 
 void GroupReplica::MergeFromPrimary(Callback<EmptyReply> done) {

@@ -52,6 +52,7 @@ class GroupReplica : public std::enable_shared_from_this<GroupReplica> {
   void ServePlan(const ReadRequest& request, ReadPlan plan, bool is_repaired,
                  ReplyCallback<ReadRequest> done);
   void RepairAndRead(const ReadRequest& request, ReplyCallback<ReadRequest> done);
+  void HandleDamagedObject(const ObjectId& object);
   void RunBackfillPass();
 
   const std::shared_ptr<GroupContext> group_;

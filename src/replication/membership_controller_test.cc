@@ -23,6 +23,7 @@ class MembershipControllerTest : public testing::Test {
     for (const TimePoint end = now_ + duration; now_ < end; now_ += 50ms) {
       for (uint32_t index = 0; index < reports_.size(); ++index) {
         if (silent_servers_.contains(index)) continue;
+        ++reports_[index].number;
         controller_.HandleHeartbeat(
             map_,
             {.server = ServerId{index}, .failure_domain = std::to_string(index), .disks = {reports_[index]}},

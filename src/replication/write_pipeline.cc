@@ -181,7 +181,12 @@ void WritePipeline::WriteCopy(uint64_t sequence, DiskId member, uint32_t attempt
         write.tag, /*is_replica=*/false, write.record, write.payload,
         [self = shared_from_this(), sequence, member, attempt](Result<ServiceReceipt> receipt) {
           if (self->group_->is_retired) return;
-          if (receipt) self->writes_.at(sequence).receipt = *receipt;
+          PendingWrite& pending = self->writes_.at(sequence);
+          if (receipt) {
+            pending.receipt = *receipt;
+          } else if (receipt.error().code == ErrorCode::kCorrupt) {
+            self->group_->disk.damaged_objects.insert(pending.record.object);
+          }
           self->HandleCopyResult(sequence, member, attempt, receipt.has_value());
         });
     return;

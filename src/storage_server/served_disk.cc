@@ -67,6 +67,7 @@ std::optional<DiskReport> ServedDisk::BuildReport() {
   DiskReport report{.uuid = store_->GetUuid(),
                     .slot = disk_.slot,
                     .incarnation = incarnation_,
+                    .number = ++report_count_,
                     .replaced_incarnation = info == nullptr ? 0 : info->incarnation,
                     .opened_sequence = opened_sequence_,
                     .log_sequence = store_->GetRecordSequence(),

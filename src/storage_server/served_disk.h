@@ -59,6 +59,7 @@ class ServedDisk {
   const TimePoint start_time_;
   const uint64_t incarnation_;
   uint64_t opened_sequence_ = 0;
+  uint64_t report_count_ = 0;
   std::optional<Error> failure_;
   FairQueue queue_;
   AdmissionController admission_;

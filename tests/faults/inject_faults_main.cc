@@ -52,7 +52,11 @@ Result<void> InjectFaults(const Options& options, ProcessFaultInjector& injector
 void PrintStalls(const std::vector<InjectedFault>& injected, const RecordedLoad& load) {
   std::map<std::string_view, std::vector<Duration>> stalls;
   for (const InjectedFault& fault : injected) {
-    stalls[fault.name].push_back(load.GetLongestLatency(fault.begin, fault.end));
+    const Operation slowest = load.FindSlowestOperation(fault.begin, fault.end);
+    stalls[fault.name].push_back(slowest.GetLatency());
+    fmt::print(stderr, "{} at time {:.3f}: {:.2f} s for {}\n", fault.name,
+               ConvertToSeconds(fault.begin.time_since_epoch()), ConvertToSeconds(slowest.GetLatency()),
+               DescribeOperation(slowest));
   }
   fmt::print("{:<20} {:>6} {:>15} {:>16}\n", "fault", "count", "median_stall_s", "longest_stall_s");
   for (auto& [name, durations] : stalls) {

@@ -88,13 +88,13 @@ void RecordedLoad::WaitForStartedOperations() {
   }
 }
 
-Duration RecordedLoad::GetLongestLatency(TimePoint begin, TimePoint end) const {
-  Duration longest{};
+Operation RecordedLoad::FindSlowestOperation(TimePoint begin, TimePoint end) const {
+  Operation slowest{.end_time = TimePoint()};
   for (const Operation& operation : history_.operations()) {
     if (operation.start_time > end) break;
-    if (operation.end_time >= begin) longest = std::max(longest, operation.end_time - operation.start_time);
+    if (operation.end_time >= begin && operation.GetLatency() > slowest.GetLatency()) slowest = operation;
   }
-  return longest;
+  return slowest;
 }
 
 void RecordedLoad::RunWorker(Worker worker) {

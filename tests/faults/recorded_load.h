@@ -30,8 +30,8 @@ class RecordedLoad {
   void WaitForStartedOperations();
   // The following need the load to be stopped.
   const History& history() const { return history_; }
-  // Returns the longest latency among the operations that were in progress during [begin, end].
-  Duration GetLongestLatency(TimePoint begin, TimePoint end) const;
+  // Returns the slowest of the operations that were in progress during [begin, end].
+  Operation FindSlowestOperation(TimePoint begin, TimePoint end) const;
 
  private:
   struct Worker {

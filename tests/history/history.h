@@ -45,6 +45,7 @@ struct Operation {
   uint64_t result_size = 0;   // The length that kRead returned, or the size that kGetSize returned.
   std::vector<DataRun> runs;  // The data that kRead returned.
 
+  Duration GetLatency() const { return end_time - start_time; }
   bool IsSuccessful() const { return !error; }
   // A retryable error promises that the operation had no effect; no other error does.
   bool MayHaveEffect() const { return !error || ClassifyError(error->code) != ErrorClass::kRetryable; }

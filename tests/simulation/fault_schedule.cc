@@ -190,6 +190,7 @@ Result<void> FaultSchedule::DestroyCopy(FaultKind kind) {
   ++counts_[static_cast<size_t>(kind)];
   spdlog::info("fault {}", kFaultNames[static_cast<size_t>(kind)]);
   if (kind == kCorruption) return CorruptDisk();
+  if (kind == kGroupMove) return MoveGroup(status->map);
   if (kind == kMetadataRollback) return RollBackMetadata();
   return kind == kDrain ? DrainDisk(status->map) : ReplaceDisks(kind);
 }
@@ -214,6 +215,7 @@ Result<void> FaultSchedule::ReplaceDisks(FaultKind kind) {
   ScheduleEnd(random_.DrawDuration(1ms, 3s), [&host] { host.Start(); });
   RunUntil([&] { return ends_.empty(); }, 1h);
   FAIRFS_RETURN_IF_ERROR(WaitUntilRegistered(host));
+  FAIRFS_RETURN_IF_ERROR(FormatRemovedDisks(host));
   // A new leader cannot tell that a recent image is old, so the peer is the only good copy until they merge.
   if (is_full_restart && kind == kOldDisk) FAIRFS_RETURN_IF_ERROR(cluster_.WaitUntilSettled());
   if (random_.DrawChance(0.7)) RunOverlappingFaults();
@@ -276,7 +278,7 @@ Result<void> FaultSchedule::CorruptDisk() {
   RunUntil([&] { return host.reports().size() == host.disks().size(); }, 10s);
   if (block_count > 1 && host.reports().size() != host.disks().size()) {
     host.Kill();
-    disk.ReplaceImage(MemoryImage(disk.image().GetSize()));
+    disk.Wipe();
     host.Start();
   }
   Result<void> scrubbed;
@@ -317,11 +319,34 @@ Result<void> FaultSchedule::DrainDisk(const ClusterMap& map) {
   FAIRFS_RETURN_IF_ERROR(cluster_.SetDiskMode(disk.id, DiskMode::kDraining));
   if (random_.DrawChance(0.7)) RunOverlappingFaults();
   FAIRFS_RETURN_IF_ERROR(cluster_.WaitUntilSettled());
-  // An administrator now replaces the disk, which no group needs any more.
-  host.Kill();
-  host.disks()[slot].ReplaceImage(MemoryImage(host.disks()[slot].image().GetSize()));
+  return FormatRemovedDisks(host);
+}
+
+// A disk that has been drained or replaced is never used again, until an administrator formats it.
+Result<void> FaultSchedule::FormatRemovedDisks(StorageHost& host) {
+  RunUntil([&] { return host.reports().size() == host.disks().size(); }, 10s);
+  const Result<ClusterStatus> status = cluster_.GetStatus();
+  FAIRFS_RETURN_IF_ERROR(status);
+  for (const DiskReport& report : std::vector(host.reports())) {
+    const auto disk = std::ranges::find(status->map.disks, report.uuid, &DiskInfo::uuid);
+    if (disk == status->map.disks.end() || disk->mode != DiskMode::kRemoved) continue;
+    host.Kill();
+    host.disks()[report.slot].Wipe();
+  }
   host.Start();
-  SaveImages();
+  return {};
+}
+
+Result<void> FaultSchedule::MoveGroup(const ClusterMap& map) {
+  if (map.groups.empty()) return {};
+  const GroupInfo& group = DrawElement(map.groups);
+  const DiskInfo& replacement = DrawElement(map.disks);
+  const auto is_on_same_server = [&](const GroupMember& member) {
+    return map.FindDisk(member.disk)->server == replacement.server;
+  };
+  if (!replacement.IsPlaceable() || std::ranges::any_of(group.members, is_on_same_server)) return {};
+  FAIRFS_RETURN_IF_ERROR(cluster_.MoveMember(group, DrawElement(group.members).disk, replacement.id));
+  RunOverlappingFaults();
   return {};
 }
 

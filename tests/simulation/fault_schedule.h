@@ -26,12 +26,14 @@ enum class FaultKind : uint8_t {
   kCorruption,
   kMetadataRollback,
   kDrain,
+  kGroupMove,
 };
 
 inline constexpr std::array kFaultNames = {
     "kill",          "power_loss",        "pause",        "isolation",         "broken_link",
     "network_noise", "lost_message_type", "disk_failure", "log_outage",        "cluster_power_loss",
-    "empty_disk",    "old_disk",          "corruption",   "metadata_rollback", "drain"};
+    "empty_disk",    "old_disk",          "corruption",   "metadata_rollback", "drain",
+    "group_move"};
 
 using FaultCounts = std::array<uint32_t, kFaultNames.size()>;  // By FaultKind.
 
@@ -67,6 +69,8 @@ class FaultSchedule {
   Result<void> CorruptDisk();
   Result<void> RollBackMetadata();
   Result<void> DrainDisk(const ClusterMap& map);
+  Result<void> FormatRemovedDisks(StorageHost& host);
+  Result<void> MoveGroup(const ClusterMap& map);
   bool WaitUntilImagesAreOutdated(StorageHost& host);
   Result<void> WaitUntilRegistered(StorageHost& host);
   void SaveImages();

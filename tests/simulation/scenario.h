@@ -103,7 +103,7 @@ class Scenario : public testing::Test {
 
   static void WipeDisks(StorageHost& host) {
     host.CutPower();
-    for (SimulatedDisk& disk : host.disks()) disk.ReplaceImage(MemoryImage(disk.image().GetSize()));
+    for (SimulatedDisk& disk : host.disks()) disk.Wipe();
   }
   void RestartServersAfterPowerLoss(PowerLossMode mode) {
     for (SimulatedHost& host : cluster_->storage_hosts()) host.CutPower(mode);

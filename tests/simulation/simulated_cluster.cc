@@ -82,10 +82,19 @@ Result<ClusterStatus> SimulatedCluster::GetStatus() {
   return CallLeader(GetClusterStatusRequest{{.id = {kAdminClient}}});
 }
 
-Result<void> SimulatedCluster::SetDiskMode(DiskId disk, DiskMode mode) {
+RequestContext SimulatedCluster::MakeMutationContext() {
   ++admin_sequence_;
+  return {.id = {kAdminClient, admin_sequence_, admin_sequence_}};
+}
+
+Result<void> SimulatedCluster::SetDiskMode(DiskId disk, DiskMode mode) {
+  FAIRFS_RETURN_IF_ERROR(CallLeader(SetDiskModeRequest{MakeMutationContext(), disk, mode}));
+  return {};
+}
+
+Result<void> SimulatedCluster::MoveMember(const GroupInfo& group, DiskId member, DiskId replacement) {
   FAIRFS_RETURN_IF_ERROR(
-      CallLeader(SetDiskModeRequest{{.id = {kAdminClient, admin_sequence_, admin_sequence_}}, disk, mode}));
+      CallLeader(ChangeGroupRequest{MakeMutationContext(), group.id, group.epoch, member, replacement}));
   return {};
 }
 

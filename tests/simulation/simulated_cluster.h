@@ -46,6 +46,7 @@ class SimulatedCluster {
 
   Result<ClusterStatus> GetStatus();
   Result<void> SetDiskMode(DiskId disk, DiskMode mode);
+  Result<void> MoveMember(const GroupInfo& group, DiskId member, DiskId replacement);
   Result<void> CreateFile(uint32_t file, const std::optional<LayoutPolicy>& policy = std::nullopt);
   // Returns the operation once it has completed or `timeout` has passed.
   Operation WaitForOperation(OperationId id, Duration timeout = 60s);
@@ -72,6 +73,7 @@ class SimulatedCluster {
 
   template <typename Request>
   Result<typename Request::Reply> CallLeader(const Request& request);
+  RequestContext MakeMutationContext();
   Result<void> CheckSettled(const ClusterStatus& status);
   Result<void> CheckGroupsAreActive(const ClusterMap& map);
   void ObserveHeartbeat(const InterceptedCall& call);

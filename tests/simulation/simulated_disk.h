@@ -31,6 +31,7 @@ class SimulatedDisk {
   void LosePower(uint64_t seed, PowerLossMode mode);
   // No device may be open.
   void ReplaceImage(const MemoryImage& image);
+  void Wipe() { ReplaceImage(MemoryImage(options_.size)); }
 
   // True if `bytes` were written at or after `since` and have been durable, even if destroyed later.
   bool HasPersisted(std::string_view bytes, TimePoint since) const;
