@@ -6,3 +6,6 @@ target_link_libraries(store_benchmark fairfs_store GTest::gtest)
 
 add_executable(metadata_benchmark metadata_benchmark_main.cc)
 target_link_libraries(metadata_benchmark fairfs_metadata fairfs_allocator)
+
+add_executable(workload_model workload_model_main.cc)
+target_link_libraries(workload_model fairfs_bench fairfs_metadata fairfs_storage_server)

@@ -1,11 +1,11 @@
 // Runs blocking ranks against pairs of disk engines in virtual time, without CPU cost or replication
 // protocol, and prints bandwidth and latency. The journal's figures for the engine come from here.
-#include <absl/container/flat_hash_map.h>
 #include <absl/flags/flag.h>
 #include <absl/flags/parse.h>
 
 #include <cstring>
 
+#include "disk/sparse_device.h"
 #include "protocol/layout.h"
 #include "storage_server/engine_fixture.h"
 
@@ -42,42 +42,6 @@ constexpr uint64_t kStripeUnit = kMinStripeUnit;
 constexpr FileId kCheckpointFile{1};
 constexpr FileId kSmallReadFile{2};
 
-// Keeps only blocks that are not all zero. The ranks write zeros, so large runs need little memory.
-class SparseDevice final : public BlockDevice {
- public:
-  explicit SparseDevice(Executor& executor) : executor_(executor) {}
-
-  uint64_t GetSize() const override { return 64 * kGiB; }
-  void Read(uint64_t offset, uint64_t length, Callback<Buffer> done) override {
-    Buffer data = Buffer::Allocate(length);
-    std::memset(data.data(), 0, length);
-    for (uint64_t position = 0; position < length; position += kBlockSize) {
-      const auto block = blocks_.find(offset + position);
-      if (block != blocks_.end()) block->second.copy(data.data() + position, kBlockSize);
-    }
-    executor_.Post([data, done = std::move(done)]() mutable { done(data); });
-  }
-  void Write(uint64_t offset, Buffer data, Callback<void> done) override {
-    for (uint64_t position = 0; position < data.size(); position += kBlockSize) {
-      const std::string_view block = data.view().substr(position, kBlockSize);
-      if (block == zeros_) {
-        blocks_.erase(offset + position);
-      } else {
-        blocks_[offset + position] = block;
-      }
-    }
-    Flush(std::move(done));
-  }
-  void Flush(Callback<void> done) override {
-    executor_.Post([done = std::move(done)]() mutable { done({}); });
-  }
-
- private:
-  Executor& executor_;
-  const std::string zeros_ = std::string(kBlockSize, '\0');
-  absl::flat_hash_map<uint64_t, std::string> blocks_;
-};
-
 Duration GetMilliseconds(const absl::Flag<double>& flag) { return ConvertFromSeconds(GetFlag(flag) / 1000); }
 
 class Benchmark {
@@ -94,8 +58,8 @@ class Benchmark {
                                     .commit_flush_ratio = GetFlag(FLAGS_commit_ratio)};
     SegmentLayout layout{.stripe_unit = kStripeUnit};
     for (uint32_t index = 0; index < GetFlag(FLAGS_disks) / 2 * 2; ++index) {
-      disks_.push_back(std::make_unique<EngineFixture>(executor_, std::make_shared<SparseDevice>(executor_),
-                                                       model, options));
+      disks_.push_back(std::make_unique<EngineFixture>(
+          executor_, std::make_shared<SparseDevice>(executor_, 64 * kGiB), model, options));
       disks_.back()->engine().SetReplicaIndex(GroupId{index / 2}, index % 2);
       if (index % 2 == 0) layout.targets.push_back({GroupId{index / 2}});
     }

@@ -1,0 +1,260 @@
+// Runs a workload file on the production client, metadata and storage code in virtual time:
+//   workload_model WORKLOAD.toml OUTPUT_DIRECTORY [KEY=VALUE ...]
+// The result is deterministic and independent of the machine's load, and has no CPU cost. Faults, barriers,
+// activity schedules other than start_s, and the scheduler switches are ignored. Clients write zeros.
+#include <spdlog/spdlog.h>
+
+#include <filesystem>
+
+#include "bench/disk_files.h"
+#include "bench/physical_limit.h"
+#include "bench/report.h"
+#include "client/client_core.h"
+#include "common/manual_executor.h"
+#include "disk/modelled_device.h"
+#include "disk/sparse_device.h"
+#include "metadata/memory_log.h"
+#include "metadata/memory_store.h"
+#include "metadata/metadata_service.h"
+#include "rpc/memory_transport.h"
+#include "storage_server/storage_shard.h"
+
+namespace fairfs {
+namespace {
+
+constexpr Duration kHopTime = 150us;
+constexpr std::string_view kMetadataAddress = "metadata:1";
+
+struct ModelCluster {
+  explicit ModelCluster(const Workload& workload) : executor(workload.seed) {
+    network.SetDeliveryPolicy([](const Envelope&) { return Delivery{.delay = kHopTime}; });
+    metadata.emplace(executor, AddTransport("metadata"), log, store,
+                     MetadataOptions{.addresses = {Address(kMetadataAddress)}});
+    FAIRFS_CHECK(metadata->Start());
+
+    const DiskModelConfig disk = workload.disk_model.value_or(DiskModelConfig{});
+    const DiskModel model{static_cast<uint64_t>(disk.bandwidth_mib_s * kMiB),
+                          ConvertFromSeconds(disk.seek_ms / 1000), ConvertFromSeconds(disk.flush_ms / 1000)};
+    const std::vector<uint64_t> sizes = ChooseDiskSizes(workload, kTiB).value();
+    for (uint32_t server = 0; server < workload.server_count; ++server) {
+      std::vector<ShardDisk> disks;
+      config.storage_servers.emplace_back();
+      for (uint32_t slot = 0; slot < workload.disks_per_server; ++slot) {
+        disks.push_back(
+            {slot, &devices.emplace_back(executor, std::make_shared<SparseDevice>(executor, sizes[server]),
+                                         model)});
+        config.storage_servers.back().disks.push_back({.size = sizes[server], .model = disk});
+      }
+      const std::string host = fmt::format("storage{}", server);
+      const ShardOptions options{.server = ServerId{server},
+                                 .failure_domain = host,
+                                 .address = host + ":1",
+                                 .metadata_addresses = {Address(kMetadataAddress)}};
+      FAIRFS_CHECK(shards.emplace_back(executor, AddTransport(host), options, disks).Start());
+    }
+    executor.RunFor(10s);
+  }
+
+  Transport& AddTransport(const std::string& host) {
+    return *transports.emplace_back(network.CreateTransport(executor, host));
+  }
+  ClientCore& AddClient() {
+    return clients.emplace_back(executor, AddTransport(fmt::format("client{}", clients.size())),
+                                ClientCoreOptions{{Address(kMetadataAddress)}});
+  }
+  ResourceUsage SampleTotals() {
+    ResourceUsage totals;
+    const auto disk_count = static_cast<double>(devices.size());
+    for (const StorageShard& shard : shards) {
+      for (const auto& disk : shard.disks()) {
+        const DiskCounters counters = disk->engine()->GetDiskCounters();
+        totals.disk_busy_fraction += ConvertToSeconds(counters.busy_time) / disk_count;
+        totals.seeks_per_disk_s += static_cast<double>(counters.seek_count) / disk_count;
+        totals.flushes_per_disk_s += static_cast<double>(counters.flush_count) / disk_count;
+      }
+    }
+    return totals;
+  }
+
+  ManualExecutor executor;
+  MemoryNetwork network;
+  ClusterConfig config;
+  std::vector<std::unique_ptr<Transport>> transports;
+  MemoryLogState log_state;
+  MemoryLog log{executor, log_state};
+  MemoryStoreImage image;
+  MemoryStore store{executor, image};
+  std::optional<MetadataService> metadata;
+  std::deque<ModelledDevice> devices;
+  std::deque<StorageShard> shards;
+  std::deque<ClientCore> clients;
+};
+
+class ModelJob {
+ public:
+  ModelJob(ModelCluster& cluster, JobSpec spec, uint16_t index, uint64_t seed)
+      : cluster_(cluster), spec_(std::move(spec)), index_(index), random_(seed), zeros_(spec_.request_size) {
+    for (uint32_t rank = 0; rank < spec_.process_count; ++rank) {
+      ClientCore& client =
+          rank % spec_.processes_per_client == 0 ? cluster.AddClient() : cluster.clients.back();
+      processes_.push_back({rank, &client, RequestGenerator(spec_, rank, seed)});
+    }
+  }
+
+  // Appends the requests that start before `duration` to `rows`.
+  void Start(Duration duration, std::vector<TraceRow>& rows) {
+    rows_ = &rows;
+    start_time_ = cluster_.executor.GetTime();
+    end_time_ = start_time_ + std::min(duration, spec_.schedule.stop);
+    arrival_time_ = start_time_ + spec_.schedule.start;
+    for (Process& process : processes_) {
+      for (uint32_t slot = 0; slot < spec_.queue_depth; ++slot) PlanRequest(process);
+    }
+  }
+  bool IsIdle() const { return pending_count_ == 0; }
+  const JobMeasurements& totals() const { return totals_; }
+
+ private:
+  struct Process {
+    uint32_t rank = 0;
+    ClientCore* client = nullptr;
+    RequestGenerator generator;
+    std::shared_ptr<FileHandle> handle;
+    uint32_t file_index = 0;
+  };
+
+  Duration DrawDelay(double mean_seconds) {
+    return ConvertFromSeconds(mean_seconds * std::exponential_distribution<double>()(random_));
+  }
+  PathReference GetPath(const Process& process, uint32_t file_index) const {
+    return {.path =
+                fmt::format("{}.{}.{}", index_, spec_.has_file_per_process ? process.rank : 0, file_index)};
+  }
+
+  void PlanRequest(Process& process) {
+    PlannedRequest request = process.generator.GenerateRequest();
+    while (request.length == 0) request = process.generator.GenerateRequest();
+    const TimePoint time = spec_.rate_per_s > 0 ? arrival_time_ += DrawDelay(1 / spec_.rate_per_s)
+                                                : std::max(cluster_.executor.GetTime(), arrival_time_) +
+                                                      DrawDelay(spec_.think_ms / 1000);
+    if (time >= end_time_ || (spec_.is_preparation && request.file_index != 0)) return;
+    ++pending_count_;
+    cluster_.executor.ScheduleAt(time, [this, &process, request, time] { OpenFile(process, request, time); });
+  }
+
+  void OpenFile(Process& process, const PlannedRequest& request, TimePoint time) {
+    if (process.handle && process.file_index == request.file_index)
+      return IssueRequest(process, request, time);
+    OpenRequest open{.context = {.job = spec_.name}, .path = GetPath(process, request.file_index)};
+    open.is_writable = open.create = spec_.operation != OperationMix::kRead;
+    open.policy = {spec_.layout.stripe_unit, spec_.layout.stripe_count};
+    for (const uint32_t server : spec_.layout.servers) open.policy->servers.push_back(ServerId{server});
+    process.client->Open(open, 0, {},
+                         [this, &process, request, time](Result<std::shared_ptr<FileHandle>> handle) {
+                           if (process.handle) CloseFile(process);
+                           process.handle = handle.value();
+                           process.file_index = request.file_index;
+                           IssueRequest(process, request, time);
+                         });
+  }
+
+  // The last writer to leave a file deletes its predecessor.
+  void CloseFile(Process& process) {
+    process.handle->Close({}, [](const Result<void>&) {});
+    const uint32_t file_index = process.file_index;
+    const bool is_last = spec_.has_file_per_process || ++close_counts_[file_index] == spec_.process_count;
+    if (!is_last || file_index == 0) return;
+    process.client->CallMetadata(RemoveRequest{{}, GetPath(process, file_index - 1)}, {},
+                                 [](const Result<EmptyReply>&) {});
+  }
+
+  void IssueRequest(Process& process, const PlannedRequest& request, TimePoint time) {
+    auto done = [this, &process, request, time, handle = process.handle,
+                 before = process.handle->GetStatistics()](const auto& result) {
+      const FileStatistics after = handle->GetStatistics();
+      totals_.fragment_count += after.request_count - before.request_count;
+      totals_.client_wait_us += (after.client_wait - before.client_wait) / 1us;
+      totals_.queue_time_us += (after.queue_time - before.queue_time) / 1us;
+      totals_.disk_time_us += (after.disk_time - before.disk_time) / 1us;
+      rows_->push_back({request.offset, (time - start_time_) / 1us,
+                        (cluster_.executor.GetTime() - start_time_) / 1us,
+                        static_cast<uint32_t>(request.length), process.rank, index_, request.is_write,
+                        result ? TraceStatus::kOk : TraceStatus::kError});
+      --pending_count_;
+      PlanRequest(process);
+    };
+    const std::span data(zeros_.data(), request.length);
+    if (request.is_write) {
+      process.handle->Write(request.offset, data, {}, std::move(done));
+    } else {
+      process.handle->Read(request.offset, data, {}, std::move(done));
+    }
+  }
+
+  ModelCluster& cluster_;
+  const JobSpec spec_;
+  const uint16_t index_;
+  SplitMixRandom random_;
+  std::vector<char> zeros_;
+  std::vector<Process> processes_;
+  std::map<uint32_t, uint32_t> close_counts_;
+  std::vector<TraceRow>* rows_ = nullptr;
+  JobMeasurements totals_;
+  TimePoint start_time_;
+  TimePoint end_time_;
+  TimePoint arrival_time_;
+  uint64_t pending_count_ = 0;
+};
+
+Result<void> RunModel(const std::string& path, const std::string& directory,
+                      std::span<const std::string> overrides) {
+  const Result<Workload> workload = LoadWorkload(path, overrides, nullptr);
+  FAIRFS_RETURN_IF_ERROR(workload);
+  ModelCluster cluster(*workload);
+  ManualExecutor& executor = cluster.executor;
+  ClientCore& administrator = cluster.AddClient();
+  std::deque<ModelJob> preparations;
+  std::deque<ModelJob> jobs;
+  std::vector<TraceRow> preparation_rows;
+  for (const JobSpec& spec : workload->jobs) {
+    const auto index = static_cast<uint16_t>(jobs.size());
+    administrator.CallMetadata(SetJobRequest{.name = spec.name, .weight = spec.weight}, {},
+                               [](const Result<JobSettings>& settings) { FAIRFS_CHECK(settings); });
+    jobs.emplace_back(cluster, spec, index, MixBits(workload->seed) + index);
+    if (spec.CreatesFiles()) continue;
+    ModelJob& preparation = preparations.emplace_back(cluster, spec.BuildPreparation(), index, index);
+    preparation.Start(24h, preparation_rows);
+    executor.RunUntil([&] { return preparation.IsIdle(); }, 24h);
+  }
+  executor.RunFor(2s);
+
+  RunResults results;
+  const ResourceUsage first = cluster.SampleTotals();
+  for (ModelJob& job : jobs) job.Start(workload->duration, results.rows);
+  executor.RunFor(workload->duration);
+  const ResourceUsage last = cluster.SampleTotals();
+  const double seconds = ConvertToSeconds(workload->duration);
+  results.usage = {.disk_busy_fraction = (last.disk_busy_fraction - first.disk_busy_fraction) / seconds,
+                   .seeks_per_disk_s = (last.seeks_per_disk_s - first.seeks_per_disk_s) / seconds,
+                   .flushes_per_disk_s = (last.flushes_per_disk_s - first.flushes_per_disk_s) / seconds};
+  executor.RunUntil([&] { return std::ranges::all_of(jobs, &ModelJob::IsIdle); });
+  for (const ModelJob& job : jobs) results.totals.push_back(job.totals());
+  results.limits = ComputePhysicalLimits(*workload, cluster.config);
+  std::filesystem::create_directories(directory);
+  return PublishResults(*workload, results, directory);
+}
+
+}  // namespace
+}  // namespace fairfs
+
+int main(int argc, char** argv) {
+  if (argc < 3) {
+    fmt::print(stderr, "usage: workload_model WORKLOAD.toml OUTPUT_DIRECTORY [KEY=VALUE ...]\n");
+    return 2;
+  }
+  spdlog::set_level(spdlog::level::warn);
+  const fairfs::Result<void> result =
+      fairfs::RunModel(argv[1], argv[2], std::vector<std::string>(argv + 3, argv + argc));
+  if (!result) fmt::print(stderr, "{}\n", result.error().message);
+  return result ? 0 : 1;
+}
