@@ -66,7 +66,9 @@ void ClusterState::HandleCommit(const WriteSet& writes) {
 void ClusterState::HandleHeartbeat(const HeartbeatRequest& heartbeat) {
   const TimePoint now = state_.executor().GetTime();
   controller_.HandleHeartbeat(map_, heartbeat, now);
-  contacts_[heartbeat.address] = {now, heartbeat.job_table_version};
+  for (const DiskReport& report : heartbeat.disks) {
+    contacts_[report.uuid] = {report.incarnation, now, heartbeat.job_table_version};
+  }
 }
 
 void ClusterState::RunController() {
@@ -242,8 +244,9 @@ std::vector<DiskHealth> ClusterState::GetDiskHealth() const {
   for (const DiskInfo& disk : committed_map_.disks) {
     DiskHealth& health = result.emplace_back(DiskHealth{.disk = disk.id});
     const DiskReport* report = controller_.FindReport(disk);
-    const auto contact = contacts_.find(disk.address);
-    if (report == nullptr || contact == contacts_.end()) continue;
+    const auto contact = contacts_.find(disk.uuid);
+    if (report == nullptr || contact == contacts_.end() || contact->second.incarnation != disk.incarnation)
+      continue;
     health.free_bytes = report->free_bytes;
     health.load = report->load;
     health.failure = report->failure;

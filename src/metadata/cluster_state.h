@@ -30,7 +30,8 @@ class ClusterState {
   std::vector<DiskHealth> GetDiskHealth() const;
 
  private:
-  struct ShardContact {
+  struct DiskContact {
+    uint64_t incarnation = 0;
     TimePoint time;
     uint64_t job_table_version = 0;
   };
@@ -46,7 +47,7 @@ class ClusterState {
   ClusterMap map_;  // Includes uncommitted changes.
   ClusterMap committed_map_;
   MembershipController controller_;
-  std::map<Address, ShardContact> contacts_;
+  std::map<uint64_t, DiskContact> contacts_;  // By uuid.
   std::vector<PlacementDisk> disk_statuses_;  // Indexed by disk id.
   LoadPlanner planner_;
 

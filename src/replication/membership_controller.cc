@@ -12,6 +12,10 @@ constexpr size_t kReplicaCount = 2;
 constexpr size_t kMaxMemberCount = 2 * kReplicaCount;  // Both replicas may be moving at once.
 // After an outage of a whole group, the first member to return waits this long for the others.
 constexpr Duration kRestartGraceTime = 2s;
+// The map records each disk's log sequence this often, so that a later leader recognizes an older image.
+// Every shard fetches each change, so a larger cluster records less often.
+constexpr Duration kMinSequenceRecordInterval = 5s;
+constexpr Duration kSequenceRecordTimePerDisk = 20ms;
 
 bool ContainsEpoch(const std::vector<GroupEpoch>& entries, const GroupInfo& group) {
   return std::ranges::any_of(entries, [&](const GroupEpoch& entry) {
@@ -35,11 +39,14 @@ class MapPlanner {
  public:
   MapPlanner(const ClusterMap& map, DiskMonitor& monitor) : map_(map), monitor_(monitor), disks_(map.disks) {}
 
-  ClusterMapUpdate Plan() {
+  ClusterMapUpdate Plan(bool records_sequences) {
     for (const DiskMonitor::Registration& registration : monitor_.TakeRegistrations())
       RegisterDisk(registration);
     CountMemberships();
-    for (DiskInfo& disk : disks_) UpdateDisk(disk);
+    for (DiskInfo& disk : disks_) {
+      UpdateDisk(disk);
+      if (records_sequences && disk.sequence_floor != monitor_.GetHighestSequence(disk)) RecordSequence(disk);
+    }
     ClusterMapUpdate update;
     for (const GroupInfo& group : map_.groups) {
       if (IsSettled(group)) continue;
@@ -117,13 +124,17 @@ class MapPlanner {
     }
   }
 
+  void RecordSequence(DiskInfo& disk) {
+    disk.sequence_floor = monitor_.GetHighestSequence(disk);
+    changed_disks_.insert(disk.id);
+  }
+
   void UpdateDisk(DiskInfo& disk) {
     if (const bool is_up = monitor_.IsUp(disk); is_up != disk.is_up) {
       spdlog::info("disk {} (server {}, slot {}) is {}", disk.id, disk.server, disk.slot,
                    is_up ? "up" : "down");
       disk.is_up = is_up;
-      disk.sequence_floor = monitor_.GetHighestSequence(disk);
-      changed_disks_.insert(disk.id);
+      RecordSequence(disk);
     }
     if (disk.mode == DiskMode::kRemoved || counts_[disk.id.value].total != 0) return;
     const auto is_successor = [&](const DiskInfo& other) {
@@ -169,8 +180,7 @@ class MapPlanner {
     }
     member.is_synced = true;
     // An image from before the backfill must not pass as this disk.
-    disk.sequence_floor = monitor_.GetHighestSequence(disk);
-    changed_disks_.insert(disk.id);
+    RecordSequence(disk);
     return true;
   }
 
@@ -298,7 +308,11 @@ void MembershipController::HandleHeartbeat(const ClusterMap& map, const Heartbea
 ClusterMapUpdate MembershipController::PlanChanges(const ClusterMap& map, TimePoint now) {
   monitor_.AdvanceClock(now);
   monitor_.SuspendUnreachableDisks(map);
-  return MapPlanner(map, monitor_).Plan();
+  const Duration record_interval =
+      std::max<Duration>(kMinSequenceRecordInterval, map.disks.size() * kSequenceRecordTimePerDisk);
+  const bool records_sequences = now >= sequence_record_time_ + record_interval;
+  if (records_sequences) sequence_record_time_ = now;
+  return MapPlanner(map, monitor_).Plan(records_sequences);
 }
 
 }  // namespace fairfs

@@ -9,7 +9,8 @@ namespace fairfs {
 // Holds only soft state: a new leader constructs a new controller. Performs no I/O.
 class MembershipController {
  public:
-  explicit MembershipController(TimePoint start_time) : monitor_(start_time) {}
+  explicit MembershipController(TimePoint start_time)
+      : monitor_(start_time), sequence_record_time_(start_time) {}
 
   void HandleHeartbeat(const ClusterMap& map, const HeartbeatRequest& heartbeat, TimePoint now);
 
@@ -23,6 +24,7 @@ class MembershipController {
 
  private:
   DiskMonitor monitor_;
+  TimePoint sequence_record_time_;
 };
 
 }  // namespace fairfs

@@ -105,6 +105,16 @@ TEST_F(MembershipControllerTest, OldImageIsNeverTheSurvivingCopy) {
   EXPECT_EQ(DescribeMembers(), "1 0?");
 }
 
+TEST_F(MembershipControllerTest, NextLeaderRecognizesOldImage) {
+  reports_[0].log_sequence = 50;
+  RunFor(6s);
+  controller_ = MembershipController(now_);
+  silent_servers_ = {1};
+  Restart(0, /*opened_sequence=*/49);
+  RunFor(10s);
+  EXPECT_EQ(DescribeMembers(), "1 0?");
+}
+
 TEST_F(MembershipControllerTest, DelayedReportOfDeadIncarnationIsIgnored) {
   const DiskReport dead = reports_[0];
   Restart(0);
