@@ -28,7 +28,7 @@ Result<void> RunDaemon(const GlobalOptions& options, const DaemonArguments& argu
 void RegisterCommands(Command root) {
   const Command daemon = root.AddSubcommand("daemon", "Run one server of the cluster file in the foreground");
   for (const DaemonKind kind : {DaemonKind::kStorage, DaemonKind::kMetadata, DaemonKind::kEtcd}) {
-    auto arguments = std::make_shared<DaemonArguments>(DaemonId{kind});
+    auto arguments = std::make_shared<DaemonArguments>(DaemonArguments{{kind}});
     const std::string name(GetKindName(kind));
     const Command command = daemon.AddSubcommand(name, fmt::format("Run one [[{}]] entry", name));
     command.AddRequiredOption("--index", arguments->daemon.index, "The entry's index, counted from 0")

@@ -155,8 +155,7 @@ std::string FormatPath(const std::string& path, const std::string& directory) {
 
 std::string FormatSecurity(const SecurityConfig& security, const std::string& directory) {
   if (!security.is_enabled()) return "\n[security]\nenabled = false\n";
-  const std::string text =
-      fmt::format("\n[security]\nkey_file = {}\n", FormatPath(security.key_file, directory));
+  std::string text = fmt::format("\n[security]\nkey_file = {}\n", FormatPath(security.key_file, directory));
   if (security.munge_socket.empty()) return text;
   return text + fmt::format("munge_socket = {}\n", FormatPath(security.munge_socket, directory));
 }

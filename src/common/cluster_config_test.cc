@@ -62,7 +62,8 @@ TEST(ClusterConfigTest, FormattedFileReadsBackEqual) {
 TEST(ClusterConfigTest, ErrorsNameFieldAndValue) {
   const std::tuple<std::string, std::string, std::string> cases[] = {
       {"port = 7100", "prot = 7100", "cluster.toml:15: storage[0].prot = 7100: unknown key"},
-      {"port = 7100", "port = 70000", "storage[0].port = 70000: expected an integer from 1 to 65535"},
+      {"port = 7100", "port = 70000",
+       "storage[0].port = 70000: expected an unquoted integer from 1 to 65535"},
       {"port = 7100", "", "storage[0].port: this key is required"},
       {"port = 7100", "port = 65535", "the ports of 2 shards would pass 65535"},
       {"port = 7100", "port = 1\nport = 2", "cluster.toml:16:"},

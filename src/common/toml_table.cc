@@ -172,7 +172,7 @@ void TomlTable::ReadNumber(std::string_view key, double& value, double minimum, 
   if (node == nullptr) return;
   const std::optional<double> number = node->is_number() ? node->value<double>() : std::nullopt;
   if (!number || !(*number >= minimum && *number <= maximum)) {
-    return Reject(key, fmt::format("expected a number from {} to {}", minimum, maximum));
+    return Reject(key, fmt::format("expected an unquoted number from {} to {}", minimum, maximum));
   }
   value = *number;
 }
@@ -209,7 +209,7 @@ int64_t TomlTable::GetInteger(std::string_view key, int64_t fallback, int64_t mi
   if (node == nullptr) return fallback;
   const auto* integer = node->as_integer();
   if (integer != nullptr && integer->get() >= minimum && integer->get() <= maximum) return integer->get();
-  Reject(key, fmt::format("expected an integer from {} to {}", minimum, maximum));
+  Reject(key, fmt::format("expected an unquoted integer from {} to {}", minimum, maximum));
   return fallback;
 }
 

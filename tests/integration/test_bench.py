@@ -21,8 +21,8 @@ disk = { bandwidth_mib_s = 32, seek_ms = 1, flush_ms = 1 }
 
 
 def format_job(name, operation, pattern, **keys):
-    keys = {"name": name, "operation": operation, "pattern": pattern, "processes": 4, "request_size": "47008B",
-            "file_size": "1MiB", **keys}
+    keys = {"name": name, "operation": operation, "pattern": pattern, "processes": 4,
+            "request_size": "47008B", "file_size": "1MiB", **keys}
     return "[[job]]\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in keys.items())
 
 
@@ -57,7 +57,8 @@ def output_directory(tmp_path_factory):
         directory, WRITER, MIXED,
         format_job('a, "b"', "write", "segmented", files="per_process", queue_depth=2, stripe_count=1),
         format_job("barrier", "write", "interleaved", barrier_every=2),
-        format_job("overwriter", "write", "random", request_size="128KiB", stripe_unit="64KiB", servers=[0, 2]),
+        format_job("overwriter", "write", "random", request_size="128KiB", stripe_unit="64KiB",
+                   servers=[0, 2]),
         format_job("open", "read", "random", rate_per_s=50, count=2),
         format_job("bursty", "read", "segmented", start_s=0.5, on_s=0.5, off_s=1, think_ms=5),
         'prepare = { pattern = "random", processes = 3, request_size = 30000, think_ms = 1 }\n')
@@ -103,8 +104,9 @@ def test_run_leaves_only_results(output_directory):
 
 def test_faults_cause_no_wrong_answer(tmp_path):
     workload = write_workload(
-        tmp_path, WRITER, MIXED, format_fault(0.5, "slow_disk", 0, "factor = 2"), format_fault(1, "pause", 1),
-        format_fault(1.5, "resume", 1), format_fault(2, "power_loss", "all"), format_fault(2.5, "restart", "all"))
+        tmp_path, WRITER, MIXED, format_fault(0.5, "slow_disk", 0, "factor = 2"),
+        format_fault(1, "pause", 1), format_fault(1.5, "resume", 1),
+        format_fault(2, "power_loss", "all"), format_fault(2.5, "restart", "all"))
     result = run_fairfs("bench", "run", workload, "-o", tmp_path, "--disk-dir", tmp_path)
     assert "power_loss of all servers" in result.stderr
     rows = read_trace(tmp_path)
@@ -114,8 +116,8 @@ def test_faults_cause_no_wrong_answer(tmp_path):
 
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL])
 def test_interrupted_run_cleans_up(tmp_path, signal_number):
-    command = [BINARY, "bench", "run", write_workload(tmp_path, WRITER), "-o", tmp_path, "--disk-dir", tmp_path,
-               "--set", "duration_s=200"]
+    command = [BINARY, "bench", "run", write_workload(tmp_path, WRITER), "-o", tmp_path,
+               "--disk-dir", tmp_path, "--set", "duration_s=200"]
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as benchmark:
         assert any(line.startswith("Running") for line in benchmark.stderr)
         benchmark.send_signal(signal_number)
@@ -170,7 +172,7 @@ def test_wrong_data_is_reported_as_mismatch(cluster, tmp_path):
 
 @pytest.mark.parametrize("setting, expected", [
     ("job.0.procsses=2", "job[0].procsses = 2: unknown key"),
-    ("job.0.weight=0", "job[0].weight = 0: expected a number"),
+    ("job.0.weight=0", "job[0].weight = 0: expected an unquoted number"),
     ("job.0.request_size=64 KB/s", 'job[0].request_size = "64 KB/s"'),
     ("job.0.servers=[0, 3]", "job[0].servers = [ 0, 3 ]"),
     ("job.0.processes=1000", "fewer requests than the job's 1000 processes"),
@@ -186,6 +188,6 @@ def test_bad_workload_is_refused(tmp_path, setting, expected):
     assert result.returncode == 1 and expected in result.stderr
 
 
-@pytest.mark.parametrize("path", sorted((REPOSITORY / "workloads").glob("*.toml")), ids=lambda path: path.stem)
+@pytest.mark.parametrize("path", sorted(REPOSITORY.glob("workloads/*.toml")), ids=lambda path: path.stem)
 def test_example_workload_is_valid(path):
     assert run_fairfs("bench", "check", path).stdout.startswith(path.stem)

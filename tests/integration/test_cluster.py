@@ -51,7 +51,8 @@ def test_data_survives_down_and_kill(start_cluster):
 def test_each_daemon_restarts_alone(start_cluster):
     cluster = start_cluster("--servers", 2)
     data = put_random_file(cluster, "file")
-    for option, kind, count in [("--server", "storage", 2), ("--metadata", "metadata", 3), ("--etcd", "etcd", 3)]:
+    selections = [("--server", "storage", 2), ("--metadata", "metadata", 3), ("--etcd", "etcd", 3)]
+    for option, kind, count in selections:
         for index in range(count):
             old_pid = cluster.get_pid(f"{kind}-{index}")
             cluster.control("restart", option, index)
@@ -79,7 +80,8 @@ def test_etcd_member_without_its_log_waits_for_a_quorum(start_cluster, tmp_path,
     cluster.control("restart", "--etcd", 1)
     log_path = tmp_path / "member.log"
     with log_path.open("w") as log:
-        member = subprocess.Popen([BINARY, "daemon", "etcd", "--index", "0"], env=cluster.environment, stderr=log)
+        member = subprocess.Popen([BINARY, "daemon", "etcd", "--index", "0"], env=cluster.environment,
+                                  stderr=log)
     try:
         wait_until(lambda: "waiting for a quorum" in log_path.read_text())
         cluster.control("restart", "--etcd", 2)
