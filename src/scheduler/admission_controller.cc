@@ -8,7 +8,7 @@ namespace fairfs {
 namespace {
 
 constexpr Duration kMinRetryDelay = 20ms;
-constexpr Duration kMaxRetryDelay = 500ms;
+constexpr Duration kMaxRetryDelay = 200ms;
 constexpr Duration kCohortSpan = 50ms;
 // A client that has not come back this long after its retry time has given up.
 constexpr Duration kCohortGracePeriod = 200ms;
@@ -22,6 +22,8 @@ constexpr uint64_t kInitialRequestCount = 128;
 constexpr double kOvertakingFraction = 0.25;
 // The allowance shrinks if admitted requests take longer than this to drain.
 constexpr Duration kMaxDrainTime = (kAdmittedWait + kDeadline) / 2;
+// A job whose admitted requests have not drained in this time gets no more until they have.
+constexpr Duration kMaxProbeTime = 1800ms;
 constexpr double kMinAllowanceScale = 1.0 / 64;
 
 }  // namespace
@@ -47,6 +49,7 @@ std::optional<ServiceReceipt> AdmissionController::Admit(const RequestTag& tag, 
     if (key == cohort_key && tag.client_wait >= kMinRetryDelay) cohort.bytes -= std::min(cohort.bytes, bytes);
   }
   const double allowance = ComputeAllowance(job, forecast);
+  const bool is_congested = job.admitted_bytes + older_bytes + bytes > forecast.bytes;
   const double excess_bytes = static_cast<double>(job.admitted_bytes + older_bytes + bytes) - allowance;
   const bool is_next = excess_bytes <= 0 || job.admitted_bytes + older_bytes == 0 ||
                        job.admitted_bytes + bytes <= kOvertakingFraction * allowance;
@@ -58,9 +61,11 @@ std::optional<ServiceReceipt> AdmissionController::Admit(const RequestTag& tag, 
       job.probe_bytes = job.admitted_bytes;
       job.probe_time = now;
     }
+    queue_.ReportAdmission(tag.job, job.admitted_bytes, is_congested);
     return std::nullopt;
   }
 
+  queue_.ReportAdmission(tag.job, job.admitted_bytes, true);
   if (job.cohorts.size() >= kMaxCohortCount) job.cohorts.erase(std::prev(job.cohorts.end()));
   Cohort& cohort = job.cohorts[cohort_key];
   // Requests come back at the job's rate, a little before their turn.
@@ -83,6 +88,7 @@ uint64_t AdmissionController::Release(JobId job_id, uint64_t bytes) {
   ++job.recent_release_count;
   job.active_time = now;
   admitted_bytes_ -= bytes;
+  queue_.ReportAdmission(job_id, job.admitted_bytes, false);
 
   job.probe_bytes -= std::min(job.probe_bytes, bytes);
   if (job.probe_bytes == 0) {
@@ -96,18 +102,19 @@ uint64_t AdmissionController::Release(JobId job_id, uint64_t bytes) {
 }
 
 double AdmissionController::ComputeAllowance(const Job& job, const ServiceForecast& forecast) const {
-  return std::clamp(forecast.bytes * job.allowance_scale, 0.0, max_admitted_bytes_ / 2.0);
+  return std::clamp(std::max(forecast.bytes * job.allowance_scale, forecast.pooled_bytes), 0.0,
+                    max_admitted_bytes_ / 2.0);
 }
 
 bool AdmissionController::HasCapacity(const Job& job, const ServiceForecast& forecast, uint64_t bytes,
                                       TimePoint now) const {
-  if (forecast.bytes < 0) return false;
+  if (forecast.bytes < 0 && forecast.pooled_bytes < bytes) return false;
   // A quarter of the memory is kept for the first request of each job, so that heavy jobs cannot exclude
   // others.
   if (job.admitted_count == 0) return admitted_bytes_ == 0 || admitted_bytes_ + bytes <= max_admitted_bytes_;
   return admitted_bytes_ + bytes <= max_admitted_bytes_ / 4 * 3 &&
          job.admitted_count < kInitialRequestCount + job.recent_release_count &&
-         (job.probe_bytes == 0 || now - job.probe_time < kDeadline);
+         (job.probe_bytes == 0 || now - job.probe_time < kMaxProbeTime);
 }
 
 void AdmissionController::ExpireState(TimePoint now) {

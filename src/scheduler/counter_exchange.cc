@@ -24,7 +24,7 @@ bool IsValidUsage(const UsageList& usage) {
          std::ranges::adjacent_find(usage, std::greater_equal<>(), &JobUsage::job) == usage.end() &&
          std::ranges::all_of(usage, [&](const JobUsage& entry) {
            return is_valid_rate(entry.cost_per_s) && is_valid_rate(entry.bytes_per_s) &&
-                  is_valid_rate(entry.entitled_cost_per_s);
+                  is_valid_rate(entry.entitled_cost_per_s) && is_valid_rate(entry.admitted_bytes);
          });
 }
 
@@ -153,7 +153,12 @@ UsageList CounterExchange::SumLevelsBelow(size_t level) const {
 void CounterExchange::PublishUsage() {
   const UsageList usage = SumLevelsBelow(levels_.size());
   const double decay = ComputeDecay(kPeriod, kStatisticsTime);
-  for (JobUsage& entry : average_usage_) entry.disk_count = 0;
+  for (JobUsage& entry : average_usage_) {
+    entry = {.job = entry.job,
+             .cost_per_s = entry.cost_per_s,
+             .bytes_per_s = entry.bytes_per_s,
+             .entitled_cost_per_s = entry.entitled_cost_per_s};
+  }
   average_usage_ = MergeUsage(ScaleRates(std::move(average_usage_), decay), ScaleRates(usage, 1 - decay));
   std::erase_if(average_usage_, [](const JobUsage& entry) { return entry.disk_count == 0; });
   weights_.UpdateUsage(average_usage_);

@@ -9,7 +9,7 @@ namespace fairfs {
 namespace {
 
 // Relative differences from the median below these are treated as noise.
-constexpr double kPreferenceTolerance = 0.12;
+constexpr double kPreferenceTolerance = 0.04;
 constexpr double kFreeSpaceTolerance = 0.1;
 // An empty disk among full ones fills up gradually, and does not become the bottleneck of every writer.
 constexpr double kMaxFreeSpaceFactor = 1.25;

@@ -12,7 +12,7 @@ namespace {
 constexpr Duration kRoundTime = 200ms;
 constexpr Duration kMaxQuantum = 64ms;
 // Writers share the log, but a reader's turn costs a seek out and a seek back.
-constexpr int kReadQuantumSeekCount = 8;
+constexpr int kReadQuantumSeekCount = 5;
 // Only a job with this much credit preempts, so a backlog of small reads is served in batches.
 constexpr Duration kBurstCredit = 100ms;
 // Service ahead of the weight tag's order leaves at most this much debt, or that of a few slices.
@@ -24,6 +24,11 @@ constexpr uint32_t kMinCoordinatedFragmentCount = 4;
 // The reservation and limit tags stay within this distance behind the clock.
 constexpr Duration kRateSlack = kMaxCredit;
 constexpr double kMaxTagStepSeconds = 3600;
+// The disk time that a job can claim through the deadline, beyond its share of this disk.
+constexpr Duration kMaxPooledTime = 250ms;
+// Each second that a request waits counts as this many seconds of credit. That keeps a job's requests from
+// gathering at one disk, and buys no rate because the wait is bounded.
+constexpr double kAgingFactor = 0.5;
 constexpr double kSliceAverageGain = 1.0 / 8;
 
 bool IsEligible(const Flow& flow, TimePoint now) { return flow.limit_tag <= now; }
@@ -63,7 +68,7 @@ Flow* FindLowest(const std::vector<Flow*>& flows, Predicate is_candidate, Projec
 
 TimePoint AdvanceRateTag(TimePoint tag, TimePoint now, double bytes, double bytes_per_s) {
   return std::max(tag, now - kRateSlack) +
-         ConvertFromSeconds(std::min(bytes / bytes_per_s, kMaxTagStepSeconds));
+         ConvertFromSeconds(std::clamp(bytes / bytes_per_s, -kMaxTagStepSeconds, kMaxTagStepSeconds));
 }
 
 }  // namespace
@@ -130,8 +135,12 @@ Flow* FairQueue::FindBurstingFlow(TimePoint now) const {
 
 FairQueue::Turn FairQueue::ChooseTurn(TimePoint now) {
   const auto is_eligible = [&](const Flow& flow) { return IsEligible(flow, now); };
-  Flow* first = FindLowest(backlogged_flows_, is_eligible, &Flow::weight_tag);
-  if (first) virtual_time_ = std::max(virtual_time_, first->weight_tag);
+  const auto get_aged_tag = [&](const Flow& flow) {
+    const Duration age = std::clamp<Duration>(now - GetOldestArrivalTime(flow), 0s, kDeadline);
+    return flow.weight_tag - kAgingFactor * ConvertToSeconds(age) * flow.tag_per_s;
+  };
+  Flow* first = FindLowest(backlogged_flows_, is_eligible, get_aged_tag);
+  if (first) virtual_time_ = std::max(virtual_time_, get_aged_tag(*first));
 
   const auto is_overdue = [&](const Flow& flow) { return GetOldestArrivalTime(flow) <= now - kDeadline; };
   if (Flow* flow = FindLowest(backlogged_flows_, is_overdue, GetOldestArrivalTime)) {
@@ -193,31 +202,20 @@ uint64_t FairQueue::Charge(JobId job, bool is_write, uint64_t bytes, Duration de
   flow.slice_bytes += kSliceAverageGain * (std::max<double>(bytes, 1) - flow.slice_bytes);
   flow.slice_seconds += kSliceAverageGain * (seconds - flow.slice_seconds);
 
-  TurnReason reason = TurnReason::kWeight;
   if (bursting_flow_ == &flow) {
     if (device_time >= costs_.seek_time)
       flow.interval.displaced_seconds += ConvertToSeconds(costs_.seek_time);
   } else if (turn_.flow == &flow) {
-    reason = turn_.reason;
     turn_.remaining_time -= ConvertFromSeconds(seconds);
   }
-  AdvanceTags(flow, reason, cost, bytes * copy_fraction, seconds);
+  AdvanceTags(flow, cost, seconds);
   return static_cast<uint64_t>(request_cost);
 }
 
-void FairQueue::AdvanceTags(Flow& flow, TurnReason reason, double cost, double bytes, double seconds) {
-  const TimePoint now = flow.active_time;
-  const double paid_cost = flow.ledger.PayFor(cost);
-  const bool is_estimated = flow.is_starting || IsSystemJob(flow.job);
-  const double multiplier = is_estimated ? flow.multiplier : paid_cost / cost;
-
-  const double step = cost * multiplier / flow.share.weight;
-  double weight_tag = flow.weight_tag + step;
-  if (reason != TurnReason::kWeight && reason != TurnReason::kOrderingKey) {
-    const double max_debt = std::max(flow.tag_per_s * ConvertToSeconds(kMaxDebt), kMaxDebtSliceCount * step);
-    weight_tag = std::clamp(virtual_time_ + max_debt, flow.weight_tag, weight_tag);
-  }
-  flow.weight_tag = weight_tag;
+void FairQueue::AdvanceTags(Flow& flow, double cost, double seconds) {
+  const double cluster_cost = cost * flow.charge_multiplier;
+  if (!IsSystemJob(flow.job)) flow.uncharged_cost -= cluster_cost;
+  ChargeClusterCost(flow, cluster_cost, flow.active_time);
 
   // Service above the floor is not held against it later, except for the current quantum.
   floor_time_ += seconds / SumBackloggedWeights(flow);
@@ -225,16 +223,28 @@ void FairQueue::AdvanceTags(Flow& flow, TurnReason reason, double cost, double b
       std::max(seconds, ConvertToSeconds(ComputeQuantum(flow, TurnReason::kFloor)));
   flow.floor_tag = std::min(flow.floor_tag + ComputeFloorStep(flow, seconds),
                             floor_time_ + ComputeFloorStep(flow, max_floor_seconds));
+}
 
-  // Until the job's width is known, assume the widest, so that it exceeds neither rate.
-  const bool is_width_unknown = flow.is_starting && options_.policy == SchedulingPolicy::kGlobal;
-  const double cluster_bytes = bytes * (is_width_unknown ? cluster_disk_count_ : paid_cost / cost);
+void FairQueue::ChargeClusterCost(Flow& flow, double cost, TimePoint now) const {
+  // A debt is bounded, so that a job which was served elsewhere, or ahead of its turn, recovers quickly.
+  const double turn_cost =
+      flow.charge_multiplier * flow.slice_cost *
+      std::max(kMaxDebtSliceCount,
+               2 * ConvertToSeconds(ComputeQuantum(flow, TurnReason::kWeight)) / flow.slice_seconds);
+  const double max_debt =
+      std::max(flow.tag_per_s * ConvertToSeconds(kMaxDebt), turn_cost / flow.share.weight);
+  flow.weight_tag = std::min(flow.weight_tag + cost / flow.share.weight,
+                             std::max(flow.weight_tag, virtual_time_ + max_debt));
+
+  // `slice_bytes` counts whole writes, and `slice_cost` half of each.
+  const double bytes = flow.is_reading ? cost * std::min(1.0, flow.slice_bytes / flow.slice_cost) : cost;
   if (const double rate = flow.share.reservation_bytes_per_s; rate > 0) {
-    const TimePoint max_tag = AdvanceRateTag(now + kMaxQuantum, now, cluster_bytes, rate) + kRoundTime;
-    flow.reservation_tag = std::min(AdvanceRateTag(flow.reservation_tag, now, cluster_bytes, rate), max_tag);
+    const double turn_bytes = flow.charge_multiplier * flow.slice_bytes;
+    flow.reservation_tag = std::min(AdvanceRateTag(flow.reservation_tag, now, bytes, rate),
+                                    AdvanceRateTag(now + kMaxCredit, now, turn_bytes, rate));
   }
   if (const double rate = flow.share.limit_bytes_per_s; rate > 0) {
-    flow.limit_tag = AdvanceRateTag(flow.limit_tag, now, cluster_bytes, rate);
+    flow.limit_tag = AdvanceRateTag(flow.limit_tag, now, bytes, rate);
   }
 }
 
@@ -260,8 +270,10 @@ ServiceForecast FairQueue::ForecastService(JobId job) {
   };
   if (options_.policy == SchedulingPolicy::kArrivalOrder) return build_forecast(disk_bytes_per_s, 0);
 
-  ServiceForecast forecast = build_forecast(flow.admitted_fraction * disk_bytes_per_s,
-                                            (flow.weight_tag - virtual_time_) / flow.tag_per_s);
+  // A debt delays a job only if another one is waiting.
+  const double debt_seconds =
+      backlogged_flows_.empty() ? 0 : (flow.weight_tag - virtual_time_) / flow.tag_per_s;
+  ServiceForecast forecast = build_forecast(flow.admitted_fraction * disk_bytes_per_s, debt_seconds);
   const auto include_guarantee = [&](const ServiceForecast& guarantee) {
     if (guarantee.bytes > forecast.bytes) forecast = guarantee;
   };
@@ -279,7 +291,17 @@ ServiceForecast FairQueue::ForecastService(JobId job) {
         build_forecast(rate * local_fraction, ConvertToSeconds(flow.limit_tag - now));
     if (limit.bytes < forecast.bytes) forecast = limit;
   }
+  forecast.pooled_bytes =
+      flow.share.limit_bytes_per_s > 0
+          ? 0
+          : std::min(flow.pooled_allowance, disk_bytes_per_s * ConvertToSeconds(kMaxPooledTime));
   return forecast;
+}
+
+void FairQueue::ReportAdmission(JobId job, uint64_t admitted_bytes, bool is_congested) {
+  Flow& flow = TouchFlow(job, executor_.GetTime());
+  flow.admitted_bytes = admitted_bytes;
+  if (is_congested) flow.congestion_time = flow.active_time;
 }
 
 }  // namespace fairfs

@@ -37,6 +37,9 @@ struct Pick {
 struct ServiceForecast {
   double bytes = 0;  // Negative while the job's debt lasts longer than that.
   double bytes_per_s = 0;
+  // A job's requests gather at whichever disk is slowest for it. That disk may admit this much instead, out
+  // of the allowance that the job does not use on its other disks.
+  double pooled_bytes = 0;
 };
 
 // Holds no requests: the caller reports each job's backlog, calls PickNext before each slice (at most a few
@@ -62,6 +65,7 @@ class FairQueue {
   DiskLoad GetLoad();
   // For AdmissionController.
   ServiceForecast ForecastService(JobId job);
+  void ReportAdmission(JobId job, uint64_t admitted_bytes, bool is_congested);
 
   // For CounterExchange. `weights` must outlive this object.
   void SetJobWeights(const JobWeights& weights) { weights_ = &weights; }
@@ -83,7 +87,9 @@ class FairQueue {
   Flow* FindOldestOperation(const Flow& first, TimePoint now) const;
   Duration ComputeQuantum(const Flow& flow, TurnReason reason) const;
   double SumBackloggedWeights(const Flow& flow) const;
-  void AdvanceTags(Flow& flow, TurnReason reason, double cost, double bytes, double seconds);
+  void AdvanceTags(Flow& flow, double cost, double seconds);
+  // Moves the weight, reservation and limit tags by `cost`, which is negative for a refund.
+  void ChargeClusterCost(Flow& flow, double cost, TimePoint now) const;
   void ClampCredit(Flow& flow) const;
   // Updates the averages and entitlements, if they are older than the refresh interval.
   void Refresh(TimePoint now);
@@ -103,6 +109,7 @@ class FairQueue {
   const Flow* bursting_flow_ = nullptr;  // As of the latest PickNext.
   double virtual_time_ = 0;              // The lowest weight tag at the start of a turn; never decreases.
   double floor_time_ = 0;                // Disk time per weight under per-server fairness.
+
   TimePoint refresh_time_;
   TimePoint usage_expiry_time_ = TimePoint::min();
   uint32_t cluster_disk_count_ = 1;

@@ -15,16 +15,17 @@ constexpr Duration kAdmittedFractionTime = 300ms;
 constexpr Duration kStartTime = 300ms;
 constexpr Duration kCounterTimeout = 1s;
 constexpr Duration kFlowTimeout = 60s;
-// A disk remembers this much of a job's cluster-wide service, or two slices on each of its disks.
-constexpr Duration kMaxUnpaidTime = 1500ms;
+// The time constant with which the tags absorb the difference between reported and predicted service.
+constexpr Duration kCorrectionTime = 700ms;
+// A job with little service on this disk is assumed to spread no more unevenly than this over its disks.
+constexpr double kMaxMultiplierPerDisk = 1.5;
+
 constexpr uint64_t kInitialSliceBytes = 256 * kKiB;
-// Charges omit some of the disk's time, such as flushes, so a disk counts as idle only below this load.
-constexpr double kSaturatedFraction = 0.8;
 constexpr size_t kMaxReportedJobCount = 128;
 constexpr double kMinReportedFraction = 0.0002;
 
 bool IsActive(const Flow& flow, TimePoint now) {
-  return flow.backlog || now - flow.active_time < kActivityTimeout;
+  return flow.backlog || flow.admitted_bytes > 0 || now - flow.active_time < kActivityTimeout;
 }
 
 TimeClaim BuildClaim(const Flow& flow) {
@@ -49,7 +50,8 @@ Flow& FairQueue::TouchFlow(JobId job, TimePoint now) {
     flow.start_time = now;
     flow.is_starting = true;
     flow.fast = flow.slow = {};
-    flow.multiplier = typical_multiplier_;
+    flow.multiplier = flow.charge_multiplier = typical_multiplier_;
+    flow.uncharged_cost = 0;
     RefreshEntitlement(flow);
     flow.admitted_fraction = flow.entitled_fraction;
     ClampCredit(flow);
@@ -67,7 +69,7 @@ void FairQueue::ConsumeNote(const RequestTag& tag) {
   const TimePoint now = executor_.GetTime();
   if (!options_.is_notes_enabled || tag.note.total_cost == 0 || HasCounters(now)) return;
   Flow& flow = TouchFlow(tag.job, now);
-  flow.interval.note_cost += flow.ledger.ConsumeNote(tag.note);
+  flow.interval.note_cost += flow.notes.ConsumeNote(tag.note);
 }
 
 void FairQueue::Refresh(TimePoint now) {
@@ -82,16 +84,16 @@ void FairQueue::Refresh(TimePoint now) {
     return is_expired;
   });
 
-  double idle_seconds = kSaturatedFraction * ConvertToSeconds(elapsed);
+  const double virtual_time = std::exchange(virtual_time_, 0);
+  const double floor_time = std::exchange(floor_time_, 0);
   double client_fraction = 0;
   double weighted_multiplier = 0;
   std::vector<TimeClaim> claims;
   for (auto& [job, flow] : flows_) {
-    idle_seconds -= flow.interval.seconds;
     // Rebasing the tags on the virtual time keeps their precision whatever the range of weights.
     const JobShare share = weights_->GetShare(job);
-    flow.weight_tag = (flow.weight_tag - virtual_time_) * flow.share.weight / share.weight;
-    flow.floor_tag = (flow.floor_tag - floor_time_) * flow.share.weight / share.weight;
+    flow.weight_tag = (flow.weight_tag - virtual_time) * flow.share.weight / share.weight;
+    flow.floor_tag = (flow.floor_tag - floor_time) * flow.share.weight / share.weight;
     if (share.limit_bytes_per_s != flow.share.limit_bytes_per_s)
       flow.limit_tag = std::min(flow.limit_tag, now);
     flow.share = share;
@@ -99,9 +101,9 @@ void FairQueue::Refresh(TimePoint now) {
     claims.push_back(BuildClaim(flow));
     if (flow.is_starting || IsSystemJob(job)) continue;
     client_fraction += flow.slow.time_fraction;
-    weighted_multiplier += flow.slow.time_fraction * flow.multiplier;
+    weighted_multiplier += flow.slow.time_fraction * flow.charge_multiplier;
   }
-  virtual_time_ = floor_time_ = 0;
+
   const double default_multiplier = options_.policy == SchedulingPolicy::kGlobal ? cluster_disk_count_ : 1;
   typical_multiplier_ = client_fraction > 0.05 ? weighted_multiplier / client_fraction : default_multiplier;
 
@@ -110,10 +112,6 @@ void FairQueue::Refresh(TimePoint now) {
   for (auto& [job, flow] : flows_) {
     RefreshEntitlement(flow);
     flow.admitted_fraction += (1 - admitted_decay) * (flow.entitled_fraction - flow.admitted_fraction);
-    if (flow.weight_tag > 0 && idle_seconds > 0) {
-      // Nobody wanted the idle time, so it repays debts.
-      flow.weight_tag = std::max(0.0, flow.weight_tag - idle_seconds / flow.GetTimeWeight());
-    }
     // A backlogged job keeps the credit that it gains while it waits for its turn.
     if (!flow.backlog || flow.limit_tag > now - kRefreshInterval) ClampCredit(flow);
   }
@@ -123,7 +121,10 @@ void FairQueue::RefreshMultiplier(Flow& flow, TimePoint now, Duration elapsed) {
   if (flow.backlog) flow.interval.backlog_time += now - std::exchange(flow.backlog_time, now);
   const FlowInterval interval = std::exchange(flow.interval, {});
   const bool has_counters = HasCounters(now);
-  if (!has_counters) flow.cluster_usage = {};
+  if (!has_counters) {
+    flow.cluster_usage = {};
+    flow.pooled_allowance = 0;
+  }
   // No job can receive more than all disks deliver, whatever its notes claim.
   const double max_note_cost =
       cluster_disk_count_ * costs_.streaming_bytes_per_s * ConvertToSeconds(kFastAverageTime);
@@ -131,27 +132,25 @@ void FairQueue::RefreshMultiplier(Flow& flow, TimePoint now, Duration elapsed) {
                                             : std::min(interval.note_cost, max_note_cost);
   flow.fast.AddSample(interval, reported_cost, elapsed, kFastAverageTime);
   flow.slow.AddSample(interval, reported_cost, elapsed, kSlowAverageTime);
-  flow.ledger.Decay(elapsed);
   if (options_.policy != SchedulingPolicy::kGlobal) return;
 
-  if (flow.is_starting && now - flow.start_time >= kStartTime) {
-    flow.is_starting = false;
-    flow.ledger.ResetMultiplier(flow.multiplier);
-    // These tags were advanced as if the job used every disk.
-    const double width_fraction =
-        std::max(flow.cluster_usage.disk_count, 1U) / static_cast<double>(cluster_disk_count_);
-    for (TimePoint* tag : {&flow.limit_tag, &flow.reservation_tag}) {
-      if (*tag > now) *tag = now + ConvertFromSeconds(ConvertToSeconds(*tag - now) * width_fraction);
-    }
-  }
-  const double max_unpaid_cost =
-      std::max({std::max(flow.fast.cluster_cost_per_s, flow.slow.cluster_cost_per_s) *
-                    ConvertToSeconds(kMaxUnpaidTime),
-                2.0 * flow.cluster_usage.disk_count * flow.slice_cost});
-  flow.ledger.AddService(reported_cost, max_unpaid_cost);
+  flow.is_starting = flow.is_starting && now - flow.start_time < kStartTime;
   // Background work is local to its disk, so it competes by weight alone.
-  const bool is_estimated = flow.is_starting || IsSystemJob(flow.job);
-  flow.multiplier = is_estimated ? typical_multiplier_ : flow.ledger.GetMultiplier(flow.slice_cost);
+  if (flow.is_starting || IsSystemJob(flow.job)) {
+    flow.multiplier = flow.charge_multiplier = typical_multiplier_;
+  } else {
+    const double local_cost_per_s = flow.slow.cost_per_s + flow.slice_cost / ConvertToSeconds(kFlowTimeout);
+    flow.multiplier = std::max(1.0, flow.slow.cluster_cost_per_s / local_cost_per_s);
+    const uint32_t disk_count =
+        has_counters ? std::max(flow.cluster_usage.disk_count, 1U) : cluster_disk_count_;
+    flow.charge_multiplier = std::min(flow.multiplier, kMaxMultiplierPerDisk * disk_count);
+  }
+  if (IsSystemJob(flow.job)) return;
+  flow.uncharged_cost += std::max(reported_cost, has_counters ? 0 : interval.cost);
+  if (flow.is_starting) return;
+  const double correction = flow.uncharged_cost * (1 - ComputeDecay(elapsed, kCorrectionTime));
+  flow.uncharged_cost -= correction;
+  ChargeClusterCost(flow, correction, now);
 }
 
 void FairQueue::RefreshEntitlement(Flow& flow) const {
@@ -164,8 +163,9 @@ UsageList FairQueue::GetUsage() {
   const TimePoint now = executor_.GetTime();
   Refresh(now);
   UsageList usage;
-  for (const auto& [job, flow] : flows_) {
+  for (auto& [job, flow] : flows_) {
     if (!IsActive(flow, now)) continue;
+    flow.reported_admitted_bytes = flow.admitted_bytes;
     const bool is_claiming = flow.IsMostlyBacklogged() && flow.share.limit_bytes_per_s == 0;
     const double entitled_cost_per_s =
         is_claiming ? flow.entitled_fraction * flow.slice_cost / flow.slice_seconds : flow.fast.cost_per_s;
@@ -173,7 +173,9 @@ UsageList FairQueue::GetUsage() {
                      .cost_per_s = static_cast<float>(flow.fast.cost_per_s),
                      .bytes_per_s = static_cast<float>(flow.fast.bytes_per_s),
                      .entitled_cost_per_s = static_cast<float>(entitled_cost_per_s),
-                     .disk_count = 1});
+                     .admitted_bytes = static_cast<float>(flow.admitted_bytes),
+                     .disk_count = 1,
+                     .congested_disk_count = now - flow.congestion_time < kActivityTimeout ? 1U : 0U});
   }
   return usage;
 }
@@ -186,6 +188,11 @@ void FairQueue::SetClusterUsage(const UsageList& usage, uint32_t cluster_disk_co
   for (auto& [job, flow] : flows_) {
     const JobUsage* entry = FindUsage(usage, job);
     flow.cluster_usage = entry ? *entry : JobUsage{};
+    const JobUsage& total = flow.cluster_usage;
+    const double bytes_per_cost = total.cost_per_s > 0 ? total.bytes_per_s / total.cost_per_s : 0;
+    const double allowance = flow.slow.cluster_cost_per_s * bytes_per_cost * ConvertToSeconds(kAdmittedWait);
+    flow.pooled_allowance = flow.reported_admitted_bytes +
+                            (allowance - total.admitted_bytes) / std::max(total.congested_disk_count, 1U);
   }
   // A changed limit may have made a job eligible.
   if (wake_ && !turn_.flow && !backlogged_flows_.empty()) wake_();

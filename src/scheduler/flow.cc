@@ -5,19 +5,13 @@
 namespace fairfs {
 namespace {
 
-// The time over which cluster-wide service is charged. Shorter converges faster and is noisier.
-constexpr Duration kPaymentTime = 400ms;
 // The first note of a client counts at most this much of its history.
 constexpr Duration kMaxNoteAge = 500ms;
 constexpr size_t kMaxClientCount = 4096;  // For each generation.
 
 }  // namespace
 
-void ServiceLedger::AddService(double cost, double max_unpaid_cost) {
-  unpaid_cost_ = std::min(unpaid_cost_ + cost, max_unpaid_cost);
-}
-
-double ServiceLedger::ConsumeNote(const ServiceNote& note) {
+double NoteLedger::ConsumeNote(const ServiceNote& note) {
   if (totals_.size() >= kMaxClientCount) older_totals_ = std::exchange(totals_, {});
   const auto [entry, is_new] = totals_.emplace(note.client, note.total_cost);
   if (is_new) {
@@ -30,19 +24,6 @@ double ServiceLedger::ConsumeNote(const ServiceNote& note) {
   }
   const uint64_t total_cost = std::max(entry->second, note.total_cost);
   return total_cost - std::exchange(entry->second, total_cost);
-}
-
-double ServiceLedger::PayFor(double local_cost) {
-  const double payment = local_cost * GetMultiplier(local_cost);
-  recent_local_cost_ += local_cost;
-  unpaid_cost_ = std::max(0.0, unpaid_cost_ - payment);
-  return payment;
-}
-
-void ServiceLedger::Decay(Duration elapsed) { recent_local_cost_ *= ComputeDecay(elapsed, kPaymentTime); }
-
-double ServiceLedger::GetMultiplier(double local_cost) const {
-  return std::max(1.0, unpaid_cost_ / (recent_local_cost_ + local_cost));
 }
 
 void FlowAverages::AddSample(const FlowInterval& interval, double cluster_cost, Duration elapsed,

@@ -25,25 +25,13 @@ inline double ComputeDecay(Duration elapsed, Duration time_constant) {
   return std::exp(-ConvertToSeconds(elapsed) / ConvertToSeconds(time_constant));
 }
 
-// Converts a job's local cost to cluster-wide cost. dmClock adds all the service since the previous request
-// to the next one; this class spreads it over the local service of the next few hundred milliseconds.
-class ServiceLedger {
+// Consumes each service note of one job at most once.
+class NoteLedger {
  public:
-  // Adds cluster-wide service, which includes this disk's. Keeps at most `max_unpaid_cost`.
-  void AddService(double cost, double max_unpaid_cost);
   // Returns the cost in `note` that no earlier note of its client reported.
   double ConsumeNote(const ServiceNote& note);
-  // Returns the cluster-wide cost to charge for `local_cost`, which is at least `local_cost`.
-  double PayFor(double local_cost);
-  void Decay(Duration elapsed);
-  // Returns the expected ratio of PayFor(local_cost) to `local_cost`.
-  double GetMultiplier(double local_cost) const;
-  // Discards the unpaid service, as if `multiplier` had held so far.
-  void ResetMultiplier(double multiplier) { unpaid_cost_ = multiplier * recent_local_cost_; }
 
  private:
-  double unpaid_cost_ = 0;
-  double recent_local_cost_ = 0;
   // The highest total_cost of each client. Replacing the older generation bounds the memory.
   absl::flat_hash_map<ClientId, uint64_t> totals_;
   absl::flat_hash_map<ClientId, uint64_t> older_totals_;
@@ -90,9 +78,19 @@ struct Flow {
   TimePoint reservation_tag;
   TimePoint limit_tag;
 
-  ServiceLedger ledger;
-  double multiplier = 1;   // Cluster-wide cost per local cost.
+  NoteLedger notes;
+  double multiplier = 1;  // Cluster-wide cost per local cost, on average.
+  // A slice is charged at once as if the job's other disks served it too, with this multiplier. The
+  // difference from the service that counters or notes report later is `uncharged_cost`, which the tags
+  // absorb gradually.
+  double charge_multiplier = 1;
+  double uncharged_cost = 0;
   JobUsage cluster_usage;  // The latest counters; `disk_count` is 0 without them.
+
+  uint64_t admitted_bytes = 0;
+  uint64_t reported_admitted_bytes = 0;  // As included in the counters.
+  TimePoint congestion_time;             // When the job last had more requests here than its share covers.
+  double pooled_allowance = 0;
 
   FlowInterval interval;
   FlowAverages fast;  // For the counters.

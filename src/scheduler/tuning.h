@@ -6,7 +6,7 @@
 namespace fairfs {
 
 // A job that returns from idleness is ahead of the others by at most this much of its share.
-inline constexpr Duration kMaxCredit = 400ms;
+inline constexpr Duration kMaxCredit = 500ms;
 // Every backlogged job gets this fraction of what per-server fairness would give it.
 inline constexpr double kFloorFraction = 0.1;
 inline constexpr Duration kMinQuantum = 4ms;
