@@ -49,7 +49,7 @@ Result<void> ChangeMode(const Credentials& credentials, Inode& inode, uint32_t m
 Result<void> ChangeTimes(Operation& operation, Inode& inode, const SetAttributesRequest& request) {
   const std::optional<TimeUpdate>& access = request.access_time;
   const std::optional<TimeUpdate>& modification = request.modification_time;
-  if (const Result<void> is_owner = CheckOwner(operation.credentials(), inode); !is_owner) {
+  if (Result<void> is_owner = CheckOwner(operation.credentials(), inode); !is_owner) {
     if ((access && !access->is_now) || (modification && !modification->is_now)) return is_owner;
     FAIRFS_RETURN_IF_ERROR(CheckAccess(operation.credentials(), inode, W_OK));
   }
