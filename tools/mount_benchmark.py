@@ -81,12 +81,12 @@ def measure_weights(arguments: argparse.Namespace) -> None:
         mount = mount_fairfs(stack, start_cluster(stack, weights) / "mount", arguments.mount_options)
 
         def run_fio(job: str) -> float:
+            (mount / job).mkdir()
             output = subprocess.check_output(
-                ["fio", f"--name={job}", f"--directory={mount}", "--rw=write", "--bs=1m", "--size=16m",
-                 "--numjobs=32", "--fallocate=none", "--create_on_open=1", "--unlink_each_loop=1",
-                 "--loops=100000", "--ramp_time=2",
-                 f"--runtime={arguments.duration_s}", "--group_reporting", "--output-format=json",
-                 *arguments.fio_options], env=os.environ | {"FAIRFS_JOB": job})
+                ["fio", f"--name={job}", f"--directory={mount / job}", "--rw=write", "--bs=1m", "--size=16m",
+                 "--numjobs=64", "--time_based", "--ramp_time=2", f"--runtime={arguments.duration_s}",
+                 "--group_reporting", "--output-format=json", *arguments.fio_options],
+                env=os.environ | {"FAIRFS_JOB": job})
             result = json.loads(output)["jobs"][0]
             return (result["write"]["bw_bytes"] + result["read"]["bw_bytes"]) / MIB
 

@@ -13,6 +13,7 @@ void ReplyAttributes(const KernelRequest& request, FileId file) {
   request.mount().client.Stat(
       {request.BuildContext(), {file}}, request.options(),
       request.Continue<FileAttributes>([](const KernelRequest& self, const FileAttributes& attributes) {
+        self.mount().files.RecordSize(attributes);
         const struct stat converted = BuildEntry(0, attributes).attr;
         fuse_reply_attr(self.get(), &converted, /*attr_timeout=*/0);
       }));

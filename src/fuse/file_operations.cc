@@ -99,8 +99,10 @@ void Open(fuse_req_t raw_request, fuse_ino_t node, fuse_file_info* info) {
   const int flags = info->flags;
   if ((flags & O_ACCMODE) == O_RDONLY) return OpenNode(request, node, 0, flags);
   const uint32_t process_id = ReadProcessStatus(request.GetThreadId()).process_id;
-  if (!request.mount().files.IsContended(GetFileId(node), process_id))
+  const bool is_alias = node != GetFileId(node).value;
+  if (is_alias || !request.mount().files.IsContended(GetFileId(node), process_id)) {
     return OpenNode(request, node, process_id, flags);
+  }
   request.CallMetadata(
       StatRequest{.path = {GetFileId(node)}},
       [node, process_id, flags](const KernelRequest& self, const FileAttributes& attributes) {

@@ -13,8 +13,8 @@ namespace fairfs {
 struct MountState {
   EventLoop& loop;
   ClientCore& client;
-  ProcessInspector inspector{loop};
   OpenFileTable files;
+  ProcessInspector inspector{loop};
   bool is_initialized = false;  // FUSE_INIT has been answered.
 };
 

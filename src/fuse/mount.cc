@@ -44,6 +44,12 @@ fuse_lowlevel_ops BuildOperations() {
   return operations;
 }
 
+bool HasNoAliasOption(const MountOptions& options) {
+  return std::ranges::any_of(options.fuse_options, [](const std::string& list) {
+    return ("," + list + ",").find(",noalias,") != std::string::npos;
+  });
+}
+
 using Session = std::unique_ptr<fuse_session, decltype(&fuse_session_destroy)>;
 
 Result<Session> MountSession(const MountOptions& options, const std::string& cluster_name,
@@ -54,6 +60,8 @@ Result<Session> MountSession(const MountOptions& options, const std::string& clu
   for (const std::string& option : options.fuse_options) words.push_back("-o" + option);
   fuse_args arguments = FUSE_ARGS_INIT(0, nullptr);
   for (const std::string& word : words) fuse_opt_add_arg(&arguments, word.c_str());
+  const std::array<fuse_opt, 2> own_options = {{FUSE_OPT_KEY("noalias", FUSE_OPT_KEY_DISCARD), FUSE_OPT_END}};
+  fuse_opt_parse(&arguments, nullptr, own_options.data(), nullptr);
   const fuse_lowlevel_ops operations = BuildOperations();
   Session session(fuse_session_new(&arguments, &operations, sizeof(operations), &state),
                   fuse_session_destroy);
@@ -101,7 +109,7 @@ Result<void> RunMount(const MountOptions& options, Task on_ready) {
     client.Stat({.context = {{geteuid(), getegid()}}}, {kConnectTimeout}, std::move(done));
   }));
 
-  MountState state{*loop, client};
+  MountState state{*loop, client, OpenFileTable(/*has_aliases=*/!HasNoAliasOption(options))};
   const Result<Session> mounted = MountSession(options, config->name, state);
   FAIRFS_RETURN_IF_ERROR(mounted);
   fuse_session* session = mounted->get();

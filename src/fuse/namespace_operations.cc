@@ -12,6 +12,7 @@ void ReplyEntry(const KernelRequest& request, const FileAttributes& attributes) 
   OpenFileTable& files = request.mount().files;
   const FileId file{attributes.inode};
   const MountFile* state = files.Find(file);
+  files.RecordSize(attributes);
   const bool has_aliases = state != nullptr && !state->aliased_processes.empty();
   const fuse_entry_param entry =
       BuildEntry(files.GetNodeId(file, has_aliases ? ReadProcessStatus(request.GetThreadId()).process_id : 0),
@@ -26,9 +27,20 @@ void ReplyEntryWithExactSize(const KernelRequest& request, const FileAttributes&
                                      request.Continue<FileAttributes>(ReplyEntry));
 }
 
+// A size query takes two more round trips, which hundreds of ranks that open one file would make in turn.
+// They need none: reads ignore the kernel's size, and stat asks for the exact one.
+void ReplyLookup(const KernelRequest& request, FileAttributes attributes) {
+  const MountFile* state = request.mount().files.Find(FileId{attributes.inode});
+  if (attributes.is_size_exact || state == nullptr || !state->IsGrowingInParallel() ||
+      !state->reported_size) {
+    return ReplyEntryWithExactSize(request, attributes);
+  }
+  attributes.size = std::max(attributes.size, *state->reported_size);
+  ReplyEntry(request, attributes);
+}
+
 void LookUp(fuse_req_t request, fuse_ino_t parent, const char* name) {
-  KernelRequest(request).CallMetadata(StatRequest{.path = {GetFileId(parent), name}},
-                                      ReplyEntryWithExactSize);
+  KernelRequest(request).CallMetadata(StatRequest{.path = {GetFileId(parent), name}}, ReplyLookup);
 }
 
 void MakeNode(fuse_req_t request, fuse_ino_t parent, const char* name, FileType type, mode_t mode,

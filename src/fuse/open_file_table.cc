@@ -12,14 +12,16 @@ MountFile* OpenFileTable::Find(FileId file) {
 NodeId OpenFileTable::GetNodeId(FileId file, uint32_t process_id) {
   const MountFile* state = Find(file);
   if (state == nullptr) return file.value;
-  if (!state->aliased_processes.contains(process_id)) return state->mapped_node.value_or(file.value);
+  if (!state->IsGrowingInParallel() && !state->aliased_processes.contains(process_id)) {
+    return state->mapped_node.value_or(file.value);
+  }
   // Two processes that get the same alias only share a lock.
   return file.value | uint64_t{1 + process_id % UINT16_MAX} << kAliasShift;
 }
 
 bool OpenFileTable::IsContended(FileId file, uint32_t process_id) {
   const MountFile* state = Find(file);
-  if (state == nullptr || process_id == 0 || state->mapped_node ||
+  if (!has_aliases_ || state == nullptr || process_id == 0 || state->mapped_node ||
       state->aliased_processes.contains(process_id)) {
     return false;
   }
@@ -44,9 +46,14 @@ void OpenFileTable::RemoveHandle(const MountHandle& handle) {
   if (entry->second.handles.empty()) files_.erase(entry);
 }
 
+void OpenFileTable::RecordSize(const FileAttributes& attributes) {
+  if (MountFile* state = Find(FileId{attributes.inode})) state->reported_size = attributes.size;
+}
+
 void OpenFileTable::RecordWrite(MountHandle& handle, uint64_t end) {
   handle.is_dirty = true;
   MountFile& state = files_.at(GetFileId(handle.node));
+  if (state.reported_size) state.reported_size = std::max(*state.reported_size, end);
   if (end <= std::max(state.write_end, handle.file->GetAttributes().size)) return;
   state.write_end = end;
   ++state.extending_write_count;

@@ -37,11 +37,22 @@ struct MountFile {
   std::map<std::pair<LockKind, uint64_t>, const MountHandle*> lock_owners;
   uint64_t write_end = 0;
   uint32_t extending_write_count = 0;
-  std::optional<NodeId> mapped_node;  // The node through which a writable handle has been mapped.
+  std::optional<uint64_t> reported_size;  // The last exact size given to the kernel, raised by later writes.
+  std::optional<NodeId> mapped_node;      // The node through which a writable handle has been mapped.
+
+  // True if several local processes keep extending the file. Every lookup then gives an alias, which saves
+  // the next writer a second lookup; the kernel runs the lookups of one name one at a time.
+  bool IsGrowingInParallel() const {
+    return !aliased_processes.empty() && extending_write_count > 1 && !mapped_node;
+  }
 };
 
 class OpenFileTable {
  public:
+  // Without aliases all mappings on a node are coherent, but a growing file takes one write at a time. That
+  // is the mount option noalias, for programs that map a file while it grows; see journal/fuse.md.
+  explicit OpenFileTable(bool has_aliases) : has_aliases_(has_aliases) {}
+
   // Returns null if the file is not open.
   MountFile* Find(FileId file);
 
@@ -55,12 +66,14 @@ class OpenFileTable {
   std::shared_ptr<MountHandle> ShareHandle(const MountHandle& handle);
   void RemoveHandle(const MountHandle& handle);
 
+  void RecordSize(const FileAttributes& attributes);
   void RecordWrite(MountHandle& handle, uint64_t end);
   // Records a page fault. Returns false if the file is already mapped for writing through another node,
   // whose pages the kernel would not keep coherent with this one's.
   bool RecordMapping(const MountHandle& handle);
 
  private:
+  const bool has_aliases_;
   std::map<FileId, MountFile> files_;
 };
 

@@ -129,6 +129,6 @@ def test_git_and_compiler(mounts):
     run_shell(f"git init -q; cp -r '{REPOSITORY}'/{{examples,include}} .; {commit} first", mounts[0])
     (mounts[1] / "main.c").write_text('#include <stdio.h>\nint main(void) { return puts("built") < 0; }\n')
     run_shell(f"{commit} second; git gc -q; git clone -q . clone", mounts[1])
-    run_shell("git fsck --strict; git diff --exit-code; cc -c main.c; ar rcs main.a main.o", mounts[0] / "clone")
-    run_shell("cc main.a -o main", mounts[0] / "clone")
+    run_shell("git fsck --strict; git diff --exit-code; cc -c main.c", mounts[0] / "clone")
+    run_shell("ar rcs main.a main.o; cc main.a -o main", mounts[0] / "clone")
     assert run_shell("./main; git log --format=%s", mounts[1] / "clone") == "built\nsecond\nfirst\n"

@@ -13,6 +13,7 @@ import time
 from collections.abc import Iterator
 from multiprocessing.sharedctypes import Synchronized
 from pathlib import Path
+from typing import Any
 
 from compare import parse_size
 
@@ -59,7 +60,7 @@ def read_randomly(job: dict, directory: Path, contents: bytes, arrivals: list[tu
 
 def run_job(job: dict, directories: list[Path], start_time: float, duration_s: float) -> list[Request]:
     """Return the requests of all processes, with times relative to `start_time`."""
-    counters = [multiprocessing.Value("i", 0) for _ in range(1000)]
+    counters: list[Any] = [multiprocessing.Value("i", 0) for _ in range(1000)]
     if job["operation"] == "read":
         generator = random.Random(1)
         contents = generate_input(job)
@@ -103,8 +104,9 @@ def run_workload(workload: dict, mounts: list[Path]) -> str:
     programs = []
     for job in workload["job"]:
         arguments = (job, [mount / job["name"] for mount in mounts], start_time, workload["duration_s"])
-        programs.append(subprocess.Popen([sys.executable, __file__, pickle.dumps(arguments).hex()],
-                                         stdout=subprocess.PIPE, env=os.environ | {"FAIRFS_JOB": job["name"]}))
+        command = [sys.executable, __file__, pickle.dumps(arguments).hex()]
+        environment = os.environ | {"FAIRFS_JOB": job["name"]}
+        programs.append(subprocess.Popen(command, stdout=subprocess.PIPE, env=environment))
     rows = ["job,bytes,start_us,end_us,status"]
     for job, program in zip(workload["job"], programs):
         rows += [f"{job['name']},{parse_size(job['request_size'])},{start * 1e6:.0f},{end * 1e6:.0f},ok"
