@@ -8,7 +8,7 @@ namespace {
 // Appends hold their lock for milliseconds, so their waiters poll more often.
 constexpr uint32_t kMaxAppendBackoffStep = 3;
 
-void AttemptLock(FileAccess access, const FileLock& lock, bool wait, uint32_t conflict_count,
+void AttemptLock(HandleAccess access, const FileLock& lock, bool wait, uint32_t conflict_count,
                  Deadline deadline, Callback<void> done) {
   HandleState& handle = *access.handle;
   handle.CallWithHandle(
@@ -32,7 +32,7 @@ void AttemptLock(FileAccess access, const FileLock& lock, bool wait, uint32_t co
 // The appends of one client take turns locally, so they can share one lock owner.
 class Append : public std::enable_shared_from_this<Append> {
  public:
-  Append(FileAccess access, std::span<const char> data, Deadline deadline, Callback<uint64_t> done,
+  Append(HandleAccess access, std::span<const char> data, Deadline deadline, Callback<uint64_t> done,
          Task on_idle)
       : access_(std::move(access)),
         context_(access_.file->context),
@@ -102,7 +102,7 @@ class Append : public std::enable_shared_from_this<Append> {
     on_idle_();
   }
 
-  const FileAccess access_;
+  const HandleAccess access_;
   ClientContext& context_;
   const std::vector<char> data_;
   const Deadline deadline_;
@@ -112,11 +112,12 @@ class Append : public std::enable_shared_from_this<Append> {
 
 }  // namespace
 
-void SetFileLock(FileAccess access, const FileLock& lock, bool wait, Deadline deadline, Callback<void> done) {
+void SetFileLock(HandleAccess access, const FileLock& lock, bool wait, Deadline deadline,
+                 Callback<void> done) {
   AttemptLock(std::move(access), lock, wait, 0, std::move(deadline), std::move(done));
 }
 
-void StartAppend(FileAccess access, std::span<const char> data, Deadline deadline, Callback<uint64_t> done,
+void StartAppend(HandleAccess access, std::span<const char> data, Deadline deadline, Callback<uint64_t> done,
                  Task on_idle) {
   std::make_shared<Append>(std::move(access), data, std::move(deadline), std::move(done), std::move(on_idle))
       ->Enqueue();

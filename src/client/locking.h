@@ -6,11 +6,12 @@
 namespace fairfs {
 
 // With `wait`, polls until the lock is granted or `deadline` passes.
-void SetFileLock(FileAccess access, const FileLock& lock, bool wait, Deadline deadline, Callback<void> done);
+void SetFileLock(HandleAccess access, const FileLock& lock, bool wait, Deadline deadline,
+                 Callback<void> done);
 
 // Copies `data`, and writes it at the end of the file under a LockKind::kAppend lock. Once the write has
 // begun it runs to completion, so that it cannot land on a later append. `on_idle` runs when that is over.
-void StartAppend(FileAccess access, std::span<const char> data, Deadline deadline, Callback<uint64_t> done,
+void StartAppend(HandleAccess access, std::span<const char> data, Deadline deadline, Callback<uint64_t> done,
                  Task on_idle);
 
 }  // namespace fairfs

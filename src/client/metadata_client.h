@@ -33,7 +33,7 @@ class MetadataClient {
     call->deadline = std::move(deadline);
     call->sequence = Request::kIsMutation ? sequences_.Allocate() : 0;
     call->request = std::move(request);
-    call->request.context.id = {client_id_, call->sequence, sequences_.completed_below()};
+    call->request.context.id = {client_id_, call->sequence};
     call->done = std::move(done);
     StartCall(std::move(call));
   }
@@ -62,6 +62,8 @@ class MetadataClient {
   template <typename Request>
   struct TypedCall final : PendingCall {
     void Send(MetadataClient& client, uint64_t call_id, Duration timeout) override {
+      // Current in each attempt, or a request outside kMaxMetadataRequestWindow might never be admitted.
+      request.context.id.completed_below = client.sequences_.completed_below();
       client.leader_.Send(request, timeout, [&client, call_id](Result<typename Request::Reply> reply) {
         if (!reply) return client.HandleFailure(call_id, std::move(reply.error()));
         if (const auto call = client.RemoveCall(call_id)) {

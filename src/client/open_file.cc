@@ -11,7 +11,7 @@ constexpr size_t kMaxExtentCount = 1 << 20;
 
 class OpenFile final : public FileHandle, public std::enable_shared_from_this<OpenFile> {
  public:
-  OpenFile(FileAccess access, const OpenReply& reply, uint64_t write_behind_bytes)
+  OpenFile(HandleAccess access, const OpenReply& reply, uint64_t write_behind_bytes)
       : access_(std::move(access)),
         context_(access_.file->context),
         attributes_(reply.file.attributes),
@@ -263,7 +263,7 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
     }
   }
 
-  const FileAccess access_;
+  const HandleAccess access_;
   ClientContext& context_;
   const FileAttributes attributes_;
   const bool is_created_;
@@ -285,7 +285,7 @@ std::shared_ptr<FileHandle> CreateFileHandle(ClientContext& context, const OpenR
   std::shared_ptr<SharedFile>& file = context.open_files[handle->file()];
   if (!file) file = std::make_shared<SharedFile>(context, handle->file(), reply.file.segment_size);
   ++file->handle_count;
-  auto open_file = std::make_shared<OpenFile>(FileAccess{file, handle}, reply, write_behind_bytes);
+  auto open_file = std::make_shared<OpenFile>(HandleAccess{file, handle}, reply, write_behind_bytes);
 
   // Caching the remaining layouts now lets the handle work through an outage of the metadata servers.
   const uint64_t size = reply.file.attributes.size;

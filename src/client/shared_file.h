@@ -48,7 +48,7 @@ inline void WaitForBufferedWrites(const std::shared_ptr<SharedFile>& file, const
 }
 
 // A handle and its file.
-struct FileAccess {
+struct HandleAccess {
   std::shared_ptr<SharedFile> file;
   std::shared_ptr<HandleState> handle;
 };

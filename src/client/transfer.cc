@@ -31,7 +31,7 @@ struct Piece {
 
 class Transfer : public std::enable_shared_from_this<Transfer> {
  public:
-  Transfer(FileAccess access, bool is_write, Deadline deadline)
+  Transfer(HandleAccess access, bool is_write, Deadline deadline)
       : context_(access.file->context),
         layouts_(*access.file->layouts),
         access_(std::move(access)),
@@ -102,7 +102,7 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
   }
 
   ClientContext& context() { return context_; }
-  const FileAccess& access() const { return access_; }
+  const HandleAccess& access() const { return access_; }
   const Deadline& deadline() const { return deadline_; }
   std::optional<Error>& error() { return error_; }
 
@@ -173,7 +173,7 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
 
   ClientContext& context_;
   LayoutCache& layouts_;
-  const FileAccess access_;
+  const HandleAccess access_;
   const bool is_write_;
   const Deadline deadline_;
   const TimePoint start_time_;
@@ -186,7 +186,7 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
 
 class ReadTransfer final : public Transfer {
  public:
-  ReadTransfer(FileAccess access, std::span<const ReadExtent> extents, bool is_streaming, Deadline deadline,
+  ReadTransfer(HandleAccess access, std::span<const ReadExtent> extents, bool is_streaming, Deadline deadline,
                Callback<std::vector<size_t>> done)
       : Transfer(std::move(access), /*is_write=*/false, std::move(deadline)),
         is_streaming_(is_streaming),
@@ -279,7 +279,7 @@ class ReadTransfer final : public Transfer {
 
 class WriteTransfer final : public Transfer {
  public:
-  WriteTransfer(FileAccess access, Deadline deadline, Callback<void> done)
+  WriteTransfer(HandleAccess access, Deadline deadline, Callback<void> done)
       : Transfer(std::move(access), /*is_write=*/true, std::move(deadline)), done_(std::move(done)) {}
 
  private:
@@ -342,14 +342,14 @@ class WriteTransfer final : public Transfer {
 
 }  // namespace
 
-void StartRead(FileAccess access, std::span<const ReadExtent> extents, bool is_streaming, Deadline deadline,
+void StartRead(HandleAccess access, std::span<const ReadExtent> extents, bool is_streaming, Deadline deadline,
                Callback<std::vector<size_t>> done) {
   std::make_shared<ReadTransfer>(std::move(access), extents, is_streaming, std::move(deadline),
                                  std::move(done))
       ->Start(extents);
 }
 
-void StartWrite(FileAccess access, std::span<const WriteExtent> extents, Deadline deadline,
+void StartWrite(HandleAccess access, std::span<const WriteExtent> extents, Deadline deadline,
                 Callback<void> done) {
   std::make_shared<WriteTransfer>(std::move(access), std::move(deadline), std::move(done))->Start(extents);
 }

@@ -8,11 +8,11 @@
 namespace fairfs {
 
 // The extents must lie below the maximum file size. Their array is copied; their bytes are not.
-void StartRead(FileAccess access, std::span<const ReadExtent> extents, bool is_streaming, Deadline deadline,
+void StartRead(HandleAccess access, std::span<const ReadExtent> extents, bool is_streaming, Deadline deadline,
                Callback<std::vector<size_t>> done);
 
 // If a write fails with a retryable error, no part of it has taken effect.
-void StartWrite(FileAccess access, std::span<const WriteExtent> extents, Deadline deadline,
+void StartWrite(HandleAccess access, std::span<const WriteExtent> extents, Deadline deadline,
                 Callback<void> done);
 
 }  // namespace fairfs

@@ -63,7 +63,7 @@ void WriteBehindBuffer::SendEntries(const std::shared_ptr<SharedFile>& file) {
     queue_.pop_front();
     in_flight_.emplace(entry.offset, entry.offset + entry.data.size());
     const WriteExtent extent{entry.offset, entry.data};
-    FileAccess access{file, entry.handle};
+    HandleAccess access{file, entry.handle};
     StartWrite(std::move(access), {&extent, 1}, file->context.metadata.MakeDeadline({}),
                [this, file, entry = std::move(entry)](Result<void> result) {
                  HandleResult(file, entry, std::move(result));

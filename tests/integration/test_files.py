@@ -46,7 +46,7 @@ def list_names(cluster: Cluster, remote: str) -> list[str]:
     return cluster.run("ls", remote).stdout.splitlines()
 
 
-def test_files_survive_sigkill_of_every_process(start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+def test_files_survive_sigkill_of_all_daemons(start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
     cluster = start_cluster("--servers", 4)
     large_file = write_random_file(tmp_path / "large", 300 * MIB + 7)
     cluster.run("put", large_file, "/large")
@@ -67,7 +67,8 @@ def test_full_cluster_refuses_a_file_and_loses_nothing(start_cluster: Callable[.
     cluster = start_cluster("--servers", 2, "--disk-size", "128MiB")
     kept_file = write_random_file(tmp_path / "kept", 20 * MIB)
     cluster.run("put", kept_file, "/kept")
-    result = cluster.run("put", write_random_file(tmp_path / "large", 200 * MIB, seed=2), "/kept", check=False)
+    large_file = write_random_file(tmp_path / "large", 200 * MIB, seed=2)
+    result = cluster.run("put", large_file, "/kept", check=False)
     assert result.returncode == 1 and "No space left" in result.stderr
     assert list_names(cluster, "/") == ["kept"]
     assert_remote_equals(cluster, "/kept", kept_file)
@@ -144,7 +145,8 @@ def test_interrupted_put_keeps_the_old_file(cluster: Cluster, tmp_path: Path) ->
 def test_failed_get_keeps_the_old_file(cluster: Cluster, tmp_path: Path) -> None:
     cluster.run("put", write_random_file(tmp_path / "file", 2 * MIB), "/too-large")
     (tmp_path / "file").write_text("old")
-    command = ["sh", "-c", 'trap "" XFSZ; ulimit -f 100; exec "$@"', "sh", BINARY, "get", "/too-large", "file"]
+    script = 'trap "" XFSZ; ulimit -f 100; exec "$@"'
+    command = ["sh", "-c", script, "sh", BINARY, "get", "/too-large", "file"]
     result = subprocess.run(command, env=cluster.environment, cwd=tmp_path, capture_output=True, text=True)
     assert result.returncode == 1 and "File too large" in result.stderr
     assert [path.read_text() for path in tmp_path.iterdir()] == ["old"]
