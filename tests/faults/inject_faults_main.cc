@@ -1,5 +1,6 @@
 // fairfs_inject_faults: runs a local cluster under load and faults, and checks what its clients saw.
 #include <CLI/CLI.hpp>
+#include <csignal>
 #include <filesystem>
 
 #include "faults/process_faults.h"
@@ -10,6 +11,9 @@ namespace fairfs {
 namespace {
 
 using Clock = std::chrono::steady_clock;
+
+// Set by SIGINT and SIGTERM. The run then ends after the current fault, and stops its daemons.
+volatile std::sig_atomic_t is_interrupted = 0;
 
 struct Options {
   std::string directory;
@@ -31,6 +35,7 @@ Result<void> InjectFaults(const Options& options, ProcessFaultInjector& injector
   Random random(options.seed);
   std::vector<ProcessFault> remaining;
   while (injected.size() < options.fault_count) {
+    if (is_interrupted != 0) return MakeError(ErrorCode::kCancelled, "interrupted by a signal");
     if (remaining.empty()) {
       std::ranges::copy_if(kProcessFaults, std::back_inserter(remaining), [&](const ProcessFault& fault) {
         return options.fault_names.empty() || std::ranges::count(options.fault_names, fault.name) != 0;
@@ -118,6 +123,8 @@ int main(int argc, char** argv) {
       ->delimiter(',')
       ->check(CLI::IsMember(known_names));
   CLI11_PARSE(app, argc, argv);
+  for (const int signal_number : {SIGINT, SIGTERM})
+    std::signal(signal_number, [](int) { is_interrupted = 1; });
   const Result<void> result = RunTest(options);
   if (!result) fmt::print(stderr, "{}\n", result.error().message);
   return result ? 0 : 1;

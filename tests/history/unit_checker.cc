@@ -4,10 +4,10 @@
 // - A write may not replace bytes that a remaining read still has to see.
 // - Under that rule, two states with the same linearized operations differ only in which bytes are zero.
 // - A write with an unknown outcome is dropped if no read saw it; otherwise it precedes those reads.
+// - A truncation with an unknown outcome is optional. A state is skipped if it has been reached with fewer.
 #include "history/unit_checker.h"
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
 
@@ -16,7 +16,7 @@
 namespace fairfs {
 namespace {
 
-constexpr size_t kMaxStateCount = 20'000'000;
+constexpr size_t kMaxStateCount = 5'000'000;
 constexpr size_t kDescribedOperationCount = 24;
 
 using Content = std::vector<DataRun>;  // Contiguous; neighbours have different sources.
@@ -104,6 +104,7 @@ class UnitSearch {
   void Linearize(size_t index);
   void RollBack(size_t order_size);
   bool HidesExpectedData(const Content& content, const DataRun& written) const;
+  bool MarkVisited(const Content& content);
   void EnterState(Content content);
   Violation DescribeFailure(std::string_view reason) const;
 
@@ -112,9 +113,11 @@ class UnitSearch {
   absl::flat_hash_map<OperationId, std::vector<Observation>> observations_;  // In order of read_index.
   size_t required_count_ = 0;  // The accesses that are neither optional nor linearized.
   std::vector<size_t> order_;
-  uint64_t order_hash_ = 0;  // Depends only on the set of entries in `order_`.
+  uint64_t order_hash_ = 0;            // Depends only on the set of required accesses in `order_`.
+  std::vector<size_t> used_optional_;  // The other accesses in `order_`, sorted.
   std::vector<Frame> stack_;
-  absl::flat_hash_set<uint64_t> visited_states_;
+  absl::flat_hash_map<uint64_t, std::vector<std::vector<size_t>>> visited_states_;  // With `used_optional_`.
+  size_t state_count_ = 0;
   size_t longest_order_size_ = 0;
   size_t blocked_index_ = 0;  // The access with the earliest deadline after the longest order.
 };
@@ -159,7 +162,7 @@ std::optional<Violation> UnitSearch::Run() {
   while (required_count_ != 0) {
     while (!stack_.empty() && stack_.back().candidates.empty()) stack_.pop_back();
     if (stack_.empty()) return DescribeFailure("no order of the operations explains the reads");
-    if (visited_states_.size() > kMaxStateCount) return DescribeFailure("the search reached its state limit");
+    if (state_count_ > kMaxStateCount) return DescribeFailure("the search reached its state limit");
     Frame& frame = stack_.back();
     RollBack(frame.order_size);
     const size_t index = frame.candidates.back();
@@ -190,8 +193,12 @@ void UnitSearch::Linearize(size_t index) {
   access.is_linearized = true;
   accesses_[access.previous].next = access.next;
   accesses_[access.next].previous = access.previous;
-  if (access.deadline != TimePoint::max()) --required_count_;
-  order_hash_ ^= MixBits(index + 1);
+  if (access.deadline == TimePoint::max()) {
+    used_optional_.insert(std::ranges::lower_bound(used_optional_, index), index);
+  } else {
+    --required_count_;
+    order_hash_ ^= MixBits(index + 1);
+  }
   order_.push_back(index);
 }
 
@@ -202,8 +209,12 @@ void UnitSearch::RollBack(size_t order_size) {
     access.is_linearized = false;
     accesses_[access.previous].next = index;
     accesses_[access.next].previous = index;
-    if (access.deadline != TimePoint::max()) ++required_count_;
-    order_hash_ ^= MixBits(index + 1);
+    if (access.deadline == TimePoint::max()) {
+      std::erase(used_optional_, index);
+    } else {
+      ++required_count_;
+      order_hash_ ^= MixBits(index + 1);
+    }
   }
 }
 
@@ -222,6 +233,22 @@ bool UnitSearch::HidesExpectedData(const Content& content, const DataRun& writte
   return false;
 }
 
+// Returns false if an earlier state had every choice that this one has.
+bool UnitSearch::MarkVisited(const Content& content) {
+  uint64_t state_hash = order_hash_;
+  for (const DataRun& run : content) {
+    if (run.source == kNoWrite) state_hash = MixBits(MixBits(state_hash + run.begin) + run.end);
+  }
+  std::vector<std::vector<size_t>>& visits = visited_states_[state_hash];
+  const auto is_subset = [&](const std::vector<size_t>& used) {
+    return std::ranges::includes(used_optional_, used);
+  };
+  if (std::ranges::any_of(visits, is_subset)) return false;
+  visits.push_back(used_optional_);
+  ++state_count_;
+  return true;
+}
+
 void UnitSearch::EnterState(Content content) {
   std::vector<size_t> eligible;
   for (size_t previous_size = SIZE_MAX; previous_size != order_.size();) {
@@ -231,11 +258,7 @@ void UnitSearch::EnterState(Content content) {
       if (accesses_[index].IsRead() && Matches(content, accesses_[index].content)) Linearize(index);
     }
   }
-  uint64_t state_hash = order_hash_;
-  for (const DataRun& run : content) {
-    if (run.source == kNoWrite) state_hash = MixBits(MixBits(state_hash + run.begin) + run.end);
-  }
-  if (required_count_ == 0 || !visited_states_.insert(state_hash).second) return;
+  if (required_count_ == 0 || !MarkVisited(content)) return;
 
   std::ranges::sort(eligible, std::greater<>(), [&](size_t index) { return accesses_[index].deadline; });
   if (order_.size() >= longest_order_size_) {

@@ -10,6 +10,8 @@ namespace fairfs {
 namespace {
 
 constexpr Duration kProgressTimeout = 60s;
+// An operation may wait behind an earlier one whose message was lost and is repeated after 4 s.
+constexpr Duration kMaxHealthyLatency = 6s;
 
 ClusterOptions DrawClusterOptions(Random& random) {
   ClusterOptions options;
@@ -42,6 +44,15 @@ Result<void> WaitForClients(SimulatedCluster& cluster) {
   return {};
 }
 
+Result<void> CheckLatencies(const History& history, TimePoint settle_time) {
+  for (const Operation& operation : history.operations()) {
+    if (operation.start_time < settle_time || operation.GetLatency() <= kMaxHealthyLatency) continue;
+    return MakeError(ErrorCode::kDeadlineExceeded, "an operation stalled in a healthy cluster\n  {}",
+                     DescribeOperation(operation));
+  }
+  return {};
+}
+
 // Writes, truncations and deletions that clients have abandoned may still be in progress at first.
 Result<void> WaitForEqualReplicas(SimulatedCluster& cluster) {
   const TimePoint deadline = cluster.scheduler().GetTime() + kProgressTimeout;
@@ -64,19 +75,25 @@ Result<void> RunPhases(SimulatedCluster& cluster, const OperationMix& mix, Opera
   FAIRFS_RETURN_IF_ERROR(cluster.WaitUntilSettled());
   for (uint32_t file = 0; file < mix.file_count; ++file) FAIRFS_RETURN_IF_ERROR(cluster.CreateFile(file));
   const double short_timeout_probability = random.DrawChance(0.5) ? 0.5 * random.DrawFraction() : 0;
+  // Large writes with little think time fill the logs, so that faults interrupt the cleaner.
+  const bool is_heavy = mix.max_length > kMinStripeUnit && random.DrawChance(0.5);
   for (ClientHost& client : cluster.client_hosts()) {
-    client.StartLoad(generator, {static_cast<uint32_t>(random.DrawBetween(1, 3)),
-                                 random.DrawDuration(200ms, 2s), short_timeout_probability});
+    client.StartLoad(generator,
+                     {static_cast<uint32_t>(random.DrawBetween(1, 3)),
+                      is_heavy ? 100ms : random.DrawDuration(200ms, 2s), short_timeout_probability});
   }
   for (uint64_t remaining = random.DrawBetween(1, 4); remaining != 0; --remaining) {
     FAIRFS_RETURN_IF_ERROR(faults.RunRound());
   }
   FAIRFS_RETURN_IF_ERROR(cluster.WaitUntilSettled());
+  const TimePoint settle_time = cluster.scheduler().GetTime();
+  cluster.scheduler().RunFor(500ms);
   spdlog::info("stopping the load");
   for (ClientHost& client : cluster.client_hosts()) client.StopLoad();
   FAIRFS_RETURN_IF_ERROR(WaitForClients(cluster));
   for (const Operation& read : generator.ListFinalReads()) cluster.client_hosts().back().Submit(read);
   FAIRFS_RETURN_IF_ERROR(WaitForClients(cluster));
+  FAIRFS_RETURN_IF_ERROR(CheckLatencies(cluster.history(), settle_time));
   return WaitForEqualReplicas(cluster);
 }
 
