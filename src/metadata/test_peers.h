@@ -55,6 +55,7 @@ class FakeStorage {
                                  .incarnation = 1,
                                  .capacity_bytes = kTiB,
                                  .free_bytes = kTiB});
+      heartbeat.disks.back().number = ++report_count_;
     }
     leader_.Send(heartbeat, 1s,
                  [this, &executor, send_time = executor.GetTime()](Result<HeartbeatReply> reply) {
@@ -67,6 +68,7 @@ class FakeStorage {
 
   LeaderClient leader_;
   const uint32_t disks_per_server_;
+  uint64_t report_count_ = 0;
   Dispatcher dispatcher_;
   Address address_;
 };
