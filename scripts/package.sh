@@ -1,13 +1,15 @@
 #!/usr/bin/env bash
-# Builds the Debian package and the Python wheel in dist/.
+# Builds the Debian package and the Python wheel in the given directory, or else in dist/.
 set -euo pipefail
+output_directory=$(realpath -m "${1:-$(dirname "$0")/../dist}")
 cd "$(dirname "$0")/.."
 scripts/install-packages.sh package
 scripts/build.sh installed_files
-rm -rf dist build/python-package build/python-source
+rm -rf build/package build/python-package build/python-source
 cp -r python build/python-source
-/usr/bin/python3 -m pip wheel --quiet --no-build-isolation --no-deps --no-index --wheel-dir dist build/python-source
-/usr/bin/python3 -m zipfile --extract dist/*.whl build/python-package
+/usr/bin/python3 -m pip wheel --quiet --no-build-isolation --no-deps --no-index --wheel-dir build/package \
+  build/python-source
+/usr/bin/python3 -m zipfile --extract build/package/*.whl build/python-package
 cpack --config build/CPackConfig.cmake >/dev/null
-mv build/package/*.deb dist/
-ls dist/*
+mkdir -p "$output_directory"
+mv --verbose build/package/*.{deb,whl} "$output_directory"

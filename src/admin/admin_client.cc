@@ -10,8 +10,6 @@ constexpr Duration kLeaderTimeout = 6s;
 }  // namespace
 
 Result<std::unique_ptr<AdminClient>> AdminClient::Connect(const std::string& config_path) {
-  if (config_path.empty())
-    return MakeError(ErrorCode::kInvalidArgument, "give --config or set FAIRFS_CONFIG");
   Result<ClusterConfig> config = LoadClusterConfig(config_path);
   FAIRFS_RETURN_IF_ERROR(config);
   const Result<TransportOptions> options = LoadClientTransportOptions(config->security);

@@ -153,7 +153,8 @@ GroupState GetGroupState(const ClusterMap& map, const GroupInfo& group) {
 }
 
 Json DescribeHealth(const ClusterConfig& config, const Result<ClusterStatus>& status,
-                    const std::vector<ShardObservation>& shards) {
+                    const std::vector<ShardObservation>& shards,
+                    const std::vector<uint32_t>& unreachable_etcd_members) {
   Problems problems;
   Json document = {{"cluster", config.name},
                    {"health", "unavailable"},
@@ -163,6 +164,10 @@ Json DescribeHealth(const ClusterConfig& config, const Result<ClusterStatus>& st
     problems.push_back(
         "no metadata leader answers; it needs a metadata server and a majority of the etcd members: " +
         status.error().message);
+  }
+  for (const uint32_t index : unreachable_etcd_members) {
+    problems.push_back(fmt::format("etcd member {} accepts no connection at {}", index,
+                                   config.etcd_members[index].client_address));
   }
   const std::map<SlotKey, SlotStatistics> slots = InspectShards(config, status, shards, problems);
   if (status) {

@@ -31,6 +31,7 @@ GroupState GetGroupState(const ClusterMap& map, const GroupInfo& group);
 
 // Returns the document of `fairfs status --json`; docs/monitoring.md lists its fields.
 Json DescribeHealth(const ClusterConfig& config, const Result<ClusterStatus>& status,
-                    const std::vector<ShardObservation>& shards);
+                    const std::vector<ShardObservation>& shards,
+                    const std::vector<uint32_t>& unreachable_etcd_members = {});
 
 }  // namespace fairfs

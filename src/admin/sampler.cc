@@ -2,10 +2,13 @@
 
 #include <algorithm>
 
+#include "cluster/ports.h"
+
 namespace fairfs {
 namespace {
 
 constexpr Duration kShardTimeout = 1s;
+constexpr Duration kEtcdProbeInterval = 30s;  // etcd logs each connection that ends before the TLS handshake.
 constexpr size_t kMaxJobCount = 1000;
 
 struct JobInterval {
@@ -61,9 +64,10 @@ Json DescribeJob(const std::string& name, const JobInterval& job, double elapsed
 
 Json Sampler::TakeSample() {
   const Result<ClusterStatus> status = client_.CallLeader(GetClusterStatusRequest{});
+  ProbeEtcdMembers();
   const TimePoint time = std::chrono::steady_clock::now();
   std::vector<ShardObservation> shards = ObserveShards();
-  Json sample = DescribeHealth(client_.config(), status, shards);
+  Json sample = DescribeHealth(client_.config(), status, shards, unreachable_etcd_members_);
   sample["time"] = ConvertToSeconds(std::chrono::system_clock::now().time_since_epoch());
   sample["jobs"] = previous_shards_.empty()
                        ? Json::array()
@@ -71,6 +75,17 @@ Json Sampler::TakeSample() {
   previous_time_ = time;
   previous_shards_ = std::move(shards);
   return sample;
+}
+
+void Sampler::ProbeEtcdMembers() {
+  const TimePoint now = std::chrono::steady_clock::now();
+  if (now < next_etcd_probe_time_) return;
+  next_etcd_probe_time_ = now + kEtcdProbeInterval;
+  unreachable_etcd_members_.clear();
+  const std::vector<EtcdMemberConfig>& members = client_.config().etcd_members;
+  for (uint32_t index = 0; index < members.size(); ++index) {
+    if (!IsListening(members[index].client_address)) unreachable_etcd_members_.push_back(index);
+  }
 }
 
 std::vector<ShardObservation> Sampler::ObserveShards() {

@@ -19,12 +19,15 @@ class Sampler {
 
  private:
   std::vector<ShardObservation> ObserveShards();
+  void ProbeEtcdMembers();
   Json DescribeJobs(const std::vector<ShardObservation>& shards, double elapsed_s, bool has_leader);
 
   AdminClient& client_;
   TimePoint previous_time_;
   std::vector<ShardObservation> previous_shards_;
   std::map<JobId, std::string> job_names_;
+  TimePoint next_etcd_probe_time_;
+  std::vector<uint32_t> unreachable_etcd_members_;
 };
 
 }  // namespace fairfs

@@ -53,8 +53,6 @@ Result<void> MountInBackground(const MountOptions& options) {
 }
 
 Result<void> Mount(MountArguments arguments, const GlobalOptions& options) {
-  if (options.config_path.empty())
-    return MakeError(ErrorCode::kInvalidArgument, "give --config or set FAIRFS_CONFIG");
   arguments.mount.config_path = options.config_path;
   arguments.mount.directory = std::filesystem::absolute(arguments.mount.directory);
   return arguments.is_foreground ? RunMount(arguments.mount, [] {}) : MountInBackground(arguments.mount);

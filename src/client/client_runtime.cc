@@ -78,9 +78,6 @@ Result<std::shared_ptr<ClientRuntime>> ClientRuntime::Create(const ClientOptions
                      kMaxThreadCount);
   }
   const std::string config_path = GetSetting(options.config_path, "FAIRFS_CONFIG");
-  if (config_path.empty()) {
-    return MakeError(ErrorCode::kInvalidArgument, "no cluster file: give its path or set FAIRFS_CONFIG");
-  }
   const Result<ClusterConfig> config = LoadClusterConfig(config_path);
   if (!config) return ForwardError(config);
   const Result<TransportOptions> transport_options = LoadClientTransportOptions(config->security);

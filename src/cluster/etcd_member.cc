@@ -3,6 +3,7 @@
 #include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <filesystem>
@@ -57,13 +58,19 @@ class EtcdLauncher {
     FAIRFS_RETURN_IF_ERROR(CreateDirectories(member_.directory));
     FAIRFS_RETURN_IF_ERROR(PrepareTls());
     const bool is_trusted = IsEtcdDirectoryTrusted(member_.directory);
-    if (!is_trusted && !is_bootstrap && !peer_addresses_.empty()) {
+    bool may_start_alone = ConsumeBootstrapFile() || is_bootstrap || is_trusted || peer_addresses_.empty();
+    if (!may_start_alone) {
       spdlog::warn(
-          "{} is empty or a copy: waiting for a quorum of the other members. Pass --bootstrap at the "
-          "first start of a new cluster.",
-          member_.directory);
-      while (!WaitForQuorum()) std::this_thread::sleep_for(kPollInterval);
-    } else if (!WaitForQuorum()) {
+          "{} is empty or a copy: waiting for a quorum of the other members. At the first start of a new "
+          "cluster, pass --bootstrap or create {}.",
+          member_.directory, GetBootstrapPath());
+    }
+    while (!WaitForQuorum()) {
+      if (!may_start_alone) {
+        std::this_thread::sleep_for(kPollInterval);
+        may_start_alone = ConsumeBootstrapFile();
+        continue;
+      }
       if (!is_trusted) FAIRFS_RETURN_IF_ERROR(MarkDirectoryTrusted(member_.directory));
       return ExecuteEtcd("new", ListConfiguredMembers());  // etcd ignores both if it finds a log.
     }
@@ -82,6 +89,11 @@ class EtcdLauncher {
  private:
   std::string GetName(size_t index) const { return fmt::format("{}-{}", config_.name, index); }
   std::string GetPeerUrl(size_t index) const { return FormatUrl(config_.etcd_members[index].peer_address); }
+
+  std::string GetBootstrapPath() const { return member_.directory + ".bootstrap"; }
+
+  // The file stands for --bootstrap under a service manager, whose command line must not keep that option.
+  bool ConsumeBootstrapFile() const { return unlink(GetBootstrapPath().c_str()) == 0; }
 
   std::string FormatUrl(const std::string& address) const {
     return (config_.security.is_enabled() ? "https://" : "http://") + address;
@@ -157,11 +169,14 @@ class EtcdLauncher {
     if (!members) return members;
     // A crash from here on leaves an untrusted directory, so a removed id is never started.
     FAIRFS_RETURN_IF_ERROR(ReplaceFile(member_.directory + "/identity", ""));
-    const auto old_member = std::ranges::find(*members, GetPeerUrl(index_), &ListedMember::peer_url);
-    if (old_member != members->end()) {
-      FAIRFS_RETURN_IF_ERROR(RunEtcdctl({"member", "remove", old_member->id}));
-      members->erase(old_member);
+    // The name identifies a member that has moved to another address, and the URL one that never started.
+    const auto is_predecessor = [&](const ListedMember& member) {
+      return member.name == GetName(index_) || member.peer_url == GetPeerUrl(index_);
+    };
+    for (const ListedMember& member : *members) {
+      if (is_predecessor(member)) FAIRFS_RETURN_IF_ERROR(RunEtcdctl({"member", "remove", member.id}));
     }
+    std::erase_if(*members, is_predecessor);
     std::error_code error;
     std::filesystem::remove_all(member_.directory + "/member", error);
     if (error) return MakeSystemError(error.value(), "cannot empty " + member_.directory);

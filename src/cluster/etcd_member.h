@@ -17,6 +17,8 @@ bool IsEtcdDirectoryTrusted(const std::string& directory);
 //   yes                  | any           | remove the member, add it with a new id, start it empty
 //   no                   | trusted       | start from the directory
 //   no                   | empty or copy | wait for a quorum, unless `is_bootstrap` is set
+//
+// A file named as the directory with the suffix .bootstrap has the effect of `is_bootstrap`, and is removed.
 Result<void> RunEtcdMember(const ClusterConfig& config, uint32_t index, bool is_bootstrap);
 
 }  // namespace fairfs

@@ -197,10 +197,12 @@ std::vector<std::string> ClusterConfig::ListMetadataAddresses() const {
 }
 
 Result<ClusterConfig> LoadClusterConfig(const std::string& path) {
-  if (path.empty()) {
-    return MakeError(ErrorCode::kInvalidArgument, "no cluster file: pass --config or set FAIRFS_CONFIG");
-  }
-  return ReadClusterConfig(TomlTable::Load(path), path);
+  if (!path.empty()) return ReadClusterConfig(TomlTable::Load(path), path);
+  constexpr const char* kDefaultPath = "/etc/fairfs/cluster.toml";
+  if (std::error_code error; std::filesystem::exists(kDefaultPath, error))
+    return LoadClusterConfig(kDefaultPath);
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "no cluster file: give its path, set FAIRFS_CONFIG or create {}", kDefaultPath);
 }
 
 Result<ClusterConfig> ParseClusterConfig(std::string_view text, const std::string& path) {

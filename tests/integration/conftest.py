@@ -10,13 +10,11 @@ from typing import Any
 
 import pytest
 
-pytest_plugins = ["mount_support"]
-
 REPOSITORY = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("FAIRFS_BINARY", REPOSITORY / "build/bin/fairfs")).resolve()
 COMMAND_TIMEOUT_S = 300
 
-pytest_plugins = ["mount_support"]
+pytest_plugins = ["mount_support", "package_support"]
 
 
 def run_fairfs(*arguments: object, check: bool = True, **options: Any) -> subprocess.CompletedProcess[str]:
