@@ -9,3 +9,9 @@ target_link_libraries(metadata_benchmark fairfs_metadata fairfs_allocator)
 
 add_executable(workload_model workload_model_main.cc)
 target_link_libraries(workload_model fairfs_bench fairfs_metadata fairfs_storage_server)
+
+add_executable(scale_model scale_model_main.cc)
+target_link_libraries(scale_model fairfs_client fairfs_metadata fairfs_storage_server fairfs_allocator)
+
+add_executable(connection_storm connection_storm_main.cc)
+target_link_libraries(connection_storm fairfs_client)

@@ -10,6 +10,7 @@
 #include "bench/disk_files.h"
 #include "bench/job_runner.h"
 #include "common/parse.h"
+#include "rpc/socket.h"
 
 namespace fairfs {
 namespace {
@@ -38,14 +39,6 @@ Result<void> CheckBuffersFit(const JobSpec& job, uint32_t process_count) {
   return MakeError(ErrorCode::kLimitExceeded,
                    "job {}: processes x queue_depth x request_size is {}, and {} of memory is available",
                    job.name, FormatSize(buffer_bytes), FormatSize(available_bytes));
-}
-
-// Each client has connections to every shard.
-void RaiseDescriptorLimit() {
-  rlimit limit{};
-  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 // Runs `function` for all runners in parallel.
