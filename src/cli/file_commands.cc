@@ -100,7 +100,7 @@ Result<void> MakeDirectory(Client& client, const PathArguments& arguments, const
   for (size_t end = 0; end != std::string::npos;) {
     end = path.find('/', end + 1);
     const std::string prefix = path.substr(0, end);
-    const Result<void> made = client.MakeDirectory(prefix, ACCESSPERMS & ~mask);
+    Result<void> made = client.MakeDirectory(prefix, ACCESSPERMS & ~mask);
     if (!made && !IsDirectory(client, prefix)) return made;
   }
   return {};
@@ -127,7 +127,10 @@ class TreeRemover {
     if (type == FileType::kDirectory) {
       const Result<std::vector<DirectoryEntry>> entries = AddPathToError(path, client_.List(path));
       if (!entries) return ForwardError(entries);
-      parent = std::make_shared<Directory>(parent, path, entries->size() + 1);
+      auto directory = std::make_shared<Directory>();
+      directory->parent = std::exchange(parent, directory);
+      directory->path = path;
+      directory->entry_count = entries->size() + 1;
       for (const DirectoryEntry& entry : *entries) {
         tasks_.Add([this, parent, name = entry.name, type = entry.attributes.type] {
           return RemoveEntry(parent, JoinPath(parent->path, name), type);

@@ -53,7 +53,7 @@ Result<Integer> ParseInteger(std::string_view text) {
 }
 
 Result<uint32_t> ParseUser(const std::string& text) {
-  if (const Result<uint32_t> uid = ParseInteger<uint32_t>(text)) return uid;
+  if (Result<uint32_t> uid = ParseInteger<uint32_t>(text)) return uid;
   if (const passwd* user = getpwnam(text.c_str())) return user->pw_uid;
   return MakeError(ErrorCode::kNotFound, "\"{}\" is neither a user name nor a uid", EscapeText(text));
 }

@@ -113,7 +113,7 @@ class Uploader {
         remote, {.write = true, .create = true, .exclusive = true, .mode = initial_mode}, session_.options());
     if (!file) return ForwardError(file);
     // Pipes and the files of /proc have no meaningful size.
-    const Result<void> copied =
+    Result<void> copied =
         S_ISREG(status.st_mode) && static_cast<uint64_t>(status.st_size) > CopySession::kChunkSize
             ? CopyLargeFile(input, status.st_size, local, remote, **file)
             : CopyStream(input, local, **file);

@@ -34,8 +34,11 @@ StorageClient::StorageClient(Executor& executor, Transport& transport, ClusterMa
 }
 
 void StorageClient::Submit(StorageRequest request, StorageCallback done) {
-  auto owned = std::make_unique<PendingRequest>(++last_request_id_, std::move(request), std::move(done));
+  auto owned = std::make_unique<PendingRequest>();
   PendingRequest& pending = *owned;
+  pending.id = ++last_request_id_;
+  pending.request = std::move(request);
+  pending.done = std::move(done);
   requests_.emplace_hint(requests_.end(), pending.id, std::move(owned));
   pending.submit_time = executor_.GetTime();
   if (!pending.request.deadline.HasPassed(pending.submit_time)) RouteRequest(pending);

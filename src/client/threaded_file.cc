@@ -38,7 +38,7 @@ class ThreadedFile final : public File {
       : runtime_(std::move(runtime)),
         thread_(thread),
         handle_(handle),
-        state_(std::make_shared<FileState>(std::move(handle), thread.loop().GenerateRandom())) {}
+        state_(std::make_shared<FileState>(FileState{std::move(handle), thread.loop().GenerateRandom()})) {}
 
   ~ThreadedFile() override {
     if (is_close_requested_ || thread_.IsInChildProcess()) return;
