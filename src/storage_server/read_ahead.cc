@@ -272,7 +272,18 @@ void ReadAhead::RemoveRun(RunList::iterator run) {
   runs_.erase(run);
 }
 
+// Once the data is in memory, a pin only keeps the log from reusing the zone, which can block every writer.
+void ReadAhead::ReleaseZonePins() {
+  const auto is_finished = [](const auto& chunk) { return chunk->state >= Chunk::State::kReady; };
+  for (Run& run : runs_) {
+    for (auto& [offset, extent] : run.extents) {
+      if (extent.pin && std::ranges::all_of(extent.chunks, is_finished)) extent.pin.reset();
+    }
+  }
+}
+
 void ReadAhead::ExpireRuns() {
+  ReleaseZonePins();
   const TimePoint now = executor_.GetTime();
   for (auto run = runs_.begin(); run != runs_.end() && now - run->access_time > kRunTimeoutUnderPressure;) {
     const auto current = run++;

@@ -80,6 +80,7 @@ class ReadAhead {
   void ExtendStream(FileState& file, Run& run);
   void ReleaseExtent(FileState& file, Run& run, ExtentMap::iterator entry);
   void RemoveRun(RunList::iterator run);
+  void ReleaseZonePins();
 
   Executor& executor_;
   Store& store_;

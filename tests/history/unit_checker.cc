@@ -85,6 +85,36 @@ bool Matches(const Content& content, const Content& expected) {
   });
 }
 
+// A read that shows one write next to another, inside the range of the first, proves that the first is
+// older. Without the resulting deadlines, a wrong position for a write with an unknown outcome would be
+// noticed only at that read, after exponentially many orders.
+void TightenDeadlines(std::vector<Access>& accesses) {
+  absl::flat_hash_map<OperationId, Access*> writes;
+  for (Access& access : accesses) {
+    if (access.operation->kind == OperationKind::kWrite) writes[access.operation->id] = &access;
+  }
+  std::vector<std::pair<Access*, const Access*>> precedences;
+  for (const Access& read : accesses) {
+    if (!read.IsRead()) continue;
+    for (const DataRun& run : read.content) {
+      if (run.source == kNoWrite) continue;
+      Access* older = writes.at(run.source);
+      older->deadline = std::min(older->deadline, read.deadline);
+      if (older->operation->IsSuccessful()) continue;
+      for (const DataRun& other : read.content) {
+        if (other.source == kNoWrite || !Overlap(other, older->content.front())) continue;
+        precedences.emplace_back(older, writes.at(other.source));
+      }
+    }
+  }
+  for (bool is_changed = true; std::exchange(is_changed, false);) {
+    for (const auto& [older, newer] : precedences) {
+      is_changed |= newer->deadline < older->deadline;
+      older->deadline = std::min(older->deadline, newer->deadline);
+    }
+  }
+}
+
 class UnitSearch {
  public:
   UnitSearch(uint64_t unit_offset, const std::vector<const Operation*>& operations);
@@ -124,20 +154,10 @@ class UnitSearch {
 
 UnitSearch::UnitSearch(uint64_t unit_offset, const std::vector<const Operation*>& operations)
     : unit_offset_(unit_offset) {
-  absl::flat_hash_map<OperationId, TimePoint> first_seen_times;
   for (const Operation* operation : operations) {
-    const Access& access = accesses_.emplace_back(operation, operation->GetEffectDeadline(),
-                                                  ClipToUnit(*operation, unit_offset));
-    if (!access.IsRead()) continue;
-    for (const DataRun& run : access.content) {
-      TimePoint& time = first_seen_times.try_emplace(run.source, TimePoint::max()).first->second;
-      time = std::min(time, operation->end_time);
-    }
+    accesses_.emplace_back(operation, operation->GetEffectDeadline(), ClipToUnit(*operation, unit_offset));
   }
-  for (Access& access : accesses_) {
-    const auto seen = first_seen_times.find(access.operation->id);
-    if (seen != first_seen_times.end()) access.deadline = std::min(access.deadline, seen->second);
-  }
+  TightenDeadlines(accesses_);
   std::erase_if(accesses_, [](const Access& access) {
     return access.operation->kind == OperationKind::kWrite && access.deadline == TimePoint::max();
   });
