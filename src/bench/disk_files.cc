@@ -71,7 +71,7 @@ uint64_t ReadLabelledNumber(const std::string& path, std::string_view label) {
 }
 
 Result<void> CreateBlankDisk(const DiskConfig& disk) {
-  const FileDescriptor file(open(disk.path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  const FileDescriptor file(open(disk.path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
   struct stat status {};
   if (!file || fstat(file.get(), &status) != 0) return MakeSystemError(errno, "cannot open " + disk.path);
   if (!S_ISREG(status.st_mode) || disk.size == 0) {
@@ -81,10 +81,15 @@ Result<void> CreateBlankDisk(const DiskConfig& disk) {
   if ((disk.is_sparse && ftruncate(file.get(), 0) != 0) || ftruncate(file.get(), disk.size) != 0) {
     return MakeSystemError(errno, "cannot resize " + disk.path);
   }
-  const std::vector<char> zeros(kMiB);
+  std::vector<char> zeros(64 * kKiB);
   for (uint64_t offset = 0; !disk.is_sparse && offset < disk.size;) {
     const ssize_t length = write(file.get(), zeros.data(), std::min<uint64_t>(zeros.size(), disk.size - offset));
     if (length < 0) return MakeSystemError(errno, "cannot write " + disk.path);
+    // The second access to a tmpfs page moves it to the kernel's active list, under a lock that all disks
+    // share. During the run, that would take a quarter of the servers' CPU time (journal/data-path-cpu.md).
+    if (pread(file.get(), zeros.data(), length, static_cast<off_t>(offset)) != length) {
+      return MakeSystemError(errno, "cannot read " + disk.path);
+    }
     offset += length;
   }
   return {};
