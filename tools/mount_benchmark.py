@@ -32,9 +32,8 @@ WORKLOAD = tomllib.loads(WORKLOAD_PATH.read_text())
 DISK_COUNT = WORKLOAD["cluster"]["servers"]
 DISK_SIZE = 2 << 30
 # The size in MiB, and a command that ends when its data is durable. It copies {0} to {1}.
-STREAM_WRITES = [(16, "dd if={0} of={1} bs=64K oflag=dsync"),
-                 (64, "dd if={0} of={1} bs=1M oflag=dsync"),
-                 (256, "dd if={0} of={1} bs=16M oflag=dsync"),
+STREAM_WRITES = [(8, "dd if={0} of={1} bs=64K oflag=dsync"),
+                 (32, "dd if={0} of={1} bs=1M oflag=dsync"),
                  (256, "cp {0} {1} && sync {1}"),
                  (256, "FAIRFS_WRITE_BEHIND=64MiB cp {0} {1} && sync {1}")]
 
@@ -104,6 +103,10 @@ def time_command(system: str, size_mib: int, command: str, source: Path, destina
     print(f"{system}: {command.format('SOURCE', 'DESTINATION')}: {rate:.1f} MiB/s", flush=True)
 
 
+def generate_data(seed: int, size_mib: int) -> bytes:
+    return random.Random(seed).randbytes(MIB) * size_mib
+
+
 def measure_stream_on(system: str, arguments: argparse.Namespace) -> None:
     with ExitStack() as stack:
         directory = create_directory(stack)
@@ -121,14 +124,14 @@ def measure_stream_on(system: str, arguments: argparse.Namespace) -> None:
             mount.mkdir()
             ceph.mount(mount)
         for index, (size_mib, command) in enumerate(STREAM_WRITES):
-            source.write_bytes(random.Random(index).randbytes(MIB) * size_mib)
+            source.write_bytes(generate_data(index, size_mib))
             time_command(system, size_mib, command, source, mount / str(index))
         if system == "ceph":
             ceph.drop_caches()
         drop_page_cache()
         # An earlier file, which has left the caches of the servers and of ceph-fuse.
-        time_command(system, size_mib, "cp {0} {1}  # from the mount", mount / str(index - 2), copy)
-        run_command("cmp", source, mount / str(index))
+        time_command(system, size_mib, "cp {0} {1}  # from the mount", mount / str(index - 1), copy)
+        assert copy.read_bytes() == generate_data(index - 1, size_mib)
 
 
 def measure_stream(arguments: argparse.Namespace) -> None:

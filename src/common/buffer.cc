@@ -126,7 +126,7 @@ Buffer Buffer::Allocate(size_t size) {
 
 Buffer Buffer::CopyFrom(std::string_view bytes) {
   Buffer buffer = Allocate(bytes.size());
-  std::ranges::copy(bytes, buffer.data());
+  bytes.copy(buffer.data(), bytes.size());  // std::ranges::copy is a byte loop here in GCC 12.
   return buffer;
 }
 

@@ -56,7 +56,7 @@ WithPayload<FetchReply> BuildFetchReply(const std::vector<Extent>& extents, uint
     const std::string_view bytes =
         extent.is_hole ? "" : data.view().substr(extent.offset - offset, extent.length);
     reply.pieces.push_back({extent, ComputeBlockChecksums(bytes)});
-    std::ranges::copy(bytes, payload.data() + payload_size);
+    std::copy(bytes.begin(), bytes.end(), payload.data() + payload_size);
     payload_size += bytes.size();
   }
   return {std::move(reply), payload.Slice(0, payload_size)};

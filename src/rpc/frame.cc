@@ -104,7 +104,7 @@ Result<std::optional<Frame>> FrameDecoder::ConsumeBytes(std::string_view& input)
   message.body.append(TakePrefix(input, body_size_ - message.body.size()));
   const std::span<char> missing = GetMissingPayload();
   const std::string_view bytes = TakePrefix(input, missing.size());
-  std::ranges::copy(bytes, missing.begin());
+  std::copy(bytes.begin(), bytes.end(), missing.begin());  // Unlike ranges::copy in GCC 12, a memmove.
   payload_position_ += bytes.size();
   if (message.body.size() < body_size_ || payload_position_ < message.payload.size()) return std::nullopt;
 
