@@ -9,8 +9,8 @@ namespace fairfs {
 namespace {
 
 // Relative differences from the median below these are treated as noise.
-constexpr double kPreferenceTolerance = 0.04;
-constexpr double kFreeSpaceTolerance = 0.1;
+constexpr double kPreferenceTolerance = 0.2;
+constexpr double kFreeSpaceTolerance = 0.3;
 // An empty disk among full ones fills up gradually, and does not become the bottleneck of every writer.
 constexpr double kMaxFreeSpaceFactor = 1.25;
 // A disk with less than this fraction of the nominal weight is left out: its queue would delay the writer

@@ -28,7 +28,14 @@ constexpr double kMaxTagStepSeconds = 3600;
 constexpr Duration kMaxPooledTime = 250ms;
 // Each second that a request waits counts as this many seconds of credit. That keeps a job's requests from
 // gathering at one disk, and buys no rate because the wait is bounded.
-constexpr double kAgingFactor = 0.5;
+constexpr double kAgingFactor = 1;
+// A preempting read costs the interrupted job the seek back, and about as much again because its replica on
+// another disk waits too. Placement that overloads such a disk slows a blocking writer on all disks.
+constexpr double kDisplacedSeekCount = 2;
+// When the queue of a job that uses most of the disk runs empty, the disk idles for up to this long before it
+// serves a job that is further ahead. See journal/anticipation.md.
+constexpr Duration kAnticipationTime = 10ms;
+constexpr double kMinAnticipatedFraction = 0.5;
 constexpr double kSliceAverageGain = 1.0 / 8;
 
 bool IsEligible(const Flow& flow, TimePoint now) { return flow.limit_tag <= now; }
@@ -39,6 +46,11 @@ bool IsStriped(const Flow& flow) {
 
 TimePoint GetOldestArrivalTime(const Flow& flow) {
   return flow.backlog ? flow.backlog->oldest_arrival_time : TimePoint::max();
+}
+
+double ComputeAgedTag(const Flow& flow, TimePoint now) {
+  const Duration age = std::clamp<Duration>(now - GetOldestArrivalTime(flow), 0s, kDeadline);
+  return flow.weight_tag - kAgingFactor * ConvertToSeconds(age) * flow.tag_per_s;
 }
 
 WallTime GetOrderingKey(const Flow& flow) {
@@ -94,6 +106,10 @@ void FairQueue::SetBacklog(JobId job, const std::optional<Backlog>& backlog) {
   } else if (!backlog && flow.backlog) {
     std::erase(backlogged_flows_, &flow);
     flow.interval.backlog_time += now - flow.backlog_time;
+    if (flow.slow.time_fraction > kMinAnticipatedFraction) {
+      anticipated_job_ = job;
+      anticipation_end_time_ = now + kAnticipationTime;
+    }
   }
   const bool is_operation_done = backlog && turn_.reason == TurnReason::kOrderingKey && !flow.is_reading &&
                                  backlog->ordering_key != GetOrderingKey(flow);
@@ -114,6 +130,10 @@ Pick FairQueue::PickNext() {
 
   const Flow* current = turn_.flow;
   if (!current || !current->backlog || turn_.remaining_time <= 0s || !IsEligible(*current, now)) {
+    if (ShouldAnticipate(now)) {
+      turn_ = {};
+      return {.retry_time = anticipation_end_time_};
+    }
     turn_ = ChooseTurn(now);
     if (turn_.flow) turn_.remaining_time = ComputeQuantum(*turn_.flow, turn_.reason);
   }
@@ -123,6 +143,17 @@ Pick FairQueue::PickNext() {
     pick.retry_time = std::min({pick.retry_time, flow->limit_tag, GetOldestArrivalTime(*flow) + kDeadline});
   }
   return pick;
+}
+
+bool FairQueue::ShouldAnticipate(TimePoint now) const {
+  if (now >= anticipation_end_time_ || backlogged_flows_.empty()) return false;
+  const Flow& anticipated = flows_.at(anticipated_job_);
+  if (anticipated.backlog || !IsEligible(anticipated, now)) return false;
+  return std::ranges::all_of(backlogged_flows_, [&](const Flow* flow) {
+    const bool is_below_reservation = flow->share.reservation_bytes_per_s > 0 && flow->reservation_tag <= now;
+    return GetOldestArrivalTime(*flow) > now - kDeadline && !is_below_reservation &&
+           ComputeAgedTag(*flow, now) > anticipated.weight_tag;
+  });
 }
 
 Flow* FairQueue::FindBurstingFlow(TimePoint now) const {
@@ -135,10 +166,7 @@ Flow* FairQueue::FindBurstingFlow(TimePoint now) const {
 
 FairQueue::Turn FairQueue::ChooseTurn(TimePoint now) {
   const auto is_eligible = [&](const Flow& flow) { return IsEligible(flow, now); };
-  const auto get_aged_tag = [&](const Flow& flow) {
-    const Duration age = std::clamp<Duration>(now - GetOldestArrivalTime(flow), 0s, kDeadline);
-    return flow.weight_tag - kAgingFactor * ConvertToSeconds(age) * flow.tag_per_s;
-  };
+  const auto get_aged_tag = [&](const Flow& flow) { return ComputeAgedTag(flow, now); };
   Flow* first = FindLowest(backlogged_flows_, is_eligible, get_aged_tag);
   if (first) virtual_time_ = std::max(virtual_time_, get_aged_tag(*first));
 
@@ -204,7 +232,7 @@ uint64_t FairQueue::Charge(JobId job, bool is_write, uint64_t bytes, Duration de
 
   if (bursting_flow_ == &flow) {
     if (device_time >= costs_.seek_time)
-      flow.interval.displaced_seconds += ConvertToSeconds(costs_.seek_time);
+      flow.interval.displaced_seconds += kDisplacedSeekCount * ConvertToSeconds(costs_.seek_time);
   } else if (turn_.flow == &flow) {
     turn_.remaining_time -= ConvertFromSeconds(seconds);
   }
@@ -213,7 +241,9 @@ uint64_t FairQueue::Charge(JobId job, bool is_write, uint64_t bytes, Duration de
 }
 
 void FairQueue::AdvanceTags(Flow& flow, double cost, double seconds) {
-  const double cluster_cost = cost * flow.charge_multiplier;
+  // Until its width is known, a job of small reads counts as narrow. The counters correct that afterwards.
+  const bool is_narrow = flow.is_starting && bursting_flow_ == &flow;
+  const double cluster_cost = cost * (is_narrow ? 1 : flow.charge_multiplier);
   if (!IsSystemJob(flow.job)) flow.uncharged_cost -= cluster_cost;
   ChargeClusterCost(flow, cluster_cost, flow.active_time);
 

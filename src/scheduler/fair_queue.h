@@ -83,6 +83,7 @@ class FairQueue {
   Flow& TouchFlow(JobId job, TimePoint now);
   bool HasCounters(TimePoint now) const;
   Flow* FindBurstingFlow(TimePoint now) const;
+  bool ShouldAnticipate(TimePoint now) const;
   Turn ChooseTurn(TimePoint now);
   Flow* FindOldestOperation(const Flow& first, TimePoint now) const;
   Duration ComputeQuantum(const Flow& flow, TurnReason reason) const;
@@ -106,6 +107,8 @@ class FairQueue {
   std::map<JobId, Flow> flows_;
   std::vector<Flow*> backlogged_flows_;
   Turn turn_;
+  JobId anticipated_job_;
+  TimePoint anticipation_end_time_;
   const Flow* bursting_flow_ = nullptr;  // As of the latest PickNext.
   double virtual_time_ = 0;              // The lowest weight tag at the start of a turn; never decreases.
   double floor_time_ = 0;                // Disk time per weight under per-server fairness.

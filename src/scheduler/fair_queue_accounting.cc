@@ -99,7 +99,7 @@ void FairQueue::Refresh(TimePoint now) {
     flow.share = share;
     RefreshMultiplier(flow, now, elapsed);
     claims.push_back(BuildClaim(flow));
-    if (flow.is_starting || IsSystemJob(job)) continue;
+    if (flow.is_starting || IsSystemJob(job) || !IsActive(flow, now)) continue;
     client_fraction += flow.slow.time_fraction;
     weighted_multiplier += flow.slow.time_fraction * flow.charge_multiplier;
   }

@@ -4,6 +4,8 @@ namespace fairfs {
 namespace {
 
 constexpr Duration kExpiryInterval = 500ms;
+// The sums of recent device time are halved at each expiry, so a busy disk has at least this sum.
+constexpr Duration kUsageTime = kExpiryInterval;
 constexpr Duration kJobTimeout = 10min;
 // A record without data still takes log space and CPU time.
 constexpr uint64_t kMinWriteSize = 512;
@@ -76,7 +78,8 @@ void DiskEngine::SubmitRead(const RequestTag& tag, ReadPlan plan, uint64_t repli
                             Callback<ServedRead> done) {
   fair_queue_.ConsumeNote(tag);
   JobState& job = GetJob(tag.job);
-  reader_.SubmitRead(job, tag, std::move(plan), replica_run_size, std::move(done));
+  const bool is_throttled = recent_device_time_ - job.recent_device_time > kUsageTime / 2;
+  reader_.SubmitRead(job, tag, std::move(plan), replica_run_size, is_throttled, std::move(done));
   UpdateBacklog(job);
   RequestDispatch();
 }
@@ -198,6 +201,8 @@ void DiskEngine::ChargeJob(JobState& job, bool is_write, const Service& service)
   fair_queue_.SetDiskCosts({static_cast<double>(pipeline_.GetTransferBytes(1s)), pipeline_.GetSeekTime()});
   if (service.bytes != 0) {
     job.direction_time += service.device_time;
+    job.recent_device_time += service.device_time;
+    recent_device_time_ += service.device_time;
     const uint64_t cost = fair_queue_.Charge(job.id, is_write, service.bytes, service.device_time);
     if (is_write) {
       job.write_cost_per_byte = static_cast<double>(cost) / static_cast<double>(service.bytes);
@@ -258,6 +263,8 @@ void DiskEngine::SetTimer(TimePoint time) {
 void DiskEngine::RemoveIdleState() {
   reader_.read_ahead().ExpireRuns();
   reader_.cache().ExpireLargeChunks();
+  recent_device_time_ /= 2;
+  for (auto& [id, job] : jobs_) job.recent_device_time /= 2;
   std::erase_if(jobs_, [now = executor_.GetTime()](const auto& entry) {
     const JobState& job = entry.second;
     return now - job.submit_time > kJobTimeout && job.reference_count == 0 && !job.is_backlogged &&

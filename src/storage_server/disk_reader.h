@@ -34,7 +34,7 @@ class DiskReader {
 
   // Both add the chunks that must be read, including read-ahead, to `job.reads`.
   void SubmitRead(JobState& job, const RequestTag& tag, ReadPlan plan, uint64_t replica_run_size,
-                  Callback<ServedRead> done);
+                  bool is_throttled, Callback<ServedRead> done);
   void SubmitRawRead(JobState& job, DiskRange range, Callback<Buffer> done);
   // Submits one device read. Requires `job.reads.HasChunks()`.
   Service ServeJob(JobState& job);

@@ -22,6 +22,7 @@ struct JobState {
   bool is_reading = false;
   Duration direction_time{};                     // The device time since `is_reading` changed.
   TurnReason turn_reason = TurnReason::kWeight;  // Of its latest turn.
+  Duration recent_device_time{};
   double write_cost_per_byte = 1;
   uint64_t unreported_read_cost = 0;  // Charged for reads, and not yet in a receipt.
   uint64_t last_read_cost = 0;

@@ -11,8 +11,10 @@ constexpr uint64_t kMinStreamRequestCount = 3;
 // Applies instead to a file whose prefetched data has mostly gone unused.
 constexpr uint64_t kMinDoubtfulStreamRequestCount = 16;
 // A stream's window is what it reads in about this time, so read-ahead shifts little of a job's share.
-constexpr Duration kWindowTime = 1s;
+constexpr Duration kWindowTime = 400ms;
 constexpr uint64_t kMinWindow = 2 * kMiB;
+// For a job that waits for its share, a window of fewer requests saves few seeks and delays its next request.
+constexpr uint64_t kMinThrottledRequestCount = 4;
 constexpr uint64_t kMaxRefillBytes = 8 * kMiB;
 constexpr Duration kRunTimeout = 10s;
 constexpr Duration kRunTimeoutUnderPressure = 1s;
@@ -39,7 +41,8 @@ void ReadAhead::SetReplicaIndex(GroupId group, std::optional<uint32_t> index) {
   }
 }
 
-void ReadAhead::HandleRead(JobId job, const ReadPlan& plan, uint64_t replica_run_size, bool is_new) {
+void ReadAhead::HandleRead(JobId job, const ReadPlan& plan, uint64_t replica_run_size, bool is_new,
+                           bool is_throttled) {
   const TimePoint now = executor_.GetTime();
   if (runs_.size() >= kMaxRunCount) RemoveRun(runs_.begin());
   const FileKey key{job, plan.object.file};
@@ -64,6 +67,7 @@ void ReadAhead::HandleRead(JobId job, const ReadPlan& plan, uint64_t replica_run
   }
   ConsumeExtents(file, run, plan);
 
+  if (is_throttled && GetWindow(run) < kMinThrottledRequestCount * plan.length) return;
   const bool is_doubtful = file.unused_bytes > file.used_bytes;
   if (run.request_count >= (is_doubtful ? kMinDoubtfulStreamRequestCount : kMinStreamRequestCount) &&
       now >= run.retry_time) {
