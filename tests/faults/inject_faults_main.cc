@@ -98,7 +98,7 @@ Result<void> RunTest(const Options& options) {
                                                .disk_model = DiskModelConfig{.seek_ms = 0.5}});
   FAIRFS_RETURN_IF_ERROR(cluster);
   cluster->SetProgram(std::filesystem::read_symlink("/proc/self/exe").replace_filename("fairfs"));
-  const Result<void> result = RunOnCluster(options, *cluster);
+  Result<void> result = RunOnCluster(options, *cluster);
   FAIRFS_RETURN_IF_ERROR(LocalCluster::StopAll(options.directory));
   if (result) cluster->RemoveData();
   return result;
@@ -111,6 +111,7 @@ int main(int argc, char** argv) {
   using namespace fairfs;
   Options options;
   std::vector<std::string> known_names;
+  known_names.reserve(kProcessFaults.size());
   for (const ProcessFault& fault : kProcessFaults) known_names.emplace_back(fault.name);
   CLI::App app("Runs a local cluster under load and faults, and checks what its clients see.");
   app.add_option("--dir", options.directory,

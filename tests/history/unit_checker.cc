@@ -155,7 +155,7 @@ class UnitSearch {
 UnitSearch::UnitSearch(uint64_t unit_offset, const std::vector<const Operation*>& operations)
     : unit_offset_(unit_offset) {
   for (const Operation* operation : operations) {
-    accesses_.emplace_back(operation, operation->GetEffectDeadline(), ClipToUnit(*operation, unit_offset));
+    accesses_.push_back({operation, operation->GetEffectDeadline(), ClipToUnit(*operation, unit_offset)});
   }
   TightenDeadlines(accesses_);
   std::erase_if(accesses_, [](const Access& access) {

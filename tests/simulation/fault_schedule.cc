@@ -108,12 +108,8 @@ void FaultSchedule::BeginFault(FaultKind kind, SimulatedHost& target) {
     case kPause:
       target.SetPaused(true);
       return ScheduleEnd(duration, [&target] { target.SetPaused(false); });
-    case kIsolation: {
-      // Clients often keep their links, so that they can still reach a server that has been replaced.
-      std::vector<SimulatedHost*> peers = cluster_.hosts();
-      if (random_.DrawChance(0.7)) peers.resize(peers.size() - cluster_.client_hosts().size());
-      return BlockLinks(target, peers, duration);
-    }
+    case kIsolation:
+      return IsolateHost(target, duration);
     case kBrokenLink: {
       std::vector<SimulatedHost*> peers = cluster_.hosts();
       std::erase_if(peers, [&](const SimulatedHost*) { return random_.DrawChance(0.6); });
@@ -152,6 +148,20 @@ void FaultSchedule::BeginFault(FaultKind kind, SimulatedHost& target) {
     default:
       return CutAllPower(duration);
   }
+}
+
+// Clients often keep their links, so that they can still reach a server that has been replaced. One of them
+// may be on the same side of the partition, where it cannot learn of the replacement.
+void FaultSchedule::IsolateHost(SimulatedHost& target, Duration duration) {
+  std::vector<SimulatedHost*> peers = cluster_.hosts();
+  if (random_.DrawChance(0.8)) peers.resize(peers.size() - cluster_.client_hosts().size());
+  BlockLinks(target, peers, duration);
+  if (random_.DrawChance(0.5)) return;
+  peers.assign(cluster_.hosts().begin(), cluster_.hosts().end());
+  std::erase_if(peers, [&](const SimulatedHost* peer) {
+    return peer == &target || FindHost(cluster_.storage_hosts(), *peer) != nullptr;
+  });
+  BlockLinks(DrawElement(cluster_.client_hosts()), peers, duration);
 }
 
 void FaultSchedule::BlockLinks(SimulatedHost& target, const std::vector<SimulatedHost*>& peers,

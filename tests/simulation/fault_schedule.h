@@ -60,6 +60,7 @@ class FaultSchedule {
   // Waits for a message of a random type, and returns one of its ends, or else a random host.
   SimulatedHost& WaitForTarget();
   void BeginFault(FaultKind kind, SimulatedHost& target);
+  void IsolateHost(SimulatedHost& target, Duration duration);
   void BlockLinks(SimulatedHost& target, const std::vector<SimulatedHost*>& peers, Duration duration);
   void ScheduleEnd(Duration duration, Task end);
   void CutAllPower(Duration duration);

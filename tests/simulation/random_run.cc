@@ -10,8 +10,7 @@ namespace fairfs {
 namespace {
 
 constexpr Duration kProgressTimeout = 60s;
-// An operation may wait behind an earlier one whose message was lost and is repeated after 4 s.
-constexpr Duration kMaxHealthyLatency = 6s;
+constexpr Duration kMaxHealthyLatency = 4s;
 
 ClusterOptions DrawClusterOptions(Random& random) {
   ClusterOptions options;
@@ -44,9 +43,12 @@ Result<void> WaitForClients(SimulatedCluster& cluster) {
   return {};
 }
 
-Result<void> CheckLatencies(const History& history, TimePoint settle_time) {
-  for (const Operation& operation : history.operations()) {
-    if (operation.start_time < settle_time || operation.GetLatency() <= kMaxHealthyLatency) continue;
+// A lost message has its last effect when its call times out, which can be long after the fault has ended.
+Result<void> CheckLatencies(SimulatedCluster& cluster, TimePoint settle_time) {
+  const TimePoint healthy_time = cluster.network().GetLastTimeoutOfCallsBefore(settle_time);
+  for (const Operation& operation : cluster.history().operations()) {
+    const Duration latency = operation.end_time - std::max(operation.start_time, healthy_time);
+    if (operation.start_time < settle_time || latency <= kMaxHealthyLatency) continue;
     return MakeError(ErrorCode::kDeadlineExceeded, "an operation stalled in a healthy cluster\n  {}",
                      DescribeOperation(operation));
   }
@@ -93,7 +95,7 @@ Result<void> RunPhases(SimulatedCluster& cluster, const OperationMix& mix, Opera
   FAIRFS_RETURN_IF_ERROR(WaitForClients(cluster));
   for (const Operation& read : generator.ListFinalReads()) cluster.client_hosts().back().Submit(read);
   FAIRFS_RETURN_IF_ERROR(WaitForClients(cluster));
-  FAIRFS_RETURN_IF_ERROR(CheckLatencies(cluster.history(), settle_time));
+  FAIRFS_RETURN_IF_ERROR(CheckLatencies(cluster, settle_time));
   return WaitForEqualReplicas(cluster);
 }
 

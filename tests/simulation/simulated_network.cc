@@ -48,7 +48,11 @@ class SimulatedNetwork::InterceptedTransport final : public Transport {
     const auto is_duplicated = std::make_shared<bool>();
     transport_->Call(
         address, lane, std::move(request), timeout,
-        [is_duplicated, done = std::move(done)](Result<Message> reply) mutable {
+        [this, is_duplicated, start_time = network_.scheduler_.GetTime(),
+         done = std::move(done)](Result<Message> reply) mutable {
+          if (!reply && reply.error().code == ErrorCode::kOutcomeUnknown) {
+            network_.unanswered_calls_.emplace_back(start_time, network_.scheduler_.GetTime());
+          }
           // The refusal of one copy says nothing about the other.
           if (*is_duplicated && !reply && ClassifyError(reply.error().code) == ErrorClass::kRetryable) {
             reply.error().code = ErrorCode::kOutcomeUnknown;
@@ -102,6 +106,14 @@ void SimulatedNetwork::SetPowered(const std::string& host, bool is_powered) {
   } else {
     unpowered_hosts_.insert(host);
   }
+}
+
+TimePoint SimulatedNetwork::GetLastTimeoutOfCallsBefore(TimePoint time) const {
+  TimePoint last_timeout;
+  for (const auto& [start_time, end_time] : unanswered_calls_) {
+    if (start_time < time) last_timeout = end_time;
+  }
+  return last_timeout;
 }
 
 Delivery SimulatedNetwork::ChooseDelivery(const Envelope& envelope) {

@@ -46,6 +46,9 @@ class SimulatedNetwork {
   // A host without power sends nothing, not even a refusal of a connection.
   void SetPowered(const std::string& host, bool is_powered);
 
+  // Returns when the last of the calls that began before `time` failed with kOutcomeUnknown.
+  TimePoint GetLastTimeoutOfCallsBefore(TimePoint time) const;
+
   void AddDeliveryFilter(DeliveryFilter filter) { filters_.push_back(std::move(filter)); }
   // Runs in the sender, before the request enters the network.
   void InterceptOutgoing(Interceptor interceptor) {
@@ -65,6 +68,7 @@ class SimulatedNetwork {
   const Duration max_delay_;
   MemoryNetwork network_;
   NetworkNoise noise_;
+  std::vector<std::pair<TimePoint, TimePoint>> unanswered_calls_;  // Start and end times.
   bool is_last_message_duplicated_ = false;
   std::vector<std::pair<std::string, std::string>> blocked_links_;
   std::set<std::string, std::less<>> unpowered_hosts_;
