@@ -73,8 +73,27 @@ TEST_F(FailureTest, RetryAfterALostReplyDoesNotUndoATruncation) {
   EXPECT_EQ(Read(*other, 2 * kMiB, 1), "A");
   ASSERT_OK(Truncate(*other, 0));
   ASSERT_TRUE(executor.RunUntil([&] { return result.has_value(); }));
-  EXPECT_TRUE(*result || result->error().code == ErrorCode::kOutcomeUnknown);
+  EXPECT_OK(*result);
   EXPECT_EQ(GetSize(second), 0);
+}
+
+TEST_F(FailureTest, WriteWithAStaleLayoutSucceedsAfterALostRefusal) {
+  const auto file = Open(first);
+  const auto other = Open(second);
+  ASSERT_OK(Write(*file, 2 * kMiB, "A"));
+  for (const char* data : {"B", "C", "D", "E"}) {  // Most new layouts use another group.
+    ASSERT_OK(Truncate(*other, 0));
+    first.transport.interceptor = [this](const Address&, const Message& request, Callback<Message>& done) {
+      if (request.type != WriteRequest::kType) return false;
+      done = [this, done = std::move(done)](const Result<Message>&) mutable {
+        first.transport.interceptor = nullptr;
+        done(MakeError(ErrorCode::kOutcomeUnknown, "injected"));
+      };
+      return false;
+    };
+    ASSERT_OK(Write(*file, 2 * kMiB, data));
+    EXPECT_EQ(Read(*other, 2 * kMiB, 1), data);
+  }
 }
 
 TEST_F(FailureTest, TimeoutIsRetryableOnlyIfNoAttemptCanHaveTakenEffect) {

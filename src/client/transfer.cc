@@ -307,7 +307,8 @@ class WriteTransfer final : public Transfer {
 
   void HandleReply(Piece piece, const StorageRequest& sent, Result<StorageReply> reply) {
     piece.write = sent.write;
-    if (reply || !piece.write.may_have_taken_effect)
+    // After kStaleGeneration no attempt has taken effect, so the next one is a new write.
+    if (reply || reply.error().code == ErrorCode::kStaleGeneration || !piece.write.may_have_taken_effect)
       context().storage.EndWrite(std::exchange(piece.write, {}));
     if (!reply) return HandleStorageError(piece, sent.target.generation, std::move(reply.error()));
     access().handle->RecordWrite(sent.target.generation, reply->data_end);

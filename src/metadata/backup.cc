@@ -25,10 +25,12 @@ constexpr size_t kMaxFrameSize = 2 * kMaxMessageBodySize;
 constexpr int kAttemptCount = 50;
 constexpr Duration kRetryDelay = 200ms;
 
-// The disks may hold file ids, generations and epochs that were issued after the backup was made.
-constexpr uint64_t kFileIdGap = uint64_t{1} << 40;
-constexpr uint64_t kGenerationGap = uint64_t{1} << 32;
-constexpr uint32_t kEpochGap = 1U << 20;
+// The disks may hold file ids, generations and epochs that were issued after the backup was made, also after
+// an earlier restore of it. So each restarts from a multiple of the time, which grows faster than it does.
+constexpr std::chrono::sys_days kNumberingStart = std::chrono::year(2024) / 1 / 1;
+constexpr uint64_t kFileIdsPerSecond = 1 << 17;  // The mount's 48 bits last for 68 years.
+constexpr uint64_t kGenerationsPerSecond = 1 << 20;
+constexpr uint64_t kEpochsPerSecond = 2;
 
 struct FrameHeader {
   uint32_t size = 0;
@@ -116,24 +118,37 @@ Result<void> WriteBackup(const ClusterConfig& config, FILE* file, const std::str
   return {};
 }
 
-template <typename Record, typename Update>
-Result<std::string> UpdateRecord(std::string_view value, Update update) {
+// Sets the number that `select` returns to `floor`.
+template <typename Record, typename Select>
+Result<std::string> RaiseNumber(std::string_view value, uint64_t floor, Select select) {
   Result<Record> record = Decode<Record>(value);
   if (!record) return ForwardError(record);
-  update(*record);
+  auto& number = select(*record);
+  if (floor <= number || floor > std::numeric_limits<std::decay_t<decltype(number)>>::max()) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "this host's clock is wrong: it yields {} as the successor of {} in the backup", floor,
+                     number);
+  }
+  number = floor;
   return Encode(*record);
 }
 
-Result<std::string> SkipIssuedNumbers(std::string_view key, std::string_view value) {
+Result<std::string> SkipIssuedNumbers(std::string_view key, std::string_view value, uint64_t elapsed_s) {
+  const auto select_generation = [](auto& record) -> auto& { return record.generation; };
   switch (static_cast<Table>(key.empty() ? '\0' : key[0])) {
     case Table::kCounters:
-      return UpdateRecord<Counters>(value, [](Counters& counters) { counters.next_file_id += kFileIdGap; });
+      return RaiseNumber<Counters>(
+          value, elapsed_s * kFileIdsPerSecond, [&](Counters & counters) -> auto& {
+            counters.first_epoch.value = elapsed_s * kEpochsPerSecond;
+            return counters.next_file_id;
+          });
     case Table::kInode:
-      return UpdateRecord<Inode>(value, [](Inode& inode) { inode.generation += kGenerationGap; });
+      return RaiseNumber<Inode>(value, elapsed_s * kGenerationsPerSecond, select_generation);
     case Table::kTruncation:
-      return UpdateRecord<TruncationRecord>(value, [](auto& record) { record.generation += kGenerationGap; });
+      return RaiseNumber<TruncationRecord>(value, elapsed_s * kGenerationsPerSecond, select_generation);
     case Table::kGroup:
-      return UpdateRecord<GroupInfo>(value, [](GroupInfo& group) { group.epoch.value += kEpochGap; });
+      return RaiseNumber<GroupInfo>(
+          value, elapsed_s * kEpochsPerSecond, [](GroupInfo & group) -> auto& { return group.epoch.value; });
     default:
       return std::string(value);
   }
@@ -148,6 +163,7 @@ Result<void> LoadBackup(EventLoop& loop, KeyValueStore& store, const std::string
                      kMetadataFormatVersion);
   }
   FAIRFS_RETURN_IF_ERROR(RunToCompletion<void>(loop, [&](auto done) { store.Clear(std::move(done)); }));
+  const uint64_t elapsed_s = std::max<int64_t>((loop.GetWallTime() - kNumberingStart) / 1s, 0);
   while (true) {
     const Result<std::string> frame = ReadFrame(file.get(), path);
     if (!frame) return ForwardError(frame);
@@ -156,7 +172,7 @@ Result<void> LoadBackup(EventLoop& loop, KeyValueStore& store, const std::string
     if (!parsed) return ForwardError(parsed);
     std::string changes;
     for (const Change& change : *parsed) {
-      const Result<std::string> value = SkipIssuedNumbers(change.key, change.value.value_or(""));
+      const Result<std::string> value = SkipIssuedNumbers(change.key, change.value.value_or(""), elapsed_s);
       if (!value) return ForwardError(value);
       AppendChange(change.key, *value, changes);
     }

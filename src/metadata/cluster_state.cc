@@ -50,6 +50,7 @@ ClusterState::ClusterState(SpeculativeState& state, bool is_placement_load_aware
   Transaction transaction(state_);
   LoadEntries(transaction, Table::kDisk, map_.disks, map_.version);
   LoadEntries(transaction, Table::kGroup, map_.groups, map_.version);
+  first_epoch_ = transaction.Get<Counters>(MakeKey(Table::kCounters)).value_or(Counters()).first_epoch;
   if (transaction.IsAborted()) map_ = {};
   committed_map_ = map_;
   IndexMap();
@@ -219,6 +220,7 @@ Result<std::vector<StripeTarget>> ClusterState::ChooseTargets(const LayoutPolicy
     GroupId group{static_cast<uint32_t>(map_.groups.size() + changes.groups.size())};
     if (existing == healthy_groups_.end()) {
       changes.groups.push_back(map_.BuildGroup(group, pair.primary, pair.secondary));
+      changes.groups.back().epoch = first_epoch_;
     } else {
       group = existing->second;
     }

@@ -45,6 +45,7 @@ class ClusterState {
   SpeculativeState& state_;
   const bool is_placement_load_aware_;
   ClusterMap map_;  // Includes uncommitted changes.
+  Epoch first_epoch_;
   ClusterMap committed_map_;
   MembershipController controller_;
   std::map<uint64_t, DiskContact> contacts_;  // By uuid.

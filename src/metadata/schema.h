@@ -75,6 +75,8 @@ struct Inode {
 struct Counters {
   uint64_t next_file_id = kRootInode;
   uint64_t file_count = 0;
+  // Of new groups. After a restore, disks may hold newer versions under the same group ids.
+  Epoch first_epoch{1};
 };
 
 struct HandleRecord {

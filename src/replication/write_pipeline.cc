@@ -38,7 +38,16 @@ void WritePipeline::Write(WriteRequest request, Buffer payload, Callback<WriteRe
     return done(
         MakeError(ErrorCode::kOutcomeUnknown, "client has abandoned request {}", request.id.sequence));
   }
+  // kStaleGeneration tells the client that no attempt of this write has taken effect or ever will. So it
+  // waits for the truncation to commit, and a write that preceded the truncation is acknowledged instead.
   Result<void> checked = CheckGeneration(request.target);
+  if (!checked && checked.error().code == ErrorCode::kStaleGeneration) {
+    if (IsBeingTruncated(object)) {
+      checked.error().code = ErrorCode::kUnavailable;
+    } else if (status.version) {
+      checked = {};
+    }
+  }
   if (checked) checked = CheckRedundancy();
   if (checked && !status.version) checked = CheckSpace(payload.size());
   if (!checked) return done(ForwardError(checked));
@@ -66,8 +75,7 @@ void WritePipeline::Write(WriteRequest request, Buffer payload, Callback<WriteRe
 
 void WritePipeline::Truncate(const TruncateObjectRequest& request, Callback<EmptyReply> done) {
   const ObjectId object = request.target.object;
-  const auto busy = busy_objects_.find(object);
-  if (busy != busy_objects_.end() && busy->second.truncation_generation != 0) {
+  if (IsBeingTruncated(object)) {
     return done(MakeError(ErrorCode::kUnavailable, "a truncation of file {} is in progress", object.file));
   }
   const std::optional<ObjectSummary> summary = group_->disk.GetStore().FindObject(object);
@@ -83,9 +91,13 @@ void WritePipeline::Truncate(const TruncateObjectRequest& request, Callback<Empt
              });
 }
 
+bool WritePipeline::IsBeingTruncated(const ObjectId& object) const {
+  const auto busy = busy_objects_.find(object);
+  return busy != busy_objects_.end() && busy->second.truncation_generation != 0;
+}
+
 Result<void> WritePipeline::CheckGeneration(const ObjectTarget& target) const {
-  const auto busy = busy_objects_.find(target.object);
-  if (busy != busy_objects_.end() && busy->second.truncation_generation != 0) {
+  if (IsBeingTruncated(target.object)) {
     return MakeError(ErrorCode::kStaleGeneration, "file {} is being truncated", target.object.file);
   }
   return CheckStoredGeneration(group_->disk.GetStore(), target);

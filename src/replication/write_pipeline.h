@@ -69,6 +69,7 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
 
   using RequestKey = std::pair<ClientId, uint64_t>;
 
+  bool IsBeingTruncated(const ObjectId& object) const;
   Result<void> CheckRedundancy() const;
   Result<void> CheckSpace(uint64_t length) const;
   void StartWrite(const RequestTag& tag, WriteRecord record, Buffer payload, Callback<WriteReply> done);

@@ -1,0 +1,126 @@
+#!/usr/bin/env python3
+"""Records clients of the library and of two mounts during faults, and checks the record.
+
+Needs permission to mount, and the programs of scripts/build.sh. The exit status is 1 after a violation, and
+the record and the logs are then kept. The seed fixes the choice of faults and calls, but not their timing.
+"""
+import argparse
+import collections
+import contextlib
+import json
+import multiprocessing
+import os
+import shutil
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+BINARY = Path(os.environ.get("FAIRFS_BINARY", REPOSITORY / "build/bin/fairfs")).resolve()
+os.environ.setdefault("FAIRFS_LIBRARY", str(BINARY.parents[1] / "lib/libfairfs.so"))
+sys.path.insert(0, str(REPOSITORY / "python"))
+
+import audit_workloads  # noqa: E402
+from audit_checker import find_violations  # noqa: E402
+from audit_faults import FAULTS, SERVER_COUNT, Cluster, FaultInjector  # noqa: E402
+from audit_interfaces import INTERFACE_NAMES  # noqa: E402
+
+STOP_TIMEOUT_S = 120
+
+
+def inject_faults(directory, arguments):
+    """Inject each fault in turn, in a seeded order, until the duration has passed."""
+    recorder = audit_workloads.Recorder(directory, "fault", "library", len(audit_workloads.CLIENTS) + 2,
+                                        arguments.seed)
+    injector = FaultInjector(Cluster(BINARY, directory), recorder)
+    deadline, names = time.monotonic() + arguments.duration, []
+    while time.monotonic() < deadline:
+        names = names or recorder.random.sample(arguments.faults, len(arguments.faults))
+        print(f"{time.monotonic():.1f} {names[-1]}", flush=True)
+        injector.inject_fault(names.pop())
+
+
+def record_calls(cluster, arguments, cleanup):
+    """Run the clients and the faults. Yields a message for each process that fails or hangs."""
+    def start_process(name, function, *function_arguments):
+        process = multiprocessing.get_context("spawn").Process(
+            name=name, target=function, args=(cluster.directory, *function_arguments))
+        process.start()
+        cleanup.callback(process.kill)
+        return process
+
+    def wait_for_processes(processes, timeout_s):
+        deadline = time.monotonic() + timeout_s
+        for process in processes:
+            process.join(max(deadline - time.monotonic(), 0))
+            if process.exitcode != 0:
+                yield f"process {process.name} has exit status {process.exitcode} (None: it hangs)"
+
+    yield from wait_for_processes([start_process("setup", audit_workloads.create_files)], STOP_TIMEOUT_S)
+    clients = [start_process(str(client), audit_workloads.run_client, index, arguments.seed)
+               for index, client in enumerate(audit_workloads.CLIENTS)]
+    time.sleep(2)
+    yield from wait_for_processes([start_process("faults", inject_faults, arguments)],
+                                  arguments.duration + 3 * STOP_TIMEOUT_S)
+    (cluster.directory / "stop").touch()
+    yield from wait_for_processes(clients, STOP_TIMEOUT_S)
+    cluster.kill_daemon("storage", "all")
+    for server in range(SERVER_COUNT):
+        cluster.drop_unflushed_writes(server)
+    cluster.start_daemons()
+    yield from wait_for_processes([start_process("final", audit_workloads.read_final_state)], STOP_TIMEOUT_S)
+    cluster.wait_until_healthy()
+    print("fsck:", cluster.run_command("fsck").strip())
+
+
+def run_cluster(directory, arguments):
+    cluster, failures = Cluster(BINARY, directory), []
+    (directory / "record").mkdir()
+    cluster.start_daemons("--servers", SERVER_COUNT, "--disk-model", "--disk-size", arguments.disk_size)
+    with contextlib.ExitStack() as cleanup:
+        cleanup.callback(cluster.run_command, "cluster", "down", "--dir", directory)
+        for name in INTERFACE_NAMES[1:]:
+            (directory / name).mkdir()
+            cluster.run_command("mount", directory / name)
+            cleanup.callback(cluster.run_command, "umount", "--force", directory / name)
+        try:
+            failures.extend(record_calls(cluster, arguments, cleanup))
+        except RuntimeError as error:
+            failures.append(str(error))
+    return failures
+
+
+def check_record(directory):
+    record = [json.loads(line) for path in (directory / "record").iterdir()
+              for line in path.read_text().splitlines()]
+    durations = collections.defaultdict(list)
+    for call in record:
+        durations[call["workload"]].append(call["end"] - call["start"])
+    for workload, values in sorted(durations.items()):
+        print(f"{workload}: {len(values)} calls, longest {max(values):.1f} s")
+    missing_workloads = audit_workloads.WORKLOADS.keys() - durations.keys()
+    return find_violations(record) + [f"{workload}: no call completed" for workload in missing_workloads]
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--duration", type=float, default=120, help="seconds in which faults start")
+    parser.add_argument("--faults", nargs="+", choices=FAULTS, default=list(FAULTS), metavar="FAULT",
+                        help=f"any of {', '.join(FAULTS)}")
+    parser.add_argument("--disk-size", default="512MiB", help="small disks make the cleaner run")
+    parser.add_argument("--check", type=Path, metavar="DIRECTORY", help="only check a kept record")
+    arguments = parser.parse_args()
+    directory = arguments.check or Path(tempfile.mkdtemp(prefix="fairfs-audit-"))
+    violations = [] if arguments.check else run_cluster(directory, arguments)
+    violations += check_record(directory)
+    print(*violations[:40], f"seed {arguments.seed}: {len(violations)} violations", sep="\n")
+    if violations:
+        sys.exit(f"The record and the logs are in {directory}")
+    if not arguments.check:
+        shutil.rmtree(directory)
+
+
+if __name__ == "__main__":
+    main()

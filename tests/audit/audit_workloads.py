@@ -1,0 +1,255 @@
+"""Client processes. Each records its calls with their arguments, results and monotonic times."""
+import contextlib
+import errno
+import json
+import random
+import time
+
+from audit_data import (BLOCK_SIZE, CELL_BOUNDARIES, CELL_COUNT, UNIT_SIZE, decode_block, encode_block,
+                        generate_bytes, summarize_bytes)
+from audit_interfaces import INTERFACE_NAMES, open_interface
+
+MIB = 1 << 20
+OVERWRITE_UNITS = [0, 1, 15, 16, 17, 40]  # Both sides of the end of segment 0.
+APPEND_SIZE = 3001
+MAX_PROCESS_COUNT = 64
+
+
+class Recorder:
+    def __init__(self, directory, workload, interface_name, index, seed):
+        self.directory, self.index = directory, index
+        self.interface = open_interface(directory, interface_name)
+        self.random = random.Random(f"{seed}/{index}")
+        self._fields = {"workload": workload, "interface": interface_name, "process": index}
+        self._output = (directory / "record" / f"{index}.jsonl").open("a", buffering=1)
+        self._id_count = 0
+
+    def allocate_id(self):
+        self._id_count += 1
+        return self._id_count * MAX_PROCESS_COUNT + self.index
+
+    @contextlib.contextmanager
+    def record_call(self, operation, **arguments):
+        """Record the body as one call. An OSError becomes the field `error`."""
+        call = self._fields | arguments | {"operation": operation, "start": time.monotonic()}
+        try:
+            yield call
+        except OSError as error:
+            call |= {"error": errno.errorcode.get(error.errno, "unknown"), "message": str(error)}
+        self._output.write(json.dumps(call | {"end": time.monotonic()}) + "\n")
+
+
+def iterate_cells(unit, first_cell=0, end_cell=CELL_COUNT):
+    for cell in range(first_cell, end_cell):
+        yield unit * UNIT_SIZE + CELL_BOUNDARIES[cell], CELL_BOUNDARIES[cell + 1] - CELL_BOUNDARIES[cell]
+
+
+def write_cells(recorder, file, unit, first_cell, end_cell):
+    write_id = recorder.allocate_id()
+    data = b"".join(encode_block(write_id, *cell) for cell in iterate_cells(unit, first_cell, end_cell))
+    with recorder.record_call("write", unit=unit, id=write_id, cells=[first_cell, end_cell]):
+        file.write_at(unit * UNIT_SIZE + CELL_BOUNDARIES[first_cell], data)
+
+
+def read_cells(recorder, file, unit):
+    with recorder.record_call("read", unit=unit) as call:
+        data = file.read_at(unit * UNIT_SIZE, UNIT_SIZE)
+        call["ids"] = [decode_block(data[offset % UNIT_SIZE:][:length], offset, length)
+                       for offset, length in iterate_cells(unit)]
+
+
+def run_overwrite(recorder):
+    """Overlapping, unaligned writes and whole-unit reads of a few shared stripe units."""
+    file = recorder.interface.open("/overwrite")
+    while True:
+        unit = recorder.random.choices(OVERWRITE_UNITS, weights=[4, 1, 1, 8, 1, 1])[0]
+        if recorder.random.random() < 0.5:
+            write_cells(recorder, file, unit, *sorted(recorder.random.sample(range(CELL_COUNT + 1), 2)))
+        else:
+            read_cells(recorder, file, unit)
+        yield
+
+
+def get_block_offset(slot):
+    return slot * 5 * BLOCK_SIZE
+
+
+def run_extend(recorder):
+    """Processes extend one file with blocks, query its size and truncate it to 0."""
+    file = recorder.interface.open("/extend")
+    while True:
+        choice = recorder.random.random()
+        if choice < 0.4:
+            write_id = recorder.allocate_id()
+            offset = get_block_offset(recorder.random.randrange(40)) + recorder.random.choice(
+                [0, 0, 8 * MIB, 1 << 30, 1 << 33])
+            with recorder.record_call("write", id=write_id, offset=offset):
+                file.write_at(offset, encode_block(write_id, offset, BLOCK_SIZE))
+        elif choice < 0.9:
+            with recorder.record_call("size") as call:
+                call["size"] = file.get_size()
+            offset = max(call.get("size", 0) - BLOCK_SIZE, 0)
+            if choice < 0.6:
+                offset = get_block_offset(recorder.random.randrange(40))
+            with recorder.record_call("read", offset=offset) as call:
+                data = file.read_at(offset, BLOCK_SIZE)
+                call["id"] = decode_block(data, offset, BLOCK_SIZE) if data else None
+        elif choice < 0.94:
+            with recorder.record_call("truncate"):
+                file.truncate(0)
+        else:
+            with recorder.record_call("reopen"):
+                file.close()
+                file = recorder.interface.open("/extend")
+        yield
+
+
+def run_sequential_step(recorder, file, context):
+    base = recorder.random.choice([0, MIB, MIB, 4 * MIB, 512 * MIB, 1 << 30, 1 << 33])
+    offset = max(0, base + recorder.random.randrange(-150_000, 150_000))
+    length = recorder.random.randrange(1, recorder.random.choice([100, 10_000, 300_000]))
+    operation = recorder.random.choices(["write", "read", "size", "truncate", "sync"], [6, 8, 3, 2, 1])[0]
+    with recorder.record_call(operation, offset=offset, length=length, **context) as call:
+        if operation == "write":
+            call["id"] = recorder.allocate_id()
+            file.write_at(offset, generate_bytes(call["id"], length))
+        elif operation == "read":
+            call["summary"] = summarize_bytes(file.read_at(offset, length))
+        elif operation == "size":
+            call["size"] = file.get_size()
+        elif operation == "truncate":
+            file.truncate(offset)
+        else:
+            file.sync()
+
+
+def run_sequential(recorder):
+    """One call at a time on a sparse file, each through another client. The file is unlinked while open."""
+    interfaces = {name: open_interface(recorder.directory, name) for name in INTERFACE_NAMES}
+    while True:
+        path = f"/sequential-{recorder.allocate_id()}"
+        recorder.interface.open(path, "x+").close()
+        files = {name: interface.open(path) for name, interface in interfaces.items()}
+        for step in range(120):
+            name = recorder.random.choice(INTERFACE_NAMES)
+            context = {"path": path, "interface": name}
+            if step == 90:
+                with recorder.record_call("unlink", **context):
+                    interfaces[name].unlink(path)
+            elif step < 90 and recorder.random.random() < 0.1:
+                with recorder.record_call("reopen", **context):
+                    files[name].close()
+                    files[name] = interfaces[name].open(path)
+            run_sequential_step(recorder, files[name], context)
+            yield
+        for file in files.values():
+            file.close()
+
+
+def run_append(recorder):
+    file = recorder.interface.open("/append", "a+")
+    while True:
+        write_id = recorder.allocate_id()
+        with recorder.record_call("append", id=write_id) as call:
+            call["offset"] = file.append(encode_block(write_id, 0, APPEND_SIZE))
+        yield
+
+
+def run_names(recorder):
+    """O_EXCL creation, rename, unlink and lookup of three shared names."""
+    while True:
+        name, destination = recorder.random.sample(range(3), 2)
+        path = f"/name-{name}"
+        operation = recorder.random.choices(["create", "rename", "unlink", "lookup"], [3, 2, 1, 3])[0]
+        with recorder.record_call(operation, name=name, destination=destination) as call:
+            if operation == "create":
+                with contextlib.closing(recorder.interface.open(path, "x+")) as file:
+                    call["inode"] = file.get_inode()
+            elif operation == "rename":
+                recorder.interface.rename(path, f"/name-{destination}")
+            elif operation == "unlink":
+                recorder.interface.unlink(path)
+            else:
+                call["inode"] = recorder.interface.get_inode(path)
+        yield
+
+
+def increment_counter(recorder, file, set_lock):
+    while True:
+        with recorder.record_call("increment") as call:
+            set_lock(True)
+            call["locked"] = time.monotonic()
+            call["value"] = int.from_bytes(file.read_at(0, 8), "little")
+            file.write_at(0, (call["value"] + 1).to_bytes(8, "little"))
+            call["unlocking"] = time.monotonic()
+            set_lock(False)
+        yield
+
+
+def run_fcntl(recorder):
+    file = recorder.interface.open("/fcntl")
+    return increment_counter(recorder, file, file.set_lock)
+
+
+def run_flock(recorder):
+    file = recorder.interface.open("/flock")
+    return increment_counter(recorder, file, file.set_flock)
+
+
+def run_bulk(recorder):
+    """Background load: writes 4 MiB files, and reads each back 12 files later before it unlinks it."""
+    write_ids = []
+    while True:
+        write_ids.append(recorder.allocate_id())
+        with recorder.record_call("write", path=f"/bulk-{write_ids[-1]}", id=write_ids[-1], offset=0,
+                                  length=4 * MIB) as call:
+            with contextlib.closing(recorder.interface.open(call["path"], "x+")) as file:
+                file.write_at(0, generate_bytes(call["id"], 4 * MIB))
+        if len(write_ids) > 12:
+            with recorder.record_call("read", path=f"/bulk-{write_ids.pop(0)}", offset=0,
+                                      length=5 * MIB) as call:
+                with contextlib.closing(recorder.interface.open(call["path"])) as file:
+                    call["summary"] = summarize_bytes(file.read_at(0, 5 * MIB))
+                recorder.interface.unlink(call["path"])
+        time.sleep(0.2)
+        yield
+
+
+WORKLOADS = {"overwrite": run_overwrite, "extend": run_extend, "sequential": run_sequential,
+             "append": run_append, "names": run_names, "fcntl": run_fcntl, "flock": run_flock,
+             "bulk": run_bulk}
+CLIENTS = [(workload, name) for workload in WORKLOADS for name in INTERFACE_NAMES
+           if (workload, name) not in [("flock", "library"), ("bulk", "mount-b")]]
+CLIENTS += [("overwrite", "library"), ("extend", "mount-a"), ("append", "mount-a")]
+
+
+def run_client(directory, index, seed):
+    """Run CLIENTS[index] until the file `stop` exists."""
+    workload, interface_name = CLIENTS[index]
+    recorder = Recorder(directory, workload, interface_name, index, seed)
+    for _ in WORKLOADS[workload](recorder):
+        if (directory / "stop").exists():
+            return
+        time.sleep(recorder.random.uniform(0, 0.01))
+
+
+def create_files(directory):
+    recorder = Recorder(directory, "overwrite", "library", len(CLIENTS), 0)
+    for name in ["extend", "append", "fcntl", "flock", "overwrite"]:
+        recorder.interface.open(f"/{name}", "x+").close()
+    with contextlib.closing(recorder.interface.open("/overwrite")) as file:
+        for unit in OVERWRITE_UNITS:
+            write_cells(recorder, file, unit, 0, CELL_COUNT)
+
+
+def read_final_state(directory):
+    recorder = Recorder(directory, "overwrite", "library", len(CLIENTS) + 1, 0)
+    with contextlib.closing(recorder.interface.open("/overwrite")) as file:
+        for unit in OVERWRITE_UNITS:
+            read_cells(recorder, file, unit)
+    with contextlib.closing(recorder.interface.open("/append")) as file:
+        with recorder.record_call("read", workload="append") as call:
+            data = file.read_at(0, file.get_size())
+            call["ids"] = [decode_block(data[offset:offset + APPEND_SIZE], 0, APPEND_SIZE)
+                           for offset in range(0, len(data), APPEND_SIZE)]
+            call["record_size"] = APPEND_SIZE
