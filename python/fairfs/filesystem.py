@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, BinaryIO, TypeVar
 
-from fsspec import AbstractFileSystem  # type: ignore[import]
+from fsspec import AbstractFileSystem
 
 from fairfs.client import Client
 from fairfs.file import File

@@ -8,9 +8,9 @@ import pytest
 
 
 @contextlib.contextmanager
-def mount_cluster(cluster, directory):
+def mount_cluster(cluster, directory, *arguments):
     directory.mkdir(exist_ok=True)
-    cluster.run("mount", directory)
+    cluster.run("mount", directory, *arguments)
     try:
         yield directory
     finally:

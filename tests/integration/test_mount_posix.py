@@ -11,7 +11,7 @@ import time
 
 import pytest
 from conftest import wait_until
-from mount_support import run_shell, start_python
+from mount_support import mount_cluster, run_shell, start_python
 
 NOBODY = 65534
 
@@ -185,6 +185,40 @@ def test_many_processes_write_one_growing_file(mounts, access_mode):
         writer.stdin.close()
     assert [writer.wait() for writer in writers] == [0] * 16
     assert (mounts[1] / "f").read_bytes() == b"".join(bytes([rank]) * 65536 for rank in range(16)) * 8
+
+
+def test_late_opener_of_growing_file_sees_writes_of_both_mounts(mounts):
+    with open(mounts[0] / "f", "wb", 0) as first, open(mounts[1] / "f", "r+b", 0) as remote:
+        with start_python("""
+            descriptor = os.open(sys.argv[1], os.O_WRONLY)
+            print(os.pwrite(descriptor, b"a", 0), os.pwrite(descriptor, b"b", 1), flush=True)
+            sys.stdin.read()""", mounts[0] / "f", stdin=subprocess.PIPE, stdout=subprocess.PIPE) as second:
+            assert second.stdout.readline() == "1 1\n"
+            os.pwrite(first.fileno(), b"c", 2)
+            os.pwrite(remote.fileno(), b"end", 100_000)
+            with open(mounts[0] / "f", "rb") as late:
+                mapping = mmap.mmap(late.fileno(), 0, prot=mmap.PROT_READ)
+            assert (mounts[0] / "f").stat().st_size == 100_003  # This lookup must not shrink the mapping.
+            with mapping:
+                assert mapping[:] == b"abc".ljust(100_000, b"\0") + b"end"
+
+
+def test_noalias_shares_mappings_of_file_opened_while_empty(cluster):
+    with mount_cluster(cluster, cluster.directory / "noalias", "-o", "noexec,noalias") as root:
+        with open(root / "shared", "w+b", 0) as file:
+            with start_python("""
+                import mmap
+                descriptor = os.open(sys.argv[1], os.O_RDWR)
+                print(flush=True)
+                sys.stdin.read()
+                mmap.mmap(descriptor, 2)[1:] = b"b" """, root / "shared", stdin=subprocess.PIPE,
+                              stdout=subprocess.PIPE) as other:
+                other.stdout.readline()
+                file.truncate(2)
+                mapping = mmap.mmap(file.fileno(), 2)
+                mapping[:1] = b"a"
+            with mapping:
+                assert other.returncode == 0 and mapping[:] == b"ab"
 
 
 def test_write_behind_is_visible_locally_at_once_and_remotely_after_close(mounts):
