@@ -1,6 +1,6 @@
 // Measures the control traffic of a large cluster, with the production code in virtual time:
 //   scale_model SERVERS DISKS_PER_SERVER WRITER_NODES READER_NODES JOBS SECONDS
-// The writers advance through one file at 40 TB in 10 minutes for each 64 servers, and so allocate and fetch
+// The writers advance through one file at 40 TB in 10 minutes for each 1,536 disks, and so allocate and fetch
 // every layout of such a checkpoint, but write only one byte in each segment. Each reader reads once a
 // second.
 #include <spdlog/spdlog.h>
@@ -15,7 +15,7 @@
 namespace fairfs {
 namespace {
 
-constexpr double kCheckpointBytesPerServerSecond = 40e12 / 600 / 64;
+constexpr double kCheckpointBytesPerDiskSecond = 40e12 / 600 / 1536;
 constexpr uint32_t kMaxDisksPerShard = 6;
 
 struct ModelSize {
@@ -131,8 +131,8 @@ class ScaleModel {
 
   void WriteNextSegment(const std::shared_ptr<FileHandle>& file, uint32_t rank, uint64_t segment) {
     if (segment_size_ == 0) segment_size_ = ChooseSegmentSize(cluster_.shards().front().map(), {});
-    const Duration period =
-        ConvertFromSeconds(segment_size_ / (kCheckpointBytesPerServerSecond * size_.server_count));
+    const Duration period = ConvertFromSeconds(
+        segment_size_ / (kCheckpointBytesPerDiskSecond * size_.server_count * size_.disks_per_server));
     executor_.ScheduleAt(start_time_ + 6s + segment * period + period * rank / size_.writer_count, [=, this] {
       const uint64_t offset = segment * segment_size_ + uint64_t{rank} * kMinStripeUnit % segment_size_;
       file->Write(offset, {&byte_, 1}, {},

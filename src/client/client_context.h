@@ -19,7 +19,7 @@ struct ClientContext {
         options(std::move(core_options)),
         deadlines(executor),
         metadata(executor, transport, options.metadata_addresses, options.timeout),
-        map_cache(executor, metadata),
+        map_cache(executor, transport, metadata),
         storage(executor, transport, map_cache, metadata.client_id()),
         session(executor, metadata) {}
 

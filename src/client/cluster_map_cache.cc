@@ -8,6 +8,7 @@ namespace fairfs {
 namespace {
 
 constexpr Duration kPollTimeout = 1s;
+constexpr Duration kLeaderPollInterval = 1s;
 constexpr uint32_t kMaxFetchFailureCount = 50;
 
 // Returns the entry count after applying `changes`, or nothing if they would leave a gap.
@@ -31,34 +32,48 @@ bool IsApplicable(const ClusterMap& map, const ClusterMapUpdate& update) {
 
 }  // namespace
 
-void ClusterMapCache::Poll(Duration min_interval) {
+void ClusterMapCache::Poll(GroupId group, Duration min_interval) {
+  PollLeader(kLeaderPollInterval);
+  const GroupInfo* info = map_.FindGroup(group);
+  if (info == nullptr || executor_.GetTime() - member_poll_time_ < min_interval) return;
+  member_poll_time_ = executor_.GetTime();
+  const DiskId disk = info->members[++member_poll_count_ % info->members.size()].disk;
+  SendRequest(transport_, map_.disks[disk.value].address, GetClusterMapRequest{map_.version}, kPollTimeout,
+              [this](const Result<ClusterMapUpdate>& update) { ApplyUpdate(update); });
+}
+
+void ClusterMapCache::PollLeader(Duration min_interval) {
   if (is_polling_ || executor_.GetTime() - poll_time_ < min_interval) return;
   is_polling_ = true;
   poll_time_ = executor_.GetTime();
   metadata_.SendOnce(GetClusterMapRequest{map_.version}, kPollTimeout,
-                     [this](Result<ClusterMapUpdate> update) { HandleUpdate(std::move(update)); });
+                     [this](const Result<ClusterMapUpdate>& update) { HandleLeaderReply(update); });
 }
 
 void ClusterMapCache::FetchGroup(GroupId group) {
   if (group.value < std::max<uint64_t>(map_.groups.size(), required_group_count_)) return;
   required_group_count_ = uint64_t{group.value} + 1;
   failure_count_ = 0;
-  Poll(0s);
+  PollLeader(0s);
 }
 
-void ClusterMapCache::HandleUpdate(Result<ClusterMapUpdate> update) {
-  is_polling_ = false;
+void ClusterMapCache::ApplyUpdate(const Result<ClusterMapUpdate>& update) {
   if (update && !IsApplicable(map_, *update)) {
     spdlog::warn("ignored cluster map version {}, which names unknown disks or groups", update->version);
   } else if (update && map_.ApplyUpdate(*update)) {
     on_change_();
   }
+}
+
+void ClusterMapCache::HandleLeaderReply(const Result<ClusterMapUpdate>& update) {
+  is_polling_ = false;
+  ApplyUpdate(update);
   if (required_group_count_ <= map_.groups.size()) return;
   if (++failure_count_ > kMaxFetchFailureCount) {
     required_group_count_ = 0;
     return;
   }
-  executor_.ScheduleAfter(ComputeBackoff(executor_, failure_count_ - 1), [this] { Poll(0s); });
+  executor_.ScheduleAfter(ComputeBackoff(executor_, failure_count_ - 1), [this] { PollLeader(0s); });
 }
 
 }  // namespace fairfs

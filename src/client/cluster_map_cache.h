@@ -8,26 +8,33 @@ namespace fairfs {
 
 class ClusterMapCache {
  public:
-  ClusterMapCache(Executor& executor, MetadataClient& metadata) : executor_(executor), metadata_(metadata) {}
+  ClusterMapCache(Executor& executor, Transport& transport, MetadataClient& metadata)
+      : executor_(executor), transport_(transport), metadata_(metadata) {}
 
   // Every group has a member, and every member is in `disks`.
   const ClusterMap& map() const { return map_; }
   void SetChangeHandler(Task on_change) { on_change_ = std::move(on_change); }
 
-  // Asks once for the changes, unless a request is in flight or one was sent within `min_interval`.
-  void Poll(Duration min_interval);
+  // Asks a member of `group` for the changes, unless one was asked within `min_interval`. Every client with a
+  // slow request does this, so the leader is asked only once a second, in case no member can answer.
+  void Poll(GroupId group, Duration min_interval);
   // Polls, retrying for a few seconds, until the map has `group`.
   void FetchGroup(GroupId group);
 
  private:
-  void HandleUpdate(Result<ClusterMapUpdate> update);
+  void PollLeader(Duration min_interval);
+  void HandleLeaderReply(const Result<ClusterMapUpdate>& update);
+  void ApplyUpdate(const Result<ClusterMapUpdate>& update);
 
   Executor& executor_;
+  Transport& transport_;
   MetadataClient& metadata_;
   ClusterMap map_;
   Task on_change_;
   bool is_polling_ = false;
   TimePoint poll_time_;
+  TimePoint member_poll_time_;
+  uint32_t member_poll_count_ = 0;
   uint64_t required_group_count_ = 0;
   uint32_t failure_count_ = 0;  // Consecutive polls that left a required group missing.
 };

@@ -226,7 +226,8 @@ void StorageClient::HandleFailure(PendingRequest& pending, Error error) {
   if (code == ErrorCode::kOutcomeUnknown) {
     selector_.RecordFailure(pending.request.target.disk, executor_.GetTime());
   }
-  map_cache_.Poll(code == ErrorCode::kEpochMismatch && pending.failure_count < 4 ? kMismatchPollInterval
+  map_cache_.Poll(pending.request.target.object.group,
+                  code == ErrorCode::kEpochMismatch && pending.failure_count < 4 ? kMismatchPollInterval
                                                                                  : kMapPollInterval);
   pending.last_failure = std::move(error.message);
   pending.avoided_disk = pending.request.target.disk;
@@ -280,7 +281,7 @@ void StorageClient::ScheduleCheck() {
 void StorageClient::CheckRequests() {
   const TimePoint now = executor_.GetTime();
   if (!requests_.empty() && now - requests_.begin()->second->submit_time >= kSlowRequestAge) {
-    map_cache_.Poll(kMapPollInterval);
+    map_cache_.Poll(requests_.begin()->second->request.target.object.group, kMapPollInterval);
   }
   std::vector<uint64_t> expired_ids;
   for (const auto& [id, pending] : requests_) {

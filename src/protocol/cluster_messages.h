@@ -63,6 +63,7 @@ struct HeartbeatRequest {
   std::vector<DiskReport> disks;
 };
 
+// Storage shards answer this too, from their copy.
 struct GetClusterMapRequest {
   static constexpr MessageType kType = 401;
   static constexpr Access kAccess = Access::kAnyPeer;

@@ -211,6 +211,9 @@ ShardStatistics StorageShard::BuildStatistics() const {
 }
 
 void StorageShard::RegisterDiskHandlers() {
+  dispatcher_.Register<GetClusterMapRequest>([this](const Peer&, GetClusterMapRequest request, auto done) {
+    done(map().GetChangesSince(request.known_version));
+  });
   dispatcher_.Register<GetShardStatisticsRequest>(
       [this](const Peer&, auto, auto done) { done(BuildStatistics()); });
   dispatcher_.Register<LeaseRequest>(

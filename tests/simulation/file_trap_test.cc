@@ -53,6 +53,7 @@ TEST_F(FileTrapTest, Trap11LateWriteDoesNotUndoTruncation) {
 TEST_F(FileTrapTest, Trap11RetryAfterTruncationTakesEffectOnce) {
   for (const uint64_t offset : {uint64_t{0}, kGiB}) {
     StartCluster({.storage_host_count = 6});
+    Run(0, MakeWrite(offset));  // Activates the group, whose refusals would be dropped too.
     DropMessages(WriteRequest::kType, /*is_reply=*/true, GetClient(0));
     const OperationId write = Submit(0, MakeWrite(offset));
     RunFor(500ms);
