@@ -149,7 +149,8 @@ void ClientHost::ScheduleLoadOperation() {
   executor().ScheduleAfter(think_time, [this, &random] {
     if (generator_ == nullptr) return;
     const bool is_short = random.DrawChance(load_.short_timeout_probability);
-    Submit(generator_->DrawOperation(index_), is_short ? random.DrawDuration(1ms, 3s) : kLongTimeout,
+    Submit(generator_->DrawOperation(index_),
+           is_short ? random.DrawDuration(1ms, load_.max_short_timeout) : kLongTimeout,
            [this] { ScheduleLoadOperation(); });
   });
 }

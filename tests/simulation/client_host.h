@@ -16,6 +16,7 @@ struct ClientLoad {
   uint32_t concurrency = 2;
   Duration max_think_time = 100ms;
   double short_timeout_probability = 0;
+  Duration max_short_timeout = 3s;
 };
 
 class ClientHost final : public SimulatedHost {

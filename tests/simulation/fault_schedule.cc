@@ -292,7 +292,8 @@ Result<void> FaultSchedule::CorruptDisk() {
     host.Start();
   }
   Result<void> scrubbed;
-  for (int attempt = 0; attempt < 5; ++attempt) {
+  for (const TimePoint deadline = cluster_.scheduler().GetTime() + 60s;
+       cluster_.scheduler().GetTime() < deadline;) {
     const Result<ClusterStatus> status = cluster_.WaitUntilSettled();
     FAIRFS_RETURN_IF_ERROR(status);
     // A damaged index page is replaced by a backfill, which this scrub only starts.

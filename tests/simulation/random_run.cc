@@ -80,9 +80,14 @@ Result<void> RunPhases(SimulatedCluster& cluster, const OperationMix& mix, Opera
   // Large writes with little think time fill the logs, so that faults interrupt the cleaner.
   const bool is_heavy = mix.max_length > kMinStripeUnit && random.DrawChance(0.5);
   for (ClientHost& client : cluster.client_hosts()) {
-    client.StartLoad(generator,
-                     {static_cast<uint32_t>(random.DrawBetween(1, 3)),
-                      is_heavy ? 100ms : random.DrawDuration(200ms, 2s), short_timeout_probability});
+    ClientLoad load{static_cast<uint32_t>(random.DrawBetween(1, 3)),
+                    is_heavy ? 100ms : random.DrawDuration(200ms, 2s), short_timeout_probability};
+    // A client that never waits for long keeps reading during a fault, and so sees any stale replica.
+    if (random.DrawChance(0.25)) {
+      load.short_timeout_probability = 1;
+      load.max_short_timeout = 300ms;
+    }
+    client.StartLoad(generator, load);
   }
   for (uint64_t remaining = random.DrawBetween(1, 4); remaining != 0; --remaining) {
     FAIRFS_RETURN_IF_ERROR(faults.RunRound());

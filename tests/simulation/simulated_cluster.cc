@@ -171,6 +171,7 @@ Result<std::vector<ObjectSummary>> SimulatedCluster::ListObjects(const ClusterMa
 }
 
 Result<void> SimulatedCluster::ScrubObjects(const ClusterMap& map) {
+  Result<void> result;
   for (const GroupInfo& group : map.groups) {
     for (const GroupMember& member : group.members) {
       const auto objects = ListObjects(map, group, member.disk);
@@ -180,12 +181,12 @@ Result<void> SimulatedCluster::ScrubObjects(const ClusterMap& map) {
                                       ScrubRequest{member.disk, group.epoch, summary.object});
         FAIRFS_RETURN_IF_ERROR(reply);
         if (reply->unrepaired_count == 0) continue;
-        return MakeError(ErrorCode::kCorrupt, "file {} is damaged on disk {} of {}", summary.object.file,
-                         member.disk, DescribeGroup(group));
+        result = MakeError(ErrorCode::kCorrupt, "file {} is damaged on disk {} of {}", summary.object.file,
+                           member.disk, DescribeGroup(group));
       }
     }
   }
-  return {};
+  return result;
 }
 
 Result<void> SimulatedCluster::CheckReplicasAreEqual(const ClusterMap& map) {
