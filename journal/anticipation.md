@@ -1,0 +1,49 @@
+# The checkpoint among other jobs: anticipation and placement margin
+
+## Problem
+
+The first real runs of `main-job.toml` gave the checkpoint 68 to 79% of its limit. The two light backlogged
+jobs got up to four times their share, and yet some of their requests took 3 s. A 64-server run takes the
+whole machine, so we wrote `workload_model`, which runs a workload file on the production client, metadata and
+storage code in virtual time. It showed the same faults. The figures below are its single runs of 6 to 8 s,
+including a first second in which the checkpoint gets only about 2,450 MiB/s. The limit is 3,498 MiB/s, and
+175 for each light job.
+
+## Steps
+
+| Change, on top of those above | ocean | atmosphere | postprocess |
+| --- | --- | --- | --- |
+| Cache hits charged ([read-ahead.md](read-ahead.md)) | 2,595 | 355 | 538 |
+| A preempting read displaces two seeks | 2,734 | 284 | 485 |
+| Anticipation for 4 ms | 2,865 | 180 | 341 |
+| The same for 15 ms | 2,914 | 147 | 231 |
+| 10 ms, stronger aging, wider placement tolerances, and other changes to the fair queue | 2,991 | 149 | 185 |
+
+**Placement margin.** The three disks with 33 small reads a second got 0.8 of the usual weight, but could
+deliver only about 0.7. In a 16-server version, over 300 of the 500 ranks gathered at one of them and the other
+disks ran dry. The error is not symmetric: too little weight wastes part of three disks, too much slows all of
+them. Counting two seeks raised that version, without the light jobs, from 80% to 89%; three gave 87%.
+
+**Anticipation.** A blocking checkpoint's queue on a disk runs empty many times a second, because its ranks wait
+for commits elsewhere. Each time, a light job took a whole turn and the virtual time jumped to its tag, which
+cancelled its debt. The turn stalled the partner disk, whose queue then ran empty too. So when the queue of a job
+that uses over half of a disk empties, the disk now waits up to 10 ms before it serves a job with a later tag.
+Short reads with credit, reservations and overdue requests do not wait. The cost is idle time beside a job that
+uses just over half of a disk and cannot use more.
+
+**Start.** A new job is charged as if it were as wide as the current ones. That average included a job that had
+just finished, so every job started as 1.5 disks wide, and 38 of the first second's 100 narrow reads took
+over 15 ms. Without finished jobs it was 7.
+
+## What did not help
+
+| Change | ocean, against about 2,970 |
+| --- | --- |
+| Arrival order in place of lowest offset first | 2,872 |
+| An age bound of 400 ms in place of 100 | 2,950 |
+| Commits of 13 or 30 flush times | 2,915; 2,964 |
+| 3.5 displaced seeks | 2,853 |
+| Segments of 32 MiB for each pair | 2,874 (but `restart-read` rises from 85.6% to 89.8%) |
+
+Without the two light jobs the checkpoint settles at 90% of its limit. The rest is flushes: with 3.9 MiB in flight
+for each disk, small reads leave queues uneven, and a disk flushes about 80 times a second where 44 would do.
