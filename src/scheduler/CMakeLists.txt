@@ -1,1 +1,1 @@
-fairfs_add_component(scheduler DEPENDS fairfs_protocol TEST_DEPENDS fairfs_rpc)
+fairfs_add_component(scheduler DEPENDS fairfs_protocol)

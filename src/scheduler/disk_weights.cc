@@ -9,8 +9,12 @@ namespace fairfs {
 namespace {
 
 // Relative differences from the median below these are treated as noise.
-constexpr double kPreferenceTolerance = 0.2;
+constexpr double kEvenTolerance = 0.2;
 constexpr double kFreeSpaceTolerance = 0.3;
+// If fewer of the disks than kMinEvenFraction are within kEvenTolerance, the load really is uneven, and the
+// shares depend on following it closely.
+constexpr double kMinEvenFraction = 0.8;
+constexpr double kUnevenTolerance = 0.04;
 // An empty disk among full ones fills up gradually, and does not become the bottleneck of every writer.
 constexpr double kMaxFreeSpaceFactor = 1.25;
 // A disk with less than this fraction of the nominal weight is left out: its queue would delay the writer
@@ -46,13 +50,19 @@ std::vector<double> DivideByMedian(std::vector<double> values, double tolerance)
 
 std::vector<uint32_t> ComputeDiskWeights(std::vector<double> preferences, std::vector<double> free_bytes) {
   std::vector<double> shares = DivideByMedian(std::move(preferences), 0);
-  const std::vector<double> space_factors = DivideByMedian(std::move(free_bytes), kFreeSpaceTolerance);
+  std::vector<double> space_factors = DivideByMedian(std::move(free_bytes), 0);
+  // A jump at the edge of the tolerance would cost a striped writer that much bandwidth.
+  for (double& factor : space_factors)
+    factor /= std::clamp(factor, 1 - kFreeSpaceTolerance, 1 + kFreeSpaceTolerance);
   NormalizeCopyShares(shares);
   const double typical_preference = FindTypicalShare(shares);
+  const auto even_count = std::ranges::count_if(
+      shares, [&](double share) { return std::abs(share / typical_preference - 1) <= kEvenTolerance; });
+  const double tolerance = even_count >= kMinEvenFraction * shares.size() ? kEvenTolerance : kUnevenTolerance;
   for (size_t index = 0; index < shares.size(); ++index) {
     const double ratio = shares[index] / typical_preference;
-    shares[index] = (std::abs(ratio - 1) <= kPreferenceTolerance ? 1 : ratio) *
-                    std::min(space_factors[index], kMaxFreeSpaceFactor);
+    shares[index] =
+        (std::abs(ratio - 1) <= tolerance ? 1 : ratio) * std::min(space_factors[index], kMaxFreeSpaceFactor);
   }
   NormalizeCopyShares(shares);
   const double typical_share = FindTypicalShare(shares);

@@ -13,6 +13,7 @@ constexpr Duration kRoundTime = 200ms;
 constexpr Duration kMaxQuantum = 64ms;
 // Writers share the log, but a reader's turn costs a seek out and a seek back.
 constexpr int kReadQuantumSeekCount = 5;
+
 // Only a job with this much credit preempts, so a backlog of small reads is served in batches.
 constexpr Duration kBurstCredit = 100ms;
 // Service ahead of the weight tag's order leaves at most this much debt, or that of a few slices.
@@ -25,10 +26,10 @@ constexpr uint32_t kMinCoordinatedFragmentCount = 4;
 constexpr Duration kRateSlack = kMaxCredit;
 constexpr double kMaxTagStepSeconds = 3600;
 // The disk time that a job can claim through the deadline, beyond its share of this disk.
-constexpr Duration kMaxPooledTime = 250ms;
+constexpr Duration kMaxPooledTime = 350ms;
 // Each second that a request waits counts as this many seconds of credit. That keeps a job's requests from
 // gathering at one disk, and buys no rate because the wait is bounded.
-constexpr double kAgingFactor = 1;
+constexpr double kAgingFactor = 0.8;
 // A preempting read costs the interrupted job the seek back, and about as much again because its replica on
 // another disk waits too. Placement that overloads such a disk slows a blocking writer on all disks.
 constexpr double kDisplacedSeekCount = 2;
@@ -59,7 +60,7 @@ WallTime GetOrderingKey(const Flow& flow) {
 
 // Returns the floor time by which `flow` is owed `seconds` of service.
 double ComputeFloorStep(const Flow& flow, double seconds) {
-  return seconds / (kFloorFraction * flow.share.weight);
+  return seconds / (flow.floor_fraction * flow.share.weight);
 }
 
 double ComputeFloorDueTime(const Flow& flow) {
@@ -158,7 +159,7 @@ bool FairQueue::ShouldAnticipate(TimePoint now) const {
 
 Flow* FairQueue::FindBurstingFlow(TimePoint now) const {
   const auto can_burst = [&](const Flow& flow) {
-    return flow.backlog && flow.backlog->is_short && IsEligible(flow, now) &&
+    return flow.backlog && (flow.backlog->is_short || flow.IsSeekBound()) && IsEligible(flow, now) &&
            flow.weight_tag + flow.tag_per_s * ConvertToSeconds(kBurstCredit) <= virtual_time_;
   };
   return FindLowest(backlogged_flows_, can_burst, GetOldestArrivalTime);
@@ -204,8 +205,8 @@ Flow* FairQueue::FindOldestOperation(const Flow& first, TimePoint now) const {
 Duration FairQueue::ComputeQuantum(const Flow& flow, TurnReason reason) const {
   const Duration min_quantum =
       std::clamp(flow.is_reading ? kReadQuantumSeekCount * costs_.seek_time : 0s, kMinQuantum, kMaxQuantum);
-  // The next pick continues with an overdue job only if it is still overdue.
-  if (reason == TurnReason::kDeadline) return 1ns;
+  // Shorter turns would make overdue jobs seek after each slice, and the disk would fall further behind.
+  if (reason == TurnReason::kDeadline) return std::max(min_quantum, 2 * kMinQuantum);
   if (reason == TurnReason::kFloor || reason == TurnReason::kReservation) return min_quantum;
   return std::clamp(ConvertFromSeconds(flow.entitled_fraction * ConvertToSeconds(kRoundTime)), min_quantum,
                     kMaxQuantum);
@@ -244,18 +245,21 @@ void FairQueue::AdvanceTags(Flow& flow, double cost, double seconds) {
   // Until its width is known, a job of small reads counts as narrow. The counters correct that afterwards.
   const bool is_narrow = flow.is_starting && bursting_flow_ == &flow;
   const double cluster_cost = cost * (is_narrow ? 1 : flow.charge_multiplier);
-  if (!IsSystemJob(flow.job)) flow.uncharged_cost -= cluster_cost;
-  ChargeClusterCost(flow, cluster_cost, flow.active_time);
+  // Only what was charged can be refunded later.
+  flow.uncharged_cost -= MoveWeightTag(flow, cluster_cost);
+  flow.uncharged_rate_cost -= cluster_cost;
+  MoveRateTags(flow, cluster_cost, flow.active_time);
 
   // Service above the floor is not held against it later, except for the current quantum.
   floor_time_ += seconds / SumBackloggedWeights(flow);
+  if (flow.floor_fraction > kFloorFraction) flow.transition_seconds -= seconds;
   const double max_floor_seconds =
       std::max(seconds, ConvertToSeconds(ComputeQuantum(flow, TurnReason::kFloor)));
   flow.floor_tag = std::min(flow.floor_tag + ComputeFloorStep(flow, seconds),
                             floor_time_ + ComputeFloorStep(flow, max_floor_seconds));
 }
 
-void FairQueue::ChargeClusterCost(Flow& flow, double cost, TimePoint now) const {
+double FairQueue::MoveWeightTag(Flow& flow, double cost) const {
   // A debt is bounded, so that a job which was served elsewhere, or ahead of its turn, recovers quickly.
   const double turn_cost =
       flow.charge_multiplier * flow.slice_cost *
@@ -263,10 +267,14 @@ void FairQueue::ChargeClusterCost(Flow& flow, double cost, TimePoint now) const 
                2 * ConvertToSeconds(ComputeQuantum(flow, TurnReason::kWeight)) / flow.slice_seconds);
   const double max_debt =
       std::max(flow.tag_per_s * ConvertToSeconds(kMaxDebt), turn_cost / flow.share.weight);
-  flow.weight_tag = std::min(flow.weight_tag + cost / flow.share.weight,
-                             std::max(flow.weight_tag, virtual_time_ + max_debt));
+  const double step =
+      std::min(cost / flow.share.weight, std::max(0.0, virtual_time_ + max_debt - flow.weight_tag));
+  flow.weight_tag += step;
+  return step * flow.share.weight;
+}
 
-  // `slice_bytes` counts whole writes, and `slice_cost` half of each.
+void FairQueue::MoveRateTags(Flow& flow, double cost, TimePoint now) {
+  // Rates are in bytes, and only a read can cost more than its bytes.
   const double bytes = flow.is_reading ? cost * std::min(1.0, flow.slice_bytes / flow.slice_cost) : cost;
   if (const double rate = flow.share.reservation_bytes_per_s; rate > 0) {
     const double turn_bytes = flow.charge_multiplier * flow.slice_bytes;
@@ -285,7 +293,9 @@ double FairQueue::SumBackloggedWeights(const Flow& flow) const {
 }
 
 void FairQueue::ClampCredit(Flow& flow) const {
-  flow.weight_tag = std::max(flow.weight_tag, virtual_time_ - flow.tag_per_s * ConvertToSeconds(kMaxCredit));
+  // A backlogged job may also keep the credit that it gains while it waits for its turn.
+  const Duration max_credit = flow.backlog ? 2 * kMaxCredit : kMaxCredit;
+  flow.weight_tag = std::max(flow.weight_tag, virtual_time_ - flow.tag_per_s * ConvertToSeconds(max_credit));
 }
 
 ServiceForecast FairQueue::ForecastService(JobId job) {
@@ -308,7 +318,7 @@ ServiceForecast FairQueue::ForecastService(JobId job) {
     if (guarantee.bytes > forecast.bytes) forecast = guarantee;
   };
   const double weight_sum = SumBackloggedWeights(flow);
-  include_guarantee(build_forecast(kFloorFraction * flow.share.weight / weight_sum * disk_bytes_per_s,
+  include_guarantee(build_forecast(flow.floor_fraction * flow.share.weight / weight_sum * disk_bytes_per_s,
                                    (flow.floor_tag - floor_time_) * weight_sum));
   // The tags count half of each write.
   const double local_fraction = (flow.is_reading ? 1 : 2) / flow.multiplier;
@@ -320,6 +330,10 @@ ServiceForecast FairQueue::ForecastService(JobId job) {
     const ServiceForecast limit =
         build_forecast(rate * local_fraction, ConvertToSeconds(flow.limit_tag - now));
     if (limit.bytes < forecast.bytes) forecast = limit;
+    // Until the job's width is known, more than one request for each disk could overrun the limit at the
+    // deadline.
+    if (flow.is_starting && options_.policy == SchedulingPolicy::kGlobal)
+      forecast.bytes = std::min(forecast.bytes, 0.0);
   }
   forecast.pooled_bytes =
       flow.share.limit_bytes_per_s > 0

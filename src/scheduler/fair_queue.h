@@ -89,13 +89,16 @@ class FairQueue {
   Duration ComputeQuantum(const Flow& flow, TurnReason reason) const;
   double SumBackloggedWeights(const Flow& flow) const;
   void AdvanceTags(Flow& flow, double cost, double seconds);
-  // Moves the weight, reservation and limit tags by `cost`, which is negative for a refund.
-  void ChargeClusterCost(Flow& flow, double cost, TimePoint now) const;
+  // These take cluster-wide cost, which is negative for a refund. The first returns the part of `cost` that
+  // the bound on debt let through.
+  double MoveWeightTag(Flow& flow, double cost) const;
+  static void MoveRateTags(Flow& flow, double cost, TimePoint now);
   void ClampCredit(Flow& flow) const;
   // Updates the averages and entitlements, if they are older than the refresh interval.
   void Refresh(TimePoint now);
   void RefreshMultiplier(Flow& flow, TimePoint now, Duration elapsed);
   void RefreshEntitlement(Flow& flow) const;
+  void RefreshFloors(Duration elapsed);
 
   Executor& executor_;
   const SchedulerOptions options_;

@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kRefreshInterval = 25ms;
 constexpr Duration kFastAverageTime = 150ms;
 constexpr Duration kSlowAverageTime = 1s;
+// A job's reads move among its disks from second to second, and a segment outlives that.
+constexpr Duration kSlowestAverageTime = 5s;
 constexpr Duration kAdmittedFractionTime = 300ms;
 // The time until the counters cover a job that has just started.
 constexpr Duration kStartTime = 300ms;
@@ -20,6 +22,10 @@ constexpr Duration kCorrectionTime = 700ms;
 // A job with little service on this disk is assumed to spread no more unevenly than this over its disks.
 constexpr double kMaxMultiplierPerDisk = 1.5;
 
+// See RefreshFloors. The refill rate bounds what a narrow job can lose in the long run.
+constexpr Duration kMaxTransitionTime = 1400ms;
+constexpr double kTransitionRefillRate = 0.05;
+constexpr uint32_t kMinTransitionWidthRatio = 4;
 constexpr uint64_t kInitialSliceBytes = 256 * kKiB;
 constexpr size_t kMaxReportedJobCount = 128;
 constexpr double kMinReportedFraction = 0.0002;
@@ -40,6 +46,8 @@ Flow& FairQueue::TouchFlow(JobId job, TimePoint now) {
   Flow& flow = entry->second;
   if (is_new) {
     flow.job = job;
+    flow.floor_fraction = kFloorFraction;
+    flow.transition_seconds = ConvertToSeconds(kMaxTransitionTime);
     flow.share = weights_->GetShare(job);
     flow.slice_bytes = kInitialSliceBytes;
     flow.slice_cost = kInitialSliceBytes / 2.0;
@@ -49,9 +57,9 @@ Flow& FairQueue::TouchFlow(JobId job, TimePoint now) {
   if (is_new || (!IsActive(flow, now) && flow.cluster_usage.disk_count == 0)) {
     flow.start_time = now;
     flow.is_starting = true;
-    flow.fast = flow.slow = {};
+    flow.fast = flow.slow = flow.slowest = {};
     flow.multiplier = flow.charge_multiplier = typical_multiplier_;
-    flow.uncharged_cost = 0;
+    flow.uncharged_cost = flow.uncharged_rate_cost = 0;
     RefreshEntitlement(flow);
     flow.admitted_fraction = flow.entitled_fraction;
     ClampCredit(flow);
@@ -107,13 +115,13 @@ void FairQueue::Refresh(TimePoint now) {
   const double default_multiplier = options_.policy == SchedulingPolicy::kGlobal ? cluster_disk_count_ : 1;
   typical_multiplier_ = client_fraction > 0.05 ? weighted_multiplier / client_fraction : default_multiplier;
 
+  RefreshFloors(elapsed);
   allocation_ = MaxMinAllocation(std::move(claims));
   const double admitted_decay = ComputeDecay(elapsed, kAdmittedFractionTime);
   for (auto& [job, flow] : flows_) {
     RefreshEntitlement(flow);
     flow.admitted_fraction += (1 - admitted_decay) * (flow.entitled_fraction - flow.admitted_fraction);
-    // A backlogged job keeps the credit that it gains while it waits for its turn.
-    if (!flow.backlog || flow.limit_tag > now - kRefreshInterval) ClampCredit(flow);
+    ClampCredit(flow);
   }
 }
 
@@ -132,6 +140,7 @@ void FairQueue::RefreshMultiplier(Flow& flow, TimePoint now, Duration elapsed) {
                                             : std::min(interval.note_cost, max_note_cost);
   flow.fast.AddSample(interval, reported_cost, elapsed, kFastAverageTime);
   flow.slow.AddSample(interval, reported_cost, elapsed, kSlowAverageTime);
+  flow.slowest.AddSample(interval, reported_cost, elapsed, kSlowestAverageTime);
   if (options_.policy != SchedulingPolicy::kGlobal) return;
 
   flow.is_starting = flow.is_starting && now - flow.start_time < kStartTime;
@@ -146,11 +155,39 @@ void FairQueue::RefreshMultiplier(Flow& flow, TimePoint now, Duration elapsed) {
     flow.charge_multiplier = std::min(flow.multiplier, kMaxMultiplierPerDisk * disk_count);
   }
   if (IsSystemJob(flow.job)) return;
-  flow.uncharged_cost += std::max(reported_cost, has_counters ? 0 : interval.cost);
-  if (flow.is_starting) return;
-  const double correction = flow.uncharged_cost * (1 - ComputeDecay(elapsed, kCorrectionTime));
-  flow.uncharged_cost -= correction;
-  ChargeClusterCost(flow, correction, now);
+  const double cluster_cost = std::max(reported_cost, has_counters ? 0 : interval.cost);
+  const double gain = flow.is_starting ? 0 : 1 - ComputeDecay(elapsed, kCorrectionTime);
+  const auto take_correction = [&](double& uncharged_cost) {
+    const double correction = gain * (uncharged_cost + cluster_cost);
+    uncharged_cost += cluster_cost - correction;
+    return correction;
+  };
+  MoveWeightTag(flow, take_correction(flow.uncharged_cost));
+  MoveRateTags(flow, take_correction(flow.uncharged_rate_cost), now);
+}
+
+// When a narrow job arrives, a wide writer still has segments on this disk. Pushing it down to its final
+// share at once would slow it on all its disks, so it keeps its per-server share while placement moves it
+// away.
+void FairQueue::RefreshFloors(Duration elapsed) {
+  const Flow* narrowest = nullptr;
+  for (const auto& [job, flow] : flows_) {
+    const uint32_t disk_count = flow.cluster_usage.disk_count;
+    if (IsSystemJob(job) || !flow.IsMostlyBacklogged() || flow.IsSeekBound() || disk_count == 0) continue;
+    if (!narrowest || disk_count < narrowest->cluster_usage.disk_count) narrowest = &flow;
+  }
+  for (auto& [job, flow] : flows_) {
+    const bool is_displaced =
+        narrowest && !flow.is_reading && flow.start_time + kStartTime < narrowest->start_time &&
+        flow.cluster_usage.disk_count >= kMinTransitionWidthRatio * narrowest->cluster_usage.disk_count;
+    if (!is_displaced) {
+      flow.transition_seconds =
+          std::min(flow.transition_seconds + kTransitionRefillRate * ConvertToSeconds(elapsed),
+                   ConvertToSeconds(kMaxTransitionTime));
+    }
+    const double fraction = is_displaced && flow.transition_seconds > 0 ? 1 : kFloorFraction;
+    flow.floor_tag *= std::exchange(flow.floor_fraction, fraction) / fraction;
+  }
 }
 
 void FairQueue::RefreshEntitlement(Flow& flow) const {
@@ -202,8 +239,10 @@ DiskLoad FairQueue::GetLoad() {
   Refresh(executor_.GetTime());
   DiskLoad load{.streaming_bytes_per_s = has_costs_ ? static_cast<float>(costs_.streaming_bytes_per_s) : 0};
   for (const auto& [job, flow] : flows_) {
-    const FlowAverages& average = flow.slow;
-    load.utilization += average.time_fraction;
+    const bool is_reader =
+        flow.slow.read_fraction > flow.slow.time_fraction / 2 && flow.cluster_usage.disk_count > 0;
+    const FlowAverages& average = is_reader ? flow.slowest : flow.slow;
+    load.utilization += flow.slow.time_fraction;
     if (average.time_fraction < kMinReportedFraction || IsSystemJob(job)) continue;
     load.jobs.push_back(
         {.job = job,

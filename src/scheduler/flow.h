@@ -85,7 +85,12 @@ struct Flow {
   // absorb gradually.
   double charge_multiplier = 1;
   double uncharged_cost = 0;
-  JobUsage cluster_usage;  // The latest counters; `disk_count` is 0 without them.
+  double uncharged_rate_cost = 0;  // The same for the reservation and limit tags.
+  JobUsage cluster_usage;          // The latest counters; `disk_count` is 0 without them.
+
+  // The guaranteed part of the job's per-server share, and the disk time for which it can still be raised.
+  double floor_fraction = 0;
+  double transition_seconds = 0;
 
   uint64_t admitted_bytes = 0;
   uint64_t reported_admitted_bytes = 0;  // As included in the counters.
@@ -93,8 +98,9 @@ struct Flow {
   double pooled_allowance = 0;
 
   FlowInterval interval;
-  FlowAverages fast;  // For the counters.
-  FlowAverages slow;  // For placement and entitlements.
+  FlowAverages fast;     // For the counters.
+  FlowAverages slow;     // For placement and entitlements.
+  FlowAverages slowest;  // For the placement of writers around this job, if it reads.
   // Averages over the recent slices.
   double slice_cost = 0;
   double slice_bytes = 0;
@@ -106,6 +112,7 @@ struct Flow {
 
   // Returns the flow's weight in the competition for disk time.
   double GetTimeWeight() const { return share.weight * slice_seconds / (multiplier * slice_cost); }
+  bool IsSeekBound() const { return is_reading && slice_cost > 2 * slice_bytes; }
   bool IsMostlyBacklogged() const { return fast.backlog_fraction > 0.7; }
 };
 

@@ -19,6 +19,9 @@ constexpr Duration kMinPlanLifetime = 100ms;
 constexpr Duration kPlanLifetimePerEntry = 8us;
 // A disk's learned bandwidth counts as the median if it is within this fraction of it.
 constexpr double kBandwidthTolerance = 0.25;
+// A wide reader whose busiest disk has at most this many times its mean load counts as even.
+constexpr double kMaxEvenReadRatio = 2.3;
+constexpr size_t kMinEvenReadDiskCount = 8;
 // An imaginary writer of this size may use every disk. It reveals the idle time when no real job would take
 // it.
 constexpr double kProbeFraction = 0.01;
@@ -32,7 +35,7 @@ struct JobTotals {
   double max_backlog_fraction = 0;
   double write_bandwidth = 0;
   bool is_limited = false;
-  std::vector<std::pair<size_t, double>> time_fractions;
+  std::vector<size_t> written_disks;
   std::vector<std::pair<size_t, double>> read_fractions;
 
   // A closed-loop job queues at whichever of its disks is slowest at the moment, so it may be backlogged as a
@@ -69,11 +72,23 @@ absl::btree_map<JobId, JobTotals> SumLoads(std::span<const DiskLoad* const> load
       job.backlog_time += load.backlog_fraction;
       job.max_backlog_fraction = std::max<double>(job.max_backlog_fraction, load.backlog_fraction);
       job.write_bandwidth += load.write_fraction * problem.bandwidths[disk];
-      job.time_fractions.emplace_back(disk, load.read_fraction + load.write_fraction);
+      if (load.write_fraction > 0) job.written_disks.push_back(disk);
       if (load.read_fraction > 0) job.read_fractions.emplace_back(disk, load.read_fraction);
     }
   }
   return jobs;
+}
+
+// Reads of a striped file move among its disks from second to second, and a segment outlives that.
+std::vector<std::pair<size_t, double>> RemoveReadNoise(std::vector<std::pair<size_t, double>> fractions) {
+  if (fractions.size() < kMinEvenReadDiskCount) return fractions;
+  double mean = 0;
+  for (const auto& [disk, fraction] : fractions) mean += fraction / fractions.size();
+  if (std::ranges::all_of(fractions,
+                          [&](const auto& entry) { return entry.second <= kMaxEvenReadRatio * mean; })) {
+    for (auto& [disk, fraction] : fractions) fraction = mean;
+  }
+  return fractions;
 }
 
 std::vector<size_t> SelectDisks(const std::vector<const DiskInfo*>& disks,
@@ -121,11 +136,17 @@ std::span<const double> LoadPlanner::GetPreferences(const ClusterMap& map,
     total_time += job.time;
     weighted_log_level += job.time * std::log(demand.current_level);
     const auto writer = writers_.find(id);
-    const bool is_movable = writer != writers_.end() && job.write_bandwidth > 0;
-    if (is_movable) classes[writer->second.servers].jobs.emplace_back(demand, job.write_bandwidth);
-    auto& fixed_fractions = is_movable ? job.read_fractions : job.time_fractions;
-    entry_count += fixed_fractions.size();
-    if (!fixed_fractions.empty()) problem.fixed_jobs.push_back({demand, std::move(fixed_fractions)});
+    if (job.write_bandwidth > 0 && writer != writers_.end()) {
+      classes[writer->second.servers].jobs.emplace_back(demand, job.write_bandwidth);
+    } else if (job.write_bandwidth > 0) {
+      // The fair queues move an overwriting job's service among its disks. Treating its present proportions
+      // as fixed would make other writers avoid a disk just because they have left time on it.
+      entry_count += 4 * job.written_disks.size();
+      problem.writer_classes.push_back({std::move(job.written_disks), {{demand, job.write_bandwidth}}});
+    }
+    entry_count += job.read_fractions.size();
+    if (!job.read_fractions.empty())
+      problem.fixed_jobs.push_back({demand, RemoveReadNoise(std::move(job.read_fractions))});
   }
   if (total_time > 0) problem.typical_level = std::exp(weighted_log_level / total_time);
   const double total_bandwidth = std::accumulate(problem.bandwidths.begin(), problem.bandwidths.end(), 0.0);

@@ -12,7 +12,7 @@ inline constexpr double kFloorFraction = 0.1;
 inline constexpr Duration kMinQuantum = 4ms;
 // Admission aims at this wait. A request that has waited for kDeadline is served ahead of its job's share.
 inline constexpr Duration kAdmittedWait = 1100ms;
-inline constexpr Duration kDeadline = 1400ms;
+inline constexpr Duration kDeadline = 1300ms;
 // A flow without activity for this long is left out of the counters.
 inline constexpr Duration kActivityTimeout = 1s;
 

@@ -1,0 +1,199 @@
+#include "scheduler/placement.h"
+
+#include <map>
+#include <random>
+#include <set>
+
+#include "common/test_support.h"
+#include "scheduler/load_planner.h"
+
+namespace fairfs {
+namespace {
+
+class PlacementTest : public testing::Test {
+ protected:
+  void BuildCluster(uint32_t server_count, uint32_t slot_count = 1, uint32_t servers_per_rack = 1) {
+    map_ = {};
+    for (uint32_t index = 0; index < server_count * slot_count; ++index) {
+      // Disks register in any order.
+      const uint32_t server = server_count - 1 - index / slot_count;
+      map_.disks.push_back({.id = {index},
+                            .server = {server},
+                            .slot = index % slot_count,
+                            .failure_domain = fmt::format("rack-{}", server / servers_per_rack),
+                            .is_up = true});
+    }
+    statuses_.assign(map_.disks.size(), {.free_bytes = kTiB});
+  }
+
+  // Returns the fraction of the segment that each disk stores, and checks the pairs.
+  std::vector<double> PlaceAndSum(const PlacementRequest& request) {
+    const Result<std::vector<WeightedPair>> pairs = PlaceSegment(map_, statuses_, request);
+    EXPECT_OK(pairs);
+    std::vector<double> fractions(map_.disks.size());
+    std::set<std::pair<DiskId, DiskId>> distinct_pairs;
+    double total_weight = 0;
+    for (const WeightedPair& pair : pairs.value_or(std::vector<WeightedPair>())) {
+      EXPECT_NE(map_.disks[pair.primary.value].failure_domain,
+                map_.disks[pair.secondary.value].failure_domain);
+      EXPECT_TRUE(distinct_pairs.insert(std::minmax(pair.primary, pair.secondary)).second);
+      EXPECT_GT(pair.weight, 0);
+      groups_.emplace(pair.primary, pair.secondary);
+      fractions[pair.primary.value] += pair.weight;
+      fractions[pair.secondary.value] += pair.weight;
+      total_weight += pair.weight;
+    }
+    for (double& fraction : fractions) fraction /= total_weight;
+    pair_count_ = distinct_pairs.size();
+    return fractions;
+  }
+
+  // Places a segment of a backlogged wide writer that fills the time which `statuses_` leaves.
+  std::vector<double> PlaceUnderLoad() {
+    const JobId job = MakeJobId("wide");
+    for (PlacementDisk& status : statuses_) {
+      float fraction = 1;
+      for (const JobLoad& load : status.load.jobs) fraction -= load.read_fraction + load.write_fraction;
+      status.load.jobs.push_back({.job = job,
+                                  .weight = 8,
+                                  .cost_per_s = 64e6F * fraction,
+                                  .write_fraction = fraction,
+                                  .backlog_fraction = 1});
+    }
+    LoadPlanner planner;
+    planner.RecordAllocation(job, {}, TimePoint());
+    return PlaceAndSum(
+        {.segment_index = 1, .disk_preferences = planner.GetPreferences(map_, statuses_, TimePoint())});
+  }
+
+  ClusterMap map_;
+  std::vector<PlacementDisk> statuses_;
+  std::set<std::pair<DiskId, DiskId>> groups_;
+  size_t pair_count_ = 0;
+};
+
+TEST_F(PlacementTest, EqualDisksFormPerfectMatchingsFromBoundedGroups) {
+  for (const auto [server_count, slot_count, servers_per_rack] :
+       {std::array{64U, 1U, 1U}, {4U, 24U, 1U}, {64U, 6U, 16U}, {2U, 1U, 1U}}) {
+    BuildCluster(server_count, slot_count, servers_per_rack);
+    groups_.clear();
+    for (uint64_t seed = 0; seed < 100; ++seed) {
+      for (const double fraction : PlaceAndSum({.segment_index = 1, .file_seed = seed})) {
+        ASSERT_DOUBLE_EQ(fraction, 2.0 / map_.disks.size());
+      }
+      ASSERT_EQ(pair_count_, map_.disks.size() / 2);
+    }
+    EXPECT_LE(groups_.size(), map_.disks.size() * 7 / 2);
+  }
+}
+
+TEST_F(PlacementTest, ThreeServersFormACycle) {
+  BuildCluster(16);
+  const std::vector<double> fractions =
+      PlaceAndSum({.policy = {.servers = {{0}, {1}, {9}}}, .segment_index = 1});
+  EXPECT_EQ(pair_count_, 3);
+  for (const size_t disk : {15, 14, 6}) EXPECT_DOUBLE_EQ(fractions[disk], 2.0 / 3);
+}
+
+TEST_F(PlacementTest, SkipsDeadDrainingAndFullDisksWithoutNewGroups) {
+  BuildCluster(32);
+  for (uint64_t seed = 0; seed < 200; ++seed) PlaceAndSum({.segment_index = 1, .file_seed = seed});
+  const size_t group_count = groups_.size();
+  map_.disks[1].is_up = false;
+  map_.disks[9].mode = DiskMode::kDraining;
+  statuses_[10].free_bytes = 0;
+  const std::vector<double> fractions = PlaceAndSum({.segment_index = 1});
+  for (size_t disk = 0; disk < fractions.size(); ++disk) {
+    EXPECT_NEAR(fractions[disk], disk == 1 || disk == 9 || disk == 10 ? 0 : 2.0 / 29, 1e-9) << disk;
+  }
+  EXPECT_EQ(groups_.size(), group_count);
+}
+
+TEST_F(PlacementTest, ErrorsNameTheCause) {
+  BuildCluster(4, 1, 2);
+  EXPECT_ERROR(PlaceSegment(map_, statuses_, {.policy = {.servers = {{0}, {1}}}}),
+               ErrorCode::kInvalidArgument);
+  statuses_[0].free_bytes = statuses_[1].free_bytes = 0;
+  EXPECT_ERROR(PlaceSegment(map_, statuses_, {}), ErrorCode::kNoSpace);
+  map_.disks[0].is_up = map_.disks[1].is_up = false;
+  EXPECT_ERROR(PlaceSegment(map_, statuses_, {}), ErrorCode::kUnavailable);
+  EXPECT_ERROR(PlaceSegment(ClusterMap(), {}, {}), ErrorCode::kUnavailable);
+}
+
+TEST_F(PlacementTest, FirstSegmentsSpreadEvenly) {
+  BuildCluster(16);
+  std::vector<double> counts(16);
+  for (uint64_t seed = 0; seed < 256; ++seed) {
+    const std::vector<double> fractions = PlaceAndSum({.file_seed = seed});
+    ASSERT_EQ(pair_count_, 1);
+    for (size_t disk = 0; disk < counts.size(); ++disk) counts[disk] += fractions[disk];
+  }
+  for (const double count : counts) EXPECT_NEAR(count, 32, 4);
+}
+
+TEST_F(PlacementTest, UnevenDisksFillUpTogether) {
+  BuildCluster(12);
+  for (size_t disk = 0; disk < 12; ++disk) statuses_[disk].free_bytes = (disk < 4 ? 50 : 100) * kGiB;
+  uint64_t written_bytes = 0;
+  for (uint64_t seed = 0; std::ranges::none_of(statuses_, &PlacementDisk::IsFull); ++seed) {
+    const std::vector<double> fractions = PlaceAndSum({.segment_index = 1, .file_seed = seed});
+    for (size_t disk = 0; disk < 12; ++disk) {
+      const uint64_t free_bytes = statuses_[disk].free_bytes.value_or(0);
+      statuses_[disk].free_bytes = free_bytes - std::min<uint64_t>(free_bytes, fractions[disk] * 256 * kMiB);
+    }
+    written_bytes += 256 * kMiB;
+  }
+  EXPECT_GT(2 * written_bytes, 0.98 * 1000 * kGiB);
+}
+
+TEST_F(PlacementTest, WeightsFollowTheTimeThatReadersLeave) {
+  BuildCluster(32);
+  for (const size_t disk : {5, 6, 7}) {
+    statuses_[disk].load.jobs = {
+        {.job = {1}, .cost_per_s = 8e6, .read_fraction = 0.45F, .backlog_fraction = 0.2F}};
+  }
+  const std::vector<double> fractions = PlaceUnderLoad();
+  for (const size_t disk : {5, 6, 7}) EXPECT_NEAR(fractions[disk] / fractions[20], 0.55, 0.05);
+}
+
+TEST_F(PlacementTest, BackloggedNarrowJobKeepsItsDisks) {
+  BuildCluster(32);
+  for (const size_t disk : {0, 1, 2}) {
+    statuses_[disk].load.jobs = {
+        {.job = {1}, .cost_per_s = 20e6, .write_fraction = 0.3F, .backlog_fraction = 1}};
+  }
+  const std::vector<double> fractions = PlaceUnderLoad();
+  for (const size_t disk : {0, 1, 2}) EXPECT_EQ(fractions[disk], 0);
+}
+
+TEST_F(PlacementTest, SlowDiskGetsLessAndNoiseChangesNothing) {
+  BuildCluster(32);
+  std::mt19937_64 random(1);
+  for (PlacementDisk& status : statuses_) {
+    status.load.streaming_bytes_per_s = std::uniform_real_distribution<float>(120e6, 140e6)(random);
+    status.load.jobs = {{.job = {1},
+                         .cost_per_s = 1e5,
+                         .read_fraction = std::uniform_real_distribution<float>(0.05, 0.08)(random)}};
+  }
+  statuses_[3].load.streaming_bytes_per_s = 32e6;
+  const std::vector<double> fractions = PlaceUnderLoad();
+  EXPECT_NEAR(fractions[3] / fractions[20], 0.25, 0.04);
+  for (size_t disk = 8; disk < fractions.size(); ++disk) EXPECT_EQ(fractions[disk], fractions[20]);
+}
+
+TEST_F(PlacementTest, IgnoresInvalidLoadReports) {
+  BuildCluster(8);
+  const float nan = std::numeric_limits<float>::quiet_NaN();
+  statuses_[0].load = {.streaming_bytes_per_s = nan,
+                       .jobs = {{.job = {1}, .cost_per_s = nan, .read_fraction = 0.5F},
+                                {.job = {2}, .weight = 0, .cost_per_s = 1, .read_fraction = 0.5F}},
+                       .other_fraction = nan};
+  LoadPlanner planner;
+  const auto preferences = planner.GetPreferences(map_, statuses_, TimePoint());
+  for (const double fraction : PlaceAndSum({.segment_index = 1, .disk_preferences = preferences})) {
+    EXPECT_DOUBLE_EQ(fraction, 0.25);
+  }
+}
+
+}  // namespace
+}  // namespace fairfs

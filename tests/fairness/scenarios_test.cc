@@ -1,0 +1,261 @@
+#include <gtest/gtest.h>
+
+#include "fairness/simulation.h"
+
+namespace fairfs {
+namespace {
+
+constexpr double kDiskRate = kReferenceDisk.streaming_bytes_per_s;
+
+JobSpec MakeWriter(std::string name, double weight, uint32_t process_count = 256) {
+  return {.settings = {.name = std::move(name), .weight = weight}, .process_count = process_count};
+}
+
+JobSpec MakeSmallReader(std::string name) {
+  return {
+      .settings = {.name = std::move(name)}, .pattern = AccessPattern::kRandomRead, .request_size = 4 * kKiB};
+}
+
+Scenario MakeScenario(size_t disk_count, std::vector<JobSpec> jobs) {
+  return {.disks = std::vector<DiskCosts>(disk_count, kReferenceDisk), .jobs = std::move(jobs)};
+}
+
+// Job 0 has each process on one pair of 16 disks, and job 1 has the first 8. Each is owed 4 disks' bandwidth.
+Scenario MakePartitionedScenario() {
+  Scenario scenario = MakeScenario(16, {MakeWriter("wide", 1), MakeWriter("half", 1)});
+  scenario.jobs[0].pattern = AccessPattern::kPinnedWrite;
+  scenario.jobs[1].disk_count = 8;
+  return scenario;
+}
+
+// Checks both jobs of the partitioned scenario in each 2 s window from a second after `resume_time` on.
+void ExpectEqualSharesAfter(Simulation& simulation, Duration resume_time) {
+  simulation.RunFor(8s);
+  for (Duration begin = resume_time + 1s; begin <= resume_time + 6s; begin += Simulation::kBinTime) {
+    for (size_t job = 0; job < 2; ++job) {
+      ASSERT_NEAR(simulation.GetRate(job, begin, begin + 2s) / (4 * kDiskRate), 1.025, 0.225)
+          << "job " << job << " at " << ConvertToSeconds(begin) << " s";
+    }
+  }
+}
+
+TEST(IdealRatesTest, NarrowWriterGetsItsDisksAndWideWriterTheRest) {
+  std::vector<JobSpec> jobs = {MakeWriter("wide", 1), MakeWriter("narrow", 1)};
+  jobs[0].disk_count = 64;
+  jobs[1].disk_count = 3;
+  EXPECT_EQ(ComputeIdealRates(jobs, std::vector<double>(64, 128)), (std::vector<double>{3904, 192}));
+}
+
+TEST(FairnessTest, CountersEqualizePartitionedProcessesWhereBaselinesDoNot) {
+  Simulation simulation(MakePartitionedScenario());
+  ExpectEqualSharesAfter(simulation, 0s);
+  for (const SchedulerOptions& options : {SchedulerOptions{.policy = SchedulingPolicy::kPerServer},
+                                          SchedulerOptions{.is_counters_enabled = false}}) {
+    Scenario scenario = MakePartitionedScenario();
+    scenario.options = options;
+    Simulation baseline(scenario);
+    baseline.RunFor(6s);
+    EXPECT_LT(baseline.GetRate(1, 2s, 6s), 0.75 * 4 * kDiskRate);
+  }
+}
+
+TEST(FairnessTest, NotesAloneEqualizeStripedJobs) {
+  Scenario scenario = MakeScenario(16, {MakeWriter("wide", 1, 64), MakeWriter("half", 1, 64)});
+  scenario.jobs[1].disk_count = 8;
+  scenario.options.is_counters_enabled = false;
+  Simulation simulation(scenario);
+  simulation.RunFor(12s);
+  EXPECT_NEAR(simulation.GetRate(0, 2s, 12s) / simulation.GetRate(1, 2s, 12s), 1, 0.2);
+}
+
+TEST(FairnessTest, SharesRecoverAfterServerRestarts) {
+  for (const size_t server_count : {1, 16}) {
+    Simulation simulation(MakePartitionedScenario());
+    simulation.RunFor(3s);
+    for (size_t index = 0; index < server_count; ++index) simulation.StopServer(index);
+    simulation.RunFor(2s);
+    for (size_t index = 0; index < server_count; ++index) simulation.StartServer(index);
+    ExpectEqualSharesAfter(simulation, 5s);
+  }
+}
+
+TEST(FairnessTest, IdleJobBanksNoCredit) {
+  for (const Duration idle_time : {Duration(0s), Duration(3s), Duration(65s)}) {
+    for (size_t job = 0; job < 2; ++job) {
+      Simulation simulation(MakePartitionedScenario());
+      simulation.RunFor(3s);
+      simulation.StopJob(job);
+      simulation.RunFor(idle_time);
+      simulation.StartJob(job);
+      ExpectEqualSharesAfter(simulation, 3s + idle_time);
+    }
+  }
+}
+
+TEST(FairnessTest, BadNotesChangeNothingWhileCountersWork) {
+  for (const NoteFault fault : {NoteFault::kZero, NoteFault::kStale, NoteFault::kAbsurd}) {
+    Scenario scenario = MakePartitionedScenario();
+    scenario.jobs[1].note_fault = fault;
+    Simulation simulation(scenario);
+    ExpectEqualSharesAfter(simulation, 0s);
+  }
+}
+
+TEST(FairnessTest, AbsurdNotesWithoutCountersDoNotStarve) {
+  Scenario scenario = MakeScenario(8, {MakeWriter("absurd", 1), MakeWriter("correct", 1)});
+  scenario.jobs[0].note_fault = NoteFault::kAbsurd;
+  scenario.options.is_counters_enabled = false;
+  Simulation simulation(scenario);
+  simulation.RunFor(10s);
+  // The floor is a tenth of the per-server share, less the rounding to whole turns.
+  EXPECT_GT(simulation.GetRate(0, 5s, 10s), 0.099 * 2 * kDiskRate);
+  EXPECT_LT(simulation.GetMaxQueueTime(), 2s);
+}
+
+TEST(FairnessTest, PlacementSteersWideWriterAroundNarrowWriter) {
+  Scenario scenario = MakeScenario(32, {MakeWriter("wide", 1, 512), MakeWriter("narrow", 1, 64)});
+  scenario.jobs[1].disk_count = 3;
+  Simulation simulation(scenario);
+  simulation.StopJob(1);
+  simulation.RunFor(2s);
+  simulation.StartJob(1);
+  simulation.RunFor(8s);
+  EXPECT_GT(simulation.GetRate(0, 5s, 10s), 0.95 * 29 * kDiskRate / 2);
+  EXPECT_GT(simulation.GetRate(1, 5s, 10s), 0.95 * 3 * kDiskRate / 2);
+  EXPECT_LT(simulation.GetMaxQueueTime(), 2s);
+}
+
+TEST(FairnessTest, MoreProcessesBuyNoShare) {
+  Simulation simulation(MakeScenario(8, {MakeWriter("modest", 4, 256), MakeWriter("flood", 1, 20000)}));
+  simulation.RunFor(14s);
+  EXPECT_NEAR(simulation.GetRate(0, 4s, 14s) / simulation.GetRate(1, 4s, 14s), 4, 0.3);
+  EXPECT_LT(simulation.GetMaxQueueTime(), 2s);
+}
+
+TEST(FairnessTest, SmallReadsWaitForOneSlice) {
+  Scenario scenario = MakeScenario(8, {MakeWriter("checkpoint", 8), MakeSmallReader("analysis")});
+  scenario.jobs[1].requests_per_s = 40;
+  Simulation simulation(scenario);
+  simulation.RunFor(20s);
+  EXPECT_LT(simulation.GetLatencyPercentile(1, 0.99), 15ms);
+}
+
+TEST(FairnessTest, NarrowSmallReadsStayFastWhileWideWriterMovesAway) {
+  Scenario scenario = MakeScenario(32, {MakeWriter("checkpoint", 8, 512), MakeSmallReader("stations")});
+  scenario.jobs[1].disk_count = 3;
+  scenario.jobs[1].requests_per_s = 300;
+  Simulation simulation(scenario);
+  simulation.StopJob(1);
+  simulation.RunFor(2s);
+  simulation.StartJob(1);
+  simulation.RunFor(3s);
+  simulation.ResetStatistics();
+  simulation.RunFor(10s);
+  EXPECT_LT(simulation.GetLatencyPercentile(1, 0.99), 30ms);
+  EXPECT_GT(simulation.GetRate(0, 5s, 15s), 0.95 * 29 * kDiskRate / 2);
+}
+
+TEST(FairnessTest, RandomReaderGetsSeekDiscountTimesItsWeightedTime) {
+  Simulation simulation(MakeScenario(8, {MakeWriter("checkpoint", 8), MakeSmallReader("scan")}));
+  simulation.RunFor(12s);
+  const double read_cost = (ConvertToSeconds(kReferenceDisk.seek_time) * kDiskRate + 4 * kKiB) / 4;
+  const double scan_cost_per_s = simulation.GetRate(1, 2s, 12s) / (4 * kKiB) * read_cost;
+  EXPECT_NEAR(simulation.GetRate(0, 2s, 12s) / scan_cost_per_s, 8, 0.8);
+  EXPECT_GT(simulation.GetRate(0, 2s, 12s), 0.72 * 4 * kDiskRate);
+}
+
+TEST(FairnessTest, ReservationAndLimitAreClusterWide) {
+  Scenario scenario =
+      MakeScenario(16, {MakeWriter("heavy", 100), MakeWriter("reserved", 1), MakeWriter("limited", 100)});
+  scenario.jobs[1].settings.reservation_bytes_per_s = 300 * kMiB;
+  scenario.jobs[2].settings.limit_bytes_per_s = 20 * kMiB;
+  Simulation simulation(scenario);
+  simulation.RunFor(13s);
+
+  EXPECT_NEAR(simulation.GetRate(1, 3s, 13s) / kMiB, 300, 20);
+  EXPECT_NEAR(simulation.GetRate(2, 3s, 13s) / kMiB, 20, 2);
+  EXPECT_GT(simulation.GetRate(0, 3s, 13s) / kMiB, 660);
+  EXPECT_LT(simulation.GetMaxQueueTime(), 2s);
+}
+
+TEST(FairnessTest, WeightChangeTakesEffectWithinOneSecond) {
+  Simulation simulation(MakeScenario(8, {MakeWriter("first", 1), MakeWriter("second", 1)}));
+  simulation.RunFor(3s);
+  simulation.UpdateSettings(0, {.name = "first", .weight = 4});
+  simulation.RunFor(3s);
+  EXPECT_NEAR(simulation.GetRate(0, 4s, 6s) / (4 * kDiskRate), 0.8, 0.04);
+  EXPECT_NEAR(simulation.GetRate(1, 4s, 6s) / (4 * kDiskRate), 0.2, 0.04);
+}
+
+TEST(FairnessTest, SplittingAnAccountIntoJobsGainsNothing) {
+  Scenario scenario = MakeScenario(8, {MakeWriter("single", 2)});
+  scenario.accounts = {{.name = "team", .weight = 2}};
+  for (int index = 0; index < 6; ++index) {
+    scenario.jobs.push_back(MakeWriter(fmt::format("part-{}", index), index == 0 ? 5 : 1, 64));
+    scenario.jobs.back().settings.account = "team";
+  }
+  Simulation simulation(scenario);
+  simulation.RunFor(12s);
+  EXPECT_NEAR(simulation.GetRate(0, 2s, 12s) / (4 * kDiskRate), 0.5, 0.025);
+  EXPECT_NEAR(simulation.GetRate(1, 2s, 12s) / (4 * kDiskRate), 0.25, 0.025);
+}
+
+TEST(FairnessTest, EveryShardKnowsTheSharesWhileAnotherIsDown) {
+  Scenario scenario = MakeScenario(21, {MakeWriter("light", 1), MakeWriter("heavy", 3)});
+  for (JobSpec& job : scenario.jobs) {
+    job.first_disk = 1;
+    job.disk_count = 20;
+  }
+  Simulation simulation(scenario);
+  simulation.StopServer(0);
+  simulation.RunFor(8s);
+  for (size_t index = 1; index < 21; ++index) {
+    const std::vector<JobStatistics> statistics = simulation.GetServer(index).exchange().GetJobStatistics();
+    ASSERT_EQ(statistics.size(), 2);
+    for (const JobStatistics& job : statistics) {
+      EXPECT_NEAR(job.bytes_per_s / (10 * kDiskRate), job.weight / 4, 0.04);
+      EXPECT_NEAR(job.entitled_share, job.weight / 4, 0.06);
+      EXPECT_EQ(job.disk_count, 20);
+    }
+  }
+}
+
+TEST(FairnessTest, TwentyJobsOfDifferentWidthsGetTheirShares) {
+  // Weight, first disk and disk count.
+  constexpr std::array<uint32_t, 3> kKinds[] = {{1, 0, 16}, {2, 0, 16}, {4, 0, 16},
+                                                {2, 0, 8},  {1, 4, 8},  {3, 8, 8}};
+  Scenario scenario = MakeScenario(16, {});
+
+  for (size_t index = 0; index < 20; ++index) {
+    const auto [weight, first_disk, disk_count] = kKinds[index < 17 ? (index + 3) % std::size(kKinds) : 1];
+    JobSpec& job = scenario.jobs.emplace_back(MakeWriter(fmt::format("job-{}", index), weight, 64));
+    job.first_disk = first_disk;
+    job.disk_count = disk_count;
+    if (index < 17) continue;
+    job.pattern = AccessPattern::kStreamRead;
+    job.process_count = 32;
+    job.request_size = kMiB;
+  }
+  Simulation simulation(scenario);
+  const MixResult result = MeasureMix(simulation, 2s, 28s, 0);
+  EXPECT_GE(result.min_share, 0.9);
+  for (size_t index = 0; index < 20; ++index) EXPECT_LT(simulation.GetLatencyPercentile(index, 1), 2s);
+}
+
+// The goal is 0.8 in every mix, which some miss; docs/fairness.md has the distribution.
+TEST(FairnessTest, RandomMixesAreNearTheIdeal) {
+  std::vector<double> shares;
+  for (uint64_t seed = 1; seed <= 9; ++seed) {
+    Simulation simulation(GenerateMix(seed, {.max_disk_count = 12, .max_job_count = 20}));
+    const MixResult result = MeasureMix(simulation, 9s, 11s);
+    shares.push_back(result.min_share);
+    EXPECT_GT(result.throughput_ratio, 0.9) << "seed " << seed;
+    EXPECT_LT(result.max_queue_time, 2s) << "seed " << seed;
+  }
+  std::ranges::sort(shares);
+  EXPECT_GT(shares.front(), 0.6);
+  EXPECT_GT(shares[shares.size() / 2], 0.85);
+}
+
+}  // namespace
+}  // namespace fairfs
