@@ -22,6 +22,7 @@ using etcdserverpb::TxnResponse;
 // keep timing out, so that a slow etcd still makes progress.
 constexpr Duration kMinCallTimeout = 400ms;
 constexpr int kMaxTimeoutDoublingCount = 3;
+constexpr Duration kConnectionWait = 50ms;
 constexpr Duration kTrimTimeout = 10s;
 constexpr uint64_t kPageEntryCount = 32;
 constexpr uint64_t kTrimStepEntryCount = 256;  // etcd delays appends while it deletes a range.
@@ -108,8 +109,8 @@ class EtcdLog final : public ConsensusLog {
     arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
     arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
     for (const Address& endpoint : endpoints) {
-      stubs_.push_back(
-          etcdserverpb::KV::NewStub(grpc::CreateCustomChannel(endpoint, CreateCredentials(key), arguments)));
+      channels_.push_back(grpc::CreateCustomChannel(endpoint, CreateCredentials(key), arguments));
+      stubs_.push_back(etcdserverpb::KV::NewStub(channels_.back()));
     }
   }
 
@@ -131,6 +132,9 @@ class EtcdLog final : public ConsensusLog {
     size_t attempt = failure_count_;
     const size_t index = attempt % stubs_.size();
     const int doubling_count = std::min<int>(timeout_count_ / (2 * stubs_.size()), kMaxTimeoutDoublingCount);
+    // A call on a failed channel returns at once, and gRPC advances a handshake only while a thread waits on
+    // the channel, or else every 5 s. At that rate TLS never completes within gRPC's connection timeout.
+    channels_[index]->WaitForConnected(std::chrono::system_clock::now() + kConnectionWait);
     grpc::ClientContext context;
     context.set_deadline(std::chrono::system_clock::now() + min_timeout * (1 << doubling_count));
     context.AddMetadata("hasleader", "true");  // A member without a leader refuses at once.
@@ -225,6 +229,7 @@ class EtcdLog final : public ConsensusLog {
   const std::string prefix_;
   const std::string head_key_;
   const std::string trimmed_key_;
+  std::vector<std::shared_ptr<grpc::Channel>> channels_;
   std::vector<std::unique_ptr<etcdserverpb::KV::Stub>> stubs_;
   std::atomic<size_t> failure_count_ = 0;  // Selects the member.
   std::atomic<size_t> timeout_count_ = 0;  // Since the last success.

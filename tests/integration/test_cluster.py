@@ -48,6 +48,15 @@ def test_data_survives_down_and_kill(start_cluster):
     assert (get_file(cluster, "first"), get_file(cluster, "second")) == (first, second)
 
 
+def test_metadata_servers_reconnect_after_an_outage_of_etcd(start_cluster):
+    cluster = start_cluster("--servers", 2)
+    data = put_random_file(cluster, "file")
+    cluster.control("kill", "--etcd", "all")
+    wait_until(lambda: cluster.run("status", check=False).returncode != 0)
+    cluster.control("up")
+    assert get_file(cluster, "file") == data
+
+
 def test_each_daemon_restarts_alone(start_cluster):
     cluster = start_cluster("--servers", 2)
     data = put_random_file(cluster, "file")
