@@ -16,6 +16,7 @@ constexpr int kReadQuantumSeekCount = 5;
 
 // Only a job with this much credit preempts, so a backlog of small reads is served in batches.
 constexpr Duration kBurstCredit = 100ms;
+constexpr double kMaxLightShareFraction = 0.5;
 // Service ahead of the weight tag's order leaves at most this much debt, or that of a few slices.
 constexpr Duration kMaxDebt = kAdmittedWait;
 constexpr double kMaxDebtSliceCount = 8;
@@ -40,6 +41,14 @@ constexpr double kMinAnticipatedFraction = 0.5;
 constexpr double kSliceAverageGain = 1.0 / 8;
 
 bool IsEligible(const Flow& flow, TimePoint now) { return flow.limit_tag <= now; }
+
+// A brief turn of a very heavy job, such as the deletion of a file, clamps the credit of all idle jobs. Their
+// rates still show that they may preempt.
+bool IsFarBelowShare(const Flow& flow) {
+  const double cost_per_s = std::max({flow.slow.cluster_cost_per_s, flow.fast.cluster_cost_per_s,
+                                      flow.fast.cost_per_s * flow.charge_multiplier});
+  return cost_per_s < kMaxLightShareFraction * flow.share.weight * flow.tag_per_s;
+}
 
 bool IsStriped(const Flow& flow) {
   return flow.backlog && flow.backlog->fragment_count >= kMinCoordinatedFragmentCount;
@@ -160,7 +169,8 @@ bool FairQueue::ShouldAnticipate(TimePoint now) const {
 Flow* FairQueue::FindBurstingFlow(TimePoint now) const {
   const auto can_burst = [&](const Flow& flow) {
     return flow.backlog && (flow.backlog->is_short || flow.IsSeekBound()) && IsEligible(flow, now) &&
-           flow.weight_tag + flow.tag_per_s * ConvertToSeconds(kBurstCredit) <= virtual_time_;
+           (flow.weight_tag + flow.tag_per_s * ConvertToSeconds(kBurstCredit) <= virtual_time_ ||
+            IsFarBelowShare(flow));
   };
   return FindLowest(backlogged_flows_, can_burst, GetOldestArrivalTime);
 }
