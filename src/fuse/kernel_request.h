@@ -15,6 +15,8 @@ struct MountState {
   ClientCore& client;
   OpenFileTable files;
   ProcessInspector inspector{loop};
+  // Threads whose open was answered with ESTALE. The kernel retries once, so the next open must not be.
+  std::set<uint32_t> redirected_threads;
   bool is_initialized = false;  // FUSE_INIT has been answered.
 };
 

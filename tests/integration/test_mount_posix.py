@@ -187,6 +187,17 @@ def test_many_processes_write_one_growing_file(mounts, access_mode):
     assert (mounts[1] / "f").read_bytes() == b"".join(bytes([rank]) * 65536 for rank in range(16)) * 8
 
 
+def test_brief_concurrent_opens_for_writing_never_fail(mounts):
+    (mounts[0] / "f").touch()
+    openers = [start_python("""
+        import random, time
+        generator = random.Random(sys.argv[2])
+        for _ in range(300):
+            os.close(os.open(sys.argv[1], os.O_WRONLY))
+            time.sleep(generator.uniform(0, 0.015))""", mounts[0] / "f", seed) for seed in range(6)]
+    assert [opener.wait() for opener in openers] == [0] * 6
+
+
 def test_late_opener_of_growing_file_sees_writes_of_both_mounts(mounts):
     with open(mounts[0] / "f", "wb", 0) as first, open(mounts[1] / "f", "r+b", 0) as remote:
         with start_python("""
