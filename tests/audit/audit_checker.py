@@ -221,9 +221,20 @@ _CHECKS = {"overwrite": check_overwrite, "extend": check_extend, "sequential": c
            "flock": check_locks}
 
 
+def is_documented_stale_lookup(call, record):
+    """docs/mount.md: the kernel repeats a path lookup only once if its inode is deleted meanwhile."""
+    if (call["operation"], call.get("error")) != ("lookup", "ESTALE") or call["interface"] == "library":
+        return False
+    return 2 <= sum(other["workload"] == "names" and other["operation"] in ("unlink", "rename")
+                    and "error" not in other and other["start"] < call["end"] and call["start"] < other["end"]
+                    for other in record)
+
+
 def find_violations(record):
     violations, groups = [], defaultdict(list)
     for call in sorted(record, key=lambda call: call["start"]):
+        if is_documented_stale_lookup(call, record):
+            continue
         expected_error = _EXPECTED_NAME_ERRORS[call["operation"]] if call["workload"] == "names" else None
         if call.get("error", expected_error) != expected_error:
             violations.append(f"{call['workload']}: an application saw an error: {call}")

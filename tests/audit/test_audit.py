@@ -65,6 +65,8 @@ FORGERIES = {
     "two renames of one name": ("names", RENAMED,
                                 make_call("rename", 2, name=0, destination=1, interface="mount-a"),
                                 {"destination": 2}),
+    "stale lookup": ("names", RENAMED, make_call("lookup", 2, name=1, inode=7, interface="mount-a"),
+                     {"error": "ESTALE"}),
     "two lock holders": ("fcntl", LOCKED, make_call("increment", 1, 4, locked=2.5, unlocking=3, value=1),
                          {"locked": 1.5}),
     "lost update": ("flock", LOCKED, make_call("increment", 1, 4, locked=2.5, unlocking=3, value=1),

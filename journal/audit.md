@@ -1,0 +1,77 @@
+# Audit of the promises
+
+The author of this audit wrote none of the product, and shares no code with `tests/history`. To repeat it:
+
+```sh
+tests/audit/audit.py --seed 7 --duration 120    # --faults selects faults; --help lists them
+```
+
+## Method
+
+25 client processes use the library and two mounts of a local cluster: 5 storage servers with modelled disks of
+512 MiB, 3 metadata servers and 3 etcd members. Each records its calls, results and monotonic times. One fault follows
+another as soon as `fairfs status` is healthy. Each run ends with a power loss, a last read and `fsck`.
+
+| Applies to | Faults |
+| --- | --- |
+| A storage server, the metadata leader, an etcd member | SIGKILL (a storage server also loses its unflushed writes); SIGSTOP; an empty directory; an old copy of the directory |
+| A storage server | SIGKILL while the leader is paused; 40 damaged places in its disk, then a restart |
+| Everything | Power loss; the same with one server already down; all metadata servers down; all etcd members down |
+
+`test_audit.py` runs 20 s of this, and shows that the checker rejects 23 forged records and accepts their originals.
+
+| Seed | Duration | Faults | Calls | Violations | Longest call | Code |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 90 s | 17 | 50,070 | Findings 2 and 5 | 26 s | Before any fix |
+| 3, 4 | 120 s each | 37 | 124,478 | 0 | 53 s (finding 3) | Finding 2 fixed |
+| 5 | 150 s, disks of 192 MiB | 36 | 72,595 | 2, both finding 9 | 7.4 s | All fixes |
+| 6 | 150 s, storage faults only | 25 | 75,121 | 0 | 6.0 s | All fixes |
+
+The longest calls include outages of 5 s. The machine's load average was up to 80 on 32 cores.
+
+## Findings
+
+| | Finding | Found by | State |
+| --- | --- | --- | --- |
+| 1 | **After a metadata restore, acknowledged writes were silently ignored.** The disks held higher versions than the restored epochs: in groups created after the backup, whose ids are used again (5 to 7 of 16 MiB lost), and in every group after a second restore of one backup, which also reused file ids. | Reading `backup.cc`, then `test_restore.py` | Fixed: ids, generations and epochs restart from the clock, also those of new groups |
+| 2 | `write()` failed with `EIO` if a server failed and the retry met a truncation. | The record | Fixed: the primary acknowledges a retry that preceded the truncation, so `kStaleGeneration` now proves that no attempt took effect |
+| 3 | **Metadata servers did not reconnect to restarted etcd members**: after an outage of all members, for 20 to 47 s under load and for over 120 s when idle. gRPC advances the TLS handshake of a failed channel only every 5 s unless a thread waits on it. | The record's longest calls | Fixed: 0.7 s |
+| 4 | After a restore, a file that grew after the backup keeps objects that no layout names. If a new layout picks the same group, their bytes and size can reappear. | Reading; it is how finding 1 showed | **Open**, documented. A fix must clear such objects when a segment is allocated |
+| 5 | Two concurrent `rename(a, b)` can both succeed if one uses a mount: the kernel finds one inode under both names and sends no request. | The record | Documented. The checker now allows it for concurrent renames to one destination |
+| 6 | On nearly full disks of 128 MiB, a writer with 64 MiB of write-behind waited until another file was deleted, instead of getting `ENOSPC`. The likely cause is that each group counts only its own writes in flight, and a copy that does not fit is retried without end. | By hand | **Open**, documented |
+| 7 | An `O_APPEND` write of 1 MiB from an unaligned buffer is split by the kernel, and was interleaved. | By hand | The manual is corrected |
+| 8 | The position after an `O_APPEND` write omits other mounts' appends. | By hand | Documented |
+| 9 | `stat` through a mount failed with `ESTALE` in 2 of 12,384 calls on names: other clients deleted the file between the kernel's lookup and its request for attributes, twice in a row, and the kernel retries once. | The record | **Open**, documented. The checker now allows it if two removals overlap the call |
+
+## Promises
+
+"Holds" means that the runs with all fixes show no violation.
+
+| Promise | Check | Result |
+| --- | --- | --- |
+| An acknowledged write is on two servers, also while one is down | Kill a server, write 24 markers through three clients, cut all power, drop unflushed writes, and search the disk files | Holds |
+| It survives the loss of a server, and a power loss | Every read after each fault, and after the last power loss | Holds |
+| A read sees the last acknowledged write or a newer one, on any client; a retry takes effect once | Overlapping unaligned writes by four processes; linearizability of each of 8 cells in 6 stripe units | Holds |
+| A write within a stripe unit is atomic | No read shows part of a write beside older data, and "overwrote" has no cycle | Holds |
+| Size and end of file are current; truncated data does not return; holes read as zeros | Concurrent extension and truncation up to 8 GiB, against bounds; one call at a time through alternating clients, against an exact model | Holds |
+| Mounts cache nothing, also for open descriptors; an unlinked file stays usable | The same exact model | Holds |
+| Appends are atomic, once each, and in real-time order | Four processes, records of 3,001 bytes | Holds; findings 7 and 8 |
+| Metadata is linearizable; `O_EXCL`; file ids are not reused | Search for an order of create, rename, unlink and lookup on three names | Holds, except for finding 5 |
+| `fcntl` and `flock` locks exclude across clients, and survive failovers | Holding intervals do not overlap, and a counter loses no increment | Holds |
+| Failures cause delay, and no error or wrong answer | Any unexpected errno, or a process that hangs, is a violation | Holds, except for findings 6 and 9 |
+| Damaged data is served from the other copy, never as zeros | Reads during corruption; `fsck` | Holds. Most random damage hits dead log space |
+| Old and blank disks, metadata directories and etcd members catch up first | All checks above, during those faults | Holds |
+| Reads and overwrites of open files continue without metadata servers or etcd | Each interface completes both inside the outage | Holds |
+| A full file system gives `ENOSPC`, keeps its data, and frees all space on deletion | By hand: three fills with blocking writes | Holds; finding 6 |
+| Replacing a file by `rename` is atomic for readers on another mount | By hand: 363 opens and stats | Holds |
+| A restored backup gives a working file system | `test_restore.py` | Findings 1 and 4 |
+
+## Not checked
+
+- Shares, the 2 s bound and back-pressure (promises 3 and 4), and every speed in the manual.
+- Everything in `docs/security.md`; quotas, limits, job attribution and shared mappings.
+- Network partitions, clock drift, failing or hanging disk I/O, and servers with several disks or in shared racks.
+- Power loss of etcd and metadata servers: SIGKILL keeps their page cache.
+- Death or session expiry of a client, write-behind during faults, list and asynchronous calls, timeouts and
+  cancellation, and the 30-minute retry limit.
+- Two copies on disk are counted only for the markers, and for other data only by `fsck`.
