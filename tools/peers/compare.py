@@ -95,7 +95,7 @@ def measure_system(system: str, workload_path: Path, disk_size: int) -> str:
         else:
             peers: dict[str, type[CephCluster] | type[GlusterCluster]] = {"ceph": CephCluster, "gluster": GlusterCluster}
             trace = run_on_peer(system, peers[system](stack, directory, HOST, devices), workload, workload["name"])
-        return summarize_trace(trace, workload["duration_s"])
+    return summarize_trace(trace, workload["duration_s"])
 
 
 def enter_namespaces() -> None:
