@@ -176,6 +176,8 @@ class ModelJob {
       totals_.client_wait_us += (after.client_wait - before.client_wait) / 1us;
       totals_.queue_time_us += (after.queue_time - before.queue_time) / 1us;
       totals_.disk_time_us += (after.disk_time - before.disk_time) / 1us;
+      totals_.striped_operation_count += after.striped_operation_count - before.striped_operation_count;
+      totals_.stretch_sum += after.stretch_sum - before.stretch_sum;
       rows_->push_back({request.offset, (time - start_time_) / 1us,
                         (cluster_.executor.GetTime() - start_time_) / 1us,
                         static_cast<uint32_t>(request.length), process.rank, index_, request.is_write,

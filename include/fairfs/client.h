@@ -81,6 +81,10 @@ struct FileStatistics {
   std::chrono::nanoseconds client_wait{};  // Back-pressure, layout requests and failed attempts.
   std::chrono::nanoseconds queue_time{};
   std::chrono::nanoseconds disk_time{};
+  // A striped operation is a successful read or write that took several requests. Its stretch is the time to
+  // the last reply divided by the mean time to its replies: 1 if all servers finish it together.
+  uint64_t striped_operation_count = 0;
+  double stretch_sum = 0;
 };
 
 // Runs once, on an event-loop thread. It may start asynchronous operations, which is cheap, but a blocking

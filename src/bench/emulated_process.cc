@@ -205,6 +205,8 @@ void EmulatedProcess::CloseFile(uint32_t file_index) {
                     .client_wait_us = static_cast<uint64_t>(statistics.client_wait / 1us),
                     .queue_time_us = static_cast<uint64_t>(statistics.queue_time / 1us),
                     .disk_time_us = static_cast<uint64_t>(statistics.disk_time / 1us),
+                    .striped_operation_count = statistics.striped_operation_count,
+                    .stretch_sum = statistics.stretch_sum,
                     .first_error = closed ? "" : "close: " + closed.error().message});
     EndOperation();
   });

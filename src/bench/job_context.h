@@ -17,6 +17,8 @@ struct JobMeasurements {
   uint64_t client_wait_us = 0;
   uint64_t queue_time_us = 0;
   uint64_t disk_time_us = 0;
+  uint64_t striped_operation_count = 0;
+  double stretch_sum = 0;         // See FileStatistics.
   uint64_t rotation_wait_us = 0;  // Writers waited for slower writers, or for the deletion of a file.
   uint64_t unissued_count = 0;    // Open-loop arrivals that no process was free for before the run ended.
   uint64_t sample_count = 0;      // Written ranges that were read back.

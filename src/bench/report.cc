@@ -12,8 +12,9 @@
 namespace fairfs {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobMeasurements, fragment_count, retry_count, client_wait_us,
-                                   queue_time_us, disk_time_us, rotation_wait_us, unissued_count,
-                                   sample_count, sample_mismatch_count, sample_error_count, first_error)
+                                   queue_time_us, disk_time_us, striped_operation_count, stretch_sum,
+                                   rotation_wait_us, unissued_count, sample_count, sample_mismatch_count,
+                                   sample_error_count, first_error)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ResourceUsage, benchmark_cores, storage_cores, metadata_cores,
                                    disk_busy_fraction, seeks_per_disk_s, flushes_per_disk_s)
 
@@ -86,6 +87,9 @@ Json BuildJobReport(const JobSpec& job, const JobSummary& summary, const JobMeas
            {{"client", get_mean_ms(totals.client_wait_us)},
             {"queue", get_mean_ms(totals.queue_time_us)},
             {"disk", get_mean_ms(totals.disk_time_us)}}},
+          {"stretch", totals.striped_operation_count == 0
+                          ? Json(nullptr)
+                          : Json(Divide(totals.stretch_sum, totals.striped_operation_count))},
           {"totals", totals}};
 }
 
@@ -116,12 +120,14 @@ void PrintJobRow(const Json& job, size_t name_width) {
   const Json& latency = job["latency_ms"];
   const Json& wait = job["mean_wait_ms"];
   fmt::print(
-      "{:<{}} {:>6g} {:>9.2f} {:>9} {:>8} {:>5.1f}% {:>7.1f} {:>7.1f} {:>7.1f} {:>7.1f} {:>7.1f} {:>7.1f}\n",
+      "{:<{}} {:>6g} {:>9.2f} {:>9} {:>8} {:>5.1f}% {:>7.1f} {:>7.1f} {:>7.1f} {:>7.1f} {:>7.1f} {:>7.1f} "
+      "{:>7}\n",
       job["name"].get<std::string>(), name_width, job["weight"].get<double>(), rate,
       limit > 0 ? fmt::format("{:.2f}", limit) : "-",
       limit > 0 ? fmt::format("{:.1f}%", 100 * rate / limit) : "-", 100 * job["share"].get<double>(),
       latency["p50"].get<double>(), latency["p99"].get<double>(), latency["max"].get<double>(),
-      wait["client"].get<double>(), wait["queue"].get<double>(), wait["disk"].get<double>());
+      wait["client"].get<double>(), wait["queue"].get<double>(), wait["disk"].get<double>(),
+      job["stretch"].is_null() ? "-" : fmt::format("{:.2f}", job["stretch"].get<double>()));
 }
 
 void PrintSummary(const Workload& workload, const RunResults& results, const Json& report) {
@@ -129,7 +135,8 @@ void PrintSummary(const Workload& workload, const RunResults& results, const Jso
   for (const JobSpec& job : workload.jobs) name_width = std::max(name_width, job.name.size());
   fmt::print("\n{:<{}} {:^23} {:^23}\n", "", name_width + 43, "latency (ms)", "mean wait (ms)");
   fmt::print(
-      "{:<{}} weight     MiB/s     limit of limit  share     p50     p99     max  client   queue    disk\n",
+      "{:<{}} weight     MiB/s     limit of limit  share     p50     p99     max  client   queue    disk "
+      "stretch\n",
       "job", name_width);
   for (const Json& job : report["jobs"]) PrintJobRow(job, name_width);
   fmt::print("\n{}: {:.1f} MiB/s in all over {:g} s\n", workload.name, report["mib_s"].get<double>(),

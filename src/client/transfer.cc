@@ -101,6 +101,13 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
     });
   }
 
+  // Called for each successful reply of a storage server.
+  void RecordReply() {
+    last_reply_time_ = context_.executor.GetTime() - start_time_;
+    reply_time_sum_ += ConvertToSeconds(last_reply_time_);
+    ++reply_count_;
+  }
+
   ClientContext& context() { return context_; }
   const HandleAccess& access() const { return access_; }
   const Deadline& deadline() const { return deadline_; }
@@ -139,7 +146,17 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
         StartNextPiece();
       }
     }
-    if (active_count_ == 0) Finish();
+    if (active_count_ != 0) return;
+    RecordStretch();
+    Finish();
+  }
+
+  void RecordStretch() const {
+    if (error_ || reply_count_ < 2) return;
+    FileStatistics& statistics = access_.handle->source().statistics;
+    ++statistics.striped_operation_count;
+    statistics.stretch_sum +=
+        reply_time_sum_ > 0 ? ConvertToSeconds(last_reply_time_) * reply_count_ / reply_time_sum_ : 1;
   }
 
   void StartNextPiece() {
@@ -181,6 +198,9 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
   absl::InlinedVector<Piece, 1> waiting_;  // The last is the next to start.
   uint32_t active_count_ = 0;
   uint64_t active_bytes_ = 0;
+  uint32_t reply_count_ = 0;
+  Duration last_reply_time_{};  // Since `start_time_`.
+  double reply_time_sum_ = 0;   // In seconds since `start_time_`.
   std::optional<Error> error_;
 };
 
@@ -207,6 +227,7 @@ class ReadTransfer final : public Transfer {
     context().storage.Submit(std::move(request), [this, self = shared_from_this(), piece](
                                                      const StorageRequest& sent, Result<StorageReply> reply) {
       if (!reply) return HandleStorageError(piece, sent.target.generation, std::move(reply.error()));
+      RecordReply();
       HandleData(piece, sent.target.generation, reply->valid_length, std::move(reply->payload));
     });
   }
@@ -313,6 +334,7 @@ class WriteTransfer final : public Transfer {
     if (!reply) return HandleStorageError(piece, sent.target.generation, std::move(reply.error()));
     access().handle->RecordWrite(sent.target.generation, reply->data_end);
     has_taken_effect_ = true;
+    RecordReply();
     EndPiece(piece);
   }
 

@@ -16,6 +16,33 @@ TEST_F(TransferTest, UnalignedWriteAcrossSegmentsIsVisibleToAnotherClient) {
   EXPECT_EQ(GetSize(second), 1001 + data.size());
 }
 
+TEST_F(TransferTest, StretchIsTheLastReplyTimeOverTheMeanReplyTime) {
+  const auto file = Open(first);
+  ASSERT_OK(Write(*file, 0, "one fragment"));
+  EXPECT_EQ(file->GetStatistics().striped_operation_count, 0);
+  const std::string data = GenerateBytes(4 * kMiB);
+  ASSERT_OK(Write(*file, 0, data));
+  const FileStatistics before = file->GetStatistics();
+  EXPECT_EQ(before.striped_operation_count, 1);
+
+  // If one of n replies takes nearly all the time, the stretch is nearly n.
+  bool is_first_read = true;
+  first.transport.interceptor = [&](const Address&, const Message& request, Callback<Message>& done) {
+    if (request.type != ReadRequest::kType || !std::exchange(is_first_read, false)) return false;
+    done = [this, inner = std::move(done)](Result<Message> reply) mutable {
+      executor.ScheduleAfter(
+          400ms, [inner = std::move(inner), reply = std::move(reply)]() mutable { inner(std::move(reply)); });
+    };
+    return false;
+  };
+  EXPECT_TRUE(Read(*file, 0, data.size()) == data);
+  first.transport.interceptor = nullptr;
+  const FileStatistics after = file->GetStatistics();
+  const auto fragment_count = static_cast<double>(after.request_count - before.request_count);
+  EXPECT_EQ(after.striped_operation_count, 2);
+  EXPECT_NEAR(after.stretch_sum - before.stretch_sum, fragment_count, 0.2 * fragment_count);
+}
+
 TEST_F(TransferTest, HolesReadAsZerosAndTheEndIsExact) {
   const auto writer = Open(first);
   const auto reader = Open(second);

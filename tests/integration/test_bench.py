@@ -96,6 +96,13 @@ def test_open_loop_job_has_its_arrival_rate(output_directory):
     assert 110 < job["requests"]["ok"] + job["totals"]["unissued_count"] < 190
 
 
+def test_stretch_is_reported_for_striped_operations(output_directory):
+    jobs = read_jobs(output_directory)
+    overwriter = jobs["overwriter"]  # Each request has two fragments.
+    assert overwriter["totals"]["striped_operation_count"] == overwriter["requests"]["ok"]
+    assert 1 <= overwriter["stretch"] < 2
+
+
 def test_run_leaves_only_results(output_directory):
     assert not list_processes(f"{output_directory}/")
     assert {path.name for path in output_directory.iterdir()} == {
@@ -134,8 +141,9 @@ def test_existing_cluster_is_left_empty(cluster, tmp_path):
 
 
 def test_workers_share_files_and_merge(cluster, tmp_path):
-    workload = write_workload(tmp_path, format_job("writer", "write", "interleaved", think_ms=10),
-                              format_job("reader", "read", "random", rate_per_s=100))
+    workload = write_workload(
+        tmp_path, format_job("writer", "write", "interleaved", think_ms=10, stripe_unit="64KiB"),
+        format_job("reader", "read", "random", rate_per_s=100, request_size="4KiB"))
     arguments = [workload, "--cluster", cluster.config_path]
     run_fairfs("bench", "prepare", *arguments)
     start_time = time.time() + 5
@@ -152,6 +160,9 @@ def test_workers_share_files_and_merge(cluster, tmp_path):
     run_fairfs("bench", "merge", workload, *directories, "-o", tmp_path)
     assert len(read_trace(tmp_path)) == sum(len(read_trace(directory)) for directory in directories)
     assert {row["process"] for row in read_trace(tmp_path, "writer")} == {"0", "1", "2", "3"}
+    stretches = [read_jobs(directory)["writer"]["stretch"] for directory in directories]
+    assert 1 <= min(stretches) <= read_jobs(tmp_path)["writer"]["stretch"] <= max(stretches)
+    assert read_jobs(tmp_path)["reader"]["stretch"] is None
     run_fairfs("bench", "clean", *arguments)
     assert "fairfs-bench" not in cluster.run("ls", "/").stdout
 
@@ -188,6 +199,6 @@ def test_bad_workload_is_refused(tmp_path, setting, expected):
     assert result.returncode == 1 and expected in result.stderr
 
 
-@pytest.mark.parametrize("path", sorted(REPOSITORY.glob("workloads/*.toml")), ids=lambda path: path.stem)
+@pytest.mark.parametrize("path", sorted(REPOSITORY.glob("workloads/**/*.toml")), ids=lambda path: path.stem)
 def test_example_workload_is_valid(path):
     assert run_fairfs("bench", "check", path).stdout.startswith(path.stem)
