@@ -26,6 +26,7 @@ another as soon as `fairfs status` is healthy. Each run ends with a power loss, 
 | 3, 4 | 120 s each | 37 | 124,478 | 0 | 53 s (finding 3) | Finding 2 fixed |
 | 5 | 150 s, disks of 192 MiB | 36 | 72,595 | 2, both finding 9 | 7.4 s | All fixes |
 | 6 | 150 s, storage faults only | 25 | 75,121 | 0 | 6.0 s | All fixes |
+| 7 | 70 s | 19 | 38,940 | 0 | 8.9 s | 48157d1 |
 
 The longest calls include outages of 5 s. The machine's load average was up to 80 on 32 cores.
 
