@@ -80,10 +80,13 @@ class Append : public std::enable_shared_from_this<Append> {
     const Result<void> checked = CheckWriteRange(*access_.file, offset, data_.size());
     if (!checked) return ReleaseLock(ForwardError(checked));
     done_ = context_.deadlines.Guard(deadline_, true, "the append is still in progress", std::move(done_));
-    const WriteExtent extent{offset, data_};
-    StartWrite(access_, {&extent, 1}, {}, [this, self = shared_from_this(), offset](Result<void> written) {
-      ReleaseLock(written ? Result<uint64_t>(offset) : ForwardError(written));
-    });
+    StartAppendingWrite(access_, {offset, data_},
+                        [this, self = shared_from_this(), offset](Result<void> written) {
+                          // The lock expired with the session, or a plain write got there first.
+                          if (!written && written.error().code == ErrorCode::kAlreadyExists)
+                            return AcquireLock();
+                          ReleaseLock(written ? Result<uint64_t>(offset) : ForwardError(written));
+                        });
   }
 
   void ReleaseLock(Result<uint64_t> result) {

@@ -59,5 +59,24 @@ TEST_F(LockingTest, AppendThatTimesOutKeepsItsRange) {
   EXPECT_EQ(Read(*other, 0, 100), "slownextlast");
 }
 
+TEST_F(LockingTest, AppendThatLosesItsLockDoesNotOverwriteLaterAppend) {
+  const auto slow = Open(first);
+  const auto other = Open(second);
+  bool is_cut_off = false;
+  drop_message = [&](const Envelope& envelope) {
+    is_cut_off |= envelope.type == WriteRequest::kType;
+    return is_cut_off && envelope.source == "first";
+  };
+  std::optional<Result<uint64_t>> slow_offset;
+  slow->Append(std::string_view("slow"), {},
+               [&](Result<uint64_t> offset) { slow_offset = std::move(offset); });
+  executor.RunFor(2 * kSessionTimeout);
+  EXPECT_EQ(Append(*other, "next").value_or(1), 0);
+  drop_message = nullptr;
+  ASSERT_TRUE(executor.RunUntil([&] { return slow_offset.has_value(); }));
+  EXPECT_EQ(slow_offset->value_or(0), 4);
+  EXPECT_EQ(Read(*other, 0, 100), "nextslow");
+}
+
 }  // namespace
 }  // namespace fairfs

@@ -140,7 +140,8 @@ void StorageClient::SendRead(const Address& address, const StorageRequest& reque
 void StorageClient::SendWrite(const Address& address, const PendingRequest& pending, Attempt attempt) {
   const StorageRequest& request = pending.request;
   const RequestId id{client_id_, request.write.sequence, write_sequences_.completed_below()};
-  const WriteRequest message{request.target, request.tag, id, request.offset, pending.checksums};
+  const WriteRequest message{request.target, request.tag,       id,
+                             request.offset, pending.checksums, request.is_append};
   SendRequest(
       transport_, address, Lane::kData, message, request.payload, kAttemptTimeout,
       [this, attempt](Result<WithPayload<WriteReply>> reply) {

@@ -34,6 +34,7 @@ struct StorageRequest {
   uint32_t length = 0;
   uint64_t replica_run_size = 0;
   Buffer payload;
+  bool is_append = false;  // See WriteRequest.
   WriteIdentity write;
   TimePoint operation_start_time;
   Deadline deadline;

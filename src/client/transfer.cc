@@ -300,8 +300,10 @@ class ReadTransfer final : public Transfer {
 
 class WriteTransfer final : public Transfer {
  public:
-  WriteTransfer(HandleAccess access, Deadline deadline, Callback<void> done)
-      : Transfer(std::move(access), /*is_write=*/true, std::move(deadline)), done_(std::move(done)) {}
+  WriteTransfer(HandleAccess access, Deadline deadline, bool is_append, Callback<void> done)
+      : Transfer(std::move(access), /*is_write=*/true, std::move(deadline)),
+        is_append_(is_append),
+        done_(std::move(done)) {}
 
  private:
   void SendPiece(Piece piece, StorageRequest request) override {
@@ -317,6 +319,7 @@ class WriteTransfer final : public Transfer {
     piece.written_group = request.target.object.group;
     request.kind = RequestKind::kWrite;
     request.write = piece.write;
+    request.is_append = is_append_;
     request.payload = context().options.is_zero_copy
                           ? Buffer(std::shared_ptr<char>(std::shared_ptr<char>(), piece.data), piece.length)
                           : Buffer::CopyFrom({piece.data, piece.length});
@@ -328,8 +331,9 @@ class WriteTransfer final : public Transfer {
 
   void HandleReply(Piece piece, const StorageRequest& sent, Result<StorageReply> reply) {
     piece.write = sent.write;
-    // After kStaleGeneration no attempt has taken effect, so the next one is a new write.
-    if (reply || reply.error().code == ErrorCode::kStaleGeneration || !piece.write.may_have_taken_effect)
+    // After these two errors no attempt has taken effect, so the next one is a new write.
+    if (reply || reply.error().code == ErrorCode::kStaleGeneration ||
+        reply.error().code == ErrorCode::kAlreadyExists || !piece.write.may_have_taken_effect)
       context().storage.EndWrite(std::exchange(piece.write, {}));
     if (!reply) return HandleStorageError(piece, sent.target.generation, std::move(reply.error()));
     access().handle->RecordWrite(sent.target.generation, reply->data_end);
@@ -353,12 +357,15 @@ class WriteTransfer final : public Transfer {
 
   void Finish() override {
     if (!error()) return done_({});
-    if (has_taken_effect_ && ClassifyError(error()->code) == ErrorClass::kRetryable) {
+    const bool implies_no_effect =
+        ClassifyError(error()->code) == ErrorClass::kRetryable || error()->code == ErrorCode::kAlreadyExists;
+    if (has_taken_effect_ && implies_no_effect) {
       *error() = {ErrorCode::kOutcomeUnknown, "partly written: " + error()->message};
     }
     done_(tl::unexpected(std::move(*error())));
   }
 
+  const bool is_append_;
   Callback<void> done_;
   bool has_taken_effect_ = false;
 };
@@ -374,7 +381,14 @@ void StartRead(HandleAccess access, std::span<const ReadExtent> extents, bool is
 
 void StartWrite(HandleAccess access, std::span<const WriteExtent> extents, Deadline deadline,
                 Callback<void> done) {
-  std::make_shared<WriteTransfer>(std::move(access), std::move(deadline), std::move(done))->Start(extents);
+  std::make_shared<WriteTransfer>(std::move(access), std::move(deadline), /*is_append=*/false,
+                                  std::move(done))
+      ->Start(extents);
+}
+
+void StartAppendingWrite(HandleAccess access, const WriteExtent& extent, Callback<void> done) {
+  std::make_shared<WriteTransfer>(std::move(access), Deadline{}, /*is_append=*/true, std::move(done))
+      ->Start(std::span(&extent, 1));
 }
 
 }  // namespace fairfs

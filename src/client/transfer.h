@@ -15,4 +15,7 @@ void StartRead(HandleAccess access, std::span<const ReadExtent> extents, bool is
 void StartWrite(HandleAccess access, std::span<const WriteExtent> extents, Deadline deadline,
                 Callback<void> done);
 
+// Never overwrites data. Fails with kAlreadyExists if that left all of `extent` unwritten.
+void StartAppendingWrite(HandleAccess access, const WriteExtent& extent, Callback<void> done);
+
 }  // namespace fairfs

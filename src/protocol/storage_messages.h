@@ -39,6 +39,9 @@ struct WriteRequest {
   RequestId id;
   uint64_t offset = 0;
   std::vector<uint32_t> checksums;  // ComputeBlockChecksums of the payload.
+  // If the range holds data or is being written, the write and all its attempts fail with kAlreadyExists.
+  // So an appender that has lost its lock cannot overwrite a later append.
+  bool is_append = false;
 };
 
 struct ReadReply {

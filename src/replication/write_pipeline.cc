@@ -53,6 +53,9 @@ void WritePipeline::Write(WriteRequest request, Buffer payload, Callback<WriteRe
   if (!checked) return done(ForwardError(checked));
 
   const ByteRange range{request.offset, request.offset + payload.size()};
+  if (request.is_append && !status.version && MayHoldData(object, range)) {
+    return WriteIfEmpty(std::move(request), std::move(payload), std::move(done));
+  }
   if (const auto busy = busy_objects_.find(object); busy != busy_objects_.end()) {
     for (Waiter& waiter : busy->second.waiters) {
       if (!HaveOverlap(waiter.range, range)) continue;
@@ -71,6 +74,35 @@ void WritePipeline::Write(WriteRequest request, Buffer payload, Callback<WriteRe
   record.pieces.push_back({{request.offset, payload.size(), version}, std::move(request.checksums)});
   sequence_by_request_[RequestKey(request.id.client, request.id.sequence)] = next_sequence_;
   StartWrite(request.tag, std::move(record), std::move(payload), std::move(done));
+}
+
+bool WritePipeline::MayHoldData(const ObjectId& object, ByteRange range) const {
+  const auto busy = busy_objects_.find(object);
+  if (busy != busy_objects_.end() && !busy->second.FindOverlappingWrites(range).empty()) return true;
+  if (GetCommittedDataEnd(object) <= range.begin) return false;
+  const std::optional<ReadPlan> plan =
+      group_->disk.GetStore().PlanRead(object, range.begin, range.end - range.begin);
+  return !plan || std::ranges::any_of(plan->extents,
+                                      [](const PlannedExtent& planned) { return !planned.extent.is_hole; });
+}
+
+void WritePipeline::WriteIfEmpty(WriteRequest request, Buffer payload, Callback<WriteReply> done) {
+  const ObjectId object = request.target.object;
+  const ByteRange range{request.offset, request.offset + payload.size()};
+  PlanRange(
+      group_->disk, object, range.begin, payload.size(),
+      [this, self = shared_from_this(), object, range, request = std::move(request), payload,
+       done = std::move(done)](const Result<ReadPlan>& plan) mutable {
+        if (!plan) return done(MakeError(ErrorCode::kUnavailable, "{}", plan.error().message));
+        // While the index page was loading, the range may have got its data from another attempt.
+        const bool is_known =
+            sequence_by_request_.contains(RequestKey(request.id.client, request.id.sequence)) ||
+            group_->disk.GetStore().FindRequest(object.group, request.id).version;
+        if (group_->is_retired || is_known || !MayHoldData(object, range))
+          return Write(std::move(request), std::move(payload), std::move(done));
+        done(MakeError(ErrorCode::kAlreadyExists, "offset {} of file {} has been written by another client",
+                       range.begin, object.file));
+      });
 }
 
 void WritePipeline::Truncate(const TruncateObjectRequest& request, Callback<EmptyReply> done) {

@@ -69,6 +69,9 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
 
   using RequestKey = std::pair<ClientId, uint64_t>;
 
+  // Also true if the object's index page is not resident.
+  bool MayHoldData(const ObjectId& object, ByteRange range) const;
+  void WriteIfEmpty(WriteRequest request, Buffer payload, Callback<WriteReply> done);
   bool IsBeingTruncated(const ObjectId& object) const;
   Result<void> CheckRedundancy() const;
   Result<void> CheckSpace(uint64_t length) const;
