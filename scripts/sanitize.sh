@@ -8,7 +8,7 @@ scripts/install-packages.sh build
 cmake -S . -B "$directory" -G Ninja -DFAIRFS_SANITIZE="$sanitizers" -DCMAKE_BUILD_TYPE=None \
   -DCMAKE_CXX_FLAGS='-Og -g1' >/dev/null
 mapfile -t tests < <(ctest --test-dir "$directory" --show-only --label-regex unit 2>/dev/null |
-  awk '$1 == "Test" { print $3 }')
+  awk '$1 == "Test" && $2 ~ /^#/ { print $3 }')
 cmake --build "$directory" --target "${tests[@]}"
 # The sanitizer runtimes of g++ 12 fail at random under the address space randomization of recent kernels.
 setarch --addr-no-randomize \
