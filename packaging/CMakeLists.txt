@@ -6,6 +6,7 @@ add_custom_target(installed_files DEPENDS fairfs fairfs_shared ${man_page})
 configure_file(fairfs.pc.in fairfs.pc @ONLY)
 
 set_target_properties(fairfs_shared PROPERTIES EXPORT_NAME fairfs)
+target_compile_features(fairfs_shared INTERFACE cxx_std_20)
 install(TARGETS fairfs)
 install(TARGETS fairfs_shared EXPORT fairfs LIBRARY DESTINATION lib INCLUDES DESTINATION include)
 install(EXPORT fairfs NAMESPACE fairfs:: FILE fairfs-config.cmake DESTINATION lib/cmake/fairfs)

@@ -3,7 +3,7 @@
 # Arguments are passed on to pytest.
 set -euo pipefail
 cd "$(dirname "$0")/.."
-scripts/install-packages.sh build test
+scripts/install-packages.sh build test package
 scripts/build.sh all
 ctest --test-dir build --parallel "$(nproc)" --output-on-failure --no-tests=error
 # Debian's Python modules are visible only to Debian's interpreter. Each worker runs clusters of its own.

@@ -6,6 +6,8 @@
 #include <map>
 #include <set>
 
+#include "replication/attachment.h"
+
 namespace fairfs {
 namespace {
 
@@ -118,6 +120,10 @@ Json DescribeGroups(const ClusterMap& map, Problems& problems) {
       cause = group.members.size() > 1
                   ? "one full copy while a second is made"
                   : "one copy and accept no writes, because no disk in another failure domain is up";
+    } else if (group.is_merging) {
+      cause = "copies that are being merged after the restore, which needs all their disks";
+    } else if (IsDetached(group)) {
+      cause = "no disks since the restore; start every storage server and run `fairfs metadata attach`";
     } else if (state == GroupState::kUnavailable) {
       cause = group.CountSyncedMembers() == 0
                   ? "no full copy left; `fairfs disk accept-loss` serves what remains"
@@ -144,6 +150,7 @@ std::string FormatJson(const Json& value, int indent) {
 }
 
 GroupState GetGroupState(const ClusterMap& map, const GroupInfo& group) {
+  if (group.is_merging) return GroupState::kUnavailable;
   const auto copy_count = std::ranges::count_if(group.members, [&](const GroupMember& member) {
     const DiskInfo& disk = map.disks[member.disk.value];
     return member.is_synced && disk.is_up && disk.incarnation == member.incarnation;

@@ -110,6 +110,12 @@ Result<EmptyReply> Execute(Operation& operation, const ChangeGroupRequest& reque
   return EmptyReply();
 }
 
+Result<EmptyReply> Execute(Operation& operation, const AttachGroupsRequest& /*request*/) {
+  FAIRFS_RETURN_IF_ERROR(CheckAdministrator(operation));
+  FAIRFS_RETURN_IF_ERROR(operation.cluster.AttachGroups());
+  return EmptyReply();
+}
+
 Result<UserQuota> Execute(Operation& operation, const SetQuotaRequest& request) {
   FAIRFS_RETURN_IF_ERROR(CheckAdministrator(operation));
   UserQuota quota = LoadQuota(operation.transaction, request.uid);

@@ -14,6 +14,7 @@
 #include "metadata/schema.h"
 #include "metadata/snapshot_transfer.h"
 #include "protocol/leader_client.h"
+#include "replication/attachment.h"
 #include "security/process_identity.h"
 
 namespace fairfs {
@@ -148,7 +149,10 @@ Result<std::string> SkipIssuedNumbers(std::string_view key, std::string_view val
       return RaiseNumber<TruncationRecord>(value, elapsed_s * kGenerationsPerSecond, select_generation);
     case Table::kGroup:
       return RaiseNumber<GroupInfo>(
-          value, elapsed_s * kEpochsPerSecond, [](GroupInfo & group) -> auto& { return group.epoch.value; });
+          value, elapsed_s * kEpochsPerSecond, [](GroupInfo & group) -> auto& {
+            DetachGroup(group);
+            return group.epoch.value;
+          });
     default:
       return std::string(value);
   }

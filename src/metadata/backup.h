@@ -10,6 +10,7 @@ Result<uint64_t> BackUpMetadata(const ClusterConfig& config, const std::string& 
 
 // Fills the directory of the stopped metadata server number `index` from the backup `path`, and starts a new
 // log in etcd. That directory and the log must be empty. The other servers then copy the state from it.
+// The replica groups are detached (replication/attachment.h).
 Result<void> RestoreMetadata(const ClusterConfig& config, uint32_t index, const std::string& path);
 
 }  // namespace fairfs

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "replication/attachment.h"
+
 namespace fairfs {
 namespace {
 
@@ -153,11 +155,21 @@ Result<void> ClusterState::ChangeGroup(const ChangeGroupRequest& request) {
     if (group.CountSyncedMembers() != 0) {
       return MakeError(ErrorCode::kInvalidArgument, "group {} still has a complete copy", group.id);
     }
+    if (IsDetached(group)) {
+      return MakeError(ErrorCode::kInvalidArgument, "group {} awaits `fairfs metadata attach`", group.id);
+    }
     member->is_synced = true;
     std::iter_swap(group.members.begin(), member);
   }
   ++group.epoch.value;
   SubmitChanges({.groups = {group}});
+  return {};
+}
+
+Result<void> ClusterState::AttachGroups() {
+  Result<std::vector<GroupInfo>> groups = PlanAttachment(map_, controller_);
+  if (!groups) return ForwardError(groups);
+  SubmitChanges({.groups = std::move(*groups)});
   return {};
 }
 

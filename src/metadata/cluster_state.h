@@ -20,6 +20,7 @@ class ClusterState {
   void HandleHeartbeat(const HeartbeatRequest& heartbeat);
   Result<void> SetDiskMode(DiskId id, DiskMode mode);
   Result<void> ChangeGroup(const ChangeGroupRequest& request);
+  Result<void> AttachGroups();
 
   Result<void> ValidatePolicy(const LayoutPolicy& policy) const;
   uint64_t GetSegmentSize(const LayoutPolicy& policy) const;

@@ -32,7 +32,8 @@ const Leader::Route* Leader::FindRoute(MessageType type) {
                   CloseRequest, TruncateRequest, GetSegmentsRequest, GetLastSegmentsRequest, SetLockRequest,
                   TestLockRequest, KeepAliveRequest, CloseSessionRequest, SetJobRequest, RemoveJobRequest,
                   SetAccountRequest, ListJobsRequest, GetUsageRequest, GetClusterStatusRequest,
-                  SetDiskModeRequest, ChangeGroupRequest, SetQuotaRequest, ListQuotasRequest>();
+                  SetDiskModeRequest, ChangeGroupRequest, AttachGroupsRequest, SetQuotaRequest,
+                  ListQuotasRequest>();
   const auto route = routes.find(type);
   return route == routes.end() ? nullptr : &route->second;
 }

@@ -45,6 +45,7 @@ Result<EmptyReply> Execute(Operation& operation, const SetAccountRequest& reques
 Result<FileSystemUsage> Execute(Operation& operation, const GetUsageRequest& request);
 Result<EmptyReply> Execute(Operation& operation, const SetDiskModeRequest& request);
 Result<EmptyReply> Execute(Operation& operation, const ChangeGroupRequest& request);
+Result<EmptyReply> Execute(Operation& operation, const AttachGroupsRequest& request);
 Result<UserQuota> Execute(Operation& operation, const SetQuotaRequest& request);
 Result<ListQuotasReply> Execute(Operation& operation, const ListQuotasRequest& request);
 

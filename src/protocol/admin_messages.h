@@ -116,6 +116,13 @@ struct ChangeGroupRequest {
   std::optional<DiskId> replacement;
 };
 
+// Gives each group that a restore has detached the disks that now hold its data as members.
+struct AttachGroupsRequest {
+  FAIRFS_METADATA_REQUEST(621, EmptyReply, true);
+
+  RequestContext context;
+};
+
 // Bytes are the sizes in the inodes that the user owns, holes included.
 struct UserQuota {
   uint32_t uid = 0;

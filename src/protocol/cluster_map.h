@@ -46,6 +46,8 @@ struct GroupInfo {
   Epoch epoch;
   std::vector<GroupMember> members;  // Never empty. The first is the primary.
   uint64_t modified_version = 0;
+  // After a restore: only the members together hold every write, so none may leave before an epoch is active.
+  bool is_merging = false;
 
   const GroupMember* FindMember(DiskId disk) const;
   size_t CountSyncedMembers() const;

@@ -51,6 +51,7 @@ void GroupReplica::UpdateInfo(const GroupInfo& info) {
 }
 
 bool GroupReplica::IsBackfilled() const {
+  if (group_->info.is_merging) return pipeline_ != nullptr;
   return !group_->IsSynced() && !needs_backfill_pass_ && backfill_barrier_ &&
          committed_below_ >= *backfill_barrier_;
 }

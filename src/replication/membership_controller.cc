@@ -50,7 +50,8 @@ class MapPlanner {
     ClusterMapUpdate update;
     for (const GroupInfo& group : map_.groups) {
       if (IsSettled(group)) continue;
-      if (std::optional<GroupInfo> changed = PlanGroup(group)) update.groups.push_back(std::move(*changed));
+      std::optional<GroupInfo> changed = group.is_merging ? PlanMergingGroup(group) : PlanGroup(group);
+      if (changed) update.groups.push_back(std::move(*changed));
     }
     for (const DiskId id : changed_disks_) update.disks.push_back(disks_[id.value]);
     return update;
@@ -80,7 +81,7 @@ class MapPlanner {
   }
 
   bool IsSettled(const GroupInfo& group) const {
-    return group.members.size() == kReplicaCount &&
+    return !group.is_merging && group.members.size() == kReplicaCount &&
            GetDisk(group.members[0]).failure_domain != GetDisk(group.members[1]).failure_domain &&
            std::ranges::all_of(group.members, [&](const GroupMember& member) {
              return member.is_synced && CanStay(member) && IsHealthy(group, member);
@@ -144,6 +145,19 @@ class MapPlanner {
       disk.mode = DiskMode::kRemoved;
       changed_disks_.insert(disk.id);
     }
+  }
+
+  // Waits for every member. The primary reports the group as backfilled once the epoch is active.
+  std::optional<GroupInfo> PlanMergingGroup(GroupInfo group) const {
+    if (std::ranges::any_of(group.members, [&](const GroupMember& member) { return HasRestarted(member); })) {
+      for (GroupMember& member : group.members) member.incarnation = GetDisk(member).incarnation;
+      ++group.epoch.value;
+      return group;
+    }
+    const DiskReport* report = monitor_.FindReport(GetDisk(group.members.front()));
+    if (report == nullptr || !ContainsEpoch(report->backfilled_groups, group)) return std::nullopt;
+    group.is_merging = false;
+    return group;
   }
 
   std::optional<GroupInfo> PlanGroup(GroupInfo group) {

@@ -77,6 +77,7 @@ std::optional<DiskReport> ServedDisk::BuildReport() {
                     .free_bytes = usage.free_bytes,
                     .load = queue_.GetLoad()};
   if (replicas() != nullptr) replicas_->FillReport(report);
+  if (!replicas_ && !failure_) report.retained_groups = store_->ListGroups();
   return report;
 }
 

@@ -1,10 +1,14 @@
 """Growing, shrinking and repairing a cluster under load."""
+import errno
 import json
 import os
 import shutil
 
+import pytest
+
 from conftest import wait_until
 from load_support import run_verified_load
+from mount_support import mount_cluster
 
 MIB = 1 << 20
 
@@ -136,3 +140,106 @@ def test_old_images_of_both_copies_are_served_only_after_accept_loss(start_clust
     cluster.run("disk", "accept-loss", 0)
     cluster.run("status", "--wait", 120)
     assert read_stored_file(cluster, tmp_path) == data
+
+
+def edit_config(cluster, edit):
+    cluster.config_path.write_text(edit(cluster.config_path.read_text()))
+
+
+def test_add_disk_then_drain_and_delete_the_first(start_cluster, tmp_path):
+    cluster = start_cluster("--servers", 2, "--disk-size", "512MiB")
+    data = put_random_file(cluster, tmp_path, 50 * MIB)
+    old_id = next(disk["id"] for disk in list_disks(cluster) if disk["server"] == 0)
+    old_entry = next(line for line in cluster.config_path.read_text().splitlines(True) if "storage-0/" in line)
+    with run_verified_load(cluster, tmp_path):
+        edit_config(cluster, lambda text: text.replace(old_entry, old_entry + old_entry.replace("disk-0", "new")))
+        cluster.control("restart", "--server", 0)
+        cluster.run("status", "--wait", 120)
+        cluster.run("disk", "drain", old_id)
+        edit_config(cluster, lambda text: text.replace(old_entry, ""))
+        cluster.control("restart", "--server", 0)
+        cluster.run("status", "--wait", 120)
+    assert [(disk["id"], disk["path"]) for disk in list_disks(cluster) if disk["server"] == 0] == [
+        (2, str(cluster.directory / "storage-0/new"))]
+    assert read_stored_file(cluster, tmp_path) == data
+    cluster.run("fsck")
+
+
+def test_status_names_a_stopped_etcd_member(start_cluster):
+    cluster = start_cluster("--servers", 2)
+    cluster.control("kill", "--etcd", 1)
+    wait_until(lambda: "etcd member 1 accepts no connection" in cluster.run("status", check=False).stdout)
+    assert cluster.run("status", "--wait", 0.1, check=False).returncode == 1
+
+
+def restore_metadata(cluster, backup_path):
+    cluster.control("down")
+    for index in range(3):
+        shutil.rmtree(cluster.directory / f"metadata-{index}")
+        shutil.rmtree(cluster.directory / f"etcd-{index}")
+    cluster.control("restart", "--etcd", "all")
+    cluster.run("metadata", "restore", backup_path)
+    cluster.control("up")
+    assert "metadata attach" in cluster.run("status").stdout
+    assert "metadata attach" in cluster.run("disk", "accept-loss", 0, check=False).stderr
+    cluster.run("metadata", "attach")
+    cluster.run("status", "--wait", 60)
+
+
+@pytest.mark.parametrize("later_change", ["none", "drain", "failure"])
+def test_restore_returns_to_the_backup(start_cluster, tmp_path, later_change):
+    cluster = start_cluster("--servers", 4, "--disk-size", "512MiB")
+    data = put_random_file(cluster, tmp_path, 30 * MIB)
+    cluster.run("metadata", "backup", tmp_path / "backup")
+    assert "already holds" in cluster.run("metadata", "restore", tmp_path / "backup", check=False).stderr
+    cluster.run("put", tmp_path / "stored", "/later")
+    for index in range(2):
+        if later_change == "drain":
+            cluster.run("disk", "drain", index)
+        elif later_change == "failure":
+            cluster.control("kill", "--server", index)
+            wait_until(lambda: sum(disk["is_up"] for disk in list_disks(cluster)) == 3 - index)
+            wait_until(lambda: "replica groups (" not in cluster.run("status").stdout)
+    # The disks that failed keep the old contents.
+    with mount_cluster(cluster, tmp_path / "mount") as root, open(root / "stored", "r+b") as file:
+        data = os.urandom(20 * MIB) + data[20 * MIB:]
+        file.write(data[:20 * MIB])
+    restore_metadata(cluster, tmp_path / "backup")
+    assert cluster.run("ls", "/").stdout.split() == ["stored"]
+    for _ in range(5):
+        assert read_stored_file(cluster, tmp_path) == data
+    cluster.run("fsck")
+    data = put_random_file(cluster, tmp_path, 5 * MIB)
+    assert read_stored_file(cluster, tmp_path) == data
+
+
+def test_quotas_stop_put(start_cluster, tmp_path):
+    cluster = start_cluster("--servers", 2, "--disk-size", "512MiB")
+    cluster.run("quota", "set", os.getuid(), "--bytes", "10MiB")
+    put_random_file(cluster, tmp_path, 6 * MIB)
+    # A file that is being written is checked once for each segment, so it may end beyond the limit.
+    cluster.run("put", tmp_path / "stored", "/beyond")
+    result = cluster.run("put", tmp_path / "stored", "/second", check=False)
+    assert result.returncode == 1 and f"quota of {10 * MIB}" in result.stderr
+    cluster.run("rm", "/stored", "/beyond")
+    wait_until(lambda: cluster.run("put", tmp_path / "stored", "/second", check=False).returncode == 0)
+    cluster.run("quota", "set", os.getuid(), "--bytes", 0, "--files", 1)
+    assert "quota of 1" in cluster.run("put", tmp_path / "stored", "/third", check=False).stderr
+
+
+def test_quotas_give_edquot_through_the_mount(start_cluster, tmp_path):
+    cluster = start_cluster("--servers", 2, "--disk-size", "512MiB")
+    cluster.run("quota", "set", os.getuid(), "--bytes", "10MiB", "--files", 5)
+    with mount_cluster(cluster, tmp_path / "mount") as root:
+        with pytest.raises(OSError) as byte_error, open(root / "large", "wb", buffering=0) as file:
+            for _ in range(400):
+                file.write(bytes(MIB))
+        assert byte_error.value.errno == errno.EDQUOT
+        assert (root / "large").stat().st_size >= 9 * MIB
+        (root / "large").unlink()
+        with pytest.raises(OSError) as file_error:
+            for index in range(6):
+                (root / str(index)).touch()
+        assert file_error.value.errno == errno.EDQUOT
+        cluster.run("quota", "set", os.getuid(), "--files", 0)
+        (root / "another").write_bytes(bytes(MIB))

@@ -1,0 +1,56 @@
+#include "replication/attachment.h"
+
+#include <algorithm>
+#include <map>
+
+namespace fairfs {
+namespace {
+
+constexpr uint64_t kDetachedIncarnation = 0;  // No disk has it.
+
+}  // namespace
+
+void DetachGroup(GroupInfo& group) {
+  if (group.CountSyncedMembers() == 0) return;
+  group.is_merging = false;
+  for (GroupMember& member : group.members) member = {member.disk, kDetachedIncarnation};
+}
+
+bool IsDetached(const GroupInfo& group) {
+  return std::ranges::count(group.members, kDetachedIncarnation, &GroupMember::incarnation) != 0;
+}
+
+Result<std::vector<GroupInfo>> PlanAttachment(const ClusterMap& map, const MembershipController& controller) {
+  std::vector<GroupMember> running_disks;
+  std::map<GroupId, std::vector<GroupMember>> holders;
+  for (const DiskInfo& disk : map.disks) {
+    if (!disk.is_up) continue;
+    const DiskReport* report = controller.FindReport(disk);
+    if (report == nullptr) {
+      return MakeError(ErrorCode::kUnavailable, "disk {} has not reported its groups yet", disk.id);
+    }
+    if (disk.mode == DiskMode::kRemoved) continue;
+    running_disks.push_back({disk.id, disk.incarnation, /*is_synced=*/true});
+    for (const GroupId group : report->retained_groups) holders[group].push_back(running_disks.back());
+  }
+  if (running_disks.empty()) return MakeError(ErrorCode::kUnavailable, "no disk is up");
+
+  std::vector<GroupInfo> attached_groups;
+  for (GroupInfo group : map.groups) {
+    if (!IsDetached(group)) continue;
+    // The controller has given a member its incarnation if that disk opened with lost records.
+    std::erase_if(group.members,
+                  [](const GroupMember& member) { return member.incarnation == kDetachedIncarnation; });
+    if (const auto entry = holders.find(group.id); entry != holders.end()) {
+      group.members = entry->second;
+      group.is_merging = true;
+    } else if (group.members.empty()) {
+      group.members = {running_disks[group.id.value % running_disks.size()]};  // The group holds no data.
+    }
+    ++group.epoch.value;
+    attached_groups.push_back(std::move(group));
+  }
+  return attached_groups;
+}
+
+}  // namespace fairfs

@@ -1,0 +1,21 @@
+// Finds the members of groups again after the cluster map has been restored from a backup.
+//
+// A group may have moved since the backup. Trusting its old members would serve holes, and would make the
+// disks that hold its data drop it. A detached group has no synced member, so no disk serves or drops it.
+#pragma once
+
+#include "replication/membership_controller.h"
+
+namespace fairfs {
+
+// Has no effect on a group that already lacks a synced member.
+void DetachGroup(GroupInfo& group);
+
+bool IsDetached(const GroupInfo& group);
+
+// Returns the next epoch of each detached group. Every running disk that holds any of its data is a synced
+// member, so they merge their copies; the controller then reduces them to two. The caller must know that no
+// other disk holds newer data. Fails with kUnavailable if a disk that is up has not reported its groups yet.
+Result<std::vector<GroupInfo>> PlanAttachment(const ClusterMap& map, const MembershipController& controller);
+
+}  // namespace fairfs
