@@ -172,47 +172,6 @@ def test_status_names_a_stopped_etcd_member(start_cluster):
     assert cluster.run("status", "--wait", 0.1, check=False).returncode == 1
 
 
-def restore_metadata(cluster, backup_path):
-    cluster.control("down")
-    for index in range(3):
-        shutil.rmtree(cluster.directory / f"metadata-{index}")
-        shutil.rmtree(cluster.directory / f"etcd-{index}")
-    cluster.control("restart", "--etcd", "all")
-    cluster.run("metadata", "restore", backup_path)
-    cluster.control("up")
-    assert "metadata attach" in cluster.run("status").stdout
-    assert "metadata attach" in cluster.run("disk", "accept-loss", 0, check=False).stderr
-    cluster.run("metadata", "attach")
-    cluster.run("status", "--wait", 60)
-
-
-@pytest.mark.parametrize("later_change", ["none", "drain", "failure"])
-def test_restore_returns_to_the_backup(start_cluster, tmp_path, later_change):
-    cluster = start_cluster("--servers", 4, "--disk-size", "512MiB")
-    data = put_random_file(cluster, tmp_path, 30 * MIB)
-    cluster.run("metadata", "backup", tmp_path / "backup")
-    assert "already holds" in cluster.run("metadata", "restore", tmp_path / "backup", check=False).stderr
-    cluster.run("put", tmp_path / "stored", "/later")
-    for index in range(2):
-        if later_change == "drain":
-            cluster.run("disk", "drain", index)
-        elif later_change == "failure":
-            cluster.control("kill", "--server", index)
-            wait_until(lambda: sum(disk["is_up"] for disk in list_disks(cluster)) == 3 - index)
-            wait_until(lambda: "replica groups (" not in cluster.run("status").stdout)
-    # The disks that failed keep the old contents.
-    with mount_cluster(cluster, tmp_path / "mount") as root, open(root / "stored", "r+b") as file:
-        data = os.urandom(20 * MIB) + data[20 * MIB:]
-        file.write(data[:20 * MIB])
-    restore_metadata(cluster, tmp_path / "backup")
-    assert cluster.run("ls", "/").stdout.split() == ["stored"]
-    for _ in range(5):
-        assert read_stored_file(cluster, tmp_path) == data
-    cluster.run("fsck")
-    data = put_random_file(cluster, tmp_path, 5 * MIB)
-    assert read_stored_file(cluster, tmp_path) == data
-
-
 def test_quotas_stop_put(start_cluster, tmp_path):
     cluster = start_cluster("--servers", 2, "--disk-size", "512MiB")
     cluster.run("quota", "set", os.getuid(), "--bytes", "10MiB")

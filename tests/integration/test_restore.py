@@ -3,7 +3,11 @@ import os
 import shutil
 import time
 
+import pytest
+
+from conftest import wait_until
 from mount_support import mount_cluster
+from test_maintenance import MIB, list_disks, put_random_file, read_stored_file
 
 
 def restore_backup(cluster, backup_path):
@@ -13,6 +17,12 @@ def restore_backup(cluster, backup_path):
     cluster.control("restart", "--etcd", "all")
     cluster.run("metadata", "restore", backup_path, "--index", 0)
     cluster.control("up")
+    for disk in list_disks(cluster):
+        assert cluster.run("disk", "accept-loss", disk["id"], check=False).stdout in (
+            "", f"Disk {disk['id']} is now the full copy of 0 more groups\n")
+    assert "metadata attach" in cluster.run("status").stdout
+    cluster.run("metadata", "attach")
+    cluster.run("status", "--wait", 60)
     cluster.run("fsck")
 
 
@@ -52,3 +62,29 @@ def test_files_that_changed_after_the_backup_can_be_rewritten(start_cluster, tmp
     with mount_cluster(cluster, mount), (mount / "extended").open("r+b") as file:
         os.pwrite(file.fileno(), b"y" * size, 0)
         assert file.read().count(b"y") == size
+
+
+@pytest.mark.parametrize("later_change", ["none", "drain", "failure"])
+def test_restore_returns_to_the_backup(start_cluster, tmp_path, later_change):
+    cluster = start_cluster("--servers", 4, "--disk-size", "512MiB")
+    data = put_random_file(cluster, tmp_path, 30 * MIB)
+    cluster.run("metadata", "backup", tmp_path / "backup")
+    assert "already holds" in cluster.run("metadata", "restore", tmp_path / "backup", check=False).stderr
+    cluster.run("put", tmp_path / "stored", "/later")
+    for index in range(2):
+        if later_change == "drain":
+            cluster.run("disk", "drain", index)
+        elif later_change == "failure":
+            cluster.control("kill", "--server", index)
+            wait_until(lambda: sum(disk["is_up"] for disk in list_disks(cluster)) == 3 - index)
+            wait_until(lambda: "replica groups (" not in cluster.run("status").stdout)
+    # The disks that failed keep the old contents.
+    with mount_cluster(cluster, tmp_path / "mount") as root, open(root / "stored", "r+b") as file:
+        data = os.urandom(20 * MIB) + data[20 * MIB:]
+        file.write(data[:20 * MIB])
+    restore_backup(cluster, tmp_path / "backup")
+    assert cluster.run("ls", "/").stdout.split() == ["stored"]
+    for _ in range(5):
+        assert read_stored_file(cluster, tmp_path) == data
+    data = put_random_file(cluster, tmp_path, 5 * MIB)
+    assert read_stored_file(cluster, tmp_path) == data
