@@ -34,6 +34,7 @@ of the reply. Asking the store would not notice a device that ignores flushes.
 | 1 of 3,000 seeds | Acknowledged writes were lost: an old image in a full restart, then its peer failed before the merge | The highest log sequence was soft state of the leader, so a new leader accepted an image of any age | The map records sequences periodically. A younger image is a stated assumption in docs/guarantees.md |
 | 2 of 25,000 | A backfill never finished | A live write hit a damaged index page on the new member and was retried forever; the pass that would replace the object waited for that write to commit | A failed write records the damage and starts the pass |
 | 2 of 25,000 | A group stayed unavailable after its good copy returned | A delayed heartbeat of a wiped server made it look like a survivor, so the controller dropped the good copy | Reports are numbered, and a late one is ignored |
+| 2 of about 15,000 | A disk stopped writing for good | The store refuses records while a checkpoint is overdue, and the checkpoint's own append was queued behind a refused record of the same job | The store's work goes first in its job's queue |
 | Real processes, then 1 of 1,500 seeds | Writes stalled for 5 to 11 s once the log had wrapped | Read-ahead kept its zones pinned until the stream expired after 10 s, so the log could not reuse them | Release a pin once the data is in memory |
 
 The last one cost the most time. Its errors said that admission control had deferred the requests, and we
@@ -47,7 +48,8 @@ delay under 60 s.
 - **Duplicates.** One copy of a duplicated write was applied, the other was refused after a truncation, and the
   client wrote again under a new id. No protocol can call a refusal proof of no effect if the transport may
   deliver a call twice. TCP does not. The `Transport` contract now says so, and the simulated network reports
-  an unknown outcome for a refused duplicate. Duplicates are still delivered.
+  an unknown outcome for a duplicate that is refused or, as 5 of about 15,000 later seeds showed, deferred by
+  admission control. Duplicates are still delivered.
 - **Settled too early.** Two members that are marked as synced differ until their epoch is active, so the
   simulator now asks each primary before it destroys a copy. After an old image in a full restart, it injects
   further faults only once the members have merged, which is the assumption above.
@@ -69,4 +71,16 @@ delay under 60 s.
 
 ## Runs
 
-@RUNS@
+The code changed between runs, so a seed means something else in each. A seed takes about 45 ms of CPU time
+for 15 s of virtual time, 460 operations and 7 faults.
+
+| Seeds | Failures | Causes |
+| --- | --- | --- |
+| 1,000 | 27 | Contradictory read length |
+| 3,000 | 4 | Duplicate; old image; two refused disks |
+| 6,000 | 0 | |
+| 25,000 | 6 | Backfill; late heartbeat; removed disk (two each) |
+| 25,000 | 3 | The checker's state limit |
+| 1,500 and 3,000 | 1 each | Read-ahead's pins |
+| over 13,000, stopped | 4 | The latency check; scrubbing |
+| over 15,000, stopped | 7 | The store's work behind a record; deferred duplicates |

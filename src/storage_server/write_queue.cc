@@ -38,12 +38,15 @@ std::optional<WriteQueue::Position> WriteQueue::GetPosition(const QueuedWrite& w
 void WriteQueue::Push(std::unique_ptr<QueuedWrite> write) {
   const uint64_t sequence = next_sequence_++;
   by_key_.emplace(write->ordering_key, sequence);
+  if (write->append) store_work_.insert(sequence);
   if (const auto position = GetPosition(*write, sequence)) by_position_.insert(*position);
   queued_bytes_ += write->size;
   writes_.emplace_hint(writes_.end(), sequence, std::move(write));
 }
 
 uint64_t WriteQueue::ChooseNext(TimePoint now, bool is_sorted) const {
+  // The store may refuse records until its checkpoint or cleaner has run, so those must not queue behind one.
+  if (!store_work_.empty()) return *store_work_.begin();
   const Duration overdue_age = std::clamp(kOverdueFactor * mean_wait_, kMinOverdueAge, kMaxOverdueAge);
   if (!is_sorted || now - GetOldestArrivalTime() > overdue_age) return writes_.begin()->first;
 
@@ -59,6 +62,7 @@ std::unique_ptr<QueuedWrite> WriteQueue::Remove(uint64_t sequence, TimePoint now
   std::unique_ptr<QueuedWrite> write = std::move(entry->second);
   writes_.erase(entry);
   by_key_.erase({write->ordering_key, sequence});
+  if (write->append) store_work_.erase(sequence);
   if (const auto position = GetPosition(*write, sequence)) by_position_.erase(*position);
   queued_bytes_ -= write->size;
   mean_wait_ += (now - write->arrival_time - mean_wait_) / 256;

@@ -54,6 +54,7 @@ class WriteQueue {
   absl::btree_map<uint64_t, std::unique_ptr<QueuedWrite>> writes_;  // By sequence, in arrival order.
   absl::btree_set<std::pair<WallTime, uint64_t>> by_key_;
   absl::btree_set<Position> by_position_;
+  absl::btree_set<uint64_t> store_work_;  // The sequences of the writes that have `append`.
   uint64_t next_sequence_ = 0;
   uint64_t queued_bytes_ = 0;
   Duration mean_wait_{};

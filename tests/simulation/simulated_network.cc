@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/checksum.h"
+#include "protocol/storage_messages.h"
 
 namespace fairfs {
 namespace {
@@ -17,6 +18,11 @@ bool RunInterceptors(const std::vector<Interceptor>& interceptors, const Interce
     interceptor(call);
     return call.done != nullptr;
   });
+}
+
+bool IsRefusal(const Result<Message>& reply) {
+  if (!reply) return ClassifyError(reply.error().code) == ErrorClass::kRetryable;
+  return reply->type == WriteRequest::kType && !Decode<WriteReply>(reply->body).value().receipt.is_admitted;
 }
 
 void TraceCall(const Address& address, const Message& request, uint64_t call_id, Callback<Message>& done) {
@@ -46,19 +52,17 @@ class SimulatedNetwork::InterceptedTransport final : public Transport {
     if (spdlog::should_log(spdlog::level::trace)) TraceCall(address, request, ++call_count_, done);
     if (!RunInterceptors(network_.outgoing_interceptors_, {host_, address, executor_, request, done})) return;
     const auto is_duplicated = std::make_shared<bool>();
-    transport_->Call(
-        address, lane, std::move(request), timeout,
-        [this, is_duplicated, start_time = network_.scheduler_.GetTime(),
-         done = std::move(done)](Result<Message> reply) mutable {
-          if (!reply && reply.error().code == ErrorCode::kOutcomeUnknown) {
-            network_.unanswered_calls_.emplace_back(start_time, network_.scheduler_.GetTime());
-          }
-          // The refusal of one copy says nothing about the other.
-          if (*is_duplicated && !reply && ClassifyError(reply.error().code) == ErrorClass::kRetryable) {
-            reply.error().code = ErrorCode::kOutcomeUnknown;
-          }
-          done(std::move(reply));
-        });
+    transport_->Call(address, lane, std::move(request), timeout,
+                     [this, is_duplicated, start_time = network_.scheduler_.GetTime(),
+                      done = std::move(done)](Result<Message> reply) mutable {
+                       if (!reply && reply.error().code == ErrorCode::kOutcomeUnknown) {
+                         network_.unanswered_calls_.emplace_back(start_time, network_.scheduler_.GetTime());
+                       }
+                       // The refusal of one copy says nothing about the other.
+                       if (*is_duplicated && IsRefusal(reply))
+                         reply = MakeError(ErrorCode::kOutcomeUnknown, "a duplicate was refused");
+                       done(std::move(reply));
+                     });
     *is_duplicated = network_.is_last_message_duplicated_;
   }
 
