@@ -8,7 +8,7 @@ namespace fairfs {
 namespace {
 
 constexpr Duration kMinRetryDelay = 20ms;
-constexpr Duration kMaxRetryDelay = 200ms;
+constexpr Duration kMaxRetryDelay = 100ms;
 constexpr Duration kCohortSpan = 50ms;
 // A client that has not come back this long after its retry time has given up.
 constexpr Duration kCohortGracePeriod = 200ms;
@@ -61,11 +61,10 @@ std::optional<ServiceReceipt> AdmissionController::Admit(const RequestTag& tag, 
       job.probe_bytes = job.admitted_bytes;
       job.probe_time = now;
     }
-    queue_.ReportAdmission(tag.job, job.admitted_bytes, is_congested);
+    queue_.ReportAdmission(tag.job, job.SumOutstandingBytes(), is_congested);
     return std::nullopt;
   }
 
-  queue_.ReportAdmission(tag.job, job.admitted_bytes, true);
   if (job.cohorts.size() >= kMaxCohortCount) job.cohorts.erase(std::prev(job.cohorts.end()));
   Cohort& cohort = job.cohorts[cohort_key];
   // Requests come back at the job's rate, a little before their turn.
@@ -74,6 +73,7 @@ std::optional<ServiceReceipt> AdmissionController::Admit(const RequestTag& tag, 
   const Duration retry_delay = std::max(ConvertFromSeconds(drain_seconds), kMinRetryDelay);
   cohort.bytes += bytes;
   cohort.expiry_time = std::max(cohort.expiry_time, now + retry_delay + kCohortGracePeriod);
+  queue_.ReportAdmission(tag.job, job.SumOutstandingBytes(), true);
   return ServiceReceipt{.is_admitted = false,
                         .retry_delay = retry_delay,
                         .credit_bytes = std::max(static_cast<uint64_t>(allowance), bytes)};
@@ -88,7 +88,7 @@ uint64_t AdmissionController::Release(JobId job_id, uint64_t bytes) {
   ++job.recent_release_count;
   job.active_time = now;
   admitted_bytes_ -= bytes;
-  queue_.ReportAdmission(job_id, job.admitted_bytes, false);
+  queue_.ReportAdmission(job_id, job.SumOutstandingBytes(), false);
 
   job.probe_bytes -= std::min(job.probe_bytes, bytes);
   if (job.probe_bytes == 0) {
@@ -99,6 +99,12 @@ uint64_t AdmissionController::Release(JobId job_id, uint64_t bytes) {
     job.probe_time = now;
   }
   return std::max(static_cast<uint64_t>(ComputeAllowance(job, queue_.ForecastService(job_id))), bytes);
+}
+
+uint64_t AdmissionController::Job::SumOutstandingBytes() const {
+  uint64_t bytes = admitted_bytes;
+  for (const auto& [key, cohort] : cohorts) bytes += cohort.bytes;
+  return bytes;
 }
 
 double AdmissionController::ComputeAllowance(const Job& job, const ServiceForecast& forecast) const {

@@ -24,7 +24,7 @@ bool IsValidUsage(const UsageList& usage) {
          std::ranges::adjacent_find(usage, std::greater_equal<>(), &JobUsage::job) == usage.end() &&
          std::ranges::all_of(usage, [&](const JobUsage& entry) {
            return is_valid_rate(entry.cost_per_s) && is_valid_rate(entry.bytes_per_s) &&
-                  is_valid_rate(entry.entitled_cost_per_s) && is_valid_rate(entry.admitted_bytes);
+                  is_valid_rate(entry.entitled_cost_per_s) && is_valid_rate(entry.outstanding_bytes);
          });
 }
 

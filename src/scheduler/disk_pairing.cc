@@ -10,7 +10,7 @@ namespace {
 
 constexpr size_t kBlockSize = 8;
 // Two disks whose weights differ by at most this fraction become each other's only partner.
-constexpr double kMatchingTolerance = 0.1;
+constexpr double kMatchingTolerance = 0.05;
 
 using Block = std::vector<PairingDisk>;
 

@@ -11,8 +11,9 @@ namespace {
 // Relative differences from the median below these are treated as noise.
 constexpr double kEvenTolerance = 0.2;
 constexpr double kFreeSpaceTolerance = 0.3;
-// If fewer of the disks than kMinEvenFraction are within kEvenTolerance, the load really is uneven, and the
-// shares depend on following it closely.
+// If fewer of the disks than kMinEvenFraction are within kEvenTestTolerance, the load really is uneven, and
+// the shares depend on following it closely.
+constexpr double kEvenTestTolerance = 0.07;
 constexpr double kMinEvenFraction = 0.8;
 constexpr double kUnevenTolerance = 0.04;
 // An empty disk among full ones fills up gradually, and does not become the bottleneck of every writer.
@@ -57,7 +58,7 @@ std::vector<uint32_t> ComputeDiskWeights(std::vector<double> preferences, std::v
   NormalizeCopyShares(shares);
   const double typical_preference = FindTypicalShare(shares);
   const auto even_count = std::ranges::count_if(
-      shares, [&](double share) { return std::abs(share / typical_preference - 1) <= kEvenTolerance; });
+      shares, [&](double share) { return std::abs(share / typical_preference - 1) <= kEvenTestTolerance; });
   const double tolerance = even_count >= kMinEvenFraction * shares.size() ? kEvenTolerance : kUnevenTolerance;
   for (size_t index = 0; index < shares.size(); ++index) {
     const double ratio = shares[index] / typical_preference;

@@ -12,7 +12,7 @@ namespace {
 constexpr Duration kRoundTime = 200ms;
 constexpr Duration kMaxQuantum = 64ms;
 // Writers share the log, but a reader's turn costs a seek out and a seek back.
-constexpr int kReadQuantumSeekCount = 5;
+constexpr int kReadQuantumSeekCount = 4;
 
 // Only a job with this much credit preempts, so a backlog of small reads is served in batches.
 constexpr Duration kBurstCredit = 100ms;
@@ -27,10 +27,10 @@ constexpr uint32_t kMinCoordinatedFragmentCount = 4;
 constexpr Duration kRateSlack = kMaxCredit;
 constexpr double kMaxTagStepSeconds = 3600;
 // The disk time that a job can claim through the deadline, beyond its share of this disk.
-constexpr Duration kMaxPooledTime = 350ms;
+constexpr Duration kMaxPooledTime = 400ms;
 // Each second that a request waits counts as this many seconds of credit. That keeps a job's requests from
 // gathering at one disk, and buys no rate because the wait is bounded.
-constexpr double kAgingFactor = 0.8;
+constexpr double kAgingFactor = 0.6;
 // A preempting read costs the interrupted job the seek back, and about as much again because its replica on
 // another disk waits too. Placement that overloads such a disk slows a blocking writer on all disks.
 constexpr double kDisplacedSeekCount = 2;
@@ -323,7 +323,8 @@ ServiceForecast FairQueue::ForecastService(JobId job) {
   // A debt delays a job only if another one is waiting.
   const double debt_seconds =
       backlogged_flows_.empty() ? 0 : (flow.weight_tag - virtual_time_) / flow.tag_per_s;
-  ServiceForecast forecast = build_forecast(flow.admitted_fraction * disk_bytes_per_s, debt_seconds);
+  ServiceForecast forecast =
+      build_forecast(flow.admitted_fraction * disk_bytes_per_s, debt_seconds / (1 + kAgingFactor));
   const auto include_guarantee = [&](const ServiceForecast& guarantee) {
     if (guarantee.bytes > forecast.bytes) forecast = guarantee;
   };
@@ -352,9 +353,9 @@ ServiceForecast FairQueue::ForecastService(JobId job) {
   return forecast;
 }
 
-void FairQueue::ReportAdmission(JobId job, uint64_t admitted_bytes, bool is_congested) {
+void FairQueue::ReportAdmission(JobId job, uint64_t outstanding_bytes, bool is_congested) {
   Flow& flow = TouchFlow(job, executor_.GetTime());
-  flow.admitted_bytes = admitted_bytes;
+  flow.outstanding_bytes = outstanding_bytes;
   if (is_congested) flow.congestion_time = flow.active_time;
 }
 

@@ -65,7 +65,7 @@ class FairQueue {
   DiskLoad GetLoad();
   // For AdmissionController.
   ServiceForecast ForecastService(JobId job);
-  void ReportAdmission(JobId job, uint64_t admitted_bytes, bool is_congested);
+  void ReportAdmission(JobId job, uint64_t outstanding_bytes, bool is_congested);
 
   // For CounterExchange. `weights` must outlive this object.
   void SetJobWeights(const JobWeights& weights) { weights_ = &weights; }

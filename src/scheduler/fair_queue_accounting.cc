@@ -26,12 +26,14 @@ constexpr double kMaxMultiplierPerDisk = 1.5;
 constexpr Duration kMaxTransitionTime = 1400ms;
 constexpr double kTransitionRefillRate = 0.05;
 constexpr uint32_t kMinTransitionWidthRatio = 4;
+// A job with at most this much of its rate outstanding is not deferred, however its requests are spread.
+constexpr Duration kMaxPooledBacklog = 1200ms;
 constexpr uint64_t kInitialSliceBytes = 256 * kKiB;
 constexpr size_t kMaxReportedJobCount = 128;
 constexpr double kMinReportedFraction = 0.0002;
 
 bool IsActive(const Flow& flow, TimePoint now) {
-  return flow.backlog || flow.admitted_bytes > 0 || now - flow.active_time < kActivityTimeout;
+  return flow.backlog || now - flow.active_time < kActivityTimeout;
 }
 
 TimeClaim BuildClaim(const Flow& flow) {
@@ -202,7 +204,7 @@ UsageList FairQueue::GetUsage() {
   UsageList usage;
   for (auto& [job, flow] : flows_) {
     if (!IsActive(flow, now)) continue;
-    flow.reported_admitted_bytes = flow.admitted_bytes;
+    flow.reported_outstanding_bytes = flow.outstanding_bytes;
     const bool is_claiming = flow.IsMostlyBacklogged() && flow.share.limit_bytes_per_s == 0;
     const double entitled_cost_per_s =
         is_claiming ? flow.entitled_fraction * flow.slice_cost / flow.slice_seconds : flow.fast.cost_per_s;
@@ -210,7 +212,7 @@ UsageList FairQueue::GetUsage() {
                      .cost_per_s = static_cast<float>(flow.fast.cost_per_s),
                      .bytes_per_s = static_cast<float>(flow.fast.bytes_per_s),
                      .entitled_cost_per_s = static_cast<float>(entitled_cost_per_s),
-                     .admitted_bytes = static_cast<float>(flow.admitted_bytes),
+                     .outstanding_bytes = static_cast<float>(flow.outstanding_bytes),
                      .disk_count = 1,
                      .congested_disk_count = now - flow.congestion_time < kActivityTimeout ? 1U : 0U});
   }
@@ -227,9 +229,13 @@ void FairQueue::SetClusterUsage(const UsageList& usage, uint32_t cluster_disk_co
     flow.cluster_usage = entry ? *entry : JobUsage{};
     const JobUsage& total = flow.cluster_usage;
     const double bytes_per_cost = total.cost_per_s > 0 ? total.bytes_per_s / total.cost_per_s : 0;
-    const double allowance = flow.slow.cluster_cost_per_s * bytes_per_cost * ConvertToSeconds(kAdmittedWait);
-    flow.pooled_allowance = flow.reported_admitted_bytes +
-                            (allowance - total.admitted_bytes) / std::max(total.congested_disk_count, 1U);
+    // The deadline forces a pooled allowance through, so a job with more outstanding than that gets none.
+    const double allowance =
+        flow.slow.cluster_cost_per_s * bytes_per_cost * ConvertToSeconds(kMaxPooledBacklog);
+    const double unused_bytes = allowance - total.outstanding_bytes;
+    flow.pooled_allowance = unused_bytes < 0 ? 0
+                                             : flow.reported_outstanding_bytes +
+                                                   unused_bytes / std::max(total.congested_disk_count, 1U);
   }
   // A changed limit may have made a job eligible.
   if (wake_ && !turn_.flow && !backlogged_flows_.empty()) wake_();

@@ -92,9 +92,9 @@ struct Flow {
   double floor_fraction = 0;
   double transition_seconds = 0;
 
-  uint64_t admitted_bytes = 0;
-  uint64_t reported_admitted_bytes = 0;  // As included in the counters.
-  TimePoint congestion_time;             // When the job last had more requests here than its share covers.
+  uint64_t outstanding_bytes = 0;
+  uint64_t reported_outstanding_bytes = 0;  // As included in the counters.
+  TimePoint congestion_time;                // When the job last had more requests here than its share covers.
   double pooled_allowance = 0;
 
   FlowInterval interval;

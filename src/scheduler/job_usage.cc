@@ -15,7 +15,7 @@ UsageList MergeUsage(const UsageList& left, const UsageList& right) {
     sum.cost_per_s += other->cost_per_s;
     sum.bytes_per_s += other->bytes_per_s;
     sum.entitled_cost_per_s += other->entitled_cost_per_s;
-    sum.admitted_bytes += other->admitted_bytes;
+    sum.outstanding_bytes += other->outstanding_bytes;
     sum.disk_count += other->disk_count;
     sum.congested_disk_count += other->congested_disk_count;
     ++other;

@@ -14,7 +14,7 @@ struct JobUsage {
   float bytes_per_s = 0;
   // What the disks at which the job is backlogged owe it, plus what it uses at the others.
   float entitled_cost_per_s = 0;
-  float admitted_bytes = 0;
+  float outstanding_bytes = 0;        // Admitted or deferred.
   uint32_t disk_count = 0;            // The disks at which the job is active.
   uint32_t congested_disk_count = 0;  // The disks at which it has more requests than its share there covers.
 };

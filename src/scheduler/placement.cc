@@ -51,6 +51,7 @@ tl::unexpected<Error> ExplainFailure(const ClusterMap& map, const LayoutPolicy& 
 // Returns `count` distinct pairs, each drawn with a probability in proportion to its weight.
 std::vector<WeightedPair> SamplePairs(const std::vector<WeightedPair>& pairs, size_t count, uint64_t seed) {
   std::vector<uint64_t> ends;
+  ends.reserve(pairs.size());
   for (const WeightedPair& pair : pairs) ends.push_back((ends.empty() ? 0 : ends.back()) + pair.weight);
   const uint64_t start = ((seed * kGoldenRatio) >> 32) * ends.back() >> 32;
   std::vector<bool> is_taken(pairs.size());
