@@ -18,6 +18,7 @@ struct DiskContext {
   const ClusterMap& map;
   DiskId disk;
   std::set<ObjectId> damaged_objects;  // Their index pages are unreadable; a backfill replaces them.
+  uint64_t pending_bytes = 0;  // Of the client writes in progress on this disk, in all groups and roles.
 
   Store& GetStore() const { return storage.GetStore(); }
 };

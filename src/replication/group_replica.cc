@@ -185,10 +185,13 @@ void GroupReplica::Replicate(ReplicateRequest request, Buffer payload, Callback<
   }
   HandleCommitNotice(request.committed_below);
   const ObjectId object = request.record.object;
+  const uint64_t size = payload.size();
+  group_->disk.pending_bytes += size;
   group_->disk.storage.SubmitWrite(
       request.tag, /*is_replica=*/true, std::move(request.record), std::move(payload),
-      [this, self = shared_from_this(), object,
+      [this, self = shared_from_this(), object, size,
        done = std::move(done)](Result<ServiceReceipt> receipt) mutable {
+        group_->disk.pending_bytes -= size;
         if (receipt) return done(ReplicateReply{group_->disk.GetStore().GetUsage().free_bytes});
         if (receipt.error().code == ErrorCode::kCorrupt) HandleDamagedObject(object);
         done(ForwardError(receipt));

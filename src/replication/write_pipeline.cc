@@ -155,6 +155,7 @@ void WritePipeline::AbandonWrites() {
   sequence_by_request_.clear();
   auto busy_objects = std::exchange(busy_objects_, {});
   for (auto& [sequence, write] : std::exchange(writes_, {})) {
+    group_->disk.pending_bytes -= write.payload.size();
     for (Callback<WriteReply>& callback : write.callbacks) {
       callback(MakeError(ErrorCode::kOutcomeUnknown, "epoch {} of group {} ended during the write",
                          group_->info.epoch, group_->info.id));
@@ -181,7 +182,8 @@ Result<void> WritePipeline::CheckSpace(uint64_t length) const {
   std::pair<uint64_t, DiskId> fullest(group_->disk.GetStore().GetUsage().free_bytes, group_->disk.disk);
   for (const auto& [member, free_bytes] : member_free_bytes_)
     fullest = std::min(fullest, {free_bytes, member});
-  if (fullest.first >= pending_bytes_ + length) return {};
+  // Other primaries write to the same members unseen, so only half of the free space may be in flight.
+  if (fullest.first >= 2 * group_->disk.pending_bytes + length) return {};
   // Writes in progress may be overwrites, or may be counted twice, so the answer is not yet certain.
   return MakeError(fullest.first >= length ? ErrorCode::kUnavailable : ErrorCode::kNoSpace,
                    "disk {} has {} bytes free for a write of {} bytes", fullest.second, fullest.first,
@@ -205,7 +207,7 @@ void WritePipeline::StartWrite(const RequestTag& tag, WriteRecord record, Buffer
     ++write.predecessor_count;
   }
   busy.ends[{write.range.begin, sequence}] = write.range.end;
-  pending_bytes_ += payload.size();
+  group_->disk.pending_bytes += payload.size();
   write.tag = tag;
   write.record = std::move(record);
   write.payload = std::move(payload);
@@ -267,7 +269,7 @@ void WritePipeline::HandleCopyResult(uint64_t sequence, DiskId member, uint32_t 
 std::vector<uint64_t> WritePipeline::CommitWrite(uint64_t sequence) {
   auto node = writes_.extract(sequence);
   PendingWrite& write = node.mapped();
-  pending_bytes_ -= write.payload.size();
+  group_->disk.pending_bytes -= write.payload.size();
   for (const RequestEntry& entry : write.record.requests) {
     sequence_by_request_.erase(RequestKey(entry.id.client, entry.id.sequence));
   }

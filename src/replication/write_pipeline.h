@@ -83,7 +83,6 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
 
   const std::shared_ptr<GroupContext> group_;
   uint64_t next_sequence_ = 1;
-  uint64_t pending_bytes_ = 0;
   std::map<uint64_t, PendingWrite> writes_;
   absl::flat_hash_map<RequestKey, uint64_t> sequence_by_request_;
   std::map<ObjectId, BusyObject> busy_objects_;

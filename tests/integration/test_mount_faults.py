@@ -73,3 +73,13 @@ def test_mount_helper_accepts_fstab_options(cluster, tmp_path):
         assert os.statvfs(tmp_path).f_flag & os.ST_RDONLY
     finally:
         cluster.run("umount", tmp_path)
+
+
+def test_full_disks_give_enospc_with_much_data_in_flight(start_cluster):
+    cluster = start_cluster("--servers", 4, "--disk-size", "128MiB")
+    with mount_cluster(cluster, cluster.directory / "a") as directory:
+        for _ in range(3):
+            result = subprocess.run(
+                ["dd", "if=/dev/zero", f"of={directory}/f", "bs=1M", "count=400"],
+                env={"FAIRFS_WRITE_BEHIND": "256MiB"}, capture_output=True, text=True, timeout=20)
+            assert "No space left on device" in result.stderr
