@@ -22,7 +22,7 @@ TABLE_START = "<!-- table start -->"
 TABLE_END = "<!-- table end -->"
 MIB = 1 << 20
 BIN_S = 0.5
-SETTLING_S = 2  # Left out of the rates after a job starts or a server restarts.
+SETTLING_S = 2  # Left out of the rates after a job starts.
 
 
 @dataclass(frozen=True)
@@ -92,13 +92,13 @@ def measure_ordering(run: Run) -> Metrics:
 
 
 def measure_restart(run: Run) -> Metrics:
-    kill, restart = run.workload["fault"]
+    kill_s = run.workload["fault"][0]["at_s"]
 
     def format_rates(start_s: float, end_s: float) -> str:
         return " : ".join(f"{run.compute_rate(job, start_s, end_s):.0f}" for job in ["wide", "half"])
 
-    return {"wide : half before the restart, MiB/s": format_rates(SETTLING_S, kill["at_s"]),
-            "after the restart": format_rates(restart["at_s"] + SETTLING_S, run.duration_s)}
+    return {"wide : half before the restart, MiB/s": format_rates(SETTLING_S, kill_s),
+            "in the last 4 s": format_rates(run.duration_s - 4, run.duration_s)}
 
 
 def plot_rates(figure: Figure, runs: list[Run]) -> None:
@@ -111,13 +111,14 @@ def plot_rates(figure: Figure, runs: list[Run]) -> None:
             panel.stairs(rates, edges_s, baseline=None, linewidth=2, label=job["name"])
         for fault in run.workload.get("fault", []):
             if fault["action"] == "kill":
-                panel.axvline(fault["at_s"], color="gray", linestyle=":", label="server restart")
+                panel.axvline(fault["at_s"], color="gray", linestyle=":", label="restart")
         if len(run.report["jobs"]) == 1:
             panel.axhline(run.report["jobs"][0]["limit_mib_s"], color="gray", linestyle=":", label="limit")
-        panel.set(title=run.label.replace(", ", ",\n"), xlabel="time (s)")
+        panel.set_title(run.label.replace(", ", ",\n"), fontsize="medium")
+        panel.set(xlabel="time (s)")
         panel.grid(alpha=0.3)
     panels[0].set(ylabel="MiB/s", ylim=(0, None))
-    panels[0].legend()
+    figure.legend(*panels[0].get_legend_handles_labels(), loc="upper right", ncols=3, frameon=False)
 
 
 def plot_latencies(figure: Figure, runs: list[Run]) -> None:
@@ -153,7 +154,7 @@ COMPARISONS = [
                [["policy=in_place"]], measure_interleaving, plot_rates),
     Comparison("striped-order", "Operations that span all servers",
                [["ordering_keys=false"]], measure_ordering, plot_latencies),
-    Comparison("server-restart", "Equal weights across a server restart",
+    Comparison("server-restart", "Equal weights across a restart of all servers",
                [["policy=per_server"], ["job_counters=false"]], measure_restart, plot_rates),
 ]
 
@@ -212,7 +213,8 @@ def main() -> None:
             if arguments.only not in (None, comparison.name):
                 continue
             runs = [run_workload(arguments.binary, comparison.name, settings, output_root)
-                    for settings in [*comparison.baselines, []]]
+                    for settings in comparison.baselines]
+            runs.append(run_workload(arguments.binary, comparison.name, [], output_root))
             figure = Figure(figsize=(10, 3.4), layout="constrained")
             figure.suptitle(comparison.title)
             comparison.plot(figure, runs)

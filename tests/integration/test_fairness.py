@@ -40,7 +40,8 @@ class Load:
     def __init__(self, cluster, directory, weights):
         self.directory = directory
         workload = directory / "workload.toml"
-        workload.write_text(f'name = "fairness"\nduration_s = {DURATION_S}\n[cluster]\nservers = 4\n' + "".join(
+        header = f'name = "fairness"\nduration_s = {DURATION_S}\n[cluster]\nservers = 4\n'
+        workload.write_text(header + "".join(
             JOB_TEMPLATE.format(name=name, weight=weight, process_count=48 + 48 // weight)
             for name, weight in weights.items()))
         self.command = [BINARY, "bench", "run", workload, "-o", directory, "--cluster", cluster.config_path]
