@@ -22,6 +22,7 @@ SCRIPT_TIMEOUT_S = 900
 SINGLE_HOST_SETUP = """
 apt install ./dist/*.deb
 export PIP_NO_INDEX=1 PIP_NO_BUILD_ISOLATION=false PIP_BREAK_SYSTEM_PACKAGES=1 FAIRFS_CONFIG=$PWD/cluster/cluster.toml
+export OMPI_ALLOW_RUN_AS_ROOT=1 OMPI_ALLOW_RUN_AS_ROOT_CONFIRM=1 OMPI_MCA_rmaps_base_oversubscribe=1
 fairfs cluster up --dir cluster --disk-size 2GiB
 """
 START_LOAD = """
