@@ -4,8 +4,6 @@ namespace fairfs {
 namespace {
 
 constexpr Duration kExpiryInterval = 500ms;
-// The sums of recent device time are halved at each expiry, so a busy disk has at least this sum.
-constexpr Duration kUsageTime = kExpiryInterval;
 constexpr Duration kJobTimeout = 10min;
 // A record without data still takes log space and CPU time.
 constexpr uint64_t kMinWriteSize = 512;
@@ -78,7 +76,7 @@ void DiskEngine::SubmitRead(const RequestTag& tag, ReadPlan plan, uint64_t repli
                             Callback<ServedRead> done) {
   fair_queue_.ConsumeNote(tag);
   JobState& job = GetJob(tag.job);
-  const bool is_throttled = recent_device_time_ - job.recent_device_time > kUsageTime / 2;
+  const bool is_throttled = recent_device_time_ - job.recent_device_time > job.recent_device_time / 4;
   reader_.SubmitRead(job, tag, std::move(plan), replica_run_size, is_throttled, std::move(done));
   UpdateBacklog(job);
   RequestDispatch();

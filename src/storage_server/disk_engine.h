@@ -64,7 +64,7 @@ class DiskEngine final : public ReplicaStorage, public StoreScheduler {
   DevicePipeline pipeline_;
   DiskWriter writer_;
   DiskReader reader_;
-  Duration recent_device_time_{};  // The sum over `jobs_`.
+  Duration recent_device_time_{};  // The sum over `jobs_`. Halved at each expiry.
   bool is_dispatch_posted_ = false;
   bool is_log_changed_ = false;
   TimerId timer_ = 0;

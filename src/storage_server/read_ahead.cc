@@ -15,6 +15,7 @@ constexpr Duration kWindowTime = 400ms;
 constexpr uint64_t kMinWindow = 2 * kMiB;
 // For a job that waits for its share, a window of fewer requests saves few seeks and delays its next request.
 constexpr uint64_t kMinThrottledRequestCount = 4;
+constexpr uint64_t kRampBytes = 32 * kKiB;
 constexpr uint64_t kMaxRefillBytes = 8 * kMiB;
 constexpr Duration kRunTimeout = 10s;
 constexpr Duration kRunTimeoutUnderPressure = 1s;
@@ -67,7 +68,7 @@ void ReadAhead::HandleRead(JobId job, const ReadPlan& plan, uint64_t replica_run
   }
   ConsumeExtents(file, run, plan);
 
-  if (is_throttled && GetWindow(run) < kMinThrottledRequestCount * plan.length) return;
+  if (GetWindow(run) < (is_throttled ? kMinThrottledRequestCount : 2) * plan.length) return;
   const bool is_doubtful = file.unused_bytes > file.used_bytes;
   if (run.request_count >= (is_doubtful ? kMinDoubtfulStreamRequestCount : kMinStreamRequestCount) &&
       now >= run.retry_time) {
@@ -214,7 +215,9 @@ void ReadAhead::AbsorbRuns(FileState& file, Run& run) {
 uint64_t ReadAhead::GetWindow(const Run& run) const {
   const uint64_t share = budget_bytes_ / (stream_count_ + (run.extents.empty() ? 1 : 0));
   const uint64_t demand = std::max(kMinWindow, static_cast<uint64_t>(run.recent_bytes));
-  return std::min({share, demand, 2 * run.requested_bytes});
+  // The first few requests say little about how long a stream will keep its rate.
+  const uint64_t count = std::min<uint64_t>(run.request_count, UINT16_MAX);
+  return std::min({share, demand, 2 * run.requested_bytes, count * count * kRampBytes});
 }
 
 void ReadAhead::ExtendStream(FileState& file, Run& run) {

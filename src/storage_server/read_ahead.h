@@ -26,7 +26,7 @@ class ReadAhead {
 
   void SetReplicaIndex(GroupId group, std::optional<uint32_t> index);
   // Reports a request, after its own chunks have been pinned. `is_new` means that it added some, and
-  // `is_throttled` that other jobs keep the disk busy.
+  // `is_throttled` that the job shares the disk with others.
   void HandleRead(JobId job, const ReadPlan& plan, uint64_t replica_run_size, bool is_new, bool is_throttled);
   // Forgets idle runs. Must be called periodically.
   void ExpireRuns();
