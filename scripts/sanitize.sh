@@ -7,9 +7,12 @@ directory=build-${sanitizers%%,*}
 scripts/install-packages.sh build
 cmake -S . -B "$directory" -G Ninja -DFAIRFS_SANITIZE="$sanitizers" -DCMAKE_BUILD_TYPE=None \
   -DCMAKE_CXX_FLAGS='-Og -g1' >/dev/null
-mapfile -t tests < <(ctest --test-dir "$directory" --show-only --label-regex unit 2>/dev/null |
+selection=(--label-regex unit)
+# These run on one thread, in virtual time.
+[[ $sanitizers == thread ]] && selection+=(--exclude-regex '^(fairness|history|simulation|storage_server|store)_test$')
+mapfile -t tests < <(ctest --test-dir "$directory" --show-only "${selection[@]}" 2>/dev/null |
   awk '$1 == "Test" && $2 ~ /^#/ { print $3 }')
 cmake --build "$directory" --target "${tests[@]}"
 # The sanitizer runtimes of g++ 12 fail at random under the address space randomization of recent kernels.
 setarch --addr-no-randomize \
-  ctest --test-dir "$directory" --label-regex unit --parallel "$(nproc)" --output-on-failure --no-tests=error
+  ctest --test-dir "$directory" "${selection[@]}" --parallel "$(nproc)" --output-on-failure --no-tests=error

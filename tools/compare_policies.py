@@ -52,14 +52,19 @@ class Run:
 
     def compute_rate(self, job: str, start_s: float, end_s: float) -> float:
         """Return the MiB/s of the requests of `job` that ended in [start_s, end_s)."""
-        byte_count = sum(request.byte_count for request in self.requests
-                         if request.job == job and start_s <= request.end_s < end_s)
+        byte_count = sum(
+            request.byte_count
+            for request in self.requests
+            if request.job == job and start_s <= request.end_s < end_s
+        )
         return byte_count / MIB / (end_s - start_s)
 
     def compute_mean_stretch(self) -> float:
         totals = [job["totals"] for job in self.report["jobs"]]
-        return float(sum(total["stretch_sum"] for total in totals)
-                     / sum(total["striped_operation_count"] for total in totals))
+        return float(
+            sum(total["stretch_sum"] for total in totals)
+            / sum(total["striped_operation_count"] for total in totals)
+        )
 
 
 Metrics = dict[str, str]
@@ -68,27 +73,34 @@ Metrics = dict[str, str]
 def measure_burst(run: Run) -> Metrics:
     burst_s = run.workload["job"][1]["start_s"]
     interval = (burst_s + SETTLING_S, run.duration_s)
-    latencies_ms = [request.latency_ms for request in run.requests
-                    if request.job == "narrow" and request.end_s >= burst_s]
-    return {"narrow before the burst, MiB/s": f"{run.compute_rate('narrow', 1, burst_s):.0f}",
-            "narrow in the burst, MiB/s": f"{run.compute_rate('narrow', *interval):.0f}",
-            "wide, MiB/s": f"{run.compute_rate('wide', *interval):.0f}",
-            "slowest narrow request, ms": f"{max(latencies_ms):.0f}"}
+    latencies_ms = [
+        request.latency_ms for request in run.requests if request.job == "narrow" and request.end_s >= burst_s
+    ]
+    return {
+        "narrow before the burst, MiB/s": f"{run.compute_rate('narrow', 1, burst_s):.0f}",
+        "narrow in the burst, MiB/s": f"{run.compute_rate('narrow', *interval):.0f}",
+        "wide, MiB/s": f"{run.compute_rate('wide', *interval):.0f}",
+        "slowest narrow request, ms": f"{max(latencies_ms):.0f}",
+    }
 
 
 def measure_interleaving(run: Run) -> Metrics:
     job = run.report["jobs"][0]
-    return {"MiB/s": f"{job['mib_s']:.0f}",
-            "of the limit": f"{job['mib_s'] / job['limit_mib_s']:.0%}",
-            "seeks/s of each disk": f"{run.report['usage']['seeks_per_disk_s']:.1f}",
-            "p99, ms": f"{job['latency_ms']['p99']:.0f}"}
+    return {
+        "MiB/s": f"{job['mib_s']:.0f}",
+        "of the limit": f"{job['mib_s'] / job['limit_mib_s']:.0%}",
+        "seeks/s of each disk": f"{run.report['usage']['seeks_per_disk_s']:.1f}",
+        "p99, ms": f"{job['latency_ms']['p99']:.0f}",
+    }
 
 
 def measure_ordering(run: Run) -> Metrics:
     latencies_ms = [request.latency_ms for request in run.requests]
-    return {"stretch": f"{run.compute_mean_stretch():.2f}",
-            "mean latency, ms": f"{statistics.fmean(latencies_ms):.0f}",
-            "p99, ms": f"{statistics.quantiles(latencies_ms, n=100, method='inclusive')[-1]:.0f}"}
+    return {
+        "stretch": f"{run.compute_mean_stretch():.2f}",
+        "mean latency, ms": f"{statistics.fmean(latencies_ms):.0f}",
+        "p99, ms": f"{statistics.quantiles(latencies_ms, n=100, method='inclusive')[-1]:.0f}",
+    }
 
 
 def measure_restart(run: Run) -> Metrics:
@@ -97,8 +109,10 @@ def measure_restart(run: Run) -> Metrics:
     def format_rates(start_s: float, end_s: float) -> str:
         return " : ".join(f"{run.compute_rate(job, start_s, end_s):.0f}" for job in ["wide", "half"])
 
-    return {"wide : half before the restart, MiB/s": format_rates(SETTLING_S, kill_s),
-            "in the last 4 s": format_rates(run.duration_s - 4, run.duration_s)}
+    return {
+        "wide : half before the restart, MiB/s": format_rates(SETTLING_S, kill_s),
+        "in the last 4 s": format_rates(run.duration_s - 4, run.duration_s),
+    }
 
 
 def plot_rates(figure: Figure, runs: list[Run]) -> None:
@@ -128,8 +142,11 @@ def plot_latencies(figure: Figure, runs: list[Run]) -> None:
         latencies_ms = sorted(request.latency_ms for request in run.requests)
         fractions = [(index + 1) / len(latencies_ms) for index in range(len(latencies_ms))]
         latency_panel.plot(latencies_ms, fractions, linewidth=2, label=run.label)
-        stretch_panel.bar_label(stretch_panel.barh(run.label, run.compute_mean_stretch() - 1, left=1),
-                                labels=[f"{run.compute_mean_stretch():.2f}"], label_type="center")
+        stretch_panel.bar_label(
+            stretch_panel.barh(run.label, run.compute_mean_stretch() - 1, left=1),
+            labels=[f"{run.compute_mean_stretch():.2f}"],
+            label_type="center",
+        )
     latency_panel.set(xlabel="latency (ms)", ylabel="fraction of operations", xlim=(0, None))
     latency_panel.grid(alpha=0.3)
     latency_panel.legend()
@@ -146,16 +163,38 @@ class Comparison:
 
 
 COMPARISONS = [
-    Comparison("wide-burst", "A wide burst beside a narrow job",
-               [["policy=arrival", "load_aware_placement=false"],
-                ["policy=per_server", "load_aware_placement=false"], ["load_aware_placement=false"]],
-               measure_burst, plot_rates),
-    Comparison("interleaved-pieces", "Interleaved 64 KiB pieces",
-               [["policy=in_place"]], measure_interleaving, plot_rates),
-    Comparison("striped-order", "Operations that span all servers",
-               [["ordering_keys=false"]], measure_ordering, plot_latencies),
-    Comparison("server-restart", "Equal weights across a restart of all servers",
-               [["policy=per_server"], ["job_counters=false"]], measure_restart, plot_rates),
+    Comparison(
+        "wide-burst",
+        "A wide burst beside a narrow job",
+        [
+            ["policy=arrival", "load_aware_placement=false"],
+            ["policy=per_server", "load_aware_placement=false"],
+            ["load_aware_placement=false"],
+        ],
+        measure_burst,
+        plot_rates,
+    ),
+    Comparison(
+        "interleaved-pieces",
+        "Interleaved 64 KiB pieces",
+        [["policy=in_place"]],
+        measure_interleaving,
+        plot_rates,
+    ),
+    Comparison(
+        "striped-order",
+        "Operations that span all servers",
+        [["ordering_keys=false"]],
+        measure_ordering,
+        plot_latencies,
+    ),
+    Comparison(
+        "server-restart",
+        "Equal weights across a restart of all servers",
+        [["policy=per_server"], ["job_counters=false"]],
+        measure_restart,
+        plot_rates,
+    ),
 ]
 
 
@@ -171,17 +210,25 @@ def run_workload(binary: Path, name: str, settings: list[str], output_root: Path
     if result.returncode != 0:
         sys.exit(f"{name} with {label} failed:\n{result.stdout}{result.stderr}")
     with (output_directory / "trace.csv").open(newline="") as trace:
-        requests = [Request(row["job"], int(row["bytes"]), int(row["start_us"]) / 1e6,
-                            int(row["end_us"]) / 1e6)
-                    for row in csv.DictReader(trace) if row["status"] == "ok"]
-    return Run(label, tomllib.loads(workload_path.read_text()),
-               json.loads((output_directory / "report.json").read_text()), requests)
+        requests = [
+            Request(row["job"], int(row["bytes"]), int(row["start_us"]) / 1e6, int(row["end_us"]) / 1e6)
+            for row in csv.DictReader(trace)
+            if row["status"] == "ok"
+        ]
+    return Run(
+        label,
+        tomllib.loads(workload_path.read_text()),
+        json.loads((output_directory / "report.json").read_text()),
+        requests,
+    )
 
 
 def format_table(comparison: Comparison, runs: list[Run]) -> str:
     metrics = [comparison.measure(run) for run in runs]
-    rows = [[comparison.title, *metrics[0]],
-            *([f"`{run.label}`", *values.values()] for run, values in zip(runs, metrics))]
+    rows = [
+        [comparison.title, *metrics[0]],
+        *([f"`{run.label}`", *values.values()] for run, values in zip(runs, metrics)),
+    ]
     widths = [max(map(len, column)) for column in zip(*rows)]
     rows.insert(1, ["-" * width for width in widths])
     return "".join(f"| {' | '.join(map(str.ljust, row, widths))} |\n" for row in rows)
@@ -199,8 +246,11 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--binary", type=Path, default=REPOSITORY / "build/bin/fairfs")
     parser.add_argument("--output", type=Path, help="keeps each run's trace, report and logs here")
-    parser.add_argument("--only", choices=[comparison.name for comparison in COMPARISONS],
-                        help="runs one comparison, and leaves the tables in docs/policies.md unchanged")
+    parser.add_argument(
+        "--only",
+        choices=[comparison.name for comparison in COMPARISONS],
+        help="runs one comparison, and leaves the tables in docs/policies.md unchanged",
+    )
     arguments = parser.parse_args()
     if not arguments.binary.is_file():
         parser.error(f"--binary {arguments.binary} does not exist")
@@ -212,8 +262,10 @@ def main() -> None:
         for comparison in COMPARISONS:
             if arguments.only not in (None, comparison.name):
                 continue
-            runs = [run_workload(arguments.binary, comparison.name, settings, output_root)
-                    for settings in comparison.baselines]
+            runs = [
+                run_workload(arguments.binary, comparison.name, settings, output_root)
+                for settings in comparison.baselines
+            ]
             runs.append(run_workload(arguments.binary, comparison.name, [], output_root))
             figure = Figure(figsize=(10, 3.4), layout="constrained")
             figure.suptitle(comparison.title)

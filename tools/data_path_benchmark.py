@@ -14,12 +14,29 @@ SHORT_RUN = "duration_s=4"
 SUITES: dict[str, list[tuple[str, ...]]] = {
     "cpu": [(name, f"unthrottled-{name}") for name in ("write", "read", "latency")],
     "stripe-unit": [
-        *((f"checkpoint {unit}", "main-job-small", SHORT_RUN, f"job.0.stripe_unit={unit}") for unit in ("64KiB", "256KiB", "1MiB")),
-        *((f"restart {unit}", "restart-read-small", SHORT_RUN, f"job.0.stripe_unit={unit}") for unit in ("64KiB", "1MiB")),
-        *((f"large {unit}", "unthrottled-write", "job.0.processes=64", "job.0.request_size=1MiB", f"job.0.stripe_unit={unit}")
-          for unit in ("64KiB", "1MiB")),
+        *(
+            (f"checkpoint {unit}", "main-job-small", SHORT_RUN, f"job.0.stripe_unit={unit}")
+            for unit in ("64KiB", "256KiB", "1MiB")
+        ),
+        *(
+            (f"restart {unit}", "restart-read-small", SHORT_RUN, f"job.0.stripe_unit={unit}")
+            for unit in ("64KiB", "1MiB")
+        ),
+        *(
+            (
+                f"large {unit}",
+                "unthrottled-write",
+                "job.0.processes=64",
+                "job.0.request_size=1MiB",
+                f"job.0.stripe_unit={unit}",
+            )
+            for unit in ("64KiB", "1MiB")
+        ),
     ],
-    "in-place": [(policy, "main-job-small", SHORT_RUN, f"cluster.policy={policy}") for policy in ("arrival", "in_place")],
+    "in-place": [
+        (policy, "main-job-small", SHORT_RUN, f"cluster.policy={policy}")
+        for policy in ("arrival", "in_place")
+    ],
     "forwarding": [
         ("checkpoint", "main-job-small", SHORT_RUN),
         ("24 disks", "checkpoint-many-disks", SHORT_RUN),
@@ -29,27 +46,52 @@ SUITES: dict[str, list[tuple[str, ...]]] = {
 
 def run_workload(program: Path, workload: str, overrides: tuple[str, ...]) -> str:
     with tempfile.TemporaryDirectory() as directory:
-        subprocess.run([program, "bench", "run", ROOT / f"workloads/{workload}.toml", "--disk-dir", "/dev/shm",
-                        "--output", directory, *(f"--set={override}" for override in overrides)],
-                       check=True, stdout=subprocess.DEVNULL)
+        subprocess.run(
+            [
+                program,
+                "bench",
+                "run",
+                ROOT / f"workloads/{workload}.toml",
+                "--disk-dir",
+                "/dev/shm",
+                "--output",
+                directory,
+                *(f"--set={override}" for override in overrides),
+            ],
+            check=True,
+            stdout=subprocess.DEVNULL,
+        )
         report = json.loads(Path(directory, "report.json").read_text())
-    jobs = [f"{job['name']} {job['mib_s']:.0f} MiB/s p50 {job['latency_ms']['p50']:.3g} p99 {job['latency_ms']['p99']:.3g} ms"
-            for job in report["jobs"]]
+    jobs = [
+        f"{job['name']} {job['mib_s']:.0f} MiB/s p50 {job['latency_ms']['p50']:.3g} p99 {job['latency_ms']['p99']:.3g} ms"
+        for job in report["jobs"]
+    ]
     usage = report["usage"]
-    return f"{'; '.join(jobs)}; cores {usage['storage_cores']:.1f} storage {usage['benchmark_cores']:.1f} client"
+    return (
+        f"{'; '.join(jobs)}; cores {usage['storage_cores']:.1f} storage {usage['benchmark_cores']:.1f} client"
+    )
 
 
 def run_one_client(binary_directory: Path) -> None:
     program = binary_directory / "fairfs"
     with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
         try:
-            subprocess.run([program, "cluster", "up", "--dir", directory, "--servers", "12"], check=True, stdout=subprocess.DEVNULL)
+            subprocess.run(
+                [program, "cluster", "up", "--dir", directory, "--servers", "12"],
+                check=True,
+                stdout=subprocess.DEVNULL,
+            )
             for thread_count in (1, 4):
-                output = subprocess.check_output([binary_directory / "client_benchmark", str(thread_count), "64", "1024", "4096"],
-                                                 env=os.environ | {"FAIRFS_CONFIG": f"{directory}/cluster.toml"}, text=True)
+                output = subprocess.check_output(
+                    [binary_directory / "client_benchmark", str(thread_count), "64", "1024", "4096"],
+                    env=os.environ | {"FAIRFS_CONFIG": f"{directory}/cluster.toml"},
+                    text=True,
+                )
                 print(f"{thread_count} threads: {'; '.join(output.splitlines())}", flush=True)
         finally:
-            subprocess.run([program, "cluster", "down", "--dir", directory], check=True, stdout=subprocess.DEVNULL)
+            subprocess.run(
+                [program, "cluster", "down", "--dir", directory], check=True, stdout=subprocess.DEVNULL
+            )
 
 
 def main() -> None:
@@ -61,7 +103,10 @@ def main() -> None:
         if suite == "one-client":
             run_one_client(arguments.binary_directory)
         for label, workload, *overrides in SUITES.get(suite, []):
-            print(f"{label}: {run_workload(arguments.binary_directory / 'fairfs', workload, tuple(overrides))}", flush=True)
+            print(
+                f"{label}: {run_workload(arguments.binary_directory / 'fairfs', workload, tuple(overrides))}",
+                flush=True,
+            )
 
 
 if __name__ == "__main__":

@@ -32,10 +32,12 @@ WORKLOAD = tomllib.loads(WORKLOAD_PATH.read_text())
 DISK_COUNT = WORKLOAD["cluster"]["servers"]
 DISK_SIZE = 2 << 30
 # The size in MiB, and a command that ends when its data is durable. It copies {0} to {1}.
-STREAM_WRITES = [(8, "dd if={0} of={1} bs=64K oflag=dsync"),
-                 (32, "dd if={0} of={1} bs=1M oflag=dsync"),
-                 (256, "cp {0} {1} && sync {1}"),
-                 (256, "FAIRFS_WRITE_BEHIND=64MiB cp {0} {1} && sync {1}")]
+STREAM_WRITES = [
+    (8, "dd if={0} of={1} bs=64K oflag=dsync"),
+    (32, "dd if={0} of={1} bs=1M oflag=dsync"),
+    (256, "cp {0} {1} && sync {1}"),
+    (256, "FAIRFS_WRITE_BEHIND=64MiB cp {0} {1} && sync {1}"),
+]
 
 
 def create_directory(stack: ExitStack) -> Path:
@@ -52,8 +54,18 @@ def mount_fairfs(stack: ExitStack, directory: Path, options: list[str]) -> Path:
 def start_cluster(stack: ExitStack, weights: dict[str, float]) -> Path:
     directory = create_directory(stack)
     stack.callback(run_command, PROGRAM, "cluster", "down", "--dir", directory)
-    run_command(PROGRAM, "cluster", "up", "--dir", directory, "--servers", DISK_COUNT, "--disk-model",
-                "--disk-size", DISK_SIZE)
+    run_command(
+        PROGRAM,
+        "cluster",
+        "up",
+        "--dir",
+        directory,
+        "--servers",
+        DISK_COUNT,
+        "--disk-model",
+        "--disk-size",
+        DISK_SIZE,
+    )
     os.environ["FAIRFS_CONFIG"] = str(directory / "cluster.toml")
     for name, weight in weights.items():
         run_command(PROGRAM, "job", "set", name, "--weight", weight)
@@ -63,14 +75,24 @@ def start_cluster(stack: ExitStack, weights: dict[str, float]) -> Path:
 def measure_main_job(arguments: argparse.Namespace) -> None:
     with ExitStack() as stack:
         directory = start_cluster(stack, {job["name"]: job["weight"] for job in WORKLOAD["job"]})
-        mounts = [mount_fairfs(stack, directory / f"mount{index}", arguments.mount_options)
-                  for index in range(arguments.mount_count)]
+        mounts = [
+            mount_fairfs(stack, directory / f"mount{index}", arguments.mount_options)
+            for index in range(arguments.mount_count)
+        ]
         trace = run_workload(WORKLOAD | {"duration_s": arguments.duration_s}, mounts)
         print("mount:  ", summarize_trace(trace, arguments.duration_s))
     with ExitStack() as stack:
         directory = create_directory(stack)
-        run_command(PROGRAM, "bench", "run", WORKLOAD_PATH, "--output", directory,
-                    "--set", f"duration_s={arguments.duration_s}")
+        run_command(
+            PROGRAM,
+            "bench",
+            "run",
+            WORKLOAD_PATH,
+            "--output",
+            directory,
+            "--set",
+            f"duration_s={arguments.duration_s}",
+        )
         print("library:", summarize_trace((directory / "trace.csv").read_text(), arguments.duration_s))
 
 
@@ -82,18 +104,35 @@ def measure_weights(arguments: argparse.Namespace) -> None:
         def run_fio(job: str) -> float:
             (mount / job).mkdir()
             output = subprocess.check_output(
-                ["fio", f"--name={job}", f"--directory={mount / job}", "--rw=write", "--bs=1m", "--size=16m",
-                 "--numjobs=64", "--time_based", "--ramp_time=2", f"--runtime={arguments.duration_s}",
-                 "--group_reporting", "--output-format=json", *arguments.fio_options],
-                env=os.environ | {"FAIRFS_JOB": job})
+                [
+                    "fio",
+                    f"--name={job}",
+                    f"--directory={mount / job}",
+                    "--rw=write",
+                    "--bs=1m",
+                    "--size=16m",
+                    "--numjobs=64",
+                    "--time_based",
+                    "--ramp_time=2",
+                    f"--runtime={arguments.duration_s}",
+                    "--group_reporting",
+                    "--output-format=json",
+                    *arguments.fio_options,
+                ],
+                env=os.environ | {"FAIRFS_JOB": job},
+            )
             result = json.loads(output)["jobs"][0]
             return (result["write"]["bw_bytes"] + result["read"]["bw_bytes"]) / MIB
 
         with ThreadPoolExecutor() as pool:
             rates = dict(zip(weights, pool.map(run_fio, weights)))
     rate_per_weight = sum(rates.values()) / sum(weights.values())
-    print("; ".join(f"{job} {rate:.1f} MiB/s, {rate / weights[job] / rate_per_weight:.0%} of its share"
-                    for job, rate in rates.items()))
+    print(
+        "; ".join(
+            f"{job} {rate:.1f} MiB/s, {rate / weights[job] / rate_per_weight:.0%} of its share"
+            for job, rate in rates.items()
+        )
+    )
 
 
 def time_command(system: str, size_mib: int, command: str, source: Path, destination: Path) -> None:
@@ -111,9 +150,18 @@ def measure_stream_on(system: str, arguments: argparse.Namespace) -> None:
     with ExitStack() as stack:
         directory = create_directory(stack)
         with ThreadPoolExecutor(DISK_COUNT) as pool:
-            devices = list(pool.map(lambda index: create_block_device(
-                stack, BINARY_DIRECTORY, directory / f"disk{index}", DISK_SIZE, WORKLOAD["cluster"]["disk"]),
-                range(DISK_COUNT)))
+            devices = list(
+                pool.map(
+                    lambda index: create_block_device(
+                        stack,
+                        BINARY_DIRECTORY,
+                        directory / f"disk{index}",
+                        DISK_SIZE,
+                        WORKLOAD["cluster"]["disk"],
+                    ),
+                    range(DISK_COUNT),
+                )
+            )
         mount, source, copy = directory / "mount", directory / "source", directory / "copy"
         if system == "fairfs":
             cluster = FairfsCluster(stack, directory, BINARY_DIRECTORY, devices)
@@ -141,8 +189,9 @@ def measure_stream(arguments: argparse.Namespace) -> None:
 
 def main() -> None:
     measurements = {"main-job": measure_main_job, "weights": measure_weights, "stream": measure_stream}
-    parser = argparse.ArgumentParser(description=__doc__,
-                                     formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
     parser.add_argument("measurement", choices=measurements)
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--duration-s", type=int, default=WORKLOAD["duration_s"])

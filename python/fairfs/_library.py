@@ -17,8 +17,12 @@ NO_TIMEOUT = 2**63 - 1
 
 
 class ClientOptions(ctypes.Structure):
-    _fields_ = [("config_path", c_char_p), ("job", c_char_p), ("thread_count", c_uint32),
-                ("timeout_ms", c_int64)]
+    _fields_ = [
+        ("config_path", c_char_p),
+        ("job", c_char_p),
+        ("thread_count", c_uint32),
+        ("timeout_ms", c_int64),
+    ]
 
 
 class CallOptions(ctypes.Structure):
@@ -26,9 +30,18 @@ class CallOptions(ctypes.Structure):
 
 
 class RawAttributes(ctypes.Structure):
-    _fields_ = [("inode", c_uint64), ("mode", c_uint32), ("link_count", c_uint32), ("uid", c_uint32),
-                ("gid", c_uint32), ("size", c_uint64), ("is_size_exact", c_int), ("access_time_ns", c_int64),
-                ("modification_time_ns", c_int64), ("change_time_ns", c_int64)]
+    _fields_ = [
+        ("inode", c_uint64),
+        ("mode", c_uint32),
+        ("link_count", c_uint32),
+        ("uid", c_uint32),
+        ("gid", c_uint32),
+        ("size", c_uint64),
+        ("is_size_exact", c_int),
+        ("access_time_ns", c_int64),
+        ("modification_time_ns", c_int64),
+        ("change_time_ns", c_int64),
+    ]
 
     def convert(self) -> Attributes:
         values = {field[0]: getattr(self, field[0]) for field in self._fields_}
@@ -37,8 +50,13 @@ class RawAttributes(ctypes.Structure):
 
 
 class AttributeChanges(ctypes.Structure):
-    _fields_ = [("mode", POINTER(c_uint32)), ("uid", POINTER(c_uint32)), ("gid", POINTER(c_uint32)),
-                ("access_time_ns", POINTER(c_int64)), ("modification_time_ns", POINTER(c_int64))]
+    _fields_ = [
+        ("mode", POINTER(c_uint32)),
+        ("uid", POINTER(c_uint32)),
+        ("gid", POINTER(c_uint32)),
+        ("access_time_ns", POINTER(c_int64)),
+        ("modification_time_ns", POINTER(c_int64)),
+    ]
 
 
 class RawLayout(ctypes.Structure):
@@ -109,8 +127,10 @@ def check_unsigned(name: str, value: int, bit_count: int = 63) -> int:
 
 
 def convert_layout(layout: Layout) -> RawLayout:
-    return RawLayout(check_unsigned("stripe_unit", layout.stripe_unit, 32),
-                     check_unsigned("stripe_count", layout.stripe_count, 32))
+    return RawLayout(
+        check_unsigned("stripe_unit", layout.stripe_unit, 32),
+        check_unsigned("stripe_count", layout.stripe_count, 32),
+    )
 
 
 def check_error(error: int, path: Path | None) -> None:
@@ -164,9 +184,15 @@ def call(operation: str, path: Path | None, *arguments: object) -> None:
 class _BufferView(ctypes.Structure):
     """Py_buffer, which is in the stable ABI since Python 3.11."""
 
-    _fields_ = [("address", c_void_p), ("owner", c_void_p), ("length", ctypes.c_ssize_t),
-                ("item_size", ctypes.c_ssize_t), ("is_read_only", c_int), ("dimension_count", c_int),
-                ("pointers", c_void_p * 5)]
+    _fields_ = [
+        ("address", c_void_p),
+        ("owner", c_void_p),
+        ("length", ctypes.c_ssize_t),
+        ("item_size", ctypes.c_ssize_t),
+        ("is_read_only", c_int),
+        ("dimension_count", c_int),
+        ("pointers", c_void_p * 5),
+    ]
 
 
 def get_address(view: memoryview) -> int:

@@ -33,8 +33,14 @@ class Client:
     `timeout_s`, by default without a deadline.
     """
 
-    def __init__(self, config_path: Path | None = None, *, job: str = "", timeout_s: float | None = None,
-                 thread_count: int = 1) -> None:
+    def __init__(
+        self,
+        config_path: Path | None = None,
+        *,
+        job: str = "",
+        timeout_s: float | None = None,
+        thread_count: int = 1,
+    ) -> None:
         if timeout_s is not None and not 0 < timeout_s < 2**32:
             raise ValueError(f"timeout_s {timeout_s} is not in (0, 2**32)")
         config_path = config_path or os.environ.get("FAIRFS_CONFIG")
@@ -60,17 +66,26 @@ class Client:
     def _call(self, operation: str, path: Path | None, *arguments: object) -> None:
         connection = self._connection
         if connection is None or connection.process_id != os.getpid():
-            options = _library.ClientOptions(encode_text(self.config_path), encode_text(self.job),
-                                             self._thread_count, self._timeout_ms)
+            options = _library.ClientOptions(
+                encode_text(self.config_path), encode_text(self.job), self._thread_count, self._timeout_ms
+            )
             connection = self._connection = _Connection(options, self.config_path)
         path_arguments = [] if path is None else [encode_text(path)]
         _library.call(operation, path, connection.handle, *path_arguments, *arguments)
 
-    def open(self, path: Path, mode: str = "r", *, permissions: int = 0o644, layout: Layout | None = None,
-             write_behind_bytes: int = 0) -> File:
+    def open(
+        self,
+        path: Path,
+        mode: str = "r",
+        *,
+        permissions: int = 0o644,
+        layout: Layout | None = None,
+        write_behind_bytes: int = 0,
+    ) -> File:
         """Open an unbuffered binary file. `permissions` and `layout` apply to a new file."""
-        return File(self, path, mode, permissions=permissions, layout=layout,
-                    write_behind_bytes=write_behind_bytes)
+        return File(
+            self, path, mode, permissions=permissions, layout=layout, write_behind_bytes=write_behind_bytes
+        )
 
     def stat(self, path: Path, *, follow_symlink: bool = True) -> Attributes:
         attributes = _library.RawAttributes()
@@ -129,9 +144,16 @@ class Client:
         self._call("read_link", path, target, len(target))
         return os.fsdecode(target.value)
 
-    def set_attributes(self, path: Path, *, permissions: int | None = None, uid: int | None = None,
-                       gid: int | None = None, access_time_ns: int | None = None,
-                       modification_time_ns: int | None = None) -> None:
+    def set_attributes(
+        self,
+        path: Path,
+        *,
+        permissions: int | None = None,
+        uid: int | None = None,
+        gid: int | None = None,
+        access_time_ns: int | None = None,
+        modification_time_ns: int | None = None,
+    ) -> None:
         changes = _library.AttributeChanges()
         for name, value in {"mode": permissions, "uid": uid, "gid": gid}.items():
             if value is not None:

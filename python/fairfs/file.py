@@ -14,8 +14,12 @@ if TYPE_CHECKING:
     from fairfs.client import Client
 
 _READ, _WRITE, _CREATE, _EXCLUSIVE, _TRUNCATE = 1, 2, 4, 8, 16
-_FLAGS_BY_MODE = {"r": _READ, "w": _WRITE | _CREATE | _TRUNCATE, "x": _WRITE | _CREATE | _EXCLUSIVE,
-                  "a": _WRITE | _CREATE}
+_FLAGS_BY_MODE = {
+    "r": _READ,
+    "w": _WRITE | _CREATE | _TRUNCATE,
+    "x": _WRITE | _CREATE | _EXCLUSIVE,
+    "a": _WRITE | _CREATE,
+}
 
 
 class _Handle:
@@ -55,8 +59,16 @@ class File(io.RawIOBase):
     ESTALE is raised if it names another file by then.
     """
 
-    def __init__(self, client: "Client", path: Path, mode: str = "r", *, permissions: int = 0o644,
-                 layout: Layout | None = None, write_behind_bytes: int = 0) -> None:
+    def __init__(
+        self,
+        client: "Client",
+        path: Path,
+        mode: str = "r",
+        *,
+        permissions: int = 0o644,
+        layout: Layout | None = None,
+        write_behind_bytes: int = 0,
+    ) -> None:
         self._handles: dict[int, _Handle] = {}  # By process id.
         kind = mode.replace("b", "", 1).replace("+", "", 1)
         if kind not in _FLAGS_BY_MODE:
@@ -133,7 +145,7 @@ class File(io.RawIOBase):
 
     def read_at(self, offset: int, length: int) -> bytes:
         buffer = bytearray(length)
-        return bytes(memoryview(buffer)[:self.read_into_at(offset, buffer)])
+        return bytes(memoryview(buffer)[: self.read_into_at(offset, buffer)])
 
     def write_at(self, offset: int, data: Any) -> int:
         """Write all of a contiguous buffer, and return its byte count."""

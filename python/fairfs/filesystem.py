@@ -32,9 +32,16 @@ def _map_concurrently(function: Callable[[Item], Any], items: Iterable[Item]) ->
 
 
 def _describe_entry(path: str, attributes: Attributes) -> dict[str, Any]:
-    return {"name": path, "type": _TYPE_NAMES.get(stat.S_IFMT(attributes.mode), "other"),
-            "size": attributes.size, "mode": attributes.mode, "uid": attributes.uid, "gid": attributes.gid,
-            "ino": attributes.inode, "mtime": attributes.modification_time_ns / 1e9}
+    return {
+        "name": path,
+        "type": _TYPE_NAMES.get(stat.S_IFMT(attributes.mode), "other"),
+        "size": attributes.size,
+        "mode": attributes.mode,
+        "uid": attributes.uid,
+        "gid": attributes.gid,
+        "ino": attributes.inode,
+        "mtime": attributes.modification_time_ns / 1e9,
+    }
 
 
 class _Reader(io.BufferedReader):
@@ -59,8 +66,15 @@ class FairfsFileSystem(AbstractFileSystem):
     protocol = "fairfs"
     root_marker = "/"
 
-    def __init__(self, config_path: str | None = None, job: str = "", timeout_s: float | None = None,
-                 thread_count: int = 1, auto_mkdir: bool = True, **options: Any) -> None:
+    def __init__(
+        self,
+        config_path: str | None = None,
+        job: str = "",
+        timeout_s: float | None = None,
+        thread_count: int = 1,
+        auto_mkdir: bool = True,
+        **options: Any,
+    ) -> None:
         super().__init__(**options)
         self.client = Client(config_path, job=job, timeout_s=timeout_s, thread_count=thread_count)
         self.auto_mkdir = auto_mkdir
@@ -78,14 +92,18 @@ class FairfsFileSystem(AbstractFileSystem):
     def ls(self, path: str, detail: bool = False, **options: Any) -> list[Any]:
         path = self._strip_protocol(path)
         try:
-            entries = {posixpath.join(path, name): attributes
-                       for name, attributes in self.client.list_directory(path).items()}
+            entries = {
+                posixpath.join(path, name): attributes
+                for name, attributes in self.client.list_directory(path).items()
+            }
         except NotADirectoryError:
             entries = {path: self.client.stat(path)}
         if not detail:
             return list(entries)
-        return [_describe_entry(name, attributes) if attributes.is_size_exact else self.info(name)
-                for name, attributes in entries.items()]
+        return [
+            _describe_entry(name, attributes) if attributes.is_size_exact else self.info(name)
+            for name, attributes in entries.items()
+        ]
 
     def _get_type(self, path: str) -> str | None:
         """Unlike fsspec's defaults, this does not report an unreachable file as a missing one."""
@@ -153,8 +171,14 @@ class FairfsFileSystem(AbstractFileSystem):
         self.client.make_directories(self._parent(path))
         return self.client.open(self._strip_protocol(path), mode)
 
-    def _open(self, path: str, mode: str = "rb", block_size: int | None = None, autocommit: bool = True,
-              **options: Any) -> File | BinaryIO:
+    def _open(
+        self,
+        path: str,
+        mode: str = "rb",
+        block_size: int | None = None,
+        autocommit: bool = True,
+        **options: Any,
+    ) -> File | BinaryIO:
         if not autocommit:
             raise NotImplementedError("fairfs has no transactions; write to a temporary name and rename it")
         file = self._open_raw(path, mode)
@@ -184,8 +208,11 @@ class FairfsFileSystem(AbstractFileSystem):
                     raise
                 return error
 
-        return {file_path: result for file_path, result in zip(paths, _map_concurrently(read_file, paths))
-                if on_error == "return" or isinstance(result, bytes)}
+        return {
+            file_path: result
+            for file_path, result in zip(paths, _map_concurrently(read_file, paths))
+            if on_error == "return" or isinstance(result, bytes)
+        }
 
     def pipe_file(self, path: str, value: Any, mode: str = "overwrite", **options: Any) -> None:
         with self._open_raw(path, "xb" if mode == "create" else "wb") as file:

@@ -81,9 +81,15 @@ TEST_F(TcpTransportTest, ConcurrentCallsOfMixedSizesGetTheirOwnReplies) {
   std::mt19937_64 random(1);
   constexpr size_t kCallCount = 600;
   size_t reply_count = 0;
+  // Generated first: under a sanitizer this takes longer than the connect timeout.
+  std::vector<Message> requests;
   for (size_t index = 0; index < kCallCount; ++index) {
-    const std::string body = GenerateBytes(random() % (1 << random() % 17), index);
-    const Buffer payload = Buffer::CopyFrom(GenerateBytes(random() % (1 << random() % 21), ~index));
+    requests.push_back({kEcho, GenerateBytes(random() % (1 << random() % 17), index),
+                        Buffer::CopyFrom(GenerateBytes(random() % (1 << random() % 21), ~index))});
+  }
+  for (size_t index = 0; index < kCallCount; ++index) {
+    const std::string& body = requests[index].body;
+    const Buffer& payload = requests[index].payload;
     client_->Call(address_, static_cast<Lane>(index % 2), {kEcho, body, payload}, 60s,
                   [&, body, payload](Result<Message> reply) {
                     ++reply_count;

@@ -31,8 +31,9 @@ STOP_TIMEOUT_S = 120
 
 def inject_faults(directory, arguments):
     """Inject each fault in turn, in a seeded order, until the duration has passed."""
-    recorder = audit_workloads.Recorder(directory, "fault", "library", len(audit_workloads.CLIENTS) + 2,
-                                        arguments.seed)
+    recorder = audit_workloads.Recorder(
+        directory, "fault", "library", len(audit_workloads.CLIENTS) + 2, arguments.seed
+    )
     injector = FaultInjector(Cluster(BINARY, directory), recorder)
     deadline, names = time.monotonic() + arguments.duration, []
     while time.monotonic() < deadline:
@@ -43,9 +44,11 @@ def inject_faults(directory, arguments):
 
 def record_calls(cluster, arguments, cleanup):
     """Run the clients and the faults. Yields a message for each process that fails or hangs."""
+
     def start_process(name, function, *function_arguments):
         process = multiprocessing.get_context("spawn").Process(
-            name=name, target=function, args=(cluster.directory, *function_arguments))
+            name=name, target=function, args=(cluster.directory, *function_arguments)
+        )
         process.start()
         cleanup.callback(process.kill)
         return process
@@ -58,11 +61,14 @@ def record_calls(cluster, arguments, cleanup):
                 yield f"process {process.name} has exit status {process.exitcode} (None: it hangs)"
 
     yield from wait_for_processes([start_process("setup", audit_workloads.create_files)], STOP_TIMEOUT_S)
-    clients = [start_process(str(client), audit_workloads.run_client, index, arguments.seed)
-               for index, client in enumerate(audit_workloads.CLIENTS)]
+    clients = [
+        start_process(str(client), audit_workloads.run_client, index, arguments.seed)
+        for index, client in enumerate(audit_workloads.CLIENTS)
+    ]
     time.sleep(2)
-    yield from wait_for_processes([start_process("faults", inject_faults, arguments)],
-                                  arguments.duration + 3 * STOP_TIMEOUT_S)
+    yield from wait_for_processes(
+        [start_process("faults", inject_faults, arguments)], arguments.duration + 3 * STOP_TIMEOUT_S
+    )
     (cluster.directory / "stop").touch()
     yield from wait_for_processes(clients, STOP_TIMEOUT_S)
     cluster.kill_daemon("storage", "all")
@@ -92,8 +98,11 @@ def run_cluster(directory, arguments):
 
 
 def check_record(directory):
-    record = [json.loads(line) for path in (directory / "record").iterdir()
-              for line in path.read_text().splitlines()]
+    record = [
+        json.loads(line)
+        for path in (directory / "record").iterdir()
+        for line in path.read_text().splitlines()
+    ]
     durations = collections.defaultdict(list)
     for call in record:
         durations[call["workload"]].append(call["end"] - call["start"])
@@ -107,8 +116,14 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--duration", type=float, default=120, help="seconds in which faults start")
-    parser.add_argument("--faults", nargs="+", choices=FAULTS, default=list(FAULTS), metavar="FAULT",
-                        help=f"any of {', '.join(FAULTS)}")
+    parser.add_argument(
+        "--faults",
+        nargs="+",
+        choices=FAULTS,
+        default=list(FAULTS),
+        metavar="FAULT",
+        help=f"any of {', '.join(FAULTS)}",
+    )
     parser.add_argument("--disk-size", default="512MiB", help="small disks make the cleaner run")
     parser.add_argument("--check", type=Path, metavar="DIRECTORY", help="only check a kept record")
     arguments = parser.parse_args()

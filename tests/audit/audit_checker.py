@@ -28,8 +28,11 @@ def check_cell(writes, reads, cell):
             continue
         zones[write_id] = [min(zones[write_id][0], read["end"]), max(zones[write_id][1], read["start"])]
     # A value is certainly current from the first end to the last start of its calls.
-    current = sorted((first_end, last_start, write_id) for write_id, (first_end, last_start) in zones.items()
-                     if first_end < last_start)
+    current = sorted(
+        (first_end, last_start, write_id)
+        for write_id, (first_end, last_start) in zones.items()
+        if first_end < last_start
+    )
     for earlier, later in itertools.pairwise(current):
         if later[0] < earlier[1]:
             yield f"stale read of cell {cell}: the zones {earlier} and {later} overlap"
@@ -70,26 +73,34 @@ def check_extend(calls):
     for write in groups["write"]:
         truncations = [call for call in groups["truncate"] if call["end"] > write["start"]]
         write["certain_until"] = min((call["start"] for call in truncations), default=math.inf)
-        write["possible_until"] = min((call["end"] for call in truncations if call["start"] > write["end"]),
-                                      default=math.inf)
+        write["possible_until"] = min(
+            (call["end"] for call in truncations if call["start"] > write["end"]), default=math.inf
+        )
     pending_writes, live_writes = groups["write"][::-1], []
     for call in sorted(groups["size"] + groups["read"], key=lambda call: call["start"]):
         while pending_writes and pending_writes[-1]["start"] < call["end"]:
             live_writes.append(pending_writes.pop())
         live_writes = [write for write in live_writes if write["possible_until"] > call["start"]]
         possible = [write for write in live_writes if write["start"] < call["end"]]
-        certain = [write for write in possible if write["end"] < call["start"]
-                   and call["end"] < write["certain_until"] and "error" not in write]
+        certain = [
+            write
+            for write in possible
+            if write["end"] < call["start"] and call["end"] < write["certain_until"] and "error" not in write
+        ]
         min_size = max((write["offset"] + BLOCK_SIZE for write in certain), default=0)
         sizes = {0} | {write["offset"] + BLOCK_SIZE for write in possible}
         if call["operation"] == "size":
             if call["size"] < min_size or call["size"] not in sizes:
                 yield f"wrong size, expected the end of a live write and at least {min_size}: {call}"
             continue
-        newest_start = max((write["start"] for write in certain if write["offset"] == call["offset"]),
-                           default=-math.inf)
-        expected_ids = {write["id"] for write in possible
-                        if write["offset"] == call["offset"] and write["end"] > newest_start}
+        newest_start = max(
+            (write["start"] for write in certain if write["offset"] == call["offset"]), default=-math.inf
+        )
+        expected_ids = {
+            write["id"]
+            for write in possible
+            if write["offset"] == call["offset"] and write["end"] > newest_start
+        }
         if min_size <= call["offset"]:
             expected_ids.add(None)  # The end of the file.
         if newest_start == -math.inf and max(sizes) > call["offset"]:
@@ -103,10 +114,10 @@ def compute_expected_bytes(changes, begin, end):
     for change in changes:
         low = max(change["offset"], begin)
         if change["operation"] == "truncate":
-            data[low - begin:] = bytes(max(end - low, 0))
+            data[low - begin :] = bytes(max(end - low, 0))
         elif low < (high := min(change["offset"] + change["length"], end)):
             written = generate_bytes(change["id"], high - change["offset"])
-            data[low - begin:high - begin] = written[low - high:]
+            data[low - begin : high - begin] = written[low - high :]
     return data
 
 
@@ -132,8 +143,10 @@ def check_append(calls):
     appends = {call["id"]: call for call in groups["append"]}
     for read in groups["read"]:
         if sorted(read["ids"]) != sorted(appends):
-            yield (f"{len(read['ids'])} records for {len(appends)} appends; lost or unknown: "
-                   f"{sorted(appends.keys() ^ set(read['ids']))[:20]}")
+            yield (
+                f"{len(read['ids'])} records for {len(appends)} appends; lost or unknown: "
+                f"{sorted(appends.keys() ^ set(read['ids']))[:20]}"
+            )
             continue
         latest_start = -math.inf
         for index, write_id in enumerate(read["ids"]):
@@ -162,8 +175,12 @@ def list_name_states(inodes, call, applied_calls):
     states = [] if changed is None else [changed]
     # docs/mount.md: the kernel reports success by itself if its two lookups find the same inode.
     if call["operation"] == "rename" and call["interface"] != "library" and "error" not in call:
-        if any(other["operation"] == "rename" and "error" not in other
-               and other["destination"] == call["destination"] for other in applied_calls):
+        if any(
+            other["operation"] == "rename"
+            and "error" not in other
+            and other["destination"] == call["destination"]
+            for other in applied_calls
+        ):
             states.append(inodes)
     return states
 
@@ -173,8 +190,9 @@ def check_names(calls):
     created = [call["inode"] for call in calls if call["operation"] == "create" and "error" not in call]
     if len(set(created)) != len(created):
         yield "an inode number was used twice"
-    events = sorted((call[field], field == "end", index) for index, call in enumerate(calls)
-                    for field in ("start", "end"))
+    events = sorted(
+        (call[field], field == "end", index) for index, call in enumerate(calls) for field in ("start", "end")
+    )
     states, running = {((None,) * 3, frozenset())}, set()
     for _, is_end, index in events:
         if not is_end:
@@ -210,24 +228,39 @@ def check_faults(faults, calls):
                 yield f"{fault['operation']}: acknowledged write {probe} is only on servers {servers}"
         if "outage" in fault:
             begin, end = fault["outage"]
-            completed = {(call["interface"], call["operation"]) for call in calls
-                         if begin < call["start"] and call["end"] < end}
+            completed = {
+                (call["interface"], call["operation"])
+                for call in calls
+                if begin < call["start"] and call["end"] < end
+            }
             for missing in {(call["interface"], call["operation"]) for call in calls} - completed:
                 yield f"{fault['operation']}: no {missing} of an open file completed during the outage"
 
 
-_CHECKS = {"overwrite": check_overwrite, "extend": check_extend, "sequential": check_sequential,
-           "bulk": check_sequential, "append": check_append, "names": check_names, "fcntl": check_locks,
-           "flock": check_locks}
+_CHECKS = {
+    "overwrite": check_overwrite,
+    "extend": check_extend,
+    "sequential": check_sequential,
+    "bulk": check_sequential,
+    "append": check_append,
+    "names": check_names,
+    "fcntl": check_locks,
+    "flock": check_locks,
+}
 
 
 def is_documented_stale_lookup(call, record):
     """docs/mount.md: the kernel repeats a path lookup only once if its inode is deleted meanwhile."""
     if (call["operation"], call.get("error")) != ("lookup", "ESTALE") or call["interface"] == "library":
         return False
-    return 2 <= sum(other["workload"] == "names" and other["operation"] in ("unlink", "rename")
-                    and "error" not in other and other["start"] < call["end"] and call["start"] < other["end"]
-                    for other in record)
+    return 2 <= sum(
+        other["workload"] == "names"
+        and other["operation"] in ("unlink", "rename")
+        and "error" not in other
+        and other["start"] < call["end"]
+        and call["start"] < other["end"]
+        for other in record
+    )
 
 
 def find_violations(record):

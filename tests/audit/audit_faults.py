@@ -24,8 +24,9 @@ class Cluster:
 
     def run_command(self, *arguments):
         environment = os.environ | {"FAIRFS_CONFIG": f"{self.directory}/cluster.toml"}
-        result = subprocess.run([self.binary, *map(str, arguments)], capture_output=True, text=True,
-                                timeout=300, env=environment)
+        result = subprocess.run(
+            [self.binary, *map(str, arguments)], capture_output=True, text=True, timeout=300, env=environment
+        )
         if result.returncode != 0:
             raise RuntimeError(f"{arguments} failed: {result.stdout[-2000:]}{result.stderr[-2000:]}")
         return result.stdout
@@ -76,8 +77,11 @@ class Cluster:
     def find_probes(self, server):
         with self.get_disk_path(server).open("rb") as disk:
             with mmap.mmap(disk.fileno(), 0, prot=mmap.PROT_READ) as data:
-                return {int(probe) for begin, end in self.list_written_ranges(server)
-                        for probe in _PROBE_PATTERN.findall(data, begin, end)}
+                return {
+                    int(probe)
+                    for begin, end in self.list_written_ranges(server)
+                    for probe in _PROBE_PATTERN.findall(data, begin, end)
+                }
 
 
 class FaultInjector:
@@ -134,8 +138,11 @@ class FaultInjector:
         ranges = self._cluster.list_written_ranges(index)
         with self._cluster.get_disk_path(index).open("r+b", buffering=0) as disk:
             for begin, end in self._random.choices(ranges, [end - begin for begin, end in ranges], k=40):
-                os.pwrite(disk.fileno(), self._random.randbytes(64),
-                          max(8192, self._random.randrange(begin, end - 64)))
+                os.pwrite(
+                    disk.fileno(),
+                    self._random.randbytes(64),
+                    max(8192, self._random.randrange(begin, end - 64)),
+                )
         time.sleep(1)
         self._cluster.kill_daemon(kind, index)
         self._cluster.start_daemons()
@@ -150,8 +157,9 @@ class FaultInjector:
         """Kill a server, write, cut all power at the last acknowledgement, and search the disk files."""
         path = f"/probes-{self._recorder.allocate_id()}"
         interfaces = [open_interface(self._cluster.directory, name) for name in INTERFACE_NAMES]
-        files = [interface.open(path, "r+" if number else "x+")
-                 for number, interface in enumerate(interfaces)]
+        files = [
+            interface.open(path, "r+" if number else "x+") for number, interface in enumerate(interfaces)
+        ]
         probes = [self._recorder.allocate_id() for _ in range(24)]
 
         def write_probe(number):
@@ -164,7 +172,8 @@ class FaultInjector:
         self.cut_all_power(kind, index, call)
         found = [self._cluster.find_probes(server) for server in range(SERVER_COUNT)]
         call["servers_by_probe"] = {
-            probe: [server for server in range(SERVER_COUNT) if probe in found[server]] for probe in probes}
+            probe: [server for server in range(SERVER_COUNT) if probe in found[server]] for probe in probes
+        }
         self._cluster.start_daemons()
         for file in files:
             file.close()
@@ -177,13 +186,18 @@ class FaultInjector:
         call["outage"] = [begin, time.monotonic()]
 
 
-FAULTS = {f"{action.__name__}:{kind}": (action, kind) for action, kinds in [
-    (FaultInjector.count_copies, ["storage"]),
-    (FaultInjector.kill_daemon, _OPTIONS_BY_KIND),
-    (FaultInjector.pause_daemon, _OPTIONS_BY_KIND),
-    (FaultInjector.wipe_directory, _OPTIONS_BY_KIND),
-    (FaultInjector.restore_old_directory, _OPTIONS_BY_KIND),
-    (FaultInjector.kill_with_leader, ["storage"]),
-    (FaultInjector.corrupt_blocks, ["storage"]),
-    (FaultInjector.cut_all_power, ["storage"]),
-    (FaultInjector.kill_all_of_kind, ["metadata", "etcd"])] for kind in kinds}
+FAULTS = {
+    f"{action.__name__}:{kind}": (action, kind)
+    for action, kinds in [
+        (FaultInjector.count_copies, ["storage"]),
+        (FaultInjector.kill_daemon, _OPTIONS_BY_KIND),
+        (FaultInjector.pause_daemon, _OPTIONS_BY_KIND),
+        (FaultInjector.wipe_directory, _OPTIONS_BY_KIND),
+        (FaultInjector.restore_old_directory, _OPTIONS_BY_KIND),
+        (FaultInjector.kill_with_leader, ["storage"]),
+        (FaultInjector.corrupt_blocks, ["storage"]),
+        (FaultInjector.cut_all_power, ["storage"]),
+        (FaultInjector.kill_all_of_kind, ["metadata", "etcd"]),
+    ]
+    for kind in kinds
+}

@@ -29,8 +29,13 @@ class LibraryInterface:
     def __init__(self, config_path):
         # The Python package has no locks.
         _library.load_library().fairfs_set_lock.argtypes = [
-            ctypes.c_void_p, ctypes.c_int, ctypes.c_uint64, ctypes.c_uint64, ctypes.c_int,
-            ctypes.POINTER(_library.CallOptions)]
+            ctypes.c_void_p,
+            ctypes.c_int,
+            ctypes.c_uint64,
+            ctypes.c_uint64,
+            ctypes.c_int,
+            ctypes.POINTER(_library.CallOptions),
+        ]
         self._client = fairfs.Client(config_path)
         self.unlink, self.rename = self._client.unlink, self._client.rename
 

@@ -5,8 +5,16 @@ import json
 import random
 import time
 
-from audit_data import (BLOCK_SIZE, CELL_BOUNDARIES, CELL_COUNT, UNIT_SIZE, decode_block, encode_block,
-                        generate_bytes, summarize_bytes)
+from audit_data import (
+    BLOCK_SIZE,
+    CELL_BOUNDARIES,
+    CELL_COUNT,
+    UNIT_SIZE,
+    decode_block,
+    encode_block,
+    generate_bytes,
+    summarize_bytes,
+)
 from audit_interfaces import INTERFACE_NAMES, open_interface
 
 MIB = 1 << 20
@@ -54,8 +62,10 @@ def write_cells(recorder, file, unit, first_cell, end_cell):
 def read_cells(recorder, file, unit):
     with recorder.record_call("read", unit=unit) as call:
         data = file.read_at(unit * UNIT_SIZE, UNIT_SIZE)
-        call["ids"] = [decode_block(data[offset % UNIT_SIZE:][:length], offset, length)
-                       for offset, length in iterate_cells(unit)]
+        call["ids"] = [
+            decode_block(data[offset % UNIT_SIZE :][:length], offset, length)
+            for offset, length in iterate_cells(unit)
+        ]
 
 
 def run_overwrite(recorder):
@@ -82,7 +92,8 @@ def run_extend(recorder):
         if choice < 0.4:
             write_id = recorder.allocate_id()
             offset = get_block_offset(recorder.random.randrange(40)) + recorder.random.choice(
-                [0, 0, 8 * MIB, 1 << 30, 1 << 33])
+                [0, 0, 8 * MIB, 1 << 30, 1 << 33]
+            )
             with recorder.record_call("write", id=write_id, offset=offset):
                 file.write_at(offset, encode_block(write_id, offset, BLOCK_SIZE))
         elif choice < 0.9:
@@ -201,13 +212,15 @@ def run_bulk(recorder):
     write_ids = []
     while True:
         write_ids.append(recorder.allocate_id())
-        with recorder.record_call("write", path=f"/bulk-{write_ids[-1]}", id=write_ids[-1], offset=0,
-                                  length=4 * MIB) as call:
+        with recorder.record_call(
+            "write", path=f"/bulk-{write_ids[-1]}", id=write_ids[-1], offset=0, length=4 * MIB
+        ) as call:
             with contextlib.closing(recorder.interface.open(call["path"], "x+")) as file:
                 file.write_at(0, generate_bytes(call["id"], 4 * MIB))
         if len(write_ids) > 12:
-            with recorder.record_call("read", path=f"/bulk-{write_ids.pop(0)}", offset=0,
-                                      length=5 * MIB) as call:
+            with recorder.record_call(
+                "read", path=f"/bulk-{write_ids.pop(0)}", offset=0, length=5 * MIB
+            ) as call:
                 with contextlib.closing(recorder.interface.open(call["path"])) as file:
                     call["summary"] = summarize_bytes(file.read_at(0, 5 * MIB))
                 recorder.interface.unlink(call["path"])
@@ -215,11 +228,22 @@ def run_bulk(recorder):
         yield
 
 
-WORKLOADS = {"overwrite": run_overwrite, "extend": run_extend, "sequential": run_sequential,
-             "append": run_append, "names": run_names, "fcntl": run_fcntl, "flock": run_flock,
-             "bulk": run_bulk}
-CLIENTS = [(workload, name) for workload in WORKLOADS for name in INTERFACE_NAMES
-           if (workload, name) not in [("flock", "library"), ("bulk", "mount-b")]]
+WORKLOADS = {
+    "overwrite": run_overwrite,
+    "extend": run_extend,
+    "sequential": run_sequential,
+    "append": run_append,
+    "names": run_names,
+    "fcntl": run_fcntl,
+    "flock": run_flock,
+    "bulk": run_bulk,
+}
+CLIENTS = [
+    (workload, name)
+    for workload in WORKLOADS
+    for name in INTERFACE_NAMES
+    if (workload, name) not in [("flock", "library"), ("bulk", "mount-b")]
+]
 CLIENTS += [("overwrite", "library"), ("extend", "mount-a"), ("append", "mount-a")]
 
 
@@ -250,6 +274,8 @@ def read_final_state(directory):
     with contextlib.closing(recorder.interface.open("/append")) as file:
         with recorder.record_call("read", workload="append") as call:
             data = file.read_at(0, file.get_size())
-            call["ids"] = [decode_block(data[offset:offset + APPEND_SIZE], 0, APPEND_SIZE)
-                           for offset in range(0, len(data), APPEND_SIZE)]
+            call["ids"] = [
+                decode_block(data[offset : offset + APPEND_SIZE], 0, APPEND_SIZE)
+                for offset in range(0, len(data), APPEND_SIZE)
+            ]
             call["record_size"] = APPEND_SIZE

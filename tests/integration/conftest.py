@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
+from mount_support import mount_roots, mounts  # noqa: F401 (fixtures)
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("FAIRFS_BINARY", REPOSITORY / "build/bin/fairfs")).resolve()
@@ -19,8 +20,13 @@ pytest_plugins = ["mount_support", "package_support"]
 
 def run_fairfs(*arguments: object, check: bool = True, **options: Any) -> subprocess.CompletedProcess[str]:
     """Run the program and capture its output. If `check` is set, a nonzero exit status fails the test."""
-    result = subprocess.run([str(BINARY), *map(str, arguments)], capture_output=True, text=True,
-                            timeout=COMMAND_TIMEOUT_S, **options)
+    result = subprocess.run(
+        [str(BINARY), *map(str, arguments)],
+        capture_output=True,
+        text=True,
+        timeout=COMMAND_TIMEOUT_S,
+        **options,
+    )
     assert not check or result.returncode == 0, f"{result.args} failed:\n{result.stdout}{result.stderr}"
     return result
 

@@ -19,7 +19,9 @@ def mount_cluster(cluster, directory, *arguments):
 
 @pytest.fixture(scope="module")
 def mount_roots(cluster):
-    with mount_cluster(cluster, cluster.directory / "a") as first, mount_cluster(cluster, cluster.directory / "b") as second:
+    with mount_cluster(cluster, cluster.directory / "a") as first, mount_cluster(
+        cluster, cluster.directory / "b"
+    ) as second:
         yield first, second
 
 
@@ -31,12 +33,21 @@ def mounts(mount_roots, tmp_path):
 
 
 def start_python(source, *arguments, **options):
-    return subprocess.Popen([sys.executable, "-c", "import os, sys\n" + textwrap.dedent(source), *map(str, arguments)],
-                            text=True, **options)
+    return subprocess.Popen(
+        [sys.executable, "-c", "import os, sys\n" + textwrap.dedent(source), *map(str, arguments)],
+        text=True,
+        **options
+    )
 
 
 def run_shell(script, directory, **options):
-    result = subprocess.run(["bash", "-euo", "pipefail", "-c", textwrap.dedent(script)], cwd=directory,
-                            capture_output=True, text=True, timeout=600, **options)
+    result = subprocess.run(
+        ["bash", "-euo", "pipefail", "-c", textwrap.dedent(script)],
+        cwd=directory,
+        capture_output=True,
+        text=True,
+        timeout=600,
+        **options
+    )
     assert result.returncode == 0, result.stdout + result.stderr
     return result.stdout

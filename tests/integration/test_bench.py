@@ -21,8 +21,15 @@ disk = { bandwidth_mib_s = 32, seek_ms = 1, flush_ms = 1 }
 
 
 def format_job(name, operation, pattern, **keys):
-    keys = {"name": name, "operation": operation, "pattern": pattern, "processes": 4,
-            "request_size": "47008B", "file_size": "1MiB", **keys}
+    keys = {
+        "name": name,
+        "operation": operation,
+        "pattern": pattern,
+        "processes": 4,
+        "request_size": "47008B",
+        "file_size": "1MiB",
+        **keys,
+    }
     return "[[job]]\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in keys.items())
 
 
@@ -54,14 +61,18 @@ def output_directory(tmp_path_factory):
     """The output of one run that has every kind of job."""
     directory = tmp_path_factory.mktemp("bench")
     workload = write_workload(
-        directory, WRITER, MIXED,
+        directory,
+        WRITER,
+        MIXED,
         format_job('a, "b"', "write", "segmented", files="per_process", queue_depth=2, stripe_count=1),
         format_job("barrier", "write", "interleaved", barrier_every=2),
-        format_job("overwriter", "write", "random", request_size="128KiB", stripe_unit="64KiB",
-                   servers=[0, 2]),
+        format_job(
+            "overwriter", "write", "random", request_size="128KiB", stripe_unit="64KiB", servers=[0, 2]
+        ),
         format_job("open", "read", "random", rate_per_s=50, count=2),
         format_job("bursty", "read", "segmented", start_s=0.5, on_s=0.5, off_s=1, think_ms=5),
-        'prepare = { pattern = "random", processes = 3, request_size = 30000, think_ms = 1 }\n')
+        'prepare = { pattern = "random", processes = 3, request_size = 30000, think_ms = 1 }\n',
+    )
     run_fairfs("bench", "run", workload, "--output", directory, "--disk-dir", directory)
     return directory
 
@@ -106,14 +117,25 @@ def test_stretch_is_reported_for_striped_operations(output_directory):
 def test_run_leaves_only_results(output_directory):
     assert not list_processes(f"{output_directory}/")
     assert {path.name for path in output_directory.iterdir()} == {
-        "workload.toml", "trace.csv", "report.json", "report.html", "logs"}
+        "workload.toml",
+        "trace.csv",
+        "report.json",
+        "report.html",
+        "logs",
+    }
 
 
 def test_faults_cause_no_wrong_answer(tmp_path):
     workload = write_workload(
-        tmp_path, WRITER, MIXED, format_fault(0.5, "slow_disk", 0, "factor = 2"),
-        format_fault(1, "pause", 1), format_fault(1.5, "resume", 1),
-        format_fault(2, "power_loss", "all"), format_fault(2.5, "restart", "all"))
+        tmp_path,
+        WRITER,
+        MIXED,
+        format_fault(0.5, "slow_disk", 0, "factor = 2"),
+        format_fault(1, "pause", 1),
+        format_fault(1.5, "resume", 1),
+        format_fault(2, "power_loss", "all"),
+        format_fault(2.5, "restart", "all"),
+    )
     result = run_fairfs("bench", "run", workload, "-o", tmp_path, "--disk-dir", tmp_path)
     assert "power_loss of all servers" in result.stderr
     rows = read_trace(tmp_path)
@@ -123,8 +145,18 @@ def test_faults_cause_no_wrong_answer(tmp_path):
 
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL])
 def test_interrupted_run_cleans_up(tmp_path, signal_number):
-    command = [BINARY, "bench", "run", write_workload(tmp_path, WRITER), "-o", tmp_path,
-               "--disk-dir", tmp_path, "--set", "duration_s=200"]
+    command = [
+        BINARY,
+        "bench",
+        "run",
+        write_workload(tmp_path, WRITER),
+        "-o",
+        tmp_path,
+        "--disk-dir",
+        tmp_path,
+        "--set",
+        "duration_s=200",
+    ]
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as benchmark:
         assert any(line.startswith("Running") for line in benchmark.stderr)
         benchmark.send_signal(signal_number)
@@ -142,21 +174,34 @@ def test_existing_cluster_is_left_empty(cluster, tmp_path):
 
 def test_workers_share_files_and_merge(cluster, tmp_path):
     workload = write_workload(
-        tmp_path, format_job("writer", "write", "interleaved", think_ms=10, stripe_unit="64KiB"),
-        format_job("reader", "read", "random", rate_per_s=100, request_size="4KiB"))
+        tmp_path,
+        format_job("writer", "write", "interleaved", think_ms=10, stripe_unit="64KiB"),
+        format_job("reader", "read", "random", rate_per_s=100, request_size="4KiB"),
+    )
     arguments = [workload, "--cluster", cluster.config_path]
     run_fairfs("bench", "prepare", *arguments)
     start_time = time.time() + 5
     directories = [tmp_path / f"worker-{index}" for index in range(3)]
 
     def run_worker(index):
-        run_fairfs("bench", "run", *arguments, "-o", directories[index], "--worker", f"{index}/3",
-                   "--start-time", start_time)
+        run_fairfs(
+            "bench",
+            "run",
+            *arguments,
+            "-o",
+            directories[index],
+            "--worker",
+            f"{index}/3",
+            "--start-time",
+            start_time,
+        )
 
     with ThreadPoolExecutor() as pool:
         list(pool.map(run_worker, range(3)))
-    assert "pass each worker" in run_fairfs("bench", "merge", workload, *directories[:2], "-o", tmp_path,
-                                            check=False).stderr
+    assert (
+        "pass each worker"
+        in run_fairfs("bench", "merge", workload, *directories[:2], "-o", tmp_path, check=False).stderr
+    )
     run_fairfs("bench", "merge", workload, *directories, "-o", tmp_path)
     assert len(read_trace(tmp_path)) == sum(len(read_trace(directory)) for directory in directories)
     assert {row["process"] for row in read_trace(tmp_path, "writer")} == {"0", "1", "2", "3"}
@@ -174,25 +219,38 @@ def test_wrong_data_is_reported_as_mismatch(cluster, tmp_path):
     directory = next(word for word in cluster.run("ls", "/").stdout.split() if "fairfs-bench" in word)
     (tmp_path / "zeros").write_bytes(bytes(1 << 20))
     cluster.run("put", tmp_path / "zeros", f"/{directory}/job-0/input-0-0")
-    result = run_fairfs("bench", "run", *arguments, "-o", tmp_path, "--worker", "0/1", "--start-time",
-                        time.time() + 3, check=False)
+    result = run_fairfs(
+        "bench",
+        "run",
+        *arguments,
+        "-o",
+        tmp_path,
+        "--worker",
+        "0/1",
+        "--start-time",
+        time.time() + 3,
+        check=False,
+    )
     run_fairfs("bench", "clean", *arguments)
     assert result.returncode == 1
     assert {row["status"] for row in read_trace(tmp_path)} == {"mismatch"}
 
 
-@pytest.mark.parametrize("setting, expected", [
-    ("job.0.procsses=2", "job[0].procsses = 2: unknown key"),
-    ("job.0.weight=0", "job[0].weight = 0: expected an unquoted number"),
-    ("job.0.request_size=64 KB/s", 'job[0].request_size = "64 KB/s"'),
-    ("job.0.servers=[0, 3]", "job[0].servers = [ 0, 3 ]"),
-    ("job.0.processes=1000", "fewer requests than the job's 1000 processes"),
-    ("job.0.start_s=3", "job[0].start_s = 3"),
-    ("job.1.name=writer", "another job is also called writer"),
-    ("job.2.weight=1", "job.2.weight=1"),
-    ("cluster.policy=lottery", 'cluster.policy = "lottery"'),
-    ("job.1.file_size=500TiB", "the disks of workload test need"),
-])
+@pytest.mark.parametrize(
+    "setting, expected",
+    [
+        ("job.0.procsses=2", "job[0].procsses = 2: unknown key"),
+        ("job.0.weight=0", "job[0].weight = 0: expected an unquoted number"),
+        ("job.0.request_size=64 KB/s", 'job[0].request_size = "64 KB/s"'),
+        ("job.0.servers=[0, 3]", "job[0].servers = [ 0, 3 ]"),
+        ("job.0.processes=1000", "fewer requests than the job's 1000 processes"),
+        ("job.0.start_s=3", "job[0].start_s = 3"),
+        ("job.1.name=writer", "another job is also called writer"),
+        ("job.2.weight=1", "job.2.weight=1"),
+        ("cluster.policy=lottery", 'cluster.policy = "lottery"'),
+        ("job.1.file_size=500TiB", "the disks of workload test need"),
+    ],
+)
 def test_bad_workload_is_refused(tmp_path, setting, expected):
     workload = write_workload(tmp_path, WRITER, MIXED)
     result = run_fairfs("bench", "run", workload, "-o", tmp_path, "--set", setting, check=False)

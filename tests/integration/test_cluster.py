@@ -89,8 +89,9 @@ def test_etcd_member_without_its_log_waits_for_a_quorum(start_cluster, tmp_path,
     cluster.control("restart", "--etcd", 1)
     log_path = tmp_path / "member.log"
     with log_path.open("w") as log:
-        member = subprocess.Popen([BINARY, "daemon", "etcd", "--index", "0"], env=cluster.environment,
-                                  stderr=log)
+        member = subprocess.Popen(
+            [BINARY, "daemon", "etcd", "--index", "0"], env=cluster.environment, stderr=log
+        )
     try:
         wait_until(lambda: "waiting for a quorum" in log_path.read_text())
         cluster.control("restart", "--etcd", 2)
@@ -142,14 +143,17 @@ def test_moved_cluster_starts(start_cluster, tmp_path):
         copy.destroy()
 
 
-@pytest.mark.parametrize("arguments, expected", [
-    (["up", "--servers", 1], "--servers 1: expected 2 to"),
-    (["up", "--servers", -1], "'-1' is not a non-negative integer"),
-    (["up", "--disk-size", "12 apples"], "'12 apples' is not a size"),
-    (["up", "--set", "polcy=fair"], "polcy"),
-    (["down"], "no cluster has been started"),
-    (["kill", "--server", 0], "cluster.toml"),
-])
+@pytest.mark.parametrize(
+    "arguments, expected",
+    [
+        (["up", "--servers", 1], "--servers 1: expected 2 to"),
+        (["up", "--servers", -1], "'-1' is not a non-negative integer"),
+        (["up", "--disk-size", "12 apples"], "'12 apples' is not a size"),
+        (["up", "--set", "polcy=fair"], "polcy"),
+        (["down"], "no cluster has been started"),
+        (["kill", "--server", 0], "cluster.toml"),
+    ],
+)
 def test_bad_arguments_are_named(tmp_path, arguments, expected):
     result = run_fairfs("cluster", *arguments, "--dir", tmp_path, check=False)
     assert result.returncode != 0 and expected in result.stderr

@@ -13,8 +13,11 @@ import pytest
 
 from conftest import REPOSITORY, run_fairfs
 
-PAGES = sorted(path.relative_to(REPOSITORY).as_posix() for pattern in ("*.md", "docs/*.md")
-               for path in REPOSITORY.glob(pattern))
+PAGES = sorted(
+    path.relative_to(REPOSITORY).as_posix()
+    for pattern in ("*.md", "docs/*.md")
+    for path in REPOSITORY.glob(pattern)
+)
 MULTI_HOST_PAGES = ["docs/install.md", "docs/operations.md"]
 SCRIPT_TIMEOUT_S = 900
 
@@ -65,10 +68,25 @@ def run_on_hosts(script, hosts, shared_directory, package_directory):
     shutil.copytree(package_directory, shared_directory / "dist")
     (shared_directory / "script").write_text("rm -rf dist && cp -r /shared/dist .\n" + script)
     disks = sorted(set(re.findall(r"wwn-\w+", script)))
-    result = subprocess.run(["unshare", "--pid", "--net", "--mount-proc", "--fork", "--kill-child",
-                             REPOSITORY / "tests/integration/hosts/run", shared_directory, " ".join(hosts),
-                             " ".join(disks)], stdin=subprocess.DEVNULL, stdout=subprocess.PIPE,
-                            stderr=subprocess.STDOUT, text=True, timeout=SCRIPT_TIMEOUT_S)
+    result = subprocess.run(
+        [
+            "unshare",
+            "--pid",
+            "--net",
+            "--mount-proc",
+            "--fork",
+            "--kill-child",
+            REPOSITORY / "tests/integration/hosts/run",
+            shared_directory,
+            " ".join(hosts),
+            " ".join(disks),
+        ],
+        stdin=subprocess.DEVNULL,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT,
+        text=True,
+        timeout=SCRIPT_TIMEOUT_S,
+    )
     (shared_directory / "output").write_text(result.stdout)
     assert result.returncode == 0, f"{result.stdout[-4000:]}\nThe logs are in {shared_directory}"
 
@@ -82,8 +100,15 @@ def test_commands_succeed(page, tmp_path, package_directory):
 @requires_root
 def test_install_and_operations_guides_succeed_under_load(tmp_path, package_directory):
     online_text, offline_text = read_page("docs/operations.md").split("## Restore the metadata")
-    script = (join_commands(read_page("docs/install.md")) + START_LOAD + join_commands(online_text) + STOP_LOAD
-              + CHECK_STORED_FILE + join_commands(offline_text) + CHECK_STORED_FILE)
+    script = (
+        join_commands(read_page("docs/install.md"))
+        + START_LOAD
+        + join_commands(online_text)
+        + STOP_LOAD
+        + CHECK_STORED_FILE
+        + join_commands(offline_text)
+        + CHECK_STORED_FILE
+    )
     # The guide's timeouts suit full-size disks. A shorter one reports the cluster's state before the script's expires.
     script = re.sub(r"--wait \d+", "--wait 120", script)
     run_on_hosts(script, ["admin", "host0", "host1", "host2", "host3", "node0"], tmp_path, package_directory)
@@ -128,7 +153,10 @@ def test_configuration_examples_load(page, tmp_path):
             complete_file = list_blocks(read_page("docs/configuration.md"), "toml")[0]
             path.write_text(block if "storage" in keys else complete_file + block)
             # The index is checked after the file has loaded, and before anything is started.
-            assert "4096" in run_fairfs("--config", path, "daemon", "storage", "--index", 4096, check=False).stderr
+            assert (
+                "4096"
+                in run_fairfs("--config", path, "daemon", "storage", "--index", 4096, check=False).stderr
+            )
 
 
 def list_anchors(path):

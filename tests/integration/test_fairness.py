@@ -41,17 +41,22 @@ class Load:
         self.directory = directory
         workload = directory / "workload.toml"
         header = f'name = "fairness"\nduration_s = {DURATION_S}\n[cluster]\nservers = 4\n'
-        workload.write_text(header + "".join(
-            JOB_TEMPLATE.format(name=name, weight=weight, process_count=48 + 48 // weight)
-            for name, weight in weights.items()))
+        workload.write_text(
+            header
+            + "".join(
+                JOB_TEMPLATE.format(name=name, weight=weight, process_count=48 + 48 // weight)
+                for name, weight in weights.items()
+            )
+        )
         self.command = [BINARY, "bench", "run", workload, "-o", directory, "--cluster", cluster.config_path]
         self.window_start_time = None
 
     @contextlib.contextmanager
     def run(self):
         """Run the block while the jobs run, then wait for the benchmark's end."""
-        with subprocess.Popen(self.command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT,
-                              text=True) as benchmark:
+        with subprocess.Popen(
+            self.command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
+        ) as benchmark:
             try:
                 lines = []
                 for line in benchmark.stdout:
@@ -94,8 +99,9 @@ def check_shares(rates, weights):
 @pytest.fixture
 def slow_cluster(start_cluster):
     """A cluster that takes at most 4 x 16 / 2 = 32 MiB/s of writes."""
-    return start_cluster("--servers", 4, "--etcd-members", 1, "--disk-model",
-                         "--set", "disk.bandwidth_mib_s=16")
+    return start_cluster(
+        "--servers", 4, "--etcd-members", 1, "--disk-model", "--set", "disk.bandwidth_mib_s=16"
+    )
 
 
 def test_jobs_get_their_weighted_shares(slow_cluster, tmp_path):
@@ -109,8 +115,10 @@ def test_jobs_get_their_weighted_shares(slow_cluster, tmp_path):
 def test_shares_hold_with_every_metadata_server_stopped(slow_cluster, tmp_path):
     weights = {"light": 1, "heavy": 3}
     load = Load(slow_cluster, tmp_path, weights)
-    pids = [slow_cluster.get_pid(f"metadata-{index}")
-            for index in range(len(slow_cluster.load_config()["metadata"]))]
+    pids = [
+        slow_cluster.get_pid(f"metadata-{index}")
+        for index in range(len(slow_cluster.load_config()["metadata"]))
+    ]
     with load.run():
         try:
             for pid in pids:

@@ -62,8 +62,9 @@ def test_files_survive_sigkill_of_all_daemons(start_cluster: Callable[..., Clust
     assert list_names(cluster, "/") == []
 
 
-def test_full_cluster_refuses_a_file_and_loses_nothing(start_cluster: Callable[..., Cluster],
-                                                       tmp_path: Path) -> None:
+def test_full_cluster_refuses_a_file_and_loses_nothing(
+    start_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
     cluster = start_cluster("--servers", 2, "--disk-size", "128MiB")
     kept_file = write_random_file(tmp_path / "kept", 20 * MIB)
     cluster.run("put", kept_file, "/kept")
@@ -132,8 +133,9 @@ def test_interrupted_put_keeps_the_old_file(cluster: Cluster, tmp_path: Path) ->
     old_file = write_random_file(tmp_path / "old", 1000)
     cluster.run("mkdir", "/interrupted")
     cluster.run("put", old_file, "/interrupted/file")
-    with subprocess.Popen([BINARY, "put", "/dev/stdin", "/interrupted/file"], env=cluster.environment,
-                          stdin=subprocess.PIPE) as process:
+    with subprocess.Popen(
+        [BINARY, "put", "/dev/stdin", "/interrupted/file"], env=cluster.environment, stdin=subprocess.PIPE
+    ) as process:
         wait_until(lambda: len(list_names(cluster, "/interrupted")) == 2)
         process.send_signal(signal.SIGINT)
         process.communicate(b"partial", timeout=COMMAND_TIMEOUT_S)
@@ -181,32 +183,36 @@ def test_job_layout_and_quota_settings(cluster: Cluster) -> None:
     assert [row[-1] for row in rows if row[0] == "4321"] == ["77"]
 
 
-@pytest.mark.parametrize("arguments, expected", [
-    (["get", "/missing", "copy"], "/missing"),
-    (["get", "/", "copy"], "use -r"),
-    (["put", "missing", "/copy"], "missing"),
-    (["put", HEADER_TREE, "/copy"], "use -r"),
-    (["put", HEADER_TREE / "stdio.h", "/missing/copy"], "/missing/copy"),
-    (["put", HEADER_TREE / "stdio.h", "/missing/"], "not a directory"),
-    (["put", HEADER_TREE / "stdio.h", ""], "empty"),
-    (["mkdir", "/" + "n" * 256], "255"),
-    (["mkdir", "/"], "exists"),
-    (["ls", "/missing"], "/missing"),
-    (["mv", "/missing", "/other"], "/missing"),
-    (["rm", "-r", "/"], "root"),
-    (["rm", "-r", ""], "empty"),
-    (["job", "set", "job", "--weight", "0"], "weight"),
-    (["job", "set", "job", "--weight", "-1"], "weight"),
-    (["job", "set", "job", "--weight", "nan"], "weight"),
-    (["job", "set", "job", "--weight", "heavy"], "heavy"),
-    (["job", "set", "job", "--limit", "fast"], "fast"),
-    (["job", "remove", "missing"], "missing"),
-    (["layout", "set", "/", "--stripe-unit", "100k"], "102400"),
-    (["layout", "set", "/", "--servers", "1,x"], "--servers"),
-    (["quota", "set", "no-such-user", "--files", "1"], "no-such-user"),
-])
-def test_bad_input_names_its_cause(cluster: Cluster, tmp_path: Path, arguments: list[object],
-                                   expected: str) -> None:
+@pytest.mark.parametrize(
+    "arguments, expected",
+    [
+        (["get", "/missing", "copy"], "/missing"),
+        (["get", "/", "copy"], "use -r"),
+        (["put", "missing", "/copy"], "missing"),
+        (["put", HEADER_TREE, "/copy"], "use -r"),
+        (["put", HEADER_TREE / "stdio.h", "/missing/copy"], "/missing/copy"),
+        (["put", HEADER_TREE / "stdio.h", "/missing/"], "not a directory"),
+        (["put", HEADER_TREE / "stdio.h", ""], "empty"),
+        (["mkdir", "/" + "n" * 256], "255"),
+        (["mkdir", "/"], "exists"),
+        (["ls", "/missing"], "/missing"),
+        (["mv", "/missing", "/other"], "/missing"),
+        (["rm", "-r", "/"], "root"),
+        (["rm", "-r", ""], "empty"),
+        (["job", "set", "job", "--weight", "0"], "weight"),
+        (["job", "set", "job", "--weight", "-1"], "weight"),
+        (["job", "set", "job", "--weight", "nan"], "weight"),
+        (["job", "set", "job", "--weight", "heavy"], "heavy"),
+        (["job", "set", "job", "--limit", "fast"], "fast"),
+        (["job", "remove", "missing"], "missing"),
+        (["layout", "set", "/", "--stripe-unit", "100k"], "102400"),
+        (["layout", "set", "/", "--servers", "1,x"], "--servers"),
+        (["quota", "set", "no-such-user", "--files", "1"], "no-such-user"),
+    ],
+)
+def test_bad_input_names_its_cause(
+    cluster: Cluster, tmp_path: Path, arguments: list[object], expected: str
+) -> None:
     result = cluster.run(*arguments, check=False, cwd=tmp_path)
     assert result.returncode in (1, 2) and expected in result.stderr
     assert not list(tmp_path.iterdir())

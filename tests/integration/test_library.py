@@ -17,8 +17,13 @@ def test_c_interface(cluster: Cluster, scenario: str) -> None:
 
 def test_buffer_is_released_after_a_timeout(cluster: Cluster) -> None:
     server_pids = [cluster.get_pid(f"storage-{index}") for index in range(4)]
-    with subprocess.Popen([CHECK_PROGRAM, "timeout"], env=cluster.environment, text=True,
-                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+    with subprocess.Popen(
+        [CHECK_PROGRAM, "timeout"],
+        env=cluster.environment,
+        text=True,
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+    ) as process:
         assert process.stdin and process.stdout
         assert process.stdout.readline() == "written\n"
         try:

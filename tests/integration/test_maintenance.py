@@ -14,7 +14,9 @@ MIB = 1 << 20
 
 
 def list_disks(cluster):
-    return [disk for disk in json.loads(cluster.run("df", "--json").stdout)["disks"] if disk["mode"] != "removed"]
+    return [
+        disk for disk in json.loads(cluster.run("df", "--json").stdout)["disks"] if disk["mode"] != "removed"
+    ]
 
 
 def get_used_bytes(disk):
@@ -53,8 +55,10 @@ def test_add_server_and_rebalance(start_cluster, tmp_path):
     with run_verified_load(cluster, tmp_path):
         (cluster.directory / "storage-4").mkdir()
         with cluster.config_path.open("a") as config:
-            config.write(f'[[storage]]\nhost = "{last["host"]}"\nport = {last["port"] + 1}\nrack = "new"\n'
-                         'disks = [{ path = "storage-4/disk-0", size = "512MiB" }]\n')
+            config.write(
+                f'[[storage]]\nhost = "{last["host"]}"\nport = {last["port"] + 1}\nrack = "new"\n'
+                'disks = [{ path = "storage-4/disk-0", size = "512MiB" }]\n'
+            )
         cluster.control("restart", "--server", 4)
         assert "to disk 4" in cluster.run("rebalance").stdout
     wait_until(lambda: get_used_bytes(list_disks(cluster)[4]) > 50 * MIB)
@@ -115,7 +119,7 @@ def test_fsck_repairs_one_damaged_copy_and_reports_two(start_cluster, tmp_path):
     assert json.loads(cluster.run("fsck", "--json").stdout)["repaired_count"] == 1
     assert json.loads(cluster.run("fsck", "--json").stdout)["repaired_count"] == 0
     for server in range(2):
-        assert corrupt_disk(get_disk_path(cluster, server), data[3 * MIB:3 * MIB + 64])
+        assert corrupt_disk(get_disk_path(cluster, server), data[3 * MIB : 3 * MIB + 64])
     result = cluster.run("fsck", check=False)
     assert result.returncode == 1 and "damaged, and not repaired" in result.stdout
     assert "damaged" in cluster.run("get", "/stored", tmp_path / "stored", check=False).stderr
@@ -150,9 +154,13 @@ def test_add_disk_then_drain_and_delete_the_first(start_cluster, tmp_path):
     cluster = start_cluster("--servers", 2, "--disk-size", "512MiB")
     data = put_random_file(cluster, tmp_path, 50 * MIB)
     old_id = next(disk["id"] for disk in list_disks(cluster) if disk["server"] == 0)
-    old_entry = next(line for line in cluster.config_path.read_text().splitlines(True) if "storage-0/" in line)
+    old_entry = next(
+        line for line in cluster.config_path.read_text().splitlines(True) if "storage-0/" in line
+    )
     with run_verified_load(cluster, tmp_path):
-        edit_config(cluster, lambda text: text.replace(old_entry, old_entry + old_entry.replace("disk-0", "new")))
+        edit_config(
+            cluster, lambda text: text.replace(old_entry, old_entry + old_entry.replace("disk-0", "new"))
+        )
         cluster.control("restart", "--server", 0)
         cluster.run("status", "--wait", 120)
         cluster.run("disk", "drain", old_id)
@@ -160,7 +168,8 @@ def test_add_disk_then_drain_and_delete_the_first(start_cluster, tmp_path):
         cluster.control("restart", "--server", 0)
         cluster.run("status", "--wait", 120)
     assert [(disk["id"], disk["path"]) for disk in list_disks(cluster) if disk["server"] == 0] == [
-        (2, str(cluster.directory / "storage-0/new"))]
+        (2, str(cluster.directory / "storage-0/new"))
+    ]
     assert read_stored_file(cluster, tmp_path) == data
     cluster.run("fsck")
 

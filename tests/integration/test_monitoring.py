@@ -19,7 +19,9 @@ def monitor_url(cluster):
     with socket.socket() as probe:
         probe.bind(("127.0.0.1", 0))
         address = f"127.0.0.1:{probe.getsockname()[1]}"
-    with subprocess.Popen([BINARY, "monitor", "--listen", address], env=cluster.environment, stdout=subprocess.PIPE) as monitor:
+    with subprocess.Popen(
+        [BINARY, "monitor", "--listen", address], env=cluster.environment, stdout=subprocess.PIPE
+    ) as monitor:
         monitor.stdout.readline()
         yield f"http://{address}/"
         monitor.kill()
@@ -66,12 +68,29 @@ def test_top_shows_weight_and_bandwidth(cluster, tmp_path):
 def test_metrics_and_page_treat_job_names_as_text(cluster, monitor_url, tmp_path):
     with run_verified_load(cluster, tmp_path, job=HOSTILE_JOB):
         wait_until(lambda: r'job_name="</script><b id=\"injected\">"' in fetch_text(monitor_url + "metrics"))
-        subprocess.run(["promtool", "check", "metrics"], input=fetch_text(monitor_url + "metrics"), text=True, check=True)
+        subprocess.run(
+            ["promtool", "check", "metrics"], input=fetch_text(monitor_url + "metrics"), text=True, check=True
+        )
         page = subprocess.run(
-            [shutil.which("chromium"), "--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-sync",
-             "--disable-background-networking", "--disable-component-update", f"--user-data-dir={tmp_path}/browser",
-             *(["--no-sandbox"] if os.geteuid() == 0 else []), "--dump-dom", monitor_url],
-            capture_output=True, text=True, timeout=120, check=True).stdout
+            [
+                shutil.which("chromium"),
+                "--headless",
+                "--disable-gpu",
+                "--disable-quic",
+                "--no-first-run",
+                "--disable-sync",
+                "--disable-background-networking",
+                "--disable-component-update",
+                f"--user-data-dir={tmp_path}/browser",
+                *(["--no-sandbox"] if os.geteuid() == 0 else []),
+                "--dump-dom",
+                monitor_url,
+            ],
+            capture_output=True,
+            text=True,
+            timeout=120,
+            check=True,
+        ).stdout
     assert 'class="healthy"' in page and "&lt;/script&gt;&lt;b" in page and '<b id="injected">' not in page
     assert 'title="server 3:' in page
     wait_until(lambda: "job_name" not in fetch_text(monitor_url + "metrics"))

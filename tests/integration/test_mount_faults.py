@@ -11,7 +11,9 @@ from mount_support import mount_cluster, start_python
 def test_killed_servers_cause_delay_and_no_error(start_cluster):
     cluster = start_cluster("--servers", 4)
     data = random.Random(1).randbytes(40 << 20)
-    with mount_cluster(cluster, cluster.directory / "a") as first, mount_cluster(cluster, cluster.directory / "b") as second:
+    with mount_cluster(cluster, cluster.directory / "a") as first, mount_cluster(
+        cluster, cluster.directory / "b"
+    ) as second:
         (first / "old").write_bytes(data)
         with open(second / "old", "rb", 0) as reader, open(first / "new", "wb", 0) as writer:
             for offset in range(0, len(data), 1 << 20):
@@ -24,12 +26,17 @@ def test_killed_servers_cause_delay_and_no_error(start_cluster):
 def test_process_can_be_killed_and_mount_removed_with_servers_down(start_cluster):
     cluster = start_cluster("--servers", 2)
     with mount_cluster(cluster, cluster.directory / "a") as directory:
-        writer = start_python("""
+        writer = start_python(
+            """
             with open(sys.argv[1], "wb", 0) as file:
                 file.write(b"first")
                 print(flush=True)
                 input()
-                file.write(b"second")""", directory / "f", stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+                file.write(b"second")""",
+            directory / "f",
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+        )
         writer.stdout.readline()
         cluster.control("kill", "--server", "all")
         print(file=writer.stdin, flush=True)
@@ -49,13 +56,17 @@ def test_lock_of_dead_mount_is_released(start_cluster):
     directory.mkdir()
     daemon = subprocess.Popen([BINARY, "mount", "--foreground", directory], env=cluster.environment)
     with mount_cluster(cluster, cluster.directory / "b") as other:
-        holder = start_python("""
+        holder = start_python(
+            """
             import fcntl, time
             while not os.path.ismount(sys.argv[1]):
                 time.sleep(0.1)
             fcntl.flock(os.open(sys.argv[1] + "/f", os.O_CREAT), fcntl.LOCK_EX)
             print(flush=True)
-            time.sleep(600)""", directory, stdout=subprocess.PIPE)
+            time.sleep(600)""",
+            directory,
+            stdout=subprocess.PIPE,
+        )
         holder.stdout.readline()
         for process in (daemon, holder):
             process.kill()
@@ -67,8 +78,18 @@ def test_lock_of_dead_mount_is_released(start_cluster):
 
 def test_mount_helper_accepts_fstab_options(cluster, tmp_path):
     environment = {**os.environ, "PATH": f"{BINARY.parent}:{os.environ['PATH']}"}
-    subprocess.run([REPOSITORY / "packaging/mount.fairfs", cluster.config_path, tmp_path, "-n", "-o", "ro,_netdev,nofail"],
-                   env=environment, check=True)
+    subprocess.run(
+        [
+            REPOSITORY / "packaging/mount.fairfs",
+            cluster.config_path,
+            tmp_path,
+            "-n",
+            "-o",
+            "ro,_netdev,nofail",
+        ],
+        env=environment,
+        check=True,
+    )
     try:
         assert os.statvfs(tmp_path).f_flag & os.ST_RDONLY
     finally:
@@ -81,5 +102,9 @@ def test_full_disks_give_enospc_with_much_data_in_flight(start_cluster):
         for _ in range(3):
             result = subprocess.run(
                 ["dd", "if=/dev/zero", f"of={directory}/f", "bs=1M", "count=400"],
-                env={"FAIRFS_WRITE_BEHIND": "256MiB"}, capture_output=True, text=True, timeout=20)
+                env={"FAIRFS_WRITE_BEHIND": "256MiB"},
+                capture_output=True,
+                text=True,
+                timeout=20,
+            )
             assert "No space left on device" in result.stderr

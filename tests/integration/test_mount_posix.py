@@ -49,10 +49,14 @@ def test_owners_modes_and_times(mounts):
 
 
 def test_other_user_is_bound_by_permissions(mounts):
-    run_shell("echo secret > private; chmod 600 private; echo team > shared; chgrp 77 shared; chmod 640 shared", mounts[0])
+    run_shell(
+        "echo secret > private; chmod 600 private; echo team > shared; chgrp 77 shared; chmod 640 shared",
+        mounts[0],
+    )
     user = {"user": NOBODY, "group": NOBODY, "extra_groups": [77]}
-    assert run_shell("cat shared; cat private || echo denied; touch new || echo denied", mounts[1], **user).split() == [
-        "team", "denied", "denied"]
+    assert run_shell(
+        "cat shared; cat private || echo denied; touch new || echo denied", mounts[1], **user
+    ).split() == ["team", "denied", "denied"]
 
 
 def test_links_rename_and_exclusive_create(mounts):
@@ -88,7 +92,10 @@ def test_special_files_allocation_and_refusals(mounts):
         os.posix_fallocate(file.fileno(), 0, 5000)
         os.posix_fallocate(file.fileno(), 0, 10)
     assert (mounts[1] / "f").read_bytes() == bytes(5000)
-    assert subprocess.run(["fallocate", "--punch-hole", "--length=10", path], capture_output=True).returncode != 0
+    assert (
+        subprocess.run(["fallocate", "--punch-hole", "--length=10", path], capture_output=True).returncode
+        != 0
+    )
     usage = os.statvfs(path)
     assert 0 < usage.f_bavail <= usage.f_blocks
 
@@ -111,10 +118,16 @@ def test_mappings_and_executables(mounts):
     (mounts[0] / "f").write_bytes(bytes(10_000))
     with open(mounts[0] / "f", "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
         mapping[5000:5005] = b"first"
-        assert start_python("""
+        assert (
+            start_python(
+                """
             import mmap
             mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)
-            mapping[5005:5010] = mapping[5000:5005]""", mounts[0] / "f").wait() == 0
+            mapping[5005:5010] = mapping[5000:5005]""",
+                mounts[0] / "f",
+            ).wait()
+            == 0
+        )
         assert mapping[5005:5010] == b"first"
         mapping.flush()
         assert (mounts[1] / "f").read_bytes()[5000:5010] == b"firstfirst"
@@ -125,11 +138,15 @@ def test_mappings_and_executables(mounts):
 @pytest.mark.parametrize("lock_name", ["flock", "lockf"])
 def test_lock_excludes_other_mount_until_holder_dies(mounts, lock_name):
     lock = getattr(fcntl, lock_name)
-    holder = start_python(f"""
+    holder = start_python(
+        f"""
         import fcntl, time
         fcntl.{lock_name}(os.open(sys.argv[1], os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX)
         print(flush=True)
-        time.sleep(600)""", mounts[0] / "f", stdout=subprocess.PIPE)
+        time.sleep(600)""",
+        mounts[0] / "f",
+        stdout=subprocess.PIPE,
+    )
     holder.stdout.readline()
     with open(mounts[1] / "f", "r+b") as file:
         expect_errno(errno.EAGAIN, lock, file, fcntl.LOCK_SH | fcntl.LOCK_NB)
@@ -143,8 +160,11 @@ def test_range_locks_conflict_only_where_they_overlap(mounts):
         fcntl.lockf(first, fcntl.LOCK_EX, 10, 0)
         fcntl.lockf(second, fcntl.LOCK_EX | fcntl.LOCK_NB, 10, 10)
         expect_errno(errno.EAGAIN, fcntl.lockf, second, fcntl.LOCK_SH | fcntl.LOCK_NB, 1, 9)
-        waiter = start_python("import fcntl; fcntl.lockf(open(sys.argv[1], 'r+'), fcntl.LOCK_EX)", mounts[1] / "f",
-                              stderr=subprocess.DEVNULL)
+        waiter = start_python(
+            "import fcntl; fcntl.lockf(open(sys.argv[1], 'r+'), fcntl.LOCK_EX)",
+            mounts[1] / "f",
+            stderr=subprocess.DEVNULL,
+        )
         time.sleep(0.5)
         waiter.send_signal(signal.SIGINT)
         assert waiter.wait(timeout=30) != 0
@@ -152,11 +172,17 @@ def test_range_locks_conflict_only_where_they_overlap(mounts):
 
 def test_appenders_on_two_mounts_beside_follower_and_listing(mounts):
     (mounts[0] / "log").touch()
-    appenders = [start_python("""
+    appenders = [
+        start_python(
+            """
         descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_APPEND)
         for index in range(100):
-            os.write(descriptor, f"{sys.argv[2]} {index} {'x' * 1500}\\n".encode())""", mounts[number % 2] / "log", number)
-        for number in range(4)]
+            os.write(descriptor, f"{sys.argv[2]} {index} {'x' * 1500}\\n".encode())""",
+            mounts[number % 2] / "log",
+            number,
+        )
+        for number in range(4)
+    ]
     followed = b""
     with open(mounts[1] / "log", "rb", 0) as follower:
         while any(appender.poll() is None for appender in appenders):
@@ -172,14 +198,22 @@ def test_appenders_on_two_mounts_beside_follower_and_listing(mounts):
 @pytest.mark.parametrize("access_mode", [os.O_WRONLY, os.O_RDWR])
 def test_many_processes_write_one_growing_file(mounts, access_mode):
     (mounts[0] / "f").touch()
-    writers = [start_python("""
+    writers = [
+        start_python(
+            """
         descriptor, rank = os.open(sys.argv[1], int(sys.argv[2])), int(sys.argv[3])
         print(os.fstat(descriptor).st_ino, flush=True)
         sys.stdin.read()
         for index in range(8):
             os.pwrite(descriptor, bytes([rank]) * 65536, (index * 16 + rank) * 65536)""",
-                            mounts[0] / "f", access_mode, rank, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
-               for rank in range(16)]
+            mounts[0] / "f",
+            access_mode,
+            rank,
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+        )
+        for rank in range(16)
+    ]
     assert {int(writer.stdout.readline()) for writer in writers} == {(mounts[0] / "f").stat().st_ino}
     for writer in writers:
         writer.stdin.close()
@@ -189,21 +223,33 @@ def test_many_processes_write_one_growing_file(mounts, access_mode):
 
 def test_brief_concurrent_opens_for_writing_never_fail(mounts):
     (mounts[0] / "f").touch()
-    openers = [start_python("""
+    openers = [
+        start_python(
+            """
         import random, time
         generator = random.Random(sys.argv[2])
         for _ in range(300):
             os.close(os.open(sys.argv[1], os.O_WRONLY))
-            time.sleep(generator.uniform(0, 0.015))""", mounts[0] / "f", seed) for seed in range(6)]
+            time.sleep(generator.uniform(0, 0.015))""",
+            mounts[0] / "f",
+            seed,
+        )
+        for seed in range(6)
+    ]
     assert [opener.wait() for opener in openers] == [0] * 6
 
 
 def test_late_opener_of_growing_file_sees_writes_of_both_mounts(mounts):
     with open(mounts[0] / "f", "wb", 0) as first, open(mounts[1] / "f", "r+b", 0) as remote:
-        with start_python("""
+        with start_python(
+            """
             descriptor = os.open(sys.argv[1], os.O_WRONLY)
             print(os.pwrite(descriptor, b"a", 0), os.pwrite(descriptor, b"b", 1), flush=True)
-            sys.stdin.read()""", mounts[0] / "f", stdin=subprocess.PIPE, stdout=subprocess.PIPE) as second:
+            sys.stdin.read()""",
+            mounts[0] / "f",
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+        ) as second:
             assert second.stdout.readline() == "1 1\n"
             os.pwrite(first.fileno(), b"c", 2)
             os.pwrite(remote.fileno(), b"end", 100_000)
@@ -217,13 +263,17 @@ def test_late_opener_of_growing_file_sees_writes_of_both_mounts(mounts):
 def test_noalias_shares_mappings_of_file_opened_while_empty(cluster):
     with mount_cluster(cluster, cluster.directory / "noalias", "-o", "noexec,noalias") as root:
         with open(root / "shared", "w+b", 0) as file:
-            with start_python("""
+            with start_python(
+                """
                 import mmap
                 descriptor = os.open(sys.argv[1], os.O_RDWR)
                 print(flush=True)
                 sys.stdin.read()
-                mmap.mmap(descriptor, 2)[1:] = b"b" """, root / "shared", stdin=subprocess.PIPE,
-                              stdout=subprocess.PIPE) as other:
+                mmap.mmap(descriptor, 2)[1:] = b"b" """,
+                root / "shared",
+                stdin=subprocess.PIPE,
+                stdout=subprocess.PIPE,
+            ) as other:
                 other.stdout.readline()
                 file.truncate(2)
                 mapping = mmap.mmap(file.fileno(), 2)
@@ -233,17 +283,25 @@ def test_noalias_shares_mappings_of_file_opened_while_empty(cluster):
 
 
 def test_write_behind_is_visible_locally_at_once_and_remotely_after_close(mounts):
-    assert start_python("""
+    assert (
+        start_python(
+            """
         with open(sys.argv[1], "wb", 0) as file:
             for index in range(200):
                 file.write(bytes([index]) * 50000)
             assert os.stat(sys.argv[1]).st_size == 200 * 50000
             file.write(b"end")
-            assert open(sys.argv[1], "rb").read()[-3:] == b"end" """, mounts[0] / "f",
-                        env={"FAIRFS_WRITE_BEHIND": "4MiB"}).wait() == 0
+            assert open(sys.argv[1], "rb").read()[-3:] == b"end" """,
+            mounts[0] / "f",
+            env={"FAIRFS_WRITE_BEHIND": "4MiB"},
+        ).wait()
+        == 0
+    )
     assert (mounts[1] / "f").read_bytes() == b"".join(bytes([index]) * 50000 for index in range(200)) + b"end"
 
 
 def test_job_comes_from_environment(cluster, mounts):
-    run_shell("FAIRFS_JOB=named dd if=/dev/zero of=f count=1; SLURM_JOB_ID=77 cat f", mounts[0], errors="ignore")
+    run_shell(
+        "FAIRFS_JOB=named dd if=/dev/zero of=f count=1; SLURM_JOB_ID=77 cat f", mounts[0], errors="ignore"
+    )
     wait_until(lambda: {"named", "slurm.77"} <= set(cluster.run("job", "list").stdout.split()))

@@ -19,7 +19,9 @@ def choose_operation(generator):
     name, other = generator.choice(NAMES), generator.choice(NAMES)
     offset = max(0, generator.choice(OFFSETS) + generator.randint(-70_000, 70_000))
     data = generator.randbytes(generator.choice([1, 100, 5000, 200_000]))
-    flags = os.O_RDWR | generator.choice([0, os.O_CREAT, os.O_CREAT | os.O_EXCL, os.O_CREAT | os.O_TRUNC, os.O_APPEND])
+    flags = os.O_RDWR | generator.choice(
+        [0, os.O_CREAT, os.O_CREAT | os.O_EXCL, os.O_CREAT | os.O_TRUNC, os.O_APPEND]
+    )
     index, mode = generator.randrange(1000), generator.choice([0o700, 0o755])
     path_operations = [
         lambda root, files: files.append(os.open(root / name, flags, 0o644)),
@@ -66,7 +68,9 @@ def test_matches_local_file_system(mounts, tmp_path, seed):
             operation = choose_operation(generator)
             expected = apply_operation(operation, tmp_path, local_files)
             is_equal = apply_operation(operation, generator.choice(mounts), mounted_files) == expected
-            assert is_equal, f"step {step}, line {operation.__code__.co_firstlineno}: expected {expected!r:.100}"
+            assert (
+                is_equal
+            ), f"step {step}, line {operation.__code__.co_firstlineno}: expected {expected!r:.100}"
     finally:
         for descriptor in local_files + mounted_files:
             os.close(descriptor)

@@ -38,22 +38,30 @@ def root(package_directory, tmp_path_factory):
 @pytest.fixture
 def run_installed(root, cluster, tmp_path):
     """Return a function that runs a script which finds only the extracted files, and returns its output."""
-    environment = {"PATH": f"{root}/usr/bin:/usr/bin", "LD_LIBRARY_PATH": f"{root}/usr/lib",
-                   "PKG_CONFIG_PATH": f"{root}/usr/lib/pkgconfig", "CMAKE_PREFIX_PATH": f"{root}/usr",
-                   "FAIRFS_CONFIG": str(cluster.config_path)}
+    environment = {
+        "PATH": f"{root}/usr/bin:/usr/bin",
+        "LD_LIBRARY_PATH": f"{root}/usr/lib",
+        "PKG_CONFIG_PATH": f"{root}/usr/lib/pkgconfig",
+        "CMAKE_PREFIX_PATH": f"{root}/usr",
+        "FAIRFS_CONFIG": str(cluster.config_path),
+    }
     return lambda script: run_shell(script, tmp_path, env=environment)
 
 
 def test_c_program_builds_with_pkg_config(run_installed, tmp_path):
     shutil.copy(REPOSITORY / "tests/integration/programs/write_greeting.c", tmp_path)
-    run_installed("cc -std=c99 -Wall -Werror write_greeting.c $(pkg-config --cflags --libs fairfs) && ./a.out")
+    run_installed(
+        "cc -std=c99 -Wall -Werror write_greeting.c $(pkg-config --cflags --libs fairfs) && ./a.out"
+    )
     assert run_installed("fairfs get /greeting copy >&2 && cat copy") == "hello"
 
 
 def test_cpp_program_builds_with_find_package(run_installed, tmp_path):
     (tmp_path / "CMakeLists.txt").write_text(CMAKE_PROJECT)
     (tmp_path / "reader.cc").write_text(READER_SOURCE)
-    run_installed("cmake -G Ninja -B build && ninja -C build && printf text > input && fairfs put input /from-cli")
+    run_installed(
+        "cmake -G Ninja -B build && ninja -C build && printf text > input && fairfs put input /from-cli"
+    )
     assert run_installed("build/reader") == "text"
 
 
@@ -63,14 +71,18 @@ def test_python_package_registers_with_fsspec(run_installed, root, package_direc
     if source == "wheel":
         directory = "site"
         run_installed(f"python3 -m pip install --no-index --target site {package_directory}/*.whl")
-    program = "import fsspec; s = fsspec.filesystem('fairfs'); s.pipe('/python', b'text'); print(s.cat('/python'))"
+    program = (
+        "import fsspec; s = fsspec.filesystem('fairfs'); s.pipe('/python', b'text'); print(s.cat('/python'))"
+    )
     assert run_installed(f'PYTHONPATH={directory} python3 -c "{program}"') == "b'text'\n"
 
 
 def test_program_runs_a_packaged_workload(run_installed, root):
-    output = run_installed(f"fairfs bench run {root}/usr/share/fairfs/workloads/main-job-small.toml --output result "
-                           "--disk-dir . --set duration_s=2 --set cluster.servers=3 --set job.0.processes=16 "
-                           "--set job.0.file_size=16MiB --set job.1.file_size=16MiB")
+    output = run_installed(
+        f"fairfs bench run {root}/usr/share/fairfs/workloads/main-job-small.toml --output result "
+        "--disk-dir . --set duration_s=2 --set cluster.servers=3 --set job.0.processes=16 "
+        "--set job.0.file_size=16MiB --set job.1.file_size=16MiB"
+    )
     assert "0 mismatches, 0 errors" in output
 
 
@@ -80,26 +92,36 @@ def test_package_holds_no_build_path(root):
     assert "RUNPATH" not in dynamic_section and "libfairfs" not in dynamic_section
 
 
-@pytest.mark.parametrize("line, expected", [
-    ("fairfs reb", ["rebalance"]),
-    ("fairfs disk ''", ["drain", "keep", "accept-loss"]),
-    ("fairfs --config file job set ocean --w", ["--weight"]),
-    ("fairfs put ''", []),
-])
+@pytest.mark.parametrize(
+    "line, expected",
+    [
+        ("fairfs reb", ["rebalance"]),
+        ("fairfs disk ''", ["drain", "keep", "accept-loss"]),
+        ("fairfs --config file job set ocean --w", ["--weight"]),
+        ("fairfs put ''", []),
+    ],
+)
 def test_completion(run_installed, root, line, expected):
-    output = run_installed(f"""
+    output = run_installed(
+        f"""
         source {root}/usr/share/bash-completion/completions/fairfs
         COMP_WORDS=({line})
         COMP_CWORD=$((${{#COMP_WORDS[@]}} - 1))
         _complete_fairfs fairfs "${{COMP_WORDS[-1]}}" || true
         echo "${{COMPREPLY[@]}}"
-        """)
+        """
+    )
     assert output.split() == expected
 
 
 def test_man_page_describes_nested_commands(root):
-    result = subprocess.run(["man", "--warnings", "fairfs"], capture_output=True, text=True, check=True,
-                            env={**os.environ, "MANPATH": f"{root}/usr/share/man", "LC_ALL": "C"})
+    result = subprocess.run(
+        ["man", "--warnings", "fairfs"],
+        capture_output=True,
+        text=True,
+        check=True,
+        env={**os.environ, "MANPATH": f"{root}/usr/share/man", "LC_ALL": "C"},
+    )
     assert result.stderr == ""
     assert all(text in result.stdout for text in ("fairfs disk drain", "fairfs bench run", "--reservation"))
 

@@ -47,9 +47,17 @@ def test_file_matches_local_file(client, directory, tmp_path):
     with client.open(f"{directory}/f", "w+") as file, open(tmp_path / "f", "w+b", buffering=0) as reference:
         for _ in range(200):
             size = generator.randrange(1 << generator.randrange(22))
-            method, *arguments = generator.choice([
-                ("write", generator.randbytes(size)), ("read", size), ("read",), ("seek", size), ("tell",),
-                ("seek", size, os.SEEK_END), ("truncate", size)])
+            method, *arguments = generator.choice(
+                [
+                    ("write", generator.randbytes(size)),
+                    ("read", size),
+                    ("read",),
+                    ("seek", size),
+                    ("tell",),
+                    ("seek", size, os.SEEK_END),
+                    ("truncate", size),
+                ]
+            )
             assert getattr(file, method)(*arguments) == getattr(reference, method)(*arguments)
 
 
@@ -91,14 +99,16 @@ def test_errors_have_class_errno_and_path(client, directory):
         client.open(f"{directory}/f")
     assert (failure.value.errno, failure.value.filename) == (errno.ENOENT, f"{directory}/f")
     client.open(f"{directory}/f", "x").close()
-    for expected, function in [(FileExistsError, lambda: client.open(f"{directory}/f", "x")),
-                               (FileExistsError, lambda: client.make_directories(f"{directory}/f")),
-                               (IsADirectoryError, lambda: client.open(directory)),
-                               (NotADirectoryError, lambda: client.list_directory(f"{directory}/f")),
-                               (ValueError, lambda: client.unlink(f"{directory}/f\0g")),
-                               (ValueError, lambda: client.open(f"{directory}/f", "rw")),
-                               (ValueError, lambda: client.open(f"{directory}/f").read_at(-1, 1)),
-                               (OSError, lambda: fairfs.Client("/missing.toml").stat("/"))]:
+    for expected, function in [
+        (FileExistsError, lambda: client.open(f"{directory}/f", "x")),
+        (FileExistsError, lambda: client.make_directories(f"{directory}/f")),
+        (IsADirectoryError, lambda: client.open(directory)),
+        (NotADirectoryError, lambda: client.list_directory(f"{directory}/f")),
+        (ValueError, lambda: client.unlink(f"{directory}/f\0g")),
+        (ValueError, lambda: client.open(f"{directory}/f", "rw")),
+        (ValueError, lambda: client.open(f"{directory}/f").read_at(-1, 1)),
+        (OSError, lambda: fairfs.Client("/missing.toml").stat("/")),
+    ]:
         with pytest.raises(expected):
             function()
 
@@ -160,8 +170,9 @@ def test_xarray_and_zarr_without_mount(cluster, directory):
     values = numpy.random.default_rng(1).random((8, 90, 180))
     dataset = xarray.Dataset({"temperature": (("time", "y", "x"), values)})
     url, options = f"fairfs:/{directory}/ocean.zarr", {"config_path": str(cluster.config_path)}
-    dataset.isel(time=slice(6)).to_zarr(url, storage_options=options,
-                                        encoding={"temperature": {"chunks": (2, 30, 90)}})
+    dataset.isel(time=slice(6)).to_zarr(
+        url, storage_options=options, encoding={"temperature": {"chunks": (2, 30, 90)}}
+    )
     dataset.isel(time=slice(6, 8)).to_zarr(url, storage_options=options, append_dim="time")
     stored = xarray.open_zarr(url, storage_options=options, chunks=None)
     with multiprocessing.get_context("fork").Pool(2) as pool:
@@ -171,12 +182,29 @@ def test_xarray_and_zarr_without_mount(cluster, directory):
 
 def test_installed_package_registers_protocol(cluster, directory, tmp_path):
     shutil.copytree(REPOSITORY / "python", tmp_path / "source")
-    subprocess.run([sys.executable, "-m", "pip", "install", "--quiet", "--no-index", "--no-build-isolation",
-                    "--target", tmp_path / "site", tmp_path / "source"], check=True)
+    subprocess.run(
+        [
+            sys.executable,
+            "-m",
+            "pip",
+            "install",
+            "--quiet",
+            "--no-index",
+            "--no-build-isolation",
+            "--target",
+            tmp_path / "site",
+            tmp_path / "source",
+        ],
+        check=True,
+    )
     assert (tmp_path / "site/fairfs/py.typed").exists()
     # The file is left open: the interpreter must flush it as it exits.
     source = f"import fsspec; (file := fsspec.filesystem('fairfs').open('{directory}/f', 'wb')).write(b'x')"
-    subprocess.run([sys.executable, "-c", source], check=True, timeout=60,
-                   env=cluster.environment | {"PYTHONPATH": str(tmp_path / "site")})
+    subprocess.run(
+        [sys.executable, "-c", source],
+        check=True,
+        timeout=60,
+        env=cluster.environment | {"PYTHONPATH": str(tmp_path / "site")},
+    )
     cluster.run("get", f"{directory}/f", tmp_path / "f")
     assert (tmp_path / "f").read_bytes() == b"x"

@@ -19,7 +19,9 @@ def restore_backup(cluster, backup_path):
     cluster.control("up")
     for disk in list_disks(cluster):
         assert cluster.run("disk", "accept-loss", disk["id"], check=False).stdout in (
-            "", f"Disk {disk['id']} is now the full copy of 0 more groups\n")
+            "",
+            f"Disk {disk['id']} is now the full copy of 0 more groups\n",
+        )
     assert "metadata attach" in cluster.run("status").stdout
     cluster.run("metadata", "attach")
     cluster.run("status", "--wait", 60)
@@ -80,8 +82,8 @@ def test_restore_returns_to_the_backup(start_cluster, tmp_path, later_change):
             wait_until(lambda: "replica groups (" not in cluster.run("status").stdout)
     # The disks that failed keep the old contents.
     with mount_cluster(cluster, tmp_path / "mount") as root, open(root / "stored", "r+b") as file:
-        data = os.urandom(20 * MIB) + data[20 * MIB:]
-        file.write(data[:20 * MIB])
+        data = os.urandom(20 * MIB) + data[20 * MIB :]
+        file.write(data[: 20 * MIB])
     restore_backup(cluster, tmp_path / "backup")
     assert cluster.run("ls", "/").stdout.split() == ["stored"]
     for _ in range(5):

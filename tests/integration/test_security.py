@@ -19,8 +19,17 @@ class SharedCluster(Cluster):
     """A cluster whose directory and program other users can reach."""
 
     def run_program_as(self, uid: int, *arguments: object) -> subprocess.CompletedProcess[str]:
-        return subprocess.run(list(map(str, arguments)), user=uid, group=uid, extra_groups=[], cwd="/",
-                              env=self.environment, capture_output=True, text=True, timeout=COMMAND_TIMEOUT_S)
+        return subprocess.run(
+            list(map(str, arguments)),
+            user=uid,
+            group=uid,
+            extra_groups=[],
+            cwd="/",
+            env=self.environment,
+            capture_output=True,
+            text=True,
+            timeout=COMMAND_TIMEOUT_S,
+        )
 
     def run_as(self, uid: int, *arguments: object) -> subprocess.CompletedProcess[str]:
         return self.run_program_as(uid, self.directory / "fairfs", *arguments)
@@ -44,9 +53,15 @@ def site() -> Iterator[SharedCluster]:
         munge_key.touch(0o600)
         munge_key.write_bytes(os.urandom(32))
         munged = subprocess.Popen(
-            ["/usr/sbin/munged", "--foreground", "--force", f"--key-file={munge_key}",
-             *(f"--{option}={directory}/munge.{option}" for option in ("socket", "pid-file", "seed-file"))],
-            stderr=subprocess.DEVNULL)
+            [
+                "/usr/sbin/munged",
+                "--foreground",
+                "--force",
+                f"--key-file={munge_key}",
+                *(f"--{option}={directory}/munge.{option}" for option in ("socket", "pid-file", "seed-file")),
+            ],
+            stderr=subprocess.DEVNULL,
+        )
         cluster = SharedCluster(directory)
         try:
             wait_until((directory / "munge.pid-file").exists)
@@ -104,8 +119,11 @@ def test_user_cannot_read_keys_or_stored_data(site: SharedCluster) -> None:
     result = site.run_program_as(USER_ID, "find", site.directory, "-type", "f", "-readable")
     readable_paths = [Path(line).relative_to(site.directory) for line in result.stdout.splitlines()]
     assert Path("cluster.key.pub") in readable_paths
-    assert not [path for path in readable_paths
-                if path.name == "cluster.key" or path.parts[0].startswith(("etcd-", "metadata-", "storage-"))]
+    assert not [
+        path
+        for path in readable_paths
+        if path.name == "cluster.key" or path.parts[0].startswith(("etcd-", "metadata-", "storage-"))
+    ]
 
 
 def test_etcd_requires_certificate(site: SharedCluster) -> None:
@@ -115,8 +133,14 @@ def test_etcd_requires_certificate(site: SharedCluster) -> None:
     for scheme in ("http", "https"):
         endpoint = f"--endpoints={scheme}://{member['client_address']}"
         assert site.run_program_as(USER_ID, *query, endpoint, "--insecure-skip-tls-verify").returncode != 0
-    result = site.run_program_as(0, *query, endpoint, f"--cacert={tls_directory}/authority.pem",
-                                 f"--cert={tls_directory}/certificate.pem", f"--key={tls_directory}/key.pem")
+    result = site.run_program_as(
+        0,
+        *query,
+        endpoint,
+        f"--cacert={tls_directory}/authority.pem",
+        f"--cert={tls_directory}/certificate.pem",
+        f"--key={tls_directory}/key.pem",
+    )
     assert "/fairfs/" in result.stdout, result.stderr
 
 
@@ -128,8 +152,10 @@ def test_missing_munge_is_reported_at_once(site: SharedCluster) -> None:
 
 def test_daemon_needs_key_and_key_is_never_replaced(site: SharedCluster, tmp_path: Path) -> None:
     config_path = Path(shutil.copy(site.config_path, tmp_path))
-    assert_refused(run_fairfs("daemon", "storage", "--index", 0, "--config", config_path, check=False),
-                   "fairfs key generate")
+    assert_refused(
+        run_fairfs("daemon", "storage", "--index", 0, "--config", config_path, check=False),
+        "fairfs key generate",
+    )
     run_fairfs("key", "generate", "--config", config_path)
     assert (tmp_path / "cluster.key").stat().st_mode & 0o777 == 0o600
     assert_refused(run_fairfs("key", "generate", "--config", config_path, check=False), "exists")

@@ -71,19 +71,23 @@ def slurm_environment(mounted_cluster, tmp_path_factory):
     for name in ("state", "spool"):
         (directory / name).mkdir()
     for name in ("prolog", "epilog"):
-        (directory / name).write_text(f"""#!/bin/sh
+        (directory / name).write_text(
+            f"""#!/bin/sh
 export FAIRFS_CONFIG='{mounted_cluster.config_path}' PATH='{BINARY.parent}:/usr/bin:/bin'
 export SLURM_CONF='{directory}/slurm.conf'
 exec '{REPOSITORY}/packaging/slurm/{name}'
-""")
+"""
+        )
         (directory / name).chmod(0o755)
     environment = {"PATH": "/usr/sbin:/usr/bin:/bin", "SLURM_CONF": str(directory / "slurm.conf")}
     with (directory / "daemons.log").open("w") as log:
         command = ["unshare", "--pid", "--kill-child", "--mount-proc", "sh", "-ec", START_DAEMONS]
         daemons = subprocess.Popen(command, cwd=directory, env=environment, stdout=log, stderr=log)
     try:
-        wait_until(lambda: (directory / "slurmd.pid").exists() and run_shell(
-            "sinfo --noheader --format=%T || true", directory, env=environment) == "idle\n")
+        wait_until(
+            lambda: (directory / "slurmd.pid").exists()
+            and run_shell("sinfo --noheader --format=%T || true", directory, env=environment) == "idle\n"
+        )
         yield environment
     finally:
         daemons.kill()
@@ -92,18 +96,23 @@ exec '{REPOSITORY}/packaging/slurm/{name}'
 
 def test_job_is_registered_charged_and_removed(mounted_cluster, slurm_environment):
     def list_jobs():
-        return {row.split()[0]: row.split()[1:]
-                for row in mounted_cluster.run("job", "list").stdout.splitlines()}
+        return {
+            row.split()[0]: row.split()[1:] for row in mounted_cluster.run("job", "list").stdout.splitlines()
+        }
 
     def list_active_jobs():
         jobs = json.loads(mounted_cluster.run("top", "--json", "--interval", 1).stdout)["jobs"]
-        return [job["name"] for job in jobs
-                if job["bytes_per_s"] > 0 and not job["name"].startswith("system")]
+        return [
+            job["name"] for job in jobs if job["bytes_per_s"] > 0 and not job["name"].startswith("system")
+        ]
 
     directory = mounted_cluster.directory / "mount"
     script = "until [ -e stop ]; do head -c 1M /dev/urandom > output; sleep 0.1; done"
-    with subprocess.Popen(["srun", "--account=climate", "--time=3", "sh", "-c", script], cwd=directory,
-                          env=slurm_environment | {"FAIRFS_JOB": "ignored"}) as srun:
+    with subprocess.Popen(
+        ["srun", "--account=climate", "--time=3", "sh", "-c", script],
+        cwd=directory,
+        env=slurm_environment | {"FAIRFS_JOB": "ignored"},
+    ) as srun:
         try:
             wait_until(lambda: (directory / "output").exists())
             assert list_jobs()["slurm.1"] == ["1", "-", "-", "0", "climate"]

@@ -5,8 +5,9 @@ from pathlib import Path
 from processes import run_command, start_daemon, wait_until
 
 
-def create_block_device(stack: ExitStack, binary_directory: Path, backing_path: Path, size: int,
-                        model: dict[str, float] | None) -> Path:
+def create_block_device(
+    stack: ExitStack, binary_directory: Path, backing_path: Path, size: int, model: dict[str, float] | None
+) -> Path:
     """Return a blank device. `model` is the `disk` table of a workload file."""
     with backing_path.open("wb") as backing:
         for _ in range(size >> 24):
@@ -15,11 +16,21 @@ def create_block_device(stack: ExitStack, binary_directory: Path, backing_path: 
     if model:
         source_path = backing_path.with_suffix(".model")
         source_path.touch()
-        start_daemon(stack, backing_path.with_suffix(".log"), binary_directory / "model_disk", backing_path,
-                     source_path, model["bandwidth_mib_s"], model["seek_ms"], model["flush_ms"])
+        start_daemon(
+            stack,
+            backing_path.with_suffix(".log"),
+            binary_directory / "model_disk",
+            backing_path,
+            source_path,
+            model["bandwidth_mib_s"],
+            model["seek_ms"],
+            model["flush_ms"],
+        )
         wait_until(lambda: source_path.stat().st_size, f"mounting {source_path}")
         stack.callback(run_command, "umount", "--lazy", source_path)
-    device = Path(run_command("losetup", "--find", "--show", "--sector-size=4096", "--direct-io=on", source_path))
+    device = Path(
+        run_command("losetup", "--find", "--show", "--sector-size=4096", "--direct-io=on", source_path)
+    )
     stack.callback(run_command, "losetup", "--detach", device)
     Path("/sys/block", device.name, "queue/rotational").write_text("1" if model else "0")
     return device

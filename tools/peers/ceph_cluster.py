@@ -51,7 +51,9 @@ class CephCluster:
         self.target = directory / "ceph.conf"
         fsid = uuid.uuid4()
         self.target.write_text(CONFIG.format(fsid=fsid, host=host, directory=directory))
-        run_command("monmaptool", "--create", "--addv", "a", f"[v2:{host}:3300]", "--fsid", fsid, directory / "monmap")
+        run_command(
+            "monmaptool", "--create", "--addv", "a", f"[v2:{host}:3300]", "--fsid", fsid, directory / "monmap"
+        )
         run_command("ceph-mon", "-c", self.target, "--mkfs", "-i", "a", "--monmap", directory / "monmap")
         self._start_daemon("mon", "a")
         self._start_daemon("mgr", "a")
@@ -74,7 +76,9 @@ class CephCluster:
         self._run_ceph("fs", "new", "cephfs", "metadata", "data", "--force")
         self._start_daemon("mds", "a")
         wait_until(lambda: "up:active" in self._run_ceph("mds", "stat"), "starting the metadata server")
-        start_daemon(self.stack, self.directory / "fuse.log", "ceph-fuse", "-f", "-c", self.target, mount_directory)
+        start_daemon(
+            self.stack, self.directory / "fuse.log", "ceph-fuse", "-f", "-c", self.target, mount_directory
+        )
         wait_until(mount_directory.is_mount, "mounting CephFS")
         self.stack.callback(run_command, "umount", "--lazy", mount_directory)
 
@@ -85,18 +89,32 @@ class CephCluster:
         return json.loads(self._run_ceph(*arguments, "--format=json"))
 
     def _start_daemon(self, kind: str, name: object) -> subprocess.Popen:
-        return start_daemon(self.stack, self.directory / "daemons.log", f"ceph-{kind}", "-f", "-c", self.target, "-i", name)
+        return start_daemon(
+            self.stack, self.directory / "daemons.log", f"ceph-{kind}", "-f", "-c", self.target, "-i", name
+        )
 
     def _format_osd(self, index: int, device: Path, osd_uuid: uuid.UUID) -> None:
         (self.directory / f"osd{index}").mkdir()
         (self.directory / f"osd{index}/block").symlink_to(device)
-        run_command("ceph-osd", "-c", self.target, "-i", index, "--mkfs", "--osd-uuid", osd_uuid, "--no-mon-config")
+        run_command(
+            "ceph-osd", "-c", self.target, "-i", index, "--mkfs", "--osd-uuid", osd_uuid, "--no-mon-config"
+        )
 
     def _balance_placement_groups(self) -> None:
         self._run_ceph("osd", "set-require-min-compat-client", "luminous")
         self._run_ceph("osd", "getmap", "-o", self.directory / "osdmap")
-        run_command("osdmaptool", self.directory / "osdmap", "--upmap", self.directory / "upmap", "--upmap-pool", "data",
-                    "--upmap-deviation", 1, "--upmap-max", 1000)
+        run_command(
+            "osdmaptool",
+            self.directory / "osdmap",
+            "--upmap",
+            self.directory / "upmap",
+            "--upmap-pool",
+            "data",
+            "--upmap-deviation",
+            1,
+            "--upmap-max",
+            1000,
+        )
         with ThreadPoolExecutor(8) as pool:
             lines = (self.directory / "upmap").read_text().splitlines()
             list(pool.map(lambda line: self._run_ceph(*line.split()[1:]), lines))

@@ -39,7 +39,11 @@ def parse_size(text: str | int) -> int:
 
 def plan_job(job: dict, file_prefix: str) -> dict:
     """Return `job` as peer_load takes it. Ceph stripes it by the size and number of its writers."""
-    writer = job if job["operation"] == "write" else {"processes": 64, "request_size": "1MiB"} | job.get("prepare", {})
+    writer = (
+        job
+        if job["operation"] == "write"
+        else {"processes": 64, "request_size": "1MiB"} | job.get("prepare", {})
+    )
     file_count = 3 if job["operation"] == "write" else 1
     return job | {
         "request_size": parse_size(job["request_size"]),
@@ -47,21 +51,38 @@ def plan_job(job: dict, file_prefix: str) -> dict:
         "files": [f"{file_prefix}-{job['name']}-{index}" for index in range(file_count)],
         "stripe_unit": min(parse_size(writer["request_size"]), 4 * MIB),
         "stripe_count": writer["processes"],
-        "writer": {"operation": "write", "pattern": "interleaved", "processes": writer["processes"],
-                   "request_size": parse_size(writer["request_size"]), "think_ms": writer.get("think_ms", 0)},
+        "writer": {
+            "operation": "write",
+            "pattern": "interleaved",
+            "processes": writer["processes"],
+            "request_size": parse_size(writer["request_size"]),
+            "think_ms": writer.get("think_ms", 0),
+        },
     }
 
 
 def run_on_peer(system: str, cluster: CephCluster | GlusterCluster, workload: dict, file_prefix: str) -> str:
     """Return the trace."""
+
     def run_load(jobs: list[dict], duration_s: float) -> str:
         plan = {"system": system, "target": str(cluster.target), "duration_s": duration_s, "jobs": jobs}
-        return subprocess.run([BINARY_DIRECTORY / "peer_load"], input=json.dumps(plan), stdout=subprocess.PIPE,
-                              text=True, check=True).stdout
+        return subprocess.run(
+            [BINARY_DIRECTORY / "peer_load"],
+            input=json.dumps(plan),
+            stdout=subprocess.PIPE,
+            text=True,
+            check=True,
+        ).stdout
 
     jobs = [plan_job(job, file_prefix) for job in workload["job"]]
-    run_load([{key: value for key, value in job.items() if key != "rate_per_s"} | job["writer"]
-              for job in jobs if job["operation"] == "read"], 0)
+    run_load(
+        [
+            {key: value for key, value in job.items() if key != "rate_per_s"} | job["writer"]
+            for job in jobs
+            if job["operation"] == "read"
+        ],
+        0,
+    )
     cluster.drop_caches()
     return run_load(jobs, workload["duration_s"])
 
@@ -87,14 +108,24 @@ def measure_system(system: str, workload_path: Path, disk_size: int) -> str:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm")))
         disk_count, model = workload["cluster"]["servers"], workload["cluster"].get("disk")
         with ThreadPoolExecutor(disk_count) as pool:
-            devices = list(pool.map(
-                lambda index: create_block_device(stack, BINARY_DIRECTORY, directory / f"disk{index}", disk_size, model),
-                range(disk_count)))
+            devices = list(
+                pool.map(
+                    lambda index: create_block_device(
+                        stack, BINARY_DIRECTORY, directory / f"disk{index}", disk_size, model
+                    ),
+                    range(disk_count),
+                )
+            )
         if system == "fairfs":
             trace = FairfsCluster(stack, directory, BINARY_DIRECTORY, devices).run_workload(workload_path)
         else:
-            peers: dict[str, type[CephCluster] | type[GlusterCluster]] = {"ceph": CephCluster, "gluster": GlusterCluster}
-            trace = run_on_peer(system, peers[system](stack, directory, HOST, devices), workload, workload["name"])
+            peers: dict[str, type[CephCluster] | type[GlusterCluster]] = {
+                "ceph": CephCluster,
+                "gluster": GlusterCluster,
+            }
+            trace = run_on_peer(
+                system, peers[system](stack, directory, HOST, devices), workload, workload["name"]
+            )
     return summarize_trace(trace, workload["duration_s"])
 
 
@@ -104,8 +135,20 @@ def enter_namespaces() -> None:
         subprocess.run([ROOT / "scripts/install-packages.sh", "peers"], check=True)
         subprocess.run([ROOT / "scripts/build.sh", "fairfs", "model_disk", "peer_load"], check=True)
         os.environ[NAMESPACE_VARIABLE] = "1"
-        os.execvp("unshare", ["unshare", "--mount", "--net", "--pid", "--fork", "--mount-proc", "--kill-child",
-                              sys.executable, *sys.argv])
+        os.execvp(
+            "unshare",
+            [
+                "unshare",
+                "--mount",
+                "--net",
+                "--pid",
+                "--fork",
+                "--mount-proc",
+                "--kill-child",
+                sys.executable,
+                *sys.argv,
+            ],
+        )
     run_command("ip", "link", "set", "lo", "up")
     run_command("ip", "address", "add", f"{HOST}/32", "dev", "lo")
 
@@ -113,7 +156,9 @@ def enter_namespaces() -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("workloads", type=Path, nargs="+")
-    parser.add_argument("--systems", nargs="+", choices=["fairfs", "ceph", "gluster"], default=["fairfs", "ceph", "gluster"])
+    parser.add_argument(
+        "--systems", nargs="+", choices=["fairfs", "ceph", "gluster"], default=["fairfs", "ceph", "gluster"]
+    )
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--disk-size", type=parse_size, default="2GiB")
     arguments = parser.parse_args()
@@ -121,7 +166,10 @@ def main() -> None:
     for workload_path in arguments.workloads:
         for _ in range(arguments.repeats):
             for system in arguments.systems:
-                print(f"{workload_path.stem} {system}: {measure_system(system, workload_path, arguments.disk_size)}", flush=True)
+                print(
+                    f"{workload_path.stem} {system}: {measure_system(system, workload_path, arguments.disk_size)}",
+                    flush=True,
+                )
 
 
 if __name__ == "__main__":

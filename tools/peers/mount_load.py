@@ -21,8 +21,9 @@ START_DELAY_S = 3  # For all processes to start.
 Request = tuple[float, float]  # The start and end time.
 
 
-def write_checkpoints(job: dict, rank: int, directory: Path, end_time: float,
-                      finished_counts: list[Synchronized]) -> Iterator[Request]:
+def write_checkpoints(
+    job: dict, rank: int, directory: Path, end_time: float, finished_counts: list[Synchronized]
+) -> Iterator[Request]:
     request_size, file_size = parse_size(job["request_size"]), parse_size(job["file_size"])
     data = random.Random(rank).randbytes(request_size)
     for index, finished_count in enumerate(finished_counts):
@@ -42,8 +43,9 @@ def write_checkpoints(job: dict, rank: int, directory: Path, end_time: float,
     raise RuntimeError(f"the run needs more than {len(finished_counts)} files")
 
 
-def read_randomly(job: dict, directory: Path, contents: bytes, arrivals: list[tuple[float, int]],
-                  next_index: Synchronized) -> Iterator[Request]:
+def read_randomly(
+    job: dict, directory: Path, contents: bytes, arrivals: list[tuple[float, int]], next_index: Synchronized
+) -> Iterator[Request]:
     request_size = parse_size(job["request_size"])
     descriptor = os.open(directory / "input", os.O_RDONLY)
     while True:
@@ -54,7 +56,7 @@ def read_randomly(job: dict, directory: Path, contents: bytes, arrivals: list[tu
             return
         arrival_time, offset = arrivals[index]
         time.sleep(max(arrival_time - time.monotonic(), 0))
-        assert os.pread(descriptor, request_size, offset) == contents[offset:offset + request_size]
+        assert os.pread(descriptor, request_size, offset) == contents[offset : offset + request_size]
         yield arrival_time, time.monotonic()
 
 
@@ -109,8 +111,10 @@ def run_workload(workload: dict, mounts: list[Path]) -> str:
         programs.append(subprocess.Popen(command, stdout=subprocess.PIPE, env=environment))
     rows = ["job,bytes,start_us,end_us,status"]
     for job, program in zip(workload["job"], programs):
-        rows += [f"{job['name']},{parse_size(job['request_size'])},{start * 1e6:.0f},{end * 1e6:.0f},ok"
-                 for start, end in pickle.loads(program.communicate()[0])]
+        rows += [
+            f"{job['name']},{parse_size(job['request_size'])},{start * 1e6:.0f},{end * 1e6:.0f},ok"
+            for start, end in pickle.loads(program.communicate()[0])
+        ]
     return "\n".join(rows)
 
 
