@@ -18,6 +18,7 @@ as a failure, never as a pass.
 | --- | --- |
 | Many truncations of unknown outcome: each subset was a state | Skip a state that was reached with a subset of them |
 | Many writes of unknown outcome, first seen by the final read: a wrong position failed only there | A read that shows write B inside the range of write A, next to A, gives A the deadline of B |
+| With short client timeouts, 3 of 2,500 seeds passed 30,000 states and one took minutes: dozens of pending writes to disjoint ranges | Try only the writes that conflict with the access whose deadline is next. Skipping truncations that no read can see, tried first, had not been enough |
 
 Size is not checked for linearizability, because a size query collects the ends of several objects one by one.
 It is checked against lower and upper bounds, and must equal a size that some operation set.
@@ -84,3 +85,7 @@ for 15 s of virtual time, 460 operations and 7 faults.
 | 1,500 and 3,000 | 1 each | Read-ahead's pins |
 | over 13,000, stopped | 4 | The latency check; scrubbing |
 | over 15,000, stopped | 7 | The store's work behind a record; deferred duplicates |
+| 4,400 and 2,500, after the last product fix | 0 and 3 | The checker, under a limit lowered to 30,000 states; all three pass with the last change above |
+
+That is about 99,000 runs in all. One run of 100,000 seeds on a single version has not been completed. The 540
+faults on real processes ran before the fix of the store's queued work.

@@ -331,6 +331,14 @@ TEST(LongHistoryTest, AcceptsCorrectHistory) {
   EXPECT_TRUE(violations.empty()) << violations.front().description;
 }
 
+TEST(LongHistoryTest, AcceptsHistoryWithManyUnknownOutcomes) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    const std::vector<Violation> violations = CheckHistory(GenerateHistory(
+        seed, {.operation_count = 1000, .client_count = 6, .word_count = 64, .unknown_period = 4}));
+    EXPECT_TRUE(violations.empty()) << violations.front().description;
+  }
+}
+
 TEST(LongHistoryTest, FindsRareStaleRead) {
   const std::vector<Violation> violations = CheckHistory(GenerateHistory(1, {.operation_count = 50'000,
                                                                              .client_count = 4,

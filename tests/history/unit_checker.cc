@@ -5,6 +5,7 @@
 // - Under that rule, two states with the same linearized operations differ only in which bytes are zero.
 // - A write with an unknown outcome is dropped if no read saw it; otherwise it precedes those reads.
 // - A truncation with an unknown outcome is optional. A state is skipped if it has been reached with fewer.
+// - Only the writes that conflict with the most urgent access are tried; the others can wait.
 #include "history/unit_checker.h"
 
 #include <absl/container/flat_hash_map.h>
@@ -30,6 +31,7 @@ struct Access {
   size_t previous = 0;  // The list of the accesses that are not linearized, in order of start time.
   size_t next = 0;
 
+  DataRun GetRange() const { return {content.front().begin, content.back().end}; }
   bool IsRead() const { return operation->kind == OperationKind::kRead; }
 };
 
@@ -134,6 +136,8 @@ class UnitSearch {
   void Linearize(size_t index);
   void RollBack(size_t order_size);
   bool HidesExpectedData(const Content& content, const DataRun& written) const;
+  bool MayRevealZeros(Content content, const DataRun& truncated) const;
+  void KeepConflicting(std::vector<size_t>& eligible) const;
   bool MarkVisited(const Content& content);
   void EnterState(Content content);
   Violation DescribeFailure(std::string_view reason) const;
@@ -189,6 +193,7 @@ std::optional<Violation> UnitSearch::Run() {
     frame.candidates.pop_back();
     const DataRun& written = accesses_[index].content.front();
     if (HidesExpectedData(frame.content, written)) continue;
+    if (accesses_[index].deadline == TimePoint::max() && !MayRevealZeros(frame.content, written)) continue;
     Linearize(index);
     EnterState(Overwrite(frame.content, written));
   }
@@ -253,6 +258,47 @@ bool UnitSearch::HidesExpectedData(const Content& content, const DataRun& writte
   return false;
 }
 
+// Returns false if every byte that the truncation changes is replaced again before a read sees it as zero.
+// An optional truncation is then of no use in this position.
+bool UnitSearch::MayRevealZeros(Content content, const DataRun& truncated) const {
+  const auto is_changed = [&](const DataRun& run) {
+    return run.source != kNoWrite && Overlap(run, truncated);
+  };
+  content = Overwrite(content, {unit_offset_, truncated.begin, kNoWrite});
+  std::vector<const Access*> changes;  // Those that may still follow the next access.
+  for (size_t index = accesses_.back().next; index != GetListHead(); index = accesses_[index].next) {
+    const Access& access = accesses_[index];
+    std::erase_if(changes, [&](const Access* change) {
+      if (change->deadline >= access.operation->start_time) return false;
+      content = Overwrite(content, {change->content.front().begin, change->content.front().end, kNoWrite});
+      return true;
+    });
+    if (std::ranges::none_of(content, is_changed)) return false;
+    if (!access.IsRead()) {
+      if (access.deadline != TimePoint::max()) changes.push_back(&access);
+      continue;
+    }
+    for (const DataRun& seen : access.content) {
+      const auto is_seen = [&](const DataRun& run) { return is_changed(run) && Overlap(run, seen); };
+      if (seen.source == kNoWrite && std::ranges::any_of(content, is_seen)) return true;
+    }
+  }
+  return false;
+}
+
+// Keeps the accesses that overlap the last one, which has the earliest deadline, directly or through others.
+// The rest commute with those, so any order can be changed to one that has them later.
+void UnitSearch::KeepConflicting(std::vector<size_t>& eligible) const {
+  DataRun span = accesses_[eligible.back()].GetRange();
+  for (DataRun previous; std::exchange(previous, span) != span;) {
+    for (const size_t index : eligible) {
+      const DataRun range = accesses_[index].GetRange();
+      if (Overlap(range, span)) span = {std::min(range.begin, span.begin), std::max(range.end, span.end)};
+    }
+  }
+  std::erase_if(eligible, [&](size_t index) { return !Overlap(accesses_[index].GetRange(), span); });
+}
+
 // Returns false if an earlier state had every choice that this one has.
 bool UnitSearch::MarkVisited(const Content& content) {
   uint64_t state_hash = order_hash_;
@@ -280,11 +326,15 @@ void UnitSearch::EnterState(Content content) {
   }
   if (required_count_ == 0 || !MarkVisited(content)) return;
 
-  std::ranges::sort(eligible, std::greater<>(), [&](size_t index) { return accesses_[index].deadline; });
+  std::ranges::sort(eligible, std::greater<>(), [&](size_t index) {
+    // Among optional truncations, the one that removes least is tried first.
+    return std::pair(accesses_[index].deadline, ~accesses_[index].operation->offset);
+  });
   if (order_.size() >= longest_order_size_) {
     longest_order_size_ = order_.size();
     blocked_index_ = eligible.back();
   }
+  KeepConflicting(eligible);
   std::erase_if(eligible, [&](size_t index) { return accesses_[index].IsRead(); });
   stack_.push_back({std::move(content), order_.size(), std::move(eligible)});
 }
