@@ -35,6 +35,18 @@ uses just over half of a disk and cannot use more.
 just finished, so every job started as 1.5 disks wide, and 38 of the first second's 100 narrow reads took
 over 15 ms. Without finished jobs it was 7.
 
+**Deletions.** With 24 MiB/s disks, small reads had a p99 of 34 to 61 ms, in episodes after each checkpoint. Deleting
+the old file is a brief turn of a very heavy job, which clamps the credit of every idle job. A job whose rate is
+under half its share now preempts without credit: 12 to 13 ms.
+
+**The slowest request.** `postprocess` runs nearly alone for the first 0.2 s, while the checkpoint opens its file,
+and repays that over the next four seconds. Its requests then took up to 3.4 s. Basing its admission allowance on its
+share, not its achieved rate, gave 2.4 s; a slower start of read-ahead gave 1.8 s; both gave 1.4 s.
+
+**Open.** That repayment also leaves the worst 10 s share at 0.81 and 0.77 (seeds 1 and 2, 11 s runs, ocean 3,016 and
+3,013 MiB/s), against the promised 0.8. An aging factor of 1.6 raised `postprocess` from 137 to 163 MiB/s, but already 1.2
+lowered the worst share of `weights.toml` from 0.92 to 0.85.
+
 ## What did not help
 
 | Change | ocean, against about 2,970 |

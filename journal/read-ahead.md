@@ -15,7 +15,7 @@ disks and a file written by 500 ranks that pause for 5 ms on average.
   "the next offset" nor a stride for each client works. Each read is extended, through the index, to the next
   offset that this disk would serve, also in the file's next object. Touching ranges of one job and file
   merge. Three merged requests are a stream. One file can have many streams.
-- **Window.** What the stream reads in 0.4 s (1 s in the tables below; `restart-read` is the same with both), at least 2 MiB, at most twice what it has read so far and at
+- **Window.** What the stream reads in 0.4 s (1 s in the tables below; `restart-read` is the same with both), at least 2 MiB, at most twice what it has read so far, at most 32 KiB times the square of its request count, and at
   most an equal part of 56 MiB. Read-ahead is charged when it is read, so a fixed large window would spend
   many seconds of a light job's share before delivering anything.
 - **Order.** Read-ahead and requests share one circular elevator for each job.
@@ -67,8 +67,8 @@ unless read-ahead has paid for it, and it takes no device time. Chunks over 32 K
 after their last use, since a job that reads from memory is served at once whenever the others pause. The price is
 that a second pass over a large file comes from disk.
 
-A job that waits for its share reads ahead only if its window holds four requests. For `postprocess`, with 1 MiB
-requests and 3 MiB/s on each disk, a third of the read-ahead was abandoned because its ranks drift apart.
+A job that shares the disk reads ahead only if its window holds four requests. For `postprocess`, with 1 MiB
+requests and 3 MiB/s on each disk, about a third of the read-ahead after the first second was abandoned because its ranks drift apart.
 
 ## What failed
 

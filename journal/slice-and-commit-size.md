@@ -58,3 +58,23 @@ Flushing on an empty queue makes the size follow the backlog:
 
 A wrong guess: commits were first at least one slice time (2 ms) long. On flash that is all the data in
 flight, so the disks idled for each round trip and gave 85.9%. The minimum is now one slice of at most 1 MiB.
+
+## Inputs that we did not tune to
+
+Single runs of `workload_model` on `main-job-small.toml` with one change each. The limit counts seeks and no flushes.
+
+| Change | Checkpoint, of its limit | Read p99 |
+| --- | --- | --- |
+| None | 91.1% | 10.6 ms |
+| Ranks pause for 5 ms on average | 90.3% | 10.1 ms |
+| One file of 4 MiB for each process | 89.2% | 19.4 ms |
+| Each rank in its own part of the file | 88.7% | 10.4 ms |
+| Pieces of 300,000 bytes; of 1 MiB | 92.7%; 93.6% | 9.9; 10.7 ms |
+| Pieces of 16 KiB | 69.2% | 10.0 ms |
+| 8 ms flush | 71.0% | 14.6 ms |
+| Flash (2,000 MiB/s) | 93.3% | 2.8 ms |
+| 2 servers of 24 disks | 88.9% | 10.1 ms |
+| Random overwrites of a file that fills 71% of the raw disks | 13.2% | 15.5 ms |
+
+With 16 KiB pieces or an 8 ms flush the data in flight is the limit: even if every commit held all of it, flushes would
+take 12% and 21% of the time. The last row is the cleaner's worst case, and we have not worked on it.

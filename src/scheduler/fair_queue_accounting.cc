@@ -230,8 +230,9 @@ void FairQueue::SetClusterUsage(const UsageList& usage, uint32_t cluster_disk_co
     const JobUsage& total = flow.cluster_usage;
     const double bytes_per_cost = total.cost_per_s > 0 ? total.bytes_per_s / total.cost_per_s : 0;
     // The deadline forces a pooled allowance through, so a job with more outstanding than that gets none.
-    const double allowance =
-        flow.slow.cluster_cost_per_s * bytes_per_cost * ConvertToSeconds(kMaxPooledBacklog);
+    // One that repays a debt gets less than its share for a while, and deferral would add to its wait.
+    const double cost_per_s = std::max(flow.slow.cluster_cost_per_s, flow.share.weight * flow.tag_per_s);
+    const double allowance = cost_per_s * bytes_per_cost * ConvertToSeconds(kMaxPooledBacklog);
     const double unused_bytes = allowance - total.outstanding_bytes;
     flow.pooled_allowance = unused_bytes < 0 ? 0
                                              : flow.reported_outstanding_bytes +
