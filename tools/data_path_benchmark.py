@@ -63,7 +63,8 @@ def run_workload(program: Path, workload: str, overrides: tuple[str, ...]) -> st
         )
         report = json.loads(Path(directory, "report.json").read_text())
     jobs = [
-        f"{job['name']} {job['mib_s']:.0f} MiB/s p50 {job['latency_ms']['p50']:.3g} p99 {job['latency_ms']['p99']:.3g} ms"
+        f"{job['name']} {job['mib_s']:.0f} MiB/s "
+        f"p50 {job['latency_ms']['p50']:.3g} p99 {job['latency_ms']['p99']:.3g} ms"
         for job in report["jobs"]
     ]
     usage = report["usage"]

@@ -15,8 +15,6 @@ REPOSITORY = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("FAIRFS_BINARY", REPOSITORY / "build/bin/fairfs")).resolve()
 COMMAND_TIMEOUT_S = 300
 
-pytest_plugins = ["mount_support", "package_support"]
-
 
 def run_fairfs(*arguments: object, check: bool = True, **options: Any) -> subprocess.CompletedProcess[str]:
     """Run the program and capture its output. If `check` is set, a nonzero exit status fails the test."""

@@ -1,6 +1,7 @@
 """The commands, links and configuration files of the manual.
 
-A block fenced `sh` is run. One fenced `bash` takes too long, so only its scripts, files and options are checked.
+A block fenced `sh` is run. One fenced `bash` takes too long, so only its scripts, files and options
+are checked.
 """
 import os
 import re
@@ -24,7 +25,8 @@ SCRIPT_TIMEOUT_S = 900
 # pip has no network, and changes only the host's copy-on-write files.
 SINGLE_HOST_SETUP = """
 apt install ./dist/*.deb
-export PIP_NO_INDEX=1 PIP_NO_BUILD_ISOLATION=false PIP_BREAK_SYSTEM_PACKAGES=1 FAIRFS_CONFIG=$PWD/cluster/cluster.toml
+export PIP_NO_INDEX=1 PIP_NO_BUILD_ISOLATION=false PIP_BREAK_SYSTEM_PACKAGES=1
+export FAIRFS_CONFIG=$PWD/cluster/cluster.toml
 export OMPI_ALLOW_RUN_AS_ROOT=1 OMPI_ALLOW_RUN_AS_ROOT_CONFIRM=1 OMPI_MCA_rmaps_base_oversubscribe=1
 fairfs cluster up --dir cluster --disk-size 2GiB
 """
@@ -109,7 +111,8 @@ def test_install_and_operations_guides_succeed_under_load(tmp_path, package_dire
         + join_commands(offline_text)
         + CHECK_STORED_FILE
     )
-    # The guide's timeouts suit full-size disks. A shorter one reports the cluster's state before the script's expires.
+    # The guide's timeouts suit full-size disks. A shorter one reports the cluster's state before the
+    # script's expires.
     script = re.sub(r"--wait \d+", "--wait 120", script)
     run_on_hosts(script, ["admin", "host0", "host1", "host2", "host3", "node0"], tmp_path, package_directory)
 

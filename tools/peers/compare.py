@@ -167,7 +167,8 @@ def main() -> None:
         for _ in range(arguments.repeats):
             for system in arguments.systems:
                 print(
-                    f"{workload_path.stem} {system}: {measure_system(system, workload_path, arguments.disk_size)}",
+                    f"{workload_path.stem} {system}:",
+                    measure_system(system, workload_path, arguments.disk_size),
                     flush=True,
                 )
 

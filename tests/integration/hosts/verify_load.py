@@ -1,4 +1,4 @@
-"""Write and verify files in a directory until the file /shared/stop-load exists. Any error ends the program."""
+"""Write and verify files in a directory until /shared/stop-load exists. Any error ends the program."""
 import random
 import sys
 import time
