@@ -23,7 +23,6 @@ constexpr std::pair<std::string_view, bool SchedulerConfig::*> kSwitches[] = {
     {"job_counters", &SchedulerConfig::use_job_counters},
     {"burst_credit", &SchedulerConfig::use_burst_credit},
     {"ordering_keys", &SchedulerConfig::use_ordering_keys},
-    {"admission_control", &SchedulerConfig::use_admission_control},
     {"load_aware_placement", &SchedulerConfig::use_load_aware_placement},
     {"sorting", &SchedulerConfig::use_sorting},
     {"merging", &SchedulerConfig::use_merging},

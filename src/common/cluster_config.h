@@ -78,7 +78,6 @@ struct SchedulerConfig {
   bool use_job_counters = true;
   bool use_burst_credit = true;
   bool use_ordering_keys = true;
-  bool use_admission_control = true;
   bool use_load_aware_placement = true;
   bool use_sorting = true;
   bool use_merging = true;

@@ -4,8 +4,10 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/random/random.h>
 #include <fcntl.h>
+#include <sched.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
+#include <sys/syscall.h>
 #include <sys/timerfd.h>
 
 #include <boost/asio/post.hpp>
@@ -18,6 +20,26 @@
 
 namespace fairfs {
 namespace {
+
+// Lets this thread preempt others when it wakes, which shortens the tail of request latency on a busy machine
+// (journal/cpu-scheduling.md). It needs no privilege and gives no more CPU time. Linux ignores it
+// before 6.12.
+void RequestShortTimeSlice() {
+  thread_local bool is_requested = false;
+  if (std::exchange(is_requested, true)) return;
+  struct {  // The kernel's sched_attr, which glibc 2.36 does not declare.
+    uint32_t size, policy;
+    uint64_t flags;
+    int32_t nice;
+    uint32_t priority;
+    uint64_t runtime_ns, deadline_ns, period_ns;
+  } attributes{};
+  if (syscall(SYS_sched_getattr, 0, &attributes, sizeof(attributes), 0) != 0 ||
+      attributes.policy != SCHED_OTHER)
+    return;
+  attributes.runtime_ns = Duration(100us).count();
+  syscall(SYS_sched_setattr, 0, &attributes, 0);
+}
 
 // Abseil's default seeds come from a pool that fork duplicates, so sibling processes would draw the same
 // client ids, and servers would take one's requests for retries of the other's.
@@ -78,6 +100,7 @@ class EpollEventLoop final : public Reactor {
   }
 
   void Run() override {
+    RequestShortTimeSlice();
     EpollEventLoop* const outer_loop = std::exchange(current_loop, this);
     while (!is_stopping_.load(std::memory_order_acquire)) {
       HandleEvents();

@@ -10,6 +10,7 @@ from typing import Any
 
 import pytest
 from mount_support import mount_roots, mounts  # noqa: F401 (fixtures)
+from package_support import package_directory  # noqa: F401 (fixture)
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("FAIRFS_BINARY", REPOSITORY / "build/bin/fairfs")).resolve()
