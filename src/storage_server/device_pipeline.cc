@@ -7,6 +7,7 @@ namespace {
 
 constexpr size_t kMaxQueueDepth = 128;
 constexpr Duration kMinLeadTime = 150us;
+constexpr Duration kMaxPathLatency = 1ms;
 constexpr Duration kMaxLeadTime = 2ms;
 constexpr uint64_t kMinSliceLength = 64 * kKiB;
 constexpr uint64_t kMaxSliceLength = kMiB;
@@ -25,7 +26,10 @@ void AddSample(double sample, double& average, uint64_t& sample_count) {
 TimePoint DevicePipeline::GetSubmitTime() const {
   if (operations_.empty()) return TimePoint::min();
   const Operation& current = operations_.begin()->second;
-  const Duration lead_time = std::min(kMinLeadTime + 3 * timer_lateness_, kMaxLeadTime);
+  // The latency of the path to the device and back cannot be told from service time. If the lead is shorter
+  // than that latency, the device idles between operations and the predictions absorb the gaps.
+  const Duration path_latency = std::clamp(current.predicted_time / 2, kMinLeadTime, kMaxPathLatency);
+  const Duration lead_time = std::min(path_latency + 3 * timer_lateness_, kMaxLeadTime);
   // The current operation may overrun its prediction by any amount, so only it counts as elapsing.
   if (operations_.size() >= kMaxQueueDepth || predicted_time_ - current.predicted_time >= lead_time) {
     return TimePoint::max();
