@@ -13,8 +13,9 @@ in that study (158, 51 ms), and its restart read is worse (87 against 115), so b
 ## Wrong guess
 
 We expected fairfs to perform the same on a block device as on the model inside the server. Reads nearly do (717 against
-764-788 MiB/s), but the checkpoint falls from about 405 to 287 MiB/s, which is why the target of 2.4 times is missed.
-The cause has not been measured. There are two candidates, and both would also apply to real disks:
+764-788 MiB/s), but the checkpoint fell from about 405 to 287 MiB/s, 1.7 times Ceph's.
+Part of the cause was the engine's lead time ([cpu-scheduling.md](cpu-scheduling.md)), which has since been raised. Two other
+candidates have not been measured, and both would also apply to real disks:
 
 - `UringDevice` submits a flush only after the earlier writes have completed, so later writes overtake it or the disk idles.
 - Log slices that are in flight together may reach the disk out of order, which costs seeks.
