@@ -31,7 +31,8 @@ class Benchmark {
   Result<void> Prepare();
   // Runs the jobs from `start_time`, or as soon as possible. `local_cluster` may be null; otherwise it gets
   // the workload's faults.
-  Result<RunResults> Run(WorkerId worker, std::optional<WallTime> start_time, const LocalCluster* local_cluster);
+  Result<RunResults> Run(WorkerId worker, std::optional<WallTime> start_time,
+                         const LocalCluster* local_cluster);
   Result<void> RemoveFiles();
 
  private:

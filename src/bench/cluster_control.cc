@@ -44,7 +44,8 @@ Result<void> InjectFault(const LocalCluster& cluster, const FaultSpec& fault) {
 
 }  // namespace
 
-Result<void> InjectFaults(const LocalCluster& cluster, std::span<const FaultSpec> faults, TimePoint start_time) {
+Result<void> InjectFaults(const LocalCluster& cluster, std::span<const FaultSpec> faults,
+                          TimePoint start_time) {
   for (const FaultSpec& fault : faults) {
     std::this_thread::sleep_until(start_time + fault.time);
     const std::string description =
@@ -96,7 +97,8 @@ ResourceUsage SampleResourceTotals(const LocalCluster& cluster) {
   return totals;
 }
 
-ResourceUsage ComputeResourceUsage(const ResourceUsage& first, const ResourceUsage& second, Duration interval) {
+ResourceUsage ComputeResourceUsage(const ResourceUsage& first, const ResourceUsage& second,
+                                   Duration interval) {
   ResourceUsage usage;
   for (const auto member : {&ResourceUsage::benchmark_cores, &ResourceUsage::storage_cores,
                             &ResourceUsage::metadata_cores, &ResourceUsage::disk_busy_fraction,

@@ -7,7 +7,8 @@
 namespace fairfs {
 
 // Injects each fault at its time after `start_time`, and returns after the last one.
-Result<void> InjectFaults(const LocalCluster& cluster, std::span<const FaultSpec> faults, TimePoint start_time);
+Result<void> InjectFaults(const LocalCluster& cluster, std::span<const FaultSpec> faults,
+                          TimePoint start_time);
 
 // Describes a daemon that has exited although `faults` leave it running, or returns an empty string.
 std::string FindUnexpectedExit(const LocalCluster& cluster, std::span<const FaultSpec> faults);
@@ -15,6 +16,7 @@ std::string FindUnexpectedExit(const LocalCluster& cluster, std::span<const Faul
 // Returns the totals so far, in CPU seconds, busy seconds and counts for each disk.
 ResourceUsage SampleResourceTotals(const LocalCluster& cluster);
 // Returns the mean rates between two samples.
-ResourceUsage ComputeResourceUsage(const ResourceUsage& first, const ResourceUsage& second, Duration interval);
+ResourceUsage ComputeResourceUsage(const ResourceUsage& first, const ResourceUsage& second,
+                                   Duration interval);
 
 }  // namespace fairfs

@@ -32,7 +32,8 @@ double EstimateStoredBytes(const JobSpec& job, const Workload& workload, double 
   if (!job.CreatesFiles()) return file_bytes * (job.OverwritesFiles() ? kOverwriteFactor : 1);
   const double seconds = ConvertToSeconds(job.schedule.GetActiveDuration());
   double bytes = file_bytes * (job.GetRotationWindow() + 1);
-  if (workload.disk_model) bytes = std::min(bytes, seconds * disk_count * workload.disk_model->bandwidth_mib_s * kMiB);
+  if (workload.disk_model)
+    bytes = std::min(bytes, seconds * disk_count * workload.disk_model->bandwidth_mib_s * kMiB);
   if (job.rate_per_s > 0) bytes = std::min(bytes, 2 * (2 * job.rate_per_s * seconds + 16) * job.request_size);
   return bytes;
 }
@@ -52,10 +53,12 @@ std::vector<double> EstimateBytesPerDisk(const Workload& workload) {
     const size_t disk_count = servers.size() * workload.disks_per_server;
     const double bytes = EstimateStoredBytes(job, workload, disk_count);
     // The survivors take over the copies of lost servers.
-    const size_t survivor_count = std::ranges::count_if(servers, [&](uint32_t server) { return !is_lost[server]; });
+    const size_t survivor_count =
+        std::ranges::count_if(servers, [&](uint32_t server) { return !is_lost[server]; });
     size_t used_disk_count = std::max<size_t>(survivor_count, 2) * workload.disks_per_server;
     if (job.layout.stripe_count != 0) {
-      used_disk_count = std::min<size_t>(used_disk_count, size_t{2} * job.layout.stripe_count * job.CountFiles());
+      used_disk_count =
+          std::min<size_t>(used_disk_count, size_t{2} * job.layout.stripe_count * job.CountFiles());
     }
     for (const uint32_t server : servers) disk_bytes[server] += bytes / used_disk_count;
   }
@@ -83,7 +86,8 @@ Result<void> CreateBlankDisk(const DiskConfig& disk) {
   }
   std::vector<char> zeros(64 * kKiB);
   for (uint64_t offset = 0; !disk.is_sparse && offset < disk.size;) {
-    const ssize_t length = write(file.get(), zeros.data(), std::min<uint64_t>(zeros.size(), disk.size - offset));
+    const ssize_t length =
+        write(file.get(), zeros.data(), std::min<uint64_t>(zeros.size(), disk.size - offset));
     if (length < 0) return MakeSystemError(errno, "cannot write " + disk.path);
     // The second access to a tmpfs page moves it to the kernel's active list, under a lock that all disks
     // share. During the run, that would take a quarter of the servers' CPU time (journal/data-path-cpu.md).
@@ -103,13 +107,15 @@ Result<std::vector<uint64_t>> ChooseDiskSizes(const Workload& workload, uint64_t
     std::ranges::transform(EstimateBytesPerDisk(workload), minimum_sizes.begin(),
                            [](double bytes) { return bytes * kStoreOverhead + kStoreReserve; });
   }
-  const double required_bytes = std::reduce(minimum_sizes.begin(), minimum_sizes.end()) * workload.disks_per_server;
+  const double required_bytes =
+      std::reduce(minimum_sizes.begin(), minimum_sizes.end()) * workload.disks_per_server;
   if (required_bytes > static_cast<double>(available_bytes)) {
     return MakeError(ErrorCode::kNoSpace, "the disks of workload {} need {:.1f} GiB, and {} is available",
                      workload.name, required_bytes / kGiB, FormatSize(available_bytes));
   }
-  const double scale =
-      workload.disk_size != 0 ? 1 : std::min(1 + kMaxSlack, static_cast<double>(available_bytes) / required_bytes);
+  const double scale = workload.disk_size != 0
+                           ? 1
+                           : std::min(1 + kMaxSlack, static_cast<double>(available_bytes) / required_bytes);
   std::vector<uint64_t> sizes(workload.server_count);
   std::ranges::transform(minimum_sizes, sizes.begin(),
                          [&](double bytes) { return AlignDown(static_cast<uint64_t>(bytes * scale), kMiB); });
@@ -122,7 +128,8 @@ uint64_t CountBufferBytes(const JobSpec& job, uint32_t process_count) {
 }
 
 uint64_t GetAvailableMemory() {
-  const uint64_t machine_bytes = std::min(ReadLabelledNumber("/proc/meminfo", "MemAvailable:"), UINT64_MAX / kKiB) * kKiB;
+  const uint64_t machine_bytes =
+      std::min(ReadLabelledNumber("/proc/meminfo", "MemAvailable:"), UINT64_MAX / kKiB) * kKiB;
   return std::min(machine_bytes, ReadLabelledNumber("/sys/fs/cgroup/memory.max", ""));
 }
 

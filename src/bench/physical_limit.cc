@@ -35,12 +35,14 @@ Demand BuildDemand(const JobSpec& job, const ClusterConfig& cluster, const DiskM
   const double seeks = job.IsSequential() ? 0 : (1 - writes) * model.seek_ms / 1000 / size;
   // A seek away from a stream costs a second seek back.
   const double seek_seconds_per_byte = has_streams ? 2 * seeks : seeks;
-  const double cost_per_byte = std::max(1.0, (1 + seek_seconds_per_byte * bandwidth) / cluster.scheduler.seek_discount);
+  const double cost_per_byte =
+      std::max(1.0, (1 + seek_seconds_per_byte * bandwidth) / cluster.scheduler.seek_discount);
   const double transfer_seconds = std::min<double>(size, 64 * kKiB) / bandwidth;
   const double min_latency = seeks * size + writes * (model.flush_ms / 1000 + transfer_seconds);
-  Demand demand{.disk_seconds_per_byte = (1 + writes) / bandwidth + seek_seconds_per_byte,
-                .bytes_per_weight = job.weight / cost_per_byte,
-                .max_bytes_per_s = size * job.process_count * job.queue_depth / (min_latency + job.think_ms / 1000)};
+  Demand demand{
+      .disk_seconds_per_byte = (1 + writes) / bandwidth + seek_seconds_per_byte,
+      .bytes_per_weight = job.weight / cost_per_byte,
+      .max_bytes_per_s = size * job.process_count * job.queue_depth / (min_latency + job.think_ms / 1000)};
   if (job.rate_per_s > 0) demand.max_bytes_per_s = std::min(demand.max_bytes_per_s, job.rate_per_s * size);
   for (const uint32_t server : job.layout.servers) demand.servers.set(server);
   if (job.layout.servers.empty()) demand.servers.set();
@@ -80,7 +82,8 @@ std::vector<double> FillRates(const std::vector<Demand>& demands, const std::vec
     double step = kInfinity;
     const Bottleneck* saturated = nullptr;
     for (size_t job = 0; job < demands.size(); ++job) {
-      if (is_growing[job]) step = std::min(step, (demands[job].max_bytes_per_s - rates[job]) / demands[job].bytes_per_weight);
+      if (is_growing[job])
+        step = std::min(step, (demands[job].max_bytes_per_s - rates[job]) / demands[job].bytes_per_weight);
     }
     for (const Bottleneck& bottleneck : bottlenecks) {
       double free_disks = bottleneck.disk_count;
@@ -107,7 +110,8 @@ std::vector<double> FillRates(const std::vector<Demand>& demands, const std::vec
 std::optional<DiskModelConfig> FindCommonModel(const ClusterConfig& cluster) {
   const std::optional<DiskModelConfig> model = cluster.storage_servers.at(0).disks.at(0).model;
   for (const StorageServerConfig& server : cluster.storage_servers) {
-    if (std::ranges::any_of(server.disks, [&](const DiskConfig& disk) { return disk.model != model; })) return {};
+    if (std::ranges::any_of(server.disks, [&](const DiskConfig& disk) { return disk.model != model; }))
+      return {};
   }
   return model;
 }
@@ -118,8 +122,8 @@ std::vector<double> ComputePhysicalLimits(const Workload& workload, const Cluste
   const std::optional<DiskModelConfig> model = FindCommonModel(cluster);
   if (!model) return {};
   const std::vector<JobSpec>& jobs = workload.jobs;
-  const bool has_streams =
-      std::ranges::any_of(jobs, [](const JobSpec& job) { return job.IsSequential() || job.GetWriteFraction() > 0; });
+  const bool has_streams = std::ranges::any_of(
+      jobs, [](const JobSpec& job) { return job.IsSequential() || job.GetWriteFraction() > 0; });
   std::vector<Demand> demands(jobs.size());
   std::ranges::transform(jobs, demands.begin(),
                          [&](const JobSpec& job) { return BuildDemand(job, cluster, *model, has_streams); });
@@ -129,7 +133,8 @@ std::vector<double> ComputePhysicalLimits(const Workload& workload, const Cluste
   for (int64_t sample = 0; sample < kTimeSampleCount; ++sample) {
     const Duration time = workload.duration * (2 * sample + 1) / (2 * kTimeSampleCount);
     std::vector<bool> is_active(jobs.size());
-    for (size_t job = 0; job < jobs.size(); ++job) is_active[job] = jobs[job].schedule.GetNextActiveTime(time) == time;
+    for (size_t job = 0; job < jobs.size(); ++job)
+      is_active[job] = jobs[job].schedule.GetNextActiveTime(time) == time;
     ++phase_weights[is_active];
   }
   std::vector<double> limits(jobs.size());

@@ -6,8 +6,8 @@
 namespace fairfs {
 
 // Returns each job's mean bytes per second while it is active, under weighted max-min fairness over the disk
-// time of the servers that it may use. Ignores faults, caches, CPU and network. Returns an empty vector unless
-// all disks of `cluster` have the same model.
+// time of the servers that it may use. Ignores faults, caches, CPU and network. Returns an empty vector
+// unless all disks of `cluster` have the same model.
 std::vector<double> ComputePhysicalLimits(const Workload& workload, const ClusterConfig& cluster);
 
 }  // namespace fairfs

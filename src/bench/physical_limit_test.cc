@@ -14,7 +14,8 @@ double ComputeLimitMib(const std::string& name, size_t job_index) {
   const Workload workload = LoadExample(name);
   ClusterConfig cluster;
   cluster.storage_servers.resize(
-      workload.server_count, {.disks = std::vector<DiskConfig>(workload.disks_per_server, {.model = workload.disk_model})});
+      workload.server_count,
+      {.disks = std::vector<DiskConfig>(workload.disks_per_server, {.model = workload.disk_model})});
   return ComputePhysicalLimits(workload, cluster).at(job_index) / kMiB;
 }
 

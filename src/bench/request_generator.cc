@@ -29,7 +29,8 @@ PlannedRequest RequestGenerator::GenerateRequest() {
     const uint64_t step = request.step % steps_per_file;
     if (job_.CreatesFiles()) request.file_index = request.step / steps_per_file;
     if (step >= CountRequestsPerFile()) return request;
-    index = job_.pattern == Pattern::kSegmented ? GetSegmentStart(rank_) + step : step * sharer_count_ + rank_;
+    index =
+        job_.pattern == Pattern::kSegmented ? GetSegmentStart(rank_) + step : step * sharer_count_ + rank_;
     if (job_.pattern == Pattern::kRandom) index = ScatterIndex(index);
   } else if (job_.pattern == Pattern::kZipf) {
     index = ScatterIndex(DrawZipfRank());
@@ -61,7 +62,8 @@ uint64_t RequestGenerator::DrawZipfRank() {
     if (cumulative < 1) return 0;
     const double point = std::exp(std::log1p((cumulative - 1) * power) / power);
     const double rank = std::floor(point);
-    if (rank < static_cast<double>(request_count_) && uniform(random_) < std::pow(point / (rank + 1), exponent)) {
+    if (rank < static_cast<double>(request_count_) &&
+        uniform(random_) < std::pow(point / (rank + 1), exponent)) {
       return static_cast<uint64_t>(rank);
     }
   }

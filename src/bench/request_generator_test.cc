@@ -11,7 +11,11 @@ namespace {
 
 TEST(RequestGeneratorTest, EachPassCoversTheFileExactly) {
   for (const Pattern pattern : {Pattern::kInterleaved, Pattern::kSegmented, Pattern::kRandom}) {
-    const JobSpec job{.process_count = 7, .pattern = pattern, .request_size = 100, .file_size = 2950, .is_preparation = true};
+    const JobSpec job{.process_count = 7,
+                      .pattern = pattern,
+                      .request_size = 100,
+                      .file_size = 2950,
+                      .is_preparation = true};
     std::multimap<uint64_t, uint64_t> lengths;
     for (uint32_t process = 0; process < job.process_count; ++process) {
       RequestGenerator generator(job, process, 1);
@@ -26,7 +30,8 @@ TEST(RequestGeneratorTest, EachPassCoversTheFileExactly) {
 }
 
 TEST(RequestGeneratorTest, InterleavedReaderStartsOver) {
-  const JobSpec job{.process_count = 4, .operation = OperationMix::kRead, .request_size = 10, .file_size = 80};
+  const JobSpec job{
+      .process_count = 4, .operation = OperationMix::kRead, .request_size = 10, .file_size = 80};
   RequestGenerator generator(job, 1, 1);
   for (const uint64_t expected : {10, 50, 10}) {
     const PlannedRequest request = generator.GenerateRequest();
@@ -38,10 +43,12 @@ TEST(RequestGeneratorTest, InterleavedReaderStartsOver) {
 TEST(RequestGeneratorTest, ZipfFrequenciesFollowTheExponent) {
   constexpr int kDrawCount = 200'000;
   for (const double exponent : {0.0, 0.5, 0.99, 1.0, 2.0}) {
-    const JobSpec job{.pattern = Pattern::kZipf, .request_size = 1, .file_size = 100, .zipf_exponent = exponent};
+    const JobSpec job{
+        .pattern = Pattern::kZipf, .request_size = 1, .file_size = 100, .zipf_exponent = exponent};
     RequestGenerator generator(job, 0, 1);
     std::vector<double> frequencies(job.file_size);
-    for (int draw = 0; draw < kDrawCount; ++draw) frequencies.at(generator.GenerateRequest().offset) += 1.0 / kDrawCount;
+    for (int draw = 0; draw < kDrawCount; ++draw)
+      frequencies.at(generator.GenerateRequest().offset) += 1.0 / kDrawCount;
     std::ranges::sort(frequencies, std::greater());
     double harmonic_sum = 0;
     for (int rank = 1; rank <= 100; ++rank) harmonic_sum += std::pow(rank, -exponent);
@@ -65,7 +72,8 @@ TEST(AssignProcessesTest, WorkersPartitionTheProcesses) {
                              JobSpec{.process_count = 64, .barrier_every = 1}}) {
     std::map<uint32_t, ProcessRange> ranges;
     for (uint32_t worker = 0; worker < 7; ++worker) {
-      if (const ProcessRange range = AssignProcesses(job, 12, {worker, 7}); range.count != 0) ranges[range.first] = range;
+      if (const ProcessRange range = AssignProcesses(job, 12, {worker, 7}); range.count != 0)
+        ranges[range.first] = range;
     }
     uint32_t end = 0;
     for (const auto& [first, range] : ranges) {

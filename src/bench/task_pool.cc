@@ -41,7 +41,8 @@ void TaskPool::RunTasks() {
   }
 }
 
-Result<void> RunInParallel(size_t count, size_t thread_count, const std::function<Result<void>(size_t)>& function) {
+Result<void> RunInParallel(size_t count, size_t thread_count,
+                           const std::function<Result<void>(size_t)>& function) {
   std::atomic<size_t> next_index = 0;
   std::once_flag first_failure;
   Result<void> outcome;

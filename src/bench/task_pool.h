@@ -37,6 +37,7 @@ class TaskPool {
 };
 
 // Calls `function` for each index below `count`. Returns the first error, after which no more calls start.
-Result<void> RunInParallel(size_t count, size_t thread_count, const std::function<Result<void>(size_t)>& function);
+Result<void> RunInParallel(size_t count, size_t thread_count,
+                           const std::function<Result<void>(size_t)>& function);
 
 }  // namespace fairfs

@@ -29,7 +29,9 @@ TEST(FileContentsTest, DetectsMisplacedStaleAndDamagedData) {
 
 class OverwriteHistoryTest : public testing::Test {
  protected:
-  bool IsReadable(const std::string& data) { return history_.VerifyRead(kInode, 0, data, history_.BeginRead(0)); }
+  bool IsReadable(const std::string& data) {
+    return history_.VerifyRead(kInode, 0, data, history_.BeginRead(0));
+  }
   bool IsReadable(uint32_t version) { return IsReadable(BuildContents(version, 0, 4096)); }
 
   OverwriteHistory history_;

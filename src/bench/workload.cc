@@ -51,7 +51,8 @@ ActivitySchedule ReadSchedule(const TomlTable& table, Duration duration) {
   ReadSeconds(table, "stop_s", schedule.stop, 0);
   schedule.stop = std::min(schedule.stop, duration);
   if (schedule.start >= schedule.stop) {
-    table.Reject(table.Contains("start_s") ? "start_s" : "stop_s", "start_s must be before stop_s and duration_s");
+    table.Reject(table.Contains("start_s") ? "start_s" : "stop_s",
+                 "start_s must be before stop_s and duration_s");
   }
   ReadSeconds(table, "on_s", schedule.on, 0.001);
   ReadSeconds(table, "off_s", schedule.off, 0);
@@ -122,7 +123,8 @@ JobSpec ReadJob(const TomlTable& table, const Workload& workload) {
   if (job.request_size > job.file_size) table.Reject("request_size", "is larger than file_size");
   if (job.IsSequential() && !job.has_file_per_process &&
       DivideRoundingUp(job.file_size, job.request_size) < job.process_count) {
-    table.Reject("file_size", fmt::format("has fewer requests than the job's {} processes", job.process_count));
+    table.Reject("file_size",
+                 fmt::format("has fewer requests than the job's {} processes", job.process_count));
   }
   return job;
 }
@@ -139,7 +141,8 @@ void ReadJobs(const TomlTable& root, Workload& workload) {
     for (uint32_t copy = 0; copy < count; ++copy) {
       std::string& name = workload.jobs.emplace_back(job).name;
       if (table.Contains("count")) name += fmt::format("-{}", copy);
-      if (!names.insert(name).second) table.Reject("name", fmt::format("another job is also called {}", name));
+      if (!names.insert(name).second)
+        table.Reject("name", fmt::format("another job is also called {}", name));
     }
   }
   if (workload.jobs.empty()) root.Reject("job", "expected at least one [[job]] table");
@@ -224,7 +227,8 @@ Result<Workload> LoadWorkload(const std::string& path, std::span<const std::stri
     cluster_table.Require({"servers"});
   } else {
     const std::vector<StorageServerConfig>& servers = cluster->storage_servers;
-    if (servers.empty()) return MakeError(ErrorCode::kInvalidArgument, "the cluster file has no [[storage]] table");
+    if (servers.empty())
+      return MakeError(ErrorCode::kInvalidArgument, "the cluster file has no [[storage]] table");
     workload.server_count = servers.size();
     workload.disk_model = servers[0].disks[0].model;
   }

@@ -56,7 +56,9 @@ struct JobSpec {
   bool is_preparation = false;  // Writes each request of one file once, and ends.
 
   bool IsSequential() const { return pattern == Pattern::kInterleaved || pattern == Pattern::kSegmented; }
-  bool CreatesFiles() const { return is_preparation || (operation == OperationMix::kWrite && IsSequential()); }
+  bool CreatesFiles() const {
+    return is_preparation || (operation == OperationMix::kWrite && IsSequential());
+  }
   bool OverwritesFiles() const { return operation != OperationMix::kRead && !CreatesFiles(); }
   uint32_t CountFiles() const { return has_file_per_process ? process_count : 1; }
   double GetWriteFraction() const;

@@ -67,20 +67,24 @@ Result<WorkerId> ParseWorkerId(const std::string& text) {
 
 Result<RunResults> RunWorker(const BenchArguments& arguments, const Inputs& inputs) {
   if (!arguments.worker || !arguments.start_time || !inputs.cluster) {
-    return MakeError(ErrorCode::kInvalidArgument, "a worker needs all of --worker, --start-time and --cluster");
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "a worker needs all of --worker, --start-time and --cluster");
   }
   const Result<WorkerId> worker = ParseWorkerId(*arguments.worker);
   if (!worker) return ForwardError(worker);
   const double now = ConvertToSeconds(std::chrono::system_clock::now().time_since_epoch());
   if (!(*arguments.start_time > now && *arguments.start_time < now + kMaxStartDelaySeconds)) {
-    return MakeError(ErrorCode::kInvalidArgument, "--start-time {}: expected a Unix time within a day after {:.0f}",
-                     *arguments.start_time, now);
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "--start-time {}: expected a Unix time within a day after {:.0f}", *arguments.start_time,
+                     now);
   }
   const Workload& workload = inputs.workload;
   if (!workload.faults.empty()) spdlog::warn("workers do not inject the workload's faults");
-  Result<Benchmark> benchmark = Benchmark::Connect(workload, arguments.cluster_path, GetSharedDirectory(workload));
+  Result<Benchmark> benchmark =
+      Benchmark::Connect(workload, arguments.cluster_path, GetSharedDirectory(workload));
   if (!benchmark) return ForwardError(benchmark);
-  Result<RunResults> results = benchmark->Run(*worker, WallTime(ConvertFromSeconds(*arguments.start_time)), nullptr);
+  Result<RunResults> results =
+      benchmark->Run(*worker, WallTime(ConvertFromSeconds(*arguments.start_time)), nullptr);
   if (results) results->limits = ComputePhysicalLimits(workload, *inputs.cluster);
   return results;
 }
@@ -91,10 +95,11 @@ Result<RunResults> RunOnExistingCluster(const std::string& config_path, const In
   const bool is_local = cluster && cluster->config().name == inputs.cluster->name &&
                         cluster->FindProcess({DaemonKind::kStorage, 0});
   if (!workload.faults.empty() && !is_local) {
-    return MakeError(ErrorCode::kUnsupported, "faults need a running cluster from 'fairfs cluster up', not {}",
-                     config_path);
+    return MakeError(ErrorCode::kUnsupported,
+                     "faults need a running cluster from 'fairfs cluster up', not {}", config_path);
   }
-  if (!workload.disk_model && std::ranges::count(workload.faults, FaultAction::kPowerLoss, &FaultSpec::action) != 0) {
+  if (!workload.disk_model &&
+      std::ranges::count(workload.faults, FaultAction::kPowerLoss, &FaultSpec::action) != 0) {
     return MakeError(ErrorCode::kUnsupported, "power_loss needs modelled disks, which {} lacks", config_path);
   }
   Result<Benchmark> benchmark = Benchmark::Connect(
@@ -111,10 +116,12 @@ Result<RunResults> RunOnExistingCluster(const std::string& config_path, const In
 }
 
 Result<RunResults> RunOnTemporaryCluster(const BenchArguments& arguments, const Workload& workload) {
-  const auto temporary = TemporaryCluster::Start(workload, arguments.output_directory, arguments.disk_directory);
+  const auto temporary =
+      TemporaryCluster::Start(workload, arguments.output_directory, arguments.disk_directory);
   if (!temporary) return ForwardError(temporary);
   const LocalCluster& cluster = (*temporary)->cluster();
-  Result<Benchmark> benchmark = Benchmark::Connect(workload, cluster.GetConfigPath(), GetSharedDirectory(workload));
+  Result<Benchmark> benchmark =
+      Benchmark::Connect(workload, cluster.GetConfigPath(), GetSharedDirectory(workload));
   if (!benchmark) return ForwardError(benchmark);
   fmt::print(stderr, "Preparing input files\n");
   FAIRFS_RETURN_IF_ERROR(benchmark->Prepare());
@@ -129,8 +136,8 @@ Result<void> RunWorkload(const BenchArguments& arguments, const Inputs& inputs) 
   FAIRFS_RETURN_IF_ERROR(CreateDirectories(arguments.output_directory));
   if (inputs.cluster && inputs.workload.scheduler != SchedulerConfig() &&
       inputs.workload.scheduler != inputs.cluster->scheduler) {
-    return MakeError(ErrorCode::kInvalidArgument, "the scheduler settings in [cluster] differ from those in {}",
-                     arguments.cluster_path);
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "the scheduler settings in [cluster] differ from those in {}", arguments.cluster_path);
   }
   Result<RunResults> results = arguments.worker || arguments.start_time ? RunWorker(arguments, inputs)
                                : inputs.cluster ? RunOnExistingCluster(arguments.cluster_path, inputs)
@@ -144,8 +151,9 @@ Result<void> CheckWorkload(const BenchArguments&, const Inputs& inputs) {
   fmt::print("{}: {:g} s, {} servers, {} faults\n", workload.name, ConvertToSeconds(workload.duration),
              workload.server_count, workload.faults.size());
   for (const JobSpec& job : workload.jobs) {
-    fmt::print("{}: weight {:g}, {} processes, requests of {} bytes ({:g}% writes), files of {} bytes\n", job.name,
-               job.weight, job.process_count, job.request_size, 100 * job.GetWriteFraction(), job.file_size);
+    fmt::print("{}: weight {:g}, {} processes, requests of {} bytes ({:g}% writes), files of {} bytes\n",
+               job.name, job.weight, job.process_count, job.request_size, 100 * job.GetWriteFraction(),
+               job.file_size);
   }
   return {};
 }
@@ -172,7 +180,8 @@ void RegisterCommands(Command root) {
                                Result<void> (*action)(const BenchArguments&, const Inputs&)) {
     const Command command = bench.AddSubcommand(name, description);
     command.AddRequiredOption("WORKLOAD", arguments->workload_path, "The workload file")
-        .AddOption("--set", arguments->settings, "Override a key: duration_s=5, cluster.policy=arrival, job.0.weight=2")
+        .AddOption("--set", arguments->settings,
+                   "Override a key: duration_s=5, cluster.policy=arrival, job.0.weight=2")
         .SetAction([arguments, action](const GlobalOptions&) -> Result<void> {
           const Result<Inputs> inputs = LoadInputs(*arguments);
           return inputs ? action(*arguments, *inputs) : ForwardError(inputs);
@@ -184,12 +193,14 @@ void RegisterCommands(Command root) {
   add_command("run", "Run the workload, on a cluster of its own unless --cluster is given", RunWorkload)
       .AddRequiredOption("-o,--output", arguments->output_directory, output_help)
       .AddOption("--cluster", arguments->cluster_path, cluster_help)
-      .AddOption("--disk-dir", arguments->disk_directory, "The directory for disk files (default /dev/shm if modelled)")
+      .AddOption("--disk-dir", arguments->disk_directory,
+                 "The directory for disk files (default /dev/shm if modelled)")
       .AddOption("--worker", arguments->worker, "Run only part I/N of the workload, after 'bench prepare'")
       .AddOption("--start-time", arguments->start_time, "The Unix time at which all workers start");
   add_command("check", "Validate the workload file and list its jobs", CheckWorkload)
       .AddOption("--cluster", arguments->cluster_path, cluster_help);
-  add_command("prepare", "Set the weights and write the input files for workers", RunStep<&Benchmark::Prepare>)
+  add_command("prepare", "Set the weights and write the input files for workers",
+              RunStep<&Benchmark::Prepare>)
       .AddRequiredOption("--cluster", arguments->cluster_path, cluster_help);
   add_command("clean", "Remove the files that workers used", RunStep<&Benchmark::RemoveFiles>)
       .AddRequiredOption("--cluster", arguments->cluster_path, cluster_help);

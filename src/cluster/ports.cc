@@ -26,7 +26,8 @@ AddressList ResolveHost(const std::string& host, uint32_t port) {
 }
 
 // Returns whether `operation`, which is bind or connect, succeeds on a new socket.
-bool TrySocketOperation(const std::string& host, uint32_t port, int (*operation)(int, const sockaddr*, socklen_t)) {
+bool TrySocketOperation(const std::string& host, uint32_t port,
+                        int (*operation)(int, const sockaddr*, socklen_t)) {
   const AddressList entries = ResolveHost(host, port);
   for (const addrinfo* entry = entries.get(); entry != nullptr; entry = entry->ai_next) {
     const FileDescriptor probe(socket(entry->ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
@@ -67,8 +68,8 @@ Result<uint16_t> LoopbackPortAllocator::AllocatePorts(uint32_t count) {
     free_count = TrySocketOperation(host_, next_port_++, bind) ? free_count + 1 : 0;
     if (free_count == count) return next_port_ - count;
   }
-  return MakeError(ErrorCode::kLimitExceeded, "{} has no {} free ports from {} to {}", host_, count, kFirstPort,
-                   kFirstEphemeralPort - 1);
+  return MakeError(ErrorCode::kLimitExceeded, "{} has no {} free ports from {} to {}", host_, count,
+                   kFirstPort, kFirstEphemeralPort - 1);
 }
 
 }  // namespace fairfs

@@ -12,7 +12,8 @@ namespace {
 TEST(ProcessTest, PidFileMatchesOnlyTheRecordedProcess) {
   const std::string directory = fmt::format("{}/process_test-{}", testing::TempDir(), getpid());
   ASSERT_OK(CreateDirectories(directory));
-  const Result<Process> process = Process::StartDaemon({"sleep", "60"}, directory + "/log", directory + "/pid");
+  const Result<Process> process =
+      Process::StartDaemon({"sleep", "60"}, directory + "/log", directory + "/pid");
   ASSERT_OK(process);
   EXPECT_TRUE(Process::Find(directory + "/pid"));
 

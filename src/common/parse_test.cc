@@ -7,14 +7,16 @@ namespace {
 
 TEST(ParseTest, AcceptsSizesAsUsersTypeThem) {
   const std::pair<std::string_view, uint64_t> cases[] = {
-      {"47008", 47008},         {"47008B", 47008},  {"64k", 65536},       {" 64 KiB\r", 65536},
-      {"1.5gib", 3 * kGiB / 2}, {"2MB", 2'000'000}, {"40TiB", 40 * kTiB}, {"18446744073709551615", UINT64_MAX}};
+      {"47008", 47008},         {"47008B", 47008},
+      {"64k", 65536},           {" 64 KiB\r", 65536},
+      {"1.5gib", 3 * kGiB / 2}, {"2MB", 2'000'000},
+      {"40TiB", 40 * kTiB},     {"18446744073709551615", UINT64_MAX}};
   for (const auto& [text, expected] : cases) EXPECT_EQ(ParseSize(text).value_or(0), expected) << text;
 }
 
 TEST(ParseTest, RejectsMalformedSizes) {
-  for (const char* text : {"", ".", "KiB", "-1", "1.2.3", "1,5M", "1e3", "64 KiBs", "0.5", "18446744073709551616",
-                           "99999999999999999999999P"}) {
+  for (const char* text : {"", ".", "KiB", "-1", "1.2.3", "1,5M", "1e3", "64 KiBs", "0.5",
+                           "18446744073709551616", "99999999999999999999999P"}) {
     EXPECT_ERROR(ParseSize(text), ErrorCode::kInvalidArgument) << text;
   }
 }
