@@ -14,7 +14,8 @@ in that study (158, 51 ms), and its restart read is worse (87 against 115), so b
 
 We expected fairfs to perform the same on a block device as on the model inside the server. Reads nearly do (717 against
 764-788 MiB/s), but the checkpoint fell from about 405 to 287 MiB/s, 1.7 times Ceph's.
-Part of the cause was the engine's lead time ([cpu-scheduling.md](cpu-scheduling.md)), which has since been raised. Two other
+Part of the cause was the engine's lead time ([cpu-scheduling.md](cpu-scheduling.md)), and with a longer one the
+systems, alternating on an idle machine, gave 402 and 186 MiB/s. Two other
 candidates have not been measured, and both would also apply to real disks:
 
 - `UringDevice` submits a flush only after the earlier writes have completed, so later writes overtake it or the disk idles.
