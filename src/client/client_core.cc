@@ -56,7 +56,15 @@ void SendOpenRequest(ClientContext& context, const OpenRequest& request, uint64_
 ClientCore::ClientCore(Executor& executor, Transport& transport, ClientCoreOptions options)
     : context_(std::make_unique<ClientContext>(executor, transport, std::move(options))) {}
 
-ClientCore::~ClientCore() = default;
+ClientCore::~ClientCore() {
+  // A file owns its waiting operations, and each of those owns the file.
+  for (const auto& [id, file] : context_->open_files) {
+    file->layouts->DiscardWaiters();
+    file->sizes->DiscardWaiters();
+    file->write_behind = {};
+    file->append_queue.clear();
+  }
+}
 
 MetadataClient& ClientCore::GetMetadataClient() { return context_->metadata; }
 

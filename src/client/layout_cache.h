@@ -41,6 +41,7 @@ class LayoutCache : public std::enable_shared_from_this<LayoutCache> {
   void Resolve(LayoutDemand demand, const Deadline& deadline, Callback<bool> done);
   // Starts to resolve `demand` unless its layout is cached or already requested.
   void Prefetch(LayoutDemand demand);
+  void DiscardWaiters() { waiters_.clear(); }
 
  private:
   struct Waiter {

@@ -22,6 +22,7 @@ class SizeQueryBatcher : public std::enable_shared_from_this<SizeQueryBatcher> {
   SizeQueryBatcher(ClientContext& context, FileId file) : context_(context), file_(file) {}
 
   void Query(const RequestContext& caller, const Deadline& deadline, Callback<SizeSnapshot> done);
+  void DiscardWaiters() { waiters_.clear(); }
 
  private:
   struct Waiter {
