@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kReplicateTimeout = 4s;
 constexpr uint32_t kMaxBackoffExponent = 5;
 constexpr Duration kFirstRetryDelay = 10ms;
+constexpr uint64_t kMaxHeadroom = 8 * kMiB;
+constexpr uint64_t kMaxExtraMargin = 64 * kMiB;
 
 bool HaveOverlap(ByteRange left, ByteRange right) { return left.begin < right.end && right.begin < left.end; }
 
@@ -179,15 +181,20 @@ Result<void> WritePipeline::CheckRedundancy() const {
 }
 
 Result<void> WritePipeline::CheckSpace(uint64_t length) const {
-  std::pair<uint64_t, DiskId> fullest(group_->disk.GetStore().GetUsage().free_bytes, group_->disk.disk);
+  const StoreUsage usage = group_->disk.GetStore().GetUsage();
+  std::pair<uint64_t, DiskId> fullest(usage.free_bytes, group_->disk.disk);
   for (const auto& [member, free_bytes] : member_free_bytes_)
     fullest = std::min(fullest, {free_bytes, member});
-  // Other primaries write to the same members unseen, so only half of the free space may be in flight.
-  if (fullest.first >= 2 * group_->disk.pending_bytes + length) return {};
+  // A copy that does not fit can only wait, and other primaries fill the same members unseen. So client
+  // writes leave some headroom, and near the end only a small part of the free space may be in flight.
+  const uint64_t needed_bytes = length + std::min(kMaxHeadroom, usage.capacity_bytes / 16);
+  const uint64_t pending_bytes = group_->disk.pending_bytes;
+  const uint64_t margin_bytes = 2 * pending_bytes + std::min(14 * pending_bytes, kMaxExtraMargin);
+  if (fullest.first >= needed_bytes + margin_bytes) return {};
   // Writes in progress may be overwrites, or may be counted twice, so the answer is not yet certain.
-  return MakeError(fullest.first >= length ? ErrorCode::kUnavailable : ErrorCode::kNoSpace,
-                   "disk {} has {} bytes free for a write of {} bytes", fullest.second, fullest.first,
-                   length);
+  return MakeError(fullest.first >= needed_bytes ? ErrorCode::kUnavailable : ErrorCode::kNoSpace,
+                   "disk {} has {} bytes free, and a write of {} bytes needs {}", fullest.second,
+                   fullest.first, length, needed_bytes);
 }
 
 void WritePipeline::StartWrite(const RequestTag& tag, WriteRecord record, Buffer payload,

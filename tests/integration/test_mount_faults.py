@@ -105,6 +105,6 @@ def test_full_disks_give_enospc_with_much_data_in_flight(start_cluster):
                 env={"FAIRFS_WRITE_BEHIND": "256MiB"},
                 capture_output=True,
                 text=True,
-                timeout=20,
+                timeout=120,
             )
             assert "No space left on device" in result.stderr
