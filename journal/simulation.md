@@ -87,5 +87,7 @@ for 15 s of virtual time, 460 operations and 7 faults.
 | over 15,000, stopped | 7 | The store's work behind a record; deferred duplicates |
 | 4,400 and 2,500, after the last product fix | 0 and 3 | The checker, under a limit lowered to 30,000 states; all three pass with the last change above |
 
-That is about 99,000 runs in all. One run of 100,000 seeds on a single version has not been completed. The 540
+One later run of seeds 1 to 100,000 on a single version (57.7 million operations) found no violation. Seven seeds had
+no verdict: five reached the checker's state limit (6592, 11781, 38015, 86492, 90785), and two the time limit (14828,
+which was in the checker when replayed, and 42350). The 540
 faults on real processes ran before the fix of the store's queued work.
