@@ -33,14 +33,14 @@ fairfs cluster up --dir cluster --disk-size 2GiB
 START_LOAD = """
 head -c 200M /dev/urandom > /tmp/stored
 fairfs put /tmp/stored /stored
-ssh node0 python3 $PWD/tests/integration/hosts/verify_load.py /scratch &
+ssh login python3 $PWD/tests/integration/hosts/verify_load.py /scratch &
 load_pid=$!
 """
 STOP_LOAD = """
 touch /shared/stop-load
 wait $load_pid
 """
-CHECK_STORED_FILE = "ssh node0 cat /scratch/stored | cmp - /tmp/stored\n"
+CHECK_STORED_FILE = "ssh login cat /scratch/stored | cmp - /tmp/stored\n"
 
 requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="creating hosts needs root")
 
@@ -114,7 +114,7 @@ def test_install_and_operations_guides_succeed_under_load(tmp_path, package_dire
     # The guide's timeouts suit full-size disks. A shorter one reports the cluster's state before the
     # script's expires.
     script = re.sub(r"--wait \d+", "--wait 120", script)
-    run_on_hosts(script, ["admin", "host0", "host1", "host2", "host3", "node0"], tmp_path, package_directory)
+    run_on_hosts(script, ["admin", "host0", "host1", "host2", "host3", "login"], tmp_path, package_directory)
 
 
 def check_fairfs_command(words):
