@@ -9,94 +9,52 @@
 #include "bench/disk_files.h"
 #include "bench/physical_limit.h"
 #include "bench/report.h"
-#include "client/client_core.h"
 #include "common/manual_executor.h"
-#include "disk/modelled_device.h"
-#include "disk/sparse_device.h"
-#include "metadata/memory_log.h"
-#include "metadata/memory_store.h"
-#include "metadata/metadata_service.h"
-#include "rpc/memory_transport.h"
-#include "storage_server/storage_shard.h"
+#include "model_cluster.h"
 
 namespace fairfs {
 namespace {
 
-constexpr Duration kHopTime = 150us;
-constexpr std::string_view kMetadataAddress = "metadata:1";
-
-struct ModelCluster {
-  explicit ModelCluster(const Workload& workload) : executor(workload.seed) {
-    network.SetDeliveryPolicy([](const Envelope&) { return Delivery{.delay = kHopTime}; });
-    metadata.emplace(executor, AddTransport("metadata"), log, store,
-                     MetadataOptions{.addresses = {Address(kMetadataAddress)}});
-    FAIRFS_CHECK(metadata->Start());
-
-    const DiskModelConfig disk = workload.disk_model.value_or(DiskModelConfig{});
-    const DiskModel model{static_cast<uint64_t>(disk.bandwidth_mib_s * kMiB),
-                          ConvertFromSeconds(disk.seek_ms / 1000), ConvertFromSeconds(disk.flush_ms / 1000)};
-    const std::vector<uint64_t> sizes = ChooseDiskSizes(workload, kTiB).value();
-    for (uint32_t server = 0; server < workload.server_count; ++server) {
-      std::vector<ShardDisk> disks;
-      config.storage_servers.emplace_back();
-      for (uint32_t slot = 0; slot < workload.disks_per_server; ++slot) {
-        disks.push_back(
-            {slot, &devices.emplace_back(executor, std::make_shared<SparseDevice>(executor, sizes[server]),
-                                         model)});
-        config.storage_servers.back().disks.push_back({.size = sizes[server], .model = disk});
-      }
-      const std::string host = fmt::format("storage{}", server);
-      const ShardOptions options{.server = ServerId{server},
-                                 .failure_domain = host,
-                                 .address = host + ":1",
-                                 .metadata_addresses = {Address(kMetadataAddress)}};
-      FAIRFS_CHECK(shards.emplace_back(executor, AddTransport(host), options, disks).Start());
-    }
-    executor.RunFor(10s);
-  }
-
-  Transport& AddTransport(const std::string& host) {
-    return *transports.emplace_back(network.CreateTransport(executor, host));
-  }
-  ClientCore& AddClient() {
-    return clients.emplace_back(executor, AddTransport(fmt::format("client{}", clients.size())),
-                                ClientCoreOptions{{Address(kMetadataAddress)}});
-  }
-  ResourceUsage SampleTotals() {
-    ResourceUsage totals;
-    const auto disk_count = static_cast<double>(devices.size());
-    for (const StorageShard& shard : shards) {
-      for (const auto& disk : shard.disks()) {
-        const DiskCounters counters = disk->engine()->GetDiskCounters();
-        totals.disk_busy_fraction += ConvertToSeconds(counters.busy_time) / disk_count;
-        totals.seeks_per_disk_s += static_cast<double>(counters.seek_count) / disk_count;
-        totals.flushes_per_disk_s += static_cast<double>(counters.flush_count) / disk_count;
-      }
-    }
-    return totals;
-  }
-
-  ManualExecutor executor;
-  MemoryNetwork network;
+// Adds the servers of `workload` to `cluster`, and returns their description.
+ClusterConfig AddServers(const Workload& workload, ModelCluster& cluster) {
+  const DiskModelConfig disk = workload.disk_model.value_or(DiskModelConfig{});
+  const DiskModel model{static_cast<uint64_t>(disk.bandwidth_mib_s * kMiB),
+                        ConvertFromSeconds(disk.seek_ms / 1000), ConvertFromSeconds(disk.flush_ms / 1000)};
+  const std::vector<uint64_t> disk_sizes = ChooseDiskSizes(workload, kTiB).value();
   ClusterConfig config;
-  std::vector<std::unique_ptr<Transport>> transports;
-  MemoryLogState log_state;
-  MemoryLog log{executor, log_state};
-  MemoryStoreImage image;
-  MemoryStore store{executor, image};
-  std::optional<MetadataService> metadata;
-  std::deque<ModelledDevice> devices;
-  std::deque<StorageShard> shards;
-  std::deque<ClientCore> clients;
-};
+  for (const uint64_t disk_size : disk_sizes) {
+    cluster.AddServer(/*shard_count=*/1, workload.disks_per_server, disk_size, model);
+    config.storage_servers.emplace_back().disks.assign(workload.disks_per_server,
+                                                       {.size = disk_size, .model = disk});
+  }
+  return config;
+}
+
+// Returns the means over the disks of their totals since the start.
+ResourceUsage SampleTotals(const ModelCluster& cluster, double disk_count) {
+  ResourceUsage totals;
+  for (const StorageShard& shard : cluster.shards()) {
+    for (const auto& disk : shard.disks()) {
+      const DiskCounters counters = disk->engine()->GetDiskCounters();
+      totals.disk_busy_fraction += ConvertToSeconds(counters.busy_time) / disk_count;
+      totals.seeks_per_disk_s += static_cast<double>(counters.seek_count) / disk_count;
+      totals.flushes_per_disk_s += static_cast<double>(counters.flush_count) / disk_count;
+    }
+  }
+  return totals;
+}
 
 class ModelJob {
  public:
-  ModelJob(ModelCluster& cluster, JobSpec spec, uint16_t index, uint64_t seed)
-      : cluster_(cluster), spec_(std::move(spec)), index_(index), random_(seed), zeros_(spec_.request_size) {
+  ModelJob(Executor& executor, ModelCluster& cluster, JobSpec spec, uint16_t index, uint64_t seed)
+      : executor_(executor),
+        spec_(std::move(spec)),
+        index_(index),
+        random_(seed),
+        zeros_(spec_.request_size) {
     for (uint32_t rank = 0; rank < spec_.process_count; ++rank) {
       ClientCore& client =
-          rank % spec_.processes_per_client == 0 ? cluster.AddClient() : cluster.clients.back();
+          rank % spec_.processes_per_client == 0 ? cluster.AddClient() : cluster.GetLastClient();
       processes_.push_back({rank, &client, RequestGenerator(spec_, rank, seed)});
     }
   }
@@ -104,7 +62,7 @@ class ModelJob {
   // Appends the requests that start before `duration` to `rows`.
   void Start(Duration duration, std::vector<TraceRow>& rows) {
     rows_ = &rows;
-    start_time_ = cluster_.executor.GetTime();
+    start_time_ = executor_.GetTime();
     end_time_ = start_time_ + std::min(duration, spec_.schedule.stop);
     arrival_time_ = start_time_ + spec_.schedule.start;
     for (Process& process : processes_) {
@@ -135,11 +93,11 @@ class ModelJob {
     PlannedRequest request = process.generator.GenerateRequest();
     while (request.length == 0) request = process.generator.GenerateRequest();
     const TimePoint time = spec_.rate_per_s > 0 ? arrival_time_ += DrawDelay(1 / spec_.rate_per_s)
-                                                : std::max(cluster_.executor.GetTime(), arrival_time_) +
+                                                : std::max(executor_.GetTime(), arrival_time_) +
                                                       DrawDelay(spec_.think_ms / 1000);
     if (time >= end_time_ || (spec_.is_preparation && request.file_index != 0)) return;
     ++pending_count_;
-    cluster_.executor.ScheduleAt(time, [this, &process, request, time] { OpenFile(process, request, time); });
+    executor_.ScheduleAt(time, [this, &process, request, time] { OpenFile(process, request, time); });
   }
 
   void OpenFile(Process& process, const PlannedRequest& request, TimePoint time) {
@@ -178,8 +136,7 @@ class ModelJob {
       totals_.disk_time_us += (after.disk_time - before.disk_time) / 1us;
       totals_.striped_operation_count += after.striped_operation_count - before.striped_operation_count;
       totals_.stretch_sum += after.stretch_sum - before.stretch_sum;
-      rows_->push_back({request.offset, (time - start_time_) / 1us,
-                        (cluster_.executor.GetTime() - start_time_) / 1us,
+      rows_->push_back({request.offset, (time - start_time_) / 1us, (executor_.GetTime() - start_time_) / 1us,
                         static_cast<uint32_t>(request.length), process.rank, index_, request.is_write,
                         result ? TraceStatus::kOk : TraceStatus::kError});
       --pending_count_;
@@ -193,7 +150,7 @@ class ModelJob {
     }
   }
 
-  ModelCluster& cluster_;
+  Executor& executor_;
   const JobSpec spec_;
   const uint16_t index_;
   SplitMixRandom random_;
@@ -212,8 +169,11 @@ Result<void> RunModel(const std::string& path, const std::string& directory,
                       std::span<const std::string> overrides) {
   const Result<Workload> workload = LoadWorkload(path, overrides, nullptr);
   FAIRFS_RETURN_IF_ERROR(workload);
-  ModelCluster cluster(*workload);
-  ManualExecutor& executor = cluster.executor;
+  ManualExecutor executor(workload->seed);
+  ModelCluster cluster(executor, executor);
+  const ClusterConfig config = AddServers(*workload, cluster);
+  const uint32_t disk_count = workload->server_count * workload->disks_per_server;
+  executor.RunFor(10s);
   ClientCore& administrator = cluster.AddClient();
   std::deque<ModelJob> preparations;
   std::deque<ModelJob> jobs;
@@ -222,26 +182,27 @@ Result<void> RunModel(const std::string& path, const std::string& directory,
     const auto index = static_cast<uint16_t>(jobs.size());
     administrator.CallMetadata(SetJobRequest{.name = spec.name, .weight = spec.weight}, {},
                                [](const Result<JobSettings>& settings) { FAIRFS_CHECK(settings); });
-    jobs.emplace_back(cluster, spec, index, MixBits(workload->seed) + index);
+    jobs.emplace_back(executor, cluster, spec, index, MixBits(workload->seed) + index);
     if (spec.CreatesFiles()) continue;
-    ModelJob& preparation = preparations.emplace_back(cluster, spec.BuildPreparation(), index, index);
+    ModelJob& preparation =
+        preparations.emplace_back(executor, cluster, spec.BuildPreparation(), index, index);
     preparation.Start(24h, preparation_rows);
     executor.RunUntil([&] { return preparation.IsIdle(); }, 24h);
   }
   executor.RunFor(2s);
 
   RunResults results;
-  const ResourceUsage first = cluster.SampleTotals();
+  const ResourceUsage first = SampleTotals(cluster, disk_count);
   for (ModelJob& job : jobs) job.Start(workload->duration, results.rows);
   executor.RunFor(workload->duration);
-  const ResourceUsage last = cluster.SampleTotals();
+  const ResourceUsage last = SampleTotals(cluster, disk_count);
   const double seconds = ConvertToSeconds(workload->duration);
   results.usage = {.disk_busy_fraction = (last.disk_busy_fraction - first.disk_busy_fraction) / seconds,
                    .seeks_per_disk_s = (last.seeks_per_disk_s - first.seeks_per_disk_s) / seconds,
                    .flushes_per_disk_s = (last.flushes_per_disk_s - first.flushes_per_disk_s) / seconds};
   executor.RunUntil([&] { return std::ranges::all_of(jobs, &ModelJob::IsIdle); });
   for (const ModelJob& job : jobs) results.totals.push_back(job.totals());
-  results.limits = ComputePhysicalLimits(*workload, cluster.config);
+  results.limits = ComputePhysicalLimits(*workload, config);
   std::filesystem::create_directories(directory);
   return PublishResults(*workload, results, directory);
 }
