@@ -19,9 +19,10 @@ from contextlib import ExitStack
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent / "peers"))
-from block_devices import create_block_device  # noqa: E402
+from block_devices import create_block_devices  # noqa: E402
 from ceph_cluster import CephCluster  # noqa: E402
-from compare import BINARY_DIRECTORY, HOST, MIB, ROOT, enter_namespaces, summarize_trace  # noqa: E402
+from compare import BINARY_DIRECTORY, HOST, MIB, ROOT  # noqa: E402
+from compare import enter_namespaces, load_settings, summarize_trace  # noqa: E402
 from fairfs_cluster import FairfsCluster  # noqa: E402
 from mount_load import run_workload  # noqa: E402
 from processes import drop_page_cache, run_command  # noqa: E402
@@ -51,7 +52,7 @@ def mount_fairfs(stack: ExitStack, directory: Path, options: list[str]) -> Path:
     return directory
 
 
-def start_cluster(stack: ExitStack, weights: dict[str, float]) -> Path:
+def start_cluster(stack: ExitStack, weights: dict[str, float], is_modelled: bool = True) -> Path:
     directory = create_directory(stack)
     stack.callback(run_command, PROGRAM, "cluster", "down", "--dir", directory)
     run_command(
@@ -62,7 +63,7 @@ def start_cluster(stack: ExitStack, weights: dict[str, float]) -> Path:
         directory,
         "--servers",
         DISK_COUNT,
-        "--disk-model",
+        *["--disk-model"] * is_modelled,
         "--disk-size",
         DISK_SIZE,
     )
@@ -149,26 +150,16 @@ def generate_data(seed: int, size_mib: int) -> bytes:
 def measure_stream_on(system: str, arguments: argparse.Namespace) -> None:
     with ExitStack() as stack:
         directory = create_directory(stack)
-        with ThreadPoolExecutor(DISK_COUNT) as pool:
-            devices = list(
-                pool.map(
-                    lambda index: create_block_device(
-                        stack,
-                        BINARY_DIRECTORY,
-                        directory / f"disk{index}",
-                        DISK_SIZE,
-                        WORKLOAD["cluster"]["disk"],
-                    ),
-                    range(DISK_COUNT),
-                )
-            )
+        devices = create_block_devices(
+            stack, BINARY_DIRECTORY, directory, DISK_COUNT, DISK_SIZE, WORKLOAD["cluster"]["disk"]
+        )
         mount, source, copy = directory / "mount", directory / "source", directory / "copy"
         if system == "fairfs":
             cluster = FairfsCluster(stack, directory, BINARY_DIRECTORY, devices)
             os.environ["FAIRFS_CONFIG"] = str(cluster.config_path)
             mount_fairfs(stack, mount, arguments.mount_options)
         else:
-            ceph = CephCluster(stack, directory, HOST, devices)
+            ceph = CephCluster(stack, directory, HOST, devices, load_settings("ceph", "default", False))
             mount.mkdir()
             ceph.mount(mount)
         for index, (size_mib, command) in enumerate(STREAM_WRITES):

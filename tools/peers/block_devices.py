@@ -1,4 +1,5 @@
 """Loop devices on memory-backed files, with or without the disk model in between."""
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -34,3 +35,18 @@ def create_block_device(
     stack.callback(run_command, "losetup", "--detach", device)
     Path("/sys/block", device.name, "queue/rotational").write_text("1" if model else "0")
     return device
+
+
+def create_block_devices(
+    stack: ExitStack,
+    binary_directory: Path,
+    directory: Path,
+    count: int,
+    size: int,
+    model: dict[str, float] | None,
+) -> list[Path]:
+    paths = [directory / f"disk{index}" for index in range(count)]
+    with ThreadPoolExecutor(count) as pool:
+        return list(
+            pool.map(lambda path: create_block_device(stack, binary_directory, path, size, model), paths)
+        )

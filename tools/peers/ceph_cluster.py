@@ -37,20 +37,18 @@ debug_bluestore = 0/0
 debug_bluefs = 0/0
 debug_bdev = 0/0
 debug_rocksdb = 0/0
-bluestore_prefer_deferred_size_hdd = 32768
-bluestore_throttle_bytes = 1073741824
-bluestore_throttle_deferred_bytes = 1073741824
-osd_op_num_threads_per_shard_hdd = 12
-objecter_inflight_op_bytes = 1073741824
 """
 
 
 class CephCluster:
-    def __init__(self, stack: ExitStack, directory: Path, host: str, devices: list[Path]) -> None:
+    def __init__(
+        self, stack: ExitStack, directory: Path, host: str, devices: list[Path], options: dict
+    ) -> None:
         self.stack, self.directory, self.osd_count = stack, directory, len(devices)
         self.target = directory / "ceph.conf"
         fsid = uuid.uuid4()
-        self.target.write_text(CONFIG.format(fsid=fsid, host=host, directory=directory))
+        option_lines = "".join(f"{name} = {value}\n" for name, value in options.items())
+        self.target.write_text(CONFIG.format(fsid=fsid, host=host, directory=directory) + option_lines)
         run_command(
             "monmaptool", "--create", "--addv", "a", f"[v2:{host}:3300]", "--fsid", fsid, directory / "monmap"
         )

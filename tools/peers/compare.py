@@ -13,14 +13,15 @@ import subprocess
 import sys
 import tempfile
 import tomllib
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 
-from block_devices import create_block_device
+from block_devices import create_block_devices
 from ceph_cluster import CephCluster
+from device_counters import CounterHistory
 from fairfs_cluster import FairfsCluster
 from gluster_cluster import GlusterCluster
+from peer_workload import parse_size, run_workload
 from processes import run_command
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -28,63 +29,18 @@ BINARY_DIRECTORY = ROOT / "build/bin"
 HOST = "127.1.0.1"  # GlusterFS refuses 127.0.0.1 as a brick's host.
 MIB = 1 << 20
 NAMESPACE_VARIABLE = "FAIRFS_PEERS_IN_NAMESPACE"
+PEERS: dict[str, type[CephCluster] | type[GlusterCluster]] = {"ceph": CephCluster, "gluster": GlusterCluster}
 
 
-def parse_size(text: str | int) -> int:
-    match = re.fullmatch(r"(\d+)(|B|KiB|MiB|GiB)", str(text))
-    if not match:
-        raise ValueError(f"unsupported size {text!r}")
-    return int(match[1]) << {"KiB": 10, "MiB": 20, "GiB": 30}.get(match[2], 0)
+def load_settings(system: str, workload_name: str, is_unthrottled: bool) -> dict:
+    tables = tomllib.loads(Path(__file__).with_name("settings.toml").read_text())[system]
+    names = ["default", workload_name] + ["unthrottled"] * is_unthrottled
+    return {key: value for name in names for key, value in tables.get(name, {}).items()}
 
 
-def plan_job(job: dict, file_prefix: str) -> dict:
-    """Return `job` as peer_load takes it. Ceph stripes it by the size and number of its writers."""
-    writer = (
-        job
-        if job["operation"] == "write"
-        else {"processes": 64, "request_size": "1MiB"} | job.get("prepare", {})
-    )
-    file_count = 3 if job["operation"] == "write" else 1
-    return job | {
-        "request_size": parse_size(job["request_size"]),
-        "file_size": parse_size(job["file_size"]),
-        "files": [f"{file_prefix}-{job['name']}-{index}" for index in range(file_count)],
-        "stripe_unit": min(parse_size(writer["request_size"]), 4 * MIB),
-        "stripe_count": writer["processes"],
-        "writer": {
-            "operation": "write",
-            "pattern": "interleaved",
-            "processes": writer["processes"],
-            "request_size": parse_size(writer["request_size"]),
-            "think_ms": writer.get("think_ms", 0),
-        },
-    }
-
-
-def run_on_peer(system: str, cluster: CephCluster | GlusterCluster, workload: dict, file_prefix: str) -> str:
-    """Return the trace."""
-
-    def run_load(jobs: list[dict], duration_s: float) -> str:
-        plan = {"system": system, "target": str(cluster.target), "duration_s": duration_s, "jobs": jobs}
-        return subprocess.run(
-            [BINARY_DIRECTORY / "peer_load"],
-            input=json.dumps(plan),
-            stdout=subprocess.PIPE,
-            text=True,
-            check=True,
-        ).stdout
-
-    jobs = [plan_job(job, file_prefix) for job in workload["job"]]
-    run_load(
-        [
-            {key: value for key, value in job.items() if key != "rate_per_s"} | job["writer"]
-            for job in jobs
-            if job["operation"] == "read"
-        ],
-        0,
-    )
-    cluster.drop_caches()
-    return run_load(jobs, workload["duration_s"])
+def parse_setting(text: str) -> tuple[str, object]:
+    name, value = text.split("=", 1)
+    return name, json.loads(value) if re.fullmatch(r"\d+|true|false", value) else value
 
 
 def summarize_trace(trace: str, duration_s: float) -> str:
@@ -98,39 +54,38 @@ def summarize_trace(trace: str, duration_s: float) -> str:
         byte_count = sum(int(row["bytes"]) for row in rows if int(row["end_us"]) <= duration_s * 1e6)
         latencies_us = sorted(int(row["end_us"]) - int(row["start_us"]) for row in rows)
         p99_ms = latencies_us[math.ceil(0.99 * len(rows)) - 1] / 1e3
-        summaries.append(f"{name} {byte_count / duration_s / MIB:.1f} MiB/s, p99 {p99_ms:.1f} ms")
+        summaries.append(f"{name} {byte_count / duration_s / MIB:.2f} MiB/s, p99 {p99_ms:.1f} ms")
     return "; ".join(summaries)
 
 
-def measure_system(system: str, workload_path: Path, disk_size: int) -> str:
+def measure_system(system: str, workload_path: Path, arguments: argparse.Namespace) -> str:
     workload = tomllib.loads(workload_path.read_text())
+    duration_s = workload["duration_s"] = arguments.duration_s or workload["duration_s"]
+    model = None if arguments.unthrottled else workload["cluster"].get("disk")
     with ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm")))
-        disk_count, model = workload["cluster"]["servers"], workload["cluster"].get("disk")
-        with ThreadPoolExecutor(disk_count) as pool:
-            devices = list(
-                pool.map(
-                    lambda index: create_block_device(
-                        stack, BINARY_DIRECTORY, directory / f"disk{index}", disk_size, model
-                    ),
-                    range(disk_count),
-                )
-            )
+        devices = create_block_devices(
+            stack, BINARY_DIRECTORY, directory, workload["cluster"]["servers"], arguments.disk_size, model
+        )
+        history = CounterHistory(stack, devices)
         if system == "fairfs":
-            trace = FairfsCluster(stack, directory, BINARY_DIRECTORY, devices).run_workload(workload_path)
+            fairfs = FairfsCluster(stack, directory, BINARY_DIRECTORY, devices)
+            trace, start_time = fairfs.run_workload(workload_path, duration_s)
         else:
-            peers: dict[str, type[CephCluster] | type[GlusterCluster]] = {
-                "ceph": CephCluster,
-                "gluster": GlusterCluster,
-            }
-            trace = run_on_peer(
-                system, peers[system](stack, directory, HOST, devices), workload, workload["name"]
-            )
-    return summarize_trace(trace, workload["duration_s"])
+            settings = load_settings(system, workload["name"], not model) | dict(arguments.settings)
+            options = {name: value for name, value in settings.items() if not name.startswith("load.")}
+            peer = PEERS[system](stack, directory, HOST, devices, options)
+            trace, start_time = run_workload(BINARY_DIRECTORY / "peer_load", system, peer, workload, settings)
+    counters = history.get_increase(start_time, start_time + duration_s)
+    return (
+        f"{summarize_trace(trace, duration_s)}; devices read {counters.read_bytes / duration_s / MIB:.1f}"
+        f" and write {counters.written_bytes / duration_s / MIB:.0f} MiB/s,"
+        f" {counters.flush_count / duration_s:.0f} flushes/s"
+    )
 
 
 def enter_namespaces() -> None:
-    """Build the tools, and run this program again where no daemon, port or mount can outlive it."""
+    """Build the tools, and run this program again where no daemon, port, mount or disk file can outlive it."""
     if NAMESPACE_VARIABLE not in os.environ:
         subprocess.run([ROOT / "scripts/install-packages.sh", "peers"], check=True)
         subprocess.run([ROOT / "scripts/build.sh", "fairfs", "model_disk", "peer_load"], check=True)
@@ -149,6 +104,7 @@ def enter_namespaces() -> None:
                 *sys.argv,
             ],
         )
+    run_command("mount", "-t", "tmpfs", "none", "/dev/shm")
     run_command("ip", "link", "set", "lo", "up")
     run_command("ip", "address", "add", f"{HOST}/32", "dev", "lo")
 
@@ -161,6 +117,17 @@ def main() -> None:
     )
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--disk-size", type=parse_size, default="2GiB")
+    parser.add_argument("--duration-s", type=float, help="replaces the duration of each workload")
+    parser.add_argument("--unthrottled", action="store_true", help="ignore the disk model of each workload")
+    parser.add_argument(
+        "--set",
+        dest="settings",
+        type=parse_setting,
+        action="append",
+        default=[],
+        metavar="NAME=VALUE",
+        help="replaces a peer's value in settings.toml",
+    )
     arguments = parser.parse_args()
     enter_namespaces()
     for workload_path in arguments.workloads:
@@ -168,7 +135,7 @@ def main() -> None:
             for system in arguments.systems:
                 print(
                     f"{workload_path.stem} {system}:",
-                    measure_system(system, workload_path, arguments.disk_size),
+                    measure_system(system, workload_path, arguments),
                     flush=True,
                 )
 

@@ -1,4 +1,5 @@
 """A fairfs cluster with one storage server on each device."""
+import json
 import re
 from contextlib import ExitStack
 from pathlib import Path
@@ -25,19 +26,21 @@ class FairfsCluster:
         stack.callback(self._control, "down")
         self._control("up", "--servers", len(devices))
 
-    def run_workload(self, workload_path: Path) -> str:
-        """Return the trace."""
+    def run_workload(self, workload_path: Path, duration_s: float) -> tuple[str, float]:
+        """Return the trace and the Unix time of its start."""
         run_command(
             self.program,
             "bench",
             "run",
             workload_path,
+            f"--set=duration_s={duration_s}",
             "--cluster",
             self.config_path,
             "--output",
             self.directory / "out",
         )
-        return (self.directory / "out/trace.csv").read_text()
+        report = json.loads((self.directory / "out/report.json").read_text())
+        return (self.directory / "out/trace.csv").read_text(), report["start_unix_us"] / 1e6
 
     def _control(self, action: str, *arguments: object) -> None:
         run_command(self.program, "cluster", action, "--dir", self.directory, *arguments)

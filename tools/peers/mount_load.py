@@ -15,7 +15,7 @@ from multiprocessing.sharedctypes import Synchronized
 from pathlib import Path
 from typing import Any
 
-from compare import parse_size
+from peer_workload import parse_size
 
 START_DELAY_S = 3  # For all processes to start.
 Request = tuple[float, float]  # The start and end time.

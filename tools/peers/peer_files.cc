@@ -84,7 +84,11 @@ class GlusterFile final : public PeerFile {
     file_ = glfs_open(volume_, name.c_str(), O_RDWR);
     if (file_ != nullptr) return;
     file_ = glfs_creat(volume_, name.c_str(), O_RDWR, 0644);
-    FAIRFS_CHECK(file_ != nullptr && glfs_ftruncate(file_, file_size, nullptr, nullptr) == 0);
+    FAIRFS_CHECK(file_ != nullptr);
+    // Concurrent first writes to a shard race to create it, and some fail with EIO.
+    for (uint64_t offset = 0; offset < file_size; offset += kAllocationSize) {
+      FAIRFS_CHECK(glfs_fallocate(file_, 0, offset, std::min(kAllocationSize, file_size - offset)) == 0);
+    }
   }
 
   ~GlusterFile() override { glfs_close(file_); }
@@ -101,7 +105,7 @@ class GlusterFile final : public PeerFile {
       }
       ++started_sync_count_;
       lock.unlock();
-      FAIRFS_CHECK(glfs_fsync(file_, nullptr, nullptr) == 0);
+      FAIRFS_CHECK(glfs_fdatasync(file_, nullptr, nullptr) == 0);
       lock.lock();
       ++finished_sync_count_;
       sync_finished_.notify_all();
@@ -113,6 +117,8 @@ class GlusterFile final : public PeerFile {
   }
 
  private:
+  static constexpr uint64_t kAllocationSize = 256 * kMiB;
+
   glfs_t* volume_;
   glfs_fd_t* file_ = nullptr;
   std::mutex mutex_;

@@ -21,7 +21,7 @@ class PeerFile {
 std::unique_ptr<PeerFile> OpenCephFile(const std::string& config_path, const std::string& name,
                                        uint64_t stripe_unit, uint64_t stripe_count);
 
-// Concurrent writers share each fsync.
+// A new file is preallocated. Concurrent writers share each fdatasync.
 std::unique_ptr<PeerFile> OpenGlusterFile(const std::string& host, const std::string& name,
                                           uint64_t file_size);
 

@@ -1,6 +1,7 @@
 // Runs jobs against Ceph or GlusterFS, one thread for each process, and prints a trace in fairfs's format.
 //
-// Reads from standard input the JSON plan that compare.py builds from a workload file.
+// Reads from standard input the JSON plan that compare.py builds from a workload file. The first line of
+// the output, before the trace, is the Unix time of the start in microseconds.
 #include <atomic>
 #include <cstring>
 #include <iostream>
@@ -32,7 +33,8 @@ struct Job {
   double think_ms = 0;
   std::vector<Duration> arrivals;  // Empty for a closed loop.
   std::atomic<size_t> next_arrival = 0;
-  std::vector<std::unique_ptr<PeerFile>> files;  // A writer moves to the next after each pass.
+  // For each client instance. A writer moves to the next file after each pass.
+  std::vector<std::vector<std::unique_ptr<PeerFile>>> client_files;
 };
 
 struct Run {
@@ -46,6 +48,7 @@ void RunProcess(Run& run, Job& job, uint64_t process) {
   std::vector<char> data(job.request_size);
   for (char& byte : data) byte = static_cast<char>(random());
   const uint64_t request_count = job.file_size / job.request_size;
+  const auto& files = job.client_files[process % job.client_files.size()];
   std::string trace;
   for (uint64_t index = process;; index += job.process_count) {
     if (job.think_ms != 0)
@@ -53,11 +56,11 @@ void RunProcess(Run& run, Job& job, uint64_t process) {
           ConvertFromSeconds(std::exponential_distribution(1e3 / job.think_ms)(random)));
     Duration start = Clock::now() - run.start_time;
     if (!job.arrivals.empty()) start = job.arrivals[std::min(job.next_arrival++, job.arrivals.size() - 1)];
-    if (run.duration == Duration() ? index >= request_count : start >= run.duration) break;
+    if (run.duration == Duration() ? index >= request_count * files.size() : start >= run.duration) break;
     std::this_thread::sleep_until(run.start_time + start);
 
     const uint64_t offset = (job.is_random ? random() : index) % request_count * job.request_size;
-    PeerFile& file = *job.files[index / request_count % job.files.size()];
+    PeerFile& file = *files[index / request_count % files.size()];
     if (!job.is_write) file.Read(offset, data);
     bool is_correct = true;
     for (uint64_t skip = 0; skip + sizeof(uint64_t) <= data.size(); skip += kStampInterval) {
@@ -87,11 +90,14 @@ void InitializeJob(const nlohmann::json& plan, const nlohmann::json& settings, D
     time +=
         ConvertFromSeconds(std::exponential_distribution(settings.at("rate_per_s").get<double>())(random));
   }
-  for (const std::string name : settings.at("files")) {
-    job.files.push_back(
-        plan.at("system") == "ceph"
-            ? OpenCephFile(plan.at("target"), name, settings.at("stripe_unit"), settings.at("stripe_count"))
-            : OpenGlusterFile(plan.at("target"), name, job.file_size));
+  job.client_files.resize(settings.value("client_count", 1));
+  for (auto& files : job.client_files) {
+    for (const std::string name : settings.at("files")) {
+      files.push_back(
+          plan.at("system") == "ceph"
+              ? OpenCephFile(plan.at("target"), name, settings.at("stripe_unit"), settings.at("stripe_count"))
+              : OpenGlusterFile(plan.at("target"), name, job.file_size));
+    }
   }
 }
 
@@ -105,6 +111,7 @@ int main() {
   std::vector<Job> jobs(plan.at("jobs").size());
   for (size_t index = 0; index < jobs.size(); ++index)
     InitializeJob(plan, plan.at("jobs")[index], run.duration, jobs[index]);
+  std::cout << std::chrono::system_clock::now().time_since_epoch() / 1us << "\n";
   std::cout << "job,process,operation,offset,bytes,start_us,end_us,status\n";
   run.start_time = Clock::now();
   std::vector<std::jthread> threads;
