@@ -8,6 +8,10 @@
 namespace fairfs {
 namespace {
 
+// A move must narrow the gap between two disks by these fractions of the gap and of what it copies.
+constexpr double kMinGainPerGap = 0.01;
+constexpr double kMinGainPerShift = 0.1;
+
 struct DiskFill {
   const DiskInfo* disk = nullptr;
   double fraction = 0;
@@ -20,16 +24,17 @@ const GroupInfo* ChooseGroup(const ClusterMap& map, const std::vector<uint64_t>&
                              const std::set<GroupId>& moving_groups) {
   const double gap = source.fraction - destination.fraction;
   const GroupInfo* best = nullptr;
-  double best_gap = 0.9 * gap;
+  double best_gain = kMinGainPerGap * gap;
   for (const GroupInfo* group : source.groups) {
     if (GetGroupState(map, *group) != GroupState::kHealthy || moving_groups.contains(group->id)) continue;
     const DiskId partner = group->members[group->members[0].disk == source.disk->id ? 1 : 0].disk;
     const double bytes = group_bytes[group->id.value];
-    const double new_gap =
-        std::abs(gap - bytes / source.disk->capacity_bytes - bytes / destination.disk->capacity_bytes);
-    if (map.disks[partner.value].failure_domain != destination.disk->failure_domain && new_gap < best_gap) {
+    const double shift = bytes / source.disk->capacity_bytes + bytes / destination.disk->capacity_bytes;
+    const double gain = gap - std::abs(gap - shift);
+    if (map.disks[partner.value].failure_domain != destination.disk->failure_domain &&
+        gain > std::max(best_gain, kMinGainPerShift * shift)) {
       best = group;
-      best_gap = new_gap;
+      best_gain = gain;
     }
   }
   return best;

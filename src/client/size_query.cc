@@ -50,10 +50,14 @@ class SizeQuery : public std::enable_shared_from_this<SizeQuery> {
 
   void HandleDataEnd(Result<StorageReply> reply) {
     if (reply) data_end_ = std::max(data_end_, reply->data_end);
-    if (!reply && !error_) error_ = std::move(reply.error());
+    // The inode has outlived its objects: a restore has brought back the name of a deleted file.
+    const bool is_empty = !reply && reply.error().code == ErrorCode::kStaleHandle && has_seen_deletion_;
+    if (!reply && !is_empty && !error_) error_ = std::move(reply.error());
     if (--pending_count_ != 0) return;
     if (!error_) return data_end_ == 0 ? QueryNextSegment() : Finish();
-    if (error_->code == ErrorCode::kStaleGeneration || error_->code == ErrorCode::kCapabilityExpired) {
+    has_seen_deletion_ |= error_->code == ErrorCode::kStaleHandle;
+    if (error_->code == ErrorCode::kStaleGeneration || error_->code == ErrorCode::kStaleHandle ||
+        error_->code == ErrorCode::kCapabilityExpired) {
       return Restart();
     }
     done_(tl::unexpected(std::move(*error_)));
@@ -82,6 +86,7 @@ class SizeQuery : public std::enable_shared_from_this<SizeQuery> {
   uint64_t data_end_ = 0;
   std::optional<Error> error_;
   uint32_t restart_count_ = 0;
+  bool has_seen_deletion_ = false;  // In an earlier attempt.
 };
 
 }  // namespace

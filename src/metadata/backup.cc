@@ -20,8 +20,8 @@
 namespace fairfs {
 namespace {
 
-static_assert(kMetadataFormatVersion == 1);
-constexpr std::string_view kMagic = "fairfs metadata backup 1\n";
+static_assert(kMetadataFormatVersion == 2);
+constexpr std::string_view kMagic = "fairfs metadata backup 2\n";
 constexpr size_t kMaxFrameSize = 2 * kMaxMessageBodySize;
 constexpr int kAttemptCount = 50;
 constexpr Duration kRetryDelay = 200ms;
@@ -144,7 +144,11 @@ Result<std::string> SkipIssuedNumbers(std::string_view key, std::string_view val
             return counters.next_file_id;
           });
     case Table::kInode:
-      return RaiseNumber<Inode>(value, elapsed_s * kGenerationsPerSecond, select_generation);
+      return RaiseNumber<Inode>(
+          value, elapsed_s * kGenerationsPerSecond, [](Inode & inode) -> auto& {
+            inode.has_lost_writer = inode.first_segment || inode.has_later_segments;  // It may have grown.
+            return inode.generation;
+          });
     case Table::kTruncation:
       return RaiseNumber<TruncationRecord>(value, elapsed_s * kGenerationsPerSecond, select_generation);
     case Table::kGroup:

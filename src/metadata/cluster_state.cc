@@ -12,13 +12,6 @@ constexpr Duration kControllerInterval = 50ms;
 constexpr size_t kMinBurstFileCount = 8;
 constexpr size_t kMaxPolicyServerCount = 1024;
 
-bool IsHealthy(const ClusterMap& map, const GroupInfo& group) {
-  return group.members.size() == 2 && std::ranges::all_of(group.members, [&](const GroupMember& member) {
-           return member.is_synced && !member.is_leaving &&
-                  member.incarnation == map.disks[member.disk.value].incarnation;
-         });
-}
-
 // The largest unit that the application's writes fill, so that each request carries a whole unit.
 uint32_t ChooseStripeUnit(const LayoutPolicy& policy, uint32_t index, uint64_t write_size) {
   if (policy.stripe_unit != 0) return policy.stripe_unit;
@@ -104,11 +97,8 @@ void ClusterState::SubmitChanges(ClusterMapUpdate changes) {
 
 void ClusterState::IndexMap() {
   burst_placement_.reset();
-  healthy_groups_.clear();
-  for (const GroupInfo& group : map_.groups) {
-    if (!IsHealthy(map_, group)) continue;
-    healthy_groups_.try_emplace(std::minmax(group.members[0].disk, group.members[1].disk), group.id);
-  }
+  group_selector_.IndexGroups(map_);
+  is_awaiting_attachment_ = std::ranges::any_of(map_.groups, IsDetached);
   default_segment_size_ = ChooseSegmentSize(map_, LayoutPolicy());
 }
 
@@ -144,7 +134,7 @@ Result<void> ClusterState::ChangeGroup(const ChangeGroupRequest& request) {
   const auto member = std::ranges::find(group.members, request.member, &GroupMember::disk);
   if (request.replacement) {
     const DiskInfo* disk = map_.FindDisk(*request.replacement);
-    if (!IsHealthy(map_, group) || disk == nullptr || !disk->IsPlaceable() ||
+    if (!IsGroupHealthy(map_, group) || disk == nullptr || !disk->IsPlaceable() ||
         group.FindMember(disk->id) != nullptr) {
       return MakeError(ErrorCode::kInvalidArgument, "disk {} cannot join group {} now", *request.replacement,
                        group.id);
@@ -167,7 +157,7 @@ Result<void> ClusterState::ChangeGroup(const ChangeGroupRequest& request) {
 }
 
 Result<void> ClusterState::AttachGroups() {
-  Result<std::vector<GroupInfo>> groups = PlanAttachment(map_, controller_);
+  Result<std::vector<GroupInfo>> groups = PlanAttachment(map_, controller_, first_epoch_);
   if (!groups) return ForwardError(groups);
   SubmitChanges({.groups = std::move(*groups)});
   return {};
@@ -196,10 +186,14 @@ uint64_t ClusterState::GetSegmentSize(const LayoutPolicy& policy) const {
 
 Result<SegmentLayout> ClusterState::AllocateLayout(JobId job, const Inode& inode, uint32_t index,
                                                    uint64_t write_size) {
+  if (is_awaiting_attachment_) {
+    return MakeError(ErrorCode::kUnavailable, "the restored cluster awaits `fairfs metadata attach`");
+  }
   planner_.RecordAllocation(job, inode.policy, state_.executor().GetTime());
   Result<std::vector<StripeTarget>> targets =
-      index == 0 && inode.policy.servers.empty() ? ChooseFirstTarget(inode.GetId())
-                                                 : ChooseTargets(inode.policy, index, inode.attributes.inode);
+      index == 0 && inode.policy.servers.empty()
+          ? ChooseFirstTarget(inode.GetId())
+          : ChooseTargets(inode.policy, index, inode.attributes.inode, inode.segment_size);
   if (!targets) return ForwardError(targets);
   return SegmentLayout{.index = index,
                        .stripe_unit = ChooseStripeUnit(inode.policy, index, write_size),
@@ -208,9 +202,11 @@ Result<SegmentLayout> ClusterState::AllocateLayout(JobId job, const Inode& inode
 }
 
 Result<std::vector<StripeTarget>> ClusterState::ChooseFirstTarget(FileId file) {
-  if (++recent_file_count_ <= kMinBurstFileCount) return ChooseTargets(LayoutPolicy(), 0, file.value);
+  if (++recent_file_count_ <= kMinBurstFileCount)
+    return ChooseTargets(LayoutPolicy(), 0, file.value, kFirstSegmentSize);
   if (!burst_placement_) {
-    Result<std::vector<StripeTarget>> targets = ChooseTargets(LayoutPolicy(), 1, file.value);
+    Result<std::vector<StripeTarget>> targets =
+        ChooseTargets(LayoutPolicy(), 1, file.value, default_segment_size_);
     if (!targets) return targets;
     burst_placement_.emplace(SegmentLayout{.stripe_unit = kMinStripeUnit, .targets = std::move(*targets)});
   }
@@ -218,7 +214,7 @@ Result<std::vector<StripeTarget>> ClusterState::ChooseFirstTarget(FileId file) {
 }
 
 Result<std::vector<StripeTarget>> ClusterState::ChooseTargets(const LayoutPolicy& policy, uint32_t index,
-                                                              uint64_t seed) {
+                                                              uint64_t seed, uint64_t byte_count) {
   PlacementRequest request{.policy = policy, .segment_index = index, .file_seed = seed};
   if (is_placement_load_aware_) {
     request.disk_preferences = planner_.GetPreferences(map_, disk_statuses_, state_.executor().GetTime());
@@ -228,13 +224,14 @@ Result<std::vector<StripeTarget>> ClusterState::ChooseTargets(const LayoutPolicy
   std::vector<StripeTarget> targets;
   ClusterMapUpdate changes;
   for (const WeightedPair& pair : *pairs) {
-    const auto existing = healthy_groups_.find(std::minmax(pair.primary, pair.secondary));
+    const std::optional<GroupId> existing = group_selector_.SelectGroup(
+        map_.disks[pair.primary.value], map_.disks[pair.secondary.value], byte_count / pairs->size());
     GroupId group{static_cast<uint32_t>(map_.groups.size() + changes.groups.size())};
-    if (existing == healthy_groups_.end()) {
+    if (!existing) {
       changes.groups.push_back(map_.BuildGroup(group, pair.primary, pair.secondary));
       changes.groups.back().epoch = first_epoch_;
     } else {
-      group = existing->second;
+      group = *existing;
     }
     targets.push_back({group, pair.weight});
   }
@@ -247,8 +244,7 @@ FileSystemUsage ClusterState::GetUsage() const {
   for (const DiskInfo& disk : map_.disks) {
     if (disk.mode == DiskMode::kRemoved) continue;
     usage.capacity_bytes += disk.capacity_bytes / 2;
-    const DiskReport* report = controller_.FindReport(disk);
-    if (report != nullptr && disk.IsPlaceable()) usage.free_bytes += report->free_bytes / 2;
+    if (disk.IsPlaceable()) usage.free_bytes += controller_.GetFreeBytes(disk) / 2;
   }
   return usage;
 }
@@ -256,12 +252,12 @@ FileSystemUsage ClusterState::GetUsage() const {
 std::vector<DiskHealth> ClusterState::GetDiskHealth() const {
   std::vector<DiskHealth> result;
   for (const DiskInfo& disk : committed_map_.disks) {
-    DiskHealth& health = result.emplace_back(DiskHealth{.disk = disk.id});
+    DiskHealth& health =
+        result.emplace_back(DiskHealth{.disk = disk.id, .free_bytes = controller_.GetFreeBytes(disk)});
     const DiskReport* report = controller_.FindReport(disk);
     const auto contact = contacts_.find(disk.uuid);
     if (report == nullptr || contact == contacts_.end() || contact->second.incarnation != disk.incarnation)
       continue;
-    health.free_bytes = report->free_bytes;
     health.load = report->load;
     health.failure = report->failure;
     health.heartbeat_age = state_.executor().GetTime() - contact->second.time;

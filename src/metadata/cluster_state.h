@@ -1,6 +1,7 @@
 // The leader's cluster map: membership changes, replica groups and the placement of segments.
 #pragma once
 
+#include "metadata/group_selector.h"
 #include "metadata/transaction.h"
 #include "replication/membership_controller.h"
 #include "scheduler/load_planner.h"
@@ -40,7 +41,8 @@ class ClusterState {
   void RunController();
   void SubmitChanges(ClusterMapUpdate changes);
   void IndexMap();
-  Result<std::vector<StripeTarget>> ChooseTargets(const LayoutPolicy& policy, uint32_t index, uint64_t seed);
+  Result<std::vector<StripeTarget>> ChooseTargets(const LayoutPolicy& policy, uint32_t index, uint64_t seed,
+                                                  uint64_t byte_count);
   Result<std::vector<StripeTarget>> ChooseFirstTarget(FileId file);
 
   SpeculativeState& state_;
@@ -54,7 +56,8 @@ class ClusterState {
   LoadPlanner planner_;
 
   // Derived from `map_`.
-  std::map<std::pair<DiskId, DiskId>, GroupId> healthy_groups_;  // By their members, the lower id first.
+  GroupSelector group_selector_;
+  bool is_awaiting_attachment_ = false;
   uint64_t default_segment_size_ = 0;
   // Placement takes time in proportion to the disks, so a burst of new files shares one wide placement until
   // the controller runs again.

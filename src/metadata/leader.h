@@ -23,6 +23,7 @@ class Leader {
   // These answer from committed state in memory, without queuing.
   HeartbeatReply HandleHeartbeat(const HeartbeatRequest& request);
   const ClusterMap& GetClusterMap() const { return cluster_.committed_map(); }
+  std::vector<MetadataServerStatus> GetServerStatuses() const { return trimmer_.GetServerStatuses(); }
 
   void FindDeletedFiles(const FindDeletedFilesRequest& request, Callback<FindDeletedFilesReply> done);
 

@@ -102,7 +102,8 @@ void LogReplica::HandlePage(LogPage page) {
   }
   if (read_index_ < head_.index) return ScheduleRead(page.entries.empty() ? kPollInterval : 0s);
   const bool has_other_leader = !head_.leader.empty() && head_.leader != address_;
-  if (has_other_leader && executor_.GetTime() - head_time_ < kElectionTimeout) {
+  const TimePoint now = executor_.GetTime();
+  if ((has_other_leader && now - head_time_ < kElectionTimeout) || now < earliest_candidacy_time_) {
     return ScheduleRead(kPollInterval);
   }
   RunForElection();
@@ -157,7 +158,7 @@ void LogReplica::SendPart(PendingAppend append) {
               10ms, [this, append = std::move(append)]() mutable { SendPart(std::move(append)); });
           return;
         }
-        if (!is_appended || !*is_appended) return StepDown();
+        if (!is_appended || !*is_appended || is_resigning_) return StepDown();
         ++head_.index;
         lease_expiry_time_ = lease_start_time + kLeaderLeaseDuration;
         append.offset = end;
@@ -172,6 +173,8 @@ void LogReplica::SendPart(PendingAppend append) {
 void LogReplica::StepDown() {
   spdlog::warn("metadata server {} is no longer the leader after log entry {}", address_, head_.index);
   is_leader_ = false;
+  if (std::exchange(is_resigning_, false))
+    earliest_candidacy_time_ = executor_.GetTime() + 2 * kElectionTimeout;
   observer_.HandleDeposition();
   ScheduleRead(0s);
 }

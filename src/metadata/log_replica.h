@@ -44,6 +44,9 @@ class LogReplica {
   // they are in the store. Neither runs if the server is deposed first.
   void Append(std::string changes, Task on_committed, Task on_applied);
 
+  // Leader only. Steps down after the next append, and lets the other servers run for election first.
+  void Resign() { is_resigning_ = true; }
+
   bool HasLease() const { return is_leader_ && executor_.GetTime() < lease_expiry_time_; }
   // Returns the address of another server that appears to be the leader, or an empty string.
   Address GetLeaderHint() const;
@@ -89,7 +92,9 @@ class LogReplica {
   LogHead head_;
   TimePoint head_time_;  // When this server first saw `head_`.
   bool is_leader_ = false;
+  bool is_resigning_ = false;
   bool is_stopped_ = false;
+  TimePoint earliest_candidacy_time_;
   TimePoint lease_expiry_time_;
 };
 

@@ -61,7 +61,8 @@ std::vector<MetadataServerStatus> LogTrimmer::GetServerStatuses() const {
     statuses.push_back({.address = server.address,
                         .is_leader = statuses.size() == own_index_,
                         .is_up = HasRepliedWithin(server, kDownTimeout),
-                        .applied_index = server.status.applied_index});
+                        .applied_index = server.status.applied_index,
+                        .reporting_server_count = server.status.reporting_server_count});
   }
   return statuses;
 }

@@ -39,7 +39,22 @@ Result<void> MetadataService::Start() {
         if (!leader_) return done(MakeNotLeaderError());
         leader_->HandleClientRequest(peer, std::move(message), std::move(done));
       }));
+  executor_.SchedulePeriodically(kIsolationCheckInterval, [this] { ResignIfIsolated(); });
   return replica_.Start();
+}
+
+ReplicaStatus MetadataService::GetStatus() const {
+  ReplicaStatus status = replica_.GetStatus();
+  status.reporting_server_count = isolation_detector_.CountReportingServers(executor_.GetTime());
+  return status;
+}
+
+void MetadataService::ResignIfIsolated() {
+  const auto servers = leader_ ? leader_->GetServerStatuses() : std::vector<MetadataServerStatus>();
+  if (!isolation_detector_.DetectIsolation(servers, executor_.GetTime())) return;
+  spdlog::warn("metadata server {} resigns: only {} storage servers reach it",
+               options_.addresses[options_.index], GetStatus().reporting_server_count);
+  replica_.Resign();
 }
 
 tl::unexpected<Error> MetadataService::MakeNotLeaderError() const {
@@ -49,6 +64,7 @@ tl::unexpected<Error> MetadataService::MakeNotLeaderError() const {
 void MetadataService::RegisterHandlers() {
   dispatcher_.Register<HeartbeatRequest>(
       [this](const Peer&, const HeartbeatRequest& request, Callback<HeartbeatReply> done) {
+        isolation_detector_.RecordHeartbeat(request.server, executor_.GetTime());
         if (!leader_) return done(MakeNotLeaderError());
         HeartbeatReply reply = leader_->HandleHeartbeat(request);
         // Without a lease there may be another leader, which the sender must look for.

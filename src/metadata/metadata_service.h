@@ -6,6 +6,7 @@
 
 #include <memory>
 
+#include "metadata/isolation_detector.h"
 #include "metadata/log_replica.h"
 #include "metadata/metadata_options.h"
 #include "metadata/snapshot_transfer.h"
@@ -24,7 +25,7 @@ class MetadataService final : private LogReplica::Observer {
   Result<void> Start();
 
   bool IsLeader() const { return replica_.HasLease(); }
-  ReplicaStatus GetStatus() const { return replica_.GetStatus(); }
+  ReplicaStatus GetStatus() const;
 
  private:
   void HandleElection() override;
@@ -32,6 +33,7 @@ class MetadataService final : private LogReplica::Observer {
   void HandleFailure(const Error& error) override;
 
   void RegisterHandlers();
+  void ResignIfIsolated();
   tl::unexpected<Error> MakeNotLeaderError() const;
 
   Executor& executor_;
@@ -41,6 +43,7 @@ class MetadataService final : private LogReplica::Observer {
   const MetadataOptions options_;
   LogReplica replica_;
   SnapshotSource snapshot_source_;
+  IsolationDetector isolation_detector_;
   Dispatcher dispatcher_;
   std::unique_ptr<Leader> leader_;
 };

@@ -19,6 +19,11 @@ class MetadataServiceTest : public testing::Test {
     ASSERT_EQ(cluster.WaitForLeader(), index);
   }
 
+  void DropHeartbeats() {
+    cluster.network.SetDeliveryPolicy(
+        [](const Envelope& envelope) { return Delivery{.is_dropped = envelope.source == "storage"}; });
+  }
+
   TestCluster cluster;
   TestClient client{cluster};
 };
@@ -270,6 +275,40 @@ TEST(MetadataFaultTest, MutationsApplyExactlyOnceUnderRandomFaults) {
     for (MemoryStoreImage& image : cluster.images) image.erase(std::string(kAppliedPositionKey));
     EXPECT_TRUE(cluster.images[0] == cluster.images[1] && cluster.images[1] == cluster.images[2]);
   }
+}
+
+TEST_F(MetadataServiceTest, LeaderThatReachesOnlyTheLogResigns) {
+  const size_t old_leader = cluster.WaitForLeader();
+  cluster.network.SetDeliveryPolicy([host = fmt::format("metadata{}", old_leader)](const Envelope& envelope) {
+    return Delivery{.is_dropped = envelope.source == host || envelope.destination == host};
+  });
+  EXPECT_OK(client.CallPrepared(client.Prepare(MakeNodeRequest{.path = {.path = "d"}}), 10s));
+  EXPECT_NE(cluster.WaitForLeader(), old_leader);
+}
+
+TEST_F(MetadataServiceTest, LeaderThatStorageServersCannotReachResigns) {
+  const size_t old_leader = cluster.WaitForLeader();
+  cluster.network.SetDeliveryPolicy([host = fmt::format("metadata{}", old_leader)](const Envelope& envelope) {
+    return Delivery{.is_dropped = envelope.source == "storage" && envelope.destination == host};
+  });
+  cluster.executor.RunFor(10s);
+  EXPECT_NE(cluster.WaitForLeader(), old_leader);
+  EXPECT_EQ(client.OpenForWriting("f").value().file.segments.size(), 1);
+}
+
+TEST_F(MetadataServiceTest, LeaderStaysWhileAllStorageServersAreDown) {
+  const uint64_t term = cluster.log_state.head.term;
+  DropHeartbeats();
+  cluster.executor.RunFor(30s);
+  EXPECT_EQ(cluster.log_state.head.term, term);
+}
+
+TEST_F(MetadataServiceTest, NewLeaderKnowsTheFreeSpaceBeforeAnyHeartbeat) {
+  DropHeartbeats();
+  cluster.Kill(cluster.WaitForLeader());
+  const ClusterStatus status = client.Call(GetClusterStatusRequest()).value();
+  EXPECT_EQ(status.usage.free_bytes, TestCluster::kDiskCount * kTiB / 2);
+  EXPECT_EQ(status.disks[0].free_bytes, kTiB);
 }
 
 }  // namespace

@@ -6,7 +6,7 @@
 
 namespace fairfs {
 
-inline constexpr uint32_t kMetadataFormatVersion = 1;
+inline constexpr uint32_t kMetadataFormatVersion = 2;
 
 // Sorts before all other keys. A store without it holds no usable state.
 inline constexpr std::string_view kAppliedPositionKey = "!";
@@ -20,7 +20,8 @@ struct AppliedPosition {
 
 struct ReplicaStatus {
   uint64_t applied_index = 0;
-  uint64_t durable_index = 0;  // The server would recover at least this index after a power loss.
+  uint64_t durable_index = 0;           // The server would recover at least this index after a power loss.
+  uint32_t reporting_server_count = 0;  // As in MetadataServerStatus.
 };
 
 struct GetReplicaStatusRequest {

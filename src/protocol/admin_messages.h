@@ -76,6 +76,7 @@ struct MetadataServerStatus {
   bool is_leader = false;
   bool is_up = false;
   uint64_t applied_index = 0;
+  uint32_t reporting_server_count = 0;  // The storage servers that have recently sent it a heartbeat.
 };
 
 struct ClusterStatus {

@@ -29,6 +29,7 @@ struct DiskInfo {
   bool is_up = false;
   DiskMode mode = DiskMode::kActive;
   uint64_t modified_version = 0;
+  uint64_t recorded_free_bytes = 0;  // A new leader uses this until the disk's first report.
 
   bool IsPlaceable() const { return is_up && mode == DiskMode::kActive; }
 };
@@ -48,6 +49,8 @@ struct GroupInfo {
   uint64_t modified_version = 0;
   // After a restore: only the members together hold every write, so none may leave before an epoch is active.
   bool is_merging = false;
+  // After a restore: may hold objects that no layout names, so no new segment may use the group.
+  bool is_sealed = false;
 
   const GroupMember* FindMember(DiskId disk) const;
   size_t CountSyncedMembers() const;

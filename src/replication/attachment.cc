@@ -11,6 +11,7 @@ constexpr uint64_t kDetachedIncarnation = 0;  // No disk has it.
 }  // namespace
 
 void DetachGroup(GroupInfo& group) {
+  group.is_sealed = true;
   if (group.CountSyncedMembers() == 0) return;
   group.is_merging = false;
   for (GroupMember& member : group.members) member = {member.disk, kDetachedIncarnation};
@@ -20,7 +21,8 @@ bool IsDetached(const GroupInfo& group) {
   return std::ranges::count(group.members, kDetachedIncarnation, &GroupMember::incarnation) != 0;
 }
 
-Result<std::vector<GroupInfo>> PlanAttachment(const ClusterMap& map, const MembershipController& controller) {
+Result<std::vector<GroupInfo>> PlanAttachment(const ClusterMap& map, const MembershipController& controller,
+                                              Epoch first_epoch) {
   std::vector<GroupMember> running_disks;
   std::map<GroupId, std::vector<GroupMember>> holders;
   for (const DiskInfo& disk : map.disks) {
@@ -35,8 +37,16 @@ Result<std::vector<GroupInfo>> PlanAttachment(const ClusterMap& map, const Membe
   }
   if (running_disks.empty()) return MakeError(ErrorCode::kUnavailable, "no disk is up");
 
+  // The groups that were created after the backup keep their ids, or new groups would inherit their objects.
+  std::vector<GroupInfo> groups = map.groups;
+  for (GroupId id{static_cast<uint32_t>(groups.size())}; holders.lower_bound(id) != holders.end();
+       ++id.value) {
+    groups.push_back({.id = id, .epoch = first_epoch, .members = {running_disks.front()}});
+    DetachGroup(groups.back());
+  }
+
   std::vector<GroupInfo> attached_groups;
-  for (GroupInfo group : map.groups) {
+  for (GroupInfo& group : groups) {
     if (!IsDetached(group)) continue;
     // The controller has given a member its incarnation if that disk opened with lost records.
     std::erase_if(group.members,

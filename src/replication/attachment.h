@@ -8,7 +8,7 @@
 
 namespace fairfs {
 
-// Has no effect on a group that already lacks a synced member.
+// Also seals the group. One that already lacks a synced member keeps its members.
 void DetachGroup(GroupInfo& group);
 
 bool IsDetached(const GroupInfo& group);
@@ -16,6 +16,8 @@ bool IsDetached(const GroupInfo& group);
 // Returns the next epoch of each detached group. Every running disk that holds any of its data is a synced
 // member, so they merge their copies; the controller then reduces them to two. The caller must know that no
 // other disk holds newer data. Fails with kUnavailable if a disk that is up has not reported its groups yet.
-Result<std::vector<GroupInfo>> PlanAttachment(const ClusterMap& map, const MembershipController& controller);
+// Groups that only the disks know are added, in an epoch after `first_epoch`.
+Result<std::vector<GroupInfo>> PlanAttachment(const ClusterMap& map, const MembershipController& controller,
+                                              Epoch first_epoch);
 
 }  // namespace fairfs

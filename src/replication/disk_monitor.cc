@@ -120,6 +120,11 @@ uint64_t DiskMonitor::GetHighestSequence(const DiskInfo& disk) const {
   return std::max(disk.sequence_floor, report == nullptr ? 0 : report->log_sequence);
 }
 
+uint64_t DiskMonitor::GetFreeBytes(const DiskInfo& disk) const {
+  const DiskReport* report = FindReport(disk);
+  return report == nullptr ? disk.recorded_free_bytes : report->free_bytes;
+}
+
 bool DiskMonitor::IsUp(const DiskInfo& disk) const {
   const Observation* observation = FindObservation(disk);
   if (observation == nullptr) return disk.is_up && clock_ < kLeaderDiscoveryTime;

@@ -33,6 +33,8 @@ class DiskMonitor {
   const DiskReport* FindReport(const DiskInfo& disk) const;
   // Returns the highest log sequence that any incarnation of the disk has reported.
   uint64_t GetHighestSequence(const DiskInfo& disk) const;
+  // Falls back to the value in the map if the disk has not reported to this leader.
+  uint64_t GetFreeBytes(const DiskInfo& disk) const;
   bool IsUp(const DiskInfo& disk) const;
   // True if the disk is up and has reported recently, and also after `time`.
   bool IsConfirmedAfter(const DiskInfo& disk, Duration time) const;

@@ -45,7 +45,7 @@ class MapPlanner {
     CountMemberships();
     for (DiskInfo& disk : disks_) {
       UpdateDisk(disk);
-      if (records_sequences && disk.sequence_floor != monitor_.GetHighestSequence(disk)) RecordSequence(disk);
+      if (records_sequences && disk.sequence_floor != monitor_.GetHighestSequence(disk)) RecordReport(disk);
     }
     ClusterMapUpdate update;
     for (const GroupInfo& group : map_.groups) {
@@ -111,6 +111,7 @@ class MapPlanner {
     disk->capacity_bytes = report.capacity_bytes;
     disk->incarnation = report.incarnation;
     disk->sequence_floor = report.opened_sequence;
+    disk->recorded_free_bytes = report.free_bytes;
     monitor_.RecordRegistration(report);
     changed_disks_.insert(disk->id);
   }
@@ -125,8 +126,9 @@ class MapPlanner {
     }
   }
 
-  void RecordSequence(DiskInfo& disk) {
+  void RecordReport(DiskInfo& disk) {
     disk.sequence_floor = monitor_.GetHighestSequence(disk);
+    disk.recorded_free_bytes = monitor_.GetFreeBytes(disk);
     changed_disks_.insert(disk.id);
   }
 
@@ -135,7 +137,7 @@ class MapPlanner {
       spdlog::info("disk {} (server {}, slot {}) is {}", disk.id, disk.server, disk.slot,
                    is_up ? "up" : "down");
       disk.is_up = is_up;
-      RecordSequence(disk);
+      RecordReport(disk);
     }
     if (disk.mode == DiskMode::kRemoved || counts_[disk.id.value].total != 0) return;
     const auto is_successor = [&](const DiskInfo& other) {
@@ -194,7 +196,7 @@ class MapPlanner {
     }
     member.is_synced = true;
     // An image from before the backfill must not pass as this disk.
-    RecordSequence(disk);
+    RecordReport(disk);
     return true;
   }
 

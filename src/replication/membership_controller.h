@@ -21,6 +21,7 @@ class MembershipController {
 
   // Returns the latest report of the disk's registered incarnation, or nullptr.
   const DiskReport* FindReport(const DiskInfo& disk) const { return monitor_.FindReport(disk); }
+  uint64_t GetFreeBytes(const DiskInfo& disk) const { return monitor_.GetFreeBytes(disk); }
 
  private:
   DiskMonitor monitor_;

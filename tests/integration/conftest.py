@@ -1,6 +1,7 @@
 """Fixtures that run the fairfs program named by FAIRFS_BINARY (default build/bin/fairfs)."""
 import os
 import shutil
+import socket
 import subprocess
 import time
 import tomllib
@@ -35,6 +36,18 @@ def wait_until(condition: Callable[[], object], timeout_s: float = 60) -> None:
     while not condition():
         assert time.monotonic() < deadline, f"the condition is still false after {timeout_s} s"
         time.sleep(0.05)
+
+
+def find_free_port(host: str) -> int:
+    """Return a free port below the ephemeral range, where no outgoing connection can take it."""
+    for port in range(20_000, 32_768):
+        try:
+            with socket.socket() as probe:
+                probe.bind((host, port))
+            return port
+        except OSError:
+            continue
+    raise AssertionError(f"{host} has no free port")
 
 
 def list_processes(text: object) -> list[int]:

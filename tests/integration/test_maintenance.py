@@ -6,7 +6,7 @@ import shutil
 
 import pytest
 
-from conftest import wait_until
+from conftest import find_free_port, wait_until
 from load_support import run_verified_load
 from mount_support import mount_cluster
 
@@ -48,18 +48,33 @@ def corrupt_disk(path, data):
     return offset >= 0
 
 
+def add_server(cluster, disk_size):
+    servers = cluster.load_config()["storage"]
+    index, host = len(servers), servers[-1]["host"]
+    (cluster.directory / f"storage-{index}").mkdir()
+    with cluster.config_path.open("a") as config:
+        config.write(
+            f'[[storage]]\nhost = "{host}"\nport = {find_free_port(host)}\nrack = "rack-{index}"\n'
+            f'disks = [{{ path = "storage-{index}/disk-0", size = "{disk_size}" }}]\n'
+        )
+    cluster.control("restart", "--server", index)
+
+
+@pytest.mark.parametrize("server_count", [2, 4])
+def test_rebalance_spreads_a_single_file(start_cluster, tmp_path, server_count):
+    cluster = start_cluster("--servers", server_count, "--disk-size", "256MiB")
+    data = put_random_file(cluster, tmp_path, server_count * 40 * MIB)
+    add_server(cluster, "256MiB")
+    cluster.run("rebalance")
+    wait_until(lambda: get_used_bytes(list_disks(cluster)[server_count]) > 40 * MIB)
+    assert read_stored_file(cluster, tmp_path) == data
+
+
 def test_add_server_and_rebalance(start_cluster, tmp_path):
     cluster = start_cluster("--servers", 4, "--disk-size", "512MiB")
     data = put_random_file(cluster, tmp_path, 300 * MIB)
-    last = cluster.load_config()["storage"][-1]
     with run_verified_load(cluster, tmp_path):
-        (cluster.directory / "storage-4").mkdir()
-        with cluster.config_path.open("a") as config:
-            config.write(
-                f'[[storage]]\nhost = "{last["host"]}"\nport = {last["port"] + 1}\nrack = "new"\n'
-                'disks = [{ path = "storage-4/disk-0", size = "512MiB" }]\n'
-            )
-        cluster.control("restart", "--server", 4)
+        add_server(cluster, "512MiB")
         assert "to disk 4" in cluster.run("rebalance").stdout
     wait_until(lambda: get_used_bytes(list_disks(cluster)[4]) > 50 * MIB)
     assert read_stored_file(cluster, tmp_path) == data

@@ -1,4 +1,5 @@
 """Restoring a metadata backup beside disks that have moved on."""
+import json
 import os
 import shutil
 import time
@@ -64,6 +65,38 @@ def test_files_that_changed_after_the_backup_can_be_rewritten(start_cluster, tmp
     with mount_cluster(cluster, mount), (mount / "extended").open("r+b") as file:
         os.pwrite(file.fileno(), b"y" * size, 0)
         assert file.read().count(b"y") == size
+
+
+@pytest.mark.parametrize("server_count", [2, 4])
+def test_file_that_grew_after_the_backup_has_one_size_and_empty_holes(start_cluster, tmp_path, server_count):
+    cluster = start_cluster("--servers", server_count, "--metadata-servers", 1, "--etcd-members", 1)
+    mount, data = tmp_path / "mount", os.urandom(16 * MIB)
+    path = mount / "extended"
+    with mount_cluster(cluster, mount):
+        path.write_bytes(data[:100])
+        cluster.run("metadata", "backup", tmp_path / "backup")
+        with path.open("r+b") as file:
+            file.write(data)
+    restore_backup(cluster, tmp_path / "backup")
+    with mount_cluster(cluster, mount):
+        size = path.stat().st_size
+        assert size >= 100 and len(path.read_bytes()) == size
+        with path.open("r+b") as file:
+            os.pwrite(file.fileno(), b"y", 8 * MIB)
+            assert path.stat().st_size == 8 * MIB + 1
+        assert path.read_bytes() == data[:size].ljust(8 * MIB, b"\0") + b"y"
+
+
+def test_file_that_was_deleted_after_the_backup_can_be_deleted_again(start_cluster, tmp_path):
+    cluster = start_cluster("--servers", 2, "--metadata-servers", 1, "--etcd-members", 1)
+    put_random_file(cluster, tmp_path, MIB // 2)
+    cluster.run("metadata", "backup", tmp_path / "backup")
+    cluster.run("rm", "/stored")
+    wait_until(lambda: json.loads(cluster.run("status", "--json").stdout)["pending_deletion_count"] == 0)
+    restore_backup(cluster, tmp_path / "backup")
+    with mount_cluster(cluster, tmp_path / "mount") as root:
+        assert (root / "stored").stat().st_size == MIB // 2
+        (root / "stored").unlink()
 
 
 @pytest.mark.parametrize("later_change", ["none", "drain", "failure"])

@@ -1,0 +1,33 @@
+#include "admin/rebalancer.h"
+
+#include "common/test_support.h"
+
+namespace fairfs {
+namespace {
+
+// Disks 0 and 1 are half full, with `group_count` equal groups, and disk 2 is empty.
+std::vector<ChangeGroupRequest> PlanMovesToEmptyDisk(uint32_t group_count) {
+  ClusterMap map;
+  for (uint32_t index = 0; index < 3; ++index) {
+    map.disks.push_back({.id = DiskId{index},
+                         .failure_domain = std::to_string(index),
+                         .capacity_bytes = kTiB,
+                         .is_up = true});
+  }
+  for (uint32_t index = 0; index < group_count; ++index)
+    map.groups.push_back(map.BuildGroup(GroupId{index}, DiskId{0}, DiskId{1}));
+  return PlanMoves(map, std::vector<uint64_t>(group_count, kTiB / 2 / group_count), /*tolerance=*/0.05);
+}
+
+TEST(RebalancerTest, MovesLargeAndSmallGroups) {
+  for (const uint32_t group_count : {2, 8, 56}) {
+    const std::vector<ChangeGroupRequest> moves = PlanMovesToEmptyDisk(group_count);
+    ASSERT_EQ(moves.size(), 1) << group_count;
+    EXPECT_EQ(moves[0].replacement, DiskId{2});
+  }
+}
+
+TEST(RebalancerTest, KeepsTheOnlyGroupOfADisk) { EXPECT_TRUE(PlanMovesToEmptyDisk(1).empty()); }
+
+}  // namespace
+}  // namespace fairfs
