@@ -1,5 +1,7 @@
 #include "protocol/layout.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <bit>
 
@@ -28,17 +30,39 @@ uint64_t PermuteIndex(uint64_t index, uint64_t count, uint64_t key) {
 }  // namespace
 
 StripeMap::StripeMap(SegmentLayout layout) : layout_(std::move(layout)) {
-  std::vector<std::pair<uint64_t, GroupId>> positions;
-  for (uint64_t index = 0; index < layout_.targets.size(); ++index) {
-    const StripeTarget& target = layout_.targets[index];
-    const uint64_t phase = ((2 * index + 1) << 31) / layout_.targets.size();
-    for (uint64_t turn = 0; turn < target.weight; ++turn) {
-      positions.emplace_back(((turn << 32) + phase) / target.weight, target.group);
-    }
+  const std::vector<StripeTarget>& targets = layout_.targets;
+  for (const StripeTarget& target : targets) total_weight_ += target.weight;
+  FAIRFS_CHECK(total_weight_ != 0 && layout_.stripe_unit != 0);
+  if (std::ranges::count(targets, targets.front().weight, &StripeTarget::weight) == std::ssize(targets))
+    return;
+  phases_.reserve(targets.size());
+  for (uint64_t index = 0; index < targets.size(); ++index) {
+    phases_.push_back(((2 * index + 1) << 31) / targets.size());
   }
-  FAIRFS_CHECK(!positions.empty() && layout_.stripe_unit != 0);
-  std::sort(positions.begin(), positions.end());
-  for (const auto& [position, group] : positions) cycle_.push_back(group);
+}
+
+// The cycle is sorted by the 32-bit key (turn * 2^32 + phase) / weight, so a key is nearly proportional to
+// its index. Only the entries with keys near that estimate are generated.
+GroupId StripeMap::GetCycleEntry(uint64_t cycle_index) const {
+  const std::vector<StripeTarget>& targets = layout_.targets;
+  if (phases_.empty()) return targets[cycle_index % targets.size()].group;
+  for (uint64_t margin = 4 + targets.size() / 64;; margin *= 2) {
+    const uint64_t begin_key = ((cycle_index - std::min(cycle_index, margin)) << 32) / total_weight_;
+    const uint64_t end_key = (std::min(cycle_index + margin, total_weight_) << 32) / total_weight_;
+    absl::InlinedVector<std::pair<uint32_t, GroupId>, 64> entries;
+    uint64_t begin_index = 0;
+    for (size_t index = 0; index < targets.size(); ++index) {
+      const uint64_t weight = targets[index].weight;
+      const auto count_turns_below = [&](uint64_t key) { return (key * weight + ~phases_[index]) >> 32; };
+      begin_index += count_turns_below(begin_key);
+      for (uint64_t turn = count_turns_below(begin_key); turn < count_turns_below(end_key); ++turn) {
+        entries.emplace_back(((turn << 32) + phases_[index]) / weight, targets[index].group);
+      }
+    }
+    if (cycle_index < begin_index || cycle_index >= begin_index + entries.size()) continue;
+    std::ranges::sort(entries);
+    return entries[cycle_index - begin_index].second;
+  }
 }
 
 GroupId StripeMap::GetGroup(uint64_t file_offset) const {
@@ -47,7 +71,7 @@ GroupId StripeMap::GetGroup(uint64_t file_offset) const {
   const uint64_t stripe = unit / width;
   const uint64_t position =
       stripe * width + PermuteIndex(unit % width, width, MixBits(layout_.seed + stripe));
-  return cycle_[position % cycle_.size()];
+  return GetCycleEntry(position % total_weight_);
 }
 
 }  // namespace fairfs

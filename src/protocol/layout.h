@@ -56,8 +56,13 @@ class StripeMap {
   GroupId GetGroup(uint64_t file_offset) const;
 
  private:
+  // The cycle lists each group `weight` times, evenly spaced. It is not stored, because on a large cluster it
+  // has tens of thousands of entries.
+  GroupId GetCycleEntry(uint64_t cycle_index) const;
+
   SegmentLayout layout_;
-  std::vector<GroupId> cycle_;  // Each group `weight` times, evenly spaced.
+  uint64_t total_weight_ = 0;
+  std::vector<uint32_t> phases_;  // One for each target. Empty if all weights are equal.
 };
 
 }  // namespace fairfs

@@ -44,6 +44,22 @@ TEST(LayoutTest, UnitsFollowWeights) {
   EXPECT_EQ(CountUnits(BuildStripeMap({1, 2, 5}), 0, 2400), expected);
 }
 
+// Stored files depend on the mapping. The digest was computed from an explicitly sorted cycle.
+TEST(LayoutTest, MappingIsStable) {
+  uint64_t digest = 0;
+  for (const size_t width : {1, 2, 7, 32, 768}) {
+    for (const uint64_t weight_range : {1, 3, 64, 2000}) {
+      std::vector<uint16_t> weights(width, 5);
+      for (size_t index = 1; index < width && weight_range > 1; ++index)
+        weights[index] = MixBits(index) % weight_range;
+      const StripeMap map = BuildStripeMap(weights);
+      for (uint64_t unit = 0; unit < 3000; ++unit)
+        digest = MixBits(digest + map.GetGroup(unit * unit * kMinStripeUnit).value);
+    }
+  }
+  EXPECT_EQ(digest, 2396271438540139041U);
+}
+
 TEST(LayoutTest, StrideEqualToWidthReachesEveryGroup) {
   EXPECT_EQ(CountUnits(BuildStripeMap(std::vector<uint16_t>(8, 1)), 3, 200, /*stride=*/8).size(), 8);
 }
