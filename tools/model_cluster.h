@@ -2,7 +2,9 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "client/client_core.h"
@@ -22,9 +24,13 @@ inline constexpr Duration kModelHopTime = 150us;
 class ModelCluster {
  public:
   // `metadata_executor` must share the time of `executor`.
-  ModelCluster(Executor& executor, Executor& metadata_executor)
+  ModelCluster(Executor& executor, Executor& metadata_executor, Duration hop_time = kModelHopTime)
       : executor_(executor), log_(metadata_executor, log_state_), store_(metadata_executor, image_) {
-    network_.SetDeliveryPolicy([](const Envelope&) { return Delivery{.delay = kModelHopTime}; });
+    network_.SetDeliveryPolicy([this, hop_time](const Envelope& envelope) {
+      return Delivery{.delay = hop_time,
+                      .is_dropped = disconnected_hosts_.contains(envelope.source) ||
+                                    disconnected_hosts_.contains(envelope.destination)};
+    });
     metadata_.emplace(metadata_executor, AddTransport(metadata_executor, "metadata"), log_, store_,
                       MetadataOptions{.addresses = {kMetadataAddress}});
     FAIRFS_CHECK(metadata_->Start());
@@ -36,12 +42,13 @@ class ModelCluster {
 
   void AddServer(uint32_t shard_count, uint32_t disks_per_shard, uint64_t disk_size, const DiskModel& model) {
     const ServerId server{server_count_++};
-    const std::string host = fmt::format("storage{}", server);
+    const std::string host = GetHostName(server);
     for (uint32_t shard = 0; shard < shard_count; ++shard) {
       std::vector<ShardDisk> disks;
       for (uint32_t slot = shard * disks_per_shard; disks.size() < disks_per_shard; ++slot) {
         disks.push_back({slot, &devices_.emplace_back(
                                    executor_, std::make_shared<SparseDevice>(executor_, disk_size), model)});
+        devices_by_server_[server].push_back(&devices_.back());
       }
       const ShardOptions options{.server = server,
                                  .failure_domain = host,
@@ -49,6 +56,13 @@ class ModelCluster {
                                  .metadata_addresses = {kMetadataAddress}};
       FAIRFS_CHECK(shards_.emplace_back(executor_, AddTransport(executor_, host), options, disks).Start());
     }
+  }
+
+  // Drops every message from and to `server`, until ReconnectServer.
+  void DisconnectServer(ServerId server) { disconnected_hosts_.insert(GetHostName(server)); }
+  void ReconnectServer(ServerId server) { disconnected_hosts_.erase(GetHostName(server)); }
+  void SetSlowFactor(ServerId server, double factor) {
+    for (ModelledDevice* device : devices_by_server_.at(server)) device->SetSlowFactor(factor);
   }
 
   ClientCore& AddClient() {
@@ -59,11 +73,14 @@ class ModelCluster {
  private:
   static constexpr const char* kMetadataAddress = "metadata:1";
 
+  static std::string GetHostName(ServerId server) { return fmt::format("storage{}", server); }
+
   Transport& AddTransport(Executor& executor, const std::string& host) {
     return *transports_.emplace_back(network_.CreateTransport(executor, host));
   }
 
   Executor& executor_;
+  std::set<std::string, std::less<>> disconnected_hosts_;
   MemoryNetwork network_;
   std::vector<std::unique_ptr<Transport>> transports_;
   MemoryLogState log_state_;
@@ -73,6 +90,7 @@ class ModelCluster {
   std::optional<MetadataService> metadata_;
   uint32_t server_count_ = 0;
   std::deque<ModelledDevice> devices_;
+  std::map<ServerId, std::vector<ModelledDevice*>> devices_by_server_;
   std::deque<StorageShard> shards_;
   std::deque<ClientCore> clients_;
 };

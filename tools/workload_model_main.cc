@@ -1,7 +1,10 @@
 // Runs a workload file on the production client, metadata and storage code in virtual time:
 //   workload_model WORKLOAD.toml OUTPUT_DIRECTORY [KEY=VALUE ...]
-// The result is deterministic and independent of the machine's load, and has no CPU cost. Faults, barriers,
-// activity schedules other than start_s, and the scheduler switches are ignored. Clients write zeros.
+// The result is deterministic and independent of the machine's load, and has no CPU cost. Barriers, activity
+// schedules other than start_s, and the scheduler switches are ignored. A fault that stops a server only
+// disconnects it. Clients write zeros. The extra key round_trip_ms sets the network's delay.
+#include <absl/strings/numbers.h>
+#include <absl/strings/strip.h>
 #include <spdlog/spdlog.h>
 
 #include <filesystem>
@@ -165,12 +168,32 @@ class ModelJob {
   uint64_t pending_count_ = 0;
 };
 
+void InjectFault(ModelCluster& cluster, const FaultSpec& fault, ServerId server) {
+  if (fault.action == FaultAction::kSlowDisk) return cluster.SetSlowFactor(server, fault.factor);
+  const bool is_recovery = fault.action == FaultAction::kRestart || fault.action == FaultAction::kResume;
+  is_recovery ? cluster.ReconnectServer(server) : cluster.DisconnectServer(server);
+}
+
+void ScheduleFaults(Executor& executor, ModelCluster& cluster, const Workload& workload) {
+  for (const FaultSpec& fault : workload.faults) {
+    for (uint32_t server = 0; server < workload.server_count; ++server) {
+      if (fault.server.value_or(server) != server) continue;
+      executor.ScheduleAfter(fault.time,
+                             [&cluster, fault, server] { InjectFault(cluster, fault, {server}); });
+    }
+  }
+}
+
 Result<void> RunModel(const std::string& path, const std::string& directory,
-                      std::span<const std::string> overrides) {
+                      std::vector<std::string> overrides) {
+  double round_trip_ms = 2000 * ConvertToSeconds(kModelHopTime);
+  std::erase_if(overrides, [&](absl::string_view setting) {
+    return absl::ConsumePrefix(&setting, "round_trip_ms=") && absl::SimpleAtod(setting, &round_trip_ms);
+  });
   const Result<Workload> workload = LoadWorkload(path, overrides, nullptr);
   FAIRFS_RETURN_IF_ERROR(workload);
   ManualExecutor executor(workload->seed);
-  ModelCluster cluster(executor, executor);
+  ModelCluster cluster(executor, executor, ConvertFromSeconds(round_trip_ms / 2000));
   const ClusterConfig config = AddServers(*workload, cluster);
   const uint32_t disk_count = workload->server_count * workload->disks_per_server;
   executor.RunFor(10s);
@@ -194,6 +217,7 @@ Result<void> RunModel(const std::string& path, const std::string& directory,
   RunResults results;
   const ResourceUsage first = SampleTotals(cluster, disk_count);
   for (ModelJob& job : jobs) job.Start(workload->duration, results.rows);
+  ScheduleFaults(executor, cluster, *workload);
   executor.RunFor(workload->duration);
   const ResourceUsage last = SampleTotals(cluster, disk_count);
   const double seconds = ConvertToSeconds(workload->duration);
