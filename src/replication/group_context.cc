@@ -16,8 +16,11 @@ tl::unexpected<Error> GroupContext::MakeRetiredError() const {
 
 void GroupContext::AppendRecord(JobId job, Record record, Buffer payload, Callback<void> done) const {
   if (is_retired) return done(MakeRetiredError());
+  const uint64_t size = payload.size();
+  if (const Result<void> acquired = disk.space.AcquireRepairSpace(size, disk.GetFreeBytes()); !acquired) return done(acquired);
   disk.storage.SubmitWrite(MakeTag(job), /*is_replica=*/false, std::move(record), std::move(payload),
-                           [done = std::move(done)](Result<ServiceReceipt> receipt) mutable {
+                           [&space = disk.space, size, done = std::move(done)](Result<ServiceReceipt> receipt) mutable {
+space.ReleaseRepairSpace(size);
                              if (!receipt) return done(ForwardError(receipt));
                              done({});
                            });

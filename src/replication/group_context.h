@@ -7,6 +7,7 @@
 #include "protocol/cluster_map.h"
 #include "replication/peer_messages.h"
 #include "replication/replica_storage.h"
+#include "replication/space_ledger.h"
 
 namespace fairfs {
 
@@ -18,9 +19,10 @@ struct DiskContext {
   const ClusterMap& map;
   DiskId disk;
   std::set<ObjectId> damaged_objects;  // Their index pages are unreadable; a backfill replaces them.
-  uint64_t pending_bytes = 0;  // Of the client writes in progress on this disk, in all groups and roles.
+  SpaceLedger space;
 
   Store& GetStore() const { return storage.GetStore(); }
+  uint64_t GetFreeBytes() const { return GetStore().GetUsage().free_bytes; }
 };
 
 // Held by every operation of the epoch. Once `is_retired` is set, no operation starts further disk writes.
@@ -38,7 +40,7 @@ struct GroupContext {
   RequestTag MakeTag(JobId job) const { return {.job = job, .ordering_key = disk.executor.GetWallTime()}; }
   tl::unexpected<Error> MakeRetiredError() const;
 
-  // Appends `record` as `job`. Fails if the epoch has ended.
+  // Appends `record` as `job`. Fails if the epoch has ended, or if client writes have reserved the space.
   void AppendRecord(JobId job, Record record, Buffer payload, Callback<void> done) const;
 };
 

@@ -24,6 +24,7 @@ GroupReplica::GroupReplica(DiskContext& disk, const GroupInfo& info, LeaseTable&
 
 void GroupReplica::Start() {
   UpdateInfo(group_->info);
+  group_->disk.space.AddGroup(group_->info.id);
   group_->disk.storage.FenceGroup(group_->info.id, [this, self = shared_from_this()] {
     is_fenced_ = true;
     if (group_->is_retired || !group_->IsPrimary() || !group_->IsSynced()) return;
@@ -36,6 +37,7 @@ void GroupReplica::Start() {
 
 void GroupReplica::Retire() {
   group_->is_retired = true;
+  group_->disk.space.RemoveGroup(group_->info.id);
   if (pipeline_) pipeline_->AbandonWrites();
 }
 
@@ -179,20 +181,17 @@ void GroupReplica::RepairAndRead(const ReadRequest& request, ReplyCallback<ReadR
             });
 }
 
-void GroupReplica::Replicate(ReplicateRequest request, Buffer payload, Callback<ReplicateReply> done) {
+void GroupReplica::Replicate(ReplicateRequest request, Buffer payload, Callback<EmptyReply> done) {
   if (const Result<void> verified = VerifyPayload(request.record.pieces, payload); !verified) {
     return done(ForwardError(verified));
   }
   HandleCommitNotice(request.committed_below);
   const ObjectId object = request.record.object;
-  const uint64_t size = payload.size();
-  group_->disk.pending_bytes += size;
   group_->disk.storage.SubmitWrite(
       request.tag, /*is_replica=*/true, std::move(request.record), std::move(payload),
-      [this, self = shared_from_this(), object, size,
+      [this, self = shared_from_this(), object,
        done = std::move(done)](Result<ServiceReceipt> receipt) mutable {
-        group_->disk.pending_bytes -= size;
-        if (receipt) return done(ReplicateReply{group_->disk.GetStore().GetUsage().free_bytes});
+        if (receipt) return done(EmptyReply{});
         if (receipt.error().code == ErrorCode::kCorrupt) HandleDamagedObject(object);
         done(ForwardError(receipt));
       });
@@ -258,8 +257,8 @@ void GroupReplica::HandleCommitNotice(uint64_t committed_below) {
   if (needs_backfill_pass_ && backfill_barrier_ && committed_below_ >= *backfill_barrier_) RunBackfillPass();
 }
 
-void GroupReplica::SetMemberFreeBytes(DiskId member, uint64_t free_bytes) {
-  if (pipeline_) pipeline_->SetMemberFreeBytes(member, free_bytes);
+void GroupReplica::SetStandingCredit(DiskId member, uint64_t standing_credit) {
+  if (pipeline_) pipeline_->SetStandingCredit(member, standing_credit);
 }
 
 void GroupReplica::RunBackfillPass() {

@@ -35,14 +35,14 @@ class GroupReplica : public std::enable_shared_from_this<GroupReplica> {
   void Read(const ReadRequest& request, ReplyCallback<ReadRequest> done);
   Result<DataEndReply> GetDataEnd(const ObjectTarget& target) const;
 
-  void Replicate(ReplicateRequest request, Buffer payload, Callback<ReplicateReply> done);
+  void Replicate(ReplicateRequest request, Buffer payload, Callback<EmptyReply> done);
   void MergeFromPrimary(Callback<EmptyReply> done);
   void Fetch(const FetchRequest& request, ReplyCallback<FetchRequest> done);
   ListRequestsReply ListRequests(const ListRequestsRequest& request) const;
 
   LeaseEntry BuildLeaseEntry() const;
   void HandleCommitNotice(uint64_t committed_below);
-  void SetMemberFreeBytes(DiskId member, uint64_t free_bytes);
+  void SetStandingCredit(DiskId member, uint64_t standing_credit);
 
  private:
   Result<void> CheckActive() const;

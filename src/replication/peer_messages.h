@@ -16,15 +16,11 @@ struct MemberTarget {
   Epoch epoch;
 };
 
-struct ReplicateReply {
-  uint64_t free_bytes = 0;
-};
-
 // Sent by the primary; answered when `record` is durable. Idempotent.
 struct ReplicateRequest {
   static constexpr MessageType kType = 200;
   static constexpr Access kAccess = Access::kServerOnly;
-  using Reply = ReplicateReply;
+  using Reply = EmptyReply;
 
   MemberTarget target;
   uint64_t committed_below = 0;  // See LeaseEntry.
@@ -61,7 +57,7 @@ struct LeaseEntry {
 
 struct LeaseReply {
   std::vector<GroupEpoch> granted;
-  uint64_t free_bytes = 0;
+  uint64_t standing_credit = 0;  // See SpaceLedger::GetStandingCredit.
 };
 
 // Asks for a read lease in each group that the two disks share.
@@ -123,6 +119,25 @@ struct ListRequestsRequest {
 
   MemberTarget target;
   RequestId after;
+};
+
+struct ReserveSpaceReply {
+  uint64_t credit_bytes = 0;     // Reserved for the writes that start after the request was sent.
+  uint64_t standing_credit = 0;  // As in LeaseReply.
+  uint64_t free_bytes = 0;       // Includes reserved space.
+};
+
+// Sent by the primary. Replaces the group's reservation on the member, which lasts until the epoch ends.
+struct ReserveSpaceRequest {
+  static constexpr MessageType kType = 220;
+  static constexpr Access kAccess = Access::kServerOnly;
+  using Reply = ReserveSpaceReply;
+
+  MemberTarget target;
+  uint64_t number = 0;         // Increases with each request of the epoch.
+  uint64_t pending_bytes = 0;  // Of writes that have started and not committed.
+  uint64_t credit_bytes = 0;   // Credit from earlier replies that the primary keeps.
+  uint64_t waiting_bytes = 0;  // Of writes that wait for credit.
 };
 
 }  // namespace fairfs

@@ -60,7 +60,7 @@ bool ReplicaSet::HasLeftGroup(GroupId group, Epoch epoch) const {
 }
 
 LeaseReply ReplicaSet::HandleLeaseRequest(const LeaseRequest& request) {
-  LeaseReply reply{.free_bytes = disk_.GetStore().GetUsage().free_bytes};
+  LeaseReply reply{.standing_credit = disk_.space.GetStandingCredit(disk_.GetFreeBytes())};
   for (const LeaseEntry& entry : request.entries) {
     const auto replica = FindReplica(entry.group, entry.epoch);
     if (!replica) continue;
@@ -122,7 +122,7 @@ void ReplicaSet::HandleLeaseReply(DiskId peer, TimePoint send_time, const LeaseR
   for (const GroupEpoch& granted : reply.granted) {
     leases_.RecordLease(granted, peer, send_time);
     if (const auto replica = FindReplica(granted.group, granted.epoch))
-      (*replica)->SetMemberFreeBytes(peer, reply.free_bytes);
+      (*replica)->SetStandingCredit(peer, reply.standing_credit);
   }
 }
 

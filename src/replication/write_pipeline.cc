@@ -10,8 +10,6 @@ namespace {
 constexpr Duration kReplicateTimeout = 4s;
 constexpr uint32_t kMaxBackoffExponent = 5;
 constexpr Duration kFirstRetryDelay = 10ms;
-constexpr uint64_t kMaxHeadroom = 8 * kMiB;
-constexpr uint64_t kMaxExtraMargin = 64 * kMiB;
 
 bool HaveOverlap(ByteRange left, ByteRange right) { return left.begin < right.end && right.begin < left.end; }
 
@@ -51,8 +49,10 @@ void WritePipeline::Write(WriteRequest request, Buffer payload, Callback<WriteRe
     }
   }
   if (checked) checked = CheckRedundancy();
-  if (checked && !status.version) checked = CheckSpace(payload.size());
   if (!checked) return done(ForwardError(checked));
+  if (!status.version && !space_->HasCredit(payload.size())) {
+    return WriteWhenReserved(std::move(request), std::move(payload), std::move(done));
+  }
 
   const ByteRange range{request.offset, request.offset + payload.size()};
   if (request.is_append && !status.version && MayHoldData(object, range)) {
@@ -154,10 +154,10 @@ void WritePipeline::WaitForWrites(const ObjectId& object, ByteRange range, Task 
 }
 
 void WritePipeline::AbandonWrites() {
+  space_->AbandonWaiters();
   sequence_by_request_.clear();
   auto busy_objects = std::exchange(busy_objects_, {});
   for (auto& [sequence, write] : std::exchange(writes_, {})) {
-    group_->disk.pending_bytes -= write.payload.size();
     for (Callback<WriteReply>& callback : write.callbacks) {
       callback(MakeError(ErrorCode::kOutcomeUnknown, "epoch {} of group {} ended during the write",
                          group_->info.epoch, group_->info.id));
@@ -180,21 +180,13 @@ Result<void> WritePipeline::CheckRedundancy() const {
                    group_->info.id);
 }
 
-Result<void> WritePipeline::CheckSpace(uint64_t length) const {
-  const StoreUsage usage = group_->disk.GetStore().GetUsage();
-  std::pair<uint64_t, DiskId> fullest(usage.free_bytes, group_->disk.disk);
-  for (const auto& [member, free_bytes] : member_free_bytes_)
-    fullest = std::min(fullest, {free_bytes, member});
-  // A copy that does not fit can only wait, and other primaries fill the same members unseen. So client
-  // writes leave some headroom, and near the end only a small part of the free space may be in flight.
-  const uint64_t needed_bytes = length + std::min(kMaxHeadroom, usage.capacity_bytes / 16);
-  const uint64_t pending_bytes = group_->disk.pending_bytes;
-  const uint64_t margin_bytes = 2 * pending_bytes + std::min(14 * pending_bytes, kMaxExtraMargin);
-  if (fullest.first >= needed_bytes + margin_bytes) return {};
-  // Writes in progress may be overwrites, or may be counted twice, so the answer is not yet certain.
-  return MakeError(fullest.first >= needed_bytes ? ErrorCode::kUnavailable : ErrorCode::kNoSpace,
-                   "disk {} has {} bytes free, and a write of {} bytes needs {}", fullest.second,
-                   fullest.first, length, needed_bytes);
+void WritePipeline::WriteWhenReserved(WriteRequest request, Buffer payload, Callback<WriteReply> done) {
+  const uint64_t size = payload.size();
+  space_->WaitForCredit(size, [this, request = std::move(request), payload = std::move(payload),
+                               done = std::move(done)](Result<void> reserved) mutable {
+    if (!reserved) return done(ForwardError(reserved));
+    Write(std::move(request), std::move(payload), std::move(done));
+  });
 }
 
 void WritePipeline::StartWrite(const RequestTag& tag, WriteRecord record, Buffer payload,
@@ -214,7 +206,7 @@ void WritePipeline::StartWrite(const RequestTag& tag, WriteRecord record, Buffer
     ++write.predecessor_count;
   }
   busy.ends[{write.range.begin, sequence}] = write.range.end;
-  group_->disk.pending_bytes += payload.size();
+  space_->RecordWriteStart(payload.size());
   write.tag = tag;
   write.record = std::move(record);
   write.payload = std::move(payload);
@@ -248,9 +240,8 @@ void WritePipeline::WriteCopy(uint64_t sequence, DiskId member, uint32_t attempt
       group_->disk.transport, group_->GetAddress(member), Lane::kData,
       ReplicateRequest{group_->MakeTarget(member), GetCommittedBelow(), write.tag, write.record},
       write.payload, kReplicateTimeout * (attempt + 1),
-      [self = shared_from_this(), sequence, member, attempt](Result<WithPayload<ReplicateReply>> reply) {
+      [self = shared_from_this(), sequence, member, attempt](Result<WithPayload<EmptyReply>> reply) {
         if (self->group_->is_retired) return;
-        if (reply) self->SetMemberFreeBytes(member, reply->body.free_bytes);
         self->HandleCopyResult(sequence, member, attempt, reply.has_value());
       });
 }
@@ -276,7 +267,7 @@ void WritePipeline::HandleCopyResult(uint64_t sequence, DiskId member, uint32_t 
 std::vector<uint64_t> WritePipeline::CommitWrite(uint64_t sequence) {
   auto node = writes_.extract(sequence);
   PendingWrite& write = node.mapped();
-  group_->disk.pending_bytes -= write.payload.size();
+  space_->RecordWriteCommit(write.payload.size());
   for (const RequestEntry& entry : write.record.requests) {
     sequence_by_request_.erase(RequestKey(entry.id.client, entry.id.sequence));
   }

@@ -11,6 +11,7 @@
 
 #include "protocol/layout.h"
 #include "replication/group_context.h"
+#include "replication/space_credit.h"
 
 namespace fairfs {
 
@@ -33,7 +34,7 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
 
   uint64_t GetNextSequence() const { return next_sequence_; }
   uint64_t GetCommittedBelow() const { return writes_.empty() ? next_sequence_ : writes_.begin()->first; }
-  void SetMemberFreeBytes(DiskId member, uint64_t free_bytes) { member_free_bytes_[member] = free_bytes; }
+  void SetStandingCredit(DiskId member, uint64_t standing_credit) { space_->SetStandingCredit(member, standing_credit); }
 
   // Fails the writes in progress with kOutcomeUnknown. The epoch must have been retired.
   void AbandonWrites();
@@ -74,7 +75,7 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
   void WriteIfEmpty(WriteRequest request, Buffer payload, Callback<WriteReply> done);
   bool IsBeingTruncated(const ObjectId& object) const;
   Result<void> CheckRedundancy() const;
-  Result<void> CheckSpace(uint64_t length) const;
+  void WriteWhenReserved(WriteRequest request, Buffer payload, Callback<WriteReply> done);
   void StartWrite(const RequestTag& tag, WriteRecord record, Buffer payload, Callback<WriteReply> done);
   void WriteCopy(uint64_t sequence, DiskId member, uint32_t attempt);
   void HandleCopyResult(uint64_t sequence, DiskId member, uint32_t attempt, bool is_durable);
@@ -86,7 +87,7 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
   std::map<uint64_t, PendingWrite> writes_;
   absl::flat_hash_map<RequestKey, uint64_t> sequence_by_request_;
   std::map<ObjectId, BusyObject> busy_objects_;
-  std::map<DiskId, uint64_t> member_free_bytes_;
+  const std::shared_ptr<SpaceCredit> space_ = std::make_shared<SpaceCredit>(group_);
 };
 
 }  // namespace fairfs

@@ -176,6 +176,11 @@ void StorageShard::RegisterMemberHandlers() {
       [](ServedDisk&, GroupReplica& replica, auto request, Buffer payload, auto done) {
         replica.Replicate(std::move(request), std::move(payload), OmitPayload(std::move(done)));
       });
+  RegisterGroupHandler<ReserveSpaceRequest>(
+      [](ServedDisk&, GroupReplica& replica, const auto& request, const Buffer&, auto done) {
+        DiskContext& disk = replica.context()->disk;
+        OmitPayload(std::move(done))(disk.space.ReserveSpace(request, disk.GetFreeBytes()));
+      });
   RegisterGroupHandler<FenceRequest>([](ServedDisk&, GroupReplica&, const auto&, const Buffer&, auto done) {
     done(WithPayload<EmptyReply>{});  // Only a fenced replica is routed to.
   });

@@ -4,8 +4,9 @@ import random
 import subprocess
 import time
 
-from conftest import BINARY, REPOSITORY
+from conftest import BINARY, REPOSITORY, wait_until
 from mount_support import mount_cluster, start_python
+from test_maintenance import MIB, list_disks
 
 
 def test_killed_servers_cause_delay_and_no_error(start_cluster):
@@ -105,6 +106,23 @@ def test_full_disks_give_enospc_with_much_data_in_flight(start_cluster):
                 env={"FAIRFS_WRITE_BEHIND": "256MiB"},
                 capture_output=True,
                 text=True,
-                timeout=120,
+                timeout=20,
             )
             assert "No space left on device" in result.stderr
+
+
+def test_writers_of_many_groups_get_enospc_and_fill_the_disks(start_cluster):
+    cluster = start_cluster("--servers", 6, "--disk-size", "64MiB")
+    with mount_cluster(cluster, cluster.directory / "a") as directory:
+        writers = [
+            subprocess.Popen(
+                ["dd", "if=/dev/zero", f"of={directory}/{index}", "bs=1M", "count=200"],
+                env={"FAIRFS_WRITE_BEHIND": "32MiB"},
+                stderr=subprocess.PIPE,
+                text=True,
+            )
+            for index in range(12)
+        ]
+        for writer in writers:
+            assert "No space left on device" in writer.communicate(timeout=20)[1]
+        wait_until(lambda: min(disk["free_bytes"] for disk in list_disks(cluster)) < MIB)

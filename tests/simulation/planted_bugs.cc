@@ -8,13 +8,13 @@ namespace {
 void ForgeReplicaReply(const InterceptedCall& call) {
   if (call.request.type != ReplicateRequest::kType) return;
   call.executor.Post([done = std::exchange(call.done, [](const Result<Message>&) {})]() mutable {
-    done(Message{ReplicateRequest::kType, Encode(ReplicateReply{.free_bytes = kGiB})});
+    done(Message{ReplicateRequest::kType, Encode(EmptyReply{})});
   });
 }
 
 void ForgeLeaseGrant(const InterceptedCall& call) {
   if (call.request.type != LeaseRequest::kType) return;
-  LeaseReply forged{.free_bytes = kGiB};
+  LeaseReply forged{.standing_credit = kGiB};
   const LeaseRequest request = Decode<LeaseRequest>(call.request.body).value();
   for (const LeaseEntry& entry : request.entries) forged.granted.push_back({entry.group, entry.epoch});
   call.executor.Post([forged, done = std::exchange(call.done, [](const Result<Message>&) {})]() mutable {

@@ -1,0 +1,112 @@
+#include "replication/space_credit.h"
+
+#include <algorithm>
+
+namespace fairfs {
+namespace {
+
+constexpr Duration kReserveTimeout = 500ms;
+constexpr uint64_t kUnknownSize = UINT64_MAX;
+
+}  // namespace
+
+SpaceCredit::SpaceCredit(std::shared_ptr<GroupContext> group) : group_(std::move(group)) {
+  for (const GroupMember& member : group_->info.members) members_.push_back({member.disk});
+}
+
+bool SpaceCredit::HasCredit(uint64_t size) const {
+  return std::ranges::all_of(members_, [&](const Member& member) { return member.credit_bytes >= size; });
+}
+
+void SpaceCredit::WaitForCredit(uint64_t size, Callback<void> done) {
+  waiters_.push_back({size, std::move(done)});
+  waiting_bytes_ += size;
+  UpdateReservations();
+}
+
+void SpaceCredit::RecordWriteStart(uint64_t size) {
+  started_bytes_ += size;
+  pending_bytes_ += size;
+  for (Member& member : members_) member.credit_bytes -= std::min(member.credit_bytes, size);
+  UpdateReservations();
+}
+
+void SpaceCredit::RecordWriteCommit(uint64_t size) {
+  pending_bytes_ -= size;
+  UpdateReservations();
+}
+
+void SpaceCredit::SetStandingCredit(DiskId peer, uint64_t standing_credit) {
+  members_.front().standing_credit = group_->disk.space.GetStandingCredit(group_->disk.GetFreeBytes());
+  for (Member& member : members_) {
+    if (member.disk == peer) member.standing_credit = standing_credit;
+  }
+  UpdateReservations();
+}
+
+void SpaceCredit::AbandonWaiters() {
+  waiting_bytes_ = 0;
+  for (Waiter& waiter : std::exchange(waiters_, {})) waiter.done(group_->MakeRetiredError());
+}
+
+void SpaceCredit::UpdateReservations() {
+  for (Member& member : members_) {
+    if (member.is_request_pending) continue;
+    const uint64_t useful_credit = std::max(member.standing_credit, waiting_bytes_);
+    const bool has_excess = member.reserved_bytes > pending_bytes_ + 2 * useful_credit;
+    if (has_excess) member.credit_bytes = std::min(member.credit_bytes, useful_credit);
+    if (has_excess || member.credit_bytes < std::max(member.standing_credit / 2, waiting_bytes_))
+      SendReservation(member);
+  }
+}
+
+void SpaceCredit::SendReservation(Member& member) {
+  member.is_request_pending = true;
+  const ReserveSpaceRequest request{group_->MakeTarget(member.disk), ++request_count_, pending_bytes_,
+                                    member.credit_bytes, waiting_bytes_};
+  auto handle_reply = [this, self = shared_from_this(), &member, request,
+                       started_bytes = started_bytes_](const Result<ReserveSpaceReply>& reply) {
+    if (group_->is_retired) return;
+    member.is_request_pending = false;
+    if (reply) return HandleGrant(member, request, *reply, started_bytes_ - started_bytes);
+    member.reserved_bytes = kUnknownSize;  // The next update repeats the request.
+    FailUncoveredWaiters(member, kUnknownSize);
+  };
+  if (member.disk != group_->disk.disk) {
+    return SendRequest(group_->disk.transport, group_->GetAddress(member.disk), request, kReserveTimeout,
+                       std::move(handle_reply));
+  }
+  group_->disk.executor.Post([group = group_, request, handle_reply = std::move(handle_reply)] {
+    if (!group->is_retired) handle_reply(group->disk.space.ReserveSpace(request, group->disk.GetFreeBytes()));
+  });
+}
+
+void SpaceCredit::HandleGrant(Member& member, const ReserveSpaceRequest& request,
+                              const ReserveSpaceReply& reply, uint64_t used_bytes) {
+  member.credit_bytes = reply.credit_bytes - std::min(reply.credit_bytes, used_bytes);
+  member.standing_credit = reply.standing_credit;
+  member.reserved_bytes = request.pending_bytes + reply.credit_bytes;
+  if (reply.credit_bytes < request.waiting_bytes) FailUncoveredWaiters(member, reply.free_bytes);
+  while (!waiters_.empty() && HasCredit(waiters_.front().size)) {
+    Waiter waiter = std::move(waiters_.front());
+    waiters_.pop_front();
+    waiting_bytes_ -= waiter.size;
+    waiter.done({});
+  }
+  UpdateReservations();
+}
+
+void SpaceCredit::FailUncoveredWaiters(const Member& member, uint64_t free_bytes) {
+  while (waiting_bytes_ > member.credit_bytes) {
+    Waiter waiter = std::move(waiters_.back());
+    waiters_.pop_back();
+    waiting_bytes_ -= waiter.size;
+    waiter.done(free_bytes < waiter.size
+                    ? MakeError(ErrorCode::kNoSpace, "disk {} has {} bytes free, and the write needs {}",
+                                member.disk, free_bytes, waiter.size)
+                    : MakeError(ErrorCode::kUnavailable, "disk {} has not reserved {} bytes for the write",
+                                member.disk, waiter.size));
+  }
+}
+
+}  // namespace fairfs

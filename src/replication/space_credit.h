@@ -1,0 +1,59 @@
+// The primary's side of space reservation; see SpaceLedger for the members' side.
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "replication/group_context.h"
+
+namespace fairfs {
+
+// Tracks the credit that each member has granted in one epoch: reserved bytes that no write uses yet. It renews
+// the credit before it runs out, so writes wait for a round trip only on nearly full disks.
+class SpaceCredit : public std::enable_shared_from_this<SpaceCredit> {
+ public:
+  explicit SpaceCredit(std::shared_ptr<GroupContext> group);
+
+  bool HasCredit(uint64_t size) const;
+  // Succeeds when HasCredit(size) holds. Fails with kNoSpace if a member has less free space than `size`, and
+  // with a retryable error if other writes have reserved that space, a member does not answer or the epoch ends.
+  void WaitForCredit(uint64_t size, Callback<void> done);
+  void RecordWriteStart(uint64_t size);
+  void RecordWriteCommit(uint64_t size);
+
+  // Must be called periodically for each peer, so that an idle group returns credit as the disks fill.
+  void SetStandingCredit(DiskId peer, uint64_t standing_credit);
+  // The epoch must have been retired.
+  void AbandonWaiters();
+
+ private:
+  struct Member {
+    DiskId disk;
+    uint64_t credit_bytes = 0;
+    uint64_t standing_credit = 0;
+    uint64_t reserved_bytes = 0;  // An upper bound of the group's entry in the member's ledger.
+    bool is_request_pending = false;
+  };
+
+  struct Waiter {
+    uint64_t size = 0;
+    Callback<void> done;
+  };
+
+  void UpdateReservations();
+  void SendReservation(Member& member);
+  void HandleGrant(Member& member, const ReserveSpaceRequest& request, const ReserveSpaceReply& reply,
+                   uint64_t used_bytes);
+  // Fails the newest waiters until the member's credit covers the rest.
+  void FailUncoveredWaiters(const Member& member, uint64_t free_bytes);
+
+  const std::shared_ptr<GroupContext> group_;
+  std::vector<Member> members_;  // The primary is first.
+  uint64_t request_count_ = 0;
+  uint64_t started_bytes_ = 0;
+  uint64_t pending_bytes_ = 0;  // Started and not committed.
+  std::deque<Waiter> waiters_;
+  uint64_t waiting_bytes_ = 0;
+};
+
+}  // namespace fairfs

@@ -1,0 +1,49 @@
+#include "replication/space_ledger.h"
+
+#include <algorithm>
+
+namespace fairfs {
+namespace {
+
+// A group holds at most twice its standing credit, so idle groups never hold all of the free space.
+constexpr uint64_t kFreeBytesPerCreditByte = 4;
+
+}  // namespace
+
+void SpaceLedger::RemoveGroup(GroupId group) {
+  reserved_bytes_ -= reservations_.at(group).byte_count;
+  reservations_.erase(group);
+}
+
+Result<ReserveSpaceReply> SpaceLedger::ReserveSpace(const ReserveSpaceRequest& request, uint64_t free_bytes) {
+  Reservation& reservation = reservations_.at(request.target.group);
+  if (request.number <= reservation.number) {
+    return MakeError(ErrorCode::kUnavailable, "reservation number {} does not follow {}", request.number,
+                     reservation.number);
+  }
+  reserved_bytes_ -= reservation.byte_count;
+  const uint64_t available_bytes =
+      free_bytes - std::min(free_bytes, reserved_bytes_ + repair_bytes_ + request.pending_bytes);
+  const uint64_t standing_credit = std::min(available_bytes, GetStandingCredit(free_bytes));
+  const uint64_t credit_bytes =
+      std::max({request.credit_bytes, standing_credit, std::min(available_bytes, request.waiting_bytes)});
+  reservation = {request.number, request.pending_bytes + credit_bytes};
+  reserved_bytes_ += reservation.byte_count;
+  return ReserveSpaceReply{credit_bytes, standing_credit, free_bytes};
+}
+
+uint64_t SpaceLedger::GetStandingCredit(uint64_t free_bytes) const {
+  const uint64_t credit = free_bytes / kFreeBytesPerCreditByte / std::max<size_t>(reservations_.size(), 1);
+  return credit < kMaxStripeUnit ? 0 : credit;
+}
+
+Result<void> SpaceLedger::AcquireRepairSpace(uint64_t size, uint64_t free_bytes) {
+  if (size != 0 && reserved_bytes_ != 0 && reserved_bytes_ + repair_bytes_ + size > free_bytes) {
+    return MakeError(ErrorCode::kUnavailable, "{} of {} free bytes are reserved, and a repair needs {}",
+                     reserved_bytes_, free_bytes, size);
+  }
+  repair_bytes_ += size;
+  return {};
+}
+
+}  // namespace fairfs
