@@ -20,6 +20,22 @@ void QueryAttributes(ClientContext& context, const RequestContext& caller, FileI
   WaitForBufferedWrites(open_file->second, deadline, std::move(query));
 }
 
+void SendStatRequest(ClientContext& context, StatRequest request, const Deadline& deadline,
+                     Callback<FileAttributes> done) {
+  auto resolve_size = [&context, request, deadline,
+                       done = std::move(done)](Result<FileAttributes> attributes) mutable {
+    if (!attributes || attributes->is_size_exact) return done(std::move(attributes));
+    QueryAttributes(
+        context, request.context, FileId{attributes->inode}, deadline,
+        [&context, request, deadline, done = std::move(done)](Result<FileAttributes> resolved) mutable {
+          if (resolved || resolved.error().code != ErrorCode::kStaleHandle) return done(std::move(resolved));
+          // The file was deleted after the lookup, and another may have replaced it.
+          SendStatRequest(context, std::move(request), deadline, std::move(done));
+        });
+  };
+  context.metadata.Call(std::move(request), deadline, std::move(resolve_size));
+}
+
 // A path does not tell which file it names, so a truncation by path waits for the writes of all files from
 // `first` on. Otherwise a buffered write could take effect after a later truncation.
 void WaitForAllBufferedWrites(ClientContext& context, FileId first, const Deadline& deadline,
@@ -83,21 +99,7 @@ void ClientCore::Open(OpenRequest request, uint64_t write_behind_bytes, const Ca
 }
 
 void ClientCore::Stat(StatRequest request, const CallOptions& options, Callback<FileAttributes> done) {
-  ClientContext& context = *context_;
-  const Deadline deadline = context.metadata.MakeDeadline(options);
-  auto resolve_size = [&context, caller = request.context, deadline,
-                       done = std::move(done)](Result<FileAttributes> attributes) mutable {
-    if (!attributes || attributes->is_size_exact) return done(std::move(attributes));
-    QueryAttributes(context, caller, FileId{attributes->inode}, deadline,
-                    [done = std::move(done)](Result<FileAttributes> resolved) mutable {
-                      // The file was deleted after the lookup.
-                      if (!resolved && resolved.error().code == ErrorCode::kStaleHandle) {
-                        resolved.error().code = ErrorCode::kNotFound;
-                      }
-                      done(std::move(resolved));
-                    });
-  };
-  context.metadata.Call(std::move(request), deadline, std::move(resolve_size));
+  SendStatRequest(*context_, std::move(request), context_->metadata.MakeDeadline(options), std::move(done));
 }
 
 void ClientCore::ResolveSize(const RequestContext& caller, const FileAttributes& attributes,

@@ -9,20 +9,29 @@ namespace {
 constexpr uint64_t kFragmentSize = 4096;
 constexpr uint64_t kAdvertisedFileCapacity = uint64_t{1} << 40;  // There is no inode table to fill.
 
-void ReplyAttributes(const KernelRequest& request, FileId file) {
-  request.mount().client.Stat(
-      {request.BuildContext(), {file}}, request.options(),
+// Replies with `fallback`, if given, when the file has been deleted.
+void ReplyAttributes(const KernelRequest& request, FileId file,
+                     const std::optional<FileAttributes>& fallback = {}) {
+  auto reply =
       request.Continue<FileAttributes>([](const KernelRequest& self, const FileAttributes& attributes) {
         self.mount().files.RecordSize(attributes);
         const struct stat converted = BuildEntry(0, attributes).attr;
         fuse_reply_attr(self.get(), &converted, /*attr_timeout=*/0);
-      }));
+      });
+  request.mount().client.Stat(
+      {request.BuildContext(), {file}}, request.options(),
+      [fallback, reply = std::move(reply)](Result<FileAttributes> attributes) mutable {
+        if (fallback && !attributes && attributes.error().code == ErrorCode::kStaleHandle)
+          attributes = *fallback;
+        reply(std::move(attributes));
+      });
 }
 
 void GetAttributes(fuse_req_t raw_request, fuse_ino_t node, fuse_file_info*) {
   const KernelRequest request(raw_request);
-  SyncWriters(request, GetFileId(node), nullptr,
-              [request, node] { ReplyAttributes(request, GetFileId(node)); });
+  SyncWriters(request, GetFileId(node), nullptr, [request, node] {
+    ReplyAttributes(request, GetFileId(node), request.walk().FindLookupAttributes(node));
+  });
 }
 
 // Times outside the years 1678 to 2262 are clamped, as on other file systems.

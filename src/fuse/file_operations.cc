@@ -97,11 +97,11 @@ bool NeedsAlias(OpenFileTable& files, FileId file, uint32_t process_id, int flag
 void Open(fuse_req_t raw_request, fuse_ino_t node, fuse_file_info* info) {
   const KernelRequest request(raw_request);
   const int flags = info->flags;
-  const bool is_retry = request.mount().redirected_threads.erase(request.GetThreadId()) != 0;
   if ((flags & O_ACCMODE) == O_RDONLY) return OpenNode(request, node, 0, flags);
   const uint32_t process_id = ReadProcessStatus(request.GetThreadId()).process_id;
   const bool is_alias = node != GetFileId(node).value;
-  if (is_alias || is_retry || !request.mount().files.IsContended(GetFileId(node), process_id)) {
+  if (is_alias || request.walk().is_retry() ||
+      !request.mount().files.IsContended(GetFileId(node), process_id)) {
     return OpenNode(request, node, process_id, flags);
   }
   request.CallMetadata(
@@ -111,7 +111,6 @@ void Open(fuse_req_t raw_request, fuse_ino_t node, fuse_file_info* info) {
           return OpenNode(self, node, process_id, flags);
         // The kernel looks the path up once more, gets the alias, and opens that.
         self.mount().files.AssignAlias(GetFileId(node), process_id);
-        self.mount().redirected_threads.insert(self.GetThreadId());
         self.ReplyError(ESTALE);
       });
 }

@@ -35,7 +35,9 @@ timespec ConvertToTimespec(FileTime time) {
 }  // namespace
 
 KernelRequest::KernelRequest(fuse_req_t request, bool is_interruptible)
-    : request_(request), mount_(*static_cast<MountState*>(fuse_req_userdata(request))) {
+    : request_(request),
+      mount_(*static_cast<MountState*>(fuse_req_userdata(request))),
+      walk_(mount_.walks.RecordRequest(GetThreadId())) {
   const auto interruption = std::make_shared<Interruption>();
   interruption->loop = &mount_.loop;
   interruption->thread_id = GetThreadId();

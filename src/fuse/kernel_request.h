@@ -5,6 +5,7 @@
 
 #include "client/client_core.h"
 #include "fuse/open_file_table.h"
+#include "fuse/path_walk.h"
 #include "fuse/process_inspector.h"
 
 namespace fairfs {
@@ -15,8 +16,7 @@ struct MountState {
   ClientCore& client;
   OpenFileTable files;
   ProcessInspector inspector{loop};
-  // Threads whose open was answered with ESTALE. The kernel retries once, so the next open must not be.
-  std::set<uint32_t> redirected_threads;
+  PathWalkTable walks{loop};
   bool is_initialized = false;  // FUSE_INIT has been answered.
 };
 
@@ -29,11 +29,14 @@ class KernelRequest {
 
   fuse_req_t get() const { return request_; }
   MountState& mount() const { return mount_; }
+  PathWalk& walk() const { return *walk_; }
   const CallOptions& options() const { return options_; }
   uint32_t GetThreadId() const { return fuse_req_ctx(request_)->pid; }
   RequestContext BuildContext() const;
 
-  void ReplyError(int error_number) const { fuse_reply_err(request_, error_number); }
+  void ReplyError(int error_number) const {
+    fuse_reply_err(request_, error_number == ESTALE ? walk_->HandleStaleInode() : error_number);
+  }
 
   // Returns a callback that replies with the error, or calls `on_success` with the value.
   template <typename T, typename OnSuccess>
@@ -65,6 +68,7 @@ class KernelRequest {
  private:
   fuse_req_t request_;
   MountState& mount_;
+  std::shared_ptr<PathWalk> walk_;
   CallOptions options_;
 };
 

@@ -8,16 +8,22 @@ namespace {
 
 constexpr size_t kMinDirectoryEntrySize = 32;
 
-void ReplyEntry(const KernelRequest& request, const FileAttributes& attributes) {
+NodeId RecordEntry(const KernelRequest& request, const FileAttributes& attributes) {
   OpenFileTable& files = request.mount().files;
   const FileId file{attributes.inode};
   const MountFile* state = files.Find(file);
   files.RecordSize(attributes);
   const bool has_aliases = state != nullptr && !state->aliased_processes.empty();
-  const fuse_entry_param entry =
-      BuildEntry(files.GetNodeId(file, has_aliases ? ReadProcessStatus(request.GetThreadId()).process_id : 0),
-                 attributes);
+  return files.GetNodeId(file, has_aliases ? ReadProcessStatus(request.GetThreadId()).process_id : 0);
+}
+
+void ReplyNode(const KernelRequest& request, NodeId node, const FileAttributes& attributes) {
+  const fuse_entry_param entry = BuildEntry(node, attributes);
   fuse_reply_entry(request.get(), &entry);
+}
+
+void ReplyEntry(const KernelRequest& request, const FileAttributes& attributes) {
+  ReplyNode(request, RecordEntry(request, attributes), attributes);
 }
 
 // The kernel takes the size from every entry, and would cut off a mapping at a size that is too small.
@@ -27,20 +33,91 @@ void ReplyEntryWithExactSize(const KernelRequest& request, const FileAttributes&
                                      request.Continue<FileAttributes>(ReplyEntry));
 }
 
-// A size query takes two more round trips, which hundreds of ranks that open one file would make in turn.
-// They need none: reads ignore the kernel's size, and stat asks for the exact one.
-void ReplyLookup(const KernelRequest& request, FileAttributes attributes) {
-  const MountFile* state = request.mount().files.Find(FileId{attributes.inode});
-  if (attributes.is_size_exact || state == nullptr || !state->IsGrowingInParallel() ||
-      !state->reported_size) {
-    return ReplyEntryWithExactSize(request, attributes);
+// Finds the inode of a name, pins it if the kernel is retrying, and resolves its size. Starts again if the
+// inode is deleted meanwhile.
+class Lookup : public std::enable_shared_from_this<Lookup> {
+ public:
+  Lookup(KernelRequest request, PathReference name) : request_(std::move(request)), name_(std::move(name)) {}
+
+  void FindInode() {
+    request_.CallMetadata(
+        StatRequest{.path = name_},
+        [self = shared_from_this()](const KernelRequest&, const FileAttributes& attributes) {
+          self->attributes_ = attributes;
+          self->PinInode();
+        });
   }
-  attributes.size = std::max(attributes.size, *state->reported_size);
-  ReplyEntry(request, attributes);
+
+ private:
+  template <typename T, typename OnSuccess>
+  Callback<T> Continue(OnSuccess on_success) {
+    return [self = shared_from_this(), on_success](Result<T> result) {
+      if (result) return on_success(std::move(*result));
+      if (result.error().code == ErrorCode::kStaleHandle) return self->FindInode();
+      self->request_.ReplyError(ConvertToErrno(result.error().code));
+    };
+  }
+
+  void PinInode() {
+    if (!request_.walk().is_retry()) return ResolveSize();
+    ClientCore& client = request_.mount().client;
+    const RequestContext context{{geteuid(), getegid()}};  // The caller may lack read permission.
+    const FileId file{attributes_.inode};
+    if (attributes_.type == FileType::kSymlink) {
+      return client.CallMetadata(ReadLinkRequest{context, {file}}, request_.options(),
+                                 Continue<ReadLinkReply>([this, file](ReadLinkReply reply) {
+                                   request_.walk().PinSymlink(file, std::move(reply.target));
+                                   ResolveSize();
+                                 }));
+    }
+    if (attributes_.type != FileType::kRegular) return ResolveSize();
+    client.Open({context, {file}}, /*write_behind_bytes=*/0, request_.options(),
+                [self = shared_from_this()](Result<std::shared_ptr<FileHandle>> handle) {
+                  if (!handle && handle.error().code == ErrorCode::kStaleHandle) return self->FindInode();
+                  if (handle) self->request_.walk().PinFile(std::move(*handle));
+                  self->ResolveSize();
+                });
+  }
+
+  // A size query takes two more round trips, which hundreds of ranks that open one file would make in turn.
+  // They need none: reads ignore the kernel's size, and stat asks for the exact one.
+  void ResolveSize() {
+    if (attributes_.is_size_exact) return SendReply(attributes_);
+    const MountFile* state = request_.mount().files.Find(FileId{attributes_.inode});
+    if (state != nullptr && state->IsGrowingInParallel() && state->reported_size) {
+      attributes_.size = std::max(attributes_.size, *state->reported_size);
+      return SendReply(attributes_);
+    }
+    request_.mount().client.ResolveSize(
+        request_.BuildContext(), attributes_, request_.options(),
+        Continue<FileAttributes>([this](const FileAttributes& attributes) { SendReply(attributes); }));
+  }
+
+  void SendReply(const FileAttributes& attributes) {
+    const NodeId node = request_.walk().FinishLookup(name_, RecordEntry(request_, attributes), attributes);
+    ReplyNode(request_, node, attributes);
+  }
+
+  const KernelRequest request_;
+  const PathReference name_;
+  FileAttributes attributes_;
+};
+
+void LookUp(fuse_req_t raw_request, fuse_ino_t parent, const char* name) {
+  const KernelRequest request(raw_request);
+  request.walk().BeginLookup();
+  std::make_shared<Lookup>(request, PathReference{GetFileId(parent), name})->FindInode();
 }
 
-void LookUp(fuse_req_t request, fuse_ino_t parent, const char* name) {
-  KernelRequest(request).CallMetadata(StatRequest{.path = {GetFileId(parent), name}}, ReplyLookup);
+void ReadLink(fuse_req_t raw_request, fuse_ino_t node) {
+  const KernelRequest request(raw_request);
+  request.walk().BeginReadLink();
+  const auto reply = [](const KernelRequest& self, const ReadLinkReply& link) {
+    fuse_reply_readlink(self.get(), link.target.c_str());
+  };
+  if (const std::string* target = request.walk().FindSymlinkTarget(GetFileId(node)))
+    return reply(request, {*target});
+  request.CallMetadata(ReadLinkRequest{.path = {GetFileId(node)}}, reply);
 }
 
 void MakeNode(fuse_req_t request, fuse_ino_t parent, const char* name, FileType type, mode_t mode,
@@ -127,12 +204,7 @@ void AddNamespaceOperations(fuse_lowlevel_ops& operations) {
         LinkRequest{.source = {GetFileId(node)}, .destination = {GetFileId(parent), name}},
         ReplyEntryWithExactSize);
   };
-  operations.readlink = [](fuse_req_t request, fuse_ino_t node) {
-    KernelRequest(request).CallMetadata(ReadLinkRequest{.path = {GetFileId(node)}},
-                                        [](const KernelRequest& self, const ReadLinkReply& reply) {
-                                          fuse_reply_readlink(self.get(), reply.target.c_str());
-                                        });
-  };
+  operations.readlink = ReadLink;
   operations.opendir = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* info) {
     KernelRequest(request).CallMetadata(StatRequest{.path = {GetFileId(node)}, .access_mask = R_OK},
                                         [info = *info](const KernelRequest& self, const FileAttributes&) {

@@ -17,13 +17,15 @@ tl::unexpected<Error> GroupContext::MakeRetiredError() const {
 void GroupContext::AppendRecord(JobId job, Record record, Buffer payload, Callback<void> done) const {
   if (is_retired) return done(MakeRetiredError());
   const uint64_t size = payload.size();
-  if (const Result<void> acquired = disk.space.AcquireRepairSpace(size, disk.GetFreeBytes()); !acquired) return done(acquired);
-  disk.storage.SubmitWrite(MakeTag(job), /*is_replica=*/false, std::move(record), std::move(payload),
-                           [&space = disk.space, size, done = std::move(done)](Result<ServiceReceipt> receipt) mutable {
-space.ReleaseRepairSpace(size);
-                             if (!receipt) return done(ForwardError(receipt));
-                             done({});
-                           });
+  if (const Result<void> acquired = disk.space.AcquireRepairSpace(size, disk.GetFreeBytes()); !acquired)
+    return done(acquired);
+  disk.storage.SubmitWrite(
+      MakeTag(job), /*is_replica=*/false, std::move(record), std::move(payload),
+      [&space = disk.space, size, done = std::move(done)](Result<ServiceReceipt> receipt) mutable {
+        space.ReleaseRepairSpace(size);
+        if (!receipt) return done(ForwardError(receipt));
+        done({});
+      });
 }
 
 void PlanRange(DiskContext& disk, const ObjectId& object, uint64_t offset, uint64_t length,

@@ -187,14 +187,15 @@ void GroupReplica::Replicate(ReplicateRequest request, Buffer payload, Callback<
   }
   HandleCommitNotice(request.committed_below);
   const ObjectId object = request.record.object;
-  group_->disk.storage.SubmitWrite(
-      request.tag, /*is_replica=*/true, std::move(request.record), std::move(payload),
-      [this, self = shared_from_this(), object,
-       done = std::move(done)](Result<ServiceReceipt> receipt) mutable {
-        if (receipt) return done(EmptyReply{});
-        if (receipt.error().code == ErrorCode::kCorrupt) HandleDamagedObject(object);
-        done(ForwardError(receipt));
-      });
+  group_->disk.storage.SubmitWrite(request.tag, /*is_replica=*/true, std::move(request.record),
+                                   std::move(payload),
+                                   [this, self = shared_from_this(), object,
+                                    done = std::move(done)](Result<ServiceReceipt> receipt) mutable {
+                                     if (receipt) return done(EmptyReply{});
+                                     if (receipt.error().code == ErrorCode::kCorrupt)
+                                       HandleDamagedObject(object);
+                                     done(ForwardError(receipt));
+                                   });
 }
 
 // The controller demotes a synced member, and one that has reported its backfill. Any other must drop the

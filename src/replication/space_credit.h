@@ -8,15 +8,16 @@
 
 namespace fairfs {
 
-// Tracks the credit that each member has granted in one epoch: reserved bytes that no write uses yet. It renews
-// the credit before it runs out, so writes wait for a round trip only on nearly full disks.
+// Tracks the credit that each member has granted in one epoch: reserved bytes that no write uses yet. It
+// renews the credit before it runs out, so writes wait for a round trip only on nearly full disks.
 class SpaceCredit : public std::enable_shared_from_this<SpaceCredit> {
  public:
   explicit SpaceCredit(std::shared_ptr<GroupContext> group);
 
   bool HasCredit(uint64_t size) const;
   // Succeeds when HasCredit(size) holds. Fails with kNoSpace if a member has less free space than `size`, and
-  // with a retryable error if other writes have reserved that space, a member does not answer or the epoch ends.
+  // with a retryable error if other writes have reserved that space, a member does not answer or the epoch
+  // ends.
   void WaitForCredit(uint64_t size, Callback<void> done);
   void RecordWriteStart(uint64_t size);
   void RecordWriteCommit(uint64_t size);

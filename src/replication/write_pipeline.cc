@@ -236,14 +236,13 @@ void WritePipeline::WriteCopy(uint64_t sequence, DiskId member, uint32_t attempt
         });
     return;
   }
-  SendRequest(
-      group_->disk.transport, group_->GetAddress(member), Lane::kData,
-      ReplicateRequest{group_->MakeTarget(member), GetCommittedBelow(), write.tag, write.record},
-      write.payload, kReplicateTimeout * (attempt + 1),
-      [self = shared_from_this(), sequence, member, attempt](Result<WithPayload<EmptyReply>> reply) {
-        if (self->group_->is_retired) return;
-        self->HandleCopyResult(sequence, member, attempt, reply.has_value());
-      });
+  SendRequest(group_->disk.transport, group_->GetAddress(member), Lane::kData,
+              ReplicateRequest{group_->MakeTarget(member), GetCommittedBelow(), write.tag, write.record},
+              write.payload, kReplicateTimeout * (attempt + 1),
+              [self = shared_from_this(), sequence, member, attempt](Result<WithPayload<EmptyReply>> reply) {
+                if (self->group_->is_retired) return;
+                self->HandleCopyResult(sequence, member, attempt, reply.has_value());
+              });
 }
 
 void WritePipeline::HandleCopyResult(uint64_t sequence, DiskId member, uint32_t attempt, bool is_durable) {

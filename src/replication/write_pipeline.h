@@ -34,7 +34,9 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
 
   uint64_t GetNextSequence() const { return next_sequence_; }
   uint64_t GetCommittedBelow() const { return writes_.empty() ? next_sequence_ : writes_.begin()->first; }
-  void SetStandingCredit(DiskId member, uint64_t standing_credit) { space_->SetStandingCredit(member, standing_credit); }
+  void SetStandingCredit(DiskId member, uint64_t standing_credit) {
+    space_->SetStandingCredit(member, standing_credit);
+  }
 
   // Fails the writes in progress with kOutcomeUnknown. The epoch must have been retired.
   void AbandonWrites();

@@ -170,21 +170,6 @@ def apply_name_call(inodes, call):
     return tuple(changed)
 
 
-def list_name_states(inodes, call, applied_calls):
-    changed = apply_name_call(inodes, call)
-    states = [] if changed is None else [changed]
-    # docs/mount.md: the kernel reports success by itself if its two lookups find the same inode.
-    if call["operation"] == "rename" and call["interface"] != "library" and "error" not in call:
-        if any(
-            other["operation"] == "rename"
-            and "error" not in other
-            and other["destination"] == call["destination"]
-            for other in applied_calls
-        ):
-            states.append(inodes)
-    return states
-
-
 def check_names(calls):
     """Check linearizability by tracking every state that is possible at the end of each call."""
     created = [call["inode"] for call in calls if call["operation"] == "create" and "error" not in call]
@@ -202,10 +187,10 @@ def check_names(calls):
         while unexplored:
             inodes, applied = unexplored.pop()
             for other in running - applied:
-                for changed in list_name_states(inodes, calls[other], [calls[each] for each in applied]):
-                    if (state := (changed, applied | {other})) not in states:
-                        states.add(state)
-                        unexplored.append(state)
+                changed = apply_name_call(inodes, calls[other])
+                if changed is not None and (state := (changed, applied | {other})) not in states:
+                    states.add(state)
+                    unexplored.append(state)
         running.remove(index)
         states = {(inodes, applied - {index}) for inodes, applied in states if index in applied}
         if not states:
@@ -249,25 +234,9 @@ _CHECKS = {
 }
 
 
-def is_documented_stale_lookup(call, record):
-    """docs/mount.md: the kernel repeats a path lookup only once if its inode is deleted meanwhile."""
-    if (call["operation"], call.get("error")) != ("lookup", "ESTALE") or call["interface"] == "library":
-        return False
-    return 2 <= sum(
-        other["workload"] == "names"
-        and other["operation"] in ("unlink", "rename")
-        and "error" not in other
-        and other["start"] < call["end"]
-        and call["start"] < other["end"]
-        for other in record
-    )
-
-
 def find_violations(record):
     violations, groups = [], defaultdict(list)
     for call in sorted(record, key=lambda call: call["start"]):
-        if is_documented_stale_lookup(call, record):
-            continue
         expected_error = _EXPECTED_NAME_ERRORS[call["operation"]] if call["workload"] == "names" else None
         if call.get("error", expected_error) != expected_error:
             violations.append(f"{call['workload']}: an application saw an error: {call}")

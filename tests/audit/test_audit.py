@@ -100,8 +100,8 @@ FORGERIES = {
     "two renames of one name": (
         "names",
         RENAMED,
-        make_call("rename", 2, name=0, destination=1, interface="mount-a"),
-        {"destination": 2},
+        make_call("rename", 2, name=1, destination=2, interface="mount-a"),
+        {"name": 0, "destination": 1},
     ),
     "stale lookup": (
         "names",

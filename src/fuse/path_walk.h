@@ -1,0 +1,72 @@
+// What the mount remembers between the kernel's requests for one system call.
+//
+// The kernel splits a call into one lookup for each path component and a request for the final inode. Another
+// client can rename or delete the file between any two of them; journal/fuse.md describes the effects.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "fuse/open_file_table.h"
+
+namespace fairfs {
+
+// One thread's consecutive lookups, and the requests that follow them.
+class PathWalk {
+ public:
+  void RecordRequest() { ++request_count_; }
+  // Each of these follows the RecordRequest of its request.
+  void BeginLookup();
+  void BeginReadLink() { --request_count_; }
+
+  // Returns the node id for the reply: `node`, or an alias if the preceding name had the same node id. The
+  // kernel reports success for a rename between two names of one node, and sends no request.
+  NodeId FinishLookup(const PathReference& name, NodeId node, const FileAttributes& attributes);
+  // Returns the attributes of `node` if the current request directly follows its lookup.
+  std::optional<FileAttributes> FindLookupAttributes(NodeId node) const;
+
+  // Returns the errno for a request whose inode has been deleted. ESTALE makes the kernel repeat the walk
+  // once.
+  int HandleStaleInode();
+  bool is_retry() const { return is_retry_; }
+
+  // A retry pins each file that it looks up, so that the final request cannot fail again. Closes the handle
+  // of the preceding call. `file` may be null.
+  void PinFile(std::shared_ptr<FileHandle> file);
+  void PinSymlink(FileId symlink, std::string target) { symlink_ = {symlink, std::move(target)}; }
+  const std::string* FindSymlinkTarget(FileId symlink) const {
+    return symlink_.first == symlink ? &symlink_.second : nullptr;
+  }
+
+ private:
+  void Reset();
+
+  uint64_t request_count_ = 0;  // Since the last lookup.
+  bool has_lookup_ = false;
+  bool is_retry_ = false;
+  PathReference last_name_;
+  NodeId last_node_ = 0;
+  NodeId preceding_node_ = 0;
+  FileAttributes last_attributes_;
+  std::shared_ptr<FileHandle> pinned_file_;
+  std::pair<FileId, std::string> symlink_;
+};
+
+class PathWalkTable {
+ public:
+  explicit PathWalkTable(Executor& executor);
+
+  // Returns the thread's walk, which does not expire while the caller holds it.
+  std::shared_ptr<PathWalk> RecordRequest(uint32_t thread_id);
+
+ private:
+  struct Entry {
+    std::shared_ptr<PathWalk> walk = std::make_shared<PathWalk>();
+    bool is_idle = false;  // Since the last call of ExpireIdleWalks.
+  };
+
+  void ExpireIdleWalks();
+
+  absl::flat_hash_map<uint32_t, Entry> entries_;
+};
+
+}  // namespace fairfs
