@@ -1,13 +1,13 @@
 // Measures three metadata servers and three etcd members, which it starts on loopback. The storage servers
 // are simulated. docs/metadata.md describes the phases.
-#include <sys/resource.h>
-
 #include <CLI/CLI.hpp>
 #include <atomic>
+#include <fstream>
 #include <iostream>
 #include <thread>
 
 #include "metadata/test_processes.h"
+#include "rpc/socket.h"
 
 namespace fairfs {
 namespace {
@@ -16,6 +16,7 @@ using Clock = std::chrono::steady_clock;
 
 struct BenchmarkOptions {
   std::string directory = "/var/tmp";
+  bool is_persistent = false;
   std::vector<std::string> phases = {"populate", "create", "mknod", "stat",
                                      "storm",    "herd",   "large", "failover"};
   uint64_t file_count = 500'000;
@@ -37,7 +38,6 @@ struct Load {
   uint32_t thread_count = 1;
   uint32_t client_count = 1;
   uint32_t request_count = 1;
-  uint64_t first_index = 0;
   uint64_t end_index = UINT64_MAX;
   Duration duration = 24h;
   Step step;
@@ -64,15 +64,25 @@ OpenRequest MakeCreate(std::string path) {
 
 std::string GetFilePath(uint64_t index) { return fmt::format("d{}/file.{}", index % kDirectoryCount, index); }
 
+// Returns the CPU time of the main thread of process `pid`.
+Duration ReadMainThreadTime(pid_t pid) {
+  int64_t nanoseconds = 0;
+  std::ifstream(fmt::format("/proc/{}/schedstat", pid)) >> nanoseconds;
+  return Duration(nanoseconds);
+}
+
 class Benchmark {
  public:
-  explicit Benchmark(const BenchmarkOptions& options) : options_(options), cluster_(options.directory) {
+  explicit Benchmark(const BenchmarkOptions& options)
+      : options_(options), cluster_(options.directory, options.is_persistent) {
     storage_thread_ = std::thread([this] { storage_loop_->Run(); });
     while (Call(GetUsageRequest()).free_bytes * 2 < kStorageServerCount * options.disks_per_server * kTiB) {
       std::this_thread::sleep_for(100ms);
     }
     for (uint32_t index = 0; index < kDirectoryCount; ++index) {
-      Call(MakeNodeRequest{.path = {.path = fmt::format("d{}", index)}, .mode = 0755});
+      const PathReference path{.path = fmt::format("d{}", index)};
+      std::ignore = CallAndWait(*loop_, client_, MakeNodeRequest{.path = path, .mode = 0755});
+      file_count_ += Call(StatRequest{.path = path}).size;
     }
   }
 
@@ -82,6 +92,7 @@ class Benchmark {
   }
 
   void RunPhase(const std::string& phase) {
+    leader_pid_ = cluster_.GetPid("metadata", FindLeaderIndex(*loop_, client_));
     if (phase == "create") RunLoad(MakeCreateLoad("create+close"));
     if (phase == "mknod") RunLoad(MakeNodeLoad());
     if (phase == "populate") Populate();
@@ -139,7 +150,8 @@ class Benchmark {
   }
 
   void RunLoad(const Load& load) {
-    std::atomic<uint64_t> next_index = load.first_index;
+    std::atomic<uint64_t> next_index = 0;
+    const Duration start_cpu_time = ReadMainThreadTime(leader_pid_);
     const Clock::time_point start_time = Clock::now();
     std::vector<std::vector<Duration>> results(load.thread_count);
     std::vector<std::thread> threads;
@@ -149,6 +161,7 @@ class Benchmark {
     }
     for (std::thread& thread : threads) thread.join();
     const double seconds = ConvertToSeconds(Clock::now() - start_time);
+    const double cpu_seconds = ConvertToSeconds(ReadMainThreadTime(leader_pid_) - start_cpu_time);
     std::vector<Duration> latencies;
     for (const std::vector<Duration>& result : results)
       latencies.insert(latencies.end(), result.begin(), result.end());
@@ -156,9 +169,11 @@ class Benchmark {
     const auto get_ms = [&](size_t percent) {
       return ConvertToSeconds(latencies.at((latencies.size() - 1) * percent / 100)) * 1e3;
     };
-    fmt::print("{:<24}{:>9} in {:6.2f} s = {:>7.0f}/s   p50 {:.1f}  p99 {:.1f}  max {:.1f} ms\n", load.name,
-               latencies.size(), seconds, static_cast<double>(latencies.size()) / seconds, get_ms(50),
-               get_ms(99), get_ms(100));
+    fmt::print(
+        "{:<24}{:>9} in {:6.2f} s = {:>7.0f}/s   p50 {:.1f}  p99 {:.1f}  max {:.1f} ms   leader {:.1f} us "
+        "each\n",
+        load.name, latencies.size(), seconds, static_cast<double>(latencies.size()) / seconds, get_ms(50),
+        get_ms(99), get_ms(100), cpu_seconds * 1e6 / static_cast<double>(latencies.size()));
     fflush(stdout);
   }
 
@@ -305,6 +320,7 @@ class Benchmark {
   FakeStorage storage_{*storage_loop_, *storage_transport_, cluster_.host() + ":0",
                        addresses_,     kStorageServerCount, options_.disks_per_server};
   std::thread storage_thread_;
+  pid_t leader_pid_ = 0;  // At the start of the phase.
   std::atomic<uint64_t> file_count_ = 0;
 };
 
@@ -315,6 +331,7 @@ int main(int argument_count, char** arguments) {
   fairfs::BenchmarkOptions options;
   CLI::App app("Measures the metadata servers");
   app.add_option("--directory", options.directory, "Holds the servers' data")->check(CLI::ExistingDirectory);
+  app.add_flag("--keep", options.is_persistent, "Use the namespace in the directory, and leave it there");
   std::vector<std::string> phases = options.phases;
   phases.emplace_back("stdin");  // Runs the phases that standard input names.
   app.add_option("--phases", options.phases)->check(CLI::IsMember(phases));
@@ -326,10 +343,7 @@ int main(int argument_count, char** arguments) {
   app.add_option("--seconds", options.duration_s, "Duration of a timed load")->check(CLI::Range(0.1, 3600.0));
   CLI11_PARSE(app, argument_count, arguments);
 
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
+  fairfs::RaiseDescriptorLimit();
   fairfs::Benchmark benchmark(options);
   for (const std::string& phase : options.phases) {
     if (phase != "stdin") benchmark.RunPhase(phase);

@@ -16,6 +16,14 @@ struct KeyValue {
   std::string value;
 };
 
+struct HashedKey {
+  std::string_view bytes;
+  uint64_t hash = 0;
+};
+
+// Unlike absl::Hash, this hash is the same in every process, so simulations are repeatable.
+inline HashedKey HashKey(std::string_view key) { return {key, std::hash<std::string_view>()(key)}; }
+
 struct KeyRange {
   std::string begin;
   std::string end;  // Exclusive.
@@ -53,8 +61,7 @@ class StoreSnapshot {
 
 // Write, Clear and Flush take effect in the order of the calls. A crash preserves a prefix of them that
 // includes everything before the last completed Flush. Callbacks run on the caller's executor, those of Write
-// and Clear in order, and
-// never before the call returns.
+// and Clear in order, and never before the call returns.
 class KeyValueStore {
  public:
   virtual ~KeyValueStore() = default;

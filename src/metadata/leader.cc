@@ -9,7 +9,7 @@ constexpr int kRequestsPerSlice = 64;
 constexpr Duration kMaxSliceTime = 1ms;
 // Clients wait while the store is this far behind the log, or this many reads from it are in progress.
 constexpr size_t kMaxPendingBytes = 32 * kMiB;
-constexpr size_t kMaxPrefetchingRequestCount = 512;
+constexpr size_t kMaxPrefetchingRequestCount = 1024;
 constexpr uint32_t kMaxPrefetchesPerRequest = 12;
 constexpr size_t kMaxBlockedRequestCount = 65536;
 constexpr Duration kMaxBlockedTime = 2s;

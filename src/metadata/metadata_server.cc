@@ -3,6 +3,7 @@
 #include "metadata/etcd_log.h"
 #include "metadata/metadata_service.h"
 #include "metadata/rocksdb_store.h"
+#include "metadata/threaded_transport.h"
 #include "rpc/stop_signals.h"
 #include "security/process_identity.h"
 
@@ -36,7 +37,7 @@ Result<void> RunMetadataServer(const ClusterConfig& config, uint32_t index) {
   if (!store) return ForwardError(store);
   const std::unique_ptr<ConsensusLog> log =
       CreateEtcdLog(*loop, config.ListEtcdAddresses(), config.name, identity->key);
-  const std::unique_ptr<Transport> transport = loop->CreateTransport(identity->transport_options);
+  const std::unique_ptr<Transport> transport = CreateThreadedTransport(*loop, identity->transport_options);
 
   Result<void> outcome;
   MetadataService service(

@@ -3,6 +3,7 @@
 #include <rocksdb/cache.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
+#include <rocksdb/slice_transform.h>
 #include <rocksdb/table.h>
 #include <rocksdb/write_batch.h>
 
@@ -15,8 +16,9 @@
 namespace fairfs {
 namespace {
 
-constexpr size_t kReadThreadCount = 6;
-constexpr size_t kBlockCacheBytes = kGiB;
+constexpr size_t kReadThreadCount = 16;
+// Small, because the leader caches hot values and the kernel caches the compressed blocks.
+constexpr size_t kBlockCacheBytes = 64 * kMiB;
 
 Result<void> ConvertStatus(const rocksdb::Status& status) {
   if (status.ok()) return {};
@@ -38,6 +40,8 @@ rocksdb::Options BuildOptions() {
   options.memtable_whole_key_filtering = true;
   options.memtable_prefix_bloom_size_ratio = 0.02;
   options.allow_concurrent_memtable_write = false;
+  // A skip list insertion then searches from the previous one in the same table.
+  options.memtable_insert_with_hint_prefix_extractor.reset(rocksdb::NewFixedPrefixTransform(1));
   options.bytes_per_sync = kMiB;  // Keeps large flushes from delaying etcd's fsync on a shared disk.
   options.keep_log_file_num = 4;
   options.max_log_file_size = 16 * kMiB;
@@ -147,8 +151,11 @@ class RocksDbStore final : public KeyValueStore {
   // Writes that queue up behind a busy writer are applied together, which drops most short-lived records.
   void Write(std::string changes, Callback<void> done) override {
     const std::lock_guard lock(group_mutex_);
-    if (!open_group_) open_group_ = std::make_shared<WriteGroup>();
-    open_group_->changes += changes;
+    if (open_group_) {
+      open_group_->changes += changes;
+    } else {
+      open_group_ = std::make_shared<WriteGroup>(WriteGroup{std::move(changes)});
+    }
     writer_.Run<void>([this, group = open_group_] { return ApplyGroup(*group); }, std::move(done));
   }
 

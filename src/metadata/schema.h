@@ -29,6 +29,8 @@ enum class Table : char {
   kExtendedAttribute = 'x',  // file, name: string
 };
 
+inline Table GetTable(std::string_view key) { return static_cast<Table>(key[0]); }
+
 // Whether a scan sees the table's writes that have not reached the store. The other tables are scanned only
 // before the leader has written to the range.
 constexpr bool IsScanned(Table table) {

@@ -4,10 +4,10 @@ namespace fairfs {
 namespace {
 
 constexpr size_t kMaxPrefetchKeyCount = 32;
+constexpr size_t kCpuPrefetchDistance = 16;  // In writes.
 
-Table GetTable(std::string_view key) { return static_cast<Table>(key[0]); }
-
-absl::string_view ConvertToAbslView(std::string_view key) { return {key.data(), key.size()}; }
+// Replies and sessions are written often and seldom read.
+bool IsCached(Table table) { return table != Table::kReply && table != Table::kSession; }
 
 std::string FindInodeKey(std::string_view key, std::string_view value) {
   FileId file;
@@ -27,15 +27,16 @@ SpeculativeState::SpeculativeState(Executor& executor, LogReplica& replica, KeyV
   lifetime_.SchedulePeriodically(executor_, kLeaderLeaseRenewalInterval, [this] { ScheduleAppend(); });
 }
 
-Result<const CachedValue*> SpeculativeState::Get(std::string_view key, bool may_block) {
-  if (const auto write = pending_writes_.find(ConvertToAbslView(key)); write != pending_writes_.end()) {
-    return &write->second;
-  }
-  if (const CachedValue* cached = cache_.Find(key)) return cached;
-  if (!may_block) return nullptr;
+Result<std::optional<ValueView>> SpeculativeState::Get(std::string_view key, bool may_block) {
+  const HashedKey hashed_key = HashKey(key);
+  if (const PendingWrite* write = pending_writes_.Find(hashed_key))
+    return ValueView{write->value, write->batch};
+  if (std::optional<ValueView> cached = cache_.Find(hashed_key); cached || !may_block) return cached;
   Result<std::optional<std::string>> value = store_.Get(key);
   if (!value) return ForwardError(value);
-  return cache_.Insert(std::string(key), std::move(*value));
+  last_read_value_ = std::move(*value);
+  if (IsCached(GetTable(key))) cache_.Insert(hashed_key, last_read_value_);
+  return ValueView{last_read_value_};
 }
 
 void SpeculativeState::Prefetch(std::string key, Task done) {
@@ -51,9 +52,14 @@ void SpeculativeState::StartPrefetch() {
   auto finish = [this, callbacks = std::move(prefetch.callbacks),
                  first_batch = batches_.front().number](Result<std::vector<LoadedValue>> values) mutable {
     if (!values) return ReportDamage(values.error());
-    for (auto& [key, value] : *values) {
+    for (const auto& [key, value] : *values) {
+      cache_.PrefetchBucket(HashKey(key));
+      if (value) __builtin_prefetch(value->data());
+    }
+    for (const auto& [key, value] : *values) {
+      const HashedKey hashed_key = HashKey(key);
       // The store may have been read before such a write.
-      if (!cache_.MayHaveBeenWrittenSince(key, first_batch)) cache_.Insert(std::move(key), std::move(value));
+      if (!cache_.MayHaveBeenWrittenSince(hashed_key, first_batch)) cache_.Insert(hashed_key, value);
     }
     for (Task& callback : callbacks) callback();
   };
@@ -78,10 +84,9 @@ Result<std::vector<KeyValue>> SpeculativeState::Scan(KeyRange range, size_t max_
     }
     std::map<std::string, std::optional<std::string>> merged;
     for (KeyValue& entry : *page) merged.emplace(std::move(entry.key), std::move(entry.value));
-    for (auto write = ordered_writes_.lower_bound(covered.begin);
-         write != ordered_writes_.end() && write->first < covered.end; ++write) {
-      merged.insert_or_assign(std::string(write->first), write->second->value);
-      required_batch = std::max(required_batch, write->second->batch);
+    for (const PendingWrite* write : pending_writes_.FindRange(covered)) {
+      merged.insert_or_assign(std::string(write->key.bytes), write->value);
+      required_batch = std::max(required_batch, write->batch);
     }
     for (const auto& [key, value] : writes) {
       if (covered.begin <= key && key < covered.end) merged.insert_or_assign(key, value);
@@ -99,12 +104,9 @@ size_t SpeculativeState::Merge(WriteSet& writes) {
   if (is_damaged_) return 0;
   Batch& batch = batches_.back();
   size_t byte_count = 0;
-  for (auto& [key, value] : writes) {
+  for (const auto& [key, value] : writes) {
     byte_count += key.size() + (value ? value->size() : 0);
-    const auto [write, is_new] = pending_writes_.try_emplace(std::move(key));
-    if (is_new && IsScanned(GetTable(write->first))) ordered_writes_.emplace(write->first, &write->second);
-    if (std::exchange(write->second.batch, batch.number) != batch.number) batch.writes.push_back(&*write);
-    write->second.value = std::move(value);
+    pending_writes_.Add(key, value);
   }
   writes.clear();
   batch.byte_count += byte_count;
@@ -143,30 +145,33 @@ void SpeculativeState::AppendOpenBatch() {
   if (is_damaged_) return;
   Batch& batch = batches_.back();
   std::string changes;
-  changes.reserve(batch.byte_count * 5 / 4);
-  for (const PendingWrite* write : batch.writes) {
-    AppendChange(write->first, write->second.value, changes);
-    if (IsObserved(GetTable(write->first)))
-      batch.observed_writes.emplace_back(write->first, write->second.value);
+  changes.reserve(batch.byte_count * 3 / 2);
+  for (const PendingWrite* write : pending_writes_.GetWrites(batch.number)) {
+    if (!write->is_latest) continue;
+    const std::string_view key = write->key.bytes;
+    AppendChange(key, write->value, changes);
+    if (IsObserved(GetTable(key))) batch.observed_writes.emplace_back(key, write->value);
   }
   std::ranges::sort(batch.observed_writes);
   const uint64_t next_number = GetOpenBatch() + 1;
   batches_.emplace_back().number = next_number;
+  pending_writes_.OpenNextBatch();
   replica_.Append(std::move(changes), lifetime_.Guard([this] { HandleCommit(); }),
                   lifetime_.Guard([this] { RetireBatch(); }));
 }
 
 void SpeculativeState::RetireBatch() {
   const Batch& batch = batches_.front();
-  for (const PendingWrite* write : batch.writes) {
-    if (write->second.batch != batch.number) continue;
-    const Table table = GetTable(write->first);
-    if (IsScanned(table)) ordered_writes_.erase(write->first);
-    auto node = pending_writes_.extract(write->first);
-    std::optional<std::string>& value = node.mapped().value;
-    if (table == Table::kReply || table == Table::kSession) value.reset();  // These are seldom read.
-    cache_.RecordWrite(std::move(node.key()), std::move(value), batch.number);
+  const std::vector<PendingWrite*>& writes = pending_writes_.GetWrites(batch.number);
+  const auto is_cached = [](const PendingWrite& write) {
+    return write.is_latest && IsCached(GetTable(write.key.bytes));
+  };
+  for (size_t index = 0; index < writes.size(); ++index) {
+    const PendingWrite& later_write = *writes[std::min(index + kCpuPrefetchDistance, writes.size() - 1)];
+    if (is_cached(later_write)) cache_.PrefetchBucket(later_write.key);
+    if (is_cached(*writes[index])) cache_.RecordWrite(writes[index]->key, writes[index]->value, batch.number);
   }
+  pending_writes_.RemoveOldestBatch();
   pending_bytes_ -= batch.byte_count;
   batches_.pop_front();
 }
@@ -174,7 +179,7 @@ void SpeculativeState::RetireBatch() {
 void SpeculativeState::HandleCommit() {
   Batch& batch = GetBatch(++committed_batch_);
   // The next append starts before the replies are encoded and sent.
-  is_appending_ = !batches_.back().writes.empty() || !batches_.back().waiters.empty();
+  is_appending_ = batches_.back().byte_count != 0 || !batches_.back().waiters.empty();
   if (is_appending_) AppendOpenBatch();
   observer_(batch.observed_writes);
   for (Callback<void>& waiter : std::exchange(batch.waiters, {})) waiter({});

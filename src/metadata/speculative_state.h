@@ -1,14 +1,12 @@
 // The leader's view of the state: the store, overlaid with the batches that have not reached it yet.
 #pragma once
 
-#include <absl/container/btree_map.h>
-#include <absl/container/node_hash_map.h>
-
 #include <deque>
 #include <map>
 
 #include "metadata/lifetime.h"
 #include "metadata/log_replica.h"
+#include "metadata/pending_writes.h"
 #include "metadata/schema.h"
 #include "metadata/value_cache.h"
 
@@ -32,9 +30,9 @@ class SpeculativeState {
   // The bytes of the batches that have not reached the store.
   size_t GetPendingBytes() const { return pending_bytes_; }
 
-  // Returns nullptr if the value is only in the store and `may_block` is false. The pointer is valid until
+  // Returns nullopt if the value is only in the store and `may_block` is false. The view is valid until
   // the next call.
-  Result<const CachedValue*> Get(std::string_view key, bool may_block);
+  Result<std::optional<ValueView>> Get(std::string_view key, bool may_block);
   // Reads `key` in the background, so that a later Get is unlikely to block, and then runs `done`.
   void Prefetch(std::string key, Task done);
   // `writes` overrides all batches. Raises `required_batch` to the last batch that changed the range.
@@ -56,12 +54,8 @@ class SpeculativeState {
   void ReportDamage(const Error& error);
 
  private:
-  // The latest write of a key that may not have reached the store.
-  using PendingWrite = std::pair<const std::string, CachedValue>;
-
   struct Batch {
     uint64_t number = 0;
-    std::vector<PendingWrite*> writes;
     WriteSet observed_writes;
     size_t byte_count = 0;
     std::vector<Callback<void>> waiters;
@@ -83,9 +77,9 @@ class SpeculativeState {
   LogReplica& replica_;
   KeyValueStore& store_;
   CommitObserver observer_;
-  absl::node_hash_map<std::string, CachedValue> pending_writes_;
-  absl::btree_map<std::string_view, const CachedValue*> ordered_writes_;  // Those to tables with IsScanned.
-  ValueCache cache_;  // Out of date for the keys in `pending_writes_`.
+  PendingWrites pending_writes_;                // Has the same batches as `batches_`.
+  ValueCache cache_;                            // Out of date for the keys in `pending_writes_`.
+  std::optional<std::string> last_read_value_;  // Backs the result of a blocking Get.
   PrefetchBatch next_prefetch_;
 
   std::deque<Batch> batches_;  // Never empty; the last one is open.

@@ -22,11 +22,14 @@ class ProcessCluster {
  public:
   static constexpr uint32_t kMemberCount = 3;
 
-  // Creates a directory below `parent_directory`, and removes it at destruction.
-  explicit ProcessCluster(const std::string& parent_directory)
-      : directory_(parent_directory + "/metadata-XXXXXX") {
-    FAIRFS_CHECK(mkdtemp(directory_.data()) != nullptr);
-    std::random_device random;
+  // With `is_persistent`, uses the data in `directory` and leaves it there. Otherwise creates a subdirectory,
+  // and removes it at destruction.
+  explicit ProcessCluster(const std::string& directory, bool is_persistent = false)
+      : is_persistent_(is_persistent),
+        directory_(is_persistent ? directory : directory + "/metadata-XXXXXX") {
+    FAIRFS_CHECK(is_persistent || mkdtemp(directory_.data()) != nullptr);
+    // etcd records its members' addresses, so a directory always gets the same ones.
+    std::mt19937_64 random(std::filesystem::hash_value(std::filesystem::canonical(directory_)));
     host_ = fmt::format("127.{}.{}.{}", 1 + random() % 250, random() % 250, 1 + random() % 250);
     for (uint32_t index = 0; index < kMemberCount; ++index) {
       config_.etcd_members.push_back({fmt::format("{}:{}", host_, 9100 + index),
@@ -43,7 +46,7 @@ class ProcessCluster {
 
   ~ProcessCluster() {
     KillAll();
-    std::filesystem::remove_all(directory_);
+    if (!is_persistent_) std::filesystem::remove_all(directory_);
   }
 
   const ClusterConfig& config() const { return config_; }
@@ -114,6 +117,7 @@ class ProcessCluster {
     waitpid(pid, nullptr, 0);
   }
 
+  const bool is_persistent_;
   std::string directory_;
   std::string host_;
   ClusterConfig config_;

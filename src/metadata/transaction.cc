@@ -4,30 +4,26 @@
 
 namespace fairfs {
 
-const std::string* Transaction::GetValue(std::string_view key) {
-  if (is_aborted_) return nullptr;
-  const std::optional<std::string>* value = nullptr;
+std::optional<std::string_view> Transaction::GetValue(std::string_view key) {
+  if (is_aborted_) return std::nullopt;
   const auto change =
       std::find_if(writes_.rbegin(), writes_.rend(), [&](const auto& write) { return write.first == key; });
-  if (change != writes_.rend()) {
-    value = &change->second;
-  } else {
-    const auto table = static_cast<Table>(key[0]);
-    const Result<const CachedValue*> cached =
-        state_.Get(key, may_block_ || (table != Table::kInode && table != Table::kEntry));
-    if (!cached) {
-      AbortOnDamage(cached.error());
-      return nullptr;
-    }
-    if (*cached == nullptr) {
-      is_aborted_ = true;
-      missing_key_ = key;
-      return nullptr;
-    }
-    required_batch_ = std::max(required_batch_, (*cached)->batch);
-    value = &(*cached)->value;
+  if (change != writes_.rend()) return change->second;
+  const Table table = GetTable(key);
+  const Result<std::optional<ValueView>> found =
+      state_.Get(key, may_block_ || (table != Table::kInode && table != Table::kEntry));
+  if (!found) {
+    AbortOnDamage(found.error());
+    return std::nullopt;
   }
-  return value->has_value() ? &**value : nullptr;
+  const std::optional<ValueView>& view = *found;
+  if (!view) {
+    is_aborted_ = true;
+    missing_key_ = key;
+    return std::nullopt;
+  }
+  required_batch_ = std::max(required_batch_, view->batch);
+  return view->value;
 }
 
 std::vector<KeyValue> Transaction::ScanValues(KeyRange range, size_t max_count, ScanOrder order) {

@@ -30,7 +30,7 @@ class Transaction {
 
   template <typename Record>
   std::optional<Record> Get(std::string_view key) {
-    const std::string* value = GetValue(key);
+    const std::optional<std::string_view> value = GetValue(key);
     return value ? DecodeRecord<Record>(key, *value) : std::nullopt;
   }
 
@@ -62,7 +62,7 @@ class Transaction {
   size_t Submit();
 
  private:
-  const std::string* GetValue(std::string_view key);
+  std::optional<std::string_view> GetValue(std::string_view key);
   void AddWrite(std::string key, std::optional<std::string> value);
   void AbortOnDamage(const Error& error);
 
@@ -87,7 +87,7 @@ class Transaction {
 template <typename Record, typename Visitor>
 void ForEachWrite(const WriteSet& writes, Table table, Visitor visit) {
   for (const auto& [key, value] : writes) {
-    if (key[0] != static_cast<char>(table)) continue;
+    if (GetTable(key) != table) continue;
     visit(key, value ? std::optional(Decode<Record>(*value).value()) : std::nullopt);
   }
 }

@@ -1,53 +1,64 @@
-// A bounded, direct-mapped cache of store values, including the absence of keys.
+// A bounded cache of store values, including the absence of keys.
 #pragma once
 
+#include <array>
 #include <optional>
-#include <string>
-#include <vector>
+#include <span>
+#include <string_view>
+
+#include "common/buffer.h"
+#include "metadata/key_value_store.h"
 
 namespace fairfs {
 
-struct CachedValue {
-  std::optional<std::string> value;
-  uint64_t batch = 0;  // The batch that wrote the value, or 0 if it came from the store.
+struct ValueView {
+  std::optional<std::string_view> value;  // Absent if the key is.
+  uint64_t batch = 0;                     // The batch that wrote the value, or 0 if it came from the store.
 };
 
+// Records are appended to a ring buffer, which overwrites the oldest, and are found through a
+// set-associative index. So an insertion allocates nothing and makes one random memory access.
 class ValueCache {
  public:
   explicit ValueCache(size_t capacity_bytes);
 
-  // The returned pointers are valid until the next insertion.
-  const CachedValue* Find(std::string_view key) const;
-  const CachedValue* Insert(std::string key, std::optional<std::string> value);
+  // The view is valid until the next insertion.
+  std::optional<ValueView> Find(const HashedKey& key) const;
+  // A record larger than the capacity only removes the key's previous one.
+  void Insert(const HashedKey& key, std::optional<std::string_view> value);
 
-  // Records a write that has reached the store. Without a `value`, the key is dropped from the cache.
-  void RecordWrite(std::string key, std::optional<std::string> value, uint64_t batch);
+  // Inserts a write that has reached the store.
+  void RecordWrite(const HashedKey& key, std::optional<std::string_view> value, uint64_t batch);
   // Never wrongly returns false, if `batch` is one of the last 2^31.
-  bool MayHaveBeenWrittenSince(std::string_view key, uint64_t batch) const {
-    return static_cast<int32_t>(tags_[Hash(key) % tags_.size()].write_batch - static_cast<uint32_t>(batch)) >=
-           0;
-  }
+  bool MayHaveBeenWrittenSince(const HashedKey& key, uint64_t batch) const;
+
+  // Starts to load the index bucket of `key` into the CPU cache.
+  void PrefetchBucket(const HashedKey& key) const;
 
  private:
-  // Apart from the slots, so that a miss touches little memory.
-  struct Tag {
-    uint32_t hash = 0;         // The high half.
-    uint32_t write_batch = 0;  // The low half.
+  static constexpr size_t kWayCount = 6;
+
+  struct alignas(64) Bucket {
+    std::array<uint64_t, kWayCount> positions{};
+    std::array<uint16_t, kWayCount> tags{};  // The low bits of the hash.
+    uint32_t write_batch = 0;                // The low half.
   };
 
-  struct Slot {
-    std::string key;
-    CachedValue cached;
+  struct Record {
+    size_t way = 0;
+    std::optional<std::string_view> value;
   };
 
-  static uint64_t Hash(std::string_view key) { return std::hash<std::string_view>()(key); }
-  void Evict(Slot& slot);
+  size_t GetBucketIndex(uint64_t hash) const { return (hash >> 32) * buckets_.size() >> 32; }
+  std::optional<Record> FindRecord(const HashedKey& key) const;
 
   const size_t capacity_bytes_;
-  std::vector<Tag> tags_;
-  std::vector<Slot> slots_;
-  size_t used_bytes_ = 0;
-  size_t eviction_index_ = 0;
+  Buffer memory_;  // Holds the next two.
+  std::span<Bucket> buckets_;
+  char* ring_ = nullptr;
+  // Positions only grow; the offset in `ring_` is the position modulo the capacity. Position 0 is never
+  // valid.
+  uint64_t end_position_;
 };
 
 }  // namespace fairfs
