@@ -5,12 +5,14 @@
 // An optional is a bool and its value. A variant is a one-byte index and its value.
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <boost/pfr/core.hpp>
 #include <cstring>
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <variant>
 #include <vector>
 
@@ -46,30 +48,54 @@ inline bool ConsumeBytes(std::string_view& input, void* destination, size_t size
   return true;
 }
 
+// Calls `write(data, size)` for each part of the encoding of `value`, in order.
+template <typename T, typename Writer>
+void WriteEncoding(const T& value, Writer& write) {
+  if constexpr (FixedWidth<T> || std::is_same_v<T, bool>) {
+    write(&value, sizeof(value));
+  } else if constexpr (Sequence<T> || kIsArray<T>) {
+    if constexpr (Sequence<T>) WriteEncoding(static_cast<uint32_t>(value.size()), write);
+    if constexpr (FixedWidth<typename T::value_type>) {
+      if (!value.empty()) write(value.data(), value.size() * sizeof(value[0]));
+    } else {
+      for (const auto& element : value) WriteEncoding(element, write);
+    }
+  } else if constexpr (kIsInstance<T, std::optional>) {
+    WriteEncoding(value.has_value(), write);
+    if (value) WriteEncoding(*value, write);
+  } else if constexpr (kIsInstance<T, std::variant>) {
+    WriteEncoding(static_cast<uint8_t>(value.index()), write);
+    std::visit([&](const auto& alternative) { WriteEncoding(alternative, write); }, value);
+  } else if constexpr (!std::is_empty_v<T>) {
+    boost::pfr::for_each_field(value, [&](const auto& field) { WriteEncoding(field, write); });
+  }
+}
+
+struct SizeCounter {
+  size_t total_size = 0;
+
+  void operator()(const void*, size_t size) { total_size += size; }
+};
+
+struct MemoryWriter {
+  char* position = nullptr;
+
+  void operator()(const void* data, size_t size) {
+    std::memcpy(std::exchange(position, position + size), data, size);
+  }
+};
+
 }  // namespace codec_internal
 
 template <typename T>
 void AppendEncoded(const T& value, std::string& output) {
   using namespace codec_internal;
-  if constexpr (FixedWidth<T> || std::is_same_v<T, bool>) {
-    output.append(reinterpret_cast<const char*>(&value), sizeof(value));
-  } else if constexpr (Sequence<T> || kIsArray<T>) {
-    if constexpr (Sequence<T>) AppendEncoded(static_cast<uint32_t>(value.size()), output);
-    if constexpr (FixedWidth<typename T::value_type>) {
-      if (value.empty()) return;
-      output.append(reinterpret_cast<const char*>(value.data()), value.size() * sizeof(value[0]));
-    } else {
-      for (const auto& element : value) AppendEncoded(element, output);
-    }
-  } else if constexpr (kIsInstance<T, std::optional>) {
-    AppendEncoded(value.has_value(), output);
-    if (value) AppendEncoded(*value, output);
-  } else if constexpr (kIsInstance<T, std::variant>) {
-    AppendEncoded(static_cast<uint8_t>(value.index()), output);
-    std::visit([&](const auto& alternative) { AppendEncoded(alternative, output); }, value);
-  } else if constexpr (!std::is_empty_v<T>) {
-    boost::pfr::for_each_field(value, [&](const auto& field) { AppendEncoded(field, output); });
-  }
+  SizeCounter counter;
+  WriteEncoding(value, counter);
+  const size_t old_size = output.size();
+  output.resize(old_size + counter.total_size);
+  MemoryWriter writer{output.data() + old_size};
+  WriteEncoding(value, writer);
 }
 
 // Decodes `value` from the front of `input` and removes those bytes. Returns false if `input` is
@@ -97,6 +123,7 @@ template <typename T>
       return ConsumeBytes(input, value.data(), count * sizeof(Element));
     } else {
       value.clear();
+      value.reserve(std::min<size_t>(count, 2 * input.size() / sizeof(Element)));
       while (value.size() < count) {
         if (!ConsumeEncoded(input, value.emplace_back())) return false;
       }
@@ -125,7 +152,6 @@ template <typename T>
 template <typename T>
 std::string Encode(const T& value) {
   std::string output;
-  output.reserve(256);
   AppendEncoded(value, output);
   return output;
 }

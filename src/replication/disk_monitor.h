@@ -1,6 +1,9 @@
 // The metadata leader's view of which disks are working.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
+
 #include <map>
 
 #include "protocol/cluster_messages.h"
@@ -54,9 +57,9 @@ class DiskMonitor {
 
   TimePoint last_time_;
   Duration clock_{};
-  std::map<uint64_t, Observation> observations_;    // By uuid.
-  std::map<uint64_t, Registration> registrations_;  // By uuid.
-  std::map<uint64_t, DiskId> disks_by_uuid_;
+  absl::node_hash_map<uint64_t, Observation> observations_;  // By uuid.
+  std::map<uint64_t, Registration> registrations_;           // By uuid.
+  absl::flat_hash_map<uint64_t, DiskId> disks_by_uuid_;
 };
 
 }  // namespace fairfs
