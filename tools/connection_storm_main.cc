@@ -1,7 +1,8 @@
 // Starts many separately connected clients at once, which open one file and then each write it every second:
-//   connection_storm CLUSTER_FILE CLIENTS SECONDS [FIRST_RANK [START_UNIX_SECONDS]]
+//   connection_storm CLUSTER_FILE CLIENTS SECONDS [FIRST_RANK [START_UNIX_SECONDS [STRIDE_GIB]]]
 // Prints the time until all have opened and written, and the slowest write of each 5 s, which shows the cost
-// of a restart during the run. Each client reads its last write back.
+// of a restart during the run. Each client reads its last write back. With STRIDE_GIB, each client instead
+// advances by that much four times a second; 16 gives the layout traffic of 40 TB in 10 minutes.
 #include <algorithm>
 #include <map>
 #include <thread>
@@ -15,6 +16,7 @@ namespace fairfs {
 namespace {
 
 constexpr Duration kReportInterval = 5s;
+constexpr Duration kStrideInterval = 250ms;
 
 struct StormClient {
   uint64_t offset = 0;
@@ -27,7 +29,8 @@ struct StormClient {
 
 class Storm {
  public:
-  Storm(uint32_t client_count, Duration duration) : clients_(client_count), duration_(duration) {}
+  Storm(uint32_t client_count, Duration duration, uint64_t stride)
+      : clients_(client_count), duration_(duration), stride_(stride) {}
 
   void Run(const ClusterConfig& config, uint64_t first_rank) {
     const TransportOptions options = LoadClientTransportOptions(config.security).value();
@@ -56,10 +59,18 @@ class Storm {
  private:
   Duration GetElapsedTime() const { return loop_->GetTime() - start_time_; }
 
+  TimePoint DrawNextWriteTime(const StormClient& client) const {
+    const auto draw_delay = [&](Duration limit) { return Duration(loop_->GenerateRandom() % limit.count()); };
+    if (stride_ == 0) return loop_->GetTime() + draw_delay(2s);
+    return start_time_ + static_cast<int64_t>(client.offset / stride_ + 1) * kStrideInterval +
+           draw_delay(kStrideInterval);
+  }
+
   void Write(StormClient& client) {
     const Duration start = GetElapsedTime();
     if (start >= duration_ && !client.written.empty()) return Verify(client);
     const bool is_first = client.written.empty();
+    if (!is_first) client.offset += stride_;
     client.written = fmt::format("{:20} {:20}", client.offset, start.count());
     client.file->Write(client.offset, client.written, {},
                        [this, &client, start, is_first](const Result<void>& result) {
@@ -67,8 +78,7 @@ class Storm {
                          if (is_first) first_write_time_ = GetElapsedTime();
                          Duration& max_latency = max_latencies_[start / kReportInterval];
                          max_latency = std::max(max_latency, GetElapsedTime() - start);
-                         loop_->ScheduleAfter(Duration(loop_->GenerateRandom() % Duration(2s).count()),
-                                              [this, &client] { Write(client); });
+                         loop_->ScheduleAt(DrawNextWriteTime(client), [this, &client] { Write(client); });
                        });
   }
 
@@ -83,6 +93,7 @@ class Storm {
   const std::unique_ptr<EventLoop> loop_ = EventLoop::Create();
   std::vector<StormClient> clients_;
   const Duration duration_;
+  const uint64_t stride_;
   const TimePoint start_time_ = loop_->GetTime();
   Duration open_time_{};
   Duration first_write_time_{};
@@ -97,8 +108,9 @@ int main(int argument_count, char** arguments) {
   using namespace fairfs;
   const Result<ClusterConfig> config =
       argument_count < 4
-          ? MakeError(ErrorCode::kInvalidArgument,
-                      "usage: connection_storm CLUSTER_FILE CLIENTS SECONDS [FIRST_RANK [START]]")
+          ? MakeError(
+                ErrorCode::kInvalidArgument,
+                "usage: connection_storm CLUSTER_FILE CLIENTS SECONDS [FIRST_RANK [START [STRIDE_GIB]]]")
           : LoadClusterConfig(arguments[1]);
   if (!config) {
     fmt::print(stderr, "{}\n", config.error().message);
@@ -107,6 +119,7 @@ int main(int argument_count, char** arguments) {
   RaiseDescriptorLimit();
   if (argument_count > 5)
     std::this_thread::sleep_until(WallTime(std::chrono::seconds(std::stoll(arguments[5]))));
-  Storm(std::stoul(arguments[2]), std::chrono::seconds(std::stoul(arguments[3])))
+  Storm(std::stoul(arguments[2]), std::chrono::seconds(std::stoul(arguments[3])),
+        argument_count > 6 ? std::stoull(arguments[6]) * kGiB : 0)
       .Run(*config, argument_count > 4 ? std::stoull(arguments[4]) : 0);
 }

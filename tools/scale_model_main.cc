@@ -2,7 +2,7 @@
 //   scale_model SERVERS DISKS_PER_SERVER WRITER_NODES READER_NODES JOBS SECONDS
 // The writers advance through one file at 40 TB in 10 minutes for each 1,536 disks, and so allocate and fetch
 // every layout of such a checkpoint, but write only one byte in each segment. Each reader reads once a
-// second.
+// second, from a file of its job that spans the disks.
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
@@ -17,6 +17,7 @@ namespace {
 
 constexpr double kCheckpointBytesPerDiskSecond = 40e12 / 600 / 1536;
 constexpr uint32_t kMaxDisksPerShard = 6;
+constexpr uint32_t kOffsetsPerReader = 8;
 
 struct ModelSize {
   uint32_t server_count = 0;
@@ -79,6 +80,7 @@ class ScaleModel {
       cluster_.AddServer(shard_count, size_.disks_per_server / shard_count, 4 * kTiB, {200 * kMiB});
     }
     executor_.RunFor(5s);
+    segment_size_ = ChooseSegmentSize(cluster_.shards().front().map(), {});
     const double idle_memory_mib = GetPeakMemoryMib() / size_.server_count;
     for (uint32_t index = 0; index < size_.writer_count + size_.reader_count; ++index) StartNode(index);
     executor_.RunFor(5s);
@@ -121,16 +123,11 @@ class ScaleModel {
         .context = {.job = job}, .path = {.path = job}, .is_writable = true, .create = true};
     cluster_.AddClient().Open(
         open, 0, {}, [this, index, is_writer](Result<std::shared_ptr<FileHandle>> opened) {
-          const std::shared_ptr<FileHandle> file = opened.value();
-          file->Write(index, {&byte_, 1}, {}, [this, file, index, is_writer](const Result<void>& written) {
-            FAIRFS_CHECK(written);
-            is_writer ? WriteNextSegment(file, index, 1) : ReadPeriodically(file, index);
-          });
+          is_writer ? WriteNextSegment(opened.value(), index, 1) : PrepareReader(opened.value(), index, 0);
         });
   }
 
   void WriteNextSegment(const std::shared_ptr<FileHandle>& file, uint32_t rank, uint64_t segment) {
-    if (segment_size_ == 0) segment_size_ = ChooseSegmentSize(cluster_.shards().front().map(), {});
     const Duration period = ConvertFromSeconds(
         segment_size_ / (kCheckpointBytesPerDiskSecond * size_.server_count * size_.disks_per_server));
     executor_.ScheduleAt(start_time_ + 6s + segment * period + period * rank / size_.writer_count, [=, this] {
@@ -143,12 +140,25 @@ class ScaleModel {
     });
   }
 
-  void ReadPeriodically(const std::shared_ptr<FileHandle>& file, uint64_t offset) {
+  static uint64_t GetReadOffset(uint32_t node_index, uint32_t offset_index) {
+    return kFirstSegmentSize + (uint64_t{node_index} * kOffsetsPerReader + offset_index) * kMinStripeUnit;
+  }
+
+  void PrepareReader(const std::shared_ptr<FileHandle>& file, uint32_t node_index, uint32_t offset_index) {
+    if (offset_index == kOffsetsPerReader) return ReadPeriodically(file, node_index);
+    file->Write(GetReadOffset(node_index, offset_index), {&byte_, 1}, {},
+                [=, this](const Result<void>& written) {
+                  FAIRFS_CHECK(written);
+                  PrepareReader(file, node_index, offset_index + 1);
+                });
+  }
+
+  void ReadPeriodically(const std::shared_ptr<FileHandle>& file, uint32_t node_index) {
     executor_.ScheduleAfter(Duration(executor_.GenerateRandom() % Duration(2s).count()), [=, this] {
-      file->Read(offset, {&byte_, 1}, {},
+      file->Read(GetReadOffset(node_index, executor_.GenerateRandom() % kOffsetsPerReader), {&byte_, 1}, {},
                  [=, this, start = executor_.GetTime()](const Result<size_t>& length) {
                    RecordOperation(length == size_t{1}, start);
-                   ReadPeriodically(file, offset);
+                   ReadPeriodically(file, node_index);
                  });
     });
   }

@@ -31,7 +31,8 @@ class SparseDevice final : public BlockDevice {
       if (block == zeros_) {
         blocks_.erase(offset + position);
       } else {
-        blocks_[offset + position] = block;
+        blocks_[offset + position] = block.substr(
+            0, block.ends_with(std::string_view(zeros_).substr(kPrefixSize)) ? kPrefixSize : kBlockSize);
       }
     }
     Flush(std::move(done));
@@ -41,6 +42,9 @@ class SparseDevice final : public BlockDevice {
   }
 
  private:
+  // A block that holds only a short record is stored without its trailing zeros.
+  static constexpr uint64_t kPrefixSize = 255;
+
   Executor& executor_;
   const uint64_t size_;
   const std::string zeros_ = std::string(kBlockSize, '\0');
