@@ -7,6 +7,9 @@
 namespace fairfs {
 namespace {
 
+// A layout that is allocated early cannot avoid a disk that fails before it is written.
+constexpr uint64_t kMaxLayoutPrefetchDistance = 32 * kMiB;
+
 constexpr size_t kMaxExtentCount = 1 << 20;
 
 class OpenFile final : public FileHandle, public std::enable_shared_from_this<OpenFile> {
@@ -249,12 +252,13 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
     if (!last.data.empty()) PrefetchLayouts(last.offset, stride, /*write_size=*/0);
   }
 
-  // Resolves the segments of the next two accesses, and the one that a sequential stream enters within half
-  // a segment. That distance starts small, so that a small file allocates no second segment.
+  // Resolves the segment of the next access, and the one that a sequential stream is about to enter. That
+  // distance starts small, so that a small file allocates no second segment.
   void PrefetchLayouts(uint64_t offset, uint64_t stride, uint64_t write_size) {
     if (stride == 0) return;
     LayoutCache& layouts = *access_.file->layouts;
-    const uint64_t distance = std::max(2 * stride, std::min(offset, layouts.segment_size() / 2));
+    const uint64_t distance =
+        std::max(stride, std::min({offset, layouts.segment_size() / 2, kMaxLayoutPrefetchDistance}));
     for (const uint64_t position : {offset + stride, offset + distance}) {
       const uint64_t index = GetSegmentIndex(position, layouts.segment_size());
       if (position >= GetMaxFileSize(*access_.file) || index <= prefetched_index_) continue;

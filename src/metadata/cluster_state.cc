@@ -76,7 +76,7 @@ void ClusterState::RunController() {
   disk_statuses_.resize(map_.disks.size());
   for (const DiskInfo& disk : map_.disks) {
     if (const DiskReport* report = controller_.FindReport(disk)) {
-      disk_statuses_[disk.id.value] = {report->free_bytes, report->load};
+      disk_statuses_[disk.id.value] = {report->free_bytes, report->load, !controller_.HasRecentReport(disk)};
     }
   }
 }
@@ -192,8 +192,8 @@ Result<SegmentLayout> ClusterState::AllocateLayout(JobId job, const Inode& inode
   planner_.RecordAllocation(job, inode.policy, state_.executor().GetTime());
   Result<std::vector<StripeTarget>> targets =
       index == 0 && inode.policy.servers.empty()
-          ? ChooseFirstTarget(inode.GetId())
-          : ChooseTargets(inode.policy, index, inode.attributes.inode, inode.segment_size);
+          ? ChooseFirstTarget(job, inode.GetId())
+          : ChooseTargets(job, inode.policy, index, inode.attributes.inode, inode.segment_size);
   if (!targets) return ForwardError(targets);
   return SegmentLayout{.index = index,
                        .stripe_unit = ChooseStripeUnit(inode.policy, index, write_size),
@@ -201,21 +201,22 @@ Result<SegmentLayout> ClusterState::AllocateLayout(JobId job, const Inode& inode
                        .targets = std::move(*targets)};
 }
 
-Result<std::vector<StripeTarget>> ClusterState::ChooseFirstTarget(FileId file) {
+Result<std::vector<StripeTarget>> ClusterState::ChooseFirstTarget(JobId job, FileId file) {
   if (++recent_file_count_ <= kMinBurstFileCount)
-    return ChooseTargets(LayoutPolicy(), 0, file.value, kFirstSegmentSize);
+    return ChooseTargets(job, LayoutPolicy(), 0, file.value, kFirstSegmentSize);
   if (!burst_placement_) {
     Result<std::vector<StripeTarget>> targets =
-        ChooseTargets(LayoutPolicy(), 1, file.value, default_segment_size_);
+        ChooseTargets(job, LayoutPolicy(), 1, file.value, default_segment_size_);
     if (!targets) return targets;
     burst_placement_.emplace(SegmentLayout{.stripe_unit = kMinStripeUnit, .targets = std::move(*targets)});
   }
   return std::vector<StripeTarget>{{burst_placement_->GetGroup(file.value * kMinStripeUnit)}};
 }
 
-Result<std::vector<StripeTarget>> ClusterState::ChooseTargets(const LayoutPolicy& policy, uint32_t index,
-                                                              uint64_t seed, uint64_t byte_count) {
-  PlacementRequest request{.policy = policy, .segment_index = index, .file_seed = seed};
+Result<std::vector<StripeTarget>> ClusterState::ChooseTargets(JobId job, const LayoutPolicy& policy,
+                                                              uint32_t index, uint64_t seed,
+                                                              uint64_t byte_count) {
+  PlacementRequest request{.policy = policy, .segment_index = index, .file_seed = seed, .job = job};
   if (is_placement_load_aware_) {
     request.disk_preferences = planner_.GetPreferences(map_, disk_statuses_, state_.executor().GetTime());
   }

@@ -41,9 +41,9 @@ class ClusterState {
   void RunController();
   void SubmitChanges(ClusterMapUpdate changes);
   void IndexMap();
-  Result<std::vector<StripeTarget>> ChooseTargets(const LayoutPolicy& policy, uint32_t index, uint64_t seed,
-                                                  uint64_t byte_count);
-  Result<std::vector<StripeTarget>> ChooseFirstTarget(FileId file);
+  Result<std::vector<StripeTarget>> ChooseTargets(JobId job, const LayoutPolicy& policy, uint32_t index,
+                                                  uint64_t seed, uint64_t byte_count);
+  Result<std::vector<StripeTarget>> ChooseFirstTarget(JobId job, FileId file);
 
   SpeculativeState& state_;
   const bool is_placement_load_aware_;

@@ -67,6 +67,7 @@ struct JobLoad {
   float write_fraction = 0;
   float backlog_fraction = 0;  // In which the job has queued work.
   bool is_limited = false;
+  float write_backlog_s = 0;  // The transfer time of the writes that are queued now.
 };
 
 // What placement knows about the load on a disk.

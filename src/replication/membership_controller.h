@@ -22,6 +22,7 @@ class MembershipController {
   // Returns the latest report of the disk's registered incarnation, or nullptr.
   const DiskReport* FindReport(const DiskInfo& disk) const { return monitor_.FindReport(disk); }
   uint64_t GetFreeBytes(const DiskInfo& disk) const { return monitor_.GetFreeBytes(disk); }
+  bool HasRecentReport(const DiskInfo& disk) const { return monitor_.IsConfirmedAfter(disk, {}); }
 
  private:
   DiskMonitor monitor_;

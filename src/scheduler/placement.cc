@@ -14,6 +14,10 @@ constexpr uint64_t kBytesPerPair = 16 * kMiB;
 constexpr size_t kMaxPairCount = 4096;
 // This many files with consecutive seeds take their pairs from one matching, so that they cover it evenly.
 constexpr uint64_t kNarrowFilesPerMatching = 64;
+// A disk's weight falls once the job's backlog there exceeds both this time and this multiple of its mean
+// backlog, and is zero at twice that. See journal/scale.md.
+constexpr double kMinToleratedBacklogSeconds = 0.25;
+constexpr double kToleratedBacklogRatio = 2;
 constexpr uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
 
 bool IsAllowed(const DiskInfo& disk, const LayoutPolicy& policy) {
@@ -66,12 +70,40 @@ std::vector<WeightedPair> SamplePairs(const std::vector<WeightedPair>& pairs, si
   return sample;
 }
 
+// Returns the time for which the writes that `job` has queued on the disk occupy it.
+double GetWriteBacklogSeconds(const PlacementDisk& status, JobId job) {
+  const auto load = std::ranges::find(status.load.jobs, job, &JobLoad::job);
+  return load == status.load.jobs.end() || !std::isfinite(load->write_backlog_s) ? 0 : load->write_backlog_s;
+}
+
+// The plan gives each disk as much new data as it can write, so a backlog that a stall has caused would never
+// drain. `statuses` is parallel to `disks`.
+void ReduceStalledWeights(std::span<const PlacementDisk* const> statuses, JobId job,
+                          std::vector<PairingDisk>& disks) {
+  std::vector<double> backlogs_s;
+  double weight_sum = 0;
+  double weighted_backlog_s = 0;
+  for (size_t index = 0; index < disks.size(); ++index) {
+    backlogs_s.push_back(GetWriteBacklogSeconds(*statuses[index], job));
+    weight_sum += disks[index].weight;
+    weighted_backlog_s += disks[index].weight * backlogs_s.back();
+  }
+  const double tolerated_s = std::max(
+      kMinToleratedBacklogSeconds, kToleratedBacklogRatio * weighted_backlog_s / std::max(weight_sum, 1.0));
+  for (size_t index = 0; index < disks.size(); ++index) {
+    const double factor =
+        statuses[index]->is_report_overdue ? 0 : std::clamp(2 - backlogs_s[index] / tolerated_s, 0.0, 1.0);
+    disks[index].weight = std::lround(disks[index].weight * factor);
+  }
+}
+
 }  // namespace
 
 Result<std::vector<WeightedPair>> PlaceSegment(const ClusterMap& map, std::span<const PlacementDisk> statuses,
                                                const PlacementRequest& request) {
   const PlacementDisk unreported_status;
   std::vector<PairingDisk> disks;
+  std::vector<const PlacementDisk*> disk_statuses;
   std::vector<double> preferences;
   std::vector<double> free_bytes;
   for (const PairingDisk& disk : ListDisksByBlock(map)) {
@@ -81,12 +113,14 @@ Result<std::vector<WeightedPair>> PlaceSegment(const ClusterMap& map, std::span<
 
     if (!info.IsPlaceable() || !IsAllowed(info, request.policy) || status.IsFull()) continue;
     disks.push_back(disk);
+    disk_statuses.push_back(&status);
     preferences.push_back(
         disk.id.value < request.disk_preferences.size() ? request.disk_preferences[disk.id.value] : 0);
     free_bytes.push_back(status.free_bytes.value_or(0));
   }
   const std::vector<uint32_t> weights = ComputeDiskWeights(std::move(preferences), std::move(free_bytes));
   for (size_t index = 0; index < disks.size(); ++index) disks[index].weight = weights[index];
+  if (!request.disk_preferences.empty()) ReduceStalledWeights(disk_statuses, request.job, disks);
 
   const size_t stripe_count = request.segment_index == 0 ? 1 : request.policy.stripe_count;
   const uint64_t seed = stripe_count == 0 ? request.file_seed : request.file_seed / kNarrowFilesPerMatching;

@@ -14,6 +14,7 @@ namespace fairfs {
 struct PlacementDisk {
   std::optional<uint64_t> free_bytes;  // Absent until the first report; the disk then counts as empty.
   DiskLoad load;
+  bool is_report_overdue = false;  // The disk may have failed, but is not yet marked as down.
 
   bool IsFull() const { return free_bytes && *free_bytes < kFirstSegmentSize; }
 };
@@ -24,6 +25,7 @@ struct PlacementRequest {
   // The same for all segments of a file, such as its id. Consecutive values spread files evenly.
   uint64_t file_seed = 0;
   std::span<const double> disk_preferences;  // From LoadPlanner, by disk id. If empty, load is ignored.
+  JobId job;
 };
 
 // The caller finds or creates a group with these two members.

@@ -87,6 +87,25 @@ TEST_F(PlacementTest, EqualDisksFormPerfectMatchingsFromBoundedGroups) {
   }
 }
 
+TEST_F(PlacementTest, AvoidsDisksWithAnOverdueReportOrAnExcessBacklogOfTheSameJob) {
+  BuildCluster(16);
+  const JobId job = MakeJobId("wide");
+  const std::vector<double> preferences(16, 1);
+  for (PlacementDisk& status : statuses_) status.load.jobs = {{.job = job, .write_backlog_s = 1}};
+  const PlacementRequest request{.segment_index = 1, .disk_preferences = preferences, .job = job};
+  EXPECT_EQ(PlaceAndSum(request), std::vector(16, 2.0 / 16));
+
+  statuses_[3].load.jobs[0].write_backlog_s = 6;
+  statuses_[4].is_report_overdue = true;
+  std::vector expected(16, 2.0 / 14);
+  expected[3] = expected[4] = 0;
+  EXPECT_EQ(PlaceAndSum(request), expected);
+  EXPECT_GT(PlaceAndSum({.segment_index = 1, .disk_preferences = preferences})[3], 0);
+
+  for (PlacementDisk& status : statuses_) status.is_report_overdue = true;
+  EXPECT_EQ(PlaceAndSum(request), std::vector(16, 2.0 / 16));
+}
+
 TEST_F(PlacementTest, ThreeServersFormACycle) {
   BuildCluster(16);
   const std::vector<double> fractions =

@@ -52,6 +52,11 @@ DiskCounters DiskEngine::GetDiskCounters() const {
 
 Duration DiskEngine::GetStallTime() const { return pipeline_.GetStallTime(); }
 
+Duration DiskEngine::GetWriteBacklog(JobId job_id) const {
+  const auto job = jobs_.find(job_id);
+  return job == jobs_.end() ? Duration{} : pipeline_.GetTransferTime(job->second.writes.queued_bytes());
+}
+
 Store& DiskEngine::GetStore() { return store_; }
 
 void DiskEngine::SubmitWrite(const RequestTag& tag, bool is_replica, Record record, Buffer payload,

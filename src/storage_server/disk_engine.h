@@ -25,6 +25,8 @@ class DiskEngine final : public ReplicaStorage, public StoreScheduler {
   DiskCounters GetDiskCounters() const;
   // Returns the age of the oldest device operation in flight, or zero.
   Duration GetStallTime() const;
+  // Returns the transfer time of the queued writes of a job.
+  Duration GetWriteBacklog(JobId job_id) const;
 
   Store& GetStore() override;
   void SubmitWrite(const RequestTag& tag, bool is_replica, Record record, Buffer payload,

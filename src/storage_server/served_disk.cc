@@ -76,6 +76,9 @@ std::optional<DiskReport> ServedDisk::BuildReport() {
                     .capacity_bytes = usage.capacity_bytes,
                     .free_bytes = usage.free_bytes,
                     .load = queue_.GetLoad()};
+  for (JobLoad& load : report.load.jobs) {
+    load.write_backlog_s = static_cast<float>(ConvertToSeconds(engine_->GetWriteBacklog(load.job)));
+  }
   if (replicas() != nullptr) replicas_->FillReport(report);
   if (!replicas_ && !failure_) report.retained_groups = store_->ListGroups();
   return report;
