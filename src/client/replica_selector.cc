@@ -8,6 +8,7 @@ constexpr Duration kQueueTimeLifetime = 250ms;
 constexpr Duration kFailureLifetime = 5s;
 // A smaller difference is not worth a miss in the server's cache.
 constexpr Duration kMinWaitDifference = 2ms;
+constexpr size_t kRedirectSlotCount = 4096;
 
 }  // namespace
 
@@ -20,16 +21,26 @@ DiskId ReplicaSelector::SelectReplica(const GroupInfo& group, const ReadLocation
   }
   if (replica_count < 2) return replica_count == 0 ? group.members.front().disk : replicas[0];
 
-  const bool is_streaming = location.replica_run_size != 0;
-  const uint64_t index = is_streaming
-                             ? GetPreferredReplica(location.offset, location.replica_run_size)
-                             : MixBits(MixBits(location.file.value) + location.offset / kMaxStripeUnit) % 2;
+  const bool is_streaming = location.is_streaming;
+  uint64_t index = MixBits(MixBits(location.object.file.value) + location.offset / kMaxStripeUnit) % 2;
+  if (is_streaming) index = GetRedirectingDisk(location.object) == replicas[0] ? 1 : 0;
   const DiskId preferred = replicas[index];
   const DiskId other = replicas[1 - index];
   if (avoided_disk == preferred || avoided_disk == other) return avoided_disk == other ? preferred : other;
   if (IsSuspect(preferred, now) != IsSuspect(other, now)) return IsSuspect(other, now) ? preferred : other;
   if (is_streaming) return preferred;
   return EstimateWait(preferred, now) > EstimateWait(other, now) + kMinWaitDifference ? other : preferred;
+}
+
+bool ReplicaSelector::CanRedirect(const GroupInfo& group, TimePoint now) {
+  return std::ranges::none_of(group.members,
+                              [&](const GroupMember& member) { return IsSuspect(member.disk, now); });
+}
+
+DiskId& ReplicaSelector::GetRedirectingDisk(const ObjectId& object) {
+  redirecting_disks_.resize(kRedirectSlotCount);
+  const uint64_t hash = MixBits(MixBits(MixBits(object.file.value) + object.segment) + object.group.value);
+  return redirecting_disks_[hash % kRedirectSlotCount];
 }
 
 void ReplicaSelector::RecordReadReceipt(DiskId disk, const ServiceReceipt& receipt, TimePoint now) {

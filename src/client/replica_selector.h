@@ -10,19 +10,23 @@
 namespace fairfs {
 
 struct ReadLocation {
-  FileId file;
+  ObjectId object;
   uint64_t offset = 0;
-  uint64_t replica_run_size = 0;  // Nonzero for a streaming read.
+  bool is_streaming = false;
 };
 
 // Estimates each disk's load from this client's own requests.
 class ReplicaSelector {
  public:
-  // A streaming read goes to its preferred replica. Any other read goes to the replica that its offset
-  // hashes to, so that one server caches it, unless the other is clearly less loaded. Both avoid a disk
-  // that has just failed, and `avoided_disk`.
+  // A streaming read goes to the replica that the object's last one was redirected to. Any other read goes to
+  // the replica that its offset hashes to, so that one server caches it, unless the other is clearly less
+  // loaded. Both avoid a disk that has just failed, and `avoided_disk`.
   DiskId SelectReplica(const GroupInfo& group, const ReadLocation& location,
                        std::optional<DiskId> avoided_disk, TimePoint now);
+
+  // Returns true if a streaming read may be redirected to either replica.
+  bool CanRedirect(const GroupInfo& group, TimePoint now);
+  void RecordRedirect(const ObjectId& object, DiskId disk) { GetRedirectingDisk(object) = disk; }
 
   void RecordReadStart(DiskId disk) { ++GetState(disk).read_count; }
   void RecordReadEnd(DiskId disk) { --GetState(disk).read_count; }
@@ -41,11 +45,14 @@ class ReplicaSelector {
     TimePoint failure_time;
   };
 
+  DiskId& GetRedirectingDisk(const ObjectId& object);
   DiskState& GetState(DiskId disk);
   Duration EstimateWait(DiskId disk, TimePoint now);
   bool IsSuspect(DiskId disk, TimePoint now);
 
   std::vector<DiskState> disks_;
+  // By a hash of the object. A collision costs a redirection.
+  std::vector<DiskId> redirecting_disks_;
 };
 
 }  // namespace fairfs

@@ -8,6 +8,7 @@ namespace fairfs {
 namespace {
 
 constexpr TimePoint kNow(1h);
+constexpr ObjectId kObject{GroupId{0}, FileId{9}, 1};
 
 GroupInfo BuildGroup(bool is_secondary_synced = true) {
   return {.members = {{.disk = DiskId{3}, .is_synced = true},
@@ -18,9 +19,9 @@ TEST(ReplicaSelectorTest, SmallReadsUseBothReplicasButKeepTheirAffinity) {
   ReplicaSelector selector;
   std::set<DiskId> disks;
   for (uint64_t offset = 0; offset < 32 * kMiB; offset += kMiB) {
-    const DiskId disk = selector.SelectReplica(BuildGroup(), {FileId{9}, offset}, {}, kNow);
-    EXPECT_EQ(selector.SelectReplica(BuildGroup(), {FileId{9}, offset + 4096}, {}, kNow), disk);
-    EXPECT_EQ(selector.SelectReplica(BuildGroup(false), {FileId{9}, offset}, {}, kNow), DiskId{3});
+    const DiskId disk = selector.SelectReplica(BuildGroup(), {kObject, offset}, {}, kNow);
+    EXPECT_EQ(selector.SelectReplica(BuildGroup(), {kObject, offset + 4096}, {}, kNow), disk);
+    EXPECT_EQ(selector.SelectReplica(BuildGroup(false), {kObject, offset}, {}, kNow), DiskId{3});
     disks.insert(disk);
   }
   EXPECT_EQ(disks.size(), 2);
@@ -34,12 +35,21 @@ TEST(ReplicaSelectorTest, SmallReadAvoidsABusyReplicaForAWhile) {
   EXPECT_EQ(selector.SelectReplica(BuildGroup(), {}, {}, kNow + 1s), preferred);
 }
 
-TEST(ReplicaSelectorTest, StreamingReadFollowsTheRunsDespiteLoad) {
+TEST(ReplicaSelectorTest, StreamingReadFollowsTheLastRedirectDespiteLoad) {
+  constexpr ReadLocation kLocation{.object = kObject, .is_streaming = true};
   ReplicaSelector selector;
   selector.RecordReadReceipt(DiskId{5}, {.queue_time = 1s}, kNow);
-  EXPECT_EQ(selector.SelectReplica(BuildGroup(), {FileId{9}, 0, kMiB}, {}, kNow), DiskId{3});
-  EXPECT_EQ(selector.SelectReplica(BuildGroup(), {FileId{9}, kMiB, kMiB}, {}, kNow), DiskId{5});
-  EXPECT_EQ(selector.SelectReplica(BuildGroup(), {FileId{9}, kMiB, kMiB}, DiskId{5}, kNow), DiskId{3});
+  EXPECT_EQ(selector.SelectReplica(BuildGroup(), kLocation, {}, kNow), DiskId{3});
+  selector.RecordRedirect(kObject, DiskId{3});
+  EXPECT_EQ(selector.SelectReplica(BuildGroup(), kLocation, {}, kNow), DiskId{5});
+  EXPECT_EQ(selector.SelectReplica(BuildGroup(), kLocation, DiskId{5}, kNow), DiskId{3});
+}
+
+TEST(ReplicaSelectorTest, ReadIsNotRedirectedToADiskThatHasJustFailed) {
+  ReplicaSelector selector;
+  EXPECT_TRUE(selector.CanRedirect(BuildGroup(), kNow));
+  selector.RecordFailure(DiskId{5}, kNow);
+  EXPECT_FALSE(selector.CanRedirect(BuildGroup(), kNow));
 }
 
 }  // namespace

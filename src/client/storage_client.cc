@@ -62,8 +62,10 @@ void StorageClient::RouteRequest(PendingRequest& pending) {
   request.target.epoch = group->epoch;
   request.target.disk = group->members.front().disk;
   if (request.kind == RequestKind::kDataEnd) return SendAttempt(pending, nullptr);
+  pending.may_redirect = request.streaming_unit != 0 && !pending.needs_primary && !pending.avoided_disk &&
+                         selector_.CanRedirect(*group, now);
   if (request.kind == RequestKind::kRead && !pending.needs_primary) {
-    const ReadLocation location{request.target.object.file, request.offset, request.replica_run_size};
+    const ReadLocation location{request.target.object, request.offset, request.streaming_unit != 0};
     request.target.disk = selector_.SelectReplica(*group, location, pending.avoided_disk, now);
   }
 
@@ -115,16 +117,17 @@ void StorageClient::SendAttempt(PendingRequest& pending, Channel* channel) {
   }
   request.tag.client_wait = pending.send_time - request.operation_start_time;
   request.tag.note = request.source->notes.BuildNote(pending.send_time);
-  if (request.kind == RequestKind::kRead) return SendRead(address, request, attempt);
+  if (request.kind == RequestKind::kRead) return SendRead(address, pending, attempt);
   // Computed as late as possible, so that the socket copies the payload from the processor's cache.
   if (pending.checksums.empty()) pending.checksums = ComputeBlockChecksums(request.payload.view());
   SendWrite(address, pending, attempt);
 }
 
-void StorageClient::SendRead(const Address& address, const StorageRequest& request, Attempt attempt) {
+void StorageClient::SendRead(const Address& address, const PendingRequest& pending, Attempt attempt) {
+  const StorageRequest& request = pending.request;
   selector_.RecordReadStart(attempt.disk);
-  const ReadRequest message{request.target, request.tag, request.offset, request.length,
-                            request.replica_run_size};
+  const ReadRequest message{request.target,         request.tag,         request.offset, request.length,
+                            request.streaming_unit, pending.may_redirect};
   const Lane lane = request.length < kMinStripeUnit ? Lane::kControl : Lane::kData;
   SendRequest(transport_, address, lane, message, Buffer(), kAttemptTimeout,
               [this, attempt](Result<WithPayload<ReadReply>> reply) {
@@ -132,8 +135,8 @@ void StorageClient::SendRead(const Address& address, const StorageRequest& reque
                 if (!reply) return HandleAttemptResult(attempt, ForwardError(reply));
                 StorageReply data{.valid_length = reply->body.valid_length,
                                   .payload = std::move(reply->payload)};
-                HandleAttemptResult(attempt,
-                                    AttemptReply{reply->body.receipt, std::move(data), reply->body.checksum});
+                HandleAttemptResult(attempt, AttemptReply{reply->body.receipt, std::move(data),
+                                                          reply->body.checksum, reply->body.is_redirected});
               });
 }
 
@@ -165,7 +168,9 @@ void StorageClient::HandleAttemptResult(const Attempt& attempt, Result<AttemptRe
         (result.error().code == ErrorCode::kOutcomeUnknown || result.error().code == ErrorCode::kIoError)) {
       pending->request.write.may_have_taken_effect = true;
     }
-    if (result && result->receipt.is_admitted) {
+    if (result && result->is_redirected) {
+      if (is_current) HandleRedirect(*pending);
+    } else if (result && result->receipt.is_admitted) {
       HandleSuccess(*pending, attempt, std::move(*result));
     } else if (is_current && result) {
       HandleDeferral(*pending, *channel, result->receipt.retry_delay);
@@ -188,6 +193,14 @@ void StorageClient::HandleDeferral(PendingRequest& pending, Channel& channel, Du
   });
 }
 
+void StorageClient::HandleRedirect(PendingRequest& pending) {
+  const ObjectTarget& target = pending.request.target;
+  selector_.RecordRedirect(target.object, target.disk);
+  pending.avoided_disk = target.disk;
+  ++pending.redirect_count;
+  RouteRequest(pending);
+}
+
 void StorageClient::HandleSuccess(PendingRequest& pending, const Attempt& attempt, AttemptReply result) {
   const StorageRequest& request = pending.request;
   if (request.kind == RequestKind::kRead) {
@@ -205,7 +218,7 @@ void StorageClient::HandleSuccess(PendingRequest& pending, const Attempt& attemp
     request.source->notes.RecordReceipt(result.receipt);
     FileStatistics& statistics = request.source->statistics;
     ++statistics.request_count;
-    statistics.retry_count += pending.attempt_count - 1;
+    statistics.retry_count += pending.attempt_count - pending.redirect_count - 1;
     statistics.client_wait += request.tag.client_wait;
     statistics.queue_time += result.receipt.queue_time;
     statistics.disk_time += result.receipt.disk_time;

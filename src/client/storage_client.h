@@ -32,7 +32,7 @@ struct StorageRequest {
   RequestTag tag;       // The wait and the note are set for each attempt.
   uint64_t offset = 0;
   uint32_t length = 0;
-  uint64_t replica_run_size = 0;
+  uint32_t streaming_unit = 0;
   Buffer payload;
   bool is_append = false;  // See WriteRequest.
   WriteIdentity write;
@@ -85,9 +85,11 @@ class StorageClient {
     TimePoint send_time;
     uint32_t attempt_count = 0;
     uint32_t unanswered_count = 0;  // Attempts in flight, abandoned ones included.
+    uint32_t redirect_count = 0;
     uint32_t failure_count = 0;
     uint32_t corruption_count = 0;
     bool needs_primary = false;
+    bool may_redirect = false;
     std::optional<DiskId> avoided_disk;
     std::string last_failure;
 
@@ -110,6 +112,7 @@ class StorageClient {
     ServiceReceipt receipt;
     StorageReply reply;
     uint32_t checksum = 0;
+    bool is_redirected = false;
   };
 
   PendingRequest* FindRequest(uint64_t id);
@@ -118,10 +121,11 @@ class StorageClient {
   void WithdrawRequest(PendingRequest& pending);
   void DrainChannel(Channel& channel);
   void SendAttempt(PendingRequest& pending, Channel* channel);
-  void SendRead(const Address& address, const StorageRequest& request, Attempt attempt);
+  void SendRead(const Address& address, const PendingRequest& pending, Attempt attempt);
   void SendWrite(const Address& address, const PendingRequest& pending, Attempt attempt);
   void HandleAttemptResult(const Attempt& attempt, Result<AttemptReply> result);
   void HandleDeferral(PendingRequest& pending, Channel& channel, Duration retry_delay);
+  void HandleRedirect(PendingRequest& pending);
   void HandleSuccess(PendingRequest& pending, const Attempt& attempt, AttemptReply result);
   void HandleFailure(PendingRequest& pending, Error error);
   void ScheduleRetry(PendingRequest& pending);

@@ -223,7 +223,10 @@ class ReadTransfer final : public Transfer {
   };
 
   void SendPiece(Piece piece, StorageRequest request) override {
-    if (is_streaming_) request.replica_run_size = access().file->layouts->segment_size() / 2;
+    if (is_streaming_) {
+      request.streaming_unit =
+          access().file->layouts->FindLayout(request.target.object.segment)->layout().stripe_unit;
+    }
     context().storage.Submit(std::move(request), [this, self = shared_from_this(), piece](
                                                      const StorageRequest& sent, Result<StorageReply> reply) {
       if (!reply) return HandleStorageError(piece, sent.target.generation, std::move(reply.error()));

@@ -50,6 +50,8 @@ struct ReadReply {
   // over its first `valid_length` bytes. The rest is a hole or lies past the end of the file.
   uint32_t valid_length = 0;
   uint32_t checksum = 0;  // ComputeChecksum of the payload.
+  // The other synced member streams this stripe unit, and the rest of the reply is empty.
+  bool is_redirected = false;
 };
 
 // Reads a range inside one stripe unit. Sent to any synced member; a secondary may return kUsePrimary.
@@ -62,15 +64,11 @@ struct ReadRequest {
   RequestTag tag;
   uint64_t offset = 0;
   uint32_t length = 0;
-  // Nonzero if the sender chooses replicas with GetPreferredReplica(offset, replica_run_size), which lets
-  // each replica read ahead only its own part of the file.
-  uint64_t replica_run_size = 0;
+  // The segment's stripe unit for a streaming read, and otherwise 0. Each synced member then reads ahead only
+  // the units that it streams.
+  uint32_t streaming_unit = 0;
+  bool may_redirect = false;  // Allows ReadReply::is_redirected.
 };
-
-// Returns the index (0 or 1), among a group's synced members, of the one that streams `offset`.
-constexpr uint32_t GetPreferredReplica(uint64_t offset, uint64_t replica_run_size) {
-  return offset / replica_run_size % 2;
-}
 
 struct DataEndReply {
   uint64_t data_end = 0;  // The file offset after the object's last committed byte; 0 if it has none.

@@ -9,6 +9,7 @@
 #include "replication/catch_up.h"
 #include "replication/copy_source.h"
 #include "replication/repair.h"
+#include "replication/streaming_replica.h"
 
 namespace fairfs {
 namespace {
@@ -48,8 +49,8 @@ void GroupReplica::UpdateInfo(const GroupInfo& info) {
     if (member.disk == group_->disk.disk) break;
     synced_index += member.is_synced ? 1 : 0;
   }
-  group_->disk.storage.SetReplicaIndex(
-      info.id, info.CountSyncedMembers() > 1 ? std::optional(synced_index) : std::nullopt);
+  replica_index_ = info.CountSyncedMembers() > 1 ? std::optional(synced_index) : std::nullopt;
+  group_->disk.storage.SetReplicaIndex(info.id, replica_index_);
 }
 
 bool GroupReplica::IsBackfilled() const {
@@ -144,12 +145,18 @@ void GroupReplica::ServePlan(const ReadRequest& request, ReadPlan plan, bool is_
           self.lock()->StartRead(request, is_repaired, std::move(done));
         });
   }
+  if (request.may_redirect && request.streaming_unit != 0 && replica_index_ &&
+      data_length == request.length &&
+      FindStreamingReplica(group_->disk.GetStore(), plan.object, plan.extents.front().extent,
+                           request.streaming_unit) != *replica_index_) {
+    return done(WithPayload<ReadReply>{{.is_redirected = true}});
+  }
   const uint64_t valid_end =
       data_length == request.length
           ? end
           : std::clamp(pipeline_->GetCommittedDataEnd(plan.object), request.offset, end);
   group_->disk.storage.SubmitRead(
-      request.tag, std::move(plan), request.replica_run_size,
+      request.tag, std::move(plan), request.streaming_unit,
       [self = shared_from_this(), request, is_repaired, valid_end,
        done = std::move(done)](Result<ServedRead> read) mutable {
         if (read) {
@@ -228,7 +235,7 @@ void GroupReplica::Fetch(const FetchRequest& request, ReplyCallback<FetchRequest
             [group = group_, job = request.job, done = std::move(done)](Result<ReadPlan> plan) mutable {
               if (!plan) return done(ForwardError(plan));
               group->disk.storage.SubmitRead(
-                  group->MakeTag(job), *plan, /*replica_run_size=*/0,
+                  group->MakeTag(job), *plan, /*streaming_unit=*/0,
                   [group, plan = *plan, job, done = std::move(done)](Result<ServedRead> read) mutable {
                     if (read) return done(BuildFetchReply(GetExtents(plan), plan.offset, read->data));
                     // A backfill retries, and a third member may have the data. A repair must not start

@@ -59,6 +59,7 @@ class GroupReplica : public std::enable_shared_from_this<GroupReplica> {
   LeaseTable& leases_;
   Task on_active_;
   bool is_fenced_ = false;
+  std::optional<uint32_t> replica_index_;    // Among the synced members, if there are several.
   std::shared_ptr<WritePipeline> pipeline_;  // Present on an active primary.
 
   // The rest is used on the other members.

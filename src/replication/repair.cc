@@ -69,7 +69,7 @@ void ScrubWindow(const std::shared_ptr<GroupContext>& group, ReadPlan plan, Scru
                  Callback<void> done) {
   ReadPlan submitted = plan;
   group->disk.storage.SubmitRead(
-      group->MakeTag(kScrubJob), std::move(submitted), /*replica_run_size=*/0,
+      group->MakeTag(kScrubJob), std::move(submitted), /*streaming_unit=*/0,
       [group, plan = std::move(plan), &totals, done = std::move(done)](Result<ServedRead> read) mutable {
         if (!read && read.error().code != ErrorCode::kCorrupt) return done(ForwardError(read));
         for (const Extent& extent : GetExtents(plan))

@@ -26,14 +26,14 @@ class ReplicaStorage {
   virtual void SubmitWrite(const RequestTag& tag, bool is_replica, Record record, Buffer payload,
                            Callback<ServiceReceipt> done) = 0;
   // Queues the read for `tag.job` and verifies its checksums; fails with kCorrupt on damage or a read
-  // error. Reads of kScrubJob bypass the cache. `replica_run_size` is as in ReadRequest.
-  virtual void SubmitRead(const RequestTag& tag, ReadPlan plan, uint64_t replica_run_size,
+  // error. Reads of kScrubJob bypass the cache. `streaming_unit` is as in ReadRequest.
+  virtual void SubmitRead(const RequestTag& tag, ReadPlan plan, uint32_t streaming_unit,
                           Callback<ServedRead> done) = 0;
 
   // Fails the queued records of `group` with kCancelled, and invokes `done` once every record of `group`
   // that was submitted before this call has completed.
   virtual void FenceGroup(GroupId group, Task done) = 0;
-  // Sets this disk's index among the synced members of `group`, for GetPreferredReplica. std::nullopt
+  // Sets this disk's index among the synced members of `group`, for FindStreamingReplica. std::nullopt
   // means that it serves all of the group's reads.
   virtual void SetReplicaIndex(GroupId group, std::optional<uint32_t> index) = 0;
 };

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "replication/streaming_replica.h"
+
 namespace fairfs {
 namespace {
 
@@ -191,7 +193,8 @@ void WritePipeline::WriteWhenReserved(WriteRequest request, Buffer payload, Call
 
 void WritePipeline::StartWrite(const RequestTag& tag, WriteRecord record, Buffer payload,
                                Callback<WriteReply> done) {
-  const uint64_t sequence = next_sequence_++;
+  const uint64_t sequence = next_sequence_;
+  next_sequence_ += ComputeSequenceStep(payload.size());
   const uint64_t committed_data_end = GetCommittedDataEnd(record.object);
   BusyObject& busy = busy_objects_[record.object];
   busy.committed_data_end = committed_data_end;

@@ -77,12 +77,12 @@ void DiskEngine::SubmitWrite(const RequestTag& tag, bool is_replica, Record reco
   RequestDispatch();
 }
 
-void DiskEngine::SubmitRead(const RequestTag& tag, ReadPlan plan, uint64_t replica_run_size,
+void DiskEngine::SubmitRead(const RequestTag& tag, ReadPlan plan, uint32_t streaming_unit,
                             Callback<ServedRead> done) {
   fair_queue_.ConsumeNote(tag);
   JobState& job = GetJob(tag.job);
   const bool is_throttled = recent_device_time_ - job.recent_device_time > job.recent_device_time / 4;
-  reader_.SubmitRead(job, tag, std::move(plan), replica_run_size, is_throttled, std::move(done));
+  reader_.SubmitRead(job, tag, std::move(plan), streaming_unit, is_throttled, std::move(done));
   UpdateBacklog(job);
   RequestDispatch();
 }

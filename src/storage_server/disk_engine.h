@@ -31,7 +31,7 @@ class DiskEngine final : public ReplicaStorage, public StoreScheduler {
   Store& GetStore() override;
   void SubmitWrite(const RequestTag& tag, bool is_replica, Record record, Buffer payload,
                    Callback<ServiceReceipt> done) override;
-  void SubmitRead(const RequestTag& tag, ReadPlan plan, uint64_t replica_run_size,
+  void SubmitRead(const RequestTag& tag, ReadPlan plan, uint32_t streaming_unit,
                   Callback<ServedRead> done) override;
   void FenceGroup(GroupId group, Task done) override;
   void SetReplicaIndex(GroupId group, std::optional<uint32_t> index) override;

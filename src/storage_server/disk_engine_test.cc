@@ -4,6 +4,7 @@
 
 #include "common/test_support.h"
 #include "disk/memory_device.h"
+#include "replication/streaming_replica.h"
 #include "storage_server/engine_fixture.h"
 
 namespace fairfs {
@@ -43,8 +44,9 @@ class DiskEngineTest : public testing::Test {
 
   void StartWrite(const RequestTag& tag, const ObjectId& object, uint64_t offset, const Buffer& payload,
                   Callback<ServiceReceipt> done) {
-    engine().SubmitWrite(tag, false, EngineFixture::BuildRecord(object, offset, payload, ++sequence_),
-                         payload, std::move(done));
+    engine().SubmitWrite(tag, false, EngineFixture::BuildRecord(object, offset, payload, sequence_), payload,
+                         std::move(done));
+    sequence_ += ComputeSequenceStep(payload.size());
   }
 
   // Writes `count` units, `stride` apart from `offset` on, and waits for them.
@@ -60,14 +62,14 @@ class DiskEngineTest : public testing::Test {
   }
 
   Result<ServedRead> Read(const ObjectId& object, uint64_t offset, uint64_t length, JobId job = kReaderJob,
-                          uint64_t replica_run_size = 0) {
+                          uint32_t streaming_unit = 0) {
     return WaitForResult<ServedRead>(*executor_, [&](Callback<ServedRead> done) {
-      disk_->Read(BuildTag(job), object, offset, length, replica_run_size, std::move(done));
+      disk_->Read(BuildTag(job), object, offset, length, streaming_unit, std::move(done));
     });
   }
 
-  void ExpectData(const ObjectId& object, uint64_t offset, uint64_t length, uint64_t replica_run_size = 0) {
-    const Result<ServedRead> read = Read(object, offset, length, kReaderJob, replica_run_size);
+  void ExpectData(const ObjectId& object, uint64_t offset, uint64_t length, uint32_t streaming_unit = 0) {
+    const Result<ServedRead> read = Read(object, offset, length, kReaderJob, streaming_unit);
     ASSERT_OK(read);
     EXPECT_TRUE(read->data.view() == BuildData(offset, length).view()) << "offset " << offset;
   }
@@ -76,10 +78,16 @@ class DiskEngineTest : public testing::Test {
     return engine().GetStore().PlanRead(object, offset, 1).value().extents.at(0).blocks.address;
   }
 
+  uint32_t GetStreamingReplica(const ObjectId& object, uint64_t offset) {
+    Store& store = engine().GetStore();
+    return FindStreamingReplica(store, object, store.PlanRead(object, offset, 1).value().extents.at(0).extent,
+                                kUnit);
+  }
+
   std::unique_ptr<ManualExecutor> executor_;
   std::shared_ptr<MemoryDevice> memory_;
   std::unique_ptr<EngineFixture> disk_;
-  uint64_t sequence_ = 0;
+  uint64_t sequence_ = 1;
 };
 
 TEST_F(DiskEngineTest, ConcurrentRandomRequestsMatchReferenceInEveryMode) {
@@ -278,28 +286,54 @@ TEST_F(DiskEngineTest, FenceCancelsQueuedRecordsAndWaitsForAppendedOnes) {
 }
 
 TEST_F(DiskEngineTest, ReadAheadCrossesObjectsAndFetchesOnlyThisReplicasRuns) {
-  // Four segments of 16 MiB in two groups. This disk has every fourth unit, and streams half of those.
-  constexpr uint64_t kSegmentSize = 16 * kMiB;
-  constexpr uint64_t kRunSize = kSegmentSize / 2;
+  // Four segments of 32 MiB in two groups. This disk has every fourth unit, and streams half of those.
+  constexpr uint64_t kSegmentSize = 32 * kMiB;
   const auto get_object = [](uint64_t offset) {
     const auto segment = static_cast<uint32_t>(offset / kSegmentSize);
     return ObjectId{GroupId{segment % 2}, FileId{7}, segment + 1};
   };
   for (uint64_t offset = 0; offset < 4 * kSegmentSize; offset += kSegmentSize) {
-    WriteUnits(get_object(offset), offset, 64, 4 * kUnit);
+    WriteUnits(get_object(offset), offset, 128, 4 * kUnit);
   }
   engine().SetReplicaIndex(GroupId{0}, 0);
   engine().SetReplicaIndex(GroupId{1}, 1);
 
-  for (uint64_t unit = 0; unit < 256; ++unit) {
+  uint64_t read_count = 0;
+  for (uint64_t unit = 0; unit < 512; ++unit) {
     const uint64_t offset = (unit ^ 1) * 4 * kUnit;  // Neighbours arrive out of order.
-    if (GetPreferredReplica(offset, kRunSize) != get_object(offset).group.value) continue;
-    ExpectData(get_object(offset), offset, kUnit, kRunSize);
+    if (GetStreamingReplica(get_object(offset), offset) != get_object(offset).group.value) continue;
+    ExpectData(get_object(offset), offset, kUnit, kUnit);
+    ++read_count;
     executor_->RunFor(20ms);
   }
   const DiskCounters counters = engine().GetDiskCounters();
-  EXPECT_GE(counters.cache_hit_count, 124);
-  EXPECT_LT(counters.device_read_bytes, 128 * kUnit * 11 / 10);
+  EXPECT_NEAR(read_count, 256, 16);
+  EXPECT_GE(counters.cache_hit_count, read_count - 4);
+  EXPECT_LT(counters.device_read_bytes, read_count * kUnit * 11 / 10);
+}
+
+TEST_F(DiskEngineTest, ReplicaRunsAreContiguousInTheLogForAnyOrderOfOffsets) {
+  constexpr uint64_t kUnitCount = 601;
+  for (uint64_t index = 0; index < kUnitCount; ++index)
+    WriteUnits(kObject, index * 97 % kUnitCount * kUnit, 1);
+  std::map<uint64_t, uint32_t> replicas_by_address;
+  for (uint64_t offset = 0; offset < kUnitCount * kUnit; offset += kUnit) {
+    replicas_by_address[GetAddress(kObject, offset)] = GetStreamingReplica(kObject, offset);
+  }
+  std::vector<uint32_t> runs;
+  for (const auto& [address, replica] : replicas_by_address) {
+    if (runs.empty() || runs.back() != replica) runs.push_back(replica);
+  }
+  EXPECT_EQ(runs, (std::vector<uint32_t>{0, 1, 0}));
+}
+
+TEST_F(DiskEngineTest, ExtentsOfOneUnitHaveOneStreamingReplica) {
+  WriteUnits(kObject, 0, 300);
+  ASSERT_NE(GetStreamingReplica(kObject, 0), GetStreamingReplica(kObject, 299 * kUnit));
+  ASSERT_OK(WaitForResult<ServiceReceipt>(*executor_, [&](auto done) {
+    StartWrite(BuildTag(kWriterJob), kObject, 100, BuildData(100, 100), std::move(done));
+  }));
+  EXPECT_EQ(GetStreamingReplica(kObject, 100), GetStreamingReplica(kObject, 0));
 }
 
 TEST_F(DiskEngineTest, RandomReadsDoNotTriggerReadAhead) {

@@ -37,7 +37,7 @@ DiskReader::DiskReader(Executor& executor, BlockDevice& device, Store& store, De
       read_ahead_(executor, store, cache_, options.cache_bytes / 8 * 7,
                   [this](DiskRange range, ChunkList& chunks) { Prefetch(range, chunks); }) {}
 
-void DiskReader::SubmitRead(JobState& job, const RequestTag& tag, ReadPlan plan, uint64_t replica_run_size,
+void DiskReader::SubmitRead(JobState& job, const RequestTag& tag, ReadPlan plan, uint32_t streaming_unit,
                             bool is_throttled, Callback<ServedRead> done) {
   PendingRead& request = AddRequest(job);
   request.ordering_key = tag.ordering_key;
@@ -49,7 +49,7 @@ void DiskReader::SubmitRead(JobState& job, const RequestTag& tag, ReadPlan plan,
   // Repair and scrubbing go through one object at a time, and not through a file.
   if (options_.is_read_ahead_enabled && !is_scrub && job.id != kRepairJob && !request.chunks.empty()) {
     submitting_job_ = &job;
-    read_ahead_.HandleRead(job.id, request.plan, replica_run_size, is_new, is_throttled);
+    read_ahead_.HandleRead(job.id, request.plan, streaming_unit, is_new, is_throttled);
   }
 }
 

@@ -33,7 +33,7 @@ class DiskReader {
              const DiskEngineOptions& options, Task on_completion);
 
   // Both add the chunks that must be read, including read-ahead, to `job.reads`.
-  void SubmitRead(JobState& job, const RequestTag& tag, ReadPlan plan, uint64_t replica_run_size,
+  void SubmitRead(JobState& job, const RequestTag& tag, ReadPlan plan, uint32_t streaming_unit,
                   bool is_throttled, Callback<ServedRead> done);
   void SubmitRawRead(JobState& job, DiskRange range, Callback<Buffer> done);
   // Submits one device read. Requires `job.reads.HasChunks()`.

@@ -1,4 +1,4 @@
-// One disk with its store, fair queue and engine in virtual time, for tests and the engine benchmark.
+// One disk with its store, fair queue and engine in virtual time, for tests.
 #pragma once
 
 #include "common/checksum.h"
@@ -35,14 +35,14 @@ class EngineFixture {
   }
 
   void Read(const RequestTag& tag, const ObjectId& object, uint64_t offset, uint64_t length,
-            uint64_t replica_run_size, Callback<ServedRead> done) {
+            uint32_t streaming_unit, Callback<ServedRead> done) {
     if (std::optional<ReadPlan> plan = store_->PlanRead(object, offset, length)) {
-      engine_->SubmitRead(tag, std::move(*plan), replica_run_size, std::move(done));
+      engine_->SubmitRead(tag, std::move(*plan), streaming_unit, std::move(done));
       return;
     }
     store_->LoadObject(object, [=, this, done = std::move(done)](Result<void> result) mutable {
       FAIRFS_CHECK(result.has_value());
-      Read(tag, object, offset, length, replica_run_size, std::move(done));
+      Read(tag, object, offset, length, streaming_unit, std::move(done));
     });
   }
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "replication/streaming_replica.h"
+
 namespace fairfs {
 namespace {
 
@@ -12,6 +14,8 @@ constexpr uint64_t kMinStreamRequestCount = 3;
 constexpr uint64_t kMinDoubtfulStreamRequestCount = 16;
 // A stream's window is what it reads in about this time, so read-ahead shifts little of a job's share.
 constexpr Duration kWindowTime = 400ms;
+// A job that has the disk to itself looks further ahead, which covers more of the disorder in the log.
+constexpr uint64_t kUnthrottledWindowFactor = 4;
 constexpr uint64_t kMinWindow = 2 * kMiB;
 // For a job that waits for its share, a window of fewer requests saves few seeks and delays its next request.
 constexpr uint64_t kMinThrottledRequestCount = 4;
@@ -42,7 +46,7 @@ void ReadAhead::SetReplicaIndex(GroupId group, std::optional<uint32_t> index) {
   }
 }
 
-void ReadAhead::HandleRead(JobId job, const ReadPlan& plan, uint64_t replica_run_size, bool is_new,
+void ReadAhead::HandleRead(JobId job, const ReadPlan& plan, uint32_t streaming_unit, bool is_new,
                            bool is_throttled) {
   const TimePoint now = executor_.GetTime();
   if (runs_.size() >= kMaxRunCount) RemoveRun(runs_.begin());
@@ -57,7 +61,10 @@ void ReadAhead::HandleRead(JobId job, const ReadPlan& plan, uint64_t replica_run
   run.access_time = now;
   run.requested_bytes += plan.length;
   ++run.request_count;
-  if (replica_run_size != 0 || run.extents.empty()) run.replica_run_size = replica_run_size;
+  // The unit of the first segment says nothing about the later ones.
+  if (plan.object.segment == 0)
+    streaming_unit = std::min(streaming_unit, std::max(run.streaming_unit, kMinStripeUnit));
+  if (streaming_unit != 0 || run.extents.empty()) run.streaming_unit = streaming_unit;
   if (plan.offset + plan.length > run.end) {
     AbandonExtents(file, run, now);
     run.end = plan.offset + plan.length;
@@ -68,11 +75,12 @@ void ReadAhead::HandleRead(JobId job, const ReadPlan& plan, uint64_t replica_run
   }
   ConsumeExtents(file, run, plan);
 
-  if (GetWindow(run) < (is_throttled ? kMinThrottledRequestCount : 2) * plan.length) return;
+  const uint64_t window = GetWindow(run, is_throttled);
+  if (window < (is_throttled ? kMinThrottledRequestCount : 2) * plan.length) return;
   const bool is_doubtful = file.unused_bytes > file.used_bytes;
   if (run.request_count >= (is_doubtful ? kMinDoubtfulStreamRequestCount : kMinStreamRequestCount) &&
       now >= run.retry_time) {
-    ExtendStream(file, run);
+    ExtendStream(file, run, window);
   }
 }
 
@@ -143,6 +151,14 @@ std::vector<ObjectSummary> ReadAhead::FindNextObjects(const Run& run) const {
   return objects;
 }
 
+bool ReadAhead::IsStreamedHere(const Run& run, const ObjectId& object, const Extent& extent) const {
+  if (extent.is_hole) return false;
+  const auto index = replica_indexes_.find(object.group);
+  if (run.streaming_unit == 0 || index == replica_indexes_.end()) return true;
+  const uint32_t stripe_unit = object.segment == 0 ? kMaxStripeUnit : run.streaming_unit;
+  return FindStreamingReplica(store_, object, extent, stripe_unit) == index->second;
+}
+
 std::vector<ReadPlan> ReadAhead::AdvanceRun(FileState& file, Run& run, uint64_t length) {
   std::vector<ReadPlan> plans;
   std::vector<ObjectSummary> objects;
@@ -156,20 +172,12 @@ std::vector<ReadPlan> ReadAhead::AdvanceRun(FileState& file, Run& run, uint64_t 
       objects_end = std::ranges::max(objects, {}, &ObjectSummary::data_end).data_end;
     }
     uint64_t limit = objects_end;
-    if (const uint64_t size = std::min(run.replica_run_size, kMaxFileSize); size != 0) {
-      limit = std::min(limit, AlignDown(run.end, size) + size);
-    }
     if (const auto next = file.runs.upper_bound(run.begin); next != file.runs.end()) {
       limit = std::min(limit, next->first);
     }
 
     uint64_t first_offset = limit;
     for (const ObjectSummary& summary : objects) {
-      const auto index = replica_indexes_.find(summary.object.group);
-      if (run.replica_run_size != 0 && index != replica_indexes_.end() &&
-          index->second != GetPreferredReplica(run.end, run.replica_run_size)) {
-        continue;
-      }
       limit = std::min(limit, AlignUp(run.end + probe_length, kMinStripeUnit));
       std::optional<ReadPlan> plan = store_.PlanRead(summary.object, run.end, limit - run.end);
       if (!plan) {
@@ -178,7 +186,9 @@ std::vector<ReadPlan> ReadAhead::AdvanceRun(FileState& file, Run& run, uint64_t 
         }
         return {};
       }
-      std::erase_if(plan->extents, [](const PlannedExtent& planned) { return planned.extent.is_hole; });
+      std::erase_if(plan->extents, [&](const PlannedExtent& planned) {
+        return !IsStreamedHere(run, summary.object, planned.extent);
+      });
       if (plan->extents.empty()) continue;
       first_offset = std::min(first_offset, plan->extents.front().extent.offset);
       plans.push_back(std::move(*plan));
@@ -212,18 +222,19 @@ void ReadAhead::AbsorbRuns(FileState& file, Run& run) {
   }
 }
 
-uint64_t ReadAhead::GetWindow(const Run& run) const {
-  const uint64_t share = budget_bytes_ / (stream_count_ + (run.extents.empty() ? 1 : 0));
-  const uint64_t demand = std::max(kMinWindow, static_cast<uint64_t>(run.recent_bytes));
+uint64_t ReadAhead::GetWindow(const Run& run, bool is_throttled) const {
+  // The windows of many streams are on average little more than half full, so their sum exceeds the budget.
+  const uint64_t share = 3 * budget_bytes_ / (2 * (stream_count_ + (run.extents.empty() ? 1 : 0)) + 1);
+  const uint64_t demand = std::max(
+      kMinWindow, static_cast<uint64_t>(run.recent_bytes) * (is_throttled ? 1 : kUnthrottledWindowFactor));
   // The first few requests say little about how long a stream will keep its rate.
   const uint64_t count = std::min<uint64_t>(run.request_count, UINT16_MAX);
   return std::min({share, demand, 2 * run.requested_bytes, count * count * kRampBytes});
 }
 
-void ReadAhead::ExtendStream(FileState& file, Run& run) {
-  const uint64_t window = GetWindow(run);
+void ReadAhead::ExtendStream(FileState& file, Run& run, uint64_t window) {
   // Refills are large, so that each pays for its seek.
-  if (run.unread_bytes + std::min(window / 2, kMaxRefillBytes) > window) return;
+  if (run.unread_bytes + std::min(window / 8 * 7, kMaxRefillBytes) > window) return;
 
   const TimePoint now = executor_.GetTime();
   while (run.unread_bytes < window) {

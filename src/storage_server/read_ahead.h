@@ -27,7 +27,7 @@ class ReadAhead {
   void SetReplicaIndex(GroupId group, std::optional<uint32_t> index);
   // Reports a request, after its own chunks have been pinned. `is_new` means that it added some, and
   // `is_throttled` that the job shares the disk with others.
-  void HandleRead(JobId job, const ReadPlan& plan, uint64_t replica_run_size, bool is_new, bool is_throttled);
+  void HandleRead(JobId job, const ReadPlan& plan, uint32_t streaming_unit, bool is_new, bool is_throttled);
   // Forgets idle runs. Must be called periodically.
   void ExpireRuns();
 
@@ -51,7 +51,7 @@ class ReadAhead {
     uint64_t begin = 0;
     uint64_t end = 0;      // This disk's bytes in [begin, end) have been requested or prefetched.
     uint32_t segment = 0;  // No object of an earlier segment has data past `end`.
-    uint64_t replica_run_size = 0;
+    uint32_t streaming_unit = 0;
     uint64_t request_count = 0;
     uint64_t requested_bytes = 0;
     double recent_bytes = 0;  // `requested_bytes` with exponential decay, as of `access_time`.
@@ -76,9 +76,10 @@ class ReadAhead {
   // Returns the plans of about `length` file bytes from there on, or none if it found no data.
   std::vector<ReadPlan> AdvanceRun(FileState& file, Run& run, uint64_t length);
   std::vector<ObjectSummary> FindNextObjects(const Run& run) const;
+  bool IsStreamedHere(const Run& run, const ObjectId& object, const Extent& extent) const;
   void AbsorbRuns(FileState& file, Run& run);
-  uint64_t GetWindow(const Run& run) const;
-  void ExtendStream(FileState& file, Run& run);
+  uint64_t GetWindow(const Run& run, bool is_throttled) const;
+  void ExtendStream(FileState& file, Run& run, uint64_t window);
   void ReleaseExtent(FileState& file, Run& run, ExtentMap::iterator entry);
   void RemoveRun(RunList::iterator run);
   void ReleaseZonePins();

@@ -7,6 +7,10 @@ namespace {
 constexpr Duration kRestartAge = 50ms;
 // Likewise, it jumps to a chunk ahead of it. A stream at lower addresses could hold it back indefinitely.
 constexpr Duration kJumpAge = 300ms;
+// Processes that read back what they wrote concurrently advance through the log together, as long as the
+// sweep returns this often for those that are up to this far behind it.
+constexpr Duration kRewindInterval = 30ms;
+constexpr uint64_t kMaxRewindDistance = 128 * kMiB;
 // Beyond this age, chunks are served in arrival order.
 constexpr Duration kMaxSortedAge = 1s;
 
@@ -38,7 +42,17 @@ TimePoint ReadQueue::GetOldestDemandTime() {
   return GetOldestDemand() == nullptr ? TimePoint::max() : demands_.front().first;
 }
 
+void ReadQueue::RewindSweep(TimePoint now) {
+  rewind_time_ = now;
+  const auto first = chunks_.lower_bound(sweep_address_ - std::min(sweep_address_, kMaxRewindDistance));
+  const auto is_demanded = [](const auto& entry) {
+    return entry.second->state == Chunk::State::kQueued && !entry.second->waiters.empty();
+  };
+  if (std::any_of(first, chunks_.lower_bound(sweep_address_), is_demanded)) sweep_address_ = first->first;
+}
+
 ChunkList ReadQueue::PopBatch(TimePoint now, uint64_t max_length, uint64_t max_gap, bool is_sorted) {
+  if (now - std::max({jump_time_, restart_time_, rewind_time_}) > kRewindInterval) RewindSweep(now);
   if (const TimePoint oldest_time = GetOldestDemandTime(); oldest_time != TimePoint::max()) {
     const uint64_t oldest_address = demands_.front().second->range.address;
     if (!is_sorted || now - oldest_time > kMaxSortedAge) {

@@ -31,6 +31,7 @@ class ReadQueue {
  private:
   using ChunkMap = absl::btree_multimap<uint64_t, std::shared_ptr<Chunk>>;
 
+  void RewindSweep(TimePoint now);
   ChunkMap::iterator EraseEntry(ChunkMap::iterator entry);
   // Returns the first entry from `entry` on whose chunk is still queued.
   ChunkMap::iterator SkipFinished(ChunkMap::iterator entry);
@@ -41,6 +42,7 @@ class ReadQueue {
   uint64_t sweep_address_ = 0;
   TimePoint restart_time_;
   TimePoint jump_time_;
+  TimePoint rewind_time_;
 };
 
 }  // namespace fairfs
