@@ -37,12 +37,12 @@ The longest calls include outages of 5 s. The machine's load average was up to 8
 | 1 | **After a metadata restore, acknowledged writes were silently ignored.** The disks held higher versions than the restored epochs: in groups created after the backup, whose ids are used again (5 to 7 of 16 MiB lost), and in every group after a second restore of one backup, which also reused file ids. | Reading `backup.cc`, then `test_restore.py` | Fixed: ids, generations and epochs restart from the clock, also those of new groups |
 | 2 | `write()` failed with `EIO` if a server failed and the retry met a truncation. | The record | Fixed: the primary acknowledges a retry that preceded the truncation, so `kStaleGeneration` now proves that no attempt took effect |
 | 3 | **Metadata servers did not reconnect to restarted etcd members**: after an outage of all members, for 20 to 47 s under load and for over 120 s when idle. gRPC advances the TLS handshake of a failed channel only every 5 s unless a thread waits on it. | The record's longest calls | Fixed: 0.7 s |
-| 4 | After a restore, a file that grew after the backup keeps objects that no layout names. If a new layout picks the same group, their bytes and size can reappear. | Reading; it is how finding 1 showed | **Open**, documented. A fix must clear such objects when a segment is allocated |
-| 5 | Two concurrent `rename(a, b)` can both succeed if one uses a mount: the kernel finds one inode under both names and sends no request. | The record | Documented. The checker now allows it for concurrent renames to one destination |
+| 4 | After a restore, a file that grew after the backup keeps objects that no layout names. If a new layout picks the same group, their bytes and size can reappear. | Reading; it is how finding 1 showed | Confirmed, and worse: `stat` gave 100 bytes, `cat` 1 MiB, and a read of the whole file hung. Fixed: restored groups take no new segments, and restored sizes are inexact. Truncating every file instead would destroy acknowledged data |
+| 5 | Two concurrent `rename(a, b)` can both succeed if one uses a mount: the kernel finds one inode under both names and sends no request. | The record | Fixed later (fuse.md); the checker allowed it until then |
 | 6 | On nearly full disks of 128 MiB, a writer with 64 MiB of write-behind waited until another file was deleted, instead of getting `ENOSPC`. The likely cause is that each group counts only its own writes in flight, and a copy that does not fit is retried without end. | By hand | Fixed in two steps: counting for the whole disk still left it in 5 of 32 runs, so writes now also leave headroom |
 | 7 | An `O_APPEND` write of 1 MiB from an unaligned buffer is split by the kernel, and was interleaved. | By hand | The manual is corrected |
 | 8 | The position after an `O_APPEND` write omits other mounts' appends. | By hand | Documented |
-| 9 | `stat` through a mount failed with `ESTALE` in 2 of 12,384 calls on names: other clients deleted the file between the kernel's lookup and its request for attributes, twice in a row, and the kernel retries once. | The record | **Open**, documented. The checker now allows it if two removals overlap the call |
+| 9 | `stat` through a mount failed with `ESTALE` in 2 of 12,384 calls on names: other clients deleted the file between the kernel's lookup and its request for attributes, twice in a row, and the kernel retries once. | The record | Fixed later (fuse.md); the checker allowed it until then |
 
 ## Promises
 

@@ -56,6 +56,21 @@ One mount's thread was 75% busy at 380 MiB/s, and 26% of that was `Buffer::CopyF
 - **IOR's MPI-IO back end could not open the file `f`.** It fails on a local file system too, and works with a
   longer name.
 
+## Races between the requests of one system call
+
+The kernel sends one lookup for each name and then a request for the inode, and another client can act in between.
+`test_mount_races.py` failed in 5 of 5 cases before the mount kept state for each thread's path walk.
+
+| Race | Fix | Rejected |
+| --- | --- | --- |
+| Another client renames `a` to `b` between the two lookups of `rename(a, b)`. The kernel sees one inode twice and reports success without a request | Consecutive lookups of different names never get the same node id | `ESTALE` for the second lookup uses up the kernel's only retry. A node id for each name would split the page cache of renamed files |
+| The file is deleted between its lookup and `getattr` | Reply with the attributes of the lookup | An attribute timeout would make `stat` stale |
+| It is deleted before another request, and again during the retry | The lookups of a retry open the file, or read the symlink | Doing so for every lookup costs two log entries each |
+| It is replaced during a size query, which gave `ENOENT` for a name that always existed, in the library too | Look the name up again | |
+
+Directories and special files cannot be opened on the server. Their second failure gives `ENOENT`, which is right for a
+removal, and wrong if `rename` has replaced them twice during the call.
+
 ## pjdfstest
 
 Device nodes are refused, so I removed them from the suite's loops over file types. 5,752 checks then passed, 9

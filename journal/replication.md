@@ -41,3 +41,11 @@ An epoch names the incarnation of each member, so no epoch is stored on disk and
 flush. A restarted disk is demoted whenever a peer has kept running, which handles an old image without
 having to recognise it. Only when all members restart does the controller rely on the log sequence in the
 map, and then the merge is a union, which an old image cannot damage.
+
+## A leader that reaches only etcd
+
+Such a leader renewed its lease forever. Resigning whenever no heartbeat arrives would rotate the leadership while all
+storage servers are stopped, with an outage at each change. Instead the leader compares: storage servers send heartbeats to
+followers only while they cannot reach it. It resigns after 3 s in which a follower has had more reporting servers, or in
+which it has had neither a heartbeat nor a follower's reply, and then lets the others run for election first. One
+needless rotation remains: the last running metadata server resigns repeatedly while every storage server is down too.

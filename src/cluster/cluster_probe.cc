@@ -36,6 +36,16 @@ Result<ClusterStatus> ClusterProbe::GetStatus() {
   return MakeError(ErrorCode::kUnavailable, "no metadata leader answers ({})", status.error().message);
 }
 
+Result<void> ClusterProbe::CheckMetadataServersUp(std::span<const uint32_t> indexes) {
+  const Result<ClusterStatus> status = GetStatus();
+  if (!status) return ForwardError(status);
+  for (const uint32_t index : indexes) {
+    if (index < status->metadata_servers.size() && !status->metadata_servers[index].is_up)
+      return MakeError(ErrorCode::kUnavailable, "metadata server {} does not answer the leader", index);
+  }
+  return {};
+}
+
 Result<void> ClusterProbe::CheckDisksUp(std::span<const ServerId> servers, TimePoint start_time) {
   const Duration max_heartbeat_age = std::chrono::steady_clock::now() - start_time;
   const Result<ClusterStatus> status = GetStatus();

@@ -21,6 +21,8 @@ class ClusterProbe {
 
   // Succeeds if every disk of `servers` has reported since `start_time`, and is up or has failed for good.
   Result<void> CheckDisksUp(std::span<const ServerId> servers, TimePoint start_time);
+  // Succeeds if the leader has had a reply from each of these metadata servers.
+  Result<void> CheckMetadataServersUp(std::span<const uint32_t> indexes);
 
  private:
   const ClusterConfig& config_;

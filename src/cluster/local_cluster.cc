@@ -250,8 +250,10 @@ Result<void> LocalCluster::Start(std::span<const DaemonId> daemons) const {
 Result<void> LocalCluster::WaitUntilReady(std::span<const DaemonId> daemons) const {
   const TimePoint start_time = Clock::now();
   std::vector<ServerId> servers;
+  std::vector<uint32_t> metadata_indexes;
   for (const DaemonId daemon : daemons) {
     if (daemon.kind == DaemonKind::kStorage) servers.push_back(ServerId{daemon.index});
+    if (daemon.kind == DaemonKind::kMetadata) metadata_indexes.push_back(daemon.index);
   }
   FAIRFS_RETURN_IF_ERROR(LoadClientTransportOptions(config_.security));
   ClusterProbe probe(config_);
@@ -266,6 +268,7 @@ Result<void> LocalCluster::WaitUntilReady(std::span<const DaemonId> daemons) con
     } else if (CountRunning(DaemonKind::kMetadata) != 0 &&
                2 * CountRunning(DaemonKind::kEtcd) > config_.etcd_members.size()) {
       ready = probe.CheckDisksUp(servers, start_time);
+      if (ready) ready = probe.CheckMetadataServersUp(metadata_indexes);
     }
     if (ready) return {};
     if (Clock::now() - start_time < kStartTimeout) continue;

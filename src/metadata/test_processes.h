@@ -8,6 +8,8 @@
 
 #include <csignal>
 #include <filesystem>
+#include <fstream>
+#include <iostream>
 #include <map>
 #include <random>
 
@@ -92,7 +94,12 @@ class ProcessCluster {
   // Returns whether `function` succeeded in a child process.
   bool RunInChild(const std::function<Result<void>()>& function) const {
     int status = 0;
-    return waitpid(Fork("command", function), &status, 0) > 0 && status == 0;
+    FAIRFS_CHECK(waitpid(Fork("command", function), &status, 0) > 0);
+    // A crash or a sanitizer's report must not pass for an error of `function`.
+    const bool has_returned = WIFEXITED(status) && WEXITSTATUS(status) <= 1;
+    if (!has_returned) std::cerr << std::ifstream(directory_ + "/command.log").rdbuf();
+    FAIRFS_CHECK(has_returned);
+    return status == 0;
   }
 
  private:

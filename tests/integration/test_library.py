@@ -41,6 +41,7 @@ def test_buffer_is_released_after_a_timeout(cluster: Cluster) -> None:
 def test_library_exports_only_its_interface() -> None:
     symbols = subprocess.check_output(["nm", "-DC", "--defined-only", "-j", LIBRARY], text=True).splitlines()
     other_names = {name.split("(")[0].split("@")[0] for name in symbols if not name.startswith("fairfs_")}
-    assert other_names == {"FAIRFS_0", "fairfs::Client::Connect", "fairfs::ConvertToErrno"}
+    other_names.discard("FAIRFS_0")  # Only some linkers emit a symbol for the version.
+    assert other_names == {"fairfs::Client::Connect", "fairfs::ConvertToErrno"}
     dynamic_section = subprocess.check_output(["readelf", "-d", LIBRARY], text=True)
     assert "rocksdb" not in dynamic_section and "grpc" not in dynamic_section

@@ -2,13 +2,12 @@
 import json
 import os
 import shutil
-import socket
 import subprocess
 import urllib.request
 from pathlib import Path
 
 import pytest
-from conftest import BINARY, wait_until
+from conftest import BINARY, find_free_port, wait_until
 from load_support import run_verified_load
 
 HOSTILE_JOB = '</script><b id="injected">'
@@ -16,9 +15,8 @@ HOSTILE_JOB = '</script><b id="injected">'
 
 @pytest.fixture
 def monitor_url(cluster):
-    with socket.socket() as probe:
-        probe.bind(("127.0.0.1", 0))
-        address = f"127.0.0.1:{probe.getsockname()[1]}"
+    host = cluster.load_config()["storage"][0]["host"]
+    address = f"{host}:{find_free_port(host)}"
     with subprocess.Popen(
         [BINARY, "monitor", "--listen", address], env=cluster.environment, stdout=subprocess.PIPE
     ) as monitor:

@@ -6,7 +6,7 @@ import time
 
 from conftest import BINARY, REPOSITORY, wait_until
 from mount_support import mount_cluster, start_python
-from test_maintenance import MIB, list_disks
+from test_maintenance import MIB, get_used_bytes, list_disks
 
 
 def test_killed_servers_cause_delay_and_no_error(start_cluster):
@@ -97,32 +97,45 @@ def test_mount_helper_accepts_fstab_options(cluster, tmp_path):
         cluster.run("umount", tmp_path)
 
 
+def start_writer(path, write_behind_size):
+    return subprocess.Popen(
+        ["dd", "if=/dev/zero", f"of={path}", "bs=1M", "count=400"],
+        env={"FAIRFS_WRITE_BEHIND": write_behind_size},
+        stderr=subprocess.PIPE,
+        text=True,
+    )
+
+
+def expect_enospc(writer):
+    try:
+        assert "No space left on device" in writer.communicate(timeout=20)[1]
+    finally:
+        writer.kill()
+
+
 def test_full_disks_give_enospc_with_much_data_in_flight(start_cluster):
     cluster = start_cluster("--servers", 4, "--disk-size", "128MiB")
     with mount_cluster(cluster, cluster.directory / "a") as directory:
         for _ in range(3):
-            result = subprocess.run(
-                ["dd", "if=/dev/zero", f"of={directory}/f", "bs=1M", "count=400"],
-                env={"FAIRFS_WRITE_BEHIND": "256MiB"},
-                capture_output=True,
-                text=True,
-                timeout=20,
-            )
-            assert "No space left on device" in result.stderr
+            expect_enospc(start_writer(directory / "f", "256MiB"))
 
 
 def test_writers_of_many_groups_get_enospc_and_fill_the_disks(start_cluster):
     cluster = start_cluster("--servers", 6, "--disk-size", "64MiB")
     with mount_cluster(cluster, cluster.directory / "a") as directory:
-        writers = [
-            subprocess.Popen(
-                ["dd", "if=/dev/zero", f"of={directory}/{index}", "bs=1M", "count=200"],
-                env={"FAIRFS_WRITE_BEHIND": "32MiB"},
-                stderr=subprocess.PIPE,
-                text=True,
-            )
-            for index in range(12)
-        ]
-        for writer in writers:
-            assert "No space left on device" in writer.communicate(timeout=20)[1]
+        for writer in [start_writer(directory / str(index), "32MiB") for index in range(12)]:
+            expect_enospc(writer)
         wait_until(lambda: min(disk["free_bytes"] for disk in list_disks(cluster)) < MIB)
+
+
+def test_full_cluster_gives_enospc_and_recovers_when_a_server_fails(start_cluster):
+    cluster = start_cluster("--servers", 4, "--disk-size", "64MiB")
+    with mount_cluster(cluster, cluster.directory / "a") as directory:
+        expect_enospc(start_writer(directory / "first", "32MiB"))
+        cluster.control("kill", "--server", 0)
+        expect_enospc(start_writer(directory / "second", "32MiB"))
+        cluster.control("restart", "--server", 0)
+        cluster.run("rm", "/first", "/second")
+        cluster.run("status", "--wait", 60)
+        wait_until(lambda: max(map(get_used_bytes, list_disks(cluster))) < MIB)
+        (directory / "third").write_bytes(bytes(10 * MIB))

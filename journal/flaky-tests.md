@@ -1,0 +1,40 @@
+# Flaky tests and their causes
+
+## Rebalancing moved nothing
+
+`test_add_server_and_rebalance` failed once with "No further move makes the disks more even". The first guess, stale
+usage reports, was wrong: the command lists each group's objects itself. There were two faults.
+
+- All segments of a file use the same pairs of disks, and each pair had one group. So one large file left one group on
+  each disk, and moving that only exchanges a full disk for an empty one. The test passed when other pairs happened to
+  hold data. Without its background load it failed in 2 of 2 runs.
+- A move had to narrow the gap between two disks by 10%, which no group of a disk with more than 20 equal groups does.
+
+| Option | Verdict |
+| --- | --- |
+| Move single objects | Layouts are immutable and cached |
+| Close a group when its disks report it as large | Reports lag by 200 ms, in which a small disk fills |
+| Rotate among several groups for each pair, by allocated bytes | Chosen, for up to 16 disks. It would multiply the map of a large cluster, where one file rarely dominates |
+
+## No free space after a failover
+
+A new leader counted a disk that had not reported yet as full. The cluster map now records the free space together with
+the log sequence. Delaying the answer instead would delay `status` by up to 3 s just when servers are down.
+
+## metadata_test under ThreadSanitizer
+
+Its two tests with real etcd failed with no visible report. They run gRPC in forked children, whose output goes to a
+temporary file. The sanitizer reported races there and changed the children's exit status, which the tests took for a failed
+operation. They now print that output.
+
+The reports come from Debian's gRPC and Abseil, which are not instrumented: the sanitizer intercepts their `memcpy` and
+`delete`, but does not see their locks. With suppressions for `libgrpc`, `libgpr`, `libabsl_`, `librocksdb` and `grpc::` both tests
+pass and no report remains. Suppressions that wide also hide any race of ours with such a frame on either stack, so the test
+stays out of that build.
+
+## Found by reading
+
+| Race | Fix |
+| --- | --- |
+| `cluster up` could return before the leader had polled a follower, so the next `status` was degraded | It waits for that |
+| A test took the port after the last server's, and another an ephemeral port that it had released | Both probe the cluster's own loopback address, below the ephemeral range |
