@@ -12,9 +12,27 @@ namespace {
 // Longer than a write may be durable on one member only.
 constexpr Duration kSettleTime = 3s;
 constexpr Duration kScrubTimeout = 10min;
+// Bounds on one disk's objects in one round. Together, small objects are read in order of address.
+constexpr size_t kMaxScrubBatchCount = 128;
+constexpr uint64_t kScrubBatchBytes = 32 * kMiB;
 
-// The digest and generation of each object on each synced member.
-using Copies = std::map<ObjectId, std::map<DiskId, std::pair<uint64_t, uint64_t>>>;
+struct CopyState {
+  uint64_t digest = 0;
+  uint64_t generation = 0;
+  uint64_t data_bytes = 0;
+
+  bool operator==(const CopyState& other) const {
+    return digest == other.digest && generation == other.generation;
+  }
+};
+
+// The state of each object on each synced member.
+using Copies = std::map<ObjectId, std::map<DiskId, CopyState>>;
+
+struct ScrubbedObject {
+  ObjectId id;
+  uint64_t data_bytes = 0;
+};
 
 class Checker {
  public:
@@ -22,7 +40,7 @@ class Checker {
 
   CheckReport Run(bool verifies_data) {
     std::map<GroupId, Copies> differences;
-    std::map<DiskId, std::vector<ObjectId>> objects_by_disk;
+    std::map<DiskId, std::vector<ScrubbedObject>> objects_by_disk;
     for (const GroupInfo& group : map_.groups) {
       ++report_.group_count;
       if (GetGroupState(map_, group) > GroupState::kMoving) {
@@ -32,7 +50,7 @@ class Checker {
         ++report_.object_count;
         if (!AreEqual(group, copies)) differences[group.id][object] = copies;
         for (const auto& [disk, state] : copies) {
-          if (verifies_data) objects_by_disk[disk].push_back(object);
+          if (verifies_data) objects_by_disk[disk].push_back({object, state.data_bytes});
         }
       }
     }
@@ -61,7 +79,7 @@ class Checker {
         return {};
       }
       for (const ObjectSummary& summary : *objects)
-        copies[summary.object][member.disk] = {summary.digest, summary.generation};
+        copies[summary.object][member.disk] = {summary.digest, summary.generation, summary.data_bytes};
     }
     return copies;
   }
@@ -79,14 +97,26 @@ class Checker {
     }
   }
 
-  // Each round reads one object on every disk.
-  void ScrubObjects(std::map<DiskId, std::vector<ObjectId>>& objects_by_disk) {
+  // Each round reads a batch of objects on every disk.
+  void ScrubObjects(std::map<DiskId, std::vector<ScrubbedObject>>& objects_by_disk) {
+    // The order of inode numbers approximates the order in the log.
+    for (auto& [disk, objects] : objects_by_disk) {
+      std::ranges::sort(objects, std::greater(), [](const ScrubbedObject& object) {
+        return std::pair(object.id.file, object.id.segment);
+      });
+    }
     while (!objects_by_disk.empty()) {
       std::vector<std::pair<Address, ScrubRequest>> calls;
       for (auto& [disk, objects] : objects_by_disk) {
-        calls.emplace_back(map_.disks[disk.value].address,
-                           ScrubRequest{disk, map_.groups[objects.back().group.value].epoch, objects.back()});
-        objects.pop_back();
+        uint64_t batch_bytes = 0;
+        for (size_t count = std::min(objects.size(), kMaxScrubBatchCount);
+             count > 0 && batch_bytes < kScrubBatchBytes; --count) {
+          const auto [id, data_bytes] = objects.back();
+          objects.pop_back();
+          calls.emplace_back(map_.disks[disk.value].address,
+                             ScrubRequest{disk, map_.groups[id.group.value].epoch, id});
+          batch_bytes += data_bytes;
+        }
       }
       std::erase_if(objects_by_disk, [](const auto& entry) { return entry.second.empty(); });
       const std::vector<Result<ScrubReply>> replies = client_.CallShards(calls, kScrubTimeout);

@@ -14,7 +14,6 @@ namespace {
 // A small file takes a few round trips, so many must be in progress. Memory is bounded by kChunkSize for
 // each of these threads, and for each of the kChunkThreadCount threads of kLargeFileCount files.
 constexpr uint32_t kFileThreadCount = 64;
-constexpr uint32_t kChunkThreadCount = 16;
 constexpr uint32_t kLargeFileCount = 4;
 constexpr Duration kProgressInterval = 200ms;
 

@@ -24,6 +24,7 @@ class CopySession {
  public:
   static constexpr uint32_t kEventLoopCount = 4;
   static constexpr uint64_t kChunkSize = 4 * kMiB;
+  static constexpr uint32_t kChunkThreadCount = 16;  // The chunks of one file that are in flight.
 
   explicit CopySession(Client& client);
   ~CopySession();

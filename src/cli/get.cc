@@ -4,9 +4,12 @@
 
 #include <algorithm>
 #include <cstring>
+#include <deque>
 #include <filesystem>
+#include <future>
 
 #include "cli/copy_session.h"
+#include "common/buffer.h"
 #include "common/file_descriptor.h"
 
 namespace fairfs {
@@ -60,12 +63,21 @@ class Downloader {
     FAIRFS_RETURN_IF_ERROR(CheckSystemCall(output ? 0 : -1, "open", local));
     const Result<FileAttributes> attributes = (*file)->Stat(session_.options());
     if (!attributes) return ForwardError(attributes);
-    std::vector<char> buffer(std::min(attributes->size, 4 * CopySession::kChunkSize));
-    for (uint64_t offset = 0; offset < attributes->size; offset += buffer.size()) {
-      const std::span<char> data(buffer.data(), std::min(buffer.size(), attributes->size - offset));
-      FAIRFS_RETURN_IF_ERROR(ReadChunk(**file, offset, data));
-      FAIRFS_RETURN_IF_ERROR(WriteLocal(output.get(), local, -1, data));
-      session_.CountBytes(data.size());
+    const auto read_chunk = [&](uint64_t offset) -> Result<Buffer> {
+      Buffer data = Buffer::Allocate(std::min(CopySession::kChunkSize, attributes->size - offset));
+      FAIRFS_RETURN_IF_ERROR(ReadChunk(**file, offset, {data.data(), data.size()}));
+      return data;
+    };
+    std::deque<std::future<Result<Buffer>>> reads;
+    for (uint64_t offset = 0; offset < attributes->size || !reads.empty(); reads.pop_front()) {
+      for (; offset < attributes->size && reads.size() < CopySession::kChunkThreadCount;
+           offset += CopySession::kChunkSize) {
+        reads.push_back(std::async(std::launch::async, read_chunk, offset));
+      }
+      const Result<Buffer> data = reads.front().get();
+      if (!data) return ForwardError(data);
+      FAIRFS_RETURN_IF_ERROR(WriteLocal(output.get(), local, -1, data->view()));
+      session_.CountBytes(data->size());
     }
     return {};
   }

@@ -3,9 +3,12 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <deque>
 #include <filesystem>
+#include <future>
 
 #include "cli/copy_session.h"
+#include "common/buffer.h"
 #include "common/file_descriptor.h"
 
 namespace fairfs {
@@ -142,15 +145,31 @@ class Uploader {
         });
   }
 
+  // Reads in order, and writes several chunks at a time.
   Result<void> CopyStream(int input, const std::string& local, File& file) {
-    const auto buffer = std::make_unique_for_overwrite<char[]>(CopySession::kChunkSize);
+    const auto write_chunk = [&](uint64_t offset, const Buffer& data) -> Result<void> {
+      FAIRFS_RETURN_IF_ERROR(file.Write(offset, data.view(), session_.options()));
+      session_.CountBytes(data.size());
+      return {};
+    };
+    std::deque<std::future<Result<void>>> writes;
     for (uint64_t offset = 0;; offset += CopySession::kChunkSize) {
-      const Result<size_t> length = ReadLocal(input, local, -1, {buffer.get(), CopySession::kChunkSize});
+      if (writes.size() == CopySession::kChunkThreadCount) {
+        FAIRFS_RETURN_IF_ERROR(writes.front().get());
+        writes.pop_front();
+      }
+      const Buffer data = Buffer::Allocate(CopySession::kChunkSize);
+      const Result<size_t> length = ReadLocal(input, local, -1, {data.data(), data.size()});
       if (!length) return ForwardError(length);
-      FAIRFS_RETURN_IF_ERROR(file.Write(offset, {buffer.get(), *length}, session_.options()));
-      session_.CountBytes(*length);
-      if (*length < CopySession::kChunkSize) return file.Close(session_.options());
+      FAIRFS_RETURN_IF_ERROR(session_.CheckInterruption());
+      if (*length < data.size()) {
+        FAIRFS_RETURN_IF_ERROR(write_chunk(offset, data.Slice(0, *length)));
+        break;
+      }
+      writes.push_back(std::async(std::launch::async, write_chunk, offset, data));
     }
+    for (auto& pending_write : writes) FAIRFS_RETURN_IF_ERROR(pending_write.get());
+    return file.Close(session_.options());
   }
 
   // Renames `temporary` to `remote` if it has been written, and otherwise removes it.

@@ -113,8 +113,12 @@ def test_sparse_file_stays_sparse(cluster: Cluster, tmp_path: Path) -> None:
     assert (tmp_path / "result").stat().st_blocks * 512 < 20 * MIB
 
 
-def test_standard_input_and_output(cluster: Cluster) -> None:
-    text = "line\n" * MIB
+# With 8 bytes in a line: no chunk, exactly one, and more chunks than are in flight at once.
+@pytest.mark.parametrize("line_count", [0, MIB // 2, 18 * MIB + 1])
+def test_standard_input_and_output(cluster: Cluster, line_count: int) -> None:
+    text = "".join(
+        f"{start >> 10:07}\n" * min(1024, line_count - start) for start in range(0, line_count, 1024)
+    )
     cluster.run("put", "/dev/stdin", "/piped", input=text)
     assert cluster.run("get", "/piped", "-").stdout == text
 

@@ -140,6 +140,15 @@ def test_fsck_repairs_one_damaged_copy_and_reports_two(start_cluster, tmp_path):
     assert "damaged" in cluster.run("get", "/stored", tmp_path / "stored", check=False).stderr
 
 
+def test_fsck_reads_both_copies_of_many_small_files(start_cluster, tmp_path):
+    cluster = start_cluster("--servers", 2, "--disk-size", "256MiB")
+    sizes = range(1, 300)
+    for size in sizes:
+        (tmp_path / str(size)).write_bytes(b"x" * size)
+    cluster.run("put", "-r", tmp_path, "/tree")
+    assert json.loads(cluster.run("fsck", "--json").stdout)["verified_bytes"] == 2 * sum(sizes)
+
+
 def test_old_images_of_both_copies_are_served_only_after_accept_loss(start_cluster, tmp_path):
     cluster = start_cluster("--servers", 2, "--disk-size", "64MiB")
     data = put_random_file(cluster, tmp_path, MIB)
