@@ -10,9 +10,9 @@ char* GetTrailingBytes(void* write) { return static_cast<char*>(write) + sizeof(
 
 }  // namespace
 
-void PendingWrites::Add(std::string_view key, std::optional<std::string_view> value) {
+void PendingWrites::Add(const HashedKey& hashed_key, std::optional<std::string_view> value) {
   const uint64_t batch_number = first_batch_ + batches_.size() - 1;
-  const HashedKey hashed_key = HashKey(key);
+  const std::string_view key = hashed_key.bytes;
   const auto slot = latest_writes_.find(hashed_key);
   if (slot != latest_writes_.end()) {
     PendingWrite& previous = *slot->write;

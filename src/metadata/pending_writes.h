@@ -26,7 +26,9 @@ class PendingWrites {
   PendingWrites() { OpenNextBatch(); }
 
   // Copies a write to the newest batch, which invalidates the key's previous write.
-  void Add(std::string_view key, std::optional<std::string_view> value);
+  void Add(const HashedKey& hashed_key, std::optional<std::string_view> value);
+  // Starts to load the index slot of `key` into the CPU cache.
+  void PrefetchSlot(const HashedKey& key) const { latest_writes_.prefetch(key); }
   // Returns the latest write of `key`, or nullptr.
   const PendingWrite* Find(const HashedKey& key) const;
   // Returns the latest writes in `range`, whose table must have IsScanned.

@@ -39,7 +39,7 @@ TEST(PendingWritesTest, AgreesWithAReferenceModel) {
     } else if (action < 12) {
       std::optional<std::string> value;
       if (random() % 4 != 0) value.emplace(random() % 3, static_cast<char>(step));
-      writes.Add(key, value);
+      writes.Add(HashKey(key), value);
       expected[key] = {value, newest_batch};
     } else if (const PendingWrite* write = writes.Find(HashKey(key))) {
       ASSERT_EQ(WriteMap::mapped_type(write->value, write->batch), expected.at(key));

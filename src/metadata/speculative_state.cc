@@ -1,5 +1,7 @@
 #include "metadata/speculative_state.h"
 
+#include <absl/container/inlined_vector.h>
+
 namespace fairfs {
 namespace {
 
@@ -104,10 +106,12 @@ size_t SpeculativeState::Merge(WriteSet& writes) {
   if (is_damaged_) return 0;
   Batch& batch = batches_.back();
   size_t byte_count = 0;
+  absl::InlinedVector<HashedKey, kUsualWriteCount> keys;
   for (const auto& [key, value] : writes) {
     byte_count += key.size() + (value ? value->size() : 0);
-    pending_writes_.Add(key, value);
+    pending_writes_.PrefetchSlot(keys.emplace_back(HashKey(key)));
   }
+  for (size_t index = 0; index < writes.size(); ++index) pending_writes_.Add(keys[index], writes[index].second);
   writes.clear();
   batch.byte_count += byte_count;
   pending_bytes_ += byte_count;

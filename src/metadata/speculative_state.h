@@ -14,6 +14,7 @@ namespace fairfs {
 
 // Keys with their new values, or with none for deletions. A later element overrides an earlier one.
 using WriteSet = std::vector<std::pair<std::string, std::optional<std::string>>>;
+inline constexpr size_t kUsualWriteCount = 12;  // Of one transaction.
 
 // Writes collect in the open batch while the previous batch is being appended to the log, so batches grow
 // with the load. Batches are numbered from 1. Exists for one term.

@@ -36,7 +36,6 @@ std::vector<KeyValue> Transaction::ScanValues(KeyRange range, size_t max_count, 
 }
 
 void Transaction::AddWrite(std::string key, std::optional<std::string> value) {
-  constexpr size_t kUsualWriteCount = 12;
   if (writes_.empty()) writes_.reserve(kUsualWriteCount);
   writes_.emplace_back(std::move(key), std::move(value));
 }

@@ -2,13 +2,15 @@
 #pragma once
 
 #include <memory>
+#include <vector>
 
+#include "metadata/lifetime.h"
 #include "rpc/event_loop.h"
 
 namespace fairfs {
 
-// With one thread, work runs and completes in order. The destructor waits for running work and drops the
-// rest.
+// Used only from the loop's thread. With one thread, work runs and completes in order. The destructor waits
+// for running work and drops the rest.
 class WorkerPool {
  public:
   WorkerPool(EventLoop& loop, size_t thread_count);
@@ -26,9 +28,13 @@ class WorkerPool {
   struct Threads;
 
   void Submit(Task task);
+  void StartDeferredTasks();
 
   EventLoop& loop_;
+  const size_t thread_count_;
   std::unique_ptr<Threads> threads_;
+  std::vector<Task> deferred_tasks_;
+  Lifetime lifetime_;
 };
 
 }  // namespace fairfs
