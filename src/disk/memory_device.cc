@@ -109,10 +109,7 @@ Result<void> MemoryDevice::CheckOperation(DiskOperation operation, uint64_t offs
 void MemoryDevice::ScheduleCompletion(Task completion) {
   const Duration latency =
       max_latency_ == 0ns ? 0ns : Duration(executor_.GenerateRandom() % max_latency_.count());
-  executor_.ScheduleAfter(
-      latency, [lifetime = std::weak_ptr(lifetime_), completion = std::move(completion)]() mutable {
-        if (!lifetime.expired()) completion();
-      });
+  executor_.ScheduleAfter(latency, lifetime_.Guard(std::move(completion)));
 }
 
 void MemoryDevice::Read(uint64_t offset, uint64_t length, Callback<Buffer> done) {

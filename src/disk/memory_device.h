@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "common/executor.h"
+#include "common/lifetime.h"
 #include "disk/block_device.h"
 
 namespace fairfs {
@@ -102,7 +103,7 @@ class MemoryDevice final : public BlockDevice {
   FaultInjector fault_injector_;
   Duration max_latency_{};
   DeviceCounters counters_;
-  std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
+  Lifetime lifetime_;
 };
 
 }  // namespace fairfs

@@ -26,26 +26,23 @@ Callback<T> ModelledDevice::QueueOperation(Duration cost, Callback<T> done) {
   idle_time_ = std::max(idle_time_, executor_.GetTime()) + cost;
   // A deque keeps references valid, and an operation stays queued until it has a completion.
   Operation& operation = operations_.emplace_back(Operation{.end_time = idle_time_});
-  return [this, lifetime = std::weak_ptr(lifetime_), &operation,
-          done = std::move(done)](Result<T> result) mutable {
-    if (lifetime.expired()) return;
+  return lifetime_.Guard([this, &operation, done = std::move(done)](Result<T> result) mutable {
     operation.completion = [result = std::move(result), done = std::move(done)]() mutable {
       done(std::move(result));
     };
     CompleteDueOperations();
-  };
+  });
 }
 
 void ModelledDevice::CompleteDueOperations() {
-  const std::weak_ptr lifetime = lifetime_;
+  const std::weak_ptr lifetime = lifetime_.GetToken();
   while (!is_timer_pending_ && !operations_.empty() && operations_.front().completion) {
     if (operations_.front().end_time > executor_.GetTime()) {
       is_timer_pending_ = true;
-      executor_.ScheduleAt(operations_.front().end_time, [this, lifetime] {
-        if (lifetime.expired()) return;
+      executor_.ScheduleAt(operations_.front().end_time, lifetime_.Guard([this] {
         is_timer_pending_ = false;
         CompleteDueOperations();
-      });
+      }));
       return;
     }
     Task completion = std::move(operations_.front().completion);
@@ -67,11 +64,11 @@ void ModelledDevice::Write(uint64_t offset, Buffer data, Callback<void> done) {
 void ModelledDevice::Flush(Callback<void> done) {
   // The real flush waits for its modelled start, so that a power loss can drop the writes before it.
   const TimePoint start_time = idle_time_;
-  executor_.ScheduleAt(start_time,
-                       [this, lifetime = std::weak_ptr(lifetime_),
-                        on_flushed = QueueOperation(model_.flush_time, std::move(done))]() mutable {
-                         if (!lifetime.expired()) device_->Flush(std::move(on_flushed));
-                       });
+  executor_.ScheduleAt(
+      start_time,
+      lifetime_.Guard([this, on_flushed = QueueOperation(model_.flush_time, std::move(done))]() mutable {
+        device_->Flush(std::move(on_flushed));
+      }));
 }
 
 }  // namespace fairfs

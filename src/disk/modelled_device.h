@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "common/executor.h"
+#include "common/lifetime.h"
 #include "disk/block_device.h"
 
 namespace fairfs {
@@ -63,7 +64,7 @@ class ModelledDevice final : public BlockDevice {
   uint64_t seek_count_ = 0;
   std::deque<Operation> operations_;
   bool is_timer_pending_ = false;
-  std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
+  Lifetime lifetime_;
 };
 
 }  // namespace fairfs

@@ -14,6 +14,8 @@
 #include <filesystem>
 #include <optional>
 
+#include "common/lifetime.h"
+
 namespace fairfs {
 namespace {
 
@@ -54,9 +56,7 @@ class UringDevice final : public BlockDevice {
                    MakeSystemError(-result, "io_uring_setup").value().message, path_);
       return;
     }
-    loop_.WatchDescriptor(ring_->ring_fd, [this, lifetime = std::weak_ptr(lifetime_)] {
-      if (!lifetime.expired()) ReapCompletions();
-    });
+    loop_.WatchDescriptor(ring_->ring_fd, lifetime_.Guard([this] { ReapCompletions(); }));
   }
 
   ~UringDevice() override {
@@ -130,11 +130,10 @@ class UringDevice final : public BlockDevice {
 
   void ScheduleSubmission() {
     if (std::exchange(is_submission_scheduled_, true)) return;
-    loop_.Post([this, lifetime = std::weak_ptr(lifetime_)] {
-      if (lifetime.expired()) return;
+    loop_.Post(lifetime_.Guard([this] {
       is_submission_scheduled_ = false;
       ring_ ? SubmitToRing() : ExecuteSynchronously();
-    });
+    }));
   }
 
   void ExecuteSynchronously() {
@@ -227,7 +226,7 @@ class UringDevice final : public BlockDevice {
   absl::btree_set<uint64_t> incomplete_writes_;
   std::optional<Error> flush_error_;
   bool is_submission_scheduled_ = false;
-  std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
+  Lifetime lifetime_;
 };
 
 }  // namespace

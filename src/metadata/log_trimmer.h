@@ -1,7 +1,7 @@
 // Polls the metadata servers and removes the log entries that they no longer need. Runs on the leader.
 #pragma once
 
-#include "metadata/lifetime.h"
+#include "common/lifetime.h"
 #include "metadata/log_replica.h"
 #include "protocol/admin_messages.h"
 

@@ -4,7 +4,7 @@
 #include <deque>
 #include <map>
 
-#include "metadata/lifetime.h"
+#include "common/lifetime.h"
 #include "metadata/log_replica.h"
 #include "metadata/pending_writes.h"
 #include "metadata/schema.h"

@@ -4,7 +4,7 @@
 #include <memory>
 #include <vector>
 
-#include "metadata/lifetime.h"
+#include "common/lifetime.h"
 #include "rpc/event_loop.h"
 
 namespace fairfs {

@@ -15,8 +15,8 @@ void ReadRanges(Context& context, BlobAddress address, size_t index, std::string
   const DiskRange range = address.ranges[index];
   context.scheduler->ScheduleRead(
       kUrgentJob, range,
-      context.guard.Wrap([&context, address = std::move(address), index, bytes = std::move(bytes),
-                          done = std::move(done)](Result<Buffer> data) mutable {
+      context.lifetime.Guard([&context, address = std::move(address), index, bytes = std::move(bytes),
+                              done = std::move(done)](Result<Buffer> data) mutable {
         if (!data) return done(ForwardError(data));
         bytes.append(data->view());
         ReadRanges(context, std::move(address), index + 1, std::move(bytes), std::move(done));

@@ -144,7 +144,7 @@ void Checkpointer::EnqueueMirroredBlobs(std::vector<std::string> contents, std::
 
 void Checkpointer::ScheduleBlobs(uint64_t estimated_size) {
   context_.scheduler->ScheduleAppend(kUrgentJob, std::clamp(estimated_size, kBlockSize, kMaxAppendSize),
-                                     context_.guard.Wrap([this] { AppendBlobs(); }));
+                                     context_.lifetime.Guard([this] { AppendBlobs(); }));
 }
 
 void Checkpointer::AppendBlobs() {
@@ -168,7 +168,7 @@ void Checkpointer::AppendBlobs() {
   }
   ExtendLogIfNeeded();
   if (queued_blobs_.empty()) return;
-  context_.executor.Post(context_.guard.Wrap([this] { ScheduleBlobs(queued_bytes_); }));
+  context_.executor.Post(context_.lifetime.Guard([this] { ScheduleBlobs(queued_bytes_); }));
 }
 
 void Checkpointer::CommitSnapshotIfDurable() {
@@ -224,13 +224,13 @@ void Checkpointer::WriteSuperblock(Task done) {
 
 void Checkpointer::WriteSuperblockCopy(uint32_t copy_index, const Buffer& block, Task done) {
   if (log_.failure()) return;
-  auto on_flushed = context_.guard.Wrap([this, done = std::move(done)](Result<void> result) mutable {
+  auto on_flushed = context_.lifetime.Guard([this, done = std::move(done)](Result<void> result) mutable {
     if (!result) return log_.SetFailure(result.error());
     done();
   });
   context_.device.Write(
       copy_index * kBlockSize, block,
-      context_.guard.Wrap([this, on_flushed = std::move(on_flushed)](Result<void> result) mutable {
+      context_.lifetime.Guard([this, on_flushed = std::move(on_flushed)](Result<void> result) mutable {
         if (!result) return log_.SetFailure(result.error());
         context_.device.Flush(std::move(on_flushed));
       }));

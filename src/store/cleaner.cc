@@ -36,9 +36,9 @@ void Cleaner::ScheduleStep(void (Cleaner::*step)()) {
   if (log_.failure()) return;
   if (controller_.IsCheckpointOverdue()) {
     context_.executor.ScheduleAfter(kCheckpointPollInterval,
-                                    context_.guard.Wrap([this, step] { ScheduleStep(step); }));
+                                    context_.lifetime.Guard([this, step] { ScheduleStep(step); }));
   } else {
-    context_.executor.Post(context_.guard.Wrap([this, step] { (this->*step)(); }));
+    context_.executor.Post(context_.lifetime.Guard([this, step] { (this->*step)(); }));
   }
 }
 
@@ -120,11 +120,11 @@ void Cleaner::ReadWindow() {
       std::memset(data->data(), 0, window.length);
     }
     context_.scheduler->ScheduleAppend(controller_.GetCleanerJob(), live_bytes,
-                                       context_.guard.Wrap([this, end_index, window, bytes = *data] {
+                                       context_.lifetime.Guard([this, end_index, window, bytes = *data] {
                                          AppendWindow(end_index, window, bytes);
                                        }));
   };
-  context_.scheduler->ScheduleRead(controller_.GetCleanerJob(), window, context_.guard.Wrap(on_read));
+  context_.scheduler->ScheduleRead(controller_.GetCleanerJob(), window, context_.lifetime.Guard(on_read));
 }
 
 void Cleaner::AppendWindow(size_t end_index, DiskRange window, const Buffer& data) {

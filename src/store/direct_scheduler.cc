@@ -12,7 +12,7 @@ void DirectScheduler::ScheduleRead(JobId /*job*/, DiskRange range, Callback<Buff
 }
 
 void DirectScheduler::ScheduleAppend(JobId /*job*/, uint64_t /*size*/, Task append) {
-  executor_.Post(guard_.Wrap([this, append = std::move(append)]() mutable {
+  executor_.Post(lifetime_.Guard([this, append = std::move(append)]() mutable {
     append();
     NotifyLogChanged();
   }));
@@ -21,7 +21,7 @@ void DirectScheduler::ScheduleAppend(JobId /*job*/, uint64_t /*size*/, Task appe
 void DirectScheduler::NotifyLogChanged() {
   if (is_committing_) return;
   is_committing_ = true;
-  executor_.Post(guard_.Wrap([this] { CommitLog(); }));
+  executor_.Post(lifetime_.Guard([this] { CommitLog(); }));
 }
 
 void DirectScheduler::CommitLog() {
@@ -31,7 +31,7 @@ void DirectScheduler::CommitLog() {
   }
   while (store_.GetUnwrittenBytes() != 0) store_.WriteSlice(2 * kMiB, /*is_last=*/true, [] {});
   // The records' callbacks may append more, which then share the next commit.
-  store_.Flush(guard_.Wrap([this] { CommitLog(); }));
+  store_.Flush(lifetime_.Guard([this] { CommitLog(); }));
 }
 
 }  // namespace fairfs

@@ -24,7 +24,7 @@ class DirectScheduler : public StoreScheduler {
   BlockDevice& device_;
   Store& store_;
   bool is_committing_ = false;
-  store::CallbackGuard guard_;
+  Lifetime lifetime_;
 };
 
 }  // namespace fairfs

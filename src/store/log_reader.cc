@@ -64,7 +64,7 @@ void LogReader::ReadFrames(Callback<std::vector<Frame>> done) {
   const uint64_t begin = GetBufferEnd();
   const uint64_t length = std::min(kReadSize, AlignUp(begin + 1, context_.geometry.zone_size) - begin);
   context_.device.Read(zones_.GetAddress(begin), length,
-                       context_.guard.Wrap([this, done = std::move(done)](Result<Buffer> data) mutable {
+                       context_.lifetime.Guard([this, done = std::move(done)](Result<Buffer> data) mutable {
                          if (!data) return done(ForwardError(data));
                          buffer_.append(data->view());
                          ReadFrames(std::move(done));

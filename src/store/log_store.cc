@@ -50,7 +50,7 @@ void LogStore::Append(Record record, const Buffer& payload, Callback<void> done)
   Result<Frame> frame =
       log_.AppendFrame(std::move(record), payload.view(), space_manager_.GetCleanerReserve());
   if (!frame) {
-    context_.executor.Post(context_.guard.Wrap(
+    context_.executor.Post(context_.lifetime.Guard(
         [done = std::move(done), error = ForwardError(frame)]() mutable { done(error); }));
     return;
   }

@@ -125,7 +125,7 @@ DiskRange LogWriter::WriteSlice(uint64_t max_length, bool is_last, Task done) {
   operations_.emplace_back();
   context_.device.Write(
       range.address, std::move(data),
-      context_.guard.Wrap([this, operation_id, done = std::move(done)](Result<void> result) mutable {
+      context_.lifetime.Guard([this, operation_id, done = std::move(done)](Result<void> result) mutable {
         CompleteOperation(operation_id, result);
         done();
       }));
@@ -136,7 +136,7 @@ void LogWriter::Flush(Task done) {
   flushed_position_ = written_position_;
   const uint64_t operation_id = first_operation_id_ + operations_.size();
   operations_.push_back({false, head_.sequence - unwritten_frame_ends_.size(), std::move(done)});
-  auto complete = context_.guard.Wrap(
+  auto complete = context_.lifetime.Guard(
       [this, operation_id](Result<void> result) { CompleteOperation(operation_id, result); });
   if (failure_) {
     context_.executor.Post([complete = std::move(complete)]() mutable { complete(Result<void>()); });

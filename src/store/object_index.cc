@@ -42,7 +42,8 @@ bool ObjectIndex::NeedsLoad(const ObjectId& object) const {
 void ObjectIndex::LoadPage(const ObjectId& object, Task done) {
   std::vector<Task>& waiters = load_waiters_[object];
   waiters.push_back(std::move(done));
-  if (waiters.size() == 1) context_.executor.Post(context_.guard.Wrap([this, object] { StartLoad(object); }));
+  if (waiters.size() == 1)
+    context_.executor.Post(context_.lifetime.Guard([this, object] { StartLoad(object); }));
 }
 
 void ObjectIndex::StartLoad(const ObjectId& object) {

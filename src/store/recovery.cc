@@ -60,7 +60,7 @@ class Recovery {
   // Returns a callback that passes a value to `next` and ends the recovery on an error.
   template <typename T, typename Next>
   Callback<T> Continue(Next next) {
-    return guard_.Wrap([this, next = std::move(next)](Result<T> result) mutable {
+    return lifetime_.Guard([this, next = std::move(next)](Result<T> result) mutable {
       if (!result) return Finish(ForwardError(result));
       if constexpr (std::is_void_v<T>) {
         next();
@@ -71,7 +71,7 @@ class Recovery {
   }
 
   void Finish(std::optional<tl::unexpected<Error>> error) {
-    executor_.Post(guard_.Wrap([this, error = std::move(error)] {
+    executor_.Post(lifetime_.Guard([this, error = std::move(error)] {
       if (std::exchange(is_finished_, true)) return;
       reader_.reset();
       scheduler_.reset();
@@ -182,7 +182,7 @@ class Recovery {
         Callback<void> done;
         // The result is kCorrupt for a damaged object, which its readers learn too.
         if (frame.end.sequence == last_sequence) {
-          done = [this](const Result<void>&) { executor_.Post(guard_.Wrap([this] { ReplayLog(); })); };
+          done = [this](const Result<void>&) { executor_.Post(lifetime_.Guard([this] { ReplayLog(); })); };
         }
         index.EnqueueFrame(std::move(frame), std::move(done));
       }
@@ -209,7 +209,7 @@ class Recovery {
   std::unique_ptr<LogStore> store_;
   std::unique_ptr<DirectScheduler> scheduler_;
   std::unique_ptr<LogReader> reader_;
-  CallbackGuard guard_;
+  Lifetime lifetime_;
 };
 
 }  // namespace fairfs::store

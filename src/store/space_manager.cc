@@ -149,7 +149,7 @@ void SpaceManager::NotifyRecordAppended(uint64_t payload_size, uint64_t frame_si
 void SpaceManager::ScheduleUpdate() {
   if (!is_started_ || is_update_scheduled_) return;
   is_update_scheduled_ = true;
-  context_.executor.Post(context_.guard.Wrap([this] {
+  context_.executor.Post(context_.lifetime.Guard([this] {
     is_update_scheduled_ = false;
     Update();
   }));
@@ -163,7 +163,7 @@ void SpaceManager::Update() {
   }
   zones_.FreeUnpinnedZones();
   if (zones_.GetPinnedBytes() != 0 && !std::exchange(is_pin_poll_scheduled_, true)) {
-    context_.executor.ScheduleAfter(kPinPollInterval, context_.guard.Wrap([this] {
+    context_.executor.ScheduleAfter(kPinPollInterval, context_.lifetime.Guard([this] {
       is_pin_poll_scheduled_ = false;
       Update();
     }));
@@ -226,7 +226,7 @@ void SpaceManager::StartCheckpoint(bool is_full) {
 
 void SpaceManager::ScheduleIdleCheck() {
   is_idle_check_scheduled_ = true;
-  context_.executor.ScheduleAfter(kIdleTimeout, context_.guard.Wrap([this, record_count = record_count_] {
+  context_.executor.ScheduleAfter(kIdleTimeout, context_.lifetime.Guard([this, record_count = record_count_] {
     is_idle_check_scheduled_ = false;
     if (log_.failure()) return;
     if (record_count != record_count_ || index_.GetPendingCount() != 0 || checkpointer_.is_running()) {
@@ -242,7 +242,7 @@ void SpaceManager::SealLog() {
   if (replay_bytes >= std::max(interval_bytes_ / 8, 4 * kMiB) && HasSpace(0)) {
     return StartCheckpoint(/*is_full=*/false);
   }
-  context_.scheduler->ScheduleAppend(kUrgentJob, kBlockSize, context_.guard.Wrap([this] {
+  context_.scheduler->ScheduleAppend(kUrgentJob, kBlockSize, context_.lifetime.Guard([this] {
     Result<Frame> frame = log_.AppendFrame(BlobFragment{}, {}, GetCleanerReserve());
     if (!frame) return;
     index_.EnqueueFrame(std::move(*frame), nullptr);

@@ -10,10 +10,13 @@ namespace fairfs {
 
 class Lifetime {
  public:
+  // The token expires when this object is destroyed.
+  std::weak_ptr<bool> GetToken() const { return token_; }
+
   // Returns a callable that invokes `function` only while this object exists.
   template <typename Function>
   auto Guard(Function function) const {
-    return [token = std::weak_ptr(token_), function = std::move(function)](auto&&... arguments) mutable {
+    return [token = GetToken(), function = std::move(function)](auto&&... arguments) mutable {
       if (!token.expired()) function(std::forward<decltype(arguments)>(arguments)...);
     };
   }
