@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "common/codec.h"
+#include "rpc/blocking_call.h"
 #include "rpc/event_loop.h"
 #include "rpc/socket.h"
 #include "security/handshake.h"
@@ -109,13 +110,10 @@ class BenchmarkClient {
   }
 
   ResourceUsage GetServerUsage() {
-    ResourceUsage usage;
-    transports_[0]->Call(address_, Lane::kData, {kGetUsage}, 60s, [&](Result<Message> reply) {
-      usage = Decode<ResourceUsage>(reply.value().body).value();
-      loop_->Stop();
+    const Result<Message> reply = RunUntilComplete<Message>(*loop_, [&](auto done) {
+      transports_[0]->Call(address_, Lane::kData, {kGetUsage}, 60s, std::move(done));
     });
-    loop_->Run();
-    return usage;
+    return Decode<ResourceUsage>(reply.value().body).value();
   }
 
   BenchmarkOptions options_;

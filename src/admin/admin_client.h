@@ -9,6 +9,7 @@
 #include "common/cluster_config.h"
 #include "common/concurrent_loop.h"
 #include "protocol/admin_messages.h"
+#include "rpc/blocking_call.h"
 #include "rpc/event_loop.h"
 
 namespace fairfs {
@@ -25,14 +26,9 @@ class AdminClient {
   template <typename Request>
   Result<typename Request::Reply> CallLeader(Request request) {
     request.context.credentials = {geteuid(), getegid()};
-    Result<typename Request::Reply> result;
-    metadata_.Call(std::move(request), metadata_.MakeDeadline({}),
-                   [&](Result<typename Request::Reply> reply) {
-                     result = std::move(reply);
-                     loop_->Stop();
-                   });
-    loop_->Run();
-    return result;
+    return RunUntilComplete<typename Request::Reply>(*loop_, [&](auto done) {
+      metadata_.Call(std::move(request), metadata_.MakeDeadline({}), std::move(done));
+    });
   }
 
   // Makes one attempt at each call, many at a time, and returns the results in the same order.

@@ -6,6 +6,7 @@
 
 #include "common/cluster_config.h"
 #include "fuse/kernel_request.h"
+#include "rpc/blocking_call.h"
 #include "rpc/stop_signals.h"
 #include "security/process_identity.h"
 
@@ -78,18 +79,6 @@ Result<Session> MountSession(const MountOptions& options, const std::string& clu
   FAIRFS_CHECK(fuse_session_custom_io(session.get(), &io, fuse_session_fd(session.get())) == 0);
   FAIRFS_CHECK(fcntl(fuse_session_fd(session.get()), F_SETFL, O_NONBLOCK) == 0);
   return session;
-}
-
-// Runs the loop until the operation that `start` begins has completed, or a signal arrives.
-template <typename T, typename Start>
-Result<T> RunUntilComplete(EventLoop& loop, Start start) {
-  auto result = std::make_shared<Result<T>>(MakeError(ErrorCode::kCancelled, "interrupted by a signal"));
-  start([&loop, result](Result<T> value) {
-    *result = std::move(value);
-    loop.Stop();
-  });
-  loop.Run();
-  return *result;
 }
 
 }  // namespace

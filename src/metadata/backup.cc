@@ -15,6 +15,7 @@
 #include "metadata/snapshot_transfer.h"
 #include "protocol/leader_client.h"
 #include "replication/attachment.h"
+#include "rpc/blocking_call.h"
 #include "security/process_identity.h"
 
 namespace fairfs {
@@ -40,25 +41,13 @@ struct FrameHeader {
 
 using File = std::unique_ptr<FILE, decltype(&fclose)>;
 
-// Calls `start` with a callback, and runs `loop` until that is invoked.
-template <typename T, typename Start>
-Result<T> RunToCompletion(EventLoop& loop, Start start) {
-  Result<T> result = MakeError(ErrorCode::kCancelled, "the event loop stopped");
-  start(Callback<T>([&](Result<T> value) {
-    result = std::move(value);
-    loop.Stop();
-  }));
-  loop.Run();
-  return result;
-}
-
 template <typename T, typename Start>
 Result<T> RunWithRetries(EventLoop& loop, Start start) {
-  Result<T> result = RunToCompletion<T>(loop, start);
+  Result<T> result = RunUntilComplete<T>(loop, start);
   for (int attempt = 1;
        attempt < kAttemptCount && !result && ClassifyError(result.error().code) != ErrorClass::kPermanent;
        ++attempt) {
-    result = RunToCompletion<T>(loop, [&](Callback<T> done) {
+    result = RunUntilComplete<T>(loop, [&](Callback<T> done) {
       loop.ScheduleAfter(kRetryDelay, [&, done = std::move(done)]() mutable { start(std::move(done)); });
     });
   }
@@ -108,7 +97,7 @@ Result<void> WriteBackup(const ClusterConfig& config, FILE* file, const std::str
     return MakeError(ErrorCode::kProtocolError, "the status names no leader");
 
   FAIRFS_RETURN_IF_ERROR(WriteBytes(file, kMagic, path));
-  FAIRFS_RETURN_IF_ERROR(RunToCompletion<AppliedPosition>(*loop, [&](Callback<AppliedPosition> done) {
+  FAIRFS_RETURN_IF_ERROR(RunUntilComplete<AppliedPosition>(*loop, [&](Callback<AppliedPosition> done) {
     const auto consume = [&](const AppliedPosition&, const std::string& changes, Callback<void> next) {
       next(changes.empty() ? Result<void>() : WriteFrame(file, changes, path));
     };
@@ -170,7 +159,7 @@ Result<void> LoadBackup(EventLoop& loop, KeyValueStore& store, const std::string
     return MakeError(ErrorCode::kInvalidArgument, "{} is not a metadata backup of format version {}", path,
                      kMetadataFormatVersion);
   }
-  FAIRFS_RETURN_IF_ERROR(RunToCompletion<void>(loop, [&](auto done) { store.Clear(std::move(done)); }));
+  FAIRFS_RETURN_IF_ERROR(RunUntilComplete<void>(loop, [&](auto done) { store.Clear(std::move(done)); }));
   const uint64_t elapsed_s = std::max<int64_t>((loop.GetWallTime() - kNumberingStart) / 1s, 0);
   while (true) {
     const Result<std::string> frame = ReadFrame(file.get(), path);
@@ -185,7 +174,7 @@ Result<void> LoadBackup(EventLoop& loop, KeyValueStore& store, const std::string
       AppendChange(change.key, *value, changes);
     }
     FAIRFS_RETURN_IF_ERROR(
-        RunToCompletion<void>(loop, [&](auto done) { store.Write(std::move(changes), std::move(done)); }));
+        RunUntilComplete<void>(loop, [&](auto done) { store.Write(std::move(changes), std::move(done)); }));
   }
 }
 
@@ -228,8 +217,8 @@ Result<void> RestoreMetadata(const ClusterConfig& config, uint32_t index, const 
   std::string changes;
   AppendChange(kAppliedPositionKey, Encode(AppliedPosition{.log_id = head.log_id, .index = 1}), changes);
   FAIRFS_RETURN_IF_ERROR(
-      RunToCompletion<void>(*loop, [&](auto done) { store.Write(changes, std::move(done)); }));
-  FAIRFS_RETURN_IF_ERROR(RunToCompletion<void>(*loop, [&](auto done) { store.Flush(std::move(done)); }));
+      RunUntilComplete<void>(*loop, [&](auto done) { store.Write(changes, std::move(done)); }));
+  FAIRFS_RETURN_IF_ERROR(RunUntilComplete<void>(*loop, [&](auto done) { store.Flush(std::move(done)); }));
   // Entry 1 stands for the backup. It is invalid, so no server can replay it in place of copying the state.
   const Result<bool> is_appended =
       RunWithRetries<bool>(*loop, [&](auto done) { log->Append(LogHead(), head, "", std::move(done)); });
