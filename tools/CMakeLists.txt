@@ -1,3 +1,6 @@
+add_executable(client_benchmark client_benchmark_main.cc)
+target_link_libraries(client_benchmark fairfs_shared)
+
 add_executable(transport_benchmark transport_benchmark_main.cc)
 target_link_libraries(transport_benchmark fairfs_security)
 

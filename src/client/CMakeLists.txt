@@ -11,11 +11,3 @@ set_target_properties(fairfs_shared PROPERTIES OUTPUT_NAME fairfs VERSION ${PROJ
 target_include_directories(fairfs_shared PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
 target_link_libraries(fairfs_shared PRIVATE fairfs_client)
 target_link_options(fairfs_shared PRIVATE LINKER:--version-script=${export_map} LINKER:--as-needed)
-
-if(FAIRFS_BUILD_TESTS)
-  add_executable(client_benchmark client_benchmark_main.cc)
-  target_link_libraries(client_benchmark fairfs_shared)
-  # tests/integration/test_library.py runs this against a local cluster.
-  add_executable(c_interface_check ${PROJECT_SOURCE_DIR}/tests/integration/c_interface_check.c)
-  target_link_libraries(c_interface_check fairfs_shared Threads::Threads)
-endif()

@@ -1,0 +1,4 @@
+# test_library.py runs this against a local cluster.
+find_package(Threads REQUIRED)
+add_executable(c_interface_check c_interface_check.c)
+target_link_libraries(c_interface_check fairfs_shared Threads::Threads)
