@@ -6,8 +6,8 @@
 
 #include "admin/dashboard.h"
 #include "admin/monitor.h"
-#include "bench/cluster_control.h"
 #include "bench/disk_files.h"
+#include "bench/fault_injection.h"
 #include "bench/job_runner.h"
 #include "common/parse.h"
 #include "rpc/socket.h"

@@ -2,19 +2,10 @@
 #pragma once
 
 #include "bench/job_context.h"
+#include "bench/resource_usage.h"
 #include "bench/trace.h"
 
 namespace fairfs {
-
-// Means over the measured time, for a cluster on this machine.
-struct ResourceUsage {
-  double benchmark_cores = 0;
-  double storage_cores = 0;
-  double metadata_cores = 0;  // Includes etcd.
-  double disk_busy_fraction = 0;
-  double seeks_per_disk_s = 0;
-  double flushes_per_disk_s = 0;
-};
 
 struct RunResults {
   std::vector<TraceRow> rows;

@@ -7,7 +7,7 @@
 #include <filesystem>
 
 #include "bench/benchmark.h"
-#include "bench/cluster_control.h"
+#include "bench/fault_injection.h"
 #include "bench/physical_limit.h"
 #include "bench/temporary_cluster.h"
 #include "cli/commands.h"

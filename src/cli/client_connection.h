@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cli/commands.h"
+#include "cli/path_text.h"
 #include "fairfs/client.h"
 
 namespace fairfs {
@@ -13,25 +14,5 @@ using ClientAction = std::function<Result<void>(Client&)>;
 
 // Returns an action that connects and then runs `action`.
 CommandAction MakeClientAction(ClientAction action);
-
-// Returns `text` with control characters and backslashes escaped, so that a name cannot drive the terminal.
-std::string EscapeText(std::string_view text);
-
-// Adds `path` to the message of a failed `result`, unless the message already has it, and the usual
-// words for a full file system.
-template <typename T>
-Result<T> AddPathToError(const std::string& path, Result<T> result) {
-  if (!result && result.error().code == ErrorCode::kNoSpace) {
-    result.error().message.insert(0, "No space left on device: ");
-  }
-  if (!result && result.error().message.find(path) == std::string::npos) {
-    result.error().message = fmt::format("{}: {}", EscapeText(path), result.error().message);
-  }
-  return result;
-}
-
-std::string JoinPath(const std::string& directory, const std::string& name);
-// Returns the last component of `path`, ignoring trailing slashes. It is empty for the root.
-std::string GetBaseName(std::string_view path);
 
 }  // namespace fairfs

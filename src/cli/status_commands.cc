@@ -3,6 +3,7 @@
 
 #include "admin/monitor.h"
 #include "cli/commands.h"
+#include "cli/path_text.h"
 #include "common/parse.h"
 
 namespace fairfs {
@@ -18,15 +19,11 @@ struct StatusArguments {
   std::string listen_address = "127.0.0.1:9464";
 };
 
-// Job names come from users, and must not control the terminal.
-std::string EscapeText(const Json& text) {
-  const std::string quoted = FormatJson(text);
-  return quoted.substr(1, quoted.size() - 2);
-}
+std::string EscapeField(const Json& field) { return EscapeText(field.get<std::string>()); }
 
 void PrintHealth(const Json& sample) {
-  fmt::print("cluster {}: {}\n", EscapeText(sample["cluster"]), EscapeText(sample["health"]));
-  for (const Json& problem : sample["problems"]) fmt::print("  - {}\n", EscapeText(problem));
+  fmt::print("cluster {}: {}\n", EscapeField(sample["cluster"]), EscapeField(sample["health"]));
+  for (const Json& problem : sample["problems"]) fmt::print("  - {}\n", EscapeField(problem));
 }
 
 void PrintSummary(const Json& sample) {
@@ -91,7 +88,7 @@ Result<void> ShowSpace(AdminClient& client, const StatusArguments& arguments) {
   for (const Json& disk : health["disks"]) {
     if (disk["mode"] == "removed") continue;
     print_row(disk["id"].dump(), disk["server"].dump(),
-              disk["is_up"] ? disk["mode"].get<std::string>() : "down", disk, EscapeText(disk["path"]));
+              disk["is_up"] ? disk["mode"].get<std::string>() : "down", disk, EscapeField(disk["path"]));
   }
   print_row("total", "", "", health["usage"], "(for files, which are stored twice)");
   return {};
@@ -105,7 +102,7 @@ void PrintJobs(const Json& sample) {
     const auto get = [&](const char* field) { return job[field].get<double>(); };
     fmt::print(
         "{:<24} {:>7.3g} {:>8.1f}% {:>8.1f}% {:>9.1f} {:>8.0f} {:>8.1f}  {:>15.1f} {:>7.1f} {:>7.1f}\n",
-        EscapeText(job["name"]), get("weight"), 100 * get("entitled_share"), 100 * get("delivered_share"),
+        EscapeField(job["name"]), get("weight"), 100 * get("entitled_share"), 100 * get("delivered_share"),
         get("bytes_per_s") / kMiB, get("requests_per_s"), get("p99_ms"), get("client_wait_ms"),
         get("queue_wait_ms"), get("disk_wait_ms"));
   }

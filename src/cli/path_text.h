@@ -1,0 +1,28 @@
+// Paths and user-chosen names as text.
+#pragma once
+
+#include "common/result.h"
+
+namespace fairfs {
+
+// Returns `text` with control characters and backslashes escaped, for output to a terminal.
+std::string EscapeText(std::string_view text);
+
+// Adds `path` to the message of a failed `result`, unless the message already has it, and the ENOSPC
+// message to kNoSpace.
+template <typename T>
+Result<T> AddPathToError(const std::string& path, Result<T> result) {
+  if (!result && result.error().code == ErrorCode::kNoSpace) {
+    result.error().message.insert(0, "No space left on device: ");
+  }
+  if (!result && result.error().message.find(path) == std::string::npos) {
+    result.error().message = fmt::format("{}: {}", EscapeText(path), result.error().message);
+  }
+  return result;
+}
+
+std::string JoinPath(const std::string& directory, const std::string& name);
+// Returns the last component of `path`, ignoring trailing slashes. It is empty for the root.
+std::string GetBaseName(std::string_view path);
+
+}  // namespace fairfs
