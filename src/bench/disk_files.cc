@@ -21,7 +21,7 @@ constexpr double kMaxSlack = 0.25;
 constexpr double kOverwriteFactor = 2;  // At half full, the cleaner copies little.
 constexpr uint64_t kRecordOverhead = 256;
 
-bool LosesServer(const FaultSpec& fault) {
+bool IsServerLoss(const FaultSpec& fault) {
   return fault.server && fault.action != FaultAction::kRestart && fault.action != FaultAction::kResume;
 }
 
@@ -41,7 +41,7 @@ double EstimateStoredBytes(const JobSpec& job, const Workload& workload, double 
 std::vector<double> EstimateBytesPerDisk(const Workload& workload) {
   std::vector<bool> is_lost(workload.server_count);
   for (const FaultSpec& fault : workload.faults) {
-    if (LosesServer(fault)) is_lost[*fault.server] = true;
+    if (IsServerLoss(fault)) is_lost[*fault.server] = true;
   }
   std::vector<double> disk_bytes(workload.server_count);
   for (const JobSpec& job : workload.jobs) {

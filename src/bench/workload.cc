@@ -8,13 +8,13 @@
 #include <set>
 
 #include "common/toml_table.h"
+#include "protocol/metadata_context.h"
 #include "protocol/object.h"
 
 namespace fairfs {
 namespace {
 
 constexpr size_t kMaxJobCount = 4096;
-constexpr size_t kMaxJobNameLength = 128;
 constexpr size_t kMaxFaultCount = 100'000;
 constexpr uint32_t kMaxProcessCount = 1'000'000;
 constexpr uint32_t kMaxQueueDepth = 4096;

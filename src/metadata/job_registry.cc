@@ -7,7 +7,6 @@
 namespace fairfs {
 namespace {
 
-constexpr size_t kMaxJobNameLength = 128;
 constexpr int64_t kMaxJobTableEntryCount = 20'000;
 constexpr size_t kMaxRecentJobCount = 20'000;
 constexpr Duration kRecentJobTimeout = 10min;

@@ -18,7 +18,7 @@ Result<void> RequestQueue::CheckCapacity(JobId job, size_t size) const {
                    job_bytes);
 }
 
-RequestQueue::JobQueue& RequestQueue::Account(const ClientRequest& request) {
+RequestQueue::JobQueue& RequestQueue::ChargeQueuedBytes(const ClientRequest& request) {
   const auto [queue, is_new] = queues_.try_emplace(request.job);
   if (is_new) ready_jobs_.push_back(request.job);
   queue->second.byte_count += request.message.body.size() + kRequestOverhead;
@@ -27,12 +27,12 @@ RequestQueue::JobQueue& RequestQueue::Account(const ClientRequest& request) {
 }
 
 void RequestQueue::PushBack(std::unique_ptr<ClientRequest> request) {
-  JobQueue& queue = Account(*request);
+  JobQueue& queue = ChargeQueuedBytes(*request);
   queue.requests.push_back(std::move(request));
 }
 
 void RequestQueue::PushFront(std::unique_ptr<ClientRequest> request) {
-  JobQueue& queue = Account(*request);
+  JobQueue& queue = ChargeQueuedBytes(*request);
   queue.requests.push_front(std::move(request));
 }
 

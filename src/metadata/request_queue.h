@@ -43,7 +43,7 @@ class RequestQueue {
     size_t byte_count = 0;
   };
 
-  JobQueue& Account(const ClientRequest& request);
+  JobQueue& ChargeQueuedBytes(const ClientRequest& request);
 
   // A job with requests is in exactly one of `ready_jobs_` and `blocked_jobs_`.
   absl::node_hash_map<JobId, JobQueue> queues_;

@@ -13,9 +13,9 @@
 namespace fairfs {
 
 // Runs tasks on another executor until it is killed, and holds them back while it is paused.
-class ProcessExecutor final : public Executor {
+class PausableExecutor final : public Executor {
  public:
-  explicit ProcessExecutor(Executor& parent) : parent_(parent) {}
+  explicit PausableExecutor(Executor& parent) : parent_(parent) {}
 
   TimePoint GetTime() const override { return parent_.GetTime(); }
   WallTime GetWallTime() const override { return parent_.GetWallTime(); }
@@ -51,7 +51,7 @@ class TestCluster {
   static constexpr uint32_t kDiskCount = 4;
 
   struct Server {
-    Server(TestCluster& cluster, ProcessExecutor& executor, size_t index)
+    Server(TestCluster& cluster, PausableExecutor& executor, size_t index)
         : executor(executor),
           transport(cluster.network.CreateTransport(executor, fmt::format("metadata{}", index))),
           log(executor, cluster.log_state),
@@ -63,7 +63,7 @@ class TestCluster {
                    .are_peers_authenticated = true,
                    .on_failure = [this](const Error& error) { failure = error; }}) {}
 
-    ProcessExecutor& executor;
+    PausableExecutor& executor;
     std::unique_ptr<Transport> transport;
     MemoryLog log;
     MemoryStore store;
@@ -104,7 +104,7 @@ class TestCluster {
   ManualExecutor executor;
 
  private:
-  std::deque<ProcessExecutor> process_executors_;
+  std::deque<PausableExecutor> process_executors_;
 
  public:
   MemoryNetwork network;

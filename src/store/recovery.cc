@@ -50,16 +50,16 @@ class Recovery {
                               device_.GetSize(), kMinDiskSize));
     }
     // After a process crash, writes may be visible without being durable.
-    device_.Flush(Continue<void>([this] {
+    device_.Flush(MakeContinuation<void>([this] {
       device_.Read(0, kFirstZoneAddress,
-                   Continue<Buffer>([this](Buffer blocks) { SelectSuperblock(blocks); }));
+                   MakeContinuation<Buffer>([this](Buffer blocks) { SelectSuperblock(blocks); }));
     }));
   }
 
  private:
   // Returns a callback that passes a value to `next` and ends the recovery on an error.
   template <typename T, typename Next>
-  Callback<T> Continue(Next next) {
+  Callback<T> MakeContinuation(Next next) {
     return lifetime_.Guard([this, next = std::move(next)](Result<T> result) mutable {
       if (!result) return Finish(ForwardError(result));
       if constexpr (std::is_void_v<T>) {
@@ -112,7 +112,7 @@ class Recovery {
       return Finish(
           MakeError(ErrorCode::kIoError, "the superblock at address {} does not keep writes", address));
     }
-    device_.Write(address, block, Continue<void>([this] { Run(); }));
+    device_.Write(address, block, MakeContinuation<void>([this] { Run(); }));
   }
 
   void FormatIfBlank() {
@@ -128,13 +128,14 @@ class Recovery {
   }
 
   void CheckBlank(uint64_t address, Task next) {
-    device_.Read(address, kBlankCheckLength,
-                 Continue<Buffer>([this, address, next = std::move(next)](const Buffer& bytes) mutable {
-                   if (IsAllZeros(bytes.view())) return next();
-                   Finish(MakeError(ErrorCode::kInvalidArgument,
-                                    "the disk has no fairfs superblock and is not blank at address {}",
-                                    address + bytes.view().find_first_not_of('\0')));
-                 }));
+    device_.Read(
+        address, kBlankCheckLength,
+        MakeContinuation<Buffer>([this, address, next = std::move(next)](const Buffer& bytes) mutable {
+          if (IsAllZeros(bytes.view())) return next();
+          Finish(MakeError(ErrorCode::kInvalidArgument,
+                           "the disk has no fairfs superblock and is not blank at address {}",
+                           address + bytes.view().find_first_not_of('\0')));
+        }));
   }
 
   void RestoreCheckpoint(const Superblock& superblock) {
@@ -146,7 +147,7 @@ class Recovery {
     store_->log_.SetWriteLimit(store_->zones_.GetLogEnd());
     if (superblock.manifest.first.ranges.empty()) return RestoreChunks(0);
     ReadMirroredBlob(store_->context_, superblock.manifest,
-                     Continue<std::string>([this](const std::string& bytes) {
+                     MakeContinuation<std::string>([this](const std::string& bytes) {
                        Result<Manifest> manifest = DecodeManifest(bytes, store_->context_.geometry);
                        if (!manifest) return Finish(ForwardError(manifest));
                        manifest_ = std::move(*manifest);
@@ -162,7 +163,7 @@ class Recovery {
       return ReplayLog();
     }
     ReadMirroredBlob(store_->context_, manifest_.chunks[chunk_index],
-                     Continue<std::string>([this, chunk_index](const std::string& bytes) {
+                     MakeContinuation<std::string>([this, chunk_index](const std::string& bytes) {
                        Result<TableChunk> chunk = Decode<TableChunk>(bytes);
                        if (!chunk) {
                          return Finish(MakeError(ErrorCode::kCorrupt, "table chunk {}: {}", chunk_index,
@@ -174,7 +175,7 @@ class Recovery {
   }
 
   void ReplayLog() {
-    reader_->ReadFrames(Continue<std::vector<Frame>>([this](std::vector<Frame> frames) {
+    reader_->ReadFrames(MakeContinuation<std::vector<Frame>>([this](std::vector<Frame> frames) {
       if (frames.empty()) return WriteCheckpoint();
       Index& index = store_->index_;
       const uint64_t last_sequence = frames.back().end.sequence;

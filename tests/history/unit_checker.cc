@@ -51,7 +51,7 @@ void AppendClipped(DataRun run, uint64_t begin, uint64_t end, Content& content) 
   }
 }
 
-bool Overlap(const DataRun& first, const DataRun& second) {
+bool HaveOverlap(const DataRun& first, const DataRun& second) {
   return first.begin < second.end && second.begin < first.end;
 }
 
@@ -104,7 +104,7 @@ void TightenDeadlines(std::vector<Access>& accesses) {
       older->deadline = std::min(older->deadline, read.deadline);
       if (older->operation->IsSuccessful()) continue;
       for (const DataRun& other : read.content) {
-        if (other.source == kNoWrite || !Overlap(other, older->content.front())) continue;
+        if (other.source == kNoWrite || !HaveOverlap(other, older->content.front())) continue;
         precedences.emplace_back(older, writes.at(other.source));
       }
     }
@@ -246,13 +246,13 @@ void UnitSearch::RollBack(size_t order_size) {
 bool UnitSearch::HidesExpectedData(const Content& content, const DataRun& written) const {
   const size_t first_remaining = accesses_.back().next;
   for (const DataRun& run : content) {
-    if (!Overlap(run, written)) continue;
+    if (!HaveOverlap(run, written)) continue;
     const auto found = observations_.find(run.source);
     if (found == observations_.end()) continue;
     const DataRun hidden{std::max(run.begin, written.begin), std::min(run.end, written.end)};
     for (auto seen = found->second.rbegin();
          seen != found->second.rend() && seen->read_index >= first_remaining; ++seen) {
-      if (!accesses_[seen->read_index].is_linearized && Overlap(seen->run, hidden)) return true;
+      if (!accesses_[seen->read_index].is_linearized && HaveOverlap(seen->run, hidden)) return true;
     }
   }
   return false;
@@ -262,7 +262,7 @@ bool UnitSearch::HidesExpectedData(const Content& content, const DataRun& writte
 // An optional truncation is then of no use in this position.
 bool UnitSearch::MayRevealZeros(Content content, const DataRun& truncated) const {
   const auto is_changed = [&](const DataRun& run) {
-    return run.source != kNoWrite && Overlap(run, truncated);
+    return run.source != kNoWrite && HaveOverlap(run, truncated);
   };
   content = Overwrite(content, {unit_offset_, truncated.begin, kNoWrite});
   std::vector<const Access*> changes;  // Those that may still follow the next access.
@@ -279,7 +279,7 @@ bool UnitSearch::MayRevealZeros(Content content, const DataRun& truncated) const
       continue;
     }
     for (const DataRun& seen : access.content) {
-      const auto is_seen = [&](const DataRun& run) { return is_changed(run) && Overlap(run, seen); };
+      const auto is_seen = [&](const DataRun& run) { return is_changed(run) && HaveOverlap(run, seen); };
       if (seen.source == kNoWrite && std::ranges::any_of(content, is_seen)) return true;
     }
   }
@@ -293,10 +293,10 @@ void UnitSearch::KeepConflicting(std::vector<size_t>& eligible) const {
   for (DataRun previous; std::exchange(previous, span) != span;) {
     for (const size_t index : eligible) {
       const DataRun range = accesses_[index].GetRange();
-      if (Overlap(range, span)) span = {std::min(range.begin, span.begin), std::max(range.end, span.end)};
+      if (HaveOverlap(range, span)) span = {std::min(range.begin, span.begin), std::max(range.end, span.end)};
     }
   }
-  std::erase_if(eligible, [&](size_t index) { return !Overlap(accesses_[index].GetRange(), span); });
+  std::erase_if(eligible, [&](size_t index) { return !HaveOverlap(accesses_[index].GetRange(), span); });
 }
 
 // Returns false if an earlier state had every choice that this one has.
@@ -352,7 +352,7 @@ Violation UnitSearch::DescribeFailure(std::string_view reason) const {
   const DataRun range{blocked.content.front().begin, blocked.content.back().end};
   for (; index < GetListHead() && !blocked.IsRead(); ++index) {
     const auto is_stale = [&](const DataRun& run) {
-      return run.source != kNoWrite && run.source < blocked.operation->id && Overlap(run, range);
+      return run.source != kNoWrite && run.source < blocked.operation->id && HaveOverlap(run, range);
     };
     if (accesses_[index].IsRead() && std::ranges::any_of(accesses_[index].content, is_stale)) {
       text += "\n  ...\n  " + DescribeOperation(*accesses_[index].operation);
