@@ -47,7 +47,7 @@ void MemoryStore::Load(std::vector<std::string> keys, LinkFinder find_link,
                        Callback<std::vector<LoadedValue>> done) {
   Result<std::vector<LoadedValue>> values = LoadNow(std::move(keys), find_link);
   // An occasional long delay lets writes overtake the load, as they do in production.
-  const Duration delay = executor_.GenerateRandom() % 16 == 0 ? 5ms : 100us;
+  const Duration delay = has_slow_loads_ && executor_.GenerateRandom() % 16 == 0 ? 5ms : 100us;
   executor_.ScheduleAfter(
       delay, [values = std::move(values), done = std::move(done)]() mutable { done(std::move(values)); });
 }

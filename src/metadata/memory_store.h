@@ -25,10 +25,14 @@ class MemoryStore final : public KeyValueStore {
   void Clear(Callback<void> done) override;
   void Flush(Callback<void> done) override;
 
+  // By default, one Load in 16 takes as long as several commits.
+  void DisableSlowLoads() { has_slow_loads_ = false; }
+
  private:
   Executor& executor_;
   MemoryStoreImage& image_;
   MemoryStoreImage entries_;
+  bool has_slow_loads_ = true;
 };
 
 }  // namespace fairfs

@@ -164,6 +164,7 @@ TEST_F(MetadataServiceTest, BatchLargerThanOneEntryReachesFollowers) {
 }
 
 TEST_F(MetadataServiceTest, OneJobsBacklogDoesNotDelayAnotherJob) {
+  cluster.servers[cluster.WaitForLeader()]->store.DisableSlowLoads();  // Leaves only the queuing delay.
   TestClient storm(cluster);
   storm.context.job = "storm";
   ASSERT_OK(storm.Stat("/"));
