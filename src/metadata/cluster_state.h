@@ -51,8 +51,8 @@ class ClusterState {
   Epoch first_epoch_;
   ClusterMap committed_map_;
   MembershipController controller_;
-  std::map<uint64_t, DiskContact> contacts_;  // By uuid.
-  std::vector<PlacementDisk> disk_statuses_;  // Indexed by disk id.
+  absl::flat_hash_map<uint64_t, DiskContact> contacts_;  // By uuid.
+  std::vector<PlacementDisk> disk_statuses_;             // Indexed by disk id.
   LoadPlanner planner_;
 
   // Derived from `map_`.

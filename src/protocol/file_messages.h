@@ -13,7 +13,7 @@
 namespace fairfs {
 
 inline constexpr uint32_t kMaxSegmentsPerRequest = 64;
-inline constexpr Duration kKeepAliveInterval = 2s;
+inline constexpr Duration kKeepAliveInterval = 4s;
 // A session expires after this long without any request. Time without a leader does not count.
 inline constexpr Duration kSessionTimeout = 20s;
 

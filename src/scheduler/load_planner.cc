@@ -16,7 +16,8 @@ constexpr Duration kWriterTimeout = 15s;
 constexpr size_t kMaxWriterCount = 4096;
 // A plan lives long enough that planning takes a few percent of the caller's time.
 constexpr Duration kMinPlanLifetime = 100ms;
-constexpr Duration kPlanLifetimePerEntry = 8us;
+constexpr Duration kPlanLifetimePerEntry = 16us;
+constexpr Duration kPlanLifetimePerDisk = 600us;
 // A disk's learned bandwidth counts as the median if it is within this fraction of it.
 constexpr double kBandwidthTolerance = 0.25;
 // A wide reader whose busiest disk has at most this many times its mean load counts as even.
@@ -161,7 +162,8 @@ std::span<const double> LoadPlanner::GetPreferences(const ClusterMap& map,
   preferences_.assign(map.disks.size(), 0);
   for (size_t index = 0; index < disks.size(); ++index)
     preferences_[disks[index]->id.value] = preferences[index];
-  expiry_time_ = now + std::max<Duration>(kMinPlanLifetime, entry_count * kPlanLifetimePerEntry);
+  expiry_time_ = now + std::max<Duration>(kMinPlanLifetime, entry_count * kPlanLifetimePerEntry +
+                                                                disks.size() * kPlanLifetimePerDisk);
   return preferences_;
 }
 

@@ -10,7 +10,11 @@
 namespace fairfs {
 namespace {
 
-constexpr uint64_t kBytesPerPair = 16 * kMiB;
+// Short segments follow the load closely. But each writing node fetches each layout, and a larger cluster has
+// more nodes, so its segments are longer. See journal/scale.md.
+constexpr uint64_t kMinBytesPerPair = 16 * kMiB;
+constexpr uint64_t kMaxBytesPerPair = 64 * kMiB;
+constexpr uint64_t kPairCountAtMaxBytes = 1024;
 constexpr size_t kMaxPairCount = 4096;
 // This many files with consecutive seeds take their pairs from one matching, so that they cover it evenly.
 constexpr uint64_t kNarrowFilesPerMatching = 64;
@@ -145,7 +149,9 @@ uint64_t ChooseSegmentSize(const ClusterMap& map, const LayoutPolicy& policy) {
       std::ranges::count_if(map.disks, [&](const DiskInfo& disk) { return IsAllowed(disk, policy); });
   size_t pair_count = std::clamp<size_t>(disk_count / 2, 1, kMaxPairCount);
   if (policy.stripe_count != 0) pair_count = std::min<size_t>(pair_count, policy.stripe_count);
-  return std::bit_ceil(pair_count) * kBytesPerPair;
+  pair_count = std::bit_ceil(pair_count);
+  return pair_count *
+         std::clamp(kMaxBytesPerPair * pair_count / kPairCountAtMaxBytes, kMinBytesPerPair, kMaxBytesPerPair);
 }
 
 }  // namespace fairfs

@@ -42,7 +42,7 @@ struct WeightedPair {
 Result<std::vector<WeightedPair>> PlaceSegment(const ClusterMap& map, std::span<const PlacementDisk> statuses,
                                                const PlacementRequest& request);
 
-// Returns the segment size of a new file: a power of two, about 16 MiB for each pair.
+// Returns the segment size of a new file: a power of two, about 16 to 64 MiB for each pair.
 uint64_t ChooseSegmentSize(const ClusterMap& map, const LayoutPolicy& policy);
 
 }  // namespace fairfs

@@ -106,6 +106,14 @@ TEST_F(PlacementTest, AvoidsDisksWithAnOverdueReportOrAnExcessBacklogOfTheSameJo
   EXPECT_EQ(PlaceAndSum(request), std::vector(16, 2.0 / 16));
 }
 
+TEST_F(PlacementTest, SegmentsGrowFasterThanTheClusterAbove512Disks) {
+  BuildCluster(64);
+  EXPECT_EQ(ChooseSegmentSize(map_, {}), 512 * kMiB);
+  BuildCluster(64, 24);
+  EXPECT_EQ(ChooseSegmentSize(map_, {}), 64 * kGiB);
+  EXPECT_EQ(ChooseSegmentSize(map_, {.stripe_count = 4}), 64 * kMiB);
+}
+
 TEST_F(PlacementTest, ThreeServersFormACycle) {
   BuildCluster(16);
   const std::vector<double> fractions =

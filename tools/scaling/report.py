@@ -113,7 +113,7 @@ def draw_curves(runs: list[tuple[str, Run]], round_trip_ms: float, image_path: P
         values, targets = ([function(run) for label, run in runs] for function in (measure, compute_target))
         axes.plot(server_counts, values, "o-", label="measured")
         axes.plot(server_counts, targets, "--", color="gray", label="target")
-        axes.set(xticks=server_counts, ylim=(0, 1.1 * max(values + targets)))
+        axes.set(xticks=server_counts, ylim=(0, 1.1 * max(targets + values)))
         axes.legend(loc="lower right")
     figure.savefig(image_path, dpi=90)
 
