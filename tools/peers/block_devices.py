@@ -50,3 +50,8 @@ def create_block_devices(
         return list(
             pool.map(lambda path: create_block_device(stack, binary_directory, path, size, model), paths)
         )
+
+
+def set_read_ahead(devices: list[Path], size_kib: int) -> None:
+    for device in devices:
+        Path("/sys/block", device.name, "queue/read_ahead_kb").write_text(str(size_kib))

@@ -16,7 +16,7 @@ import tomllib
 from contextlib import ExitStack
 from pathlib import Path
 
-from block_devices import create_block_devices
+from block_devices import create_block_devices, set_read_ahead
 from ceph_cluster import CephCluster
 from device_counters import CounterHistory
 from fairfs_cluster import FairfsCluster
@@ -73,6 +73,7 @@ def measure_system(system: str, workload_path: Path, arguments: argparse.Namespa
             trace, start_time = fairfs.run_workload(workload_path, duration_s)
         else:
             settings = load_settings(system, workload["name"], not model) | dict(arguments.settings)
+            set_read_ahead(devices, settings.get("load.read_ahead_kib", 128))
             options = {name: value for name, value in settings.items() if not name.startswith("load.")}
             peer = PEERS[system](stack, directory, HOST, devices, options)
             trace, start_time = run_workload(BINARY_DIRECTORY / "peer_load", system, peer, workload, settings)
