@@ -9,6 +9,8 @@ constexpr size_t kMaxQueueDepth = 128;
 constexpr Duration kMinLeadTime = 150us;
 constexpr Duration kMaxPathLatency = 1ms;
 constexpr Duration kMaxLeadTime = 2ms;
+// Without small reads to delay, the lead may cover the tail of the timers' lateness too.
+constexpr Duration kMaxBulkLeadTime = 6ms;
 constexpr uint64_t kMinSliceLength = 64 * kKiB;
 constexpr uint64_t kMaxSliceLength = kMiB;
 constexpr double kSampleWeight = 1.0 / 32;
@@ -23,18 +25,20 @@ void AddSample(double sample, double& average, uint64_t& sample_count) {
 
 }  // namespace
 
-TimePoint DevicePipeline::GetSubmitTime() const {
+TimePoint DevicePipeline::GetSubmitTime(bool is_preemption_likely) const {
   if (operations_.empty()) return TimePoint::min();
   const Operation& current = operations_.begin()->second;
   // The latency of the path to the device and back cannot be told from service time. If the lead is shorter
   // than that latency, the device idles between operations and the predictions absorb the gaps.
   const Duration path_latency = std::clamp(current.predicted_time / 2, kMinLeadTime, kMaxPathLatency);
-  const Duration lead_time = std::min(path_latency + 3 * timer_lateness_, kMaxLeadTime);
+  const Duration lead_time = is_preemption_likely
+                                 ? std::min(path_latency + 3 * timer_lateness_, kMaxLeadTime)
+                                 : std::min(path_latency + 16 * timer_lateness_, kMaxBulkLeadTime);
   // The current operation may overrun its prediction by any amount, so only it counts as elapsing.
   if (operations_.size() >= kMaxQueueDepth || predicted_time_ - current.predicted_time >= lead_time) {
     return TimePoint::max();
   }
-  return std::max(current.submit_time, last_completion_time_) + predicted_time_ - lead_time;
+  return predicted_end_time_ - lead_time;
 }
 
 void DevicePipeline::RecordTimerLateness(Duration lateness) {
@@ -59,6 +63,7 @@ Duration DevicePipeline::BeginOperation(Kind kind, DiskRange range) {
     counters_.seek_count += operation.gap != 0 ? 1 : 0;
   }
   predicted_time_ += operation.predicted_time;
+  predicted_end_time_ = std::max(predicted_end_time_, operation.submit_time) + operation.predicted_time;
   operations_.emplace(next_id_++, operation);
   return operation.predicted_time;
 }
@@ -73,6 +78,9 @@ Duration DevicePipeline::EndOperation(OperationId id) {
   const TimePoint now = executor_.GetTime();
   const Duration service_time = now - std::max(operation.submit_time, last_completion_time_);
   last_completion_time_ = now;
+  // An early completion is certain. A late one may be the thread's delay, during which the device went on.
+  const Duration error = now + predicted_time_ - predicted_end_time_;
+  predicted_end_time_ += error < 0s ? error : error / 8;
   counters_.busy_time += service_time;
   // One pause of the process must not distort the averages for long.
   LearnFromOperation(operation,

@@ -22,7 +22,7 @@ class DevicePipeline {
 
   // Returns the time from which the next operation may be submitted, or TimePoint::max() if a completion
   // must come first.
-  TimePoint GetSubmitTime() const;
+  TimePoint GetSubmitTime(bool is_preemption_likely) const;
   // Reports that a timer fired `lateness` after its time. Later timers are set earlier to compensate.
   void RecordTimerLateness(Duration lateness);
 
@@ -65,6 +65,7 @@ class DevicePipeline {
   OperationId next_id_ = 0;
   uint64_t head_address_ = 0;
   Duration predicted_time_{};  // The sum over `operations_`.
+  TimePoint predicted_end_time_;
   TimePoint last_completion_time_;
   Duration timer_lateness_{};
   DiskCounters counters_;

@@ -4,7 +4,11 @@ namespace fairfs {
 namespace {
 
 constexpr Duration kExpiryInterval = 500ms;
+// The recent device time covers about two intervals, so this is a load of a fifth.
+constexpr Duration kMaxSpareDiskTime = 2 * kExpiryInterval / 5;
 constexpr Duration kJobTimeout = 10min;
+// For this long after a short read, the device gets no more work than it needs to stay busy.
+constexpr Duration kPreemptionTimeout = 10s;
 // A record without data still takes log space and CPU time.
 constexpr uint64_t kMinWriteSize = 512;
 // A job that reads and writes changes direction after this many seek times.
@@ -31,7 +35,8 @@ DiskEngine::DiskEngine(Executor& executor, BlockDevice& device, Store& store, Fa
       options_(ResolveOptions(options)),
       pipeline_(executor),
       writer_(executor, device, store, pipeline_, options_, [this] { RequestDispatch(); }),
-      reader_(executor, device, store, pipeline_, options_, [this] { RequestDispatch(); }) {
+      reader_(executor, device, store, pipeline_, options_, [this] { RequestDispatch(); }),
+      direct_writer_(device, pipeline_, options_, [this] { RequestDispatch(); }) {
   executor_.SchedulePeriodically(kExpiryInterval, [this] { RemoveIdleState(); });
   fair_queue_.SetWakeCallback([this] { RequestDispatch(); });
   store_.Start(*this);
@@ -83,6 +88,7 @@ void DiskEngine::SubmitRead(const RequestTag& tag, ReadPlan plan, uint32_t strea
   JobState& job = GetJob(tag.job);
   const bool is_throttled = recent_device_time_ - job.recent_device_time > job.recent_device_time / 4;
   reader_.SubmitRead(job, tag, std::move(plan), streaming_unit, is_throttled, std::move(done));
+  if (HasOnlyShortReads(job)) preemption_time_ = executor_.GetTime();
   UpdateBacklog(job);
   RequestDispatch();
 }
@@ -105,6 +111,14 @@ void DiskEngine::SetReplicaIndex(GroupId group, std::optional<uint32_t> index) {
 void DiskEngine::ScheduleRead(JobId job_id, DiskRange range, Callback<Buffer> done) {
   JobState& job = GetJob(job_id);
   reader_.SubmitRawRead(job, range, std::move(done));
+  UpdateBacklog(job);
+  RequestDispatch();
+}
+
+void DiskEngine::ScheduleWrite(JobId job_id, uint64_t address, Buffer data, Callback<void> done) {
+  JobState& job = GetJob(job_id);
+  job.direct_writes.push_back(std::make_shared<DirectWrite>(
+      DirectWrite{address, std::move(data), executor_.GetTime(), std::move(done)}));
   UpdateBacklog(job);
   RequestDispatch();
 }
@@ -156,6 +170,8 @@ void DiskEngine::UpdateBacklog(JobState& job) {
     const QueuedWrite& write = job.writes.GetLowestKeyWrite();
     backlog = {job.writes.GetOldestArrivalTime(), write.ordering_key, write.fragment_count};
   }
+  if (!backlog && !job.direct_writes.empty())
+    backlog = {.oldest_arrival_time = job.direct_writes.front()->arrival_time};
   if (backlog || job.is_backlogged) fair_queue_.SetBacklog(job.id, backlog);
   job.is_backlogged = backlog.has_value();
 }
@@ -180,7 +196,9 @@ bool DiskEngine::ServeCacheHits() {
 std::optional<TimePoint> DiskEngine::SubmitNextOperation() {
   const Pick pick = fair_queue_.PickNext();
   if (!pick.job) {
-    const TimePoint commit_time = writer_.GetIdleCommitTime();
+    // More writes may arrive while the device works, so this flush is submitted as late as possible.
+    const TimePoint commit_time =
+        std::max(writer_.GetIdleCommitTime(), pipeline_.GetSubmitTime(/*is_preemption_likely=*/true));
     if (commit_time > executor_.GetTime()) return std::min(commit_time, pick.retry_time);
     writer_.ContinueCommit();
     return std::nullopt;
@@ -189,6 +207,14 @@ std::optional<TimePoint> DiskEngine::SubmitNextOperation() {
   JobState& job = jobs_.at(*pick.job);
   if (!job.cache_hits.empty()) return std::nullopt;  // Dispatch serves them next.
   job.turn_reason = pick.reason;
+  if (!job.direct_writes.empty()) {
+    if (writer_.MustCommitBeforeRead(/*is_short=*/false)) {
+      writer_.ContinueCommit();
+    } else {
+      ChargeJob(job, /*is_write=*/false, direct_writer_.ServeJob(job));  // It leaves the log, as a read does.
+    }
+    return std::nullopt;
+  }
   const bool is_reading = ChooseReading(job);
   if (!is_reading && !writer_.CanServe(job)) {
     UpdateBacklog(job);  // Another job has read its chunks, or its read-ahead has expired.
@@ -233,7 +259,8 @@ void DiskEngine::Dispatch() {
   std::optional<TimePoint> wake_time;
   while (!wake_time) {
     if (ServeCacheHits()) continue;
-    const TimePoint submit_time = pipeline_.GetSubmitTime();
+    const TimePoint submit_time =
+        pipeline_.GetSubmitTime(executor_.GetTime() < preemption_time_ + kPreemptionTimeout);
     wake_time = submit_time > executor_.GetTime() ? submit_time : SubmitNextOperation();
   }
   SetTimer(*wake_time);
@@ -266,6 +293,9 @@ void DiskEngine::SetTimer(TimePoint time) {
 void DiskEngine::RemoveIdleState() {
   reader_.read_ahead().ExpireRuns();
   reader_.cache().ExpireLargeChunks();
+  const auto cleaner = jobs_.find(kCleanJob);
+  const Duration cleaning_time = cleaner == jobs_.end() ? 0s : cleaner->second.recent_device_time;
+  store_.SetSpareTime(recent_device_time_ - cleaning_time < kMaxSpareDiskTime);
   recent_device_time_ /= 2;
   for (auto& [id, job] : jobs_) job.recent_device_time /= 2;
   std::erase_if(jobs_, [now = executor_.GetTime()](const auto& entry) {

@@ -7,6 +7,7 @@
 
 #include "replication/replica_storage.h"
 #include "scheduler/fair_queue.h"
+#include "storage_server/direct_writer.h"
 #include "storage_server/disk_reader.h"
 #include "storage_server/disk_writer.h"
 
@@ -37,6 +38,7 @@ class DiskEngine final : public ReplicaStorage, public StoreScheduler {
   void SetReplicaIndex(GroupId group, std::optional<uint32_t> index) override;
 
   void ScheduleRead(JobId job, DiskRange range, Callback<Buffer> done) override;
+  void ScheduleWrite(JobId job, uint64_t address, Buffer data, Callback<void> done) override;
   void ScheduleAppend(JobId job, uint64_t size, Task append) override;
   void InvalidateRange(DiskRange range) override;
   void NotifyLogChanged() override;
@@ -66,7 +68,9 @@ class DiskEngine final : public ReplicaStorage, public StoreScheduler {
   DevicePipeline pipeline_;
   DiskWriter writer_;
   DiskReader reader_;
-  Duration recent_device_time_{};  // The sum over `jobs_`. Halved at each expiry.
+  DirectWriter direct_writer_;
+  Duration recent_device_time_{};                 // The sum over `jobs_`. Halved at each expiry.
+  TimePoint preemption_time_ = TimePoint::min();  // The arrival of the latest short read.
   bool is_dispatch_posted_ = false;
   bool is_log_changed_ = false;
   TimerId timer_ = 0;

@@ -260,6 +260,21 @@ TEST_F(DiskEngineTest, FailedFlushFailsAppendedAndQueuedWrites) {
   EXPECT_TRUE(executor_->RunUntil([&] { return failed_count == 200; }));
 }
 
+TEST_F(DiskEngineTest, DirectWriteIsSlicedAndDurableOrReportsItsError) {
+  const Buffer data = BuildData(0, 4 * kMiB);
+  const auto write_data = [&] {
+    return WaitForResult<void>(
+        *executor_, [&](auto done) { engine().ScheduleWrite(kCleanJob, 900 * kMiB, data, std::move(done)); });
+  };
+  ASSERT_OK(write_data());
+  EXPECT_GE(engine().GetDiskCounters().device_write_count, 4);
+  memory_->image()->SimulatePowerLoss(1);
+  EXPECT_TRUE(memory_->image()->Read(900 * kMiB, data.size()).view() == data.view());
+
+  memory_->SetFaultInjector([](DiskOperation, uint64_t offset, uint64_t) { return offset == 900 * kMiB; });
+  EXPECT_ERROR(write_data(), ErrorCode::kIoError);
+}
+
 TEST_F(DiskEngineTest, FenceCancelsQueuedRecordsAndWaitsForAppendedOnes) {
   const ObjectId other_object{GroupId{1}, FileId{7}, 1};
   uint64_t completed_count = 0;

@@ -1,6 +1,8 @@
 // What a DiskEngine keeps for each job.
 #pragma once
 
+#include <list>
+
 #include "scheduler/fair_queue.h"
 #include "storage_server/engine_options.h"
 #include "storage_server/read_queue.h"
@@ -8,10 +10,21 @@
 
 namespace fairfs {
 
+// See StoreScheduler::ScheduleWrite.
+struct DirectWrite {
+  uint64_t address = 0;
+  Buffer data;
+  TimePoint arrival_time;
+  Callback<void> done;
+  uint64_t submitted_bytes = 0;
+  uint32_t operation_count = 0;  // In flight.
+};
+
 struct JobState {
   JobId id;
   WriteQueue writes;
   ReadQueue reads;
+  std::list<std::shared_ptr<DirectWrite>> direct_writes;
   // Requests whose data is in memory but has not been charged. They wait for a turn and use no device time.
   std::deque<PendingRead*> cache_hits;
   JobCounters counters;

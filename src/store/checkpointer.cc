@@ -202,7 +202,9 @@ void Checkpointer::ExtendLogIfNeeded() {
 
 void Checkpointer::WriteSuperblock(Task done) {
   // Enough zones to last until the next checkpoint, if they are free.
-  zones_.ExtendLog(log_.head_position() + interval_bytes_ * 3 / 2 + context_.geometry.zone_size);
+  uint64_t length = interval_bytes_ * 3 / 2 + context_.geometry.zone_size;
+  if (is_cleaning_) length = std::min(length, log_.GetAvailableBytes() / 4);
+  zones_.ExtendLog(log_.head_position() + length);
   superblock_.log_zones = zones_.ListLogZones();
   ++superblock_.update_count;
   is_writing_superblock_ = true;

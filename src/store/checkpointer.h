@@ -23,6 +23,8 @@ class Checkpointer {
   void StartCheckpoint(bool is_full, Task done);
   // The log may only enter zones that the superblock lists. Lists more if the head has passed them.
   void ExtendLogIfNeeded();
+  // While the cleaner runs, the log leaves it most of the free zones.
+  void SetCleaning(bool is_cleaning) { is_cleaning_ = is_cleaning; }
 
   bool is_running() const { return snapshot_.has_value(); }
   bool is_writing_superblock() const { return is_writing_superblock_; }
@@ -81,6 +83,7 @@ class Checkpointer {
   std::optional<Snapshot> snapshot_;
   std::deque<QueuedBlob> queued_blobs_;
   uint64_t queued_bytes_ = 0;
+  bool is_cleaning_ = false;
   bool is_writing_superblock_ = false;
 };
 

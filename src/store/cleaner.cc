@@ -12,7 +12,12 @@ namespace {
 
 constexpr size_t kScanRowCount = 4096;     // For one task of the executor.
 constexpr size_t kMaxMoveCount = 1 << 18;  // A zone with more is cleaned in several runs.
-constexpr uint64_t kWindowSize = 2 * kMiB;
+constexpr uint64_t kMaxBatchBytes = 8 * kMiB;
+constexpr uint64_t kMaxBatchSpan = 16 * kMiB;  // Blocked writers advance once for each batch.
+constexpr uint64_t kMaxLogBatchBytes = 2 * kMiB;
+// Bounds the unused end of a relocation zone. The log takes larger moves, since its frames span zones.
+constexpr uint64_t kMinMovesPerZone = 8;
+constexpr uint64_t kMaxReadGap = 16 * kKiB;
 constexpr Duration kCheckpointPollInterval = 5ms;
 
 }  // namespace
@@ -22,7 +27,7 @@ void Cleaner::CleanZone(uint32_t zone) {
   victim_ = zone;
   victim_pin_ = zones_.GetPin(zone);
   last_scanned_object_.reset();
-  next_move_index_ = single_read_end_index_ = cleaned_bytes_ = 0;
+  next_move_index_ = cleaned_bytes_ = 0;
   is_copying_ = true;
   ScheduleStep(&Cleaner::ScanDirectory);
 }
@@ -34,7 +39,7 @@ uint64_t Cleaner::GetCleanedBytes() const {
 
 void Cleaner::ScheduleStep(void (Cleaner::*step)()) {
   if (log_.failure()) return;
-  if (controller_.IsCheckpointOverdue()) {
+  if (controller_.IsCheckpointOverdue() || controller_.IsWritingSuperblock()) {
     context_.executor.ScheduleAfter(kCheckpointPollInterval,
                                     context_.lifetime.Guard([this, step] { ScheduleStep(step); }));
   } else {
@@ -62,7 +67,7 @@ void Cleaner::ScanDirectory() {
     });
   }
   std::ranges::sort(moves_, {}, [](const ObjectMove& element) { return element.move.source_address; });
-  ReadWindow();
+  StartBatch();
 }
 
 void Cleaner::CollectMoves(const ObjectId& object) {
@@ -91,71 +96,128 @@ void Cleaner::CollectMoves(const ObjectId& object) {
   objects.MovePage(object, victim_);
 }
 
-void Cleaner::ReadWindow() {
+void Cleaner::StartBatch() {
   if (next_move_index_ == moves_.size() || zones_.GetLiveBytes(victim_) == 0) {
     is_copying_ = false;
     return FinishIfIdle();
   }
-  DiskRange window{moves_[next_move_index_].move.source_address, 0};
-  uint64_t live_bytes = 0;
-  size_t end_index = next_move_index_;
-  do {
-    const Move& move = moves_[end_index++].move;
-    window.length = std::max(window.length, move.source_address + move.length - window.address);
-    live_bytes += move.length;
-  } while (end_index < moves_.size() && next_move_index_ >= single_read_end_index_ &&
-           moves_[end_index].move.source_address + moves_[end_index].move.length <=
-               window.address + kWindowSize);
+  const Move first = moves_[next_move_index_].move;
+  const uint64_t zone_size = context_.geometry.zone_size;
+  if (first.length > destination_.remaining_bytes() && first.length <= zone_size / kMinMovesPerZone &&
+      zones_.GetFreeBytes() != 0 && !controller_.IsWritingSuperblock() &&
+      log_.GetAvailableBytes() >= controller_.GetCleanerReserve() + 2 * zone_size) {
+    destination_.OpenNextZone();
+  }
+  const uint64_t max_bytes = first.length > destination_.remaining_bytes()
+                                 ? kMaxLogBatchBytes
+                                 : std::min(kMaxBatchBytes, destination_.remaining_bytes());
+  batch_bytes_ = 0;
+  for (; next_move_index_ < moves_.size(); ++next_move_index_) {
+    const Move& move = moves_[next_move_index_].move;
+    const bool fits =
+        batch_bytes_ + move.length <= max_bytes && move.source_address < first.source_address + kMaxBatchSpan;
+    if (!batch_.empty() && !fits) break;
+    batch_.push_back(moves_[next_move_index_]);
+    batch_bytes_ += move.length;
+  }
+  for (auto begin = batch_.begin(), end = begin; begin != batch_.end(); begin = end) {
+    uint64_t end_address = 0;
+    do {
+      end_address = end->move.source_address + end->move.length;
+    } while (++end != batch_.end() && end->move.source_address <= end_address + kMaxReadGap);
+    ReadMoves({begin, end});
+  }
+}
 
-  auto on_read = [this, end_index, window, live_bytes](Result<Buffer> data) {
-    if (!data && end_index - next_move_index_ > 1) {
-      single_read_end_index_ = end_index;
-      return ReadWindow();
+void Cleaner::ReadMoves(std::span<ObjectMove> moves) {
+  DiskRange range{moves.front().move.source_address, 0};
+  for (const ObjectMove& element : moves) {
+    range.length = std::max(range.length, element.move.source_address + element.move.length - range.address);
+  }
+  auto on_read = [this, moves, range](Result<Buffer> data) {
+    --pending_read_count_;
+    if (!data && moves.size() > 1) {
+      for (ObjectMove& element : moves) ReadMoves({&element, 1});
+      return;
     }
     if (!data) {
       // The original checksums make reads of the zeros fail until the range is repaired.
-      spdlog::error("cleaner lost {} bytes at address {}: {}", window.length, window.address,
+      spdlog::error("cleaner lost {} bytes at address {}: {}", range.length, range.address,
                     data.error().message);
-      data = Buffer::Allocate(window.length);
-      std::memset(data->data(), 0, window.length);
+      data = Buffer::Allocate(range.length);
+      std::memset(data->data(), 0, range.length);
     }
-    context_.scheduler->ScheduleAppend(controller_.GetCleanerJob(), live_bytes,
-                                       context_.lifetime.Guard([this, end_index, window, bytes = *data] {
-                                         AppendWindow(end_index, window, bytes);
-                                       }));
+    for (ObjectMove& element : moves) {
+      element.data = data->Slice(element.move.source_address - range.address, element.move.length);
+    }
+    if (pending_read_count_ == 0) WriteBatch();
   };
-  context_.scheduler->ScheduleRead(controller_.GetCleanerJob(), window, context_.lifetime.Guard(on_read));
+  ++pending_read_count_;
+  context_.scheduler->ScheduleRead(controller_.GetCleanerJob(), range, context_.lifetime.Guard(on_read));
 }
 
-void Cleaner::AppendWindow(size_t end_index, DiskRange window, const Buffer& data) {
-  const auto moves = std::span(moves_).subspan(next_move_index_, end_index - next_move_index_);
-  std::ranges::sort(moves, {}, [](const ObjectMove& element) {
+void Cleaner::WriteBatch() {
+  if (log_.failure()) return;
+  const Move& last = batch_.back().move;
+  const uint64_t cleaned_bytes =
+      last.source_address + last.length - context_.geometry.GetZoneAddress(victim_);
+  std::ranges::sort(batch_, {}, [](const ObjectMove& element) {
     return std::tuple(element.object, element.move.offset, element.move.source_address);
   });
-  next_move_index_ = end_index;
-  cleaned_bytes_ = window.address + window.length - context_.geometry.GetZoneAddress(victim_);
+  const Buffer data = Buffer::Allocate(AlignUp(batch_bytes_, kBlockSize));
+  char* position = data.data();
+  for (ObjectMove& element : batch_)
+    position = std::ranges::copy(std::exchange(element.data, {}).view(), position).out;
+  std::memset(position, 0, data.size() - batch_bytes_);
 
-  std::string payload;
-  for (auto next = moves.begin(); next != moves.end();) {
-    Relocation relocation{next->object};
-    payload.clear();
+  const auto schedule_append = [this, data, cleaned_bytes](std::optional<uint64_t> address) {
+    context_.scheduler->ScheduleAppend(controller_.GetCleanerJob(),
+                                       address ? batch_.size() * sizeof(Move) : batch_bytes_,
+                                       context_.lifetime.Guard([this, data, cleaned_bytes, address] {
+                                         cleaned_bytes_ = cleaned_bytes;
+                                         AppendBatch(address, data.view());
+                                       }));
+  };
+  if (batch_bytes_ > destination_.remaining_bytes()) return schedule_append(std::nullopt);
+  const uint64_t address = destination_.AllocateBytes(data.size());
+  cleaned_bytes_ += batch_bytes_;
+  context_.scheduler->ScheduleWrite(
+      controller_.GetCleanerJob(), address, data,
+      context_.lifetime.Guard([this, schedule_append, address](const Result<void>& result) {
+        if (!result) return log_.SetFailure(result.error());
+        schedule_append(address);
+      }));
+}
+
+void Cleaner::AppendBatch(std::optional<uint64_t> destination_address, std::string_view data) {
+  uint64_t offset = 0;
+  for (auto next = batch_.begin(); next != batch_.end();) {
+    const ObjectId object = next->object;
+    std::vector<Move> moves;
+    uint64_t length = 0;
     do {
-      relocation.moves.push_back(next->move);
-      payload.append(data.view().substr(next->move.source_address - window.address, next->move.length));
-    } while (++next != moves.end() && next->object == relocation.object &&
-             payload.size() + next->move.length <= kMaxStripeUnit);
-    if (!AppendRelocation(std::move(relocation), payload)) {
+      moves.push_back(next->move);
+      length += next->move.length;
+    } while (++next != batch_.end() && next->object == object &&
+             length + next->move.length <= kMaxStripeUnit);
+    const std::string_view payload = data.substr(offset, length);
+    const bool is_appended =
+        destination_address
+            ? AppendEntry(ExternalRelocation{object, std::move(moves), *destination_address + offset}, {})
+            : AppendEntry(Relocation{object, std::move(moves), ComputeChecksum(payload)}, payload);
+    if (!is_appended) {
       next_move_index_ = moves_.size();
       break;
     }
+    offset += length;
   }
+  batch_.clear();
   controller_.NotifyCleanerProgress();
-  ScheduleStep(&Cleaner::ReadWindow);
+  ScheduleStep(&Cleaner::StartBatch);
 }
 
-bool Cleaner::AppendRelocation(Relocation relocation, std::string_view payload) {
-  relocation.payload_checksum = ComputeChecksum(payload);
-  Result<Frame> frame = log_.AppendFrame(std::move(relocation), payload, controller_.GetCleanerReserve());
+bool Cleaner::AppendEntry(LogEntry entry, std::string_view payload) {
+  Result<Frame> frame = log_.AppendFrame(std::move(entry), payload, controller_.GetCleanerReserve());
   if (!frame) return false;
   ++pending_frame_count_;
   index_.EnqueueFrame(std::move(*frame), [this](const Result<void>&) {
@@ -169,6 +231,7 @@ void Cleaner::FinishIfIdle() {
   if (is_copying_ || pending_frame_count_ != 0) return;
   moves_ = {};
   victim_pin_.reset();
+  destination_.CloseEarlierZones();
   controller_.NotifyCleanerProgress();
 }
 

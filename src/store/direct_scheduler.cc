@@ -11,6 +11,14 @@ void DirectScheduler::ScheduleRead(JobId /*job*/, DiskRange range, Callback<Buff
   });
 }
 
+void DirectScheduler::ScheduleWrite(JobId /*job*/, uint64_t address, Buffer data, Callback<void> done) {
+  device_.Write(address, std::move(data),
+                lifetime_.Guard([this, done = std::move(done)](Result<void> result) mutable {
+                  if (!result) return done(std::move(result));
+                  device_.Flush(std::move(done));
+                }));
+}
+
 void DirectScheduler::ScheduleAppend(JobId /*job*/, uint64_t /*size*/, Task append) {
   executor_.Post(lifetime_.Guard([this, append = std::move(append)]() mutable {
     append();

@@ -54,6 +54,11 @@ Result<void> ValidateFileRange(uint64_t offset, uint64_t length) {
                    offset, length, kMaxFileSize);
 }
 
+Result<void> ValidateMoves(std::span<const Move> moves) {
+  for (const Move& move : moves) FAIRFS_RETURN_IF_ERROR(ValidateFileRange(move.offset, move.length));
+  return {};
+}
+
 Result<void> ValidateRecord(const Record& record) {
   if (const auto* write = std::get_if<WriteRecord>(&record)) {
     for (const auto& [extent, checksums] : write->pieces) {
@@ -79,7 +84,7 @@ void VisitPayloadLengths(const LogEntry& entry, Visitor visit) {
     visit(fragment->length);
   } else if (const auto* relocation = std::get_if<Relocation>(&entry)) {
     for (const Move& move : relocation->moves) visit(move.length);
-  } else if (const auto* write = std::get_if<WriteRecord>(&std::get<Record>(entry))) {
+  } else if (const auto* write = std::get_if<WriteRecord>(std::get_if<Record>(&entry))) {
     for (const Piece& piece : write->pieces) visit(piece.extent.is_hole ? 0 : piece.extent.length);
   }
 }
@@ -158,13 +163,24 @@ Result<Superblock> DecodeSuperblock(std::string_view block, uint64_t disk_size) 
   return superblock;
 }
 
+std::vector<DiskRange> ExternalRelocation::ListDestinations() const {
+  std::vector<DiskRange> destinations;
+  destinations.reserve(moves.size());
+  uint64_t address = destination_address;
+  for (const Move& move : moves) {
+    destinations.push_back({address, move.length});
+    address += move.length;
+  }
+  return destinations;
+}
+
 Result<uint64_t> ValidateEntry(const LogEntry& entry) {
   if (const auto* record = std::get_if<Record>(&entry)) {
     FAIRFS_RETURN_IF_ERROR(ValidateRecord(*record));
   } else if (const auto* relocation = std::get_if<Relocation>(&entry)) {
-    for (const Move& move : relocation->moves) {
-      FAIRFS_RETURN_IF_ERROR(ValidateFileRange(move.offset, move.length));
-    }
+    FAIRFS_RETURN_IF_ERROR(ValidateMoves(relocation->moves));
+  } else if (const auto* external = std::get_if<ExternalRelocation>(&entry)) {
+    FAIRFS_RETURN_IF_ERROR(ValidateMoves(external->moves));
   }
   uint64_t payload_size = 0;
   VisitPayloadLengths(entry, [&](uint64_t length) { payload_size += length; });

@@ -92,7 +92,16 @@ struct BlobFragment {
   uint32_t length = 0;
 };
 
-using LogEntry = std::variant<Record, Relocation, BlobFragment>;
+// A relocation without a payload: the copies are already durable, back to back in a zone outside the log.
+struct ExternalRelocation {
+  ObjectId object;
+  std::vector<Move> moves;
+  uint64_t destination_address = 0;
+
+  std::vector<DiskRange> ListDestinations() const;
+};
+
+using LogEntry = std::variant<Record, Relocation, BlobFragment, ExternalRelocation>;
 
 // Checks the bounds of every field, and returns the size of the entry's payload.
 Result<uint64_t> ValidateEntry(const LogEntry& entry);

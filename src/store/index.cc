@@ -11,6 +11,7 @@ constexpr uint64_t kEncodedTombstoneSize = 17;
 // Returns the object whose page `entry` changes, or nullptr.
 const ObjectId* FindModifiedObject(const LogEntry& entry) {
   if (const auto* relocation = std::get_if<Relocation>(&entry)) return &relocation->object;
+  if (const auto* external = std::get_if<ExternalRelocation>(&entry)) return &external->object;
   const auto* record = std::get_if<Record>(&entry);
   if (const auto* write = std::get_if<WriteRecord>(record)) return &write->object;
   if (const auto* discard = std::get_if<DiscardRecord>(record)) return &discard->object;
@@ -87,7 +88,14 @@ Result<void> Index::ApplyFrame(const Frame& frame) {
     return ApplyRecord(*record, frame.ranges);
   }
   if (const auto* relocation = std::get_if<Relocation>(&frame.entry)) {
-    objects_.ApplyRelocation(*relocation, frame.ranges);
+    objects_.ApplyRelocation(relocation->object, relocation->moves, frame.ranges);
+  } else if (const auto* external = std::get_if<ExternalRelocation>(&frame.entry)) {
+    const std::vector<DiskRange> destinations = external->ListDestinations();
+    if (!std::ranges::all_of(destinations,
+                             [&](DiskRange range) { return context_.geometry.IsValidRange(range); })) {
+      return MakeError(ErrorCode::kCorrupt, "invalid destination_address {}", external->destination_address);
+    }
+    objects_.ApplyRelocation(external->object, external->moves, destinations);
   }
   return {};
 }

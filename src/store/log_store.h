@@ -13,6 +13,7 @@ class LogStore final : public Store {
 
   void Start(StoreScheduler& scheduler) override;
 
+  void SetSpareTime(bool has_spare_time) override { space_manager_.SetSpareTime(has_spare_time); }
   uint64_t GetUuid() const override { return checkpointer_.superblock().uuid; }
   uint64_t GetDurableSequence() const override { return log_.durable_sequence(); }
   uint64_t GetRecordSequence() const override { return index_.record_sequence(); }

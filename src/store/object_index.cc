@@ -177,11 +177,12 @@ Result<void> ObjectIndex::ApplyDiscard(const DiscardRecord& record) {
   });
 }
 
-void ObjectIndex::ApplyRelocation(const Relocation& relocation, std::span<const DiskRange> ranges) {
-  if (!pages_.contains(relocation.object)) return;
-  FAIRFS_CHECK(ModifyObject(relocation.object, 0, [&](ExtentMap& extents, UsageObserver observer) {
+void ObjectIndex::ApplyRelocation(const ObjectId& object, std::span<const Move> moves,
+                                  std::span<const DiskRange> ranges) {
+  if (!pages_.contains(object)) return;
+  FAIRFS_CHECK(ModifyObject(object, 0, [&](ExtentMap& extents, UsageObserver observer) {
     auto range = ranges.begin();
-    for (const Move& move : relocation.moves) {
+    for (const Move& move : moves) {
       for (uint64_t skipped = 0; skipped < move.length; skipped += range->length, ++range) {
         const Move part{move.offset + skipped, move.source_address + skipped,
                         static_cast<uint32_t>(range->length)};

@@ -59,7 +59,8 @@ class ObjectIndex {
   // These require that NeedsLoad is false. `ranges` are those of the frame's payload.
   Result<void> ApplyWrite(const WriteRecord& record, std::span<const DiskRange> ranges);
   Result<void> ApplyDiscard(const DiscardRecord& record);
-  void ApplyRelocation(const Relocation& relocation, std::span<const DiskRange> ranges);
+  void ApplyRelocation(const ObjectId& object, std::span<const Move> moves,
+                       std::span<const DiskRange> ranges);
   // Makes the next checkpoint write the page again, which frees what it occupies in `zone`.
   void MovePage(const ObjectId& object, uint32_t zone);
 

@@ -57,6 +57,10 @@ void SpaceManager::Start() {
   ScheduleUpdate();
 }
 
+void SpaceManager::SetSpareTime(bool has_spare_time) {
+  if (std::exchange(has_spare_time_, has_spare_time) != has_spare_time) ScheduleUpdate();
+}
+
 uint64_t SpaceManager::GetCheckpointBound() const {
   const ObjectIndex& objects = index_.objects();
   return objects.GetPageBytes() + objects.directory().rows().size() * kEncodedPageOverhead +
@@ -84,7 +88,7 @@ StoreUsage SpaceManager::GetUsage() const {
 
 uint64_t SpaceManager::GetProspectiveBytes() const {
   return log_.GetAvailableBytes() + zones_.GetReleasableBytes() + zones_.GetPinnedBytes() +
-         cleaner_.GetCleanedBytes();
+         cleaner_.GetCleanedBytes() + cleaner_.GetDestinationBytes();
 }
 
 bool SpaceManager::HasSpace(uint64_t payload_size) const {
@@ -172,6 +176,7 @@ void SpaceManager::Update() {
   if (blocked_payload_size_ && (HasSpace(*blocked_payload_size_) || IsStalled()))
     blocked_payload_size_.reset();
   if (!IsStalled()) StartCleanerIfNeeded();
+  checkpointer_.SetCleaning(cleaner_.is_running());
   if (!checkpointer_.is_running()) StartCheckpointIfNeeded();
   checkpointer_.ExtendLogIfNeeded();
   if (has_deferred_append_ && !blocked_payload_size_ && !checkpointer_.is_writing_superblock() &&
@@ -184,12 +189,16 @@ void SpaceManager::Update() {
 void SpaceManager::StartCleanerIfNeeded() {
   const uint64_t zone_size = context_.geometry.zone_size;
   const uint64_t target_bytes = GetReserve(true) + batch_bytes_ + kMaxFrameSize + batch_bytes_ / 4;
-  if (cleaner_.is_running() || GetProspectiveBytes() >= target_bytes) return;
+  const bool is_needed = GetProspectiveBytes() < target_bytes;
+  // A burst of writes runs at full speed only as long as there are free zones.
+  const bool is_useful =
+      has_spare_time_ && GetProspectiveBytes() < target_bytes + GetUsage().free_bytes / 4 * 3;
+  if (cleaner_.is_running() || !(is_needed || is_useful)) return;
   const std::optional<uint32_t> victim = zones_.SelectVictim();
   if (!victim) return;
   // Nearly full zones are worth copying only if writers wait.
   const uint64_t live_bytes = zones_.GetLiveBytes(*victim);
-  if (live_bytes > zone_size - zone_size / (blocked_payload_size_ ? 64 : 10)) return;
+  if (live_bytes > zone_size - zone_size / (blocked_payload_size_ ? 64 : is_needed ? 10 : 6)) return;
   // Frames that fail this reserve end the run, so a run that starts must be able to copy something.
   if (log_.GetAvailableBytes() < GetCleanerReserve() + live_bytes + live_bytes / 8 + kFrameAllowance) return;
   cleaner_.CleanZone(*victim);

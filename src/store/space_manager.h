@@ -22,6 +22,7 @@ class SpaceManager final : private Cleaner::Controller {
   void NotifyRecordAppended(uint64_t payload_size, uint64_t frame_size);
 
   // As in Store.
+  void SetSpareTime(bool has_spare_time);
   Result<bool> CanAppend(uint64_t payload_size);
   StoreUsage GetUsage() const;
   // Returns the available bytes that even a record larger than CanAppend assumed must leave.
@@ -30,6 +31,7 @@ class SpaceManager final : private Cleaner::Controller {
  private:
   JobId GetCleanerJob() const override { return blocked_payload_size_ ? kUrgentJob : kCleanJob; }
   bool IsCheckpointOverdue() const override;
+  bool IsWritingSuperblock() const override { return checkpointer_.is_writing_superblock(); }
   void NotifyCleanerProgress() override { ScheduleUpdate(); }
 
   // Returns an upper bound of the size of the next checkpoint.
@@ -63,6 +65,7 @@ class SpaceManager final : private Cleaner::Controller {
   const uint64_t capacity_bytes_;
 
   bool is_started_ = false;
+  bool has_spare_time_ = false;
   bool is_update_scheduled_ = false;
   bool is_pin_poll_scheduled_ = false;
   bool is_idle_check_scheduled_ = false;

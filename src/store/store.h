@@ -49,6 +49,8 @@ class StoreScheduler {
 
   // Reads `range`, which need not be aligned, in `job`'s turn.
   virtual void ScheduleRead(JobId job, DiskRange range, Callback<Buffer> done) = 0;
+  // Writes the aligned `data` outside the log in `job`'s turns, and invokes `done` when it is durable.
+  virtual void ScheduleWrite(JobId job, uint64_t address, Buffer data, Callback<void> done) = 0;
   // Runs `append`, which appends about `size` bytes to the log, in `job`'s turn. The scheduler then
   // writes and flushes the log as it does after Store::Append.
   virtual void ScheduleAppend(JobId job, uint64_t size, Task append) = 0;
@@ -86,6 +88,9 @@ class Store {
 
   // Starts background work. Must be called once, before any of the following.
   virtual void Start(StoreScheduler& scheduler) = 0;
+
+  // While the disk has spare time, the store cleans ahead of need.
+  virtual void SetSpareTime(bool has_spare_time) = 0;
 
   virtual uint64_t GetUuid() const = 0;
   // Increases with each flush that makes a record durable, and never decreases across a crash.

@@ -114,6 +114,7 @@ class RandomRun {
     for (int step = 0; step < step_count && !testing::Test::HasFailure(); ++step) {
       AppendRandomRecord();
       if (Draw(3) == 0) harness_.executor.RunFor(Duration(Draw(Draw(200) == 0 ? 2'000'000'000 : 4'000'000)));
+      harness_.store->SetSpareTime(step % 300 >= 200);
       if (Draw(40) == 0) ReplacePinnedPlan();
       if (Draw(150) == 0) CrashAndCompare();
     }

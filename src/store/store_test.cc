@@ -156,6 +156,64 @@ TEST_F(StoreTest, SustainsRandomOverwritesWhen85PercentFull) {
   }
 }
 
+class AgedStoreTest : public StoreTest {
+ protected:
+  // Fills 60% of the capacity with file 1, and leaves garbage in every zone.
+  void SetUp() override {
+    image = std::make_shared<MemoryImage>(128 * kMiB);
+    ASSERT_OK(Open());
+    piece_count_ = store->GetUsage().capacity_bytes * 6 / 10 / kPieceSize;
+    WriteFile(1, piece_count_);
+    for (uint64_t step = 0; step < piece_count_; ++step)
+      ASSERT_OK(WritePiece(1, MixBits(step) % piece_count_, kPieceSize));
+    executor.RunFor(5s);
+  }
+
+  uint64_t CountCleanerReadBytes() {
+    return scheduler->read_bytes[kCleanJob] + scheduler->read_bytes[kUrgentJob];
+  }
+
+  uint64_t piece_count_ = 0;
+};
+
+TEST_F(AgedStoreTest, ShortLivedFilesStopNeedingTheCleaner) {
+  std::vector<uint64_t> read_bytes;
+  for (uint64_t file = 2; file < 8; ++file) {
+    const uint64_t initial_bytes = CountCleanerReadBytes();
+    WriteFile(file, piece_count_ / 3);
+    ASSERT_OK(Append(DeleteFilesRecord{{FileId{file}}}));
+    read_bytes.push_back(CountCleanerReadBytes() - initial_bytes);
+  }
+  EXPECT_LT(read_bytes.back(), read_bytes.front() / 10);
+  ASSERT_OK(Open());
+  EXPECT_EQ(VerifyAllObjects(), piece_count_ * kPieceSize);
+}
+
+TEST_F(AgedStoreTest, SpareTimeFreesZonesAheadOfABurst) {
+  store->SetSpareTime(true);
+  executor.RunFor(30s);
+  const uint64_t read_bytes = CountCleanerReadBytes();
+  executor.RunFor(30s);
+  store->SetSpareTime(false);
+  WriteFile(2, piece_count_ / 3);
+  EXPECT_EQ(CountCleanerReadBytes(), read_bytes);
+}
+
+TEST_F(AgedStoreTest, RelocatedDataSurvivesPowerLossAndReuseOfZones) {
+  for (uint64_t round = 0; round < 20; ++round) {
+    for (uint64_t step = 0; step < 100; ++step) {
+      ASSERT_OK(WritePiece(1, MixBits(round * 1000 + step) % piece_count_, kPieceSize));
+    }
+    store->SetSpareTime(true);
+    uint64_t task_count = MixBits(round) % 400;
+    executor.RunUntil([&] { return task_count-- == 0; });
+    Close();
+    image->SimulatePowerLoss(round);
+    ASSERT_OK(Open());
+    ASSERT_EQ(VerifyAllObjects(), piece_count_ * kPieceSize) << round;
+  }
+}
+
 TEST_F(StoreTest, EvictedPagesAreLoadedForWritesAndReads) {
   options = {.index_cache_bytes = 8 * kKiB};
   ASSERT_OK(Open());

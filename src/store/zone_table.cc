@@ -19,6 +19,11 @@ void ZoneTable::AddLiveBytes(uint32_t zone, int64_t delta) {
   Zone& entry = zones_[zone];
   FAIRFS_CHECK(static_cast<int64_t>(entry.live_bytes) + delta >= 0);
   releasable_count_ -= entry.IsReleasable();
+  // Replay can move data into a zone that was free at the checkpoint.
+  if (entry.state == State::kFree) {
+    free_zones_.erase(zone);
+    entry.state = State::kClosed;
+  }
   entry.live_bytes += delta;
   releasable_count_ += entry.IsReleasable();
 }
@@ -50,10 +55,21 @@ bool ZoneTable::ExtendLog(uint64_t position) {
 
 void ZoneTable::CloseZonesBefore(uint64_t position) {
   for (; (first_open_index_ + 1) * geometry_.zone_size <= position; ++first_open_index_) {
-    Zone& zone = zones_[log_zones_[first_open_index_ - first_log_index_]];
-    zone.state = State::kClosed;
-    releasable_count_ += zone.IsReleasable();
+    CloseZone(log_zones_[first_open_index_ - first_log_index_]);
   }
+}
+
+uint32_t ZoneTable::OpenZoneOutsideLog() {
+  const auto next = free_zones_.lower_bound(next_zone_);
+  const uint32_t zone = *std::prev(next == free_zones_.begin() ? free_zones_.end() : next);
+  free_zones_.erase(zone);
+  zones_[zone].state = State::kOpen;
+  return zone;
+}
+
+void ZoneTable::CloseZone(uint32_t zone) {
+  zones_[zone].state = State::kClosed;
+  releasable_count_ += zones_[zone].IsReleasable();
 }
 
 std::vector<uint32_t> ZoneTable::ListEmptyZones() const {

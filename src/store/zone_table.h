@@ -9,8 +9,8 @@
 
 namespace fairfs::store {
 
-// A zone is free, then open (assigned to the log), then closed (all its records are applied). A checkpoint
-// releases the closed zones without live bytes, and they are free again once they have no pin.
+// A zone is free, then open (for the log or the cleaner), then closed (all its records are applied). A
+// checkpoint releases the closed zones without live bytes, and they are free again once they have no pin.
 class ZoneTable {
  public:
   explicit ZoneTable(const Superblock& superblock);
@@ -27,6 +27,9 @@ class ZoneTable {
   // Opens free zones, in order of address, until the log reaches `position`. Returns false if it cannot.
   bool ExtendLog(uint64_t position);
   void CloseZonesBefore(uint64_t position);
+  // Opens the free zone that the log would reach last. Requires a free zone.
+  uint32_t OpenZoneOutsideLog();
+  void CloseZone(uint32_t zone);
 
   // Returns the closed zones without live bytes, including those with parts of the checkpoint.
   std::vector<uint32_t> ListEmptyZones() const;

@@ -1,0 +1,49 @@
+#include "storage_server/device_pipeline.h"
+
+#include <gtest/gtest.h>
+
+#include "common/manual_executor.h"
+
+namespace fairfs {
+namespace {
+
+constexpr Duration kFlushTime = 10ms;
+
+class DevicePipelineTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    for (int index = 0; index < 100; ++index) {
+      const DevicePipeline::OperationId id = BeginFlush();
+      executor_.RunFor(kFlushTime);
+      pipeline_.EndOperation(id);
+    }
+  }
+
+  DevicePipeline::OperationId BeginFlush() {
+    const DevicePipeline::OperationId id = pipeline_.GetNextId();
+    pipeline_.BeginOperation(DevicePipeline::Kind::kFlush, {});
+    return id;
+  }
+
+  ManualExecutor executor_;
+  DevicePipeline pipeline_{executor_};
+};
+
+TEST_F(DevicePipelineTest, LateCompletionDoesNotDelayTheNextSubmissionPastTheEndOfTheQueue) {
+  const TimePoint end_time = executor_.GetTime() + 2 * kFlushTime;
+  const DevicePipeline::OperationId id = BeginFlush();
+  BeginFlush();
+  executor_.RunFor(kFlushTime + 3ms);
+  pipeline_.EndOperation(id);
+  EXPECT_LT(pipeline_.GetSubmitTime(/*is_preemption_likely=*/true), end_time);
+}
+
+TEST_F(DevicePipelineTest, LateTimersLengthenTheLeadMoreWithoutPreemption) {
+  BeginFlush();
+  EXPECT_EQ(pipeline_.GetSubmitTime(false), pipeline_.GetSubmitTime(true));
+  for (int index = 0; index < 200; ++index) pipeline_.RecordTimerLateness(300us);
+  EXPECT_LT(pipeline_.GetSubmitTime(false), pipeline_.GetSubmitTime(true) - 2ms);
+}
+
+}  // namespace
+}  // namespace fairfs

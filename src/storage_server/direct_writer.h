@@ -1,0 +1,29 @@
+// Submits the store's writes outside the log, in preemptible slices.
+#pragma once
+
+#include "storage_server/device_pipeline.h"
+#include "storage_server/job_state.h"
+
+namespace fairfs {
+
+class DirectWriter {
+ public:
+  // `on_completion` runs after each device operation.
+  DirectWriter(BlockDevice& device, DevicePipeline& pipeline, const DiskEngineOptions& options,
+               Task on_completion)
+      : device_(device), pipeline_(pipeline), options_(options), on_completion_(std::move(on_completion)) {}
+
+  // Submits the next slice of the job's first direct write, and after its last slice a flush.
+  Service ServeJob(JobState& job);
+
+ private:
+  // Returns the callback for the next operation that the pipeline begins.
+  Callback<void> TrackOperation(const std::shared_ptr<DirectWrite>& write);
+
+  BlockDevice& device_;
+  DevicePipeline& pipeline_;
+  const DiskEngineOptions& options_;
+  Task on_completion_;
+};
+
+}  // namespace fairfs
