@@ -27,6 +27,7 @@ another as soon as `fairfs status` is healthy. Each run ends with a power loss, 
 | 5 | 150 s, disks of 192 MiB | 36 | 72,595 | 2, both finding 9 | 7.4 s | All fixes |
 | 6 | 150 s, storage faults only | 25 | 75,121 | 0 | 6.0 s | All fixes |
 | 7 | 70 s | 19 | 38,940 | 0 | 8.9 s | 48157d1 |
+| 21 to 23 | 55 s each, disks of 192 MiB, on a loaded machine | 42 | 94,999 | 0 | 12.5 s | 09c3345, with no exception for findings 5 and 9 |
 
 The longest calls include outages of 5 s. The machine's load average was up to 80 on 32 cores.
 

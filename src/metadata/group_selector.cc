@@ -7,6 +7,8 @@ namespace {
 
 constexpr size_t kMaxGroupsPerPair = 8;
 constexpr size_t kLargeClusterDiskCount = 32;
+// Groups move to other pairs after each failure, and are never deleted.
+constexpr size_t kLargeMapGroupCount = 128;
 constexpr uint64_t kRotationsPerDiskCapacity = 16;
 
 }  // namespace
@@ -21,6 +23,7 @@ bool IsGroupHealthy(const ClusterMap& map, const GroupInfo& group) {
 void GroupSelector::IndexGroups(const ClusterMap& map) {
   groups_per_pair_ = std::clamp<size_t>(kLargeClusterDiskCount / std::max<size_t>(map.disks.size(), 1), 1,
                                         kMaxGroupsPerPair);
+  is_map_large_ = map.groups.size() >= kLargeMapGroupCount;
   for (auto& [disks, pair] : pairs_) pair.groups.clear();
   for (const GroupInfo& group : map.groups) {
     if (group.is_sealed || !IsGroupHealthy(map, group)) continue;
@@ -35,7 +38,8 @@ std::optional<GroupId> GroupSelector::SelectGroup(const DiskInfo& first, const D
       std::min(first.capacity_bytes, second.capacity_bytes) / kRotationsPerDiskCapacity, 1);
   const size_t index = pair.allocated_bytes / rotation_bytes % groups_per_pair_;
   pair.allocated_bytes += byte_count;
-  return index < pair.groups.size() ? std::optional(pair.groups[index]) : std::nullopt;
+  if (pair.groups.empty() || (index >= pair.groups.size() && !is_map_large_)) return std::nullopt;
+  return pair.groups[index % pair.groups.size()];
 }
 
 }  // namespace fairfs

@@ -24,6 +24,7 @@ class GroupSelector {
 
   std::map<std::pair<DiskId, DiskId>, PairState> pairs_;  // The lower id is first.
   size_t groups_per_pair_ = 1;
+  bool is_map_large_ = false;  // A pair then gets a new group only if it has none.
 };
 
 // True if `group` has exactly two members, which are synced, have not restarted and are not leaving.
