@@ -35,6 +35,8 @@ class Run:
         report = json.loads((directory / "report.json").read_text())
         self.jobs = {job["name"]: job for job in report["jobs"] if not job["name"].startswith("bench.")}
         self.start_s, self.end_s = start_s, min(end_s, report["duration_s"])
+        if self.end_s <= start_s:
+            raise SystemExit(f"window {start_s:g}-{end_s:g} s covers nothing of {directory}")
         self.requests: dict[str, list[Request]] = {name: [] for name in self.jobs}
         self.failure_count = 0
         with (directory / "trace.csv").open(newline="") as trace:
