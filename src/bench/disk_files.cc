@@ -89,11 +89,6 @@ Result<void> CreateBlankDisk(const DiskConfig& disk) {
     const ssize_t length =
         write(file.get(), zeros.data(), std::min<uint64_t>(zeros.size(), disk.size - offset));
     if (length < 0) return MakeSystemError(errno, "cannot write " + disk.path);
-    // The second access to a tmpfs page moves it to the kernel's active list, under a lock that all disks
-    // share. During the run, that would take a quarter of the servers' CPU time (journal/data-path-cpu.md).
-    if (pread(file.get(), zeros.data(), length, static_cast<off_t>(offset)) != length) {
-      return MakeSystemError(errno, "cannot read " + disk.path);
-    }
     offset += length;
   }
   return {};

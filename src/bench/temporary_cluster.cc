@@ -22,7 +22,7 @@ namespace fs = std::filesystem;
 constexpr std::array kTerminationSignals = {SIGINT, SIGTERM, SIGHUP};
 constexpr uint64_t kFixedMemory = 1536 * kMiB;  // etcd, the metadata servers and the trace.
 constexpr uint64_t kMemoryPerServer = 64 * kMiB;
-constexpr uint64_t kMemoryPerDisk = 80 * kMiB;  // Mostly the read cache.
+constexpr uint64_t kMemoryPerDisk = 112 * kMiB;  // Mostly the read cache and the memory reserve.
 // Takes no time, and so adds only the ability to drop unflushed writes.
 constexpr DiskModelConfig kInstantDiskModel{.bandwidth_mib_s = 1e6, .seek_ms = 0, .flush_ms = 0};
 
@@ -138,6 +138,9 @@ Result<std::unique_ptr<TemporaryCluster>> TemporaryCluster::Start(const Workload
   }
   Result<LocalCluster> cluster = LocalCluster::Create(paths.cluster_directory, options);
   if (!cluster) return ForwardError(cluster);
+  // Each client thread stands for a node, and needs the same CPU weight as a server
+  // (journal/cpu-scheduling.md).
+  cluster->SetDaemonSession(DaemonSession::kInherited);
   std::vector<DiskConfig> disks;
   uint64_t total_size = 0;
   for (const StorageServerConfig& server : cluster->config().storage_servers) {

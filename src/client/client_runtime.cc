@@ -80,8 +80,9 @@ Result<std::shared_ptr<ClientRuntime>> ClientRuntime::Create(const ClientOptions
   const std::string config_path = GetSetting(options.config_path, "FAIRFS_CONFIG");
   const Result<ClusterConfig> config = LoadClusterConfig(config_path);
   if (!config) return ForwardError(config);
-  const Result<TransportOptions> transport_options = LoadClientTransportOptions(config->security);
+  Result<TransportOptions> transport_options = LoadClientTransportOptions(config->security);
   if (!transport_options) return ForwardError(transport_options);
+  transport_options->polls_for_replies = true;
 
   std::shared_ptr<ClientRuntime> runtime(new ClientRuntime(), &ClientRuntime::Destroy);
   runtime->caller_ = {.credentials = GetProcessCredentials(), .job = ChooseJob(options)};

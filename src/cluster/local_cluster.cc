@@ -229,7 +229,8 @@ Result<std::vector<DaemonId>> LocalCluster::Launch(std::span<const DaemonId> dae
         program,         "daemon",  std::string(GetKindName(daemon->kind)), "--config",
         GetConfigPath(), "--index", std::to_string(daemon->index)};
     if (daemon->kind == DaemonKind::kEtcd && is_bootstrap) arguments.emplace_back("--bootstrap");
-    const Result<Process> process = Process::StartDaemon(arguments, GetLogPath(*daemon), GetPidPath(*daemon));
+    const Result<Process> process =
+        Process::StartDaemon(arguments, GetLogPath(*daemon), GetPidPath(*daemon), session_);
     if (!process) {
       std::ignore = Kill(launched);
       return ForwardError(process);

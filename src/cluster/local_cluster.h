@@ -51,6 +51,7 @@ class LocalCluster {
 
   // Sets the fairfs program that runs the daemons. The default is the calling program.
   void SetProgram(std::string path) { program_ = std::move(path); }
+  void SetDaemonSession(DaemonSession session) { session_ = session; }
 
   const ClusterConfig& config() const { return config_; }
   std::string GetConfigPath() const;
@@ -84,6 +85,7 @@ class LocalCluster {
   std::string directory_;
   ClusterConfig config_;
   std::string program_ = "/proc/self/exe";
+  DaemonSession session_ = DaemonSession::kNew;
 };
 
 }  // namespace fairfs

@@ -28,8 +28,8 @@ std::vector<char*> BuildArgumentVector(const std::vector<std::string>& arguments
   return pointers;
 }
 
-// The child inherits no descriptor but `output`, no blocked or ignored signal and no terminal.
-Result<int> SpawnProgram(const std::vector<std::string>& arguments, int output) {
+// The child inherits no descriptor but `output`, and no blocked or ignored signal.
+Result<int> SpawnProgram(const std::vector<std::string>& arguments, int output, DaemonSession session) {
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   posix_spawn_file_actions_adddup2(&actions, output, STDOUT_FILENO);
@@ -43,7 +43,9 @@ Result<int> SpawnProgram(const std::vector<std::string>& arguments, int output) 
   posix_spawnattr_setsigmask(&attributes, &signals);
   sigfillset(&signals);
   posix_spawnattr_setsigdefault(&attributes, &signals);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
+  posix_spawnattr_setflags(&attributes,
+                           (session == DaemonSession::kNew ? POSIX_SPAWN_SETSID : POSIX_SPAWN_SETPGROUP) |
+                               POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
   pid_t pid = 0;
   const int error = posix_spawnp(&pid, arguments[0].c_str(), &actions, &attributes,
                                  BuildArgumentVector(arguments).data(), environ);
@@ -68,10 +70,10 @@ std::string DescribeProcess(int pid) {
 Process::Process(int pid) : pid_(pid), descriptor_(static_cast<int>(syscall(SYS_pidfd_open, pid, 0))) {}
 
 Result<Process> Process::StartDaemon(const std::vector<std::string>& arguments, const std::string& log_path,
-                                     const std::string& pid_path) {
+                                     const std::string& pid_path, DaemonSession session) {
   const FileDescriptor log(open(log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
   if (!log) return MakeSystemError(errno, "cannot open " + log_path);
-  const Result<int> pid = SpawnProgram(arguments, log.get());
+  const Result<int> pid = SpawnProgram(arguments, log.get(), session);
   if (!pid) return ForwardError(pid);
   Process process(*pid);
   if (!process.descriptor_ || !(std::ofstream(pid_path) << DescribeProcess(*pid) << std::flush)) {
@@ -109,7 +111,7 @@ Result<std::string> RunProgram(const std::vector<std::string>& arguments) {
   std::array<int, 2> ends{};
   if (pipe2(ends.data(), O_CLOEXEC) != 0) return MakeSystemError(errno, "cannot create a pipe");
   const FileDescriptor reader(ends[0]);
-  const Result<int> pid = SpawnProgram(arguments, FileDescriptor(ends[1]).get());
+  const Result<int> pid = SpawnProgram(arguments, FileDescriptor(ends[1]).get(), DaemonSession::kNew);
   if (!pid) return ForwardError(pid);
   std::string output;
   std::array<char, 4096> block{};

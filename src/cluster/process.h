@@ -11,12 +11,17 @@
 
 namespace fairfs {
 
+// Linux can schedule each session as one group (sched(7), "The autogroup feature"). All threads of the parent
+// then share the weight of one daemon in a new session. A daemon in the parent's session keeps its terminal.
+enum class DaemonSession : uint8_t { kNew, kInherited };
+
 // Refers to one process through a pidfd, so it never affects a later process with the same pid.
 class Process {
  public:
-  // Starts a program in its own session, appends its output to `log_path` and records it in `pid_path`.
+  // Starts a program in a new process group, appends its output to `log_path` and records it in `pid_path`.
   static Result<Process> StartDaemon(const std::vector<std::string>& arguments, const std::string& log_path,
-                                     const std::string& pid_path);
+                                     const std::string& pid_path,
+                                     DaemonSession session = DaemonSession::kNew);
   // Returns the process that `pid_path` records, if it is still running. The file holds the pid, the start
   // time and the boot id, so a reused pid does not match.
   static std::optional<Process> Find(const std::string& pid_path);

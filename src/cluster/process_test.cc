@@ -28,6 +28,19 @@ TEST(ProcessTest, PidFileMatchesOnlyTheRecordedProcess) {
   std::filesystem::remove_all(directory);
 }
 
+TEST(ProcessTest, DaemonLeavesProcessGroupAndOptionallySession) {
+  const std::string pid_path = fmt::format("{}/process_test-{}.pid", testing::TempDir(), getpid());
+  for (const DaemonSession session : {DaemonSession::kNew, DaemonSession::kInherited}) {
+    const Result<Process> process = Process::StartDaemon({"sleep", "60"}, "/dev/null", pid_path, session);
+    ASSERT_OK(process);
+    EXPECT_EQ(getpgid(process->pid()), process->pid());
+    EXPECT_EQ(getsid(process->pid()), session == DaemonSession::kNew ? process->pid() : getsid(0));
+    process->SendSignal(SIGKILL);
+    EXPECT_TRUE(process->WaitForExit(60s));
+  }
+  std::filesystem::remove(pid_path);
+}
+
 TEST(ProcessTest, RunProgramReturnsOutputOrError) {
   EXPECT_EQ(RunProgram({"echo", "a  b"}).value_or(""), "a  b\n");
   EXPECT_ERROR(RunProgram({"false"}), ErrorCode::kUnavailable);

@@ -10,6 +10,7 @@
 #include <mutex>
 #include <vector>
 
+#include "common/memory_reserve.h"
 #include "common/units.h"
 
 namespace fairfs {
@@ -48,9 +49,11 @@ class BlockPool {
     thread_local Shard& shard = shards_[next_shard_++ % shards_.size()];
     char* block = TakeBlock(shard, size_class);
     return {
-        block != nullptr ? block : AllocateAligned(GetCapacity(size_class)),
+        block != nullptr ? block : AllocateBlock(GetCapacity(size_class)),
         [this, owner = &shard, size_class](char* released) { ReturnBlock(*owner, size_class, released); }};
   }
+
+  void SetReserve(MemoryReserve* reserve) { reserve_ = reserve; }
 
  private:
   static constexpr size_t kMaxIdleBytes = 512 * kMiB;
@@ -72,20 +75,31 @@ class BlockPool {
     pthread_atfork(lock_shards, unlock_shards, unlock_shards);
   }
 
+  char* AllocateBlock(size_t capacity) {
+    MemoryReserve* reserve = reserve_;
+    char* block = reserve == nullptr ? nullptr : reserve->Allocate(capacity);
+    return block != nullptr ? block : AllocateAligned(capacity);
+  }
+
+  bool IsReserved(const char* block) const {
+    const MemoryReserve* reserve = reserve_;
+    return reserve != nullptr && reserve->Contains(block);
+  }
+
   char* TakeBlock(Shard& shard, size_t size_class) {
     const std::lock_guard lock(shard.mutex);
     std::vector<char*>& blocks = shard.idle_blocks[size_class];
     if (blocks.empty()) return nullptr;
     char* block = blocks.back();
     blocks.pop_back();
-    idle_bytes_ -= GetCapacity(size_class);
+    if (!IsReserved(block)) idle_bytes_ -= GetCapacity(size_class);
     return block;
   }
 
   void ReturnBlock(Shard& shard, size_t size_class, char* block) {
     std::unique_lock lock(shard.mutex);
     shard.idle_blocks[size_class].push_back(block);
-    const bool is_full = (idle_bytes_ += GetCapacity(size_class)) > kMaxIdleBytes;
+    const bool is_full = !IsReserved(block) && (idle_bytes_ += GetCapacity(size_class)) > kMaxIdleBytes;
     lock.unlock();
     if (is_full) FreeOldestBlocks();
   }
@@ -96,7 +110,9 @@ class BlockPool {
       const std::lock_guard lock(shard.mutex);
       for (size_t size_class = 0; size_class < kSizeClassCount; ++size_class) {
         std::vector<char*>& blocks = shard.idle_blocks[size_class];
-        const size_t count = (blocks.size() + 1) / 2;
+        const auto reserved =
+            std::ranges::stable_partition(blocks, [&](char* block) { return !IsReserved(block); });
+        const size_t count = (blocks.size() - reserved.size() + 1) / 2;
         std::for_each_n(blocks.begin(), count, std::free);
         blocks.erase(blocks.begin(), blocks.begin() + static_cast<ptrdiff_t>(count));
         idle_bytes_ -= count * GetCapacity(size_class);
@@ -111,7 +127,8 @@ class BlockPool {
 
   std::array<Shard, 16> shards_;
   std::atomic<size_t> next_shard_ = 0;
-  std::atomic<size_t> idle_bytes_ = 0;
+  std::atomic<size_t> idle_bytes_ = 0;  // Excludes blocks of the reserve, which cannot be freed.
+  std::atomic<MemoryReserve*> reserve_ = nullptr;
 };
 
 }  // namespace
@@ -122,6 +139,12 @@ Buffer Buffer::Allocate(size_t size) {
   char* memory = size < kAlignment ? static_cast<char*>(std::malloc(size)) : AllocateAligned(size);
   FAIRFS_CHECK(memory != nullptr);
   return {std::shared_ptr<char>(memory, std::free), size};
+}
+
+void Buffer::ReserveMemory(size_t headroom_bytes, size_t max_bytes) {
+  if (kMaxPooledSize == 0) return;
+  static auto* const kReserve = new MemoryReserve(headroom_bytes, max_bytes);
+  BlockPool::GetInstance().SetReserve(kReserve);
 }
 
 Buffer Buffer::CopyFrom(std::string_view bytes) {

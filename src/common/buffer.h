@@ -21,6 +21,9 @@ class Buffer {
   // Returns uninitialized memory, aligned to kAlignment if `size` is at least kAlignment.
   static Buffer Allocate(size_t size);
   static Buffer CopyFrom(std::string_view bytes);
+  // Makes later buffers come from a MemoryReserve with these arguments while it lasts. Only the first call in
+  // a process has an effect, and the process must not fork afterwards.
+  static void ReserveMemory(size_t headroom_bytes, size_t max_bytes);
 
   char* data() const { return data_.get(); }
   size_t size() const { return size_; }

@@ -33,6 +33,7 @@ TEST(BufferTest, LiveBuffersOfAnySizeAreAlignedAndDisjointAcrossThreads) {
 }
 
 TEST(BufferTest, SliceSurvivesReleaseOfMoreThanPoolHolds) {
+  Buffer::ReserveMemory(40 * kMiB, 40 * kMiB);  // The pool must not pass its blocks to free.
   const Buffer slice = Buffer::CopyFrom(std::string(16 * kMiB, 'a')).Slice(5, 3);
   for (size_t size : {16 * kMiB, 16 * kMiB + 1}) {
     std::vector<Buffer> buffers(40);

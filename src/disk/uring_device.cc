@@ -15,6 +15,7 @@
 #include <optional>
 
 #include "common/lifetime.h"
+#include "disk/mapped_file.h"
 
 namespace fairfs {
 namespace {
@@ -49,7 +50,10 @@ class UringDevice final : public BlockDevice {
   UringDevice(EventLoop& loop, std::string path, FileDescriptor file, uint64_t size)
       : loop_(loop), path_(std::move(path)), file_(std::move(file)), size_(size) {
     // io_uring hands every tmpfs request to a kernel thread, which costs more than the copy itself.
-    if (IsMemoryBacked(file_.get())) return;
+    if (IsMemoryBacked(file_.get())) {
+      mapping_ = MappedFile::Open(file_.get(), size);
+      return;
+    }
     if (const int result = io_uring_queue_init(kRingSize, &ring_.emplace(), 0); result < 0) {
       ring_.reset();
       spdlog::warn("{}; disk {} uses blocking I/O",
@@ -137,18 +141,29 @@ class UringDevice final : public BlockDevice {
   }
 
   void ExecuteSynchronously() {
+    // Unlike the mapping, system calls report a truncated file as an error.
+    if (mapping_ && lseek(file_.get(), 0, SEEK_END) < static_cast<off_t>(size_)) mapping_.reset();
     // Operations that the callbacks queue wait for the next task.
     for (size_t count = queued_.size(); count > 0; --count) {
       Operation operation = std::move(queued_.front());
       queued_.pop_front();
-      const Buffer& data = operation.data;
-      const auto offset = static_cast<off_t>(operation.offset);
-      const ssize_t result = operation.kind == Kind::kFlush ? fdatasync(file_.get())
-                             : operation.kind == Kind::kRead
-                                 ? pread(file_.get(), data.data(), data.size(), offset)
-                                 : pwrite(file_.get(), data.data(), data.size(), offset);
+      const ssize_t result = ExecuteOperation(operation);
       HandleCompletion(std::move(operation), result < 0 ? -errno : result);
     }
+  }
+
+  // Returns a byte count, or -1 with errno set.
+  ssize_t ExecuteOperation(const Operation& operation) const {
+    const Buffer& data = operation.data;
+    if (mapping_) {
+      if (operation.kind == Kind::kRead) mapping_->Read(operation.offset, data);
+      if (operation.kind == Kind::kWrite) mapping_->Write(operation.offset, data);
+      return static_cast<ssize_t>(data.size());
+    }
+    if (operation.kind == Kind::kFlush) return fdatasync(file_.get());
+    const auto offset = static_cast<off_t>(operation.offset);
+    return operation.kind == Kind::kRead ? pread(file_.get(), data.data(), data.size(), offset)
+                                         : pwrite(file_.get(), data.data(), data.size(), offset);
   }
 
   void SubmitToRing() {
@@ -219,6 +234,7 @@ class UringDevice final : public BlockDevice {
   FileDescriptor file_;
   uint64_t size_;
   std::optional<io_uring> ring_;  // Empty if operations are executed on the loop's thread.
+  std::unique_ptr<MappedFile> mapping_;
   uint64_t last_sequence_ = 0;
   std::deque<Operation> queued_;
   absl::btree_map<uint64_t, Operation> submitted_;

@@ -1,5 +1,7 @@
 #include "disk/uring_device.h"
 
+#include <sys/stat.h>
+
 #include <filesystem>
 
 #include "disk/controlled_device.h"
@@ -61,6 +63,16 @@ TEST_P(UringDeviceTest, FlushCompletesAfterEveryEarlierWrite) {
   for (int index = 0; index < kWriteCount; index += 37) {
     EXPECT_EQ(Read(index * kLength)->view(), MakeData(static_cast<char>(index)).view());
   }
+}
+
+TEST_P(UringDeviceTest, SparseFileStaysSparse) {
+  options_ = {.path = directory_ + "/sparse", .create_size = kDiskSize, .is_sparse = true};
+  device_ = OpenUringDevice(*loop_, options_).value();
+  ASSERT_OK(Write(kLength, MakeData('a')));
+  EXPECT_EQ(Read(kLength)->view(), MakeData('a').view());
+  struct stat status {};
+  ASSERT_EQ(stat(options_.path.c_str(), &status), 0);
+  EXPECT_LT(status.st_blocks * S_BLKSIZE, kDiskSize / 2);
 }
 
 TEST_P(UringDeviceTest, RejectsMisalignedAndOutOfRangeRequests) {

@@ -15,6 +15,8 @@ namespace fairfs {
 namespace {
 
 constexpr Duration kBackfillRetryDelay = 200ms;
+// For this long, writes wait for the activation. A refused write would send its payload again and again.
+constexpr Duration kActivationWaitTimeout = 500ms;
 
 }  // namespace
 
@@ -26,12 +28,19 @@ GroupReplica::GroupReplica(DiskContext& disk, const GroupInfo& info, LeaseTable&
 void GroupReplica::Start() {
   UpdateInfo(group_->info);
   group_->disk.space.AddGroup(group_->info.id);
+  if (group_->IsPrimary() && group_->IsSynced()) {
+    early_writes_.emplace();
+    group_->disk.executor.ScheduleAfter(kActivationWaitTimeout, [replica = weak_from_this()] {
+      if (const auto self = replica.lock()) self->ReleaseEarlyWrites();
+    });
+  }
   group_->disk.storage.FenceGroup(group_->info.id, [this, self = shared_from_this()] {
     is_fenced_ = true;
     if (group_->is_retired || !group_->IsPrimary() || !group_->IsSynced()) return;
     ActivateEpoch(group_, leases_, [this, self] {
       pipeline_ = std::make_shared<WritePipeline>(group_);
       on_active_();
+      ReleaseEarlyWrites();
     });
   });
 }
@@ -40,6 +49,13 @@ void GroupReplica::Retire() {
   group_->is_retired = true;
   group_->disk.space.RemoveGroup(group_->info.id);
   if (pipeline_) pipeline_->AbandonWrites();
+  ReleaseEarlyWrites();
+}
+
+void GroupReplica::ReleaseEarlyWrites() {
+  std::optional<std::vector<Task>> writes = std::exchange(early_writes_, std::nullopt);
+  if (!writes) return;
+  for (Task& write : *writes) write();
 }
 
 void GroupReplica::UpdateInfo(const GroupInfo& info) {
@@ -83,6 +99,12 @@ Result<void> GroupReplica::CheckReadable(const ObjectTarget& target) const {
 }
 
 void GroupReplica::Write(WriteRequest request, Buffer payload, Callback<WriteReply> done) {
+  if (early_writes_) {
+    return early_writes_->push_back(
+        [this, request = std::move(request), payload = std::move(payload), done = std::move(done)]() mutable {
+          Write(std::move(request), std::move(payload), std::move(done));
+        });
+  }
   Result<void> checked = CheckActivePrimary();
   if (checked) checked = ValidateRange(request.offset, payload.size());
   if (checked) checked = VerifyPayload({{{request.offset, payload.size()}, request.checksums}}, payload);

@@ -45,6 +45,7 @@ class GroupReplica : public std::enable_shared_from_this<GroupReplica> {
   void SetStandingCredit(DiskId member, uint64_t standing_credit);
 
  private:
+  void ReleaseEarlyWrites();
   Result<void> CheckActive() const;
   Result<void> CheckActivePrimary() const;
   Result<void> CheckReadable(const ObjectTarget& target) const;
@@ -58,6 +59,7 @@ class GroupReplica : public std::enable_shared_from_this<GroupReplica> {
   const std::shared_ptr<GroupContext> group_;
   LeaseTable& leases_;
   Task on_active_;
+  std::optional<std::vector<Task>> early_writes_;  // Set while writes wait for the activation.
   bool is_fenced_ = false;
   std::optional<uint32_t> replica_index_;    // Among the synced members, if there are several.
   std::shared_ptr<WritePipeline> pipeline_;  // Present on an active primary.

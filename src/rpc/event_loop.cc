@@ -14,6 +14,7 @@
 #include <boost/asio/thread_pool.hpp>
 #include <mutex>
 #include <optional>
+#include <span>
 
 #include "rpc/reactor.h"
 #include "rpc/tcp_transport.h"
@@ -54,16 +55,24 @@ constexpr size_t kBackgroundThreadCount = 4;
 constexpr int kMaxTaskRoundCount = 8;
 // Timers and sends wait for at most this many ready descriptors.
 constexpr int kMaxEventCount = 32;
+constexpr Duration kMinContendedYieldTime = 20us;
+constexpr int kPollPauseFactor = 16;
+constexpr Duration kMaxPollPause = 20ms;
+
+int PollEvents(const FileDescriptor& epoll, std::span<epoll_event, kMaxEventCount> events, int timeout_ms) {
+  return epoll_wait(epoll.get(), events.data(), kMaxEventCount, timeout_ms);
+}
 
 // Calls epoll directly: Asio's reactor needs twice the system calls per message (journal/transport.md).
 class EpollEventLoop final : public Reactor {
  public:
   EpollEventLoop() {
-    FAIRFS_CHECK(epoll_ && wakeup_event_ && wakeup_timer_);
+    FAIRFS_CHECK(epoll_ && urgent_epoll_ && wakeup_event_ && wakeup_timer_);
     // Edge-triggered and never read: each write and each expiry ends one wait.
     for (const int descriptor : {wakeup_event_.get(), wakeup_timer_.get()}) {
       epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.u64 = 0}};
-      FAIRFS_CHECK(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor, &event) == 0);
+      for (const int epoll : {epoll_.get(), urgent_epoll_.get()})
+        FAIRFS_CHECK(epoll_ctl(epoll, EPOLL_CTL_ADD, descriptor, &event) == 0);
     }
   }
 
@@ -145,8 +154,15 @@ class EpollEventLoop final : public Reactor {
     auto watch = CreateWatch(FileDescriptor(fcntl(descriptor, F_DUPFD_CLOEXEC, 0)),
                              [on_readable = std::move(on_readable)](Readiness) mutable { on_readable(); });
     FAIRFS_CHECK(watch.has_value());
+    epoll_event event{.events = EPOLLIN};
+    FAIRFS_CHECK(epoll_ctl(urgent_epoll_.get(), EPOLL_CTL_ADD, (*watch)->GetDescriptor(), &event) == 0);
     owned_watches_.emplace_back(std::move(*watch))->SetInterest(Readiness::kReadable, true);
   }
+
+  void SetIdlePolicy(absl::AnyInvocable<IdlePolicy()> choose_policy) override {
+    choose_idle_policy_ = std::move(choose_policy);
+  }
+  void PollUntil(TimePoint time) override { poll_end_time_ = time; }
 
   std::unique_ptr<Transport> CreateTransport(const TransportOptions& options) override {
     return CreateTcpTransport(*this, options);
@@ -200,26 +216,50 @@ class EpollEventLoop final : public Reactor {
     return readiness == Readiness::kReadable ? EPOLLIN : EPOLLOUT;
   }
 
-  // Returns false if there is work already. A timerfd, unlike a timeout of epoll, has no timer slack and
-  // counts suspended time. Cancelling a timer leaves it armed, which costs at most one empty turn.
-  bool PrepareToBlock() {
-    if (!tasks_.empty() || !turn_end_tasks_.empty()) return false;
-    if (timers_.empty()) return true;
-    const TimePoint time = timers_.begin()->first.first;
+  // A timerfd, unlike a timeout of epoll, has no timer slack and counts suspended time. Cancelling a timer
+  // leaves it armed, which costs at most one empty turn.
+  void ArmWakeupTimer(TimePoint time, TimePoint now) {
+    if (wakeup_time_ > now && wakeup_time_ <= time) return;
+    wakeup_time_ = time;
+    const Duration value = time.time_since_epoch();
+    const itimerspec setting{.it_value = {.tv_sec = value / 1s, .tv_nsec = (value % 1s).count()}};
+    FAIRFS_CHECK(timerfd_settime(wakeup_timer_.get(), TFD_TIMER_ABSTIME, &setting, nullptr) == 0);
+  }
+
+  // Blocks unless there is work already. Returns the result of epoll_wait.
+  int WaitForEvents(std::span<epoll_event, kMaxEventCount> events) {
+    if (has_more_events_ || !tasks_.empty() || !turn_end_tasks_.empty()) return PollEvents(epoll_, events, 0);
+    const TimePoint timer_time = timers_.empty() ? TimePoint::max() : timers_.begin()->first.first;
     const TimePoint now = GetTime();
-    if (time <= now) return false;
-    if (wakeup_time_ <= now || time < wakeup_time_) {
-      wakeup_time_ = time;
-      const Duration value = time.time_since_epoch();
-      const itimerspec setting{.it_value = {.tv_sec = value / 1s, .tv_nsec = (value % 1s).count()}};
-      FAIRFS_CHECK(timerfd_settime(wakeup_timer_.get(), TFD_TIMER_ABSTIME, &setting, nullptr) == 0);
+    if (timer_time <= now) return PollEvents(epoll_, events, 0);
+    const IdlePolicy policy = choose_idle_policy_();
+    if (policy.socket_delay > 0s) {
+      ArmWakeupTimer(std::min(timer_time, now + policy.socket_delay), now);
+      PollEvents(urgent_epoll_, events, -1);
+      return PollEvents(epoll_, events, 0);
     }
-    return true;
+    if (now >= contention_end_time_ && now < std::max(policy.poll_end_time, poll_end_time_)) {
+      const int count = PollEvents(epoll_, events, 0);
+      if (count == 0) YieldCore();
+      return count;
+    }
+    ArmWakeupTimer(timer_time, now);
+    return PollEvents(epoll_, events, -1);
+  }
+
+  // A slow yield means that another thread needed this core, so polling pauses.
+  void YieldCore() {
+    const TimePoint start_time = GetTime();
+    sched_yield();
+    const TimePoint end_time = GetTime();
+    if (end_time - start_time < kMinContendedYieldTime) return;
+    contention_end_time_ = end_time + std::min(kPollPauseFactor * (end_time - start_time), kMaxPollPause);
   }
 
   void HandleEvents() {
     std::array<epoll_event, kMaxEventCount> events;
-    const int count = epoll_wait(epoll_.get(), events.data(), kMaxEventCount, PrepareToBlock() ? -1 : 0);
+    const int count = WaitForEvents(events);
+    has_more_events_ = count == kMaxEventCount;
     for (int index = 0; index < count; ++index) {
       const uint64_t id = events[index].data.u64;
       if (id == 0) TakeRemoteTasks();
@@ -257,8 +297,13 @@ class EpollEventLoop final : public Reactor {
   static inline thread_local EpollEventLoop* current_loop = nullptr;
 
   FileDescriptor epoll_{epoll_create1(EPOLL_CLOEXEC)};
+  FileDescriptor urgent_epoll_{epoll_create1(EPOLL_CLOEXEC)};  // The descriptors of `epoll_` except sockets.
   FileDescriptor wakeup_event_{eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)};
   FileDescriptor wakeup_timer_{timerfd_create(CLOCK_BOOTTIME, TFD_NONBLOCK | TFD_CLOEXEC)};
+  absl::AnyInvocable<IdlePolicy()> choose_idle_policy_ = [] { return IdlePolicy{}; };
+  TimePoint poll_end_time_;
+  TimePoint contention_end_time_;
+  bool has_more_events_ = false;
   TimePoint wakeup_time_;
   TimePoint turn_time_;
   absl::BitGen random_{ReadKernelSeed()};

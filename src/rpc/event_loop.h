@@ -13,6 +13,8 @@ struct TransportOptions {
   // Without an authenticator there is no handshake, and every peer counts as a holder of the cluster key.
   std::shared_ptr<const Authenticator> authenticator;
   Duration connect_timeout = 5s;  // Includes name resolution and the handshake.
+  // Whether the loop busy-polls briefly after a call to a peer whose last reply was fast.
+  bool polls_for_replies = false;
 
   // Limits on all incoming connections together. Further connections are refused. If incomplete requests
   // and unsent replies exceed `max_buffered_bytes`, the connections that have stalled for longest close.
@@ -25,6 +27,15 @@ struct TransportOptions {
   uint64_t max_unsent_reply_bytes = 64 * kMiB;
   // An incoming connection closes if it makes no progress on a request or reply for this long.
   Duration stall_timeout = 30s;
+};
+
+// How a loop waits. By default it sleeps until any event (journal/cpu-scheduling.md).
+struct IdlePolicy {
+  // Coalesces wake-ups: for this long, sockets do not end the sleep. Timers, tasks and the descriptors of
+  // WatchDescriptor still do, and ready sockets are then handled first.
+  Duration socket_delay{};
+  // Without a socket delay, the loop busy-polls until this time, unless other threads need its core.
+  TimePoint poll_end_time;
 };
 
 class EventLoop : public Executor {
@@ -40,6 +51,9 @@ class EventLoop : public Executor {
   // Runs `on_readable` whenever `descriptor` is readable; it must drain the descriptor. The loop watches
   // a duplicate of `descriptor` until it is destroyed.
   virtual void WatchDescriptor(int descriptor, Task on_readable) = 0;
+
+  // `choose_policy` runs each time the loop runs out of work.
+  virtual void SetIdlePolicy(absl::AnyInvocable<IdlePolicy()> choose_policy) = 0;
 
   // Returns a TCP transport, which must be destroyed before this loop.
   virtual std::unique_ptr<Transport> CreateTransport(const TransportOptions& options) = 0;

@@ -6,6 +6,9 @@ namespace fairfs {
 namespace {
 
 constexpr size_t kMaxPendingCallCount = 65536;
+// A sleep and a wake-up take about 50 us, which matters only for fast replies. Rotating disks are slower.
+constexpr Duration kMaxPolledReplyLatency = 2ms;
+constexpr Duration kReplyPollTime = 400us;
 
 }  // namespace
 
@@ -79,6 +82,8 @@ void OutgoingConnection::Call(Message request, Duration timeout, Callback<Messag
   const TimerId timer = reactor().ScheduleAt(now + std::min(timeout, TimePoint::max() - now),
                                              [this, call_id] { HandleTimeout(call_id); });
   calls_.emplace_hint(calls_.end(), call_id, PendingCall{now, timer, std::move(done)});
+  if (options().polls_for_replies && reply_latency_ < kMaxPolledReplyLatency)
+    reactor().PollUntil(now + kReplyPollTime);
   SendFrame({FrameKind::kRequest, call_id, std::move(request)});
 }
 
@@ -90,6 +95,7 @@ void OutgoingConnection::HandleFrame(Frame frame) {
   auto node = calls_.extract(frame.call_id);
   if (!node) return;  // The call has timed out.
   reactor().CancelTimer(node.mapped().timer);
+  reply_latency_ = receive_time() - node.mapped().start_time;
   WithdrawFrame(frame.call_id);
   CloseIfDrained();
   if (frame.kind == FrameKind::kReply) return node.mapped().done(std::move(frame.message));

@@ -43,6 +43,7 @@ class OutgoingConnection final : public Connection {
   std::unique_ptr<DescriptorWatch> connect_watch_;
   uint64_t last_call_id_ = 0;
   absl::btree_map<uint64_t, PendingCall> calls_;
+  Duration reply_latency_ = Duration::max();  // Of the last reply.
   bool is_retired_ = false;
 };
 

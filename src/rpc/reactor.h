@@ -28,6 +28,8 @@ class Reactor : public EventLoop {
                                                                ReadinessHandler on_ready) = 0;
   // Runs `task` after the other work of this turn, before the loop waits again.
   virtual void PostAtTurnEnd(Task task) = 0;
+  // As IdlePolicy::poll_end_time.
+  virtual void PollUntil(TimePoint time) = 0;
   // Runs `work` on a background thread, and then runs the task that it returns on the loop.
   virtual void RunInBackground(absl::AnyInvocable<Task()> work) = 0;
 };

@@ -76,6 +76,35 @@ class TcpTransportTest : public testing::Test {
   const Buffer large_payload_ = Buffer::CopyFrom(std::string(kMaxMessagePayloadSize, 'x'));
 };
 
+TEST_F(TcpTransportTest, PollingLoopHandlesRequestsAndTimers) {
+  StartServer();
+  loop_->SetIdlePolicy([] { return IdlePolicy{.poll_end_time = TimePoint::max()}; });
+  EXPECT_OK(Call({kEcho}));
+  EXPECT_THAT(Call({kHold}, 5ms).error().message, HasSubstr("no reply"));
+}
+
+TEST_F(TcpTransportTest, SocketDelayPostponesRequestsButNotTimers) {
+  StartServer();
+  loop_->SetIdlePolicy([] { return IdlePolicy{.socket_delay = 1h}; });
+  const FileDescriptor socket = ConnectAndSend(EncodeRequest({kHold}));
+  ASSERT_TRUE(RunUntil(*loop_, [&] { return request_count_ == 1; }));
+
+  const std::string request = EncodeRequest({kHold});
+  int wait_count = 0;
+  int early_wait_count = 0;
+  const TimePoint timer_time = loop_->GetTime() + 50ms;
+  loop_->SetIdlePolicy([&] {
+    // The first wait consumes the wake-up of the previous Stop.
+    if (++wait_count == 2) send(socket.get(), request.data(), request.size(), MSG_NOSIGNAL);
+    early_wait_count += request_count_ == 2 && loop_->GetTime() < timer_time ? 1 : 0;
+    return IdlePolicy{.socket_delay = 1h};
+  });
+  loop_->ScheduleAt(timer_time, [&] { loop_->Stop(); });
+  loop_->Run();
+  EXPECT_TRUE(RunUntil(*loop_, [&] { return request_count_ == 2 || wait_count < 2; }));
+  EXPECT_EQ(early_wait_count, 0);
+}
+
 TEST_F(TcpTransportTest, ConcurrentCallsOfMixedSizesGetTheirOwnReplies) {
   StartServer();
   std::mt19937_64 random(1);

@@ -41,6 +41,10 @@ TimePoint DevicePipeline::GetSubmitTime(bool is_preemption_likely) const {
   return predicted_end_time_ - lead_time;
 }
 
+TimePoint DevicePipeline::GetIdleTime() const {
+  return operations_.empty() ? last_completion_time_ : predicted_end_time_;
+}
+
 void DevicePipeline::RecordTimerLateness(Duration lateness) {
   timer_lateness_ += (std::min(lateness, kMaxLeadTime) - timer_lateness_) / 64;
 }

@@ -23,6 +23,8 @@ class DevicePipeline {
   // Returns the time from which the next operation may be submitted, or TimePoint::max() if a completion
   // must come first.
   TimePoint GetSubmitTime(bool is_preemption_likely) const;
+  // Returns the predicted end of the submitted operations, which is in the past if there are none.
+  TimePoint GetIdleTime() const;
   // Reports that a timer fired `lateness` after its time. Later timers are set earlier to compensate.
   void RecordTimerLateness(Duration lateness);
 

@@ -28,6 +28,8 @@ class DiskEngine final : public ReplicaStorage, public StoreScheduler {
   Duration GetStallTime() const;
   // Returns the transfer time of the queued writes of a job.
   Duration GetWriteBacklog(JobId job_id) const;
+  uint64_t GetPendingWriteCount() const { return writer_.GetPendingCount(); }
+  const DevicePipeline& pipeline() const { return pipeline_; }
 
   Store& GetStore() override;
   void SubmitWrite(const RequestTag& tag, bool is_replica, Record record, Buffer payload,

@@ -43,7 +43,8 @@ void HeartbeatSender::RefreshMap() {
   leader_.Send(GetClusterMapRequest{map_.version}, kLeaderTimeout, [this](Result<ClusterMapUpdate> update) {
     if (update) ApplyUpdate(*update);
     executor_.ScheduleAfter(kMinRefreshInterval, [this] { RefreshMap(); });
-    for (Task& task : std::exchange(refresh_tasks_, {})) task();
+    // Posting lets the fences of new, idle groups complete first.
+    for (Task& task : std::exchange(refresh_tasks_, {})) executor_.Post(std::move(task));
   });
 }
 

@@ -7,12 +7,16 @@
 #include "disk/controlled_device.h"
 #include "rpc/stop_signals.h"
 #include "security/process_identity.h"
+#include "storage_server/idle_policy.h"
 #include "storage_server/storage_shard.h"
 
 namespace fairfs {
 namespace {
 
 constexpr Duration kOpenCheckInterval = 100ms;
+// Covers the log buffers and the payloads of a burst of writes.
+constexpr size_t kHeadroomPerShard = 32 * kMiB;
+constexpr size_t kMaxReservePerShard = 128 * kMiB;  // In addition to the read caches.
 
 DiskOptions BuildDiskOptions(const SchedulerConfig& config) {
   DiskOptions options;
@@ -51,6 +55,9 @@ class StorageServer {
 
   Result<void> Run() {
     FAIRFS_RETURN_IF_ERROR(StopOnTerminationSignal(*main_loop_));
+    Buffer::ReserveMemory(
+        server_.shard_count * kHeadroomPerShard,
+        server_.shard_count * kMaxReservePerShard + server_.disks.size() * DiskEngineOptions().cache_bytes);
     std::vector<std::unique_ptr<EventLoop>> loops;
     std::vector<std::jthread> threads;
     for (uint32_t index = 0; index < server_.shard_count; ++index) {
@@ -93,6 +100,7 @@ class StorageServer {
       return;
     }
     for (const auto& disk : shard.disks()) WatchOpening(loop, *disk);
+    loop.SetIdlePolicy([&] { return ChooseIdlePolicy(shard.disks(), loop.GetTime()); });
     loop.Run();
   }
 
