@@ -1,7 +1,7 @@
 // The online consistency check of fairfs fsck.
 #pragma once
 
-#include "admin/admin_client.h"
+#include "cluster/admin_client.h"
 
 namespace fairfs {
 

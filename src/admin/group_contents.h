@@ -1,7 +1,7 @@
 // Lists what the members of groups store.
 #pragma once
 
-#include "admin/admin_client.h"
+#include "cluster/admin_client.h"
 #include "protocol/storage_messages.h"
 
 namespace fairfs {

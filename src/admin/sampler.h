@@ -3,8 +3,8 @@
 
 #include <map>
 
-#include "admin/admin_client.h"
 #include "admin/health.h"
+#include "cluster/admin_client.h"
 
 namespace fairfs {
 

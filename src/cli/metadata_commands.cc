@@ -2,8 +2,8 @@
 #include <memory>
 #include <thread>
 
-#include "admin/admin_client.h"
 #include "cli/commands.h"
+#include "cluster/admin_client.h"
 #include "common/parse.h"
 #include "metadata/backup.h"
 

@@ -1,1 +1,1 @@
-fairfs_add_component(cluster DEPENDS fairfs_common fairfs_disk fairfs_protocol fairfs_rpc fairfs_security absl::random_random)
+fairfs_add_component(cluster DEPENDS fairfs_client fairfs_disk absl::random_random)

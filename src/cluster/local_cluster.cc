@@ -12,9 +12,10 @@
 #include <sstream>
 #include <thread>
 
-#include "cluster/cluster_probe.h"
+#include "cluster/admin_client.h"
 #include "cluster/etcd_member.h"
 #include "cluster/ports.h"
+#include "cluster/readiness.h"
 #include "common/file_io.h"
 #include "common/parse.h"
 #include "disk/controlled_device.h"
@@ -28,6 +29,7 @@ using Clock = std::chrono::steady_clock;
 
 constexpr std::array kKindsInStopOrder = {DaemonKind::kMetadata, DaemonKind::kStorage, DaemonKind::kEtcd};
 constexpr Duration kStartTimeout = 120s;
+constexpr Duration kStatusTimeout = 1s;
 constexpr Duration kTerminationTimeout = 5s;
 constexpr Duration kKillTimeout = 60s;
 constexpr Duration kPollInterval = 25ms;
@@ -256,8 +258,9 @@ Result<void> LocalCluster::WaitUntilReady(std::span<const DaemonId> daemons) con
     if (daemon.kind == DaemonKind::kStorage) servers.push_back(ServerId{daemon.index});
     if (daemon.kind == DaemonKind::kMetadata) metadata_indexes.push_back(daemon.index);
   }
-  FAIRFS_RETURN_IF_ERROR(LoadClientTransportOptions(config_.security));
-  ClusterProbe probe(config_);
+  const Result<TransportOptions> transport_options = LoadClientTransportOptions(config_.security);
+  if (!transport_options) return ForwardError(transport_options);
+  AdminClient client(config_, *transport_options);
   std::vector<DaemonId> silent_daemons(daemons.begin(), daemons.end());
   for (;; std::this_thread::sleep_for(kPollInterval)) {
     for (const DaemonId daemon : daemons) FAIRFS_RETURN_IF_ERROR(CheckRunning(daemon));
@@ -268,8 +271,10 @@ Result<void> LocalCluster::WaitUntilReady(std::span<const DaemonId> daemons) con
                         GetDaemonName(silent_daemons[0]), GetLogPath(silent_daemons[0]));
     } else if (CountRunning(DaemonKind::kMetadata) != 0 &&
                2 * CountRunning(DaemonKind::kEtcd) > config_.etcd_members.size()) {
-      ready = probe.CheckDisksUp(servers, start_time);
-      if (ready) ready = probe.CheckMetadataServersUp(metadata_indexes);
+      const Duration max_heartbeat_age = Clock::now() - start_time;
+      const Result<ClusterStatus> status = client.CallLeader(GetClusterStatusRequest{}, kStatusTimeout);
+      ready = status ? CheckDisksUp(config_, *status, servers, max_heartbeat_age) : ForwardError(status);
+      if (ready) ready = CheckMetadataServersUp(*status, metadata_indexes);
     }
     if (ready) return {};
     if (Clock::now() - start_time < kStartTimeout) continue;

@@ -49,7 +49,7 @@ Result<ClusterStatus> ProcessFaultInjector::WaitUntilSettled() {
   for (;; std::this_thread::sleep_for(kPollInterval)) {
     for (const DaemonId daemon : cluster_.ListDaemons())
       FAIRFS_RETURN_IF_ERROR(cluster_.CheckRunning(daemon));
-    Result<ClusterStatus> status = probe_.GetStatus();
+    Result<ClusterStatus> status = client_->CallLeader(GetClusterStatusRequest{});
     const Result<void> settled = status ? CheckSettled(*status) : ForwardError(status);
     const TimePoint now = Clock::now();
     if (!settled || std::exchange(stable_version, status->map.version) != status->map.version)

@@ -1,7 +1,7 @@
 // Faults of the processes, disks and directories of a local cluster.
 #pragma once
 
-#include "cluster/cluster_probe.h"
+#include "cluster/admin_client.h"
 #include "cluster/local_cluster.h"
 #include "history/random.h"
 
@@ -43,7 +43,7 @@ class ProcessFaultInjector {
  public:
   // `cluster` must outlive this object, and its disks must have a model.
   ProcessFaultInjector(const LocalCluster& cluster, uint64_t seed)
-      : cluster_(cluster), probe_(cluster.config()), random_(seed) {}
+      : cluster_(cluster), client_(AdminClient::Connect(cluster.GetConfigPath()).value()), random_(seed) {}
 
   // Injects `fault` into the settled cluster, ends it after up to four seconds (at once if it affects all
   // daemons), and waits until the cluster has settled again.
@@ -59,7 +59,7 @@ class ProcessFaultInjector {
   Result<void> ChangeData(FaultAction action, DaemonId daemon) const;
 
   const LocalCluster& cluster_;
-  ClusterProbe probe_;
+  const std::unique_ptr<AdminClient> client_;
   Random random_;
 };
 

@@ -1,13 +1,8 @@
-#include "admin/admin_client.h"
+#include "cluster/admin_client.h"
 
 #include "security/process_identity.h"
 
 namespace fairfs {
-namespace {
-
-constexpr Duration kLeaderTimeout = 6s;
-
-}  // namespace
 
 Result<std::unique_ptr<AdminClient>> AdminClient::Connect(const std::string& config_path) {
   Result<ClusterConfig> config = LoadClusterConfig(config_path);
@@ -21,6 +16,6 @@ AdminClient::AdminClient(ClusterConfig config, const TransportOptions& options)
     : config_(std::move(config)),
       loop_(EventLoop::Create()),
       transport_(loop_->CreateTransport(options)),
-      metadata_(*loop_, *transport_, config_.ListMetadataAddresses(), kLeaderTimeout) {}
+      metadata_(*loop_, *transport_, config_.ListMetadataAddresses(), kDefaultTimeout) {}
 
 }  // namespace fairfs

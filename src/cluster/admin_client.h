@@ -22,12 +22,12 @@ class AdminClient {
 
   const ClusterConfig& config() const { return config_; }
 
-  // Retries for a few seconds, which is enough for an election.
+  // Retries until `timeout`. The default is enough for an election.
   template <typename Request>
-  Result<typename Request::Reply> CallLeader(Request request) {
+  Result<typename Request::Reply> CallLeader(Request request, Duration timeout = kDefaultTimeout) {
     request.context.credentials = {geteuid(), getegid()};
     return RunUntilComplete<typename Request::Reply>(*loop_, [&](auto done) {
-      metadata_.Call(std::move(request), metadata_.MakeDeadline({}), std::move(done));
+      metadata_.Call(std::move(request), metadata_.MakeDeadline({timeout}), std::move(done));
     });
   }
 
@@ -51,6 +51,7 @@ class AdminClient {
   }
 
  private:
+  static constexpr Duration kDefaultTimeout = 6s;
   static constexpr size_t kMaxCallCount = 1024;
 
   const ClusterConfig config_;
