@@ -16,7 +16,7 @@ namespace fairfs {
 namespace {
 
 constexpr size_t kParallelJobCount = 32;
-// Lets the servers learn the job table, and their load reports forget the preparation.
+// Lets the job table reach the servers, and the load of the preparation decay in their reports.
 constexpr Duration kSettlingTime = 1s;
 constexpr size_t kMaxMonitorSampleCount = 3600;
 constexpr char kInputPrefix[] = "input";

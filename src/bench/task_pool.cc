@@ -1,6 +1,6 @@
 #include "bench/task_pool.h"
 
-#include <atomic>
+#include "common/parallel_tasks.h"
 
 namespace fairfs {
 
@@ -43,22 +43,11 @@ void TaskPool::RunTasks() {
 
 Result<void> RunInParallel(size_t count, size_t thread_count,
                            const std::function<Result<void>(size_t)>& function) {
-  std::atomic<size_t> next_index = 0;
-  std::once_flag first_failure;
-  Result<void> outcome;
-  std::vector<std::jthread> threads;
-  while (threads.size() < std::min(count, thread_count)) {
-    threads.emplace_back([&] {
-      for (size_t index = 0; (index = next_index++) < count;) {
-        Result<void> result = function(index);
-        if (result) continue;
-        next_index = count;
-        std::call_once(first_failure, [&] { outcome = std::move(result); });
-      }
-    });
-  }
-  threads.clear();
-  return outcome;
+  ParallelTasks tasks(thread_count);
+  return tasks.Run([&] {
+    for (size_t index = count; index-- > 0;) tasks.Add([&function, index] { return function(index); });
+    return Result<void>();
+  });
 }
 
 }  // namespace fairfs

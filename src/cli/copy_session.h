@@ -5,7 +5,7 @@
 #include <semaphore>
 
 #include "cli/client_connection.h"
-#include "cli/parallel_tasks.h"
+#include "common/parallel_tasks.h"
 #include "common/units.h"
 
 namespace fairfs {

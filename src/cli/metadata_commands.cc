@@ -36,9 +36,10 @@ Result<void> CheckDisksReport(const ClusterConfig& config, const ClusterStatus& 
           (is_known && std::ranges::all_of(status.map.disks, is_retired))) {
         continue;
       }
-      return MakeError(ErrorCode::kUnavailable,
-                       "{} on storage server {} is offline; start it, or pass --force if it is gone for good",
-                       disks[slot].path, server);
+      return MakeError(
+          ErrorCode::kUnavailable,
+          "{} on storage server {} is offline; start it, or pass --force if it is permanently lost",
+          disks[slot].path, server);
     }
   }
   return {};

@@ -1,6 +1,7 @@
 #include "common/file_io.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include <array>
 #include <cerrno>
@@ -41,6 +42,23 @@ Result<void> ReplaceFile(const std::string& path, std::string_view contents) {
   if (!directory || fsync(directory.get()) != 0) {
     return MakeSystemError(errno, "cannot sync " + parent);
   }
+  return {};
+}
+
+Result<void> CreateFileWithMode(const std::string& path, std::string_view contents, uint32_t mode) {
+  // The file gets its name only when it is complete, so a crash cannot leave a truncated one.
+  std::string temporary_path = path + ".XXXXXX";
+  const FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
+  if (!file) return MakeSystemError(errno, "cannot create " + path);
+  const std::filesystem::path parent = std::filesystem::path(path).parent_path() / ".";
+  const FileDescriptor directory(open(parent.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  const bool is_created = directory &&
+                          write(file.get(), contents.data(), contents.size()) == std::ssize(contents) &&
+                          fchmod(file.get(), mode) == 0 && fsync(file.get()) == 0 &&
+                          link(temporary_path.c_str(), path.c_str()) == 0 && fsync(directory.get()) == 0;
+  const int error_number = errno;
+  unlink(temporary_path.c_str());
+  if (!is_created) return MakeSystemError(error_number, "cannot create " + path);
   return {};
 }
 

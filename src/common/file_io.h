@@ -14,6 +14,9 @@ Result<std::string> ReadSmallFile(const std::string& path, size_t max_size);
 // Replaces `path` atomically and durably.
 Result<void> ReplaceFile(const std::string& path, std::string_view contents);
 
+// Durably creates `path`, which must not exist, with exactly `mode`.
+Result<void> CreateFileWithMode(const std::string& path, std::string_view contents, uint32_t mode);
+
 // Creates `path` and its missing parents.
 Result<void> CreateDirectories(const std::string& path);
 

@@ -12,8 +12,8 @@ constexpr uint64_t kAdvertisedFileCapacity = uint64_t{1} << 40;  // There is no 
 // Replies with `fallback`, if given, when the file has been deleted.
 void ReplyAttributes(const KernelRequest& request, FileId file,
                      const std::optional<FileAttributes>& fallback = {}) {
-  auto reply =
-      request.Continue<FileAttributes>([](const KernelRequest& self, const FileAttributes& attributes) {
+  auto reply = request.MakeContinuation<FileAttributes>(
+      [](const KernelRequest& self, const FileAttributes& attributes) {
         self.mount().files.RecordSize(attributes);
         const struct stat converted = BuildEntry(0, attributes).attr;
         fuse_reply_attr(self.get(), &converted, /*attr_timeout=*/0);
@@ -67,7 +67,7 @@ void SetAttributes(fuse_req_t raw_request, fuse_ino_t node, struct stat* values,
   const MountHandle* handle = is_truncation && info != nullptr ? &GetHandle(info) : nullptr;
   SyncWriters(request, file, nullptr, [request, file, is_truncation, handle, values = *values, fields] {
     if (!is_truncation) return ChangeAttributes(request, file, values, fields);
-    auto done = request.Continue<FileAttributes>(
+    auto done = request.MakeContinuation<FileAttributes>(
         [file, values, fields](const KernelRequest& self, const FileAttributes&) {
           ChangeAttributes(self, file, values, fields);
         });

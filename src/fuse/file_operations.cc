@@ -153,7 +153,7 @@ void Create(fuse_req_t raw_request, fuse_ino_t parent, const char* name, mode_t 
         const uint64_t write_behind_bytes = GetWriteBehindBytes(flags, settings);
         request.mount().client.Open(
             std::move(open), write_behind_bytes, request.options(),
-            request.Continue<std::shared_ptr<FileHandle>>(
+            request.MakeContinuation<std::shared_ptr<FileHandle>>(
                 [flags, write_behind_bytes](const KernelRequest& self, std::shared_ptr<FileHandle> file) {
                   ReplyCreated(self, std::move(file), flags, write_behind_bytes != 0);
                 }));
@@ -172,7 +172,7 @@ void Read(fuse_req_t raw_request, fuse_ino_t node, size_t size, off_t offset, fu
   SyncWriters(request, GetFileId(node), &handle, [request, &handle, size, offset] {
     const Buffer data = Buffer::Allocate(size);
     handle.file->Read(offset, {data.data(), size}, request.options(),
-                      request.Continue<size_t>([data](const KernelRequest& self, size_t length) {
+                      request.MakeContinuation<size_t>([data](const KernelRequest& self, size_t length) {
                         fuse_reply_buf(self.get(), data.data(), length);
                       }));
   });
@@ -189,9 +189,9 @@ void Write(fuse_req_t raw_request, fuse_ino_t, const char* bytes, size_t size, o
   };
   // The kernel's offset for an append comes from a size that another mount may have changed.
   if ((info->flags & O_APPEND) != 0 && info->writepage == 0) {
-    return handle.file->Append(data.view(), request.options(), request.Continue<uint64_t>(reply));
+    return handle.file->Append(data.view(), request.options(), request.MakeContinuation<uint64_t>(reply));
   }
-  handle.file->Write(offset, data.view(), request.options(), request.Continue<void>(reply));
+  handle.file->Write(offset, data.view(), request.options(), request.MakeContinuation<void>(reply));
 }
 
 // Invokes `done` with the errno of the handle's writes.
@@ -263,7 +263,7 @@ void AddFileOperations(fuse_lowlevel_ops& operations) {
     if (mode != 0) return request.ReplyError(EOPNOTSUPP);
     GetHandle(info).file->Truncate(
         offset + length, /*grow_only=*/true, request.options(),
-        request.Continue<FileAttributes>(
+        request.MakeContinuation<FileAttributes>(
             [](const KernelRequest& self, const FileAttributes&) { self.ReplyError(0); }));
   };
 }

@@ -40,7 +40,7 @@ class KernelRequest {
 
   // Returns a callback that replies with the error, or calls `on_success` with the value.
   template <typename T, typename OnSuccess>
-  Callback<T> Continue(OnSuccess on_success) const {
+  Callback<T> MakeContinuation(OnSuccess on_success) const {
     return [self = *this, on_success = std::move(on_success)](Result<T> result) mutable {
       if (!result) return self.ReplyError(ConvertToErrno(result.error().code));
       if constexpr (std::is_void_v<T>) {
@@ -56,7 +56,7 @@ class KernelRequest {
   void CallMetadata(Request request, OnSuccess on_success) const {
     request.context = BuildContext();
     mount_.client.CallMetadata(std::move(request), options_,
-                               Continue<typename Request::Reply>(std::move(on_success)));
+                               MakeContinuation<typename Request::Reply>(std::move(on_success)));
   }
 
   // Sends `request` and replies with its status.

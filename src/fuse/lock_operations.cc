@@ -37,7 +37,7 @@ void TestRangeLock(fuse_req_t raw_request, fuse_ino_t, fuse_file_info* info, str
   const KernelRequest request(raw_request);
   GetHandle(info).file->TestLock(
       ConvertRangeLock(*lock, info->lock_owner), request.options(),
-      request.Continue<std::optional<FileLock>>(
+      request.MakeContinuation<std::optional<FileLock>>(
           [](const KernelRequest& self, const std::optional<FileLock>& conflict) {
             struct flock result {};
             result.l_type = F_UNLCK;

@@ -30,7 +30,7 @@ void ReplyEntry(const KernelRequest& request, const FileAttributes& attributes) 
 void ReplyEntryWithExactSize(const KernelRequest& request, const FileAttributes& attributes) {
   if (attributes.is_size_exact) return ReplyEntry(request, attributes);
   request.mount().client.ResolveSize(request.BuildContext(), attributes, request.options(),
-                                     request.Continue<FileAttributes>(ReplyEntry));
+                                     request.MakeContinuation<FileAttributes>(ReplyEntry));
 }
 
 // Finds the inode of a name, pins it if the kernel is retrying, and resolves its size. Starts again if the
@@ -50,7 +50,7 @@ class Lookup : public std::enable_shared_from_this<Lookup> {
 
  private:
   template <typename T, typename OnSuccess>
-  Callback<T> Continue(OnSuccess on_success) {
+  Callback<T> MakeContinuation(OnSuccess on_success) {
     return [self = shared_from_this(), on_success](Result<T> result) {
       if (result) return on_success(std::move(*result));
       if (result.error().code == ErrorCode::kStaleHandle) return self->FindInode();
@@ -65,7 +65,7 @@ class Lookup : public std::enable_shared_from_this<Lookup> {
     const FileId file{attributes_.inode};
     if (attributes_.type == FileType::kSymlink) {
       return client.CallMetadata(ReadLinkRequest{context, {file}}, request_.options(),
-                                 Continue<ReadLinkReply>([this, file](ReadLinkReply reply) {
+                                 MakeContinuation<ReadLinkReply>([this, file](ReadLinkReply reply) {
                                    request_.walk().PinSymlink(file, std::move(reply.target));
                                    ResolveSize();
                                  }));
@@ -90,7 +90,8 @@ class Lookup : public std::enable_shared_from_this<Lookup> {
     }
     request_.mount().client.ResolveSize(
         request_.BuildContext(), attributes_, request_.options(),
-        Continue<FileAttributes>([this](const FileAttributes& attributes) { SendReply(attributes); }));
+        MakeContinuation<FileAttributes>(
+            [this](const FileAttributes& attributes) { SendReply(attributes); }));
   }
 
   void SendReply(const FileAttributes& attributes) {

@@ -18,7 +18,7 @@ namespace {
 using etcdserverpb::TxnRequest;
 using etcdserverpb::TxnResponse;
 
-// A request that a failed etcd leader has swallowed is repeated soon. The timeout doubles while requests
+// A request that a failed etcd leader has dropped is retried soon. The timeout doubles while requests
 // keep timing out, so that a slow etcd still makes progress.
 constexpr Duration kMinCallTimeout = 400ms;
 constexpr int kMaxTimeoutDoublingCount = 3;

@@ -4,9 +4,8 @@
 #include <sodium.h>
 #include <sys/stat.h>
 
-#include <filesystem>
-
 #include "common/file_descriptor.h"
+#include "common/file_io.h"
 
 namespace fairfs {
 namespace {
@@ -104,23 +103,6 @@ std::array<uint8_t, 32> GenerateRandomBytes() {
   std::array<uint8_t, 32> bytes{};
   randombytes_buf(bytes.data(), bytes.size());
   return bytes;
-}
-
-Result<void> CreateFileWithMode(const std::string& path, std::string_view contents, uint32_t mode) {
-  // The file gets its name only when it is complete, so a crash cannot leave a truncated key.
-  std::string temporary_path = path + ".XXXXXX";
-  const FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
-  if (!file) return MakeSystemError(errno, "cannot create " + path);
-  const std::filesystem::path parent = std::filesystem::path(path).parent_path() / ".";
-  const FileDescriptor directory(open(parent.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  const bool is_created = directory &&
-                          write(file.get(), contents.data(), contents.size()) == std::ssize(contents) &&
-                          fchmod(file.get(), mode) == 0 && fsync(file.get()) == 0 &&
-                          link(temporary_path.c_str(), path.c_str()) == 0 && fsync(directory.get()) == 0;
-  const int error_number = errno;
-  unlink(temporary_path.c_str());
-  if (!is_created) return MakeSystemError(error_number, "cannot create " + path);
-  return {};
 }
 
 }  // namespace fairfs

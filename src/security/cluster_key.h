@@ -52,7 +52,4 @@ bool VerifyMac(const SecretKey& key, std::string_view message, const MessageAuth
 // Returns 32 bytes from the operating system's generator.
 std::array<uint8_t, 32> GenerateRandomBytes();
 
-// Durably creates `path`, which must not exist, with exactly `mode`.
-Result<void> CreateFileWithMode(const std::string& path, std::string_view contents, uint32_t mode);
-
 }  // namespace fairfs

@@ -1,5 +1,6 @@
 #include "security/cluster_key.h"
 
+#include "common/file_io.h"
 #include "common/test_support.h"
 #include "security/process_test_support.h"
 

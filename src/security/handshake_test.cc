@@ -4,6 +4,7 @@
 #include <grp.h>
 
 #include "common/codec.h"
+#include "common/file_io.h"
 #include "rpc/loop_test_support.h"
 #include "security/handshake_messages.h"
 #include "security/munge.h"

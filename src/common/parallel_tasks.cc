@@ -1,4 +1,4 @@
-#include "cli/parallel_tasks.h"
+#include "common/parallel_tasks.h"
 
 namespace fairfs {
 
