@@ -6,7 +6,7 @@ namespace {
 constexpr size_t kMaxRequestSize = kMaxExtendedAttributeSize + 32 * kKiB;
 // The event loop serves heartbeats and commits between slices.
 constexpr int kRequestsPerSlice = 192;
-constexpr Duration kMaxSliceTime = 1ms;
+constexpr Duration kMaxSliceTime = 400us;
 // Clients wait while the store is this far behind the log, or this many reads from it are in progress.
 constexpr size_t kMaxPendingBytes = 32 * kMiB;
 constexpr size_t kMaxPrefetchingRequestCount = 1024;

@@ -24,7 +24,7 @@ struct ClientRequest {
 // batch, so batches stay short and another job's request is in the next one.
 class RequestQueue {
  public:
-  static constexpr size_t kMaxBatchBytesPerJob = 384 * kKiB;
+  static constexpr size_t kMaxBatchBytesPerJob = 320 * kKiB;
 
   // Returns kUnavailable if the queue has no room for a new request of this job and size.
   Result<void> CheckCapacity(JobId job, size_t size) const;
