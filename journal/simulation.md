@@ -44,6 +44,11 @@ stuck in the store. A scripted simulation that wrapped the log did not reproduce
 as soon as it checked latency after healing and had seeds that fill the log; until then it had accepted any
 delay under 60 s.
 
+Seed 8836 at d39147e, 1 of 5,500, lost a write: a disk returned without a write from 0.3 s before its power loss, while its partner was offline. Its
+last heartbeat, which would have exposed the image, had gone to a follower, because the timeout of an old call made
+`LeaderClient` leave a leader that had answered two later ones. It now ignores such timeouts. A lost heartbeat has the same
+effect, which docs/guarantees.md now states; the simulator assumes that a heartbeat that was sent has arrived.
+
 ## Mistakes in the tests
 
 - **Duplicates.** One copy of a duplicated write was applied, the other was refused after a truncation, and the

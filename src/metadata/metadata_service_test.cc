@@ -312,5 +312,22 @@ TEST_F(MetadataServiceTest, NewLeaderKnowsTheFreeSpaceBeforeAnyHeartbeat) {
   EXPECT_EQ(status.disks[0].free_bytes, kTiB);
 }
 
+TEST_F(MetadataServiceTest, TimeoutOfAnEarlierCallKeepsALeaderThatHasAnsweredSince) {
+  std::vector<Address> addresses = cluster.addresses;
+  std::swap(addresses[0], addresses[cluster.WaitForLeader()]);
+  LeaderClient leader(client.transport(), addresses);
+  const auto fetch_map = [&] {
+    return WaitForResult<ClusterMapUpdate>(
+        cluster.executor, [&](auto done) { leader.Send(GetClusterMapRequest(), 1s, std::move(done)); });
+  };
+  cluster.network.SetDeliveryPolicy([is_first = true](const Envelope& envelope) mutable {
+    return Delivery{.is_dropped = envelope.source == "client" && std::exchange(is_first, false)};
+  });
+  leader.Send(GetClusterMapRequest(), 1s, [](auto) {});
+  ASSERT_OK(fetch_map());
+  cluster.executor.RunFor(2s);
+  EXPECT_OK(fetch_map());
+}
+
 }  // namespace
 }  // namespace fairfs

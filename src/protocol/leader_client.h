@@ -19,12 +19,14 @@ class LeaderClient {
 
   template <typename Request>
   void Send(const Request& request, Duration timeout, Callback<typename Request::Reply> done) {
-    SendRequest(
-        transport_, addresses_[leader_index_], request, timeout,
-        [this, index = leader_index_, done = std::move(done)](Result<typename Request::Reply> reply) mutable {
-          if (!reply && index == leader_index_) HandleFailure(reply.error());
-          done(std::move(reply));
-        });
+    SendRequest(transport_, addresses_[leader_index_], request, timeout,
+                [this, index = leader_index_, number = ++call_count_,
+                 done = std::move(done)](Result<typename Request::Reply> reply) mutable {
+                  if (reply) last_successful_number_ = std::max(last_successful_number_, number);
+                  if (!reply && index == leader_index_ && number > last_successful_number_)
+                    HandleFailure(reply.error());
+                  done(std::move(reply));
+                });
   }
 
  private:
@@ -42,6 +44,8 @@ class LeaderClient {
   Transport& transport_;
   std::vector<Address> addresses_;
   size_t leader_index_ = 0;
+  uint64_t call_count_ = 0;
+  uint64_t last_successful_number_ = 0;  // The failure of an earlier call says nothing about the leader.
 };
 
 }  // namespace fairfs
