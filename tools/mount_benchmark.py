@@ -159,7 +159,7 @@ def measure_stream_on(system: str, arguments: argparse.Namespace) -> None:
             os.environ["FAIRFS_CONFIG"] = str(cluster.config_path)
             mount_fairfs(stack, mount, arguments.mount_options)
         else:
-            ceph = CephCluster(stack, directory, HOST, devices, load_settings("ceph", "default", False))
+            ceph = CephCluster(stack, directory, HOST, devices, load_settings("ceph", "default"))
             mount.mkdir()
             ceph.mount(mount)
         for index, (size_mib, command) in enumerate(STREAM_WRITES):

@@ -32,10 +32,9 @@ NAMESPACE_VARIABLE = "FAIRFS_PEERS_IN_NAMESPACE"
 PEERS: dict[str, type[CephCluster] | type[GlusterCluster]] = {"ceph": CephCluster, "gluster": GlusterCluster}
 
 
-def load_settings(system: str, workload_name: str, is_unthrottled: bool) -> dict:
+def load_settings(system: str, workload_name: str) -> dict:
     tables = tomllib.loads(Path(__file__).with_name("settings.toml").read_text())[system]
-    names = ["default", workload_name] + ["unthrottled"] * is_unthrottled
-    return {key: value for name in names for key, value in tables.get(name, {}).items()}
+    return tables["default"] | tables.get(workload_name, {})
 
 
 def parse_setting(text: str) -> tuple[str, object]:
@@ -72,8 +71,9 @@ def measure_system(system: str, workload_path: Path, arguments: argparse.Namespa
             fairfs = FairfsCluster(stack, directory, BINARY_DIRECTORY, devices)
             trace, start_time = fairfs.run_workload(workload_path, duration_s)
         else:
-            settings = load_settings(system, workload["name"], not model) | dict(arguments.settings)
-            set_read_ahead(devices, settings.get("load.read_ahead_kib", 128))
+            settings = load_settings(system, workload["name"]) | dict(arguments.settings)
+            if "load.read_ahead_kib" in settings:
+                set_read_ahead(devices, settings["load.read_ahead_kib"])
             options = {name: value for name, value in settings.items() if not name.startswith("load.")}
             peer = PEERS[system](stack, directory, HOST, devices, options)
             trace, start_time = run_workload(BINARY_DIRECTORY / "peer_load", system, peer, workload, settings)
