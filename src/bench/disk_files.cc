@@ -18,6 +18,7 @@ namespace {
 constexpr uint64_t kStoreReserve = 128 * kMiB;  // The store's reserves and open zones, on a small disk.
 constexpr double kStoreOverhead = 1.08;         // Its reserves and headers that grow with the disk.
 constexpr double kMaxSlack = 0.25;
+constexpr double kMaxPreferredFactor = 2.5;
 constexpr double kOverwriteFactor = 2;  // At half full, the cleaner copies little.
 constexpr uint64_t kRecordOverhead = 256;
 
@@ -36,6 +37,29 @@ double EstimateStoredBytes(const JobSpec& job, const Workload& workload, double 
     bytes = std::min(bytes, seconds * disk_count * workload.disk_model->bandwidth_mib_s * kMiB);
   if (job.rate_per_s > 0) bytes = std::min(bytes, 2 * (2 * job.rate_per_s * seconds + 16) * job.request_size);
   return bytes;
+}
+
+// Concurrent writers share zones, so no zone is free until the slowest writer has deleted its file. Returns
+// what all of them write meanwhile, plus the other files. On smaller disks the cleaner would copy part of
+// every zone.
+double EstimateBytesWithoutCleaning(const Workload& workload) {
+  if (!workload.disk_model) return 0;
+  const double disk_count = workload.server_count * workload.disks_per_server;
+  double input_bytes = 0;
+  double weight_sum = 0;
+  double max_bytes_per_weight = 0;
+  for (const JobSpec& job : workload.jobs) {
+    const double bytes = EstimateStoredBytes(job, workload, disk_count);
+    if (!job.CreatesFiles()) {
+      input_bytes += bytes;
+      continue;
+    }
+    weight_sum += job.weight;
+    max_bytes_per_weight = std::max(max_bytes_per_weight, bytes / job.weight);
+  }
+  const double max_written_bytes =
+      ConvertToSeconds(workload.duration) * disk_count * workload.disk_model->bandwidth_mib_s * kMiB;
+  return input_bytes + std::min(weight_sum * max_bytes_per_weight, max_written_bytes);
 }
 
 std::vector<double> EstimateBytesPerDisk(const Workload& workload) {
@@ -111,9 +135,17 @@ Result<std::vector<uint64_t>> ChooseDiskSizes(const Workload& workload, uint64_t
   const double scale = workload.disk_size != 0
                            ? 1
                            : std::min(1 + kMaxSlack, static_cast<double>(available_bytes) / required_bytes);
+  // All logs advance at about the same rate, whichever jobs they hold.
+  const double preferred_bytes = workload.disk_size != 0 ? 0
+                                                         : std::min(EstimateBytesWithoutCleaning(workload),
+                                                                    kMaxPreferredFactor * required_bytes);
+  const double disk_count = workload.server_count * workload.disks_per_server;
+  const double max_growth = (static_cast<double>(available_bytes) - required_bytes * scale) / 2 / disk_count;
   std::vector<uint64_t> sizes(workload.server_count);
-  std::ranges::transform(minimum_sizes, sizes.begin(),
-                         [&](double bytes) { return AlignDown(static_cast<uint64_t>(bytes * scale), kMiB); });
+  std::ranges::transform(minimum_sizes, sizes.begin(), [&](double bytes) {
+    const double growth = std::max(0.0, std::min(preferred_bytes / disk_count - bytes * scale, max_growth));
+    return AlignDown(static_cast<uint64_t>(bytes * scale + growth), kMiB);
+  });
   return sizes;
 }
 

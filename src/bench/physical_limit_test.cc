@@ -1,5 +1,7 @@
 #include "bench/physical_limit.h"
 
+#include <numeric>
+
 #include "bench/disk_files.h"
 #include "common/test_support.h"
 
@@ -34,6 +36,13 @@ TEST(DiskSizeTest, PinnedServersGetLargerDisks) {
   const Result<std::vector<uint64_t>> sizes = ChooseDiskSizes(LoadExample("narrow-stream"), kTiB);
   ASSERT_OK(sizes);
   EXPECT_GT(sizes->front(), sizes->back() + 3 * 2 * 256 * kMiB / 3);
+}
+
+TEST(DiskSizeTest, LogsOutlastTheFilesOfTheSlowestWriter) {
+  // A writer with 1 of 47 weights keeps two copies of two files of 256 MiB.
+  const Result<std::vector<uint64_t>> sizes = ChooseDiskSizes(LoadExample("weights"), kTiB);
+  ASSERT_OK(sizes);
+  EXPECT_GT(std::reduce(sizes->begin(), sizes->end()), 47 * kGiB);
 }
 
 TEST(DiskSizeTest, SlackShrinksBeforeTheWorkloadIsRefused) {

@@ -38,6 +38,9 @@ constexpr double kDisplacedSeekCount = 2;
 // serves a job that is further ahead. See journal/anticipation.md.
 constexpr Duration kAnticipationTime = 10ms;
 constexpr double kMinAnticipatedFraction = 0.5;
+constexpr double kMinDominantFraction = 0.55;
+constexpr double kFullyDominantFraction = 0.7;
+constexpr int kQueueCreditFactor = 60;
 constexpr double kSliceAverageGain = 1.0 / 8;
 
 bool IsEligible(const Flow& flow, TimePoint now) { return flow.limit_tag <= now; }
@@ -58,9 +61,20 @@ TimePoint GetOldestArrivalTime(const Flow& flow) {
   return flow.backlog ? flow.backlog->oldest_arrival_time : TimePoint::max();
 }
 
+// A blocking writer that uses most of the cluster runs at the pace of the disks where its requests gather. So
+// its queue counts as seconds of credit, and other jobs take their turns when that queue is short. The credit
+// is bounded, so it buys no rate. See journal/anticipation.md.
+double ComputeQueueCredit(const Flow& flow) {
+  if (!flow.backlog) return 0;
+  const double dominance = std::clamp(
+      (flow.slow.time_fraction - kMinDominantFraction) / (kFullyDominantFraction - kMinDominantFraction), 0.0,
+      1.0);
+  return dominance * ConvertToSeconds(std::min(kMaxCredit, kQueueCreditFactor * flow.backlog->write_time));
+}
+
 double ComputeAgedTag(const Flow& flow, TimePoint now) {
   const Duration age = std::clamp<Duration>(now - GetOldestArrivalTime(flow), 0s, kDeadline);
-  return flow.weight_tag - kAgingFactor * ConvertToSeconds(age) * flow.tag_per_s;
+  return flow.weight_tag - (kAgingFactor * ConvertToSeconds(age) + ComputeQueueCredit(flow)) * flow.tag_per_s;
 }
 
 WallTime GetOrderingKey(const Flow& flow) {

@@ -18,6 +18,7 @@ struct Backlog {
   uint32_t fragment_count = 1;
   // The work is only a few small reads. Such a job preempts others while it is under its share.
   bool is_short = false;
+  Duration write_time{};  // The transfer time of the queued writes.
 };
 
 // Returns the factor by which an exponential average with `time_constant` decays in `elapsed`.

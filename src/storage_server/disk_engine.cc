@@ -169,6 +169,7 @@ void DiskEngine::UpdateBacklog(JobState& job) {
       (!backlog || job.writes.GetOldestArrivalTime() <= backlog->oldest_arrival_time)) {
     const QueuedWrite& write = job.writes.GetLowestKeyWrite();
     backlog = {job.writes.GetOldestArrivalTime(), write.ordering_key, write.fragment_count};
+    backlog->write_time = pipeline_.GetTransferTime(job.writes.queued_bytes());
   }
   if (!backlog && !job.direct_writes.empty())
     backlog = {.oldest_arrival_time = job.direct_writes.front()->arrival_time};
