@@ -55,7 +55,7 @@ double EstimateBytesWithoutCleaning(const Workload& workload) {
       continue;
     }
     weight_sum += job.weight;
-    max_bytes_per_weight = std::max(max_bytes_per_weight, bytes / job.weight);
+    if (job.layout.servers.empty()) max_bytes_per_weight = std::max(max_bytes_per_weight, bytes / job.weight);
   }
   const double max_written_bytes =
       ConvertToSeconds(workload.duration) * disk_count * workload.disk_model->bandwidth_mib_s * kMiB;

@@ -61,6 +61,23 @@ TEST_F(FairQueueTest, ShortBacklogPreemptsAndTheTurnContinues) {
   EXPECT_EQ(queue_.PickNext().job, kFirst);
 }
 
+TEST_F(FairQueueTest, LightJobGetsItsShareWhileTheDominantWritersQueueIsShort) {
+  weights_.SetTable({.jobs = {{.name = "first", .weight = 9}}});
+  std::map<bool, int> light_counts;
+  for (int slice = 0; slice < 15000; ++slice) {
+    const bool is_queue_long = slice / 50 % 2 == 0;
+    queue_.SetBacklog(kFirst, Backlog{.oldest_arrival_time = executor_.GetTime(),
+                                      .write_time = is_queue_long ? 50ms : 1ms});
+    queue_.SetBacklog(kSecond, Backlog{executor_.GetTime()});
+    const JobId job = queue_.PickNext().job.value();
+    queue_.Charge(job, /*is_write=*/true, kSliceSize, kSliceTime);
+    if (job == kSecond && slice >= 5000) ++light_counts[is_queue_long];
+    executor_.RunFor(kSliceTime);
+  }
+  EXPECT_NEAR(light_counts[false] + light_counts[true], 1000, 50);
+  EXPECT_LT(light_counts[true], 200);
+}
+
 TEST_F(FairQueueTest, SeekBoundReadCostsItsDiscountedTime) {
   EXPECT_NEAR(queue_.Charge(kFirst, /*is_write=*/false, 4 * kKiB, 4ms), kSliceSize / 2.0, 1);
   EXPECT_EQ(queue_.Charge(kFirst, /*is_write=*/false, kSliceSize, 6ms), kSliceSize);

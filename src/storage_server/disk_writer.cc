@@ -32,7 +32,7 @@ Service DiskWriter::ServeJob(JobState& job) {
         SubmitBaselineSeek(job.writes.Get(job.writes.ChooseNext(executor_.GetTime(), false)));
   }
   const bool is_merging = options_.is_merging_enabled;
-  const uint64_t slice_length = pipeline_.GetSliceLength(options_.slice_time);
+  const uint64_t slice_length = GetNextSliceLength();
   do {
     const std::optional<uint64_t> size = AppendNext(job);
     if (!size) break;
@@ -162,8 +162,10 @@ bool DiskWriter::MustCommitBeforeRead(bool is_short) {
   if (!HasOpenCommit()) return false;
   if (!is_short) return true;
   // Short reads overtake the commit, but a succession of them must not hold up its writers.
-  const Duration max_age = queued_count_ == 0 ? pipeline_.GetSeekTime() + pipeline_.GetFlushTime()
-                                              : 4 * options_.slice_time + 16 * pipeline_.GetSeekTime();
+  const bool is_overtaken = pipeline_.GetHeadAddress() != log_end_address_;
+  const Duration max_age = queued_count_ == 0 && is_overtaken
+                               ? pipeline_.GetSeekTime() + pipeline_.GetFlushTime()
+                               : 4 * options_.slice_time + 16 * pipeline_.GetSeekTime();
   return executor_.GetTime() - *commit_start_time_ >= max_age;
 }
 
@@ -190,9 +192,15 @@ void DiskWriter::ContinueCommit() {
   HasOpenCommit();
 }
 
+// The seek back to the log takes the time of its slice, since a read must wait for both.
+uint64_t DiskWriter::GetNextSliceLength() const {
+  const Duration seek_time = pipeline_.GetHeadAddress() == log_end_address_ ? 0s : pipeline_.GetSeekTime();
+  return pipeline_.GetSliceLength(options_.slice_time - std::min(seek_time, options_.slice_time));
+}
+
 Duration DiskWriter::SubmitSlice(bool is_last, JobState* job) {
   if (store_.GetUnwrittenBytes() == 0) return {};
-  uint64_t max_length = pipeline_.GetSliceLength(options_.slice_time);
+  uint64_t max_length = GetNextSliceLength();
   // A short remainder joins the last slice and saves an operation.
   if (is_last && store_.GetUnwrittenBytes() < max_length + max_length / 4) max_length *= 2;
   const DevicePipeline::OperationId id = pipeline_.GetNextId();

@@ -50,6 +50,7 @@ class DiskWriter {
   // These return the predicted positioning time.
   Duration SubmitSlice(bool is_last, JobState* job);
   Duration SubmitBaselineSeek(const QueuedWrite& write);
+  uint64_t GetNextSliceLength() const;
   bool HasOpenCommit();
   bool IsCommitDue();
 

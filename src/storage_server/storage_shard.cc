@@ -231,7 +231,8 @@ void StorageShard::RegisterDiskHandlers() {
       [this](const Peer&, DeleteFilesRequest request, Callback<EmptyReply> done) {
         const Result<ServedDisk*> disk = FindDisk(request.disk);
         if (!disk) return done(ForwardError(disk));
-        (*disk)->engine()->SubmitWrite({.job = kUrgentJob, .ordering_key = executor_.GetWallTime()},
+        // As kUrgentJob, a series of deletions would shrink every other share and stop reads from preempting.
+        (*disk)->engine()->SubmitWrite({.job = kCleanJob, .ordering_key = executor_.GetWallTime()},
                                        /*is_replica=*/false, DeleteFilesRecord{std::move(request.files)},
                                        Buffer(),
                                        [done = std::move(done)](Result<ServiceReceipt> receipt) mutable {
