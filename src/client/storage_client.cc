@@ -62,8 +62,8 @@ void StorageClient::RouteRequest(PendingRequest& pending) {
   request.target.epoch = group->epoch;
   request.target.disk = group->members.front().disk;
   if (request.kind == RequestKind::kDataEnd) return SendAttempt(pending, nullptr);
-  pending.may_redirect =
-      !pending.needs_primary && !pending.avoided_disk && selector_.CanRedirect(*group, now);
+  pending.may_redirect = request.streaming_unit != 0 && !pending.needs_primary && !pending.avoided_disk &&
+                         selector_.CanRedirect(*group, now);
   if (request.kind == RequestKind::kRead && !pending.needs_primary) {
     const ReadLocation location{request.target.object, request.offset, request.streaming_unit != 0};
     request.target.disk = selector_.SelectReplica(*group, location, pending.avoided_disk, now);

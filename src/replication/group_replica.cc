@@ -146,13 +146,6 @@ void GroupReplica::StartRead(const ReadRequest& request, bool is_repaired, Reply
             });
 }
 
-bool GroupReplica::ShouldRedirect(const ReadRequest& request, const ReadPlan& plan) const {
-  if (!replica_index_) return false;
-  if (request.streaming_unit == 0) return group_->disk.storage.ShouldRedirectRead(request.tag.job, plan);
-  return FindStreamingReplica(group_->disk.GetStore(), plan.object, plan.extents.front().extent,
-                              request.streaming_unit) != *replica_index_;
-}
-
 void GroupReplica::ServePlan(const ReadRequest& request, ReadPlan plan, bool is_repaired,
                              ReplyCallback<ReadRequest> done) {
   bool is_committed = true;
@@ -174,7 +167,10 @@ void GroupReplica::ServePlan(const ReadRequest& request, ReadPlan plan, bool is_
           self.lock()->StartRead(request, is_repaired, std::move(done));
         });
   }
-  if (request.may_redirect && data_length == request.length && ShouldRedirect(request, plan)) {
+  if (request.may_redirect && request.streaming_unit != 0 && replica_index_ &&
+      data_length == request.length &&
+      FindStreamingReplica(group_->disk.GetStore(), plan.object, plan.extents.front().extent,
+                           request.streaming_unit) != *replica_index_) {
     return done(WithPayload<ReadReply>{{.is_redirected = true}});
   }
   const uint64_t valid_end =

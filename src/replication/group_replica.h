@@ -50,7 +50,6 @@ class GroupReplica : public std::enable_shared_from_this<GroupReplica> {
   Result<void> CheckActivePrimary() const;
   Result<void> CheckReadable(const ObjectTarget& target) const;
   void StartRead(const ReadRequest& request, bool is_repaired, ReplyCallback<ReadRequest> done);
-  bool ShouldRedirect(const ReadRequest& request, const ReadPlan& plan) const;
   void ServePlan(const ReadRequest& request, ReadPlan plan, bool is_repaired,
                  ReplyCallback<ReadRequest> done);
   void RepairAndRead(const ReadRequest& request, ReplyCallback<ReadRequest> done);

@@ -29,8 +29,6 @@ class ReplicaStorage {
   // error. Reads of kScrubJob bypass the cache. `streaming_unit` is as in ReadRequest.
   virtual void SubmitRead(const RequestTag& tag, ReadPlan plan, uint32_t streaming_unit,
                           Callback<ServedRead> done) = 0;
-  // Returns true if the other member is likely to serve this isolated read sooner.
-  virtual bool ShouldRedirectRead(JobId job, const ReadPlan& plan) = 0;
 
   // Fails the queued records of `group` with kCancelled, and invokes `done` once every record of `group`
   // that was submitted before this call has completed.

@@ -93,17 +93,6 @@ void DiskEngine::SubmitRead(const RequestTag& tag, ReadPlan plan, uint32_t strea
   RequestDispatch();
 }
 
-// A write waits for the slower member. If the members take turns at seeking, neither falls far behind.
-bool DiskEngine::ShouldRedirectRead(JobId job, const ReadPlan& plan) {
-  if (writer_.GetPendingCount() == 0 || GetJob(job).reads.size() != 0 ||
-      reader_.cache().Contains(plan.extents.front().blocks.address))
-    return false;
-  const TimePoint now = executor_.GetTime();
-  const bool is_redirected = now < redirect_end_time_;
-  redirect_end_time_ = is_redirected ? now : now + 8 * pipeline_.GetSeekTime();
-  return is_redirected;
-}
-
 void DiskEngine::FenceGroup(GroupId group, Task done) {
   for (auto& [id, job] : jobs_) {
     if (job.writes.empty()) continue;

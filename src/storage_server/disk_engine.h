@@ -36,7 +36,6 @@ class DiskEngine final : public ReplicaStorage, public StoreScheduler {
                    Callback<ServiceReceipt> done) override;
   void SubmitRead(const RequestTag& tag, ReadPlan plan, uint32_t streaming_unit,
                   Callback<ServedRead> done) override;
-  bool ShouldRedirectRead(JobId job, const ReadPlan& plan) override;
   void FenceGroup(GroupId group, Task done) override;
   void SetReplicaIndex(GroupId group, std::optional<uint32_t> index) override;
 
@@ -73,7 +72,6 @@ class DiskEngine final : public ReplicaStorage, public StoreScheduler {
   DiskReader reader_;
   DirectWriter direct_writer_;
   Duration recent_device_time_{};                 // The sum over `jobs_`. Halved at each expiry.
-  TimePoint redirect_end_time_;                   // Until then, the next isolated read is redirected.
   TimePoint preemption_time_ = TimePoint::min();  // The arrival of the latest short read.
   bool is_dispatch_posted_ = false;
   bool is_log_changed_ = false;

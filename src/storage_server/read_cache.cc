@@ -12,11 +12,6 @@ bool IsSmall(const Chunk& chunk) { return chunk.range.length <= kMaxSmallChunkLe
 
 }  // namespace
 
-bool ReadCache::Contains(uint64_t address) const {
-  const auto next = chunks_.upper_bound(address);
-  return next != chunks_.end() && next->second->range.address <= address;
-}
-
 void ReadCache::PinRange(DiskRange range, uint64_t max_chunk_length, bool is_private, ChunkList& chunks) {
   uint64_t address = AlignDown(range.address, BlockDevice::kBlockSize);
   const uint64_t end = AlignUp(range.address + range.length, BlockDevice::kBlockSize);

@@ -45,7 +45,6 @@ class ReadCache {
   explicit ReadCache(uint64_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
 
   uint64_t used_bytes() const { return used_bytes_; }
-  bool Contains(uint64_t address) const;
 
   // Appends pinned chunks that cover `range` to `chunks`, in order. Missing parts get new queued chunks of
   // at most `max_chunk_length` bytes. If `is_private`, all chunks are new and are never cached.
