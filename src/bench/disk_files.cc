@@ -45,6 +45,8 @@ double EstimateStoredBytes(const JobSpec& job, const Workload& workload, double 
 double EstimateBytesWithoutCleaning(const Workload& workload) {
   if (!workload.disk_model) return 0;
   const double disk_count = workload.server_count * workload.disks_per_server;
+  double total_weight = 0;
+  for (const JobSpec& job : workload.jobs) total_weight += job.weight;
   double input_bytes = 0;
   double weight_sum = 0;
   double max_bytes_per_weight = 0;
@@ -54,7 +56,9 @@ double EstimateBytesWithoutCleaning(const Workload& workload) {
       input_bytes += bytes;
       continue;
     }
-    weight_sum += job.weight;
+    const size_t server_count =
+        job.layout.servers.empty() ? workload.server_count : job.layout.servers.size();
+    weight_sum += std::min(job.weight, total_weight * server_count / workload.server_count);
     if (job.layout.servers.empty()) max_bytes_per_weight = std::max(max_bytes_per_weight, bytes / job.weight);
   }
   const double max_written_bytes =

@@ -39,10 +39,10 @@ TEST(DiskSizeTest, PinnedServersGetLargerDisks) {
 }
 
 TEST(DiskSizeTest, LogsOutlastTheFilesOfTheSlowestWriter) {
-  // A writer with 1 of 47 weights keeps two copies of two files of 256 MiB.
+  // A writer with 1 of 35 weights keeps two copies of up to three files of 256 MiB.
   const Result<std::vector<uint64_t>> sizes = ChooseDiskSizes(LoadExample("weights"), kTiB);
   ASSERT_OK(sizes);
-  EXPECT_GT(std::reduce(sizes->begin(), sizes->end()), 47 * kGiB);
+  EXPECT_GT(std::reduce(sizes->begin(), sizes->end()), 35 * 6 * (256 * kMiB));
 }
 
 TEST(DiskSizeTest, SlackShrinksBeforeTheWorkloadIsRefused) {

@@ -16,6 +16,30 @@ TEST_F(TransferTest, UnalignedWriteAcrossSegmentsIsVisibleToAnotherClient) {
   EXPECT_EQ(GetSize(second), 1001 + data.size());
 }
 
+TEST_F(TransferTest, StreamingReadsUseBothReplicasWithFewRedirections) {
+  constexpr uint64_t kPieceSize = 64 * kKiB;
+  constexpr uint64_t kPieceCount = 1536;
+  const Result<std::shared_ptr<FileHandle>> file = Wait<std::shared_ptr<FileHandle>>([&](auto done) {
+    OpenRequest request{.path = {.path = "file"}, .is_writable = true, .create = true};
+    request.policy = {.servers = {ServerId{0}, ServerId{1}}};
+    first.core.Open(request, 0, {}, std::move(done));
+  });
+  ASSERT_OK(file);
+  const std::string data = GenerateBytes(kPieceSize);
+  for (uint64_t index = 0; index < kPieceCount; ++index) ASSERT_OK(Write(**file, index * kPieceSize, data));
+  const uint64_t retry_count = (*file)->GetStatistics().retry_count;
+  executor.RunFor(2s);
+  for (uint64_t index = 0; index < kPieceCount; ++index) {
+    ASSERT_TRUE(Read(**file, index * kPieceSize, kPieceSize) == data);
+  }
+  EXPECT_LT(first.transport.call_counts[ReadRequest::kType], kPieceCount + 20);
+  EXPECT_EQ((*file)->GetStatistics().retry_count, retry_count);
+  for (const uint32_t server : {0, 1}) {
+    const DiskCounters counters = servers[server].shard.disks().front()->engine()->GetDiskCounters();
+    EXPECT_NEAR(counters.device_read_bytes, kPieceCount * kPieceSize / 2.0, 10 * kMiB);
+  }
+}
+
 TEST_F(TransferTest, StretchIsTheLastReplyTimeOverTheMeanReplyTime) {
   const auto file = Open(first);
   ASSERT_OK(Write(*file, 0, "one fragment"));
