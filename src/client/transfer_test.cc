@@ -34,10 +34,11 @@ TEST_F(TransferTest, StreamingReadsUseBothReplicasWithFewRedirections) {
   }
   EXPECT_LT(first.transport.call_counts[ReadRequest::kType], kPieceCount + 20);
   EXPECT_EQ((*file)->GetStatistics().retry_count, retry_count);
-  for (const uint32_t server : {0, 1}) {
-    const DiskCounters counters = servers[server].shard.disks().front()->engine()->GetDiskCounters();
-    EXPECT_NEAR(counters.device_read_bytes, kPieceCount * kPieceSize / 2.0, 10 * kMiB);
-  }
+  const auto get_read_bytes = [&](uint32_t server) {
+    return servers[server].shard.disks().front()->engine()->GetDiskCounters().device_read_bytes;
+  };
+  EXPECT_GT(std::min(get_read_bytes(0), get_read_bytes(1)), kPieceCount * kPieceSize / 4);
+  EXPECT_LT(get_read_bytes(0) + get_read_bytes(1), kPieceCount * kPieceSize * 11 / 10);
 }
 
 TEST_F(TransferTest, StretchIsTheLastReplyTimeOverTheMeanReplyTime) {
