@@ -8,7 +8,7 @@ order and in place, each piece costs a seek: we measured 9.4% of the disks' stre
 Unless marked as real, the figures here come from `engine_benchmark`: the production engine, fair queue and
 store in virtual time, on reference disks (128 MiB/s, 4.5 ms seek, 1 ms flush), with 0.1 ms for each network
 hop and no CPU cost. Each is one run with seed 1. Percentages are of the streaming limit, with two copies
-of each write.
+of each write. `workload_model` has since replaced that program.
 
 ## Taken and changed
 

@@ -59,3 +59,23 @@ lowered the worst share of `weights.toml` from 0.92 to 0.85.
 
 Without the two light jobs the checkpoint settles at 90% of its limit. The rest is flushes: with 3.9 MiB in flight
 for each disk, small reads leave queues uneven, and a disk flushes about 80 times a second where 44 would do.
+
+## Credit for the dominant writer's queue
+
+Small reads make ranks gather at a few disks while others run dry. The light jobs take a seventh of each disk, and can wait. So
+a job that uses most of a disk now gets up to 0.5 s of credit for the transfer time of its queued writes.
+
+Single runs of a 16-server version without `stations`, as percentages of the limit. "Late timers" adds to every timer a delay with a
+mean of 0.1 ms, or 2 ms for one in eight, which reproduces the throughput and the p99 of 64 real servers on 32 cores.
+
+| Credit for 10 ms of queue, and bound | Exact timers | Late timers |
+| --- | --- | --- |
+| None | 87.6 | 82.0 |
+| 0.08 s, 0.5 s | | 83.1 |
+| 0.2 s, 0.4 s | 88.9 | |
+| 0.3 s, 0.4 s | | 83.8 |
+| 0.4 s, 0.7 s | | 84.6 |
+| 0.8 s, 0.5 s | | 84.6 |
+
+We took 0.6 s and 0.5 s, which raised 11 s of the whole `main-job.toml` from 2,980 to 3,025 MiB/s and left the light jobs at 151.
+Quanta of 8 ms (+0.3), one matching of disks for all files (+0.2) and commits of 50 or 70% of the pending writes (-0.3, -1.0) were not kept.

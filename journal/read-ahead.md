@@ -57,7 +57,8 @@ log, and each disk passes over the other's half.
 | 15 ms | | 49.7% | 59.3% |
 | 20 ms | 40.8% | 41.6% | 41.6% |
 
-Only rewriting the data in file order would repair the last two rows. We have not built that.
+Only rewriting the data in file order would repair the last two rows. We have not built that. Runs were later
+redefined by log position, which did repair most of it: see [replica-runs.md](replica-runs.md).
 
 ## Cache hits are not free
 

@@ -78,3 +78,29 @@ Single runs of `workload_model` on `main-job-small.toml` with one change each. T
 
 With 16 KiB pieces or an 8 ms flush the data in flight is the limit: even if every commit held all of it, flushes would
 take 12% and 21% of the time. The last row is the cleaner's worst case, and we have not worked on it.
+
+## Late timers
+
+The pipeline restarted its prediction at each completion, so a thread that woke late submitted the next operation late as well. It now
+keeps its own estimate of the end of the queue. A disk that has had no short read for 10 s also allows a lead of 16 times the timers'
+lateness, up to 6 ms; a flush on an empty queue keeps the short lead. With [late timers](anticipation.md) the two raised a lone checkpoint from
+86.8% to 90.1%. The first alone, in the main job, gave 0.2 points. There, a lead of up to 4 ms gave 1 to 2 points more, but every millisecond of
+it is in front of a read. Slices of 1 ms lost 11 points.
+
+## The tail of small reads
+
+Single runs of `workload_model` on `main-job-small.toml`.
+
+| Change | Checkpoint | Read p99 | Kept |
+| --- | --- | --- | --- |
+| None | 91.0% | 10.8 ms | |
+| The slice that seeks back to the log has the minimum length | 91.1% | 10.3 ms | Yes |
+| Also, the first read always overtakes a commit | 91.3% | 9.8 ms | Yes |
+| Also, a read within 2 seek times of another goes to the other replica | 91.5% | 9.4 ms | No |
+| The same within 8 seek times | 92.3% | 10.7 ms | No |
+
+Redirection keeps the members of a pair level, but with late timers it gained only 0.3 points, and it adds a round trip. It is the commit
+"Redirect every other isolated read to the partner disk". Flushing a half-full commit before a read gained nothing and added 2 ms.
+
+With a file for each process the p99 was 21 to 26 ms. Deletions ran as `system.urgent`, whose weight of 1,000 made every other job's share look
+tiny, so reads stopped preempting. They now run as `system.clean`.
