@@ -22,7 +22,7 @@ namespace fs = std::filesystem;
 constexpr std::array kTerminationSignals = {SIGINT, SIGTERM, SIGHUP};
 constexpr uint64_t kFixedMemory = 1536 * kMiB;  // etcd, the metadata servers and the trace.
 constexpr uint64_t kMemoryPerServer = 64 * kMiB;
-constexpr uint64_t kMemoryPerDisk = 112 * kMiB;  // Mostly the read cache and the memory reserve.
+constexpr uint64_t kMemoryPerDisk = 128 * kMiB;  // Mostly the read cache and the memory reserve.
 // Takes no time, and so adds only the ability to drop unflushed writes.
 constexpr DiskModelConfig kInstantDiskModel{.bandwidth_mib_s = 1e6, .seek_ms = 0, .flush_ms = 0};
 

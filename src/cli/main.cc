@@ -4,6 +4,11 @@
 
 #include "cli/commands.h"
 
+// jemalloc's options. Huge pages save TLB misses and page faults (journal/data-path-cpu.md).
+extern "C" {
+const char* malloc_conf = "thp:always";
+}
+
 int main(int argument_count, char** arguments) {
   spdlog::set_default_logger(spdlog::stderr_logger_mt("fairfs"));
   spdlog::cfg::load_env_levels();

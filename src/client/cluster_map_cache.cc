@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 #include "protocol/cluster_messages.h"
 
 namespace fairfs {
@@ -10,6 +12,8 @@ namespace {
 constexpr Duration kPollTimeout = 1s;
 constexpr Duration kLeaderPollInterval = 1s;
 constexpr uint32_t kMaxFetchFailureCount = 50;
+// Both lanes together stay far below the usual limit of 1,024 descriptors.
+constexpr size_t kMaxEagerShardCount = 128;
 
 // Returns the entry count after applying `changes`, or nothing if they would leave a gap.
 template <typename Entry>
@@ -55,6 +59,20 @@ void ClusterMapCache::FetchGroup(GroupId group) {
   required_group_count_ = uint64_t{group.value} + 1;
   failure_count_ = 0;
   PollLeader(0s);
+}
+
+void ClusterMapCache::ConnectToShards(Lane lane) {
+  if (std::exchange(is_lane_connected_[static_cast<size_t>(lane)], true)) return;
+  metadata_.SendOnce(GetClusterMapRequest{map_.version}, kPollTimeout,
+                     [this, lane](const Result<ClusterMapUpdate>& update) {
+                       ApplyUpdate(update);
+                       std::set<Address> addresses;
+                       for (const DiskInfo& disk : map_.disks) {
+                         if (disk.IsPlaceable()) addresses.insert(disk.address);
+                       }
+                       if (addresses.size() > kMaxEagerShardCount) return;
+                       for (const Address& address : addresses) transport_.Connect(address, lane);
+                     });
 }
 
 void ClusterMapCache::ApplyUpdate(const Result<ClusterMapUpdate>& update) {

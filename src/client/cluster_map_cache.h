@@ -1,6 +1,8 @@
 // The client's copy of the cluster map.
 #pragma once
 
+#include <array>
+
 #include "client/metadata_client.h"
 #include "protocol/cluster_map.h"
 
@@ -20,6 +22,8 @@ class ClusterMapCache {
   void Poll(GroupId group, Duration min_interval);
   // Polls, retrying for a few seconds, until the map has `group`.
   void FetchGroup(GroupId group);
+  // Fetches the map and connects `lane` to the shards that are up, once. Large clusters are left out.
+  void ConnectToShards(Lane lane);
 
  private:
   void PollLeader(Duration min_interval);
@@ -31,6 +35,7 @@ class ClusterMapCache {
   MetadataClient& metadata_;
   ClusterMap map_;
   Task on_change_;
+  std::array<bool, 2> is_lane_connected_{};
   bool is_polling_ = false;
   TimePoint poll_time_;
   TimePoint member_poll_time_;

@@ -7,6 +7,8 @@
 namespace fairfs {
 namespace {
 
+constexpr size_t kMinParallelHandleCount = 8;
+
 // A layout that is allocated early cannot avoid a disk that fails before it is written.
 constexpr uint64_t kMaxLayoutPrefetchDistance = 32 * kMiB;
 
@@ -288,7 +290,11 @@ std::shared_ptr<FileHandle> CreateFileHandle(ClientContext& context, const OpenR
   const auto handle = std::make_shared<HandleState>(context, request, reply);
   std::shared_ptr<SharedFile>& file = context.open_files[handle->file()];
   if (!file) file = std::make_shared<SharedFile>(context, handle->file(), reply.file.segment_size);
-  ++file->handle_count;
+  // A parallel job starts its I/O in a burst, which should not also have to set up every connection.
+  if (++file->handle_count >= kMinParallelHandleCount) {
+    context.map_cache.ConnectToShards(Lane::kData);
+    if (handle->is_readable()) context.map_cache.ConnectToShards(Lane::kControl);
+  }
   auto open_file = std::make_shared<OpenFile>(HandleAccess{file, handle}, reply, write_behind_bytes);
 
   // Caching the remaining layouts now lets the handle work through an outage of the metadata servers.

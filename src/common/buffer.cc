@@ -141,9 +141,9 @@ Buffer Buffer::Allocate(size_t size) {
   return {std::shared_ptr<char>(memory, std::free), size};
 }
 
-void Buffer::ReserveMemory(size_t headroom_bytes, size_t max_bytes) {
+void Buffer::ReserveMemory(size_t initial_bytes, size_t max_bytes) {
   if (kMaxPooledSize == 0) return;
-  static auto* const kReserve = new MemoryReserve(headroom_bytes, max_bytes);
+  static auto* const kReserve = new MemoryReserve(initial_bytes, max_bytes);
   BlockPool::GetInstance().SetReserve(kReserve);
 }
 

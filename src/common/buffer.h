@@ -23,7 +23,7 @@ class Buffer {
   static Buffer CopyFrom(std::string_view bytes);
   // Makes later buffers come from a MemoryReserve with these arguments while it lasts. Only the first call in
   // a process has an effect, and the process must not fork afterwards.
-  static void ReserveMemory(size_t headroom_bytes, size_t max_bytes);
+  static void ReserveMemory(size_t initial_bytes, size_t max_bytes);
 
   char* data() const { return data_.get(); }
   size_t size() const { return size_; }

@@ -14,7 +14,7 @@ constexpr size_t kHugePageSize = 2 * kMiB;
 
 }  // namespace
 
-MemoryReserve::MemoryReserve(size_t headroom_bytes, size_t max_bytes) : headroom_bytes_(headroom_bytes) {
+MemoryReserve::MemoryReserve(size_t initial_bytes, size_t max_bytes) : initial_bytes_(initial_bytes) {
   // Since Linux 6.7, a mapping of whole huge pages is also aligned to them.
   const size_t size = AlignUp(max_bytes, kHugePageSize);
   void* memory =
@@ -34,7 +34,7 @@ char* MemoryReserve::Allocate(size_t size) {
   const std::lock_guard lock(mutex_);
   if (size > populated_bytes_ - allocated_bytes_) return nullptr;
   char* block = region_.data() + std::exchange(allocated_bytes_, allocated_bytes_ + size);
-  if (populated_bytes_ < allocated_bytes_ + headroom_bytes_) condition_.notify_one();
+  if (NeedsPopulation()) condition_.notify_one();
   return block;
 }
 
@@ -43,8 +43,7 @@ void MemoryReserve::PopulateRegion(const std::stop_token& stop_token) {
     std::memset(region_.data() + offset, 0, kHugePageSize);
     std::unique_lock lock(mutex_);
     populated_bytes_ += kHugePageSize;
-    condition_.wait(lock, stop_token,
-                    [this] { return populated_bytes_ < allocated_bytes_ + headroom_bytes_; });
+    condition_.wait(lock, stop_token, [this] { return NeedsPopulation(); });
   }
 }
 

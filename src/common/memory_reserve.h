@@ -12,8 +12,9 @@ namespace fairfs {
 // in a burst would stall for hundreds of milliseconds (journal/data-path-cpu.md). Thread-safe.
 class MemoryReserve {
  public:
-  // Keeps `headroom_bytes` of huge pages faulted in beyond the allocated bytes, up to `max_bytes` in all.
-  MemoryReserve(size_t headroom_bytes, size_t max_bytes);
+  // Faults in `initial_bytes` of huge pages, and more whenever less than a quarter of that is left, up to
+  // `max_bytes` in all.
+  MemoryReserve(size_t initial_bytes, size_t max_bytes);
   ~MemoryReserve();
 
   // Returns memory that stays valid until destruction, or null if `size` bytes are not ready. `size` is a
@@ -24,9 +25,12 @@ class MemoryReserve {
   }
 
  private:
+  bool NeedsPopulation() const {
+    return populated_bytes_ < std::max(initial_bytes_, allocated_bytes_ + initial_bytes_ / 4);
+  }
   void PopulateRegion(const std::stop_token& stop_token);
 
-  const size_t headroom_bytes_;
+  const size_t initial_bytes_;
   std::span<char> region_;  // Empty if the address space is limited.
   std::mutex mutex_;
   std::condition_variable_any condition_;

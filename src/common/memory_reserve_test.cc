@@ -7,8 +7,8 @@
 namespace fairfs {
 namespace {
 
-TEST(MemoryReserveTest, GrowsPastHeadroomAndStopsAtMaximum) {
-  MemoryReserve reserve(/*headroom_bytes=*/2 * kMiB, /*max_bytes=*/8 * kMiB);
+TEST(MemoryReserveTest, GrowsPastInitialSizeAndStopsAtMaximum) {
+  MemoryReserve reserve(/*initial_bytes=*/2 * kMiB, /*max_bytes=*/8 * kMiB);
   EXPECT_EQ(reserve.Allocate(4 * kMiB), nullptr);
   std::set<char*> blocks;
   const auto deadline = std::chrono::steady_clock::now() + 60s;

@@ -55,6 +55,8 @@ constexpr size_t kBackgroundThreadCount = 4;
 constexpr int kMaxTaskRoundCount = 8;
 // Timers and sends wait for at most this many ready descriptors.
 constexpr int kMaxEventCount = 32;
+// A new connection takes several round trips, so the socket delay is suspended for this long.
+constexpr Duration kHandshakeTime = 3ms;
 constexpr Duration kMinContendedYieldTime = 20us;
 constexpr int kPollPauseFactor = 16;
 constexpr Duration kMaxPollPause = 20ms;
@@ -147,6 +149,7 @@ class EpollEventLoop final : public Reactor {
     if (epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor.get(), &event) != 0) {
       return MakeSystemError(errno, "cannot watch a descriptor");
     }
+    handshake_end_time_ = GetTime() + kHandshakeTime;
     return std::make_unique<Watch>(*this, last_watch_id_, std::move(descriptor), std::move(on_ready));
   }
 
@@ -233,7 +236,7 @@ class EpollEventLoop final : public Reactor {
     const TimePoint now = GetTime();
     if (timer_time <= now) return PollEvents(epoll_, events, 0);
     const IdlePolicy policy = choose_idle_policy_();
-    if (policy.socket_delay > 0s) {
+    if (policy.socket_delay > 0s && now >= handshake_end_time_) {
       ArmWakeupTimer(std::min(timer_time, now + policy.socket_delay), now);
       PollEvents(urgent_epoll_, events, -1);
       return PollEvents(epoll_, events, 0);
@@ -301,6 +304,7 @@ class EpollEventLoop final : public Reactor {
   FileDescriptor wakeup_event_{eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)};
   FileDescriptor wakeup_timer_{timerfd_create(CLOCK_BOOTTIME, TFD_NONBLOCK | TFD_CLOEXEC)};
   absl::AnyInvocable<IdlePolicy()> choose_idle_policy_ = [] { return IdlePolicy{}; };
+  TimePoint handshake_end_time_;
   TimePoint poll_end_time_;
   TimePoint contention_end_time_;
   bool has_more_events_ = false;

@@ -26,11 +26,10 @@ class TcpTransport final : public Transport, private ConnectionOwner {
 
   void Call(const Address& address, Lane lane, Message request, Duration timeout,
             Callback<Message> done) override {
-    auto& routes = routes_[static_cast<size_t>(lane)];
-    OutgoingConnection*& connection = routes[address];
-    if (connection == nullptr || !connection->AcceptsCalls()) connection = OpenConnection(address, lane);
-    connection->Call(std::move(request), timeout, std::move(done));
+    GetConnection(address, lane).Call(std::move(request), timeout, std::move(done));
   }
+
+  void Connect(const Address& address, Lane lane) override { GetConnection(address, lane); }
 
   void DetachPayloads() override {
     for (const auto& connection : outgoing_) connection->DetachPayloads();
@@ -55,6 +54,12 @@ class TcpTransport final : public Transport, private ConnectionOwner {
     std::unique_ptr<DescriptorWatch> watch;
     TimerId retry_timer = 0;
   };
+
+  OutgoingConnection& GetConnection(const Address& address, Lane lane) {
+    OutgoingConnection*& connection = routes_[static_cast<size_t>(lane)][address];
+    if (connection == nullptr || !connection->AcceptsCalls()) connection = OpenConnection(address, lane);
+    return *connection;
+  }
 
   OutgoingConnection* OpenConnection(const Address& address, Lane lane) {
     const auto entry = outgoing_.emplace(outgoing_.end());

@@ -76,6 +76,13 @@ class TcpTransportTest : public testing::Test {
   const Buffer large_payload_ = Buffer::CopyFrom(std::string(kMaxMessagePayloadSize, 'x'));
 };
 
+TEST_F(TcpTransportTest, CallUsesEagerConnection) {
+  StartServer({.max_connection_count = 1});
+  client_->Connect(address_, Lane::kData);
+  RunFor(*loop_, 5ms);
+  EXPECT_OK(Call({kEcho}));
+}
+
 TEST_F(TcpTransportTest, PollingLoopHandlesRequestsAndTimers) {
   StartServer();
   loop_->SetIdlePolicy([] { return IdlePolicy{.poll_end_time = TimePoint::max()}; });
@@ -88,6 +95,7 @@ TEST_F(TcpTransportTest, SocketDelayPostponesRequestsButNotTimers) {
   loop_->SetIdlePolicy([] { return IdlePolicy{.socket_delay = 1h}; });
   const FileDescriptor socket = ConnectAndSend(EncodeRequest({kHold}));
   ASSERT_TRUE(RunUntil(*loop_, [&] { return request_count_ == 1; }));
+  RunFor(*loop_, 10ms);  // A new connection suspends the delay.
 
   const std::string request = EncodeRequest({kHold});
   int wait_count = 0;

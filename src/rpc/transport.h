@@ -54,6 +54,9 @@ class Transport {
   virtual void Call(const Address& address, Lane lane, Message request, Duration timeout,
                     Callback<Message> done) = 0;
 
+  // Starts to connect, so that a later call does not wait for that. A failure is ignored.
+  virtual void Connect(const Address& /*address*/, Lane /*lane*/) {}
+
   // Copies every request payload that is not yet sent, so that the caller may free its memory before the
   // call completes.
   virtual void DetachPayloads() {}

@@ -62,8 +62,9 @@ std::vector<uint32_t> ComputeDiskWeights(std::vector<double> preferences, std::v
   const double tolerance = even_count >= kMinEvenFraction * shares.size() ? kEvenTolerance : kUnevenTolerance;
   for (size_t index = 0; index < shares.size(); ++index) {
     const double ratio = shares[index] / typical_preference;
-    shares[index] =
-        (std::abs(ratio - 1) <= tolerance ? 1 : ratio) * std::min(space_factors[index], kMaxFreeSpaceFactor);
+    // Too low a weight wastes part of one disk, but too high a weight slows down the whole striped writer.
+    const bool is_noise = ratio >= 1 - tolerance && ratio <= 1 + kEvenTolerance;
+    shares[index] = (is_noise ? 1 : ratio) * std::min(space_factors[index], kMaxFreeSpaceFactor);
   }
   NormalizeCopyShares(shares);
   const double typical_share = FindTypicalShare(shares);

@@ -13,7 +13,8 @@ constexpr Duration kMaxLeadTime = 2ms;
 constexpr Duration kMaxBulkLeadTime = 6ms;
 constexpr uint64_t kMinSliceLength = 64 * kKiB;
 constexpr uint64_t kMaxSliceLength = kMiB;
-constexpr double kSampleWeight = 1.0 / 32;
+// Slice sizes, commit sizes and placement follow the averages, so their noise costs bandwidth.
+constexpr double kSampleWeight = 1.0 / 128;
 // A gap of at least this size is taken to cost a whole seek.
 constexpr uint64_t kSeekDistance = 2 * kMiB;
 

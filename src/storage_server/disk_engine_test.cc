@@ -201,6 +201,20 @@ TEST_F(DiskEngineTest, SliceThatSeeksBackToTheLogIsShort) {
   EXPECT_LT(executor_->GetTime() - start_time, 2 * DiskModel{}.seek_time + 1ms);
 }
 
+TEST_F(DiskEngineTest, SmallReadBehindReturnSeekWaitsForNoWholeSlice) {
+  WriteUnits(kObject, 0, 256);
+  for (uint64_t index = 0; index < 64; ++index) {
+    StartWrite(BuildTag(kWriterJob), kObject, (100 + index) * kMiB, BuildData(0, kMiB), [](auto) {});
+  }
+  for (uint64_t index = 0; index < 5; ++index) {
+    executor_->RunFor(47ms);
+    ExpectData(kObject, (14 - index) * kMiB, 4 * kKiB);
+    const TimePoint start_time = executor_->GetTime();
+    ExpectData(kObject, (5 - index) * kMiB, 4 * kKiB);
+    EXPECT_TRUE(index < 2 || executor_->GetTime() - start_time < 2 * DiskModel{}.seek_time + 500us) << index;
+  }
+}
+
 TEST_F(DiskEngineTest, LoneWriterIsNotDelayedByWaiting) {
   for (uint64_t index = 0; index < 100; ++index) {
     const TimePoint start_time = executor_->GetTime();

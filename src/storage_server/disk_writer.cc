@@ -4,6 +4,7 @@ namespace fairfs {
 namespace {
 
 constexpr uint64_t kMaxCommitBytes = 64 * kMiB;
+constexpr uint64_t kSliceLengthAfterSeek = 16 * kKiB;
 constexpr Duration kMaxCommitAge = 250ms;
 
 }  // namespace
@@ -203,6 +204,11 @@ Duration DiskWriter::SubmitSlice(bool is_last, JobState* job) {
   uint64_t max_length = GetNextSliceLength();
   // A short remainder joins the last slice and saves an operation.
   if (is_last && store_.GetUnwrittenBytes() < max_length + max_length / 4) max_length *= 2;
+  // The seek back to the log cannot be preempted either, so a read should not wait for a whole slice too.
+  if (pipeline_.GetHeadAddress() != log_end_address_ && options_.is_merging_enabled &&
+      pipeline_.GetSeekTime() > options_.slice_time) {
+    max_length = kSliceLengthAfterSeek;
+  }
   const DevicePipeline::OperationId id = pipeline_.GetNextId();
   const DiskRange range = store_.WriteSlice(max_length, is_last, [this, id, job] {
     const Duration device_time = pipeline_.EndOperation(id);

@@ -15,7 +15,7 @@ namespace {
 
 constexpr Duration kOpenCheckInterval = 100ms;
 // Covers the log buffers and the payloads of a burst of writes.
-constexpr size_t kHeadroomPerShard = 32 * kMiB;
+constexpr size_t kInitialReservePerShard = 48 * kMiB;
 constexpr size_t kMaxReservePerShard = 128 * kMiB;  // In addition to the read caches.
 
 DiskOptions BuildDiskOptions(const SchedulerConfig& config) {
@@ -56,7 +56,7 @@ class StorageServer {
   Result<void> Run() {
     FAIRFS_RETURN_IF_ERROR(StopOnTerminationSignal(*main_loop_));
     Buffer::ReserveMemory(
-        server_.shard_count * kHeadroomPerShard,
+        server_.shard_count * kInitialReservePerShard,
         server_.shard_count * kMaxReservePerShard + server_.disks.size() * DiskEngineOptions().cache_bytes);
     std::vector<std::unique_ptr<EventLoop>> loops;
     std::vector<std::jthread> threads;
