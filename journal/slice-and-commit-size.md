@@ -86,6 +86,7 @@ keeps its own estimate of the end of the queue. A disk that has had no short rea
 lateness, up to 6 ms; a flush on an empty queue keeps the short lead. With [late timers](anticipation.md) the two raised a lone checkpoint from
 86.8% to 90.1%. The first alone, in the main job, gave 0.2 points. There, a lead of up to 4 ms gave 1 to 2 points more, but every millisecond of
 it is in front of a read. Slices of 1 ms lost 11 points.
+Flushing early when the queue is about to run empty changed four cases by -0.6 to +0.7 points, and was not kept.
 
 ## The tail of small reads
 
@@ -100,7 +101,8 @@ Single runs of `workload_model` on `main-job-small.toml`.
 | The same within 8 seek times | 92.3% | 10.7 ms | No |
 
 Redirection keeps the members of a pair level, but with late timers it gained only 0.3 points, and it adds a round trip. It is the commit
-"Redirect every other isolated read to the partner disk". Flushing a half-full commit before a read gained nothing and added 2 ms.
+"Redirect every other isolated read to the partner disk". Redirecting on a predicted wait of 3 to 5 ms left
+31 to 39 of 8,000 reads over 15 ms with late timers, against 40. Flushing a half-full commit before a read gained nothing and added 2 ms.
 
 With a file for each process the p99 was 21 to 26 ms. Deletions ran as `system.urgent`, whose weight of 1,000 made every other job's share look
 tiny, so reads stopped preempting. They now run as `system.clean`.
