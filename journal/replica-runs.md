@@ -13,7 +13,8 @@ Both logs are nearly in order of version, however the writers drift. A write now
 alternate 16 MiB ranges of sequences belong to each replica. The client does not know versions, so a replica redirects a
 request that is not its own, once, and the client remembers that for the object. The first extent of a stripe unit decides for all
 of it; otherwise a read of unaligned records would need both replicas. A redirection costs a round trip, also for about half of all
-random reads of 64 KiB or more.
+random reads of 64 KiB or more. It precedes admission, so that a read is not deferred at both replicas. That alone did not shorten
+the slowest read of `weights.toml` (1.5 to 2.0 s over three seeds, either way).
 
 Percentages of the limit, from single runs of `workload_model` on `workloads/variants/read-*.toml`:
 

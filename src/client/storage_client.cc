@@ -158,7 +158,7 @@ void StorageClient::HandleAttemptResult(const Attempt& attempt, Result<AttemptRe
   if (result) selector_.RecordReply(attempt.disk, executor_.GetTime());
   if (channel != nullptr) {
     channel->in_flight_bytes -= attempt.length;
-    if (result) channel->credit_bytes = result->receipt.credit_bytes;
+    if (result && !result->is_redirected) channel->credit_bytes = result->receipt.credit_bytes;
   }
   if (PendingRequest* pending = FindRequest(attempt.request_id)) {
     --pending->unanswered_count;

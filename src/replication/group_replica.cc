@@ -124,6 +124,15 @@ Result<DataEndReply> GroupReplica::GetDataEnd(const ObjectTarget& target) const 
   return DataEndReply{pipeline_->GetCommittedDataEnd(target.object)};
 }
 
+bool GroupReplica::ShouldRedirect(const ReadRequest& request) const {
+  if (!request.may_redirect || request.streaming_unit == 0 || !replica_index_) return false;
+  Store& store = group_->disk.GetStore();
+  const std::optional<ReadPlan> plan = store.PlanRead(request.target.object, request.offset, 1);
+  if (!plan || plan->extents.empty() || plan->extents.front().extent.is_hole) return false;
+  return FindStreamingReplica(store, plan->object, plan->extents.front().extent, request.streaming_unit) !=
+         *replica_index_;
+}
+
 void GroupReplica::Read(const ReadRequest& request, ReplyCallback<ReadRequest> done) {
   if (const Result<void> checked = ValidateRange(request.offset, request.length); !checked) {
     return done(ForwardError(checked));
@@ -138,6 +147,7 @@ void GroupReplica::StartRead(const ReadRequest& request, bool is_repaired, Reply
               // The snapshot is the linearization point, so the lease is checked after it is taken.
               if (const Result<void> checked = CheckReadable(request.target); !checked)
                 return done(ForwardError(checked));
+              if (ShouldRedirect(request)) return done(WithPayload<ReadReply>{{.is_redirected = true}});
               if (plan) return ServePlan(request, std::move(*plan), is_repaired, std::move(done));
               // If another member is synced, the controller demotes this one and the client retries there.
               const ErrorCode code =
@@ -166,12 +176,6 @@ void GroupReplica::ServePlan(const ReadRequest& request, ReadPlan plan, bool is_
         [self = weak_from_this(), request, is_repaired, done = std::move(done)]() mutable {
           self.lock()->StartRead(request, is_repaired, std::move(done));
         });
-  }
-  if (request.may_redirect && request.streaming_unit != 0 && replica_index_ &&
-      data_length == request.length &&
-      FindStreamingReplica(group_->disk.GetStore(), plan.object, plan.extents.front().extent,
-                           request.streaming_unit) != *replica_index_) {
-    return done(WithPayload<ReadReply>{{.is_redirected = true}});
   }
   const uint64_t valid_end =
       data_length == request.length

@@ -32,6 +32,8 @@ class GroupReplica : public std::enable_shared_from_this<GroupReplica> {
 
   void Write(WriteRequest request, Buffer payload, Callback<WriteReply> done);
   void Truncate(const TruncateObjectRequest& request, Callback<EmptyReply> done);
+  // Returns true if the other member streams the requested unit, and false if the index page is not loaded.
+  bool ShouldRedirect(const ReadRequest& request) const;
   void Read(const ReadRequest& request, ReplyCallback<ReadRequest> done);
   Result<DataEndReply> GetDataEnd(const ObjectTarget& target) const;
 

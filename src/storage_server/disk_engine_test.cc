@@ -187,20 +187,6 @@ TEST_F(DiskEngineTest, SmallReadWaitsForOneSliceOfALargeBacklog) {
   EXPECT_GT(engine().GetDiskCounters().pending_request_count, 0);
 }
 
-TEST_F(DiskEngineTest, SliceThatSeeksBackToTheLogIsShort) {
-  WriteUnits(kObject, 0, 256);
-  ExpectData(kObject, 0, 4 * kKiB);
-  for (uint64_t index = 0; index < 64; ++index) {
-    StartWrite(BuildTag(kWriterJob), kObject, (100 + index) * kMiB, BuildData(0, kMiB), [](auto) {});
-  }
-  executor_->RunFor(200ms);
-  ExpectData(kObject, kMiB, 4 * kKiB);
-  // The device now has the write that seeks back. The next read waits for it, and then seeks too.
-  const TimePoint start_time = executor_->GetTime();
-  ExpectData(kObject, 8 * kMiB, 4 * kKiB);
-  EXPECT_LT(executor_->GetTime() - start_time, 2 * DiskModel{}.seek_time + 1ms);
-}
-
 TEST_F(DiskEngineTest, SmallReadBehindReturnSeekWaitsForNoWholeSlice) {
   WriteUnits(kObject, 0, 256);
   for (uint64_t index = 0; index < 64; ++index) {

@@ -33,7 +33,7 @@ Service DiskWriter::ServeJob(JobState& job) {
         SubmitBaselineSeek(job.writes.Get(job.writes.ChooseNext(executor_.GetTime(), false)));
   }
   const bool is_merging = options_.is_merging_enabled;
-  const uint64_t slice_length = GetNextSliceLength();
+  const uint64_t slice_length = pipeline_.GetSliceLength(options_.slice_time);
   do {
     const std::optional<uint64_t> size = AppendNext(job);
     if (!size) break;
@@ -193,15 +193,9 @@ void DiskWriter::ContinueCommit() {
   HasOpenCommit();
 }
 
-// The seek back to the log takes the time of its slice, since a read must wait for both.
-uint64_t DiskWriter::GetNextSliceLength() const {
-  const Duration seek_time = pipeline_.GetHeadAddress() == log_end_address_ ? 0s : pipeline_.GetSeekTime();
-  return pipeline_.GetSliceLength(options_.slice_time - std::min(seek_time, options_.slice_time));
-}
-
 Duration DiskWriter::SubmitSlice(bool is_last, JobState* job) {
   if (store_.GetUnwrittenBytes() == 0) return {};
-  uint64_t max_length = GetNextSliceLength();
+  uint64_t max_length = pipeline_.GetSliceLength(options_.slice_time);
   // A short remainder joins the last slice and saves an operation.
   if (is_last && store_.GetUnwrittenBytes() < max_length + max_length / 4) max_length *= 2;
   // The seek back to the log cannot be preempted either, so a read should not wait for a whole slice too.

@@ -50,7 +50,6 @@ class DiskWriter {
   // These return the predicted positioning time.
   Duration SubmitSlice(bool is_last, JobState* job);
   Duration SubmitBaselineSeek(const QueuedWrite& write);
-  uint64_t GetNextSliceLength() const;
   bool HasOpenCommit();
   bool IsCommitDue();
 

@@ -152,6 +152,8 @@ void StorageShard::RegisterClientHandlers() {
       });
   RegisterGroupHandler<ReadRequest>(
       [this](ServedDisk& disk, GroupReplica& replica, const ReadRequest& request, const Buffer&, auto done) {
+        // Otherwise the request could wait for admission at both replicas.
+        if (replica.ShouldRedirect(request)) return done(WithPayload<ReadReply>{{.is_redirected = true}});
         if (auto admitted = AdmitRequest(disk, recorder_, request.tag,
                                          std::min(request.length, kMaxStripeUnit), std::move(done))) {
           replica.Read(request, std::move(admitted));
