@@ -39,13 +39,56 @@ was replaced too.
 tcmalloc had the best single run. We chose jemalloc because the `fairfs` program forks, and to our knowledge gperftools installs
 no fork handlers on Linux. The two have not been compared under equal load.
 
-## What failed or remains
+## What failed in the first version
 
 - The chained prefetch saves one execution of each uncached stat, but its gain is within the noise.
 - The later profile is flat and led by cache-table accesses, so we guessed TLB misses. Huge pages changed nothing.
-- Rates do not hold at 20 million files: 22,000 `mknod`/s, 12,000 open and close/s, and 18,000 to 23,000 uncached stats/s, at a load average of 49.
+- Rates did not hold at 20 million files: 22,000 `mknod`/s, 12,000 open and close/s, and 18,000 to 23,000 uncached stats/s, at a load average of 49.
   That state was not profiled. Candidates are RocksDB reads on six threads, first use of the block cache's memory, and compaction.
 - An open and close is two mutations and about nine key writes, six of them for the handle and the recorded replies.
   Reaching 50,000/s probably needs cheaper records for those, and 200,000 uncached stats/s needs reads on several threads.
 - While the 20 million files were created at the lowest priority on six busy cores, etcd calls timed out for over 10 s and the leader changed twice.
   No request failed, and the longest took 11.4 s.
+
+## Making the leader's thread cheaper
+
+On an idle machine the first version made 35,000 to 40,000 creates/s at 24 to 27 us of the leader's thread each. That
+thread waited for memory: a cache hit followed four pointers, and each pending write was three allocations that were
+freed when cold. For stats, 38% of it was socket work. RocksDB's writer thread was saturated too.
+
+Each row adds to the previous one. Figures are microseconds of the leader's thread for each operation, from one to three
+runs of 1 to 2 s below 400,000 files. Runs of one binary differ by up to 40%, so only large differences count.
+
+| Change | Open and close | `mknod` | Stat of 10,000 | Stat of all |
+| --- | --- | --- | --- | --- |
+| None | 26.6 | 13.8 | 6.3 | 12.6 |
+| Skip list insertion hints; 512 KiB of a batch for each job | 27.2 | 16.2 | 6.5 | 8.8 |
+| The cache is a ring buffer; the ordered index is built only for scans | 22.3 | 11.1 | 4.3 | 5.5 |
+| Connections on a second thread | 22.1 | 13.0 | 3.1 | 6.1 |
+| Pending writes in one arena for each batch | 18.0 | 10.2 | 3.9 | 4.6 |
+| Huge pages for the cache; 16 readers; a block cache of 64 MiB, not 1 GiB | 19.4 | 10.2 | 3.9 | 4.3 |
+| One wakeup for all reads of a turn; slices of 192 requests; 384 KiB | 15.5 to 19.3 | 7.6 to 10.5 | 2.6 to 3.7 | 2.9 to 4.1 |
+| Slices of at most 0.4 ms; 320 KiB | 11.5 to 15.7 | | 1.9 to 3.1 | 2.2 to 3.0 |
+
+The first and the next to last row, alternating three times: 35,000 to 40,000 against 42,000 to 47,000 creates/s,
+159,000 to 162,000 against 266,000 to 372,000 stats/s of 10,000 files, and 73,000 to 113,000 against 243,000 to 337,000 of all.
+The leader was then a quarter idle during creates, waiting for commits, which it noticed only between slices; hence the last row.
+
+At 20 million files an uncached stat cost 43 us in RocksDB on a busy machine, so six readers could not reach the target.
+A tenth of that was page faults of the large block cache.
+
+### What failed or remains
+
+- The second thread shows no gain for creates on 16 connections. For 2,000 new connections the leader's time for each
+  fell from 96 to 140 us to 15 to 58 us, measured with all changes together.
+- Appending to etcd's leader, not to any member (`experiments/append-to-etcd-leader.patch`), gained nothing on loopback:
+  45,000 to 63,000 creates/s and a p99 of 18 to 23 ms in six runs. It saves a round trip, so try it on a real network.
+- The first write to each huge page of the ring stalls the leader for 10 ms on this virtual machine, until the ring has
+  wrapped once. With small pages, six runs gave 30,000 to 53,000 creates/s and a p99 of 20 to 30 ms, and one first pass
+  over 23 million files gave 85,000 stats/s. A lone open took 2.5 to 7.4 ms in those runs, against 1.4 to 3.4 ms before, so
+  the comparison is inconclusive, and huge pages stay.
+- An open during a storm waits for about one and a half commits, and its p99 lies on both sides of 20 ms. Two appends in
+  flight would shorten that.
+- Rates that last through many compactions were not measured on an idle machine.
+- `OneJobsBacklogDoesNotDelayAnotherJob` passed only if its one load missed the test store's random 5 ms delay, so
+  unrelated changes broke it. It now disables that delay and keeps its bound.

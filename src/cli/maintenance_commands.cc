@@ -100,7 +100,7 @@ Result<std::vector<DiskId>> SelectDisks(const ClusterMap& map, const Maintenance
 }
 
 // Refuses a drain that could never finish, or that would leave no room for a second copy.
-Result<void> CheckRoomToDrain(const ClusterStatus& status, const std::vector<DiskId>& drained) {
+Result<void> CheckSpaceToDrain(const ClusterStatus& status, const std::vector<DiskId>& drained) {
   std::set<std::string> domains;
   int64_t spare_bytes = 0;
   for (const DiskInfo& disk : status.map.disks) {
@@ -125,7 +125,7 @@ Result<void> SetMode(AdminClient& client, const MaintenanceArguments& arguments)
   FAIRFS_RETURN_IF_ERROR(status);
   const Result<std::vector<DiskId>> disks = SelectDisks(status->map, arguments);
   FAIRFS_RETURN_IF_ERROR(disks);
-  if (Mode == DiskMode::kDraining) FAIRFS_RETURN_IF_ERROR(CheckRoomToDrain(*status, *disks));
+  if (Mode == DiskMode::kDraining) FAIRFS_RETURN_IF_ERROR(CheckSpaceToDrain(*status, *disks));
   for (const DiskId disk : *disks)
     FAIRFS_RETURN_IF_ERROR(client.CallLeader(SetDiskModeRequest{.disk = disk, .mode = Mode}));
   const Result<ClusterMap> map = WaitForMap(client, [&](const ClusterMap& current) {
