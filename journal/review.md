@@ -30,7 +30,6 @@ disk engine were changing, and had little more than the scripted checks.
 | `client_benchmark` and a test program were built in `src/client` | Moved to `tools` and `tests/integration` |
 | The build silently skipped a missing component | It fails |
 | Two unrelated classes `fairfs::ProcessExecutor`; functions named `Account`, `Continue`, `Overlap` and `LosesServer` | Renamed |
-| `DevicePipeline::GetHeadAddress` had no caller | Removed |
 | The manual omitted the audit, the fuzzers, `top --interval` and `mount --foreground`, gave the wrong connection limit for metadata servers, and contradicted itself on file sizes after a restore | Corrected |
 
 ## Open
