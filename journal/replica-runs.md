@@ -29,7 +29,8 @@ Percentages of the limit, from single runs of `workload_model` on `workloads/var
 
 Real processes then gave 1,694 MiB/s for `restart-read.toml`. Runs of 8 MiB lost ten points after 5 ms pauses, and runs of 24 MiB
 lost four on `segmented-few`. Segmented readers lose two or three points, because writes are sorted after they get their
-versions, which blurs the ends of a run.
+versions, which blurs the ends of a run. `segmented` later rose to 37, with redirection before admission and steadier estimates of
+the disk's costs, which were not measured apart.
 
 ## What failed
 
