@@ -25,14 +25,49 @@ This is a cost of the test's disks, so removing it does not make the product fas
 | --- | --- | --- |
 | Before, four runs (one with the failed option below) | 2,670-2,891 | 6.2-6.6 |
 | Huge pages through `MADV_COLLAPSE` | fails with `EINVAL` on this kernel | |
-| The set-up reads each page back (kept), one run | 3,177 | 6.2 |
+| The set-up reads each page back (since replaced by the mapping below), one run | 3,177 | 6.2 |
 
 The activation left the profile, but an idle machine did not confirm the gain. With 1,024 writes in flight, three runs before the
 change gave 1,889-2,465 MiB/s, and two runs after it, on another machine of the same type, gave 1,538-1,607. The runs did not
 alternate, because the output of the alternating ones was lost. Reads went from 1,830-1,930 to 1,959-2,143 MiB/s.
 
+## The 300 ms stalls
+
+With 1,024 writes in flight the median was 2 ms and the p99 150-450 ms. There are two causes, and TCP is neither: `nstat`
+showed no retransmission timeout.
+
+- One shard saturates first, and in a closed loop nearly all requests then queue there: 1,024 at 7,000 a second are 150 ms.
+  In one profile it was 98% busy and the other seven 55-78%.
+- That shard's buffers grow. This virtual machine gets fresh memory from its host at about 100 MB/s for each thread, so the
+  slow shard becomes slower. `MemoryReserve` now takes those page faults on a background thread.
+
+Single 3 s runs of `unthrottled-write.toml`. They vary by about 15%, and this machine is slower than the one above.
+
+| Option | MiB/s | p99 in ms |
+| --- | --- | --- |
+| A heap of huge pages, no reserve | 1,274 | 446 |
+| 32 MiB for each shard, faulted in at the start | 2,087-2,317 | 157-204 |
+| A reserve that grows in the background, under `perf` | 1,708 | 247 |
+| The same with Reno in place of BBR (dropped) | 2,182 | 251 |
+| The same with `TCP_NOTSENT_LOWAT` and a 256 KiB receive buffer (dropped) | 1,980 | 254 |
+| The growing reserve, mapped disk files and busy polling | 2,561 | 154 |
+
+jemalloc's heap uses huge pages too. In two runs of the main job that also differed in other ways, servers and clients took
+18.3 cores with them and 20.6 without.
+
+## Mapped disk files
+
+| 64 KiB into a tmpfs file | us |
+| --- | --- |
+| `pwrite` | 10.0-16.6 |
+| `memcpy` into a mapping | 4.1-5.0 |
+| Non-temporal stores into a mapping (kept) | 2.6-3.1 |
+
+The write fell from 14% to 5% of a shard's profile. Together with busy polling, random reads rose from 210,000 to 284,000 a second
+for each server. This only lowers the cost of memory-backed disks; a real disk uses DMA. Sparse files keep `pwrite`, which can report a
+full file system.
+
 ## Open
 
-- With 1,024 in flight, the median is 3-6 ms, the p99 is 130-340 ms, and the servers are partly idle. Candidates are
-  admission control, retries after the space check, and waits for new files' layouts. None has been tested.
-- etcd and the metadata servers take about 2 cores during this workload, most of it in etcd.
+The copy into the log buffer takes 5-7% of a shard's time. Avoiding it needs block-aligned payloads on disk for `O_DIRECT`.
+Loopback TCP takes 41-49%.

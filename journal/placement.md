@@ -19,7 +19,7 @@ by their weight, which has no noise.
 
 | Noise | Treatment | Evidence |
 | --- | --- | --- |
-| Small differences in the plan | A dead band of 20% if four fifths of the disks are within 7%, otherwise 4% | On `weights.toml` in `workload_model`, a fixed 20% gave a share of 0.90 and 4% gave 0.93. The main job prefers the wide band ([anticipation.md](anticipation.md)). |
+| Small differences in the plan | A dead band of 20% if four fifths of the disks are within 7%, otherwise 4% below the typical weight and 20% above it | On `weights.toml` in `workload_model`, a fixed 20% gave a share of 0.90 and 4% gave 0.93. The main job prefers the wide band ([anticipation.md](anticipation.md)). |
 | Readers move among disks | A 5 s average, and a wide reader counts as even unless one disk has 2.3 times its mean | Shrinking every reader towards its mean cost a Zipf reader 44% of its share |
 | An overwriting job takes what others leave | It counts as movable among its disks | We suspect that as a fixed load it made writers avoid the disks that they had left; not measured alone |
 | Free space | No effect within 30% of the median, then continuous | Not measured alone; a unit test fills uneven disks to 98% |

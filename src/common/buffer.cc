@@ -110,9 +110,9 @@ class BlockPool {
       const std::lock_guard lock(shard.mutex);
       for (size_t size_class = 0; size_class < kSizeClassCount; ++size_class) {
         std::vector<char*>& blocks = shard.idle_blocks[size_class];
-        const auto reserved =
-            std::ranges::stable_partition(blocks, [&](char* block) { return !IsReserved(block); });
-        const size_t count = (blocks.size() - reserved.size() + 1) / 2;
+        const auto first_reserved = std::stable_partition(blocks.begin(), blocks.end(),
+                                                          [&](char* block) { return !IsReserved(block); });
+        const size_t count = (first_reserved - blocks.begin() + 1) / 2;
         std::for_each_n(blocks.begin(), count, std::free);
         blocks.erase(blocks.begin(), blocks.begin() + static_cast<ptrdiff_t>(count));
         idle_bytes_ -= count * GetCapacity(size_class);
