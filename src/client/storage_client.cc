@@ -15,7 +15,7 @@ constexpr Duration kMismatchPollInterval = 20ms;
 constexpr Duration kReadSilenceTimeout = 1s;
 constexpr Duration kMaxRetryDelay = 2s;
 constexpr Duration kChannelLifetime = 10s;
-constexpr uint64_t kInitialCreditBytes = 4 * kMiB;
+constexpr uint64_t kInitialCreditBytes = 16 * kMiB;
 constexpr uint32_t kMaxCorruptionCount = 4;
 
 // Returns true if the identical request may succeed later. After kIoError the disk goes offline, and the
@@ -158,7 +158,11 @@ void StorageClient::HandleAttemptResult(const Attempt& attempt, Result<AttemptRe
   if (result) selector_.RecordReply(attempt.disk, executor_.GetTime());
   if (channel != nullptr) {
     channel->in_flight_bytes -= attempt.length;
-    if (result && !result->is_redirected) channel->credit_bytes = result->receipt.credit_bytes;
+    // Only a deferral lowers the credit. Otherwise a moment's low allowance would hold requests in this
+    // client, where they do not age, until the disk's next reply.
+    if (result && (!result->receipt.is_admitted || result->receipt.credit_bytes > channel->credit_bytes)) {
+      channel->credit_bytes = result->receipt.credit_bytes;
+    }
   }
   if (PendingRequest* pending = FindRequest(attempt.request_id)) {
     --pending->unanswered_count;
@@ -214,16 +218,18 @@ void StorageClient::HandleSuccess(PendingRequest& pending, const Attempt& attemp
     }
     selector_.RecordReadReceipt(attempt.disk, result.receipt, executor_.GetTime());
   }
+  Duration delay = std::clamp<Duration>(result.receipt.completion_delay, 0s, kMaxRetryDelay);
+  if (delay != 0s && request.deadline.HasPassed(executor_.GetTime() + delay)) delay = {};
   if (request.source != nullptr) {
     request.source->notes.RecordReceipt(result.receipt);
     FileStatistics& statistics = request.source->statistics;
     ++statistics.request_count;
     statistics.retry_count += pending.attempt_count - pending.redirect_count - 1;
-    statistics.client_wait += request.tag.client_wait;
+    statistics.client_wait += request.tag.client_wait + delay;
     statistics.queue_time += result.receipt.queue_time;
     statistics.disk_time += result.receipt.disk_time;
   }
-  CompleteRequest(pending, std::move(result.reply));
+  CompleteRequest(pending, std::move(result.reply), delay);
 }
 
 void StorageClient::HandleFailure(PendingRequest& pending, Error error) {
@@ -265,13 +271,16 @@ bool StorageClient::HasExpired(const PendingRequest& pending, TimePoint now) {
          (pending.MayHaveTakenEffect() && now - request.write.start_time >= kMaxRetryAge);
 }
 
-void StorageClient::CompleteRequest(PendingRequest& pending, Result<StorageReply> result) {
+void StorageClient::CompleteRequest(PendingRequest& pending, Result<StorageReply> result, Duration delay) {
   Channel* blocked_channel = pending.state == State::kQueued ? pending.channel : nullptr;
   WithdrawRequest(pending);
   pending.request.write.may_have_taken_effect = pending.MayHaveTakenEffect();
-  const auto node = requests_.extract(pending.id);
+  auto node = requests_.extract(pending.id);
   if (blocked_channel != nullptr) DrainChannel(*blocked_channel);
-  pending.done(pending.request, std::move(result));
+  if (delay == 0s) return pending.done(pending.request, std::move(result));
+  executor_.ScheduleAfter(delay, [owned = std::move(node.mapped()), result = std::move(result)]() mutable {
+    owned->done(owned->request, std::move(result));
+  });
 }
 
 void StorageClient::HandleMapChange() {

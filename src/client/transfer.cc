@@ -169,6 +169,7 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
     const uint32_t unit = map->layout().stripe_unit;
     const Piece piece = TakePiece(AlignDown(offset, unit) + unit);
     HandleState& handle = *access_.handle;
+    tag_.stripe_width = map->layout().targets.size();
     SendPiece(piece, {.target = {.object = {map->GetGroup(offset), handle.file(), index},
                                  .generation = layouts_.generation(),
                                  .capability = handle.capability()},

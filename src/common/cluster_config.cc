@@ -21,6 +21,7 @@ constexpr std::array<std::string_view, 3> kWaitingNames = {"none", "fixed", "ada
 constexpr std::pair<std::string_view, bool SchedulerConfig::*> kSwitches[] = {
     {"service_notes", &SchedulerConfig::use_service_notes},
     {"job_counters", &SchedulerConfig::use_job_counters},
+    {"pacing", &SchedulerConfig::use_pacing},
     {"burst_credit", &SchedulerConfig::use_burst_credit},
     {"ordering_keys", &SchedulerConfig::use_ordering_keys},
     {"load_aware_placement", &SchedulerConfig::use_load_aware_placement},

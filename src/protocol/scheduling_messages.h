@@ -24,6 +24,7 @@ struct RequestTag {
   uint32_t fragment_count = 1;  // The number of requests in the operation.
   Duration client_wait{};       // The time from the start of the operation to this attempt.
   ServiceNote note;
+  uint32_t stripe_width = 1;  // The number of groups in the layout of the request's segment.
 };
 
 struct ServiceReceipt {
@@ -35,6 +36,8 @@ struct ServiceReceipt {
   uint64_t cost = 0;          // Application bytes, or more for a seek-bound read.
   Duration queue_time{};      // From admission to dispatch.
   Duration disk_time{};       // From dispatch to completion.
+  // The client waits this long before it completes the request; see JobPacer.
+  Duration completion_delay{};
 };
 
 struct JobSettings {

@@ -25,6 +25,11 @@ constexpr Duration kMaxDrainTime = (kAdmittedWait + kDeadline) / 2;
 // A job whose admitted requests have not drained in this time gets no more until they have.
 constexpr Duration kMaxProbeTime = 1800ms;
 constexpr double kMinAllowanceScale = 1.0 / 64;
+// The jobs' allowances add up to at most this part of the memory.
+constexpr double kSharedMemoryFraction = 0.7;
+// Pooling stops when this part of all allowances is in use. Replica writes take about as much disk time
+// again.
+constexpr double kMaxPooledFraction = 0.5;
 
 }  // namespace
 
@@ -49,7 +54,6 @@ std::optional<ServiceReceipt> AdmissionController::Admit(const RequestTag& tag, 
     if (key == cohort_key && tag.client_wait >= kMinRetryDelay) cohort.bytes -= std::min(cohort.bytes, bytes);
   }
   const double allowance = ComputeAllowance(job, forecast);
-  const bool is_congested = job.admitted_bytes + older_bytes + bytes > forecast.bytes;
   const double excess_bytes = static_cast<double>(job.admitted_bytes + older_bytes + bytes) - allowance;
   const bool is_next = excess_bytes <= 0 || job.admitted_bytes + older_bytes == 0 ||
                        job.admitted_bytes + bytes <= kOvertakingFraction * allowance;
@@ -61,7 +65,6 @@ std::optional<ServiceReceipt> AdmissionController::Admit(const RequestTag& tag, 
       job.probe_bytes = job.admitted_bytes;
       job.probe_time = now;
     }
-    queue_.ReportAdmission(tag.job, job.SumOutstandingBytes(), is_congested);
     return std::nullopt;
   }
 
@@ -73,7 +76,7 @@ std::optional<ServiceReceipt> AdmissionController::Admit(const RequestTag& tag, 
   const Duration retry_delay = std::max(ConvertFromSeconds(drain_seconds), kMinRetryDelay);
   cohort.bytes += bytes;
   cohort.expiry_time = std::max(cohort.expiry_time, now + retry_delay + kCohortGracePeriod);
-  queue_.ReportAdmission(tag.job, job.SumOutstandingBytes(), true);
+  queue_.RecordDeferral(tag);
   return ServiceReceipt{.is_admitted = false,
                         .retry_delay = retry_delay,
                         .credit_bytes = std::max(static_cast<uint64_t>(allowance), bytes)};
@@ -88,7 +91,6 @@ uint64_t AdmissionController::Release(JobId job_id, uint64_t bytes) {
   ++job.recent_release_count;
   job.active_time = now;
   admitted_bytes_ -= bytes;
-  queue_.ReportAdmission(job_id, job.SumOutstandingBytes(), false);
 
   job.probe_bytes -= std::min(job.probe_bytes, bytes);
   if (job.probe_bytes == 0) {
@@ -101,20 +103,19 @@ uint64_t AdmissionController::Release(JobId job_id, uint64_t bytes) {
   return std::max(static_cast<uint64_t>(ComputeAllowance(job, queue_.ForecastService(job_id))), bytes);
 }
 
-uint64_t AdmissionController::Job::SumOutstandingBytes() const {
-  uint64_t bytes = admitted_bytes;
-  for (const auto& [key, cohort] : cohorts) bytes += cohort.bytes;
-  return bytes;
-}
-
 double AdmissionController::ComputeAllowance(const Job& job, const ServiceForecast& forecast) const {
-  return std::clamp(std::max(forecast.bytes * job.allowance_scale, forecast.pooled_bytes), 0.0,
-                    max_admitted_bytes_ / 2.0);
+  // On a fast disk, memory is the tighter bound. The jobs divide it like the disk's time.
+  const double streamed_bytes = forecast.streaming_bytes_per_s * ConvertToSeconds(kAdmittedWait);
+  const double capacity = std::min(streamed_bytes, max_admitted_bytes_ * kSharedMemoryFraction);
+  const double allowance = std::max(forecast.bytes, 0.0) * job.allowance_scale * capacity / streamed_bytes;
+  const bool can_pool = admitted_bytes_ < kMaxPooledFraction * capacity;
+  return std::min({can_pool ? forecast.pooling_factor * allowance : allowance, capacity,
+                   forecast.disk_bytes_per_s * ConvertToSeconds(kAdmittedWait)});
 }
 
 bool AdmissionController::HasCapacity(const Job& job, const ServiceForecast& forecast, uint64_t bytes,
                                       TimePoint now) const {
-  if (forecast.bytes < 0 && forecast.pooled_bytes < bytes) return false;
+  if (forecast.bytes < 0) return false;
   // A quarter of the memory is kept for the first request of each job, so that heavy jobs cannot exclude
   // others.
   if (job.admitted_count == 0) return admitted_bytes_ == 0 || admitted_bytes_ + bytes <= max_admitted_bytes_;

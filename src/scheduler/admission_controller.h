@@ -37,8 +37,6 @@ class AdmissionController {
     double allowance_scale = 1;
     TimePoint active_time;
     absl::btree_map<WallTime, Cohort> cohorts;
-
-    uint64_t SumOutstandingBytes() const;
   };
 
   double ComputeAllowance(const Job& job, const ServiceForecast& forecast) const;

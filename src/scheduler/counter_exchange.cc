@@ -24,7 +24,9 @@ bool IsValidUsage(const UsageList& usage) {
          std::ranges::adjacent_find(usage, std::greater_equal<>(), &JobUsage::job) == usage.end() &&
          std::ranges::all_of(usage, [&](const JobUsage& entry) {
            return is_valid_rate(entry.cost_per_s) && is_valid_rate(entry.bytes_per_s) &&
-                  is_valid_rate(entry.entitled_cost_per_s) && is_valid_rate(entry.outstanding_bytes);
+                  is_valid_rate(entry.entitled_cost_per_s) && is_valid_rate(entry.outstanding_bytes) &&
+                  is_valid_rate(entry.completed_bytes_per_s) && entry.paced_fraction >= 0 &&
+                  entry.paced_fraction <= 1;
          });
 }
 

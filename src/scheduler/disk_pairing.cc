@@ -91,9 +91,8 @@ void WrapDisks(Block block, std::vector<WeightedPair>& pairs) {
   }
 }
 
-bool HasSeveralDomains(const Block& block) {
-  return std::ranges::any_of(
-      block, [&](const PairingDisk& disk) { return disk.domain_index != block[0].domain_index; });
+bool CanPairInternally(const Block& block) {
+  return ComputeUnpairedWeight(block) <= kMatchingTolerance * SumWeights(block);
 }
 
 }  // namespace
@@ -136,16 +135,16 @@ std::vector<PairingDisk> ListDisksByBlock(const ClusterMap& map) {
 
 std::vector<WeightedPair> PairDisks(std::vector<PairingDisk> disks, uint64_t seed) {
   std::erase_if(disks, [](const PairingDisk& disk) { return disk.weight == 0; });
-  // A block whose remaining disks lie in one domain joins the next one, or the previous one at the end.
+  // A block in which one domain outweighs the others joins the next one, or the previous one at the end.
   std::vector<Block> blocks;
   for (const PairingDisk& disk : disks) {
     if (blocks.empty() ||
-        (blocks.back().back().block_index != disk.block_index && HasSeveralDomains(blocks.back()))) {
+        (blocks.back().back().block_index != disk.block_index && CanPairInternally(blocks.back()))) {
       blocks.emplace_back();
     }
     blocks.back().push_back(disk);
   }
-  if (blocks.size() > 1 && !HasSeveralDomains(blocks.back())) {
+  while (blocks.size() > 1 && !CanPairInternally(blocks.back())) {
     std::ranges::copy(blocks.back(), std::back_inserter(blocks[blocks.size() - 2]));
     blocks.pop_back();
   }

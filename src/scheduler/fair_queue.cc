@@ -1,4 +1,4 @@
-// Dispatch and charging. The periodic accounting is in fair_queue_accounting.cc.
+// Dispatch and charging. See also fair_queue_accounting.cc and fair_queue_admission.cc.
 #include "scheduler/fair_queue.h"
 
 #include <algorithm>
@@ -18,19 +18,17 @@ constexpr int kReadQuantumSeekCount = 4;
 constexpr Duration kBurstCredit = 100ms;
 constexpr double kMaxLightShareFraction = 0.5;
 // Service ahead of the weight tag's order leaves at most this much debt, or that of a few slices.
-constexpr Duration kMaxDebt = kAdmittedWait;
+constexpr Duration kMaxDebt = kAdmittedDebt + 50ms;
 constexpr double kMaxDebtSliceCount = 8;
+// The most that one slice is charged for service elsewhere, in time at the job's share: one round of the
+// counters.
+constexpr Duration kMaxPredictedTime = 100ms;
 // A striped operation may overtake younger ones while its job is at most this far ahead of its share.
 constexpr Duration kCoordinationSlack = 250ms;
 constexpr uint32_t kMinCoordinatedFragmentCount = 4;
 // The reservation and limit tags stay within this distance behind the clock.
 constexpr Duration kRateSlack = kMaxCredit;
 constexpr double kMaxTagStepSeconds = 3600;
-// The disk time that a job can claim through the deadline, beyond its share of this disk.
-constexpr Duration kMaxPooledTime = 400ms;
-// Each second that a request waits counts as this many seconds of credit. That keeps a job's requests from
-// gathering at one disk, and buys no rate because the wait is bounded.
-constexpr double kAgingFactor = 0.6;
 // A preempting read costs the interrupted job the seek back, and about as much again because its replica on
 // another disk waits too. Placement that overloads such a disk slows a blocking writer on all disks.
 constexpr double kDisplacedSeekCount = 2;
@@ -50,7 +48,7 @@ bool IsEligible(const Flow& flow, TimePoint now) { return flow.limit_tag <= now;
 bool IsFarBelowShare(const Flow& flow) {
   const double cost_per_s = std::max({flow.slow.cluster_cost_per_s, flow.fast.cluster_cost_per_s,
                                       flow.fast.cost_per_s * flow.charge_multiplier});
-  return cost_per_s < kMaxLightShareFraction * flow.share.weight * flow.tag_per_s;
+  return cost_per_s < kMaxLightShareFraction * flow.GetShareCostPerSecond();
 }
 
 bool IsStriped(const Flow& flow) {
@@ -164,9 +162,23 @@ Pick FairQueue::PickNext() {
   if (turn_.flow) return {.job = turn_.flow->job, .reason = turn_.reason};
   Pick pick;
   for (const Flow* flow : backlogged_flows_) {
-    pick.retry_time = std::min({pick.retry_time, flow->limit_tag, GetOldestArrivalTime(*flow) + kDeadline});
+    pick.retry_time = std::min({pick.retry_time, flow->limit_tag, flow->GetDeadline()});
   }
   return pick;
+}
+
+std::optional<JobId> FairQueue::PickCachedJob() {
+  const TimePoint now = executor_.GetTime();
+  const auto is_due = [&](const Flow& flow) {
+    return flow.backlog && flow.backlog->is_cached && IsEligible(flow, now) &&
+           ComputeAgedTag(flow, now) <= virtual_time_;
+  };
+  const Flow* flow = FindLowest(backlogged_flows_, is_due, &Flow::weight_tag);
+  return flow ? flow->job : PickNext().job;
+}
+
+void FairQueue::RecordReadAhead(JobId job, Duration device_time) {
+  if (turn_.flow && turn_.flow->job == job) turn_.remaining_time -= device_time;
 }
 
 bool FairQueue::ShouldAnticipate(TimePoint now) const {
@@ -175,7 +187,7 @@ bool FairQueue::ShouldAnticipate(TimePoint now) const {
   if (anticipated.backlog || !IsEligible(anticipated, now)) return false;
   return std::ranges::all_of(backlogged_flows_, [&](const Flow* flow) {
     const bool is_below_reservation = flow->share.reservation_bytes_per_s > 0 && flow->reservation_tag <= now;
-    return GetOldestArrivalTime(*flow) > now - kDeadline && !is_below_reservation &&
+    return flow->GetDeadline() > now && !is_below_reservation &&
            ComputeAgedTag(*flow, now) > anticipated.weight_tag;
   });
 }
@@ -195,7 +207,7 @@ FairQueue::Turn FairQueue::ChooseTurn(TimePoint now) {
   Flow* first = FindLowest(backlogged_flows_, is_eligible, get_aged_tag);
   if (first) virtual_time_ = std::max(virtual_time_, get_aged_tag(*first));
 
-  const auto is_overdue = [&](const Flow& flow) { return GetOldestArrivalTime(flow) <= now - kDeadline; };
+  const auto is_overdue = [&](const Flow& flow) { return flow.GetDeadline() <= now; };
   if (Flow* flow = FindLowest(backlogged_flows_, is_overdue, GetOldestArrivalTime)) {
     return {flow, TurnReason::kDeadline};
   }
@@ -247,6 +259,8 @@ uint64_t FairQueue::Charge(JobId job, bool is_write, uint64_t bytes, Duration de
   const double cost = request_cost * copy_fraction;
 
   flow.is_reading = !is_write;
+  flow.open_round.cost += cost;
+  flow.open_round.bytes += bytes * copy_fraction;
   flow.interval.cost += cost;
   flow.interval.bytes += bytes * copy_fraction;
   flow.interval.seconds += seconds;
@@ -268,10 +282,14 @@ uint64_t FairQueue::Charge(JobId job, bool is_write, uint64_t bytes, Duration de
 void FairQueue::AdvanceTags(Flow& flow, double cost, double seconds) {
   // Until its width is known, a job of small reads counts as narrow. The counters correct that afterwards.
   const bool is_narrow = flow.is_starting && bursting_flow_ == &flow;
-  const double cluster_cost = cost * (is_narrow ? 1 : flow.charge_multiplier);
+  double cluster_cost = cost * (is_narrow ? 1 : flow.charge_multiplier);
+  if (flow.cluster_usage.disk_count > 0 && !IsSystemJob(flow.job)) {
+    cluster_cost =
+        std::clamp(flow.GetShareCostPerSecond() * ConvertToSeconds(kMaxPredictedTime), cost, cluster_cost);
+  }
   // Only what was charged can be refunded later.
-  flow.uncharged_cost -= MoveWeightTag(flow, cluster_cost);
-  flow.uncharged_rate_cost -= cluster_cost;
+  flow.open_round.predicted.weight_cost += MoveWeightTag(flow, cluster_cost);
+  flow.open_round.predicted.rate_cost += cluster_cost;
   MoveRateTags(flow, cluster_cost, flow.active_time);
 
   // Service above the floor is not held against it later, except for the current quantum.
@@ -289,8 +307,10 @@ double FairQueue::MoveWeightTag(Flow& flow, double cost) const {
       flow.charge_multiplier * flow.slice_cost *
       std::max(kMaxDebtSliceCount,
                2 * ConvertToSeconds(ComputeQuantum(flow, TurnReason::kWeight)) / flow.slice_seconds);
+  const double burst_cost =
+      flow.cluster_usage.disk_count > 0 ? std::min(turn_cost, flow.pacer.outstanding_bytes()) : turn_cost;
   const double max_debt =
-      std::max(flow.tag_per_s * ConvertToSeconds(kMaxDebt), turn_cost / flow.share.weight);
+      std::max(flow.tag_per_s * ConvertToSeconds(kMaxDebt), burst_cost / flow.share.weight);
   const double step =
       std::min(cost / flow.share.weight, std::max(0.0, virtual_time_ + max_debt - flow.weight_tag));
   flow.weight_tag += step;
@@ -320,57 +340,6 @@ void FairQueue::ClampCredit(Flow& flow) const {
   // A backlogged job may also keep the credit that it gains while it waits for its turn.
   const Duration max_credit = flow.backlog ? 2 * kMaxCredit : kMaxCredit;
   flow.weight_tag = std::max(flow.weight_tag, virtual_time_ - flow.tag_per_s * ConvertToSeconds(max_credit));
-}
-
-ServiceForecast FairQueue::ForecastService(JobId job) {
-  const TimePoint now = executor_.GetTime();
-  Refresh(now);
-  const Flow& flow = TouchFlow(job, now);
-  const double disk_bytes_per_s = flow.slice_bytes / flow.slice_seconds;
-  const auto build_forecast = [](double bytes_per_s, double delay_seconds) {
-    return ServiceForecast{
-        .bytes = bytes_per_s * (ConvertToSeconds(kAdmittedWait) - std::max(delay_seconds, 0.0)),
-        .bytes_per_s = bytes_per_s};
-  };
-  if (options_.policy == SchedulingPolicy::kArrivalOrder) return build_forecast(disk_bytes_per_s, 0);
-
-  // A debt delays a job only if another one is waiting.
-  const double debt_seconds =
-      backlogged_flows_.empty() ? 0 : (flow.weight_tag - virtual_time_) / flow.tag_per_s;
-  ServiceForecast forecast =
-      build_forecast(flow.admitted_fraction * disk_bytes_per_s, debt_seconds / (1 + kAgingFactor));
-  const auto include_guarantee = [&](const ServiceForecast& guarantee) {
-    if (guarantee.bytes > forecast.bytes) forecast = guarantee;
-  };
-  const double weight_sum = SumBackloggedWeights(flow);
-  include_guarantee(build_forecast(flow.floor_fraction * flow.share.weight / weight_sum * disk_bytes_per_s,
-                                   (flow.floor_tag - floor_time_) * weight_sum));
-  // The tags count half of each write.
-  const double local_fraction = (flow.is_reading ? 1 : 2) / flow.multiplier;
-  if (const double rate = flow.share.reservation_bytes_per_s; rate > 0) {
-    include_guarantee(build_forecast(std::min(rate * local_fraction, disk_bytes_per_s),
-                                     ConvertToSeconds(flow.reservation_tag - now)));
-  }
-  if (const double rate = flow.share.limit_bytes_per_s; rate > 0) {
-    const ServiceForecast limit =
-        build_forecast(rate * local_fraction, ConvertToSeconds(flow.limit_tag - now));
-    if (limit.bytes < forecast.bytes) forecast = limit;
-    // Until the job's width is known, more than one request for each disk could overrun the limit at the
-    // deadline.
-    if (flow.is_starting && options_.policy == SchedulingPolicy::kGlobal)
-      forecast.bytes = std::min(forecast.bytes, 0.0);
-  }
-  forecast.pooled_bytes =
-      flow.share.limit_bytes_per_s > 0
-          ? 0
-          : std::min(flow.pooled_allowance, disk_bytes_per_s * ConvertToSeconds(kMaxPooledTime));
-  return forecast;
-}
-
-void FairQueue::ReportAdmission(JobId job, uint64_t outstanding_bytes, bool is_congested) {
-  Flow& flow = TouchFlow(job, executor_.GetTime());
-  flow.outstanding_bytes = outstanding_bytes;
-  if (is_congested) flow.congestion_time = flow.active_time;
 }
 
 }  // namespace fairfs

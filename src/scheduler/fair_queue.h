@@ -37,9 +37,10 @@ struct Pick {
 struct ServiceForecast {
   double bytes = 0;  // Negative while the job's debt lasts longer than that.
   double bytes_per_s = 0;
-  // A job's requests gather at whichever disk is slowest for it. That disk may admit this much instead, out
-  // of the allowance that the job does not use on its other disks.
-  double pooled_bytes = 0;
+  // A disk that has little admitted may exceed `bytes` by this factor.
+  double pooling_factor = 1;
+  double streaming_bytes_per_s = 0;
+  double disk_bytes_per_s = 0;  // If the job had the disk to itself.
 };
 
 // Holds no requests: the caller reports each job's backlog, calls PickNext before each slice (at most a few
@@ -52,12 +53,16 @@ class FairQueue {
   void SetWakeCallback(Task wake) { wake_ = std::move(wake); }
   void SetDiskCosts(const DiskCosts& costs);
 
-  // Call for each request, replica writes included.
-  void ConsumeNote(const RequestTag& tag);
+  // Call for each admitted request, replica writes included.
+  void RecordArrival(const RequestTag& tag);
   // Call whenever the backlog changes; std::nullopt means that the job has nothing to start.
   void SetBacklog(JobId job, const std::optional<Backlog>& backlog);
   // Returns the same job until its quantum ends or it is preempted. Only Charge consumes the turn.
   Pick PickNext();
+  // Returns a job whose cached work is within its share, and otherwise the job of PickNext.
+  std::optional<JobId> PickCachedJob();
+  // Consumes the turn. The job is charged for the data when it requests it.
+  void RecordReadAhead(JobId job, Duration device_time);
   // Charges a slice when it is submitted, read-ahead included. Returns the cost for ServiceReceipt::cost.
   uint64_t Charge(JobId job, bool is_write, uint64_t bytes, Duration device_time);
 
@@ -65,7 +70,10 @@ class FairQueue {
   DiskLoad GetLoad();
   // For AdmissionController.
   ServiceForecast ForecastService(JobId job);
-  void ReportAdmission(JobId job, uint64_t outstanding_bytes, bool is_congested);
+  void RecordDeferral(const RequestTag& tag);
+  // Call when a client's request succeeds, `server_time` after its admission. Returns
+  // ServiceReceipt::completion_delay.
+  Duration PaceCompletion(const RequestTag& tag, uint64_t bytes, Duration server_time);
 
   // For CounterExchange. `weights` must outlive this object.
   void SetJobWeights(const JobWeights& weights) { weights_ = &weights; }
@@ -94,9 +102,12 @@ class FairQueue {
   double MoveWeightTag(Flow& flow, double cost) const;
   static void MoveRateTags(Flow& flow, double cost, TimePoint now);
   void ClampCredit(Flow& flow) const;
+  ServiceForecast ForecastShare(const Flow& flow, double pooling_factor, TimePoint now) const;
   // Updates the averages and entitlements, if they are older than the refresh interval.
   void Refresh(TimePoint now);
   void RefreshMultiplier(Flow& flow, TimePoint now, Duration elapsed);
+  // Adds `cluster_cost` to the uncharged cost, and moves the fraction `gain` of that into the tags.
+  void CorrectTags(Flow& flow, double cluster_cost, double gain, TimePoint now) const;
   void RefreshEntitlement(Flow& flow) const;
   void RefreshFloors(Duration elapsed);
 
@@ -117,6 +128,8 @@ class FairQueue {
   double floor_time_ = 0;                // Disk time per weight under per-server fairness.
 
   TimePoint refresh_time_;
+  TimePoint round_start_time_ = refresh_time_;
+  Duration reported_round_time_ = 1ms;
   TimePoint usage_expiry_time_ = TimePoint::min();
   uint32_t cluster_disk_count_ = 1;
   // The multiplier that makes a job compete with this disk's other jobs by weight alone.

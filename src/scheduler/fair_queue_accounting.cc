@@ -17,8 +17,9 @@ constexpr Duration kAdmittedFractionTime = 300ms;
 constexpr Duration kStartTime = 300ms;
 constexpr Duration kCounterTimeout = 1s;
 constexpr Duration kFlowTimeout = 60s;
-// The time constant with which the tags absorb the difference between reported and predicted service.
-constexpr Duration kCorrectionTime = 700ms;
+// The time constants with which the tags absorb the difference between reported and predicted service.
+constexpr Duration kNoteCorrectionTime = 700ms;
+constexpr Duration kCounterCorrectionTime = 120ms;
 // A job with little service on this disk is assumed to spread no more unevenly than this over its disks.
 constexpr double kMaxMultiplierPerDisk = 1.5;
 
@@ -26,14 +27,28 @@ constexpr double kMaxMultiplierPerDisk = 1.5;
 constexpr Duration kMaxTransitionTime = 1400ms;
 constexpr double kTransitionRefillRate = 0.05;
 constexpr uint32_t kMinTransitionWidthRatio = 4;
-// A job with at most this much of its rate outstanding is not deferred, however its requests are spread.
-constexpr Duration kMaxPooledBacklog = 1200ms;
+// What a striped job gets on its most contended disk, it gets on all the others too.
+constexpr double kCoupledFloorFraction = 0.02;
 constexpr uint64_t kInitialSliceBytes = 256 * kKiB;
 constexpr size_t kMaxReportedJobCount = 128;
 constexpr double kMinReportedFraction = 0.0002;
 
 bool IsActive(const Flow& flow, TimePoint now) {
   return flow.backlog || now - flow.active_time < kActivityTimeout;
+}
+
+void RefundPrediction(Flow& flow, FlowRound& round) {
+  flow.uncharged.weight_cost -= round.predicted.weight_cost;
+  flow.uncharged.rate_cost -= round.predicted.rate_cost;
+  round.predicted = {};
+}
+
+// The multiplier of a job that has waited here for a moment rises, which must not shrink its allowance.
+double ComputeSteadyEntitlement(const Flow& flow) {
+  if (flow.is_starting) return flow.entitled_fraction;
+  const double multiplier = std::clamp(flow.slowest.cluster_cost_per_s / (flow.slowest.cost_per_s + 1), 1.0,
+                                       flow.charge_multiplier);
+  return std::min(flow.entitled_fraction * flow.multiplier / multiplier, 1.0);
 }
 
 TimeClaim BuildClaim(const Flow& flow) {
@@ -61,7 +76,9 @@ Flow& FairQueue::TouchFlow(JobId job, TimePoint now) {
     flow.is_starting = true;
     flow.fast = flow.slow = flow.slowest = {};
     flow.multiplier = flow.charge_multiplier = typical_multiplier_;
-    flow.uncharged_cost = flow.uncharged_rate_cost = 0;
+    flow.open_round = flow.reported_round = {};
+    flow.uncharged = {};
+    flow.pacer = {};
     RefreshEntitlement(flow);
     flow.admitted_fraction = flow.entitled_fraction;
     ClampCredit(flow);
@@ -74,11 +91,13 @@ bool FairQueue::HasCounters(TimePoint now) const {
   return options_.is_counters_enabled && now < usage_expiry_time_;
 }
 
-void FairQueue::ConsumeNote(const RequestTag& tag) {
-  // The counters include everything that notes report, so only one of the two is used at a time.
+void FairQueue::RecordArrival(const RequestTag& tag) {
   const TimePoint now = executor_.GetTime();
-  if (!options_.is_notes_enabled || tag.note.total_cost == 0 || HasCounters(now)) return;
   Flow& flow = TouchFlow(tag.job, now);
+  flow.pacer.RecordArrival(tag, /*is_deferred=*/false, now);
+  flow.RecordClientWait(tag.client_wait, now);
+  // The counters include everything that notes report, so only one of the two is used at a time.
+  if (!options_.is_notes_enabled || tag.note.total_cost == 0 || HasCounters(now)) return;
   flow.interval.note_cost += flow.notes.ConsumeNote(tag.note);
 }
 
@@ -115,14 +134,16 @@ void FairQueue::Refresh(TimePoint now) {
   }
 
   const double default_multiplier = options_.policy == SchedulingPolicy::kGlobal ? cluster_disk_count_ : 1;
-  typical_multiplier_ = client_fraction > 0.05 ? weighted_multiplier / client_fraction : default_multiplier;
+  typical_multiplier_ =
+      client_fraction > 0.05 ? std::max(weighted_multiplier / client_fraction, 1.0) : default_multiplier;
 
   RefreshFloors(elapsed);
   allocation_ = MaxMinAllocation(std::move(claims));
   const double admitted_decay = ComputeDecay(elapsed, kAdmittedFractionTime);
   for (auto& [job, flow] : flows_) {
     RefreshEntitlement(flow);
-    flow.admitted_fraction += (1 - admitted_decay) * (flow.entitled_fraction - flow.admitted_fraction);
+    flow.admitted_fraction +=
+        (1 - admitted_decay) * (ComputeSteadyEntitlement(flow) - flow.admitted_fraction);
     ClampCredit(flow);
   }
 }
@@ -133,7 +154,9 @@ void FairQueue::RefreshMultiplier(Flow& flow, TimePoint now, Duration elapsed) {
   const bool has_counters = HasCounters(now);
   if (!has_counters) {
     flow.cluster_usage = {};
-    flow.pooled_allowance = 0;
+    flow.pacer = {};
+    RefundPrediction(flow, flow.open_round);
+    RefundPrediction(flow, flow.reported_round);
   }
   // No job can receive more than all disks deliver, whatever its notes claim.
   const double max_note_cost =
@@ -157,15 +180,19 @@ void FairQueue::RefreshMultiplier(Flow& flow, TimePoint now, Duration elapsed) {
     flow.charge_multiplier = std::min(flow.multiplier, kMaxMultiplierPerDisk * disk_count);
   }
   if (IsSystemJob(flow.job)) return;
-  const double cluster_cost = std::max(reported_cost, has_counters ? 0 : interval.cost);
-  const double gain = flow.is_starting ? 0 : 1 - ComputeDecay(elapsed, kCorrectionTime);
+  if (has_counters) return CorrectTags(flow, 0, 1 - ComputeDecay(elapsed, kCounterCorrectionTime), now);
+  CorrectTags(flow, std::max(reported_cost, interval.cost),
+              flow.is_starting ? 0 : 1 - ComputeDecay(elapsed, kNoteCorrectionTime), now);
+}
+
+void FairQueue::CorrectTags(Flow& flow, double cluster_cost, double gain, TimePoint now) const {
   const auto take_correction = [&](double& uncharged_cost) {
     const double correction = gain * (uncharged_cost + cluster_cost);
     uncharged_cost += cluster_cost - correction;
     return correction;
   };
-  MoveWeightTag(flow, take_correction(flow.uncharged_cost));
-  MoveRateTags(flow, take_correction(flow.uncharged_rate_cost), now);
+  MoveWeightTag(flow, take_correction(flow.uncharged.weight_cost));
+  MoveRateTags(flow, take_correction(flow.uncharged.rate_cost), now);
 }
 
 // When a narrow job arrives, a wide writer still has segments on this disk. Pushing it down to its final
@@ -187,7 +214,8 @@ void FairQueue::RefreshFloors(Duration elapsed) {
           std::min(flow.transition_seconds + kTransitionRefillRate * ConvertToSeconds(elapsed),
                    ConvertToSeconds(kMaxTransitionTime));
     }
-    const double fraction = is_displaced && flow.transition_seconds > 0 ? 1 : kFloorFraction;
+    const double usual_fraction = flow.pacer.is_coupled() ? kCoupledFloorFraction : kFloorFraction;
+    const double fraction = is_displaced && flow.transition_seconds > 0 ? 1 : usual_fraction;
     flow.floor_tag *= std::exchange(flow.floor_fraction, fraction) / fraction;
   }
 }
@@ -201,20 +229,25 @@ void FairQueue::RefreshEntitlement(Flow& flow) const {
 UsageList FairQueue::GetUsage() {
   const TimePoint now = executor_.GetTime();
   Refresh(now);
+  reported_round_time_ = std::max<Duration>(now - std::exchange(round_start_time_, now), 1ms);
+  const double seconds = ConvertToSeconds(reported_round_time_);
   UsageList usage;
   for (auto& [job, flow] : flows_) {
+    RefundPrediction(flow, flow.reported_round);  // Its sum did not arrive.
+    const FlowRound& round = flow.reported_round = std::exchange(flow.open_round, {});
     if (!IsActive(flow, now)) continue;
-    flow.reported_outstanding_bytes = flow.outstanding_bytes;
     const bool is_claiming = flow.IsMostlyBacklogged() && flow.share.limit_bytes_per_s == 0;
     const double entitled_cost_per_s =
-        is_claiming ? flow.entitled_fraction * flow.slice_cost / flow.slice_seconds : flow.fast.cost_per_s;
+        is_claiming ? flow.entitled_fraction * flow.slice_cost / flow.slice_seconds : round.cost / seconds;
     usage.push_back({.job = job,
-                     .cost_per_s = static_cast<float>(flow.fast.cost_per_s),
-                     .bytes_per_s = static_cast<float>(flow.fast.bytes_per_s),
+                     .cost_per_s = static_cast<float>(round.cost / seconds),
+                     .bytes_per_s = static_cast<float>(round.bytes / seconds),
                      .entitled_cost_per_s = static_cast<float>(entitled_cost_per_s),
-                     .outstanding_bytes = static_cast<float>(flow.outstanding_bytes),
-                     .disk_count = 1,
-                     .congested_disk_count = now - flow.congestion_time < kActivityTimeout ? 1U : 0U});
+                     .disk_count = 1});
+    const Duration queue_time = flow.backlog ? now - flow.backlog->oldest_arrival_time : 0s;
+    flow.pacer.ReportRound(queue_time, flow.GetShareRatio(), reported_round_time_, now, usage.back());
+    if (!options_.is_pacing_enabled || options_.policy != SchedulingPolicy::kGlobal)
+      usage.back().paced_fraction = 0;
   }
   return usage;
 }
@@ -227,16 +260,11 @@ void FairQueue::SetClusterUsage(const UsageList& usage, uint32_t cluster_disk_co
   for (auto& [job, flow] : flows_) {
     const JobUsage* entry = FindUsage(usage, job);
     flow.cluster_usage = entry ? *entry : JobUsage{};
-    const JobUsage& total = flow.cluster_usage;
-    const double bytes_per_cost = total.cost_per_s > 0 ? total.bytes_per_s / total.cost_per_s : 0;
-    // The deadline forces a pooled allowance through, so a job with more outstanding than that gets none.
-    // One that repays a debt gets less than its share for a while, and deferral would add to its wait.
-    const double cost_per_s = std::max(flow.slow.cluster_cost_per_s, flow.share.weight * flow.tag_per_s);
-    const double allowance = cost_per_s * bytes_per_cost * ConvertToSeconds(kMaxPooledBacklog);
-    const double unused_bytes = allowance - total.outstanding_bytes;
-    flow.pooled_allowance = unused_bytes < 0 ? 0
-                                             : flow.reported_outstanding_bytes +
-                                                   unused_bytes / std::max(total.congested_disk_count, 1U);
+    flow.pacer.SetClusterUsage(flow.cluster_usage, reported_round_time_);
+    if (IsSystemJob(job) || options_.policy != SchedulingPolicy::kGlobal || !HasCounters(now)) continue;
+    RefundPrediction(flow, flow.reported_round);
+    CorrectTags(flow, flow.cluster_usage.cost_per_s * ConvertToSeconds(reported_round_time_), /*gain=*/0,
+                now);
   }
   // A changed limit may have made a job eligible.
   if (wake_ && !turn_.flow && !backlogged_flows_.empty()) wake_();

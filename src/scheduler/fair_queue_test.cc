@@ -3,6 +3,7 @@
 
 #include "common/test_support.h"
 #include "scheduler/admission_controller.h"
+#include "scheduler/tuning.h"
 
 namespace fairfs {
 namespace {
@@ -96,8 +97,22 @@ TEST_F(FairQueueTest, LimitLeavesTheDiskIdleUntilTheRetryTime) {
 TEST_F(FairQueueTest, OverdueRequestOvertakesHeavierJob) {
   weights_.SetTable({.jobs = {{.name = "second", .weight = 1000}}});
   ServeSlices({kFirst, kSecond}, 100);
-  queue_.SetBacklog(kFirst, Backlog{executor_.GetTime() - 1500ms});
+  queue_.SetBacklog(kFirst, Backlog{executor_.GetTime() - kDeadline});
   EXPECT_GT(ServeSlices({kSecond}, 40)[kFirst], 0);
+}
+
+TEST_F(FairQueueTest, ClientWaitCountsTowardsTheDeadlineOnlyWithinTheShare) {
+  for (const auto& [outstanding_bytes, expected_reason] :
+       {std::pair(kMiB, TurnReason::kDeadline), std::pair(kTiB, TurnReason::kWeight)}) {
+    FairQueue queue(executor_);
+    queue.RecordArrival({.job = kFirst});
+    queue.SetClusterUsage(
+        {{.job = kFirst, .disk_count = 1, .outstanding_bytes = static_cast<float>(outstanding_bytes)}}, 1);
+    queue.RecordArrival({.job = kFirst, .client_wait = 1s});
+    queue.SetBacklog(kFirst, Backlog{executor_.GetTime()});
+    executor_.RunFor(kDeadline - 1s);
+    EXPECT_EQ(queue.PickNext().reason, expected_reason);
+  }
 }
 
 TEST_F(FairQueueTest, OlderStripedOperationGoesFirst) {
@@ -117,7 +132,8 @@ TEST_F(FairQueueTest, AdmissionDefersTheExcessAndTakesOlderRequestsFirst) {
   };
   int admitted_count = 0;
   while (!admit(0s)) ++admitted_count;
-  EXPECT_NEAR(admitted_count * 4.0 * kMiB / kSliceSize * ConvertToSeconds(kSliceTime), 1.1, 0.1);
+  EXPECT_NEAR(admitted_count * 4.0 * kMiB / kSliceSize * ConvertToSeconds(kSliceTime),
+              ConvertToSeconds(kAdmittedWait), 0.1);
   EXPECT_GT(admit(1s).value_or(ServiceReceipt()).retry_delay, 0s);
 
   admission.Release(kFirst, 4 * kMiB);

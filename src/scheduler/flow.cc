@@ -2,12 +2,17 @@
 
 #include <algorithm>
 
+#include "scheduler/tuning.h"
+
 namespace fairfs {
 namespace {
 
 // The first note of a client counts at most this much of its history.
 constexpr Duration kMaxNoteAge = 500ms;
 constexpr size_t kMaxClientCount = 4096;  // For each generation.
+constexpr double kMaxRatioWithinShare = 1.3;
+constexpr Duration kMinCountedClientWait = 200ms;
+constexpr Duration kMaxCountedClientWait = 1s;
 
 }  // namespace
 
@@ -40,6 +45,31 @@ void FlowAverages::AddSample(const FlowInterval& interval, double cluster_cost, 
   add(displaced_fraction, interval.displaced_seconds);
   add(backlog_fraction, ConvertToSeconds(interval.backlog_time));
   add(cluster_cost_per_s, cluster_cost);
+}
+
+bool Flow::IsWithinShare() const {
+  const double share_bytes_per_s = GetShareCostPerSecond() * std::min(1.0, slice_bytes / slice_cost);
+  return share.limit_bytes_per_s == 0 && cluster_usage.disk_count > 0 &&
+         GetShareRatio() < kMaxRatioWithinShare &&
+         pacer.outstanding_bytes() < share_bytes_per_s * ConvertToSeconds(kAdmittedWait);
+}
+
+TimePoint Flow::GetDeadline() const {
+  if (!backlog) return TimePoint::max();
+  const TimePoint arrival_time = backlog->oldest_arrival_time;
+  return kDeadline +
+         (arrival_time <= delayed_arrival_time ? std::min(arrival_time, delayed_start_time) : arrival_time);
+}
+
+void Flow::RecordClientWait(Duration client_wait, TimePoint now) {
+  if (client_wait < kMinCountedClientWait || !IsWithinShare()) return;
+  const TimePoint start_time = now - std::min(client_wait, kMaxCountedClientWait);
+  const bool is_earlier_queued = backlog && backlog->oldest_arrival_time <= delayed_arrival_time;
+  // An earlier delayed request must not pull the deadline of all that follow it forward without bound.
+  delayed_start_time = is_earlier_queued
+                           ? std::clamp(delayed_start_time, now - kMaxCountedClientWait, start_time)
+                           : start_time;
+  delayed_arrival_time = now;
 }
 
 }  // namespace fairfs

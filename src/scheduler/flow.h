@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "protocol/scheduling_messages.h"
+#include "scheduler/job_pacer.h"
 #include "scheduler/job_weights.h"
 
 namespace fairfs {
@@ -18,7 +19,8 @@ struct Backlog {
   uint32_t fragment_count = 1;
   // The work is only a few small reads. Such a job preempts others while it is under its share.
   bool is_short = false;
-  Duration write_time{};  // The transfer time of the queued writes.
+  Duration write_time{};   // The transfer time of the queued writes.
+  bool is_cached = false;  // Some of the work needs no disk time.
 };
 
 // Returns the factor by which an exponential average with `time_constant` decays in `elapsed`.
@@ -47,6 +49,19 @@ struct FlowInterval {
   double displaced_seconds = 0;  // The seeks back to the log that follow this job's isolated reads.
   double note_cost = 0;
   Duration backlog_time{};
+};
+
+// Cluster-wide cost. The two differ where the bound on debt has cut a charge.
+struct TagCost {
+  double weight_cost = 0;
+  double rate_cost = 0;  // For the reservation and limit tags.
+};
+
+// Sums over one round of the counters.
+struct FlowRound {
+  double cost = 0;
+  double bytes = 0;
+  TagCost predicted;
 };
 
 // The rates of a flow, as exponential averages. The first samples are not diluted by the time before them.
@@ -81,25 +96,26 @@ struct Flow {
 
   NoteLedger notes;
   double multiplier = 1;  // Cluster-wide cost per local cost, on average.
-  // A slice is charged at once as if the job's other disks served it too, with this multiplier. The
-  // difference from the service that counters or notes report later is `uncharged_cost`, which the tags
-  // absorb gradually.
+  // A slice is charged at once as if the job's other disks served it too, with this multiplier. The next
+  // round of the counters replaces that prediction with the real service.
   double charge_multiplier = 1;
-  double uncharged_cost = 0;
-  double uncharged_rate_cost = 0;  // The same for the reservation and limit tags.
-  JobUsage cluster_usage;          // The latest counters; `disk_count` is 0 without them.
+  FlowRound open_round;
+  FlowRound reported_round;  // Its sum over the cluster has not arrived yet.
+  TagCost uncharged;         // Real less predicted service, which the tags absorb gradually.
+  JobUsage cluster_usage;    // The latest counters; `disk_count` is 0 without them.
 
   // The guaranteed part of the job's per-server share, and the disk time for which it can still be raised.
   double floor_fraction = 0;
   double transition_seconds = 0;
 
-  uint64_t outstanding_bytes = 0;
-  uint64_t reported_outstanding_bytes = 0;  // As included in the counters.
-  TimePoint congestion_time;                // When the job last had more requests here than its share covers.
-  double pooled_allowance = 0;
+  JobPacer pacer;
+  // The arrival of the latest request that had waited in its client, and the time from which its deadline
+  // counts.
+  TimePoint delayed_arrival_time = TimePoint::min();
+  TimePoint delayed_start_time;
 
   FlowInterval interval;
-  FlowAverages fast;     // For the counters.
+  FlowAverages fast;
   FlowAverages slow;     // For placement and entitlements.
   FlowAverages slowest;  // For the placement of writers around this job, if it reads.
   // Averages over the recent slices.
@@ -113,6 +129,16 @@ struct Flow {
 
   // Returns the flow's weight in the competition for disk time.
   double GetTimeWeight() const { return share.weight * slice_seconds / (multiplier * slice_cost); }
+  // Returns the cluster-wide rate that this disk's other jobs leave to the job, and the part of it in use.
+  double GetShareCostPerSecond() const { return share.weight * tag_per_s; }
+  double GetShareRatio() const { return slow.cluster_cost_per_s / GetShareCostPerSecond(); }
+  double GetDiskBytesPerSecond() const { return slice_bytes / slice_seconds; }
+  // Returns true if the job has no more outstanding in the whole cluster than its share covers. Its deadline
+  // then applies from end to end.
+  bool IsWithinShare() const;
+  void RecordClientWait(Duration client_wait, TimePoint now);
+  // Returns when the oldest request must be served, whatever the job's share.
+  TimePoint GetDeadline() const;
   bool IsSeekBound() const { return is_reading && slice_cost > 2 * slice_bytes; }
   bool IsMostlyBacklogged() const { return fast.backlog_fraction > 0.7; }
 };

@@ -17,7 +17,8 @@ UsageList MergeUsage(const UsageList& left, const UsageList& right) {
     sum.entitled_cost_per_s += other->entitled_cost_per_s;
     sum.outstanding_bytes += other->outstanding_bytes;
     sum.disk_count += other->disk_count;
-    sum.congested_disk_count += other->congested_disk_count;
+    sum.completed_bytes_per_s += other->completed_bytes_per_s;
+    sum.paced_fraction = std::max(sum.paced_fraction, other->paced_fraction);
     ++other;
   }
   merged.insert(merged.end(), other, right.end());

@@ -14,9 +14,11 @@ struct JobUsage {
   float bytes_per_s = 0;
   // What the disks at which the job is backlogged owe it, plus what it uses at the others.
   float entitled_cost_per_s = 0;
-  float outstanding_bytes = 0;        // Admitted or deferred.
-  uint32_t disk_count = 0;            // The disks at which the job is active.
-  uint32_t congested_disk_count = 0;  // The disks at which it has more requests than its share there covers.
+  uint32_t disk_count = 0;  // The disks at which the job is active.
+  // For JobPacer.
+  float completed_bytes_per_s = 0;
+  float outstanding_bytes = 0;  // By Little's law, from the latencies of the completed requests.
+  float paced_fraction = 0;     // The highest that any disk asks for.
 };
 
 // In increasing order of job id.

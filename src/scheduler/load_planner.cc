@@ -26,6 +26,11 @@ constexpr size_t kMinEvenReadDiskCount = 8;
 // An imaginary writer of this size may use every disk. It reveals the idle time when no real job would take
 // it.
 constexpr double kProbeFraction = 0.01;
+// Faster writers make up for the outdated layouts of slow ones. See journal/placement.md.
+constexpr double kSegmentBytesPerDisk = 8 * kMiB;  // At least.
+constexpr double kMinCommittedSeconds = 0.5;
+constexpr double kCommittedFractionPerSecond = 0.175;
+constexpr double kMaxCommittedFraction = 0.7;
 
 // The sum of one job's load reports.
 struct JobTotals {
@@ -36,7 +41,7 @@ struct JobTotals {
   double max_backlog_fraction = 0;
   double write_bandwidth = 0;
   bool is_limited = false;
-  std::vector<size_t> written_disks;
+  std::vector<std::pair<size_t, double>> write_fractions;
   std::vector<std::pair<size_t, double>> read_fractions;
 
   // A closed-loop job queues at whichever of its disks is slowest at the moment, so it may be backlogged as a
@@ -44,6 +49,13 @@ struct JobTotals {
   JobDemand GetDemand() const {
     const bool is_waiting = max_backlog_fraction > 0.85 || backlog_time > std::max(1.0, 2 * time);
     return {.current_level = cost_per_s / weight, .is_backlogged = is_waiting && !is_limited};
+  }
+
+  // Returns the part of a writer's load that counts as immovable, because its segments last for seconds.
+  double GetCommittedFraction() const {
+    const double segment_seconds = kSegmentBytesPerDisk * write_fractions.size() / cost_per_s;
+    return std::clamp(kCommittedFractionPerSecond * (segment_seconds - kMinCommittedSeconds), 0.0,
+                      kMaxCommittedFraction);
   }
 };
 
@@ -73,7 +85,7 @@ absl::btree_map<JobId, JobTotals> SumLoads(std::span<const DiskLoad* const> load
       job.backlog_time += load.backlog_fraction;
       job.max_backlog_fraction = std::max<double>(job.max_backlog_fraction, load.backlog_fraction);
       job.write_bandwidth += load.write_fraction * problem.bandwidths[disk];
-      if (load.write_fraction > 0) job.written_disks.push_back(disk);
+      if (load.write_fraction > 0) job.write_fractions.emplace_back(disk, load.write_fraction);
       if (load.read_fraction > 0) job.read_fractions.emplace_back(disk, load.read_fraction);
     }
   }
@@ -138,12 +150,21 @@ std::span<const double> LoadPlanner::GetPreferences(const ClusterMap& map,
     weighted_log_level += job.time * std::log(demand.current_level);
     const auto writer = writers_.find(id);
     if (job.write_bandwidth > 0 && writer != writers_.end()) {
-      classes[writer->second.servers].jobs.emplace_back(demand, job.write_bandwidth);
+      const double committed_fraction = job.GetCommittedFraction();
+      classes[writer->second.servers].jobs.emplace_back(demand,
+                                                        (1 - committed_fraction) * job.write_bandwidth);
+      if (committed_fraction > 0) {
+        for (auto& [disk, fraction] : job.write_fractions) fraction *= committed_fraction;
+        entry_count += job.write_fractions.size();
+        problem.fixed_jobs.push_back({demand, std::move(job.write_fractions)});
+      }
     } else if (job.write_bandwidth > 0) {
       // The fair queues move an overwriting job's service among its disks. Treating its present proportions
       // as fixed would make other writers avoid a disk just because they have left time on it.
-      entry_count += 4 * job.written_disks.size();
-      problem.writer_classes.push_back({std::move(job.written_disks), {{demand, job.write_bandwidth}}});
+      entry_count += 4 * job.write_fractions.size();
+      problem.writer_classes.push_back({.jobs = {{demand, job.write_bandwidth}}});
+      for (const auto& [disk, fraction] : job.write_fractions)
+        problem.writer_classes.back().disks.push_back(disk);
     }
     entry_count += job.read_fractions.size();
     if (!job.read_fractions.empty())

@@ -19,6 +19,7 @@ struct SchedulerOptions {
   bool is_placement_enabled = true;  // If false, layouts ignore load.
   bool is_coordination_enabled = true;
   bool is_burst_enabled = true;
+  bool is_pacing_enabled = true;
 };
 
 }  // namespace fairfs

@@ -75,7 +75,7 @@ void DiskEngine::SubmitWrite(const RequestTag& tag, bool is_replica, Record reco
   write->record = std::move(record);
   write->payload = std::move(payload);
   write->done = std::move(done);
-  fair_queue_.ConsumeNote(tag);
+  fair_queue_.RecordArrival(tag);
   JobState& job = GetJob(tag.job);
   writer_.Submit(job, std::move(write));
   UpdateBacklog(job);
@@ -84,7 +84,7 @@ void DiskEngine::SubmitWrite(const RequestTag& tag, bool is_replica, Record reco
 
 void DiskEngine::SubmitRead(const RequestTag& tag, ReadPlan plan, uint32_t streaming_unit,
                             Callback<ServedRead> done) {
-  fair_queue_.ConsumeNote(tag);
+  fair_queue_.RecordArrival(tag);
   JobState& job = GetJob(tag.job);
   const bool is_throttled = recent_device_time_ - job.recent_device_time > job.recent_device_time / 4;
   reader_.SubmitRead(job, tag, std::move(plan), streaming_unit, is_throttled, std::move(done));
@@ -173,6 +173,7 @@ void DiskEngine::UpdateBacklog(JobState& job) {
   }
   if (!backlog && !job.direct_writes.empty())
     backlog = {.oldest_arrival_time = job.direct_writes.front()->arrival_time};
+  if (backlog) backlog->is_cached = !job.cache_hits.empty();
   if (backlog || job.is_backlogged) fair_queue_.SetBacklog(job.id, backlog);
   job.is_backlogged = backlog.has_value();
 }
@@ -186,9 +187,9 @@ bool DiskEngine::HasOnlyShortReads(const JobState& job) const {
 
 bool DiskEngine::ServeCacheHits() {
   if (!reader_.HasCacheHits()) return false;
-  const Pick pick = fair_queue_.PickNext();
-  if (!pick.job) return false;
-  JobState& job = jobs_.at(*pick.job);
+  const std::optional<JobId> id = fair_queue_.PickCachedJob();
+  if (!id) return false;
+  JobState& job = jobs_.at(*id);
   if (job.cache_hits.empty()) return false;
   ChargeJob(job, /*is_write=*/false, reader_.ServeCacheHits(job));
   return true;
@@ -240,6 +241,8 @@ void DiskEngine::ChargeJob(JobState& job, bool is_write, const Service& service)
       job.last_read_cost = cost;
       job.unreported_read_cost = std::min(job.unreported_read_cost + cost, options_.cache_bytes);
     }
+  } else if (!is_write) {
+    fair_queue_.RecordReadAhead(job.id, service.device_time);
   }
   UpdateBacklog(job);
 }

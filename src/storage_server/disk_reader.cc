@@ -117,7 +117,12 @@ Service DiskReader::ServeJob(JobState& job) {
   for (const auto& chunk : batch) {
     chunk->state = Chunk::State::kInFlight;
     ++chunk->pin_count;
-    service.bytes += chunk->range.length;
+    // Read-ahead is charged when it is requested, so that shares count only what applications receive.
+    if (chunk->waiters.empty()) {
+      chunk->prepaid_bytes = 0;
+    } else {
+      service.bytes += chunk->range.length;
+    }
   }
   const DiskRange range{batch.front()->range.address, batch.back()->end() - batch.front()->range.address};
   const DevicePipeline::OperationId id = pipeline_.GetNextId();
@@ -160,7 +165,8 @@ void DiskReader::CompleteDeviceRead(const ChunkList& batch, DiskRange range, Tim
 
 bool DiskReader::QueueIfUnpaid(PendingRead& request) {
   if (request.unpaid_bytes == 0) return false;
-  request.job->cache_hits.push_back(&request);
+  std::deque<PendingRead*>& hits = request.job->cache_hits;
+  hits.insert(std::ranges::upper_bound(hits, request.arrival_time, {}, &PendingRead::arrival_time), &request);
   ++queued_hit_count_;
   return true;
 }

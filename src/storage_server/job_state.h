@@ -25,7 +25,7 @@ struct JobState {
   WriteQueue writes;
   ReadQueue reads;
   std::list<std::shared_ptr<DirectWrite>> direct_writes;
-  // Requests whose data is in memory but has not been charged. They wait for a turn and use no device time.
+  // Requests whose data is in memory but has not been charged. In order of arrival. They use no device time.
   std::deque<PendingRead*> cache_hits;
   JobCounters counters;
   uint64_t reference_count = 0;  // The requests and device operations that point to this state.

@@ -49,13 +49,14 @@ Callback<WithPayload<Reply>> AdmitRequest(ServedDisk& disk, RequestRecorder& rec
     done(WithPayload<Reply>{{.receipt = *deferral}});
     return nullptr;
   }
-  return [&disk, &recorder, job = tag.job, size, client_wait = tag.client_wait,
-          admission_time = recorder.GetTime(),
+  return [&disk, &recorder, tag, size, admission_time = recorder.GetTime(),
           done = std::move(done)](Result<WithPayload<Reply>> reply) mutable {
-    const uint64_t credit_bytes = disk.admission().Release(job, size);
+    const uint64_t credit_bytes = disk.admission().Release(tag.job, size);
     if (reply) {
       reply->body.receipt.credit_bytes = credit_bytes;
-      recorder.RecordRequest(job, size, client_wait, admission_time, reply->body.receipt);
+      reply->body.receipt.completion_delay =
+          disk.queue().PaceCompletion(tag, size, recorder.GetTime() - admission_time);
+      recorder.RecordRequest(tag.job, size, tag.client_wait, admission_time, reply->body.receipt);
     }
     done(std::move(reply));
   };

@@ -220,7 +220,8 @@ TEST(FairnessTest, EveryShardKnowsTheSharesWhileAnotherIsDown) {
   }
 }
 
-TEST(FairnessTest, TwentyJobsOfDifferentWidthsGetTheirShares) {
+// The jobs of workloads/weights.toml.
+Scenario MakeTwentyJobScenario() {
   // Weight, first disk and disk count.
   constexpr std::array<uint32_t, 3> kKinds[] = {{1, 0, 16}, {2, 0, 16}, {4, 0, 16},
                                                 {2, 0, 8},  {1, 4, 8},  {3, 8, 8}};
@@ -236,10 +237,51 @@ TEST(FairnessTest, TwentyJobsOfDifferentWidthsGetTheirShares) {
     job.process_count = 32;
     job.request_size = kMiB;
   }
+  return scenario;
+}
+
+Duration GetMaxLatency(const Simulation& simulation) {
+  Duration latency{};
+  for (size_t index = 0; index < simulation.scenario().jobs.size(); ++index)
+    latency = std::max(latency, simulation.GetLatencyPercentile(index, 1));
+  return latency;
+}
+
+TEST(FairnessTest, TwentyJobsOfDifferentWidthsGetTheirShares) {
+  Simulation simulation(MakeTwentyJobScenario());
+  EXPECT_GE(MeasureMix(simulation, 2s, 28s, 0).min_share, 0.95);
+  EXPECT_LT(GetMaxLatency(simulation), 2s);
+}
+
+TEST(FairnessTest, PacingBoundsTheLatencyBehindOneContendedDisk) {
+  for (const bool is_pacing_enabled : {true, false}) {
+    // The first two disks limit both readers. Each has about 0.5 s of its share outstanding.
+    Scenario scenario = MakeScenario(16, {MakeWriter("wide", 1, 384), MakeWriter("narrow", 1, 384)});
+    for (JobSpec& job : scenario.jobs) job.pattern = AccessPattern::kStreamRead;
+    scenario.jobs[1].disk_count = 2;
+    scenario.options.is_pacing_enabled = is_pacing_enabled;
+    Simulation simulation(scenario);
+    const MixResult result = MeasureMix(simulation, 20s, 10s, 0);
+    EXPECT_GT(result.min_share, 0.95);
+    EXPECT_EQ(GetMaxLatency(simulation) < 2s, is_pacing_enabled);
+  }
+}
+
+TEST(FairnessTest, WriterThatHasLeftContendedDisksIsNotPaced) {
+  Scenario scenario = MakeScenario(10, {MakeWriter("wide", 1, 1024), MakeWriter("narrow", 100)});
+  scenario.jobs[1].disk_count = 3;
   Simulation simulation(scenario);
-  const MixResult result = MeasureMix(simulation, 2s, 28s, 0);
-  EXPECT_GE(result.min_share, 0.9);
-  for (size_t index = 0; index < 20; ++index) EXPECT_LT(simulation.GetLatencyPercentile(index, 1), 2s);
+  EXPECT_GT(MeasureMix(simulation, 9s, 10s).min_share, 0.9);
+}
+
+TEST(FairnessTest, DeepQueuesLeaveMemoryForOtherJobsOnFastDisks) {
+  Scenario scenario = MakeScenario(
+      2, {MakeWriter("first", 1, 2000), MakeWriter("second", 1, 2000), MakeWriter("reader", 1, 64)});
+  scenario.disks.assign(2, {500.0 * kMiB, 100us});
+  scenario.jobs[2].pattern = AccessPattern::kStreamRead;
+  scenario.jobs[2].request_size = kMiB;
+  Simulation simulation(scenario);
+  EXPECT_GT(MeasureMix(simulation, 3s, 10s).min_share, 0.9);
 }
 
 // The goal is 0.8 in every mix, which some miss; docs/fairness.md has the distribution.

@@ -34,7 +34,7 @@ void SimulatedServer::Stop() {
 
 void SimulatedServer::Submit(DiskRequest request) {
   const JobId job = request.tag.job;
-  queue_.ConsumeNote(request.tag);
+  queue_.RecordArrival(request.tag);
   requests_[job].push_back({.request = std::move(request), .arrival_time = executor_.GetTime()});
   ReportBacklog(job);
   Dispatch();
@@ -44,9 +44,12 @@ void SimulatedServer::ReportBacklog(JobId job) {
   const std::deque<QueuedRequest>& requests = requests_[job];
   if (requests.empty()) return queue_.SetBacklog(job, std::nullopt);
   const DiskRequest& head = requests.front().request;
-  queue_.SetBacklog(job, Backlog{.oldest_arrival_time = requests.front().arrival_time,
-                                 .ordering_key = head.tag.ordering_key,
-                                 .is_short = head.is_random && requests.size() <= kMaxShortRequestCount});
+  queue_.SetBacklog(
+      job, Backlog{.oldest_arrival_time = requests.front().arrival_time,
+                   .ordering_key = head.tag.ordering_key,
+                   .is_short = head.is_random && requests.size() <= kMaxShortRequestCount,
+                   .write_time = ConvertFromSeconds(
+                       head.is_write ? requests.size() * head.size / costs_.streaming_bytes_per_s : 0)});
 }
 
 void SimulatedServer::Dispatch() {

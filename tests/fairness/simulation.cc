@@ -95,7 +95,8 @@ void Simulation::ScheduleArrival(size_t job_index, uint64_t run_index) {
 void Simulation::PlaceNextSegment(size_t job_index, uint64_t segment_index) {
   const JobSpec& spec = scenario_.jobs[job_index];
   Job& job = jobs_[job_index];
-  PlacementRequest request{.segment_index = segment_index, .file_seed = job_index};
+  PlacementRequest request{
+      .segment_index = segment_index, .file_seed = job_index, .job = MakeJobId(spec.settings.name)};
   for (uint32_t index = 0; index < spec.disk_count && spec.disk_count < servers_.size(); ++index) {
     request.policy.servers.push_back({spec.first_disk + index});
   }
@@ -136,12 +137,19 @@ void Simulation::StartRequest(const ProcessPointer& process) {
   SendAttempt(process);
 }
 
+uint32_t Simulation::GetStripeWidth(size_t job_index) const {
+  const JobSpec& spec = scenario_.jobs[job_index];
+  if (spec.pattern == AccessPattern::kPinnedWrite) return 1;
+  return spec.IsWriter() ? jobs_[job_index].pairs.size() : DivideRoundingUp(spec.disk_count, 2);
+}
+
 RequestTag Simulation::BuildTag(const Process& process) {
   const JobSpec& spec = scenario_.jobs[process.job_index];
   RequestTag tag{.job = MakeJobId(spec.settings.name),
                  .ordering_key = process.ordering_key,
                  .client_wait = executor_.GetTime() - process.start_time,
-                 .note = process.notes.BuildNote(executor_.GetTime())};
+                 .note = process.notes.BuildNote(executor_.GetTime()),
+                 .stripe_width = GetStripeWidth(process.job_index)};
   if (spec.note_fault == NoteFault::kZero) tag.note = {};
   if (spec.note_fault == NoteFault::kStale) tag.note.total_cost = random_() % (tag.note.total_cost + 1);
   if (spec.note_fault == NoteFault::kAbsurd) tag.note = {{random_()}, random_(), Duration(random_())};
@@ -169,7 +177,7 @@ void Simulation::SendAttempt(const ProcessPointer& process) {
     if (process->cost) process->cost = cost;
     if (--process->pending_count > 0) return;
     admission.Release(job, spec.request_size);
-    process->cost ? FinishRequest(process, *process->cost) : retry_after(kReconnectDelay);
+    process->cost ? PaceRequest(process, *process->cost) : retry_after(kReconnectDelay);
   };
   for (const uint32_t disk : process->disks) {
     servers_[disk]->Submit({.tag = tag,
@@ -178,6 +186,15 @@ void Simulation::SendAttempt(const ProcessPointer& process) {
                             .size = spec.request_size,
                             .done = finish_copy});
   }
+}
+
+void Simulation::PaceRequest(const ProcessPointer& process, uint64_t cost) {
+  const JobSpec& spec = scenario_.jobs[process->job_index];
+  // The tag's client_wait already covers the time in the server.
+  const Duration delay =
+      servers_[process->disks[0]]->queue().PaceCompletion(BuildTag(*process), spec.request_size, 0s);
+  if (delay == 0s) return FinishRequest(process, cost);
+  executor_.ScheduleAfter(delay, [this, process, cost] { FinishRequest(process, cost); });
 }
 
 void Simulation::FinishRequest(const ProcessPointer& process, uint64_t cost) {

@@ -71,8 +71,10 @@ class Simulation {
   std::vector<uint32_t> ChooseDisks(const Process& process);
   void PlaceNextSegment(size_t job_index, uint64_t segment_index);
   void StartRequest(const ProcessPointer& process);
+  uint32_t GetStripeWidth(size_t job_index) const;
   RequestTag BuildTag(const Process& process);
   void SendAttempt(const ProcessPointer& process);
+  void PaceRequest(const ProcessPointer& process, uint64_t cost);
   void FinishRequest(const ProcessPointer& process, uint64_t cost);
 
   Scenario scenario_;
