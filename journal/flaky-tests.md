@@ -32,6 +32,13 @@ The reports come from Debian's gRPC and Abseil, which are not instrumented: the 
 pass and no report remains. Suppressions that wide also hide any race of ours with such a frame on either stack, so the test
 stays out of that build.
 
+## Shares on real processes
+
+With ten clusters starting at once, 2 of 20 runs of `test_fairness.py` gave the heaviest job under 60% of its share for the
+whole run. Each job's file has one wide segment, and placement avoids a disk that is slow at that moment. Those two
+layouts were not recorded, but in 32 more runs two had uneven disks (12 against 27 MiB in the run with the slowest heavy job). The
+expected shares assume that every job uses all disks, so the tests now turn load-aware placement off: 0 of 32 layouts were uneven.
+
 ## Found by reading
 
 | Race | Fix |

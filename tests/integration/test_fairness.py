@@ -98,10 +98,13 @@ def check_shares(rates, weights):
 
 @pytest.fixture
 def slow_cluster(start_cluster):
-    """A cluster that takes at most 4 x 16 / 2 = 32 MiB/s of writes."""
-    return start_cluster(
-        "--servers", 4, "--etcd-members", 1, "--disk-model", "--set", "disk.bandwidth_mib_s=16"
-    )
+    """A cluster that takes at most 4 x 16 / 2 = 32 MiB/s of writes.
+
+    check_shares assumes that each job uses all disks equally. Load-aware placement would leave a disk that
+    stalls during the preparation out of a file's only wide segment.
+    """
+    settings = ["--set", "disk.bandwidth_mib_s=16", "--set", "load_aware_placement=false"]
+    return start_cluster("--servers", 4, "--etcd-members", 1, "--disk-model", *settings)
 
 
 def test_jobs_get_their_weighted_shares(slow_cluster, tmp_path):
