@@ -16,6 +16,9 @@ usage reports, was wrong: the command lists each group's objects itself. There w
 | Close a group when its disks report it as large | Reports lag by 200 ms, in which a small disk fills |
 | Rotate among several groups for each pair, by allocated bytes | Chosen, for up to 16 disks. It would multiply the map of a large cluster, where one file rarely dominates |
 
+Allowing small moves then made `rebalance --tolerance 0.1` follow the background load for over 50 s in 3 of 3 runs, because
+it measured the groups again for each round. It now measures once, so each move reduces a fixed imbalance: 4 of 4 tests took under 12 s.
+
 ## No free space after a failover
 
 A new leader counted a disk that had not reported yet as full. The cluster map now records the free space together with

@@ -54,11 +54,24 @@ Result<ClusterMap> WaitForMap(AdminClient& client, Condition condition) {
   }
 }
 
+// Returns the data bytes of each group, indexed by group id.
+Result<std::vector<uint64_t>> MeasureGroups(AdminClient& client, const ClusterMap& map) {
+  std::vector<uint64_t> group_bytes(map.groups.size());
+  for (const GroupInfo& group : map.groups) {
+    const auto objects = ListGroupObjects(client, map, group, group.members.front().disk);
+    FAIRFS_RETURN_IF_ERROR(objects);
+    for (const ObjectSummary& object : *objects) group_bytes[group.id.value] += object.data_bytes;
+  }
+  return group_bytes;
+}
+
 Result<void> Rebalance(AdminClient& client, const MaintenanceArguments& arguments) {
   if (!(arguments.tolerance_percent > 0 && arguments.tolerance_percent <= 100)) {
     return MakeError(ErrorCode::kInvalidArgument, "--tolerance {} is not in (0, 100]",
                      arguments.tolerance_percent);
   }
+  // Measured once: with sizes that follow the applications' writes, the moves might never end.
+  std::vector<uint64_t> group_bytes;
   while (true) {
     const Result<ClusterMap> map = WaitForMap(client, [](const ClusterMap& current) {
       return std::ranges::none_of(current.groups, [&](const GroupInfo& group) {
@@ -66,12 +79,12 @@ Result<void> Rebalance(AdminClient& client, const MaintenanceArguments& argument
       });
     });
     FAIRFS_RETURN_IF_ERROR(map);
-    std::vector<uint64_t> group_bytes(map->groups.size());
-    for (const GroupInfo& group : map->groups) {
-      const auto objects = ListGroupObjects(client, *map, group, group.members.front().disk);
-      FAIRFS_RETURN_IF_ERROR(objects);
-      for (const ObjectSummary& object : *objects) group_bytes[group.id.value] += object.data_bytes;
+    if (group_bytes.empty()) {
+      Result<std::vector<uint64_t>> measured_bytes = MeasureGroups(client, *map);
+      FAIRFS_RETURN_IF_ERROR(measured_bytes);
+      group_bytes = std::move(*measured_bytes);
     }
+    group_bytes.resize(map->groups.size());
     const std::vector<ChangeGroupRequest> moves =
         PlanMoves(*map, group_bytes, arguments.tolerance_percent / 100);
     if (moves.empty()) break;

@@ -75,7 +75,7 @@ def test_add_server_and_rebalance(start_cluster, tmp_path):
     data = put_random_file(cluster, tmp_path, 300 * MIB)
     with run_verified_load(cluster, tmp_path):
         add_server(cluster, "512MiB")
-        assert "to disk 4" in cluster.run("rebalance").stdout
+        assert "to disk 4" in cluster.run("rebalance", "--tolerance", 0.1).stdout
     wait_until(lambda: get_used_bytes(list_disks(cluster)[4]) > 50 * MIB)
     assert read_stored_file(cluster, tmp_path) == data
     cluster.run("fsck")
