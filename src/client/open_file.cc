@@ -291,10 +291,15 @@ std::shared_ptr<FileHandle> CreateFileHandle(ClientContext& context, const OpenR
   std::shared_ptr<SharedFile>& file = context.open_files[handle->file()];
   if (!file) file = std::make_shared<SharedFile>(context, handle->file(), reply.file.segment_size);
   // A parallel job starts its I/O in a burst, which should not also have to set up every connection.
-  if (++file->handle_count >= kMinParallelHandleCount) {
-    context.map_cache.ConnectToShards(Lane::kData);
-    if (handle->is_readable()) context.map_cache.ConnectToShards(Lane::kControl);
-  }
+  const bool is_parallel = ++file->handle_count >= kMinParallelHandleCount;
+  if (is_parallel) context.map_cache.ConnectToShards(Lane::kData);
+  // Otherwise the first small read from each shard takes four round trips. See journal/scale.md.
+  const bool has_full_stripe = std::ranges::any_of(reply.file.segments, [&](const SegmentLayout& layout) {
+    return layout.targets.size() > 1 &&
+           reply.file.attributes.size >= layout.targets.size() * layout.stripe_unit;
+  });
+  if (handle->is_readable() && (is_parallel || has_full_stripe))
+    context.map_cache.ConnectToShards(Lane::kControl);
   auto open_file = std::make_shared<OpenFile>(HandleAccess{file, handle}, reply, write_behind_bytes);
 
   // Caching the remaining layouts now lets the handle work through an outage of the metadata servers.

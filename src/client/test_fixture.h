@@ -31,12 +31,14 @@ class InterceptingTransport final : public Transport {
     if (interceptor && interceptor(address, request, done)) return;
     inner_->Call(address, lane, std::move(request), timeout, std::move(done));
   }
+  void Connect(const Address& address, Lane lane) override { eager_connections.emplace(address, lane); }
   Result<Address> Listen(const Address& address, RequestHandler handler) override {
     return inner_->Listen(address, std::move(handler));
   }
 
   Interceptor interceptor;
   std::map<MessageType, size_t> call_counts;
+  std::set<std::pair<Address, Lane>> eager_connections;
 
  private:
   std::unique_ptr<Transport> inner_;

@@ -7,6 +7,21 @@ constexpr uint64_t kFarOffset = 41 * kTiB + 12345;
 
 using TransferTest = ClientTest;
 
+TEST_F(ClientTest, OpeningAStripedFileConnectsToTheShards) {
+  const auto writer = Open(first);
+  ASSERT_OK(Write(*writer, 0, GenerateBytes(kFirstSegmentSize)));
+  ASSERT_OK(Sync(*writer));
+  ASSERT_OK(Close(*Open(second)));
+  executor.RunFor(1s);
+  EXPECT_TRUE(second.transport.eager_connections.empty());
+
+  ASSERT_OK(Write(*writer, 8 * kMiB, "end"));
+  ASSERT_OK(Close(*writer));
+  ASSERT_OK(Close(*Open(second)));
+  executor.RunFor(1s);
+  EXPECT_EQ(second.transport.eager_connections.size(), kServerCount);
+}
+
 TEST_F(TransferTest, UnalignedWriteAcrossSegmentsIsVisibleToAnotherClient) {
   const auto writer = Open(first);
   const auto reader = Open(second);
