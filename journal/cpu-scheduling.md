@@ -87,3 +87,17 @@ were not measured separately:
 - The first slice after a seek is 16 KiB, so a read behind another read's return seek waits 1.9 ms less.
 
 A primary also holds writes until a new group is active, where it used to refuse them.
+
+## Result
+
+One run each, with all of these changes and those in [data-path-cpu.md](data-path-cpu.md).
+
+| Workload | Cores that the hypervisor took | Checkpoint MiB/s | Worst job's read p99 | Reads above 15 ms in the first second |
+| --- | --- | --- | --- | --- |
+| `main-job` | 0.0 | 3,030 | 12.4 ms | 0 |
+| `main-job`, 28 s | 4.0 | 2,909 | 17.4 ms | 5 |
+| `main-job`, 25 s, without connecting at open | 8.4 | 2,285 | 42 ms | 151 |
+| `checkpoint-alone` | 0.1 | 3,819 | | |
+
+So a run is only meaningful together with the steal time in `/proc/stat`. The first 3 s of the main job are still 7% slower,
+while placement follows the streaming reader's uneven start.
