@@ -11,10 +11,9 @@
 namespace fairfs {
 namespace {
 
-// A small file takes a few round trips, so many must be in progress. Memory is bounded by kChunkSize for
-// each of these threads, and for each of the kChunkThreadCount threads of kLargeFileCount files.
-constexpr uint32_t kFileThreadCount = 64;
-constexpr uint32_t kLargeFileCount = 4;
+// A small file takes a few round trips, so many must be in progress.
+constexpr uint32_t kFileThreadCount = 256;
+constexpr uint64_t kMaxReservedBytes = 512 * kMiB;
 constexpr Duration kProgressInterval = 200ms;
 
 std::atomic<CancellationToken*> interruption_token = nullptr;
@@ -40,7 +39,6 @@ CopySession::CopySession(Client& client)
     : client_(client),
       options_{.cancellation = std::make_shared<CancellationToken>()},
       tasks_(kFileThreadCount),
-      large_file_slots_(kLargeFileCount),
       next_temporary_id_(uint64_t{std::random_device()()} << 32) {
   interruption_token = options_.cancellation.get();
   for (const int signal_number : {SIGINT, SIGTERM}) std::signal(signal_number, HandleInterruption);
@@ -58,6 +56,18 @@ Result<void> CopySession::CheckInterruption() const {
   if (options_.cancellation->IsCancelled())
     return MakeError(ErrorCode::kCancelled, "interrupted by a signal");
   return {};
+}
+
+std::shared_ptr<void> CopySession::ReserveMemory(uint64_t file_size) {
+  const uint64_t byte_count = std::min(file_size, kChunkThreadCount * kChunkSize);
+  std::unique_lock lock(memory_mutex_);
+  memory_released_.wait(lock, [&] { return reserved_bytes_ + byte_count <= kMaxReservedBytes; });
+  reserved_bytes_ += byte_count;
+  return {nullptr, [this, byte_count](void*) {
+            const std::lock_guard release_lock(memory_mutex_);
+            reserved_bytes_ -= byte_count;
+            memory_released_.notify_all();
+          }};
 }
 
 Result<void> CopySession::CopyChunks(File& file, uint64_t size,
@@ -91,14 +101,12 @@ Result<void> CopySession::CopyChunks(File& file, uint64_t size,
     handles.push_back(extra_handles.emplace_back(std::move(*handle)).get());
   }
   ParallelTasks chunk_tasks(kChunkThreadCount);
-  large_file_slots_.acquire();
   const Result<void> copied = chunk_tasks.Run([&] {
     for (uint64_t index = 1; index < std::min<uint64_t>(kChunkThreadCount, chunk_count); ++index) {
       chunk_tasks.Add([&, index] { return copy_chunks(*handles[index % handles.size()]); });
     }
     return copy_chunks(file);
   });
-  large_file_slots_.release();
   FAIRFS_RETURN_IF_ERROR(copied);
   for (File* handle : handles) FAIRFS_RETURN_IF_ERROR(handle->Close(options_));
   return {};

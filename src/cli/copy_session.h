@@ -2,7 +2,8 @@
 #pragma once
 
 #include <atomic>
-#include <semaphore>
+#include <condition_variable>
+#include <mutex>
 
 #include "cli/client_connection.h"
 #include "common/parallel_tasks.h"
@@ -35,6 +36,9 @@ class CopySession {
   const CallOptions& options() const { return options_; }
   Result<void> CheckInterruption() const;
 
+  // Blocks until the buffers for a file of `file_size` bytes fit the memory limit. Destroying the result
+  // releases the reservation.
+  std::shared_ptr<void> ReserveMemory(uint64_t file_size);
   // Calls `copy_chunk` for each chunk of a file of `size` bytes. A large file uses several threads, and
   // further handles from `open_handle`, which lie on other event loops. Closes `file` and those handles.
   Result<void> CopyChunks(File& file, uint64_t size,
@@ -52,7 +56,9 @@ class CopySession {
   Client& client_;
   const CallOptions options_;
   ParallelTasks tasks_;
-  std::counting_semaphore<> large_file_slots_;
+  std::mutex memory_mutex_;
+  std::condition_variable memory_released_;
+  uint64_t reserved_bytes_ = 0;
   std::atomic<uint64_t> next_temporary_id_;
   std::atomic<uint64_t> file_count_ = 0;
   std::atomic<uint64_t> byte_count_ = 0;

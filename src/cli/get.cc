@@ -143,6 +143,7 @@ class Downloader {
     FAIRFS_RETURN_IF_ERROR(CheckSystemCall(output ? 0 : -1, "create", local));
     FAIRFS_RETURN_IF_ERROR(
         CheckSystemCall(ftruncate(output.get(), static_cast<off_t>(attributes->size)), "extend", local));
+    const auto reservation = session_.ReserveMemory(attributes->size);
     FAIRFS_RETURN_IF_ERROR(
         session_.CopyChunks(**file, attributes->size, open_handle,
                             [&](File& handle, uint64_t offset, std::span<char> data) -> Result<void> {

@@ -115,11 +115,12 @@ class Uploader {
     const Result<std::unique_ptr<File>> file = client_.Open(
         remote, {.write = true, .create = true, .exclusive = true, .mode = initial_mode}, session_.options());
     if (!file) return ForwardError(file);
+    const auto reservation = session_.ReserveMemory(status.st_size);
     // Pipes and the files of /proc have no meaningful size.
     Result<void> copied =
         S_ISREG(status.st_mode) && static_cast<uint64_t>(status.st_size) > CopySession::kChunkSize
             ? CopyLargeFile(input, status.st_size, local, remote, **file)
-            : CopyStream(input, local, **file);
+            : CopyStream(input, status, local, **file);
     if (!copied) std::ignore = (*file)->Close(kCleanupOptions);
     if (!copied || mode == initial_mode) return copied;
     return client_.SetAttributes(remote, {.mode = mode}, session_.options());
@@ -146,19 +147,22 @@ class Uploader {
   }
 
   // Reads in order, and writes several chunks at a time.
-  Result<void> CopyStream(int input, const std::string& local, File& file) {
+  Result<void> CopyStream(int input, const struct stat& status, const std::string& local, File& file) {
     const auto write_chunk = [&](uint64_t offset, const Buffer& data) -> Result<void> {
       FAIRFS_RETURN_IF_ERROR(file.Write(offset, data.view(), session_.options()));
       session_.CountBytes(data.size());
       return {};
     };
     std::deque<std::future<Result<void>>> writes;
-    for (uint64_t offset = 0;; offset += CopySession::kChunkSize) {
+    // The extra byte detects the end of a small file in one read.
+    uint64_t buffer_size = CopySession::kChunkSize;
+    if (S_ISREG(status.st_mode)) buffer_size = std::min<uint64_t>(buffer_size, status.st_size + 1);
+    for (uint64_t offset = 0;; offset += std::exchange(buffer_size, CopySession::kChunkSize)) {
       if (writes.size() == CopySession::kChunkThreadCount) {
         FAIRFS_RETURN_IF_ERROR(writes.front().get());
         writes.pop_front();
       }
-      const Buffer data = Buffer::Allocate(CopySession::kChunkSize);
+      const Buffer data = Buffer::Allocate(buffer_size);
       const Result<size_t> length = ReadLocal(input, local, -1, {data.data(), data.size()});
       if (!length) return ForwardError(length);
       FAIRFS_RETURN_IF_ERROR(session_.CheckInterruption());

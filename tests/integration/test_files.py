@@ -123,6 +123,14 @@ def test_standard_input_and_output(cluster: Cluster, line_count: int) -> None:
     assert cluster.run("get", "/piped", "-").stdout == text
 
 
+def test_tree_with_more_files_than_are_buffered_at_once(cluster: Cluster, tmp_path: Path) -> None:
+    (tmp_path / "source").mkdir()
+    names = [write_random_file(tmp_path / "source" / str(index), index * 1500).name for index in range(300)]
+    cluster.run("put", "-r", tmp_path / "source", "/buffered")
+    cluster.run("get", "-r", "/buffered", tmp_path / "copy")
+    assert filecmp.cmpfiles(tmp_path / "source", tmp_path / "copy", names, shallow=False)[0] == names
+
+
 def test_progress_appears_only_on_a_terminal(cluster: Cluster, tmp_path: Path) -> None:
     local = write_random_file(tmp_path / "file", MIB)
     assert cluster.run("put", local, "/progress").stderr == ""
