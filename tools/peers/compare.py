@@ -86,7 +86,7 @@ def measure_system(system: str, workload_path: Path, arguments: argparse.Namespa
 
 
 def enter_namespaces() -> None:
-    """Build the tools, and run this program again where no daemon, port, mount or disk file can outlive it."""
+    """Build the tools, and rerun this program where no daemon, port, mount or disk file can outlive it."""
     if NAMESPACE_VARIABLE not in os.environ:
         subprocess.run([ROOT / "scripts/install-packages.sh", "peers"], check=True)
         subprocess.run([ROOT / "scripts/build.sh", "fairfs", "model_disk", "peer_load"], check=True)

@@ -1,4 +1,4 @@
-"""The kernel's counters of block devices, which show whether a system flushes and what it serves from caches."""
+"""The kernel's counters of block devices, which show a system's flushes and its cache misses."""
 import threading
 import time
 from contextlib import ExitStack
