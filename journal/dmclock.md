@@ -4,6 +4,8 @@ Sources of the figures: `fairness_sweep` (production scheduler and placement on 
 (all production code in virtual time), and single real runs on a shared, busy 32-core machine. "Share" is the
 lowest ratio of any job's rate to its ideal in any 10 s window.
 
+[pacing.md](pacing.md) records the later changes to charging, admission and the floor.
+
 ## Taken
 
 Weight, reservation and limit tags for each job on each disk; tags that advance by service received anywhere; burst
@@ -67,8 +69,7 @@ of `weights.toml` took up to 12.5 s in a real run, although no job had a second 
 Pooling has a price. The deadline forces the pooled requests through the bottleneck, and the job's other requests flow
 freely, so deep queues got up to 2.7 times their share. Jobs with more than 1.2 s outstanding now get no pooled
 allowance. On eight of the worst mixes the mean share is 0.75, against 0.87 with no pooling at all. That conflict
-between the share and the end-to-end bound is the main open problem. Requests that a client holds back under its credit
-are not counted as outstanding, and that case is untested.
+between the share and the end-to-end bound led to [pacing](pacing.md).
 
 Deadline turns of one slice made overdue readers seek after each slice, and shares on slow disks fell as low as 0.05. A
 deadline turn now lasts a minimum quantum.

@@ -17,6 +17,8 @@ constexpr int kReadQuantumSeekCount = 4;
 // Only a job with this much credit preempts, so a backlog of small reads is served in batches.
 constexpr Duration kBurstCredit = 100ms;
 constexpr double kMaxLightShareFraction = 0.5;
+// A few reads in a row on one disk say little about the job's rate on the others.
+constexpr double kLocalRateDiscount = 0.5;
 // Service ahead of the weight tag's order leaves at most this much debt, or that of a few slices.
 constexpr Duration kMaxDebt = kAdmittedDebt + 50ms;
 constexpr double kMaxDebtSliceCount = 8;
@@ -47,7 +49,7 @@ bool IsEligible(const Flow& flow, TimePoint now) { return flow.limit_tag <= now;
 // rates still show that they may preempt.
 bool IsFarBelowShare(const Flow& flow) {
   const double cost_per_s = std::max({flow.slow.cluster_cost_per_s, flow.fast.cluster_cost_per_s,
-                                      flow.fast.cost_per_s * flow.charge_multiplier});
+                                      kLocalRateDiscount * flow.fast.cost_per_s * flow.charge_multiplier});
   return cost_per_s < kMaxLightShareFraction * flow.GetShareCostPerSecond();
 }
 

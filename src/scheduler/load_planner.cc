@@ -26,7 +26,7 @@ constexpr size_t kMinEvenReadDiskCount = 8;
 // An imaginary writer of this size may use every disk. It reveals the idle time when no real job would take
 // it.
 constexpr double kProbeFraction = 0.01;
-// Faster writers make up for the outdated layouts of slow ones. See journal/placement.md.
+// Faster writers make up for the outdated layouts of slow ones. See journal/pacing.md.
 constexpr double kSegmentBytesPerDisk = 8 * kMiB;  // At least.
 constexpr double kMinCommittedSeconds = 0.5;
 constexpr double kCommittedFractionPerSecond = 0.175;

@@ -107,8 +107,8 @@ TEST(FairnessTest, AbsurdNotesWithoutCountersDoNotStarve) {
   scenario.options.is_counters_enabled = false;
   Simulation simulation(scenario);
   simulation.RunFor(10s);
-  // The floor is a tenth of the per-server share, less the rounding to whole turns.
-  EXPECT_GT(simulation.GetRate(0, 5s, 10s), 0.099 * 2 * kDiskRate);
+  // The floor is 15% of the per-server share, less the rounding to whole turns.
+  EXPECT_GT(simulation.GetRate(0, 5s, 10s), 0.145 * 2 * kDiskRate);
   EXPECT_LT(simulation.GetMaxQueueTime(), 2s);
 }
 
