@@ -67,7 +67,15 @@ The write fell from 14% to 5% of a shard's profile. Together with busy polling, 
 for each server. This only lowers the cost of memory-backed disks; a real disk uses DMA. Sparse files keep `pwrite`, which can report a
 full file system.
 
+## One client
+
+One client with 4 threads wrote 2.9 GB/s on 1.8 cores to 12 servers with sparse files, which allocate pages as they write.
+With 24 servers and allocated files, the unchanged client writes 6.3 GB/s on 3.5 cores. The benchmark now uses those.
+
 ## Open
+
+Two runs of nearly the same build, 16 minutes apart, took in 3.3 and 4.4 GB/s, with idle 64 KiB writes of 388 and 139 us. The
+hypervisor's other load is the likely cause.
 
 The copy into the log buffer takes 5-7% of a shard's time. Avoiding it needs block-aligned payloads on disk for `O_DIRECT`.
 Loopback TCP takes 41-49%.

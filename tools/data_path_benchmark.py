@@ -74,14 +74,23 @@ def run_workload(program: Path, workload: str, overrides: tuple[str, ...]) -> st
 
 
 def run_one_client(binary_directory: Path) -> None:
-    program = binary_directory / "fairfs"
     with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
-        try:
+
+        def control_cluster(*arguments: str) -> None:
             subprocess.run(
-                [program, "cluster", "up", "--dir", directory, "--servers", "12"],
+                [binary_directory / "fairfs", "cluster", *arguments, "--dir", directory],
                 check=True,
                 stdout=subprocess.DEVNULL,
             )
+
+        try:
+            control_cluster("up", "--servers", "24", "--disk-size", "896MiB")
+            # With sparse files, the servers' page allocations would be the bottleneck, and not the client.
+            control_cluster("down")
+            for path in Path(directory).glob("storage-*/disk-0"):
+                with path.open("r+b") as disk:
+                    os.posix_fallocate(disk.fileno(), 0, path.stat().st_size)
+            control_cluster("up")
             for thread_count in (1, 4):
                 output = subprocess.check_output(
                     [binary_directory / "client_benchmark", str(thread_count), "64", "1024", "4096"],
@@ -90,9 +99,7 @@ def run_one_client(binary_directory: Path) -> None:
                 )
                 print(f"{thread_count} threads: {'; '.join(output.splitlines())}", flush=True)
         finally:
-            subprocess.run(
-                [program, "cluster", "down", "--dir", directory], check=True, stdout=subprocess.DEVNULL
-            )
+            control_cluster("down")
 
 
 def main() -> None:
