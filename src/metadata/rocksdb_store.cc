@@ -168,6 +168,7 @@ class RocksDbStore final : public KeyValueStore {
           iterator->SeekToLast();
           if (!iterator->Valid()) return ConvertStatus(iterator->status());
           rocksdb::WriteBatch batch;
+          // The begin key must be empty. With insert hints, another can corrupt the memtable of RocksDB 7.8.
           FAIRFS_RETURN_IF_ERROR(ConvertStatus(batch.DeleteRange("", iterator->key().ToString() + '\0')));
           return WriteWithoutLog(*database_, batch);
         },

@@ -52,8 +52,10 @@ class StoreHarness {
       read_bytes[job] += range.length;
       DirectScheduler::ScheduleRead(job, range, std::move(done));
     }
+    void InvalidateRange(DiskRange range) override { on_invalidation(range); }
 
     std::map<JobId, uint64_t> read_bytes;
+    absl::AnyInvocable<void(DiskRange)> on_invalidation = [](DiskRange) {};
   };
 
   explicit StoreHarness(uint64_t disk_size, StoreOptions store_options = {}, uint64_t seed = 1)

@@ -26,6 +26,7 @@ struct ModelState {
   std::map<ObjectId, ModelObject> objects;
   std::set<FileId> deleted_files;
   std::map<std::tuple<GroupId, ClientId, uint64_t>, Version> requests;
+  std::map<std::pair<GroupId, ClientId>, uint64_t> completed_below;
 
   bool operator==(const ModelState&) const = default;
 };
@@ -41,7 +42,7 @@ class Model {
  private:
   void AddRequests(GroupId group, const std::vector<RequestEntry>& entries) {
     for (const auto& [id, version] : entries) {
-      uint64_t& limit = completed_below_[{group, id.client}];
+      uint64_t& limit = state_.completed_below[{group, id.client}];
       limit = std::max(limit, id.completed_below);
       Version& stored = state_.requests[{group, id.client, id.sequence}];
       stored = std::max(stored, version);
@@ -78,7 +79,7 @@ class Model {
   void ApplyAlternative(const DropGroupRecord& record) {
     std::erase_if(state_.objects, [&](const auto& row) { return row.first.group == record.group; });
     std::erase_if(state_.requests, [&](const auto& row) { return std::get<0>(row.first) == record.group; });
-    std::erase_if(completed_below_, [&](const auto& row) { return row.first.first == record.group; });
+    std::erase_if(state_.completed_below, [&](const auto& row) { return row.first.first == record.group; });
   }
 
   void ApplyAlternative(const DeleteFilesRecord& record) {
@@ -97,7 +98,6 @@ class Model {
   void ApplyAlternative(const AcknowledgeLossRecord& /*record*/) {}
 
   ModelState state_;
-  std::map<std::pair<GroupId, ClientId>, uint64_t> completed_below_;
 };
 
 class RandomRun {
@@ -236,6 +236,12 @@ class RandomRun {
       for (const auto& [id, version] : store.ListRequests(group)) {
         state.requests[{group, id.client, id.sequence}] = version;
         EXPECT_EQ(store.FindRequest(group, id).version, version);
+      }
+    }
+    for (GroupId group{0}; group.value < kGroupCount; ++group.value) {
+      for (ClientId client{0}; client.value < kClientCount; ++client.value) {
+        for (uint64_t sequence = 0; store.FindRequest(group, {client, sequence}).is_abandoned;)
+          state.completed_below[{group, client}] = ++sequence;
       }
     }
     for (uint64_t file = 0; file <= first_file_; ++file) {

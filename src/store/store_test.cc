@@ -1,4 +1,6 @@
 // Space management, expiry and the cost of background work.
+#include <set>
+
 #include "store/store_harness.h"
 
 namespace fairfs {
@@ -169,6 +171,12 @@ class AgedStoreTest : public StoreTest {
     executor.RunFor(5s);
   }
 
+  void OverwriteWhileCleaning(uint64_t write_count) {
+    store->SetSpareTime(true);
+    for (uint64_t step = 0; step < write_count; ++step)
+      ASSERT_OK(WritePiece(1, MixBits(sequence_) % piece_count_));
+  }
+
   uint64_t CountCleanerReadBytes() {
     return scheduler->read_bytes[kCleanJob] + scheduler->read_bytes[kUrgentJob];
   }
@@ -212,6 +220,40 @@ TEST_F(AgedStoreTest, RelocatedDataSurvivesPowerLossAndReuseOfZones) {
     ASSERT_OK(Open());
     ASSERT_EQ(VerifyAllObjects(), piece_count_ * kPieceSize) << round;
   }
+}
+
+TEST_F(AgedStoreTest, CachedDataOfAZoneIsInvalidatedBeforeItsReuse) {
+  std::set<uint64_t> cached_addresses;
+  scheduler->on_invalidation = [&](DiskRange range) {
+    cached_addresses.erase(cached_addresses.lower_bound(range.address),
+                           cached_addresses.lower_bound(range.address + range.length));
+  };
+  uint64_t stale_count = 0;
+  device->SetFaultInjector([&](DiskOperation operation, uint64_t offset, uint64_t length) {
+    stale_count += operation == DiskOperation::kWrite &&
+                   cached_addresses.lower_bound(offset) != cached_addresses.lower_bound(offset + length);
+    return false;
+  });
+  for (const ObjectSummary& summary : store->ListObjects({kGroup}, SIZE_MAX)) {
+    const ReadPlan plan = PlanRead(summary.object).value();
+    for (const PlannedExtent& planned : plan.extents) cached_addresses.insert(planned.blocks.address);
+  }
+  OverwriteWhileCleaning(2 * piece_count_);
+  EXPECT_EQ(stale_count, 0);
+}
+
+// Until the update is durable, recovery may need the log and the index pages in the zones that it releases.
+TEST_F(AgedStoreTest, NoZoneIsReusedDuringASuperblockUpdate) {
+  bool is_updating = false;
+  device->SetMaxLatency(3ms);
+  device->SetFaultInjector([&](DiskOperation operation, uint64_t offset, uint64_t) {
+    if (operation == DiskOperation::kWrite && offset < store::kFirstZoneAddress) is_updating = offset == 0;
+    return false;
+  });
+  uint64_t early_reuse_count = 0;
+  scheduler->on_invalidation = [&](DiskRange) { early_reuse_count += is_updating; };
+  OverwriteWhileCleaning(2 * piece_count_);
+  EXPECT_EQ(early_reuse_count, 0);
 }
 
 TEST_F(StoreTest, EvictedPagesAreLoadedForWritesAndReads) {
