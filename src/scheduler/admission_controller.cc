@@ -116,6 +116,10 @@ double AdmissionController::ComputeAllowance(const Job& job, const ServiceForeca
 bool AdmissionController::HasCapacity(const Job& job, const ServiceForecast& forecast, uint64_t bytes,
                                       TimePoint now) const {
   if (forecast.bytes < 0) return false;
+  // Hundreds of jobs whose allowances are each under one request could exceed the disk's time together.
+  const double admitted_seconds =
+      admitted_bytes_ / forecast.streaming_bytes_per_s + ConvertToSeconds(forecast.seek_time);
+  if (bytes > forecast.bytes && admitted_seconds > ConvertToSeconds(kDeadline)) return false;
   // A quarter of the memory is kept for the first request of each job, so that heavy jobs cannot exclude
   // others.
   if (job.admitted_count == 0) return admitted_bytes_ == 0 || admitted_bytes_ + bytes <= max_admitted_bytes_;

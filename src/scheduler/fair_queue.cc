@@ -303,7 +303,7 @@ void FairQueue::AdvanceTags(Flow& flow, double cost, double seconds) {
                             floor_time_ + ComputeFloorStep(flow, max_floor_seconds));
 }
 
-double FairQueue::MoveWeightTag(Flow& flow, double cost) const {
+double FairQueue::ComputeMaxDebt(const Flow& flow) const {
   // A debt is bounded, so that a job which was served elsewhere, or ahead of its turn, recovers quickly.
   const double turn_cost =
       flow.charge_multiplier * flow.slice_cost *
@@ -311,10 +311,12 @@ double FairQueue::MoveWeightTag(Flow& flow, double cost) const {
                2 * ConvertToSeconds(ComputeQuantum(flow, TurnReason::kWeight)) / flow.slice_seconds);
   const double burst_cost =
       flow.cluster_usage.disk_count > 0 ? std::min(turn_cost, flow.pacer.outstanding_bytes()) : turn_cost;
-  const double max_debt =
-      std::max(flow.tag_per_s * ConvertToSeconds(kMaxDebt), burst_cost / flow.share.weight);
-  const double step =
-      std::min(cost / flow.share.weight, std::max(0.0, virtual_time_ + max_debt - flow.weight_tag));
+  return std::max(flow.tag_per_s * ConvertToSeconds(kMaxDebt), burst_cost / flow.share.weight);
+}
+
+double FairQueue::MoveWeightTag(Flow& flow, double cost) const {
+  const double step = std::min(cost / flow.share.weight,
+                               std::max(0.0, virtual_time_ + ComputeMaxDebt(flow) - flow.weight_tag));
   flow.weight_tag += step;
   return step * flow.share.weight;
 }

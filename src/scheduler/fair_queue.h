@@ -39,6 +39,7 @@ struct ServiceForecast {
   double bytes_per_s = 0;
   // A disk that has little admitted may exceed `bytes` by this factor.
   double pooling_factor = 1;
+  Duration seek_time{};  // For one turn of every backlogged job.
   double streaming_bytes_per_s = 0;
   double disk_bytes_per_s = 0;  // If the job had the disk to itself.
 };
@@ -101,6 +102,7 @@ class FairQueue {
   // the bound on debt let through.
   double MoveWeightTag(Flow& flow, double cost) const;
   static void MoveRateTags(Flow& flow, double cost, TimePoint now);
+  double ComputeMaxDebt(const Flow& flow) const;
   void ClampCredit(Flow& flow) const;
   ServiceForecast ForecastShare(const Flow& flow, double pooling_factor, TimePoint now) const;
   // Updates the averages and entitlements, if they are older than the refresh interval.

@@ -29,6 +29,8 @@ constexpr double kTransitionRefillRate = 0.05;
 constexpr uint32_t kMinTransitionWidthRatio = 4;
 // What a striped job gets on its most contended disk, it gets on all the others too.
 constexpr double kCoupledFloorFraction = 0.02;
+// Leaves room for the noise in the estimate of a share.
+constexpr double kMaxDebtOverrun = 2;
 constexpr uint64_t kInitialSliceBytes = 256 * kKiB;
 constexpr size_t kMaxReportedJobCount = 128;
 constexpr double kMinReportedFraction = 0.0002;
@@ -145,6 +147,8 @@ void FairQueue::Refresh(TimePoint now) {
     flow.admitted_fraction +=
         (1 - admitted_decay) * (ComputeSteadyEntitlement(flow) - flow.admitted_fraction);
     ClampCredit(flow);
+    // A debt from a time when the job's share was much larger would take too long to repay.
+    flow.weight_tag = std::min(flow.weight_tag, kMaxDebtOverrun * ComputeMaxDebt(flow));
   }
 }
 

@@ -37,6 +37,7 @@ ServiceForecast FairQueue::ForecastService(JobId job) {
   ServiceForecast forecast =
       is_fair ? ForecastShare(flow, pooling_factor, now) : BuildForecast(flow.GetDiskBytesPerSecond(), 0);
   forecast.pooling_factor = pooling_factor;
+  forecast.seek_time = costs_.seek_time * std::ssize(backlogged_flows_);
   forecast.streaming_bytes_per_s = costs_.streaming_bytes_per_s;
   forecast.disk_bytes_per_s = flow.GetDiskBytesPerSecond();
   return forecast;

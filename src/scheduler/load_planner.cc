@@ -31,6 +31,7 @@ constexpr double kSegmentBytesPerDisk = 8 * kMiB;  // At least.
 constexpr double kMinCommittedSeconds = 0.5;
 constexpr double kCommittedFractionPerSecond = 0.175;
 constexpr double kMaxCommittedFraction = 0.7;
+constexpr double kMaxTotalCommittedFraction = 0.25;
 
 // The sum of one job's load reports.
 struct JobTotals {
@@ -92,6 +93,18 @@ absl::btree_map<JobId, JobTotals> SumLoads(std::span<const DiskLoad* const> load
   return jobs;
 }
 
+// Slow writers follow the same plan, so they would overcorrect if most of the load counted as immovable.
+double ComputeCommitmentScale(const absl::btree_map<JobId, JobTotals>& jobs) {
+  double bandwidth = 0;
+  double committed_bandwidth = 0;
+  for (const auto& [id, job] : jobs) {
+    bandwidth += job.write_bandwidth;
+    committed_bandwidth += job.write_bandwidth * job.GetCommittedFraction();
+  }
+  return committed_bandwidth > 0 ? std::min(1.0, kMaxTotalCommittedFraction * bandwidth / committed_bandwidth)
+                                 : 0;
+}
+
 // Reads of a striped file move among its disks from second to second, and a segment outlives that.
 std::vector<std::pair<size_t, double>> RemoveReadNoise(std::vector<std::pair<size_t, double>> fractions) {
   if (fractions.size() < kMinEvenReadDiskCount) return fractions;
@@ -144,13 +157,15 @@ std::span<const double> LoadPlanner::GetPreferences(const ClusterMap& map,
   double total_time = 0;
   double weighted_log_level = 0;
   size_t entry_count = 0;
-  for (auto& [id, job] : SumLoads(loads, problem)) {
+  absl::btree_map<JobId, JobTotals> jobs = SumLoads(loads, problem);
+  const double commitment_scale = ComputeCommitmentScale(jobs);
+  for (auto& [id, job] : jobs) {
     const JobDemand demand = job.GetDemand();
     total_time += job.time;
     weighted_log_level += job.time * std::log(demand.current_level);
     const auto writer = writers_.find(id);
     if (job.write_bandwidth > 0 && writer != writers_.end()) {
-      const double committed_fraction = job.GetCommittedFraction();
+      const double committed_fraction = commitment_scale * job.GetCommittedFraction();
       classes[writer->second.servers].jobs.emplace_back(demand,
                                                         (1 - committed_fraction) * job.write_bandwidth);
       if (committed_fraction > 0) {

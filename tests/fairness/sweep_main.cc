@@ -52,6 +52,7 @@ int main(int argc, char** argv) {
   app.add_flag("!--no-notes", options.is_notes_enabled);
   app.add_flag("!--no-counters", options.is_counters_enabled);
   app.add_flag("!--no-placement", options.is_placement_enabled);
+  app.add_flag("!--no-pacing", options.is_pacing_enabled);
   app.add_flag("--verbose", is_verbose, "Print each job");
   CLI11_PARSE(app, argc, argv);
   if (is_per_server) options.policy = SchedulingPolicy::kPerServer;
