@@ -215,6 +215,16 @@ TEST_F(ReplicationTrapTest, Trap9DamagedDataIsRepairedFromTheOtherCopy) {
   ExpectData(1, write);
 }
 
+TEST_F(ReplicationTrapTest, Trap9BackgroundScrubRepairsUnreadData) {
+  StartCluster();
+  const OperationId write = Run(0, MakeWrite()).id;
+  RunFor(1s);
+  CorruptData(*primary_, write);
+  RunFor(6min);  // The first scrub starts after 5 minutes.
+  CorruptData(*secondary_, write);
+  ExpectData(1, write);
+}
+
 TEST_F(ReplicationTrapTest, Trap9DamageToBothCopiesIsAnErrorAndNotAHole) {
   StartCluster();
   const OperationId write = Run(0, MakeWrite()).id;
