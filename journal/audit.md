@@ -79,3 +79,70 @@ The longest calls include outages of 5 s. The machine's load average was up to 8
 - Two copies on disk are counted only for the markers, and for other data only by `fsck`.
 
 A last run (seed 8, 100 s, 22 faults), before only the headroom change and a destructor fix, had no violation.
+
+## Second audit
+
+A second auditor, who also wrote none of the product, repeated the audit after the cleaner's separate zones, space
+reservation, redirected reads, pacing and the metadata leader's new threads. It found no violation, and reading those
+changes found no bug that can occur now.
+
+| Run | Seeds | Faults | Operations | Violations | Code |
+| --- | --- | --- | --- | --- | --- |
+| `audit.py`, 90 s each, disks of 192 to 512 MiB | 9101 to 9104 | 94 | 238,092 | 0; longest call 7.5 s | 1bd5988 |
+| `fairfs_simulate` | 5,000 from 7310001 | 33,660 | 2,999,627 | 0; one without a verdict | 1bd5988 |
+| The same with AddressSanitizer, and a third of the completions delayed by up to 300 ms | 300 from 7500001 | 1,987 | 110,142 | 0; no invalid access | 1bd5988 |
+| `StoreModelTest` | 6,000 | | 9,000,000 | 0 | bfd8f46 |
+
+- **Seed 7313314** reached the checker's state limit in two units, each with about 150 writes of unknown outcome. A
+  further pruning rule (a write waits for those that would have to overwrite it before a read) did not help, and was
+  dropped. A one-off search over the constraints "this write precedes the read's source, or follows the read", with
+  propagation, found both orders in 0.3 s, and replaying them gave every read's result. It does not handle truncations.
+- **Store model seed 73204** failed because of the model. After a crash, two prefixes of the records differed only in a
+  client's `completed_below`, which the test did not compare, and it chose the wrong one. It now compares that too.
+- LeakSanitizer reported about 6 KB in 4 of 6 workers. The stacks point to a `Close` that waits for an operation when
+  the simulator kills its client: the waiting task owns the handle.
+
+### Gaps in the tests
+
+| Safeguard | Before | Now |
+| --- | --- | --- |
+| Replay takes a relocation zone out of the free list | Disabling it fails `store_test` | |
+| The cleaner opens no zone during a superblock update | `store_test` and `storage_server_test` passed without it | A test fails without it |
+| The cleaner invalidates the cache for a zone that it opens | The same | A test fails without it |
+| The client's completion delay | No test, and 60 simulator seeds never had one | A test of its bounds |
+| The background scrub | No test; it starts after 5 minutes | A test that fails before the scrub has run |
+
+The same 60 seeds had only 29 direct writes and 39 redirected reads, so the simulator covers those lightly.
+
+### Hazards
+
+- RocksDB 7.8.3 mixes the insert hints of its two skip lists: with `memtable_insert_with_hint_prefix_extractor`,
+  `DeleteRange("a", "z")` aborted a ten-line program. `RocksDbStore::Clear` is safe only because its begin key is empty.
+- `ExternalRelocation` was added without a new disk format version. A build from before 195a94b takes such a frame for
+  damage instead of refusing the disk. Newer builds read older disks.
+
+### Edits to existing tests
+
+| Edit | As strict as before? |
+| --- | --- |
+| 1bd5988: `test_fairness.py` turns load-aware placement off | **No.** The bounds are the same, but that file no longer checks the default placement, under which it failed in 2 of 20 runs |
+| a2d4158: two tests in `fair_queue_test.cc` use `kDeadline` and `kAdmittedWait` instead of numbers | **No.** They follow any tuning. The 2 s bound in `scenarios_test.cc` remains |
+| a713cf7: `FindsPlantedBugs` omits `read-without-lease` | **No.** Its scripted test remains, and 6 of 600 random seeds still detect it |
+| 6a5bd9b: no slow loads in the metadata fairness test | Yes for queuing: 1 request of the other job completes first, and 9,124 if both are one job, against a bound of 2,000. With slow loads it is 5,527 |
+| a713cf7: a deferred duplicate has an unknown outcome | Looser only for duplicated messages, and correct: the other copy may be applied |
+| 3fe5ffe: scrubbing may take 60 s instead of 5 attempts; short timeouts | Looser in time, with the same required result; the load is harder |
+| 708860b: a write before `Trap11RetryAfterTruncation...` | Yes |
+| `test_library.py` accepts a missing version symbol | Yes for the exported functions |
+| The audit's checker loses two exceptions; shares of 0.95 instead of 0.9; `ENOSPC` within 20 s instead of 120 s; `RunInChild` rejects crashes | Stricter |
+| Replica selection, read-ahead, planted bugs, and renames | Yes: they follow new interfaces with the same margins |
+
+### Promises that nothing checks
+
+Other tests cover most of "Not checked" above. No test covers these:
+
+- The 2 s bound, and shares with the default placement, on real processes. Only benchmark runs show them.
+- Shares after a real failure, and shares through a mount.
+- A disk that hangs for 30 s goes offline. Only the measurement of the stall has a test.
+- Overload causes no failover. The time to recover.
+- Two copies stay in different racks during faults, when servers share a rack. Only placement has a test.
+- etcd and RocksDB survive a real power loss.
