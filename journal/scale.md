@@ -69,6 +69,15 @@ So we ran a plain TCP request with a 4 KiB reply beside the workload, on 16 serv
 
 Each job has processes on every client machine, so the worst machine sets every job's p99.
 
+**Second wrong guess:** that this was the whole cause. With 64 servers, even the client machines whose TCP p99 was 10 ms
+had a read p90 of 22 ms, against 14 ms with 16 servers. Each job's client there makes about 60 reads in a run, so most reads
+were the first to their server and waited for TCP and the authentication handshake. The model has no connections and could
+not show that. A client now connects when it opens a file that has a full stripe. On the same 80 machines the p99 of all
+reads fell from 44 to 29 ms.
+
+The streaming reader's share of 0.67-0.71 did reproduce in the model (0.66-0.77). The rework of the fair queue's
+accounting ([dmclock.md](dmclock.md)) raised it to 0.82-0.89 there.
+
 ## The leader at the lab's size
 
 The model put the leader at 20-24% of a core without sockets. With real sockets, etcd and RocksDB, 1,536 disks and 4,000
@@ -85,3 +94,15 @@ kernel, for about 11,000 requests a second, and 10% was the load plan. Cheaper r
 
 Allocating several short segments in one request would expose as much data to a failing disk, would not reduce the bytes, and
 needs more code, so we did not build it.
+
+After all of these, and with the leader's sockets moved to a second thread, the same test gave 14-15% and 16-17% for the two
+threads. The two runs were on different virtual machines, and we did not measure the last three changes separately.
+
+## Not solved
+
+- One disk of 24 MiB/s that becomes four times slower still delays writes by 11.7 s on 64 machines (10.6 s in the model
+  of that size), so the gain in the 32-server model did not carry over to the slowest write there.
+- The checkpoint dips for seconds, several times, after a server is destroyed, and the streaming reader's share falls to 0.70.
+  The summary shows writers waiting for older files, so ranks that the fault delayed probably hold up the file rotation.
+- Writes took up to 5.4 s once without a fault, on machines that were not selected for low steal time. No disk was marked as
+  down and no small read of that period took over 64 ms.
