@@ -22,7 +22,7 @@ Single runs, four at a time on 32 cores. Runs that overlapped other clusters' st
 ## Wrong guesses
 
 **That no peer reads a checkpoint back quickly.** An earlier study measured 178 MiB/s for GlusterFS and 115 for Ceph, and the
-target of 4 times came from those. With preallocated shards GlusterFS reads more than twice as fast, presumably because XFS then
+target of 4 times came from those. With preallocated shards GlusterFS reads about twice as fast, presumably because XFS then
 keeps each shard contiguous. Four times that exceeds the disks' bandwidth.
 
 **That fairfs loses large requests on unthrottled disks.** It first read 1,632 and wrote 1,522 MiB/s, against Ceph's 5,839
