@@ -89,8 +89,9 @@ changes found no bug that can occur now.
 | Run | Seeds | Faults | Operations | Violations | Code |
 | --- | --- | --- | --- | --- | --- |
 | `audit.py`, 90 s each, disks of 192 to 512 MiB | 9101 to 9104 | 94 | 238,092 | 0; longest call 7.5 s | 1bd5988 |
+| The same, disks of 160 to 512 MiB | 9201 to 9204 | 100 | 307,094 | 0; longest call 12.6 s, a locked increment | 9d9e15c |
 | `fairfs_simulate` | 5,000 from 7310001 | 33,660 | 2,999,627 | 0; one without a verdict | 1bd5988 |
-| The same with AddressSanitizer, and a third of the completions delayed by up to 300 ms | 300 from 7500001 | 1,987 | 110,142 | 0; no invalid access | 1bd5988 |
+| The same with AddressSanitizer, and a third of the completions delayed by up to 300 ms | 300 from 7500001 | 2,006 | 110,142 | 0; no invalid access | 1bd5988 |
 | `StoreModelTest` | 6,000 | | 9,000,000 | 0 | bfd8f46 |
 
 - **Seed 7313314** reached the checker's state limit in two units, each with about 150 writes of unknown outcome. A
@@ -131,6 +132,7 @@ The same 60 seeds had only 29 direct writes and 39 redirected reads, so the simu
 | 6a5bd9b: no slow loads in the metadata fairness test | Yes for queuing: 1 request of the other job completes first, and 9,124 if both are one job, against a bound of 2,000. With slow loads it is 5,527 |
 | a713cf7: a deferred duplicate has an unknown outcome | Looser only for duplicated messages, and correct: the other copy may be applied |
 | 3fe5ffe: scrubbing may take 60 s instead of 5 attempts; short timeouts | Looser in time, with the same required result; the load is harder |
+| b2f6ff1: the test of a rebalance under load passes `--tolerance 0.1` | The assertions are the same; the test of a single file keeps the default |
 | 708860b: a write before `Trap11RetryAfterTruncation...` | Yes |
 | `test_library.py` accepts a missing version symbol | Yes for the exported functions |
 | The audit's checker loses two exceptions; shares of 0.95 instead of 0.9; `ENOSPC` within 20 s instead of 120 s; `RunInChild` rejects crashes | Stricter |
