@@ -76,7 +76,7 @@ struct JobLoad {
 // What placement knows about the load on a disk.
 struct DiskLoad {
   float utilization = 0;
-  float streaming_bytes_per_s = 0;  // Zero until the disk has served a request.
+  float streaming_bytes_per_s = 0;  // Zero until the disk has streamed for a second.
   std::vector<JobLoad> jobs;        // The busiest client jobs.
   float other_fraction = 0;         // The time that the remaining client jobs use.
 };

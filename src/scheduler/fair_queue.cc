@@ -115,7 +115,6 @@ FairQueue::FairQueue(Executor& executor, const SchedulerOptions& options)
 void FairQueue::SetDiskCosts(const DiskCosts& costs) {
   if (!std::isnormal(costs.streaming_bytes_per_s) || costs.streaming_bytes_per_s < 0) return;
   costs_ = costs;
-  has_costs_ = true;
 }
 
 void FairQueue::SetBacklog(JobId job, const std::optional<Backlog>& backlog) {
@@ -260,6 +259,8 @@ uint64_t FairQueue::Charge(JobId job, bool is_write, uint64_t bytes, Duration de
   const double copy_fraction = is_write ? 0.5 : 1;
   const double cost = request_cost * copy_fraction;
 
+  if (device_time <= 2 * ConvertFromSeconds(bytes / costs_.streaming_bytes_per_s))
+    streamed_seconds_ += seconds;
   flow.is_reading = !is_write;
   flow.open_round.cost += cost;
   flow.open_round.bytes += bytes * copy_fraction;

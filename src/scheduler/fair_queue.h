@@ -119,7 +119,7 @@ class FairQueue {
   const JobWeights* weights_ = &default_weights_;
   Task wake_;
   DiskCosts costs_;
-  bool has_costs_ = false;
+  double streamed_seconds_ = 0;  // The disk time from which the caller could learn the streaming rate.
   std::map<JobId, Flow> flows_;
   std::vector<Flow*> backlogged_flows_;
   Turn turn_;

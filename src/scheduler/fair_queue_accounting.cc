@@ -32,6 +32,9 @@ constexpr double kCoupledFloorFraction = 0.02;
 // Leaves room for the noise in the estimate of a share.
 constexpr double kMaxDebtOverrun = 2;
 constexpr uint64_t kInitialSliceBytes = 256 * kKiB;
+// The first estimates of the streaming rate are several times too high. Placement would overload the disks
+// whose reports are the oldest.
+constexpr double kMinStreamedSeconds = 1;
 constexpr size_t kMaxReportedJobCount = 128;
 constexpr double kMinReportedFraction = 0.0002;
 
@@ -276,7 +279,9 @@ void FairQueue::SetClusterUsage(const UsageList& usage, uint32_t cluster_disk_co
 
 DiskLoad FairQueue::GetLoad() {
   Refresh(executor_.GetTime());
-  DiskLoad load{.streaming_bytes_per_s = has_costs_ ? static_cast<float>(costs_.streaming_bytes_per_s) : 0};
+  const bool is_rate_known = streamed_seconds_ >= kMinStreamedSeconds;
+  DiskLoad load{.streaming_bytes_per_s =
+                    is_rate_known ? static_cast<float>(costs_.streaming_bytes_per_s) : 0};
   for (const auto& [job, flow] : flows_) {
     const bool is_reader =
         flow.slow.read_fraction > flow.slow.time_fraction / 2 && flow.cluster_usage.disk_count > 0;

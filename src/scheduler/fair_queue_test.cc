@@ -115,6 +115,13 @@ TEST_F(FairQueueTest, ClientWaitCountsTowardsTheDeadlineOnlyWithinTheShare) {
   }
 }
 
+TEST_F(FairQueueTest, StreamingRateIsReportedOnlyAfterASecondOfTransfers) {
+  ServeSlices({kFirst}, 400);
+  EXPECT_EQ(queue_.GetLoad().streaming_bytes_per_s, 0);
+  ServeSlices({kFirst}, 200);
+  EXPECT_FLOAT_EQ(queue_.GetLoad().streaming_bytes_per_s, kSliceSize / ConvertToSeconds(kSliceTime));
+}
+
 TEST_F(FairQueueTest, OlderStripedOperationGoesFirst) {
   for (const auto& [older, younger] : {std::pair(kFirst, kSecond), std::pair(kSecond, kFirst)}) {
     FairQueue queue(executor_);

@@ -42,6 +42,7 @@ struct JobTotals {
   double max_backlog_fraction = 0;
   double write_bandwidth = 0;
   bool is_limited = false;
+  Duration allocation_age{};  // Of the job's latest segment; 0 if it allocates none.
   std::vector<std::pair<size_t, double>> write_fractions;
   std::vector<std::pair<size_t, double>> read_fractions;
 
@@ -54,7 +55,9 @@ struct JobTotals {
 
   // Returns the part of a writer's load that counts as immovable, because its segments last for seconds.
   double GetCommittedFraction() const {
-    const double segment_seconds = kSegmentBytesPerDisk * write_fractions.size() / cost_per_s;
+    // The first reports of a fast writer understate its rate, but its allocations follow each other quickly.
+    const double segment_seconds = std::min(kSegmentBytesPerDisk * write_fractions.size() / cost_per_s,
+                                            2 * ConvertToSeconds(allocation_age));
     return std::clamp(kCommittedFractionPerSecond * (segment_seconds - kMinCommittedSeconds), 0.0,
                       kMaxCommittedFraction);
   }
@@ -158,6 +161,10 @@ std::span<const double> LoadPlanner::GetPreferences(const ClusterMap& map,
   double weighted_log_level = 0;
   size_t entry_count = 0;
   absl::btree_map<JobId, JobTotals> jobs = SumLoads(loads, problem);
+  for (const auto& [id, writer] : writers_) {
+    if (const auto job = jobs.find(id); job != jobs.end())
+      job->second.allocation_age = now - writer.allocation_time;
+  }
   const double commitment_scale = ComputeCommitmentScale(jobs);
   for (auto& [id, job] : jobs) {
     const JobDemand demand = job.GetDemand();
