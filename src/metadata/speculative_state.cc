@@ -111,7 +111,8 @@ size_t SpeculativeState::Merge(WriteSet& writes) {
     byte_count += key.size() + (value ? value->size() : 0);
     pending_writes_.PrefetchSlot(keys.emplace_back(HashKey(key)));
   }
-  for (size_t index = 0; index < writes.size(); ++index) pending_writes_.Add(keys[index], writes[index].second);
+  for (size_t index = 0; index < writes.size(); ++index)
+    pending_writes_.Add(keys[index], writes[index].second);
   writes.clear();
   batch.byte_count += byte_count;
   pending_bytes_ += byte_count;

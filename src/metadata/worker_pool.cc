@@ -24,7 +24,8 @@ void WorkerPool::Submit(Task task) {
 void WorkerPool::StartDeferredTasks() {
   const auto executor = threads_->get_executor();
   boost::asio::post(executor, [executor, tasks = std::exchange(deferred_tasks_, {})]() mutable {
-    for (size_t index = 1; index < tasks.size(); ++index) boost::asio::post(executor, std::move(tasks[index]));
+    for (size_t index = 1; index < tasks.size(); ++index)
+      boost::asio::post(executor, std::move(tasks[index]));
     tasks.front()();
   });
 }
