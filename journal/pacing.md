@@ -41,6 +41,33 @@ Pacing costs the mixes 0.7% of their throughput.
 We misread that last one three times: as deferrals, as the order of cache hits, and as credit lowered by replies. The
 changes for those guesses are correct and were kept, but only printing one request's receipt found the cause.
 
+A first sweep of 200 mixes of up to 1,000 jobs (seeds from 9001) had 61 below 0.8 and a lowest share of 0.09. It showed three faults:
+
+| Fault | Fix | Effect on that mix |
+| --- | --- | --- |
+| A debt from an idle moment was worth over 16 s of the later share | Old debts are cut to twice the bound. At 1.2 times, the noise cut legitimate ones too | 0.09 to 0.71, at 1.2 times |
+| With only slow writers, all of them overcorrected for each other | At most a quarter of all writes counts as fixed | 0.45 to 0.86, with a fifth |
+| Each of hundreds of jobs had a first request admitted | They wait while the disk holds a deadline's worth | 6.7 s to under 2 s; another stayed at 9.8 s |
+
+New seeds then gave the figures in docs/fairness.md. Before those three fixes, the 60 mixes of the first paragraph had 4 below 0.8.
+Of six mixes on 1,000 disks, three finished within their limits of time and memory, with shares of 0.94, 0.93 and 0.39 (13, 4 and 63 jobs).
+
+## What each mechanism gains
+
+`fairness_sweep --first-seed 2001 --count 30 --max-disks 16 --max-jobs 30 --duration-s 12`. All rows but the last predate those three fixes.
+
+| Variant | Median share | Lowest | Below 0.8 | Throughput |
+| --- | --- | --- | --- | --- |
+| Per-server fairness | 0.65 | 0.26 | 21 | 1.02 |
+| Neither notes nor counters | 0.65 | 0.25 | 18 | 1.03 |
+| Notes only | 0.74 | 0.27 | 18 | 1.00 |
+| Counters only | 0.94 | 0.86 | 0 | 0.99 |
+| No load-aware placement | 0.72 | 0.03 | 19 | 0.82 |
+| Everything | 0.94 | 0.31 | 1 | 0.99 |
+| No pacing | 0.95 | 0.69 | 2 | 0.99 |
+
+docs/policies.md has the gain of ordering keys, and [aioli.md](aioli.md) those of merging and waiting.
+
 ## Parameters
 
 We ran 5,000 simulations with 32 parameters each at one of two random levels, and fitted the main effects. Points are of the
@@ -63,4 +90,5 @@ and a debt bound that includes a whole quantum.
 No parameter moves the tail of the mixes much. What remains is of three kinds: a reader's minimum quantum of four seeks is
 over a second of its share when a hundred jobs use one disk; a light writer keeps an outdated layout for the whole run; and
 the ideal gives a job what much heavier ones leave, so that an error of a few percent in their placement is most of its share.
+The dominant writer's queue credit ([anticipation.md](anticipation.md)) took one mix from 0.97 to under 0.5; we have not found why.
 The readers of `weights.toml` wander by 5% around their share in a 10 s window, so its target of 0.95 holds only in some runs.

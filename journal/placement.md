@@ -24,6 +24,20 @@ by their weight, which has no noise.
 | An overwriting job takes what others leave | It counts as movable among its disks | We suspect that as a fixed load it made writers avoid the disks that they had left; not measured alone |
 | Free space | No effect within 30% of the median, then continuous | Not measured alone; a unit test fills uneven disks to 98% |
 
+## New disks
+
+On real processes `checkpoint-alone.toml` ran at 2,400 MiB/s for its first two seconds, with a quarter of the writes taking 0.5 s.
+We blamed page faults, and then the plan's immovable load. Virtual time did not show it. Turning placement off did: a new disk's
+estimate of its streaming rate starts at 400 MB/s, and we infer that the disks with the oldest heartbeats looked the fastest. A disk now reports
+its rate only after a second of transfers.
+
+| MiB/s from 0.3 to 1.2 s, two runs | |
+| --- | --- |
+| Before | 3,340; 3,330 |
+| Immovable load only for writers whose last allocation is old (kept) | 1,820; 3,380 |
+| No load-aware placement | 3,910; 3,920 |
+| No rate in the first second (kept) | 3,920; 3,920 |
+
 ## Pairs
 
 A few fixed matchings cannot pair loaded disks with each other, so each loaded disk would waste part of an idle
