@@ -1,5 +1,7 @@
 #include "common/codec.h"
 
+#include <gmock/gmock.h>
+
 #include "common/checksum.h"
 #include "common/ids.h"
 #include "common/test_support.h"
@@ -41,6 +43,40 @@ TEST(CodecTest, RejectsTruncatedAndOverlongInput) {
 
 TEST(CodecTest, RejectsCountLargerThanInput) {
   EXPECT_ERROR(Decode<std::vector<uint64_t>>("\xff\xff\xff\xff"), ErrorCode::kProtocolError);
+}
+
+struct OldRecord {
+  static constexpr size_t kRequiredFieldCount = 2;
+  uint32_t id = 0;
+  std::string name;
+  bool operator==(const OldRecord&) const = default;
+};
+
+struct NewRecord {
+  static constexpr size_t kRequiredFieldCount = 2;
+  uint32_t id = 0;
+  std::string name;
+  uint16_t limit = 9;
+  bool operator==(const NewRecord&) const = default;
+};
+
+TEST(CodecTest, AbsentAppendedFieldKeepsItsDefault) {
+  EXPECT_EQ(Decode<NewRecord>(Encode(OldRecord{1, "a"})).value(), (NewRecord{1, "a", 9}));
+  EXPECT_THAT(Decode<std::vector<NewRecord>>(Encode(std::vector<OldRecord>{{1, "a"}, {2, "b"}})).value(),
+              testing::ElementsAre(NewRecord{1, "a", 9}, NewRecord{2, "b", 9}));
+}
+
+TEST(CodecTest, MessageSkipsUnknownFields) {
+  const std::vector<NewRecord> records{{1, "a", 5}, {2, "b", 6}};
+  EXPECT_THAT(DecodeMessage<std::vector<OldRecord>>(Encode(records) + "later").value(),
+              testing::ElementsAre(OldRecord{1, "a"}, OldRecord{2, "b"}));
+  EXPECT_ERROR(Decode<OldRecord>(Encode(records[0])), ErrorCode::kProtocolError);
+}
+
+TEST(CodecTest, ExtensibleRecordRejectsAbsentRequiredFieldAndPartialField) {
+  const std::string encoded = Encode(NewRecord{1, "a", 5});
+  EXPECT_ERROR(Decode<NewRecord>(encoded.substr(0, sizeof(uint32_t))), ErrorCode::kProtocolError);
+  EXPECT_ERROR(Decode<NewRecord>(encoded.substr(0, encoded.size() - 1)), ErrorCode::kProtocolError);
 }
 
 TEST(ChecksumTest, MatchesStandardCheckValue) {

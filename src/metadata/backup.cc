@@ -21,8 +21,6 @@
 namespace fairfs {
 namespace {
 
-static_assert(kMetadataFormatVersion == 2);
-constexpr std::string_view kMagic = "fairfs metadata backup 2\n";
 constexpr size_t kMaxFrameSize = 2 * kMaxMessageBodySize;
 constexpr int kAttemptCount = 50;
 constexpr Duration kRetryDelay = 200ms;
@@ -40,6 +38,8 @@ struct FrameHeader {
 };
 
 using File = std::unique_ptr<FILE, decltype(&fclose)>;
+
+std::string FormatMagic(uint32_t version) { return fmt::format("fairfs metadata backup {}\n", version); }
 
 template <typename T, typename Start>
 Result<T> RunWithRetries(EventLoop& loop, Start start) {
@@ -96,7 +96,7 @@ Result<void> WriteBackup(const ClusterConfig& config, FILE* file, const std::str
   if (source == status->metadata_servers.end())
     return MakeError(ErrorCode::kProtocolError, "the status names no leader");
 
-  FAIRFS_RETURN_IF_ERROR(WriteBytes(file, kMagic, path));
+  FAIRFS_RETURN_IF_ERROR(WriteBytes(file, FormatMagic(kMetadataFormatVersion), path));
   FAIRFS_RETURN_IF_ERROR(RunUntilComplete<AppliedPosition>(*loop, [&](Callback<AppliedPosition> done) {
     const auto consume = [&](const AppliedPosition&, const std::string& changes, Callback<void> next) {
       next(changes.empty() ? Result<void>() : WriteFrame(file, changes, path));
@@ -154,10 +154,14 @@ Result<std::string> SkipIssuedNumbers(std::string_view key, std::string_view val
 Result<void> LoadBackup(EventLoop& loop, KeyValueStore& store, const std::string& path) {
   const File file(fopen(path.c_str(), "rbe"), fclose);
   if (!file) return MakeSystemError(errno, "cannot open " + path);
-  std::string magic(kMagic.size(), '\0');
-  if (fread(magic.data(), magic.size(), 1, file.get()) != 1 || magic != kMagic) {
-    return MakeError(ErrorCode::kInvalidArgument, "{} is not a metadata backup of format version {}", path,
-                     kMetadataFormatVersion);
+  std::array<char, 64> magic{};
+  uint32_t version = kOldestMetadataFormatVersion;
+  const std::string_view first_line =
+      fgets(magic.data(), magic.size(), file.get()) != nullptr ? magic.data() : "";
+  while (version <= kMetadataFormatVersion && first_line != FormatMagic(version)) ++version;
+  if (version > kMetadataFormatVersion) {
+    return MakeError(ErrorCode::kInvalidArgument, "{} is not a metadata backup of format version {} to {}",
+                     path, kOldestMetadataFormatVersion, kMetadataFormatVersion);
   }
   FAIRFS_RETURN_IF_ERROR(RunUntilComplete<void>(loop, [&](auto done) { store.Clear(std::move(done)); }));
   const uint64_t elapsed_s = std::max<int64_t>((loop.GetWallTime() - kNumberingStart) / 1s, 0);

@@ -9,7 +9,7 @@ absl::flat_hash_map<MessageType, Leader::Route> Leader::BuildRoutes() {
   const auto build_route = []<typename Request>(std::type_identity<Request>) {
     return Route{Request::kIsMutation,
                  [](Leader& leader, Operation& operation, std::string_view body) -> Result<std::string> {
-                   const Result<Request> request = Decode<Request>(body);
+                   const Result<Request> request = DecodeMessage<Request>(body);
                    if (!request) return ForwardError(request);
                    Result<typename Request::Reply> reply;
                    if constexpr (requires { Execute(operation, *request); }) {

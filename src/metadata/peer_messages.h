@@ -6,13 +6,17 @@
 
 namespace fairfs {
 
-inline constexpr uint32_t kMetadataFormatVersion = 2;
+inline constexpr uint32_t kMetadataFormatVersion = 3;
+// Each format since this one has only added tables and appended fields, so its records are read unchanged.
+inline constexpr uint32_t kOldestMetadataFormatVersion = 2;
 
 // Sorts before all other keys. A store without it holds no usable state.
 inline constexpr std::string_view kAppliedPositionKey = "!";
 
 // The store holds exactly the effects of the log's entries up to `index`.
 struct AppliedPosition {
+  static constexpr size_t kRequiredFieldCount = 3;
+
   uint32_t format_version = kMetadataFormatVersion;
   uint64_t log_id = 0;
   uint64_t index = 0;

@@ -46,6 +46,8 @@ constexpr bool IsObserved(Table table) {
 }
 
 struct Inode {
+  static constexpr size_t kRequiredFieldCount = 14;
+
   // `is_size_exact` is not maintained here; see GetAttributes. A directory's size is its entry count.
   FileAttributes attributes;
   FileId parent;  // The directory in which the inode last got a name.
@@ -75,6 +77,8 @@ struct Inode {
 };
 
 struct Counters {
+  static constexpr size_t kRequiredFieldCount = 3;
+
   uint64_t next_file_id = kRootInode;
   uint64_t file_count = 0;
   // Of new groups. After a restore, disks may hold newer versions under the same group ids.
@@ -82,6 +86,8 @@ struct Counters {
 };
 
 struct HandleRecord {
+  static constexpr size_t kRequiredFieldCount = 3;
+
   FileId file;
   bool is_readable = false;
   bool is_writable = false;
@@ -101,6 +107,8 @@ enum class SessionState : uint8_t {
 };
 
 struct SessionRecord {
+  static constexpr size_t kRequiredFieldCount = 4;
+
   SessionState state = SessionState::kActive;
   uint32_t peer_uid = 0;
   uint32_t expiry_count = 0;
@@ -114,6 +122,8 @@ struct Truncation {
 
 // The outcome of a mutation, kept to answer its retries.
 struct ReplyRecord {
+  static constexpr size_t kRequiredFieldCount = 4;
+
   MessageType type = 0;
   std::optional<Error> error;
   std::string body;
@@ -121,22 +131,30 @@ struct ReplyRecord {
 };
 
 struct TruncationRecord {
+  static constexpr size_t kRequiredFieldCount = 3;
+
   uint64_t size = 0;
   uint64_t generation = 0;
   uint32_t end_index = UINT32_MAX;  // The segments from this index on are done.
 };
 
 struct DeletionRecord {
+  static constexpr size_t kRequiredFieldCount = 2;
+
   std::vector<GroupId> groups;  // These may hold objects of the deleted file.
   bool has_segment_records = false;
 };
 
 struct JobTableHeader {
+  static constexpr size_t kRequiredFieldCount = 2;
+
   uint64_t version = 0;
   int64_t entry_count = 0;  // Jobs and accounts.
 };
 
 struct JobRecord {
+  static constexpr size_t kRequiredFieldCount = 3;
+
   JobSettings settings;
   std::optional<uint32_t> owner_uid;
   WallTime active_time;  // Updated at most hourly.

@@ -103,13 +103,16 @@ void DownloadSnapshot(Transport& transport, const Address& source, SnapshotConsu
 
 Result<AppliedPosition> DecodeAppliedPosition(std::string_view value) {
   AppliedPosition position;
-  if (!ConsumeEncoded(value, position)) {
+  if (!ConsumeKnownFields(value, position)) {
     return MakeError(ErrorCode::kCorrupt, "the metadata store's log position is malformed");
   }
-  if (position.format_version != kMetadataFormatVersion) {
-    return MakeError(ErrorCode::kUnsupported, "metadata format version {} differs from the supported {}",
-                     position.format_version, kMetadataFormatVersion);
+  if (position.format_version < kOldestMetadataFormatVersion ||
+      position.format_version > kMetadataFormatVersion) {
+    return MakeError(ErrorCode::kUnsupported, "metadata format version {} is outside the supported [{}, {}]",
+                     position.format_version, kOldestMetadataFormatVersion, kMetadataFormatVersion);
   }
+  position.format_version =
+      kMetadataFormatVersion;  // Stored with the next entry, so older programs refuse it.
   return position;
 }
 

@@ -1,6 +1,8 @@
 // Typed reads and buffered writes on the leader's state.
 #pragma once
 
+#include <map>
+
 #include "metadata/speculative_state.h"
 
 namespace fairfs {
@@ -50,10 +52,10 @@ class Transaction {
 
   template <typename Record>
   void Put(std::string key, const Record& record) {
-    static thread_local std::string buffer;  // The copy then has the exact size.
-    buffer.clear();
-    AppendEncoded(record, buffer);
-    AddWrite(std::move(key), buffer);
+    std::string value = Encode(record);
+    if (const auto fields = unknown_fields_.find(key); fields != unknown_fields_.end())
+      value += fields->second;
+    AddWrite(std::move(key), std::move(value));
   }
   void Erase(std::string key) { AddWrite(std::move(key), std::nullopt); }
   void DiscardWrites() { writes_.clear(); }
@@ -69,7 +71,10 @@ class Transaction {
   template <typename Record>
   std::optional<Record> DecodeRecord(std::string_view key, std::string_view value) {
     std::optional<Record> record(std::in_place);
-    if (ConsumeEncoded(value, *record) && value.empty()) return record;
+    if (ConsumeKnownFields(value, *record)) {
+      if (!value.empty()) unknown_fields_.emplace(key, value);
+      return record;
+    }
     AbortOnDamage({ErrorCode::kCorrupt, fmt::format("a record of metadata table '{}' is malformed", key[0])});
     return std::nullopt;
   }
@@ -78,6 +83,8 @@ class Transaction {
   bool may_block_;
   const WallTime time_;
   WriteSet writes_;
+  // By key: the fields that a leader of a later release appended. Put preserves them.
+  std::map<std::string, std::string, std::less<>> unknown_fields_;
   uint64_t required_batch_ = 0;
   bool is_aborted_ = false;
   std::string missing_key_;
@@ -88,7 +95,7 @@ template <typename Record, typename Visitor>
 void ForEachWrite(const WriteSet& writes, Table table, Visitor visit) {
   for (const auto& [key, value] : writes) {
     if (GetTable(key) != table) continue;
-    visit(key, value ? std::optional(Decode<Record>(*value).value()) : std::nullopt);
+    visit(key, value ? std::optional(Decode<Record>(*value, UnknownFields::kSkip).value()) : std::nullopt);
   }
 }
 

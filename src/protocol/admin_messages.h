@@ -126,6 +126,8 @@ struct AttachGroupsRequest {
 
 // Bytes are the sizes in the inodes that the user owns, holes included.
 struct UserQuota {
+  static constexpr size_t kRequiredFieldCount = 5;
+
   uint32_t uid = 0;
   uint64_t byte_limit = 0;  // 0 is unlimited.
   uint64_t file_limit = 0;  // 0 is unlimited.

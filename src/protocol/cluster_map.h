@@ -17,6 +17,8 @@ enum class DiskMode : uint8_t {
 };
 
 struct DiskInfo {
+  static constexpr size_t kRequiredFieldCount = 13;
+
   DiskId id;
   uint64_t uuid = 0;  // Random; chosen at format time.
   ServerId server;
@@ -43,6 +45,8 @@ struct GroupMember {
 
 // Two disks, or three while data moves, that hold the same objects. A write commits on all members.
 struct GroupInfo {
+  static constexpr size_t kRequiredFieldCount = 6;
+
   GroupId id;
   Epoch epoch;
   std::vector<GroupMember> members;  // Never empty. The first is the primary.

@@ -49,6 +49,8 @@ struct JobSettings {
 };
 
 struct AccountSettings {
+  static constexpr size_t kRequiredFieldCount = 2;
+
   std::string name;
   double weight = 1;
 };

@@ -33,7 +33,7 @@ void SendRequest(Transport& transport, const Address& address, Lane lane, const 
   transport.Call(address, lane, Message{Request::kType, Encode(request), std::move(payload)}, timeout,
                  [done = std::move(done)](Result<Message> message) mutable {
                    if (!message) return done(ForwardError(message));
-                   Result<Reply> reply = Decode<Reply>(message->body);
+                   Result<Reply> reply = DecodeMessage<Reply>(message->body);
                    if (!reply) return done(ForwardError(reply));
                    done(WithPayload<Reply>{std::move(*reply), std::move(message->payload)});
                  });
@@ -62,7 +62,7 @@ class Dispatcher {
         return done(
             MakeError(ErrorCode::kNotPermitted, "message type {} requires the cluster key", message.type));
       }
-      Result<Request> request = Decode<Request>(message.body);
+      Result<Request> request = DecodeMessage<Request>(message.body);
       if (!request) return done(ForwardError(request));
       handler(peer, std::move(*request), std::move(message.payload),
               ReplyCallback<Request>(

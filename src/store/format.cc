@@ -153,9 +153,9 @@ Result<Superblock> DecodeSuperblock(std::string_view block, uint64_t disk_size) 
       checksum != ComputeChecksum(body, ComputeChecksum(block.substr(0, kMagic.size() + sizeof(version))))) {
     return MakeError(ErrorCode::kCorrupt, "checksum mismatch");
   }
-  if (version != kFormatVersion) {
-    return MakeError(ErrorCode::kUnsupported, "disk format version {} is not the supported version {}",
-                     version, kFormatVersion);
+  if (version < kOldestFormatVersion || version > kFormatVersion) {
+    return MakeError(ErrorCode::kUnsupported, "disk format version {} is outside the supported [{}, {}]",
+                     version, kOldestFormatVersion, kFormatVersion);
   }
   Result<Superblock> superblock = Decode<Superblock>(body);
   if (!superblock) return MakeError(ErrorCode::kCorrupt, "{}", superblock.error().message);

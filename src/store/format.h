@@ -11,7 +11,9 @@
 
 namespace fairfs::store {
 
-inline constexpr uint32_t kFormatVersion = 1;
+inline constexpr uint32_t kFormatVersion = 2;
+// Each format since this one has only added record kinds and appended fields. Open writes kFormatVersion.
+inline constexpr uint32_t kOldestFormatVersion = 1;
 inline constexpr uint64_t kBlockSize = BlockDevice::kBlockSize;
 inline constexpr uint32_t kSuperblockCount = 2;
 inline constexpr uint64_t kFirstZoneAddress = kSuperblockCount * kBlockSize;
@@ -58,6 +60,8 @@ struct LogCursor {
 };
 
 struct Superblock {
+  static constexpr size_t kRequiredFieldCount = 8;
+
   uint64_t uuid = 0;
   uint64_t update_count = 0;
   Geometry geometry;

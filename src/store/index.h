@@ -12,6 +12,8 @@ namespace fairfs::store {
 using TombstoneTable = CheckpointedTable<FileId, Duration>;
 
 struct TableChunk {
+  static constexpr size_t kRequiredFieldCount = 3;
+
   std::vector<ObjectIndex::Directory::Row> objects;
   std::vector<RequestTable::Table::Row> clients;
   std::vector<TombstoneTable::Row> tombstones;
@@ -28,6 +30,8 @@ struct PassState {
 };
 
 struct Manifest {
+  static constexpr size_t kRequiredFieldCount = 5;
+
   std::vector<MirroredBlob> chunks;  // Encoded TableChunks, oldest first.
   PassState pass;
   Duration uptime{};
