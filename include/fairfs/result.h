@@ -45,6 +45,7 @@ enum class ErrorCode : uint16_t {
   kFileTooLarge = 117,
   kStaleHandle = 118,  // The file has been deleted.
   kProtocolError = 119,
+  kTooManyOpenFiles = 120,  // This process has reached its limit of file descriptors.
 };
 
 enum class ErrorClass : uint8_t { kRetryable, kOutcomeUnknown, kPermanent };

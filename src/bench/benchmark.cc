@@ -10,7 +10,6 @@
 #include "bench/fault_injection.h"
 #include "bench/job_runner.h"
 #include "common/parse.h"
-#include "rpc/socket.h"
 
 namespace fairfs {
 namespace {
@@ -96,7 +95,6 @@ Benchmark::Benchmark(const Workload& workload, ClientOptions options, std::uniqu
 
 Result<Benchmark> Benchmark::Connect(const Workload& workload, const std::string& config_path,
                                      std::string remote_directory) {
-  RaiseDescriptorLimit();
   ClientOptions options{
       .config_path = config_path, .job = "bench.verify", .timeout = workload.request_timeout};
   Result<std::unique_ptr<Client>> client = Client::Connect(options);

@@ -1,5 +1,6 @@
 #include "client/client_runtime.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <pthread.h>
 #include <unistd.h>
 
@@ -38,9 +39,10 @@ Credentials GetProcessCredentials() {
 
 }  // namespace
 
-ClientThread::ClientThread(const TransportOptions& transport_options, const ClientCoreOptions& options)
+ClientThread::ClientThread(std::unique_ptr<EventLoop> loop, const TransportOptions& transport_options,
+                           const ClientCoreOptions& options)
     : process_id_(getpid()),
-      loop_(EventLoop::Create()),
+      loop_(std::move(loop)),
       transport_(loop_->CreateTransport(transport_options)),
       core_(*loop_, *transport_, options) {
   // The new thread inherits this mask, so that the application's signal handlers never run on it.
@@ -48,12 +50,12 @@ ClientThread::ClientThread(const TransportOptions& transport_options, const Clie
   sigset_t previous_signals;
   sigfillset(&all_signals);
   pthread_sigmask(SIG_BLOCK, &all_signals, &previous_signals);
+  const absl::Cleanup restore_signals = [&] { pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr); };
   thread_ = std::thread([this] {
     pthread_setname_np(pthread_self(), "fairfs-client");
     current_thread = this;
     loop_->Run();
   });
-  pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
 }
 
 ClientThread::~ClientThread() {
@@ -89,7 +91,14 @@ Result<std::shared_ptr<ClientRuntime>> ClientRuntime::Create(const ClientOptions
   const ClientCoreOptions core_options{config->ListMetadataAddresses(), options.timeout,
                                        /*is_zero_copy=*/true};
   for (uint32_t index = 0; index < options.thread_count; ++index) {
-    runtime->threads_.push_back(std::make_unique<ClientThread>(*transport_options, core_options));
+    Result<std::unique_ptr<EventLoop>> loop = EventLoop::TryCreate();
+    if (!loop) return ForwardError(loop);
+    try {
+      runtime->threads_.push_back(
+          std::make_unique<ClientThread>(std::move(*loop), *transport_options, core_options));
+    } catch (const std::system_error& error) {
+      return MakeSystemError(error.code().value(), "cannot start a client thread");
+    }
   }
   return runtime;
 }

@@ -18,7 +18,9 @@ namespace fairfs {
 // One thread with its event loop, connections and core.
 class ClientThread {
  public:
-  ClientThread(const TransportOptions& transport_options, const ClientCoreOptions& options);
+  // Throws std::system_error if the thread cannot be started.
+  ClientThread(std::unique_ptr<EventLoop> loop, const TransportOptions& transport_options,
+               const ClientCoreOptions& options);
   // Must not run on this thread.
   ~ClientThread();
 

@@ -35,6 +35,8 @@ constexpr auto kErrnoMappings = std::to_array<ErrnoMapping>({
     {ErrorCode::kFileTooLarge, EFBIG},
     {ErrorCode::kStaleHandle, ESTALE},
     {ErrorCode::kProtocolError, EPROTO},
+    {ErrorCode::kTooManyOpenFiles, EMFILE},
+    {ErrorCode::kTooManyOpenFiles, ENFILE},
 });
 
 }  // namespace

@@ -101,13 +101,12 @@ class ControlledDevice final : public BlockDevice {
 
 }  // namespace
 
-Result<std::unique_ptr<BlockDevice>> OpenControlledDevice(EventLoop& loop, const DiskFileOptions& options,
+Result<std::unique_ptr<BlockDevice>> OpenControlledDevice(EventLoop& loop, DiskFile file,
                                                           const DiskModel& model) {
-  Result<std::unique_ptr<BlockDevice>> device = OpenUringDevice(loop, options);
-  if (!device) return device;
-  Result<std::shared_ptr<ControlBlock>> control = MapControlBlock(options.path, O_CREAT);
+  Result<std::shared_ptr<ControlBlock>> control = MapControlBlock(file.path, O_CREAT);
   if (!control) return ForwardError(control);
-  return std::make_unique<ControlledDevice>(loop, std::move(*device), model, std::move(*control));
+  return std::make_unique<ControlledDevice>(loop, CreateUringDevice(loop, std::move(file)), model,
+                                            std::move(*control));
 }
 
 Result<void> SetDiskSlowFactor(const std::string& disk_path, double factor) {

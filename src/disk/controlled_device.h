@@ -12,7 +12,7 @@ namespace fairfs {
 inline constexpr std::string_view kControlFileSuffix = ".control";
 
 // The device runs on `loop`, and must be destroyed before it.
-Result<std::unique_ptr<BlockDevice>> OpenControlledDevice(EventLoop& loop, const DiskFileOptions& options,
+Result<std::unique_ptr<BlockDevice>> OpenControlledDevice(EventLoop& loop, DiskFile file,
                                                           const DiskModel& model);
 
 // The functions below return kNotFound if the disk has never been opened with OpenControlledDevice.

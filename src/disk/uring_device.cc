@@ -10,17 +10,20 @@
 #include <sys/stat.h>
 #include <sys/vfs.h>
 
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
 #include <deque>
 #include <filesystem>
 #include <optional>
 
 #include "common/lifetime.h"
-#include "disk/mapped_file.h"
 
 namespace fairfs {
 namespace {
 
 constexpr unsigned kRingSize = 256;
+// Without io_uring. Reads proceed beside a slow write and a slow flush.
+constexpr size_t kBlockingThreadCount = 4;
 
 Result<void> AllocateFile(int descriptor, const DiskFileOptions& options) {
   const auto size = static_cast<off_t>(options.create_size);
@@ -47,23 +50,26 @@ bool IsMemoryBacked(int descriptor) {
 
 class UringDevice final : public BlockDevice {
  public:
-  UringDevice(EventLoop& loop, std::string path, FileDescriptor file, uint64_t size)
-      : loop_(loop), path_(std::move(path)), file_(std::move(file)), size_(size) {
+  UringDevice(EventLoop& loop, DiskFile file)
+      : loop_(loop),
+        path_(std::move(file.path)),
+        file_(std::move(file.descriptor)),
+        size_(file.size),
+        mapping_(std::move(file.mapping)) {
     // io_uring hands every tmpfs request to a kernel thread, which costs more than the copy itself.
-    if (IsMemoryBacked(file_.get())) {
-      mapping_ = MappedFile::Open(file_.get(), size);
-      return;
-    }
+    if (IsMemoryBacked(file_.get())) return;
     if (const int result = io_uring_queue_init(kRingSize, &ring_.emplace(), 0); result < 0) {
       ring_.reset();
-      spdlog::warn("{}; disk {} uses blocking I/O",
-                   MakeSystemError(-result, "io_uring_setup").value().message, path_);
+      spdlog::warn("{}; disk {} uses blocking I/O on {} threads",
+                   MakeSystemError(-result, "io_uring_setup").value().message, path_, kBlockingThreadCount);
+      threads_.emplace(kBlockingThreadCount);
       return;
     }
     loop_.WatchDescriptor(ring_->ring_fd, lifetime_.Guard([this] { ReapCompletions(); }));
   }
 
   ~UringDevice() override {
+    threads_.reset();
     if (!ring_) return;
     // The kernel uses the buffers of submitted operations until they complete.
     while (!submitted_.empty()) {
@@ -136,23 +142,41 @@ class UringDevice final : public BlockDevice {
     if (std::exchange(is_submission_scheduled_, true)) return;
     loop_.Post(lifetime_.Guard([this] {
       is_submission_scheduled_ = false;
-      ring_ ? SubmitToRing() : ExecuteSynchronously();
+      if (ring_) return SubmitToRing();
+      threads_ ? SubmitToThreads() : ExecuteInMemory();
     }));
   }
 
-  void ExecuteSynchronously() {
+  // The loop's thread never waits for the disk, because it also sends heartbeats and serves other disks.
+  void SubmitToThreads() {
+    for (Operation& operation : std::exchange(queued_, {})) {
+      const uint64_t sequence = operation.sequence;
+      auto complete = lifetime_.Guard([this, sequence](ssize_t result) {
+        HandleCompletion(std::move(submitted_.extract(sequence).mapped()), result);
+      });
+      boost::asio::post(
+          *threads_, [this, transfer = Operation{operation.kind, sequence, operation.offset, operation.data},
+                      complete = std::move(complete)]() mutable {
+            const ssize_t result = ExecuteOperation(std::exchange(transfer, {}));
+            loop_.PostFromAnyThread([result, complete = std::move(complete)]() mutable { complete(result); });
+          });
+      submitted_.emplace(sequence, std::move(operation));
+    }
+  }
+
+  void ExecuteInMemory() {
     // Unlike the mapping, system calls report a truncated file as an error.
     if (mapping_ && lseek(file_.get(), 0, SEEK_END) < static_cast<off_t>(size_)) mapping_.reset();
     // Operations that the callbacks queue wait for the next task.
     for (size_t count = queued_.size(); count > 0; --count) {
       Operation operation = std::move(queued_.front());
       queued_.pop_front();
-      const ssize_t result = ExecuteOperation(operation);
-      HandleCompletion(std::move(operation), result < 0 ? -errno : result);
+      const ssize_t result = operation.kind == Kind::kFlush ? 0 : ExecuteOperation(operation);
+      HandleCompletion(std::move(operation), result);
     }
   }
 
-  // Returns a byte count, or -1 with errno set.
+  // Returns a byte count or a negative errno value.
   ssize_t ExecuteOperation(const Operation& operation) const {
     const Buffer& data = operation.data;
     if (mapping_) {
@@ -160,10 +184,12 @@ class UringDevice final : public BlockDevice {
       if (operation.kind == Kind::kWrite) mapping_->Write(operation.offset, data);
       return static_cast<ssize_t>(data.size());
     }
-    if (operation.kind == Kind::kFlush) return fdatasync(file_.get());
     const auto offset = static_cast<off_t>(operation.offset);
-    return operation.kind == Kind::kRead ? pread(file_.get(), data.data(), data.size(), offset)
-                                         : pwrite(file_.get(), data.data(), data.size(), offset);
+    const ssize_t result = operation.kind == Kind::kFlush ? fdatasync(file_.get())
+                           : operation.kind == Kind::kRead
+                               ? pread(file_.get(), data.data(), data.size(), offset)
+                               : pwrite(file_.get(), data.data(), data.size(), offset);
+    return result < 0 ? -errno : result;
   }
 
   void SubmitToRing() {
@@ -233,8 +259,10 @@ class UringDevice final : public BlockDevice {
   std::string path_;
   FileDescriptor file_;
   uint64_t size_;
-  std::optional<io_uring> ring_;  // Empty if operations are executed on the loop's thread.
   std::unique_ptr<MappedFile> mapping_;
+  // Both are empty for a file in memory, whose operations run on the loop's thread.
+  std::optional<io_uring> ring_;
+  std::optional<boost::asio::thread_pool> threads_;
   uint64_t last_sequence_ = 0;
   std::deque<Operation> queued_;
   absl::btree_map<uint64_t, Operation> submitted_;
@@ -276,16 +304,27 @@ Result<FileDescriptor> OpenDiskFile(const DiskFileOptions& options) {
   return file;
 }
 
-Result<std::unique_ptr<BlockDevice>> OpenUringDevice(EventLoop& loop, const DiskFileOptions& options) {
+Result<DiskFile> PrepareDiskFile(const DiskFileOptions& options) {
   Result<FileDescriptor> file = OpenDiskFile(options);
   if (!file) return ForwardError(file);
-  const off_t size = lseek(file->get(), 0, SEEK_END);
-  if (size < static_cast<off_t>(BlockDevice::kBlockSize)) {
+  const off_t file_size = lseek(file->get(), 0, SEEK_END);
+  if (file_size < static_cast<off_t>(BlockDevice::kBlockSize)) {
     return MakeError(ErrorCode::kInvalidArgument, "disk {} has size {}, less than one block", options.path,
-                     size);
+                     file_size);
   }
-  return std::make_unique<UringDevice>(loop, options.path, std::move(*file),
-                                       AlignDown(size, BlockDevice::kBlockSize));
+  const uint64_t size = AlignDown(file_size, BlockDevice::kBlockSize);
+  auto mapping = IsMemoryBacked(file->get()) ? MappedFile::Open(file->get(), size) : nullptr;
+  return DiskFile{options.path, std::move(*file), size, std::move(mapping)};
+}
+
+std::unique_ptr<BlockDevice> CreateUringDevice(EventLoop& loop, DiskFile file) {
+  return std::make_unique<UringDevice>(loop, std::move(file));
+}
+
+Result<std::unique_ptr<BlockDevice>> OpenUringDevice(EventLoop& loop, const DiskFileOptions& options) {
+  Result<DiskFile> file = PrepareDiskFile(options);
+  if (!file) return ForwardError(file);
+  return CreateUringDevice(loop, std::move(*file));
 }
 
 }  // namespace fairfs

@@ -6,6 +6,7 @@
 
 #include "common/file_descriptor.h"
 #include "disk/block_device.h"
+#include "disk/mapped_file.h"
 #include "rpc/event_loop.h"
 
 namespace fairfs {
@@ -19,8 +20,20 @@ struct DiskFileOptions {
 // Opens the file for direct I/O, with a lock that excludes other processes until the descriptor closes.
 Result<FileDescriptor> OpenDiskFile(const DiskFileOptions& options);
 
+struct DiskFile {
+  std::string path;
+  FileDescriptor descriptor;
+  uint64_t size = 0;
+  std::unique_ptr<MappedFile> mapping;  // Only for an allocated file in memory.
+};
+
+// The part of opening a device that may block. Thread-safe.
+Result<DiskFile> PrepareDiskFile(const DiskFileOptions& options);
+
 // The device runs on `loop`, and must be destroyed before it. After a failed flush every later flush fails,
 // because the kernel reports lost writes only once.
+std::unique_ptr<BlockDevice> CreateUringDevice(EventLoop& loop, DiskFile file);
+// PrepareDiskFile and CreateUringDevice.
 Result<std::unique_ptr<BlockDevice>> OpenUringDevice(EventLoop& loop, const DiskFileOptions& options);
 
 }  // namespace fairfs

@@ -27,7 +27,7 @@ class UringDeviceTest : public testing::TestWithParam<std::string> {
 
   void ReopenWithModel() {
     device_.reset();
-    device_ = OpenControlledDevice(*loop_, options_, DiskModel{}).value();
+    device_ = OpenControlledDevice(*loop_, PrepareDiskFile(options_).value(), DiskModel{}).value();
   }
   Result<void> Write(uint64_t offset, Buffer data) {
     return WaitForResult<void>(*loop_, [&](auto done) { device_->Write(offset, data, std::move(done)); });

@@ -35,6 +35,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   // Starts to use the connected `socket`.
   void Attach(FileDescriptor socket);
+  bool is_attached() const { return watch_ != nullptr; }
   void SetReceiving(bool is_receiving);
   FrameDecoder& decoder() { return decoder_; }
   Reactor& reactor() const { return reactor_; }

@@ -12,6 +12,7 @@
 
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
+#include <cstdlib>
 #include <mutex>
 #include <optional>
 #include <span>
@@ -68,14 +69,26 @@ int PollEvents(const FileDescriptor& epoll, std::span<epoll_event, kMaxEventCoun
 // Calls epoll directly: Asio's reactor needs twice the system calls per message (journal/transport.md).
 class EpollEventLoop final : public Reactor {
  public:
-  EpollEventLoop() {
-    FAIRFS_CHECK(epoll_ && urgent_epoll_ && wakeup_event_ && wakeup_timer_);
+  Result<void> OpenDescriptors() {
+    constexpr std::string_view kContext = "cannot create an event loop";
+    const auto assign = [](FileDescriptor& target, int descriptor) {
+      target = FileDescriptor(descriptor);
+      return descriptor >= 0;
+    };
+    if (!assign(epoll_, epoll_create1(EPOLL_CLOEXEC)) ||
+        !assign(urgent_epoll_, epoll_create1(EPOLL_CLOEXEC)) ||
+        !assign(wakeup_event_, eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)) ||
+        !assign(wakeup_timer_, timerfd_create(CLOCK_BOOTTIME, TFD_NONBLOCK | TFD_CLOEXEC))) {
+      return MakeSystemError(errno, kContext);
+    }
     // Edge-triggered and never read: each write and each expiry ends one wait.
     for (const int descriptor : {wakeup_event_.get(), wakeup_timer_.get()}) {
       epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.u64 = 0}};
-      for (const int epoll : {epoll_.get(), urgent_epoll_.get()})
-        FAIRFS_CHECK(epoll_ctl(epoll, EPOLL_CTL_ADD, descriptor, &event) == 0);
+      for (const int epoll : {epoll_.get(), urgent_epoll_.get()}) {
+        if (epoll_ctl(epoll, EPOLL_CTL_ADD, descriptor, &event) != 0) return MakeSystemError(errno, kContext);
+      }
     }
+    return {};
   }
 
   ~EpollEventLoop() override {
@@ -138,7 +151,11 @@ class EpollEventLoop final : public Reactor {
   }
 
   void RunInBackground(absl::AnyInvocable<Task()> work) override {
-    if (!background_pool_) background_pool_.emplace(kBackgroundThreadCount);
+    try {
+      if (!background_pool_) background_pool_.emplace(kBackgroundThreadCount);
+    } catch (const boost::system::system_error&) {
+      return Post(work());  // The process has reached its limit of threads.
+    }
     boost::asio::post(*background_pool_,
                       [this, work = std::move(work)]() mutable { PostFromAnyThread(work()); });
   }
@@ -299,10 +316,10 @@ class EpollEventLoop final : public Reactor {
 
   static inline thread_local EpollEventLoop* current_loop = nullptr;
 
-  FileDescriptor epoll_{epoll_create1(EPOLL_CLOEXEC)};
-  FileDescriptor urgent_epoll_{epoll_create1(EPOLL_CLOEXEC)};  // The descriptors of `epoll_` except sockets.
-  FileDescriptor wakeup_event_{eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)};
-  FileDescriptor wakeup_timer_{timerfd_create(CLOCK_BOOTTIME, TFD_NONBLOCK | TFD_CLOEXEC)};
+  FileDescriptor epoll_;
+  FileDescriptor urgent_epoll_;  // The descriptors of `epoll_` except sockets.
+  FileDescriptor wakeup_event_;
+  FileDescriptor wakeup_timer_;
   absl::AnyInvocable<IdlePolicy()> choose_idle_policy_ = [] { return IdlePolicy{}; };
   TimePoint handshake_end_time_;
   TimePoint poll_end_time_;
@@ -328,6 +345,17 @@ class EpollEventLoop final : public Reactor {
 
 }  // namespace
 
-std::unique_ptr<EventLoop> EventLoop::Create() { return std::make_unique<EpollEventLoop>(); }
+Result<std::unique_ptr<EventLoop>> EventLoop::TryCreate() {
+  auto loop = std::make_unique<EpollEventLoop>();
+  FAIRFS_RETURN_IF_ERROR(loop->OpenDescriptors());
+  return loop;
+}
+
+std::unique_ptr<EventLoop> EventLoop::Create() {
+  Result<std::unique_ptr<EventLoop>> loop = TryCreate();
+  if (loop) return std::move(*loop);
+  fmt::print(stderr, "fairfs: {}\n", loop.error().message);
+  std::_Exit(EXIT_FAILURE);
+}
 
 }  // namespace fairfs

@@ -40,6 +40,9 @@ struct IdlePolicy {
 
 class EventLoop : public Executor {
  public:
+  // Fails if the process cannot open the loop's descriptors.
+  static Result<std::unique_ptr<EventLoop>> TryCreate();
+  // For programs, never for the library: exits with the error of TryCreate.
   static std::unique_ptr<EventLoop> Create();
 
   // Runs tasks on the calling thread until Stop is called. May be called again afterwards.

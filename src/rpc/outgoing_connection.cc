@@ -13,9 +13,10 @@ constexpr Duration kReplyPollTime = 400us;
 }  // namespace
 
 OutgoingConnection::OutgoingConnection(Reactor& reactor, const TransportOptions& options, Address address,
-                                       Task on_closed)
+                                       DescriptorReclaimer reclaim_descriptors, Task on_closed)
     : Connection(reactor, options, /*is_client=*/true),
       address_(std::move(address)),
+      reclaim_descriptors_(std::move(reclaim_descriptors)),
       on_closed_(std::move(on_closed)) {}
 
 OutgoingConnection::~OutgoingConnection() {
@@ -51,6 +52,11 @@ void OutgoingConnection::HandleResolution(Result<std::vector<SocketAddress>> add
 void OutgoingConnection::ConnectToNextAddress(Error last_error) {
   if (untried_addresses_.empty()) return Close(last_error);
   Result<FileDescriptor> socket = StartConnecting(untried_addresses_.back());
+  while (!socket && socket.error().code == ErrorCode::kTooManyOpenFiles) {
+    if (const Result<void> reclaimed = reclaim_descriptors_(socket.error()); !reclaimed)
+      return Close(reclaimed.error());
+    socket = StartConnecting(untried_addresses_.back());
+  }
   untried_addresses_.pop_back();
   if (!socket) return ConnectToNextAddress(socket.error());
   auto watch = reactor().CreateWatch(std::move(*socket), [this](Readiness) {
@@ -119,8 +125,9 @@ void OutgoingConnection::CloseIfDrained() {
 void OutgoingConnection::HandleClose(const Error& reason) {
   connect_watch_.reset();
   on_closed_();
-  const ErrorCode unsent_code =
-      reason.code == ErrorCode::kPermissionDenied ? reason.code : ErrorCode::kUnavailable;
+  const bool is_final =
+      reason.code == ErrorCode::kPermissionDenied || reason.code == ErrorCode::kTooManyOpenFiles;
+  const ErrorCode unsent_code = is_final ? reason.code : ErrorCode::kUnavailable;
   for (auto& [call_id, call] : std::exchange(calls_, {})) {
     reactor().CancelTimer(call.timer);
     const ErrorCode code = WithdrawFrame(call_id) ? unsent_code : ErrorCode::kOutcomeUnknown;

@@ -8,16 +8,22 @@
 
 namespace fairfs {
 
+// Closes other connections of the transport. Returns the error to report if it has freed no descriptor.
+using DescriptorReclaimer = absl::AnyInvocable<Result<void>(const Error& shortage)>;
+
 // Multiplexes calls to one address. A connection on which a call times out with no byte received since
 // its start is *retired*: it takes no new calls, and closes when its remaining calls have ended.
 class OutgoingConnection final : public Connection {
  public:
   // `on_closed` runs before the pending calls fail.
-  OutgoingConnection(Reactor& reactor, const TransportOptions& options, Address address, Task on_closed);
+  OutgoingConnection(Reactor& reactor, const TransportOptions& options, Address address,
+                     DescriptorReclaimer reclaim_descriptors, Task on_closed);
   ~OutgoingConnection() override;
 
   void Start();
   bool AcceptsCalls() const { return !is_retired_ && !is_closed(); }
+  bool IsIdle() const { return calls_.empty(); }
+  bool HasDescriptor() const { return connect_watch_ != nullptr || is_attached(); }
   // See Transport::Call.
   void Call(Message request, Duration timeout, Callback<Message> done);
 
@@ -38,6 +44,7 @@ class OutgoingConnection final : public Connection {
   void CloseIfDrained();
 
   Address address_;
+  DescriptorReclaimer reclaim_descriptors_;
   Task on_closed_;
   std::vector<SocketAddress> untried_addresses_;
   std::unique_ptr<DescriptorWatch> connect_watch_;

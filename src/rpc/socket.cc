@@ -1,6 +1,7 @@
 #include "rpc/socket.h"
 
 #include <absl/strings/numbers.h>
+#include <fcntl.h>
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
@@ -94,7 +95,9 @@ Result<ListeningSocket> OpenListeningSocket(const Address& address) {
 
 Result<FileDescriptor> StartConnecting(SocketAddress address) {
   FileDescriptor descriptor = CreateSocket(address.storage.ss_family);
-  if (!descriptor || (connect(descriptor.get(), address.get(), address.size) != 0 && errno != EINPROGRESS)) {
+  // Name resolution and MUNGE each need a descriptor briefly, so a connection never takes the last one.
+  if (!descriptor || !FileDescriptor(fcntl(descriptor.get(), F_DUPFD_CLOEXEC, 0)) ||
+      (connect(descriptor.get(), address.get(), address.size) != 0 && errno != EINPROGRESS)) {
     return MakeSystemError(errno, "connect");
   }
   return descriptor;

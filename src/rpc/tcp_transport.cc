@@ -63,14 +63,34 @@ class TcpTransport final : public Transport, private ConnectionOwner {
 
   OutgoingConnection* OpenConnection(const Address& address, Lane lane) {
     const auto entry = outgoing_.emplace(outgoing_.end());
-    *entry = std::make_shared<OutgoingConnection>(reactor_, options_, address, [this, entry, address, lane] {
-      auto& routes = routes_[static_cast<size_t>(lane)];
-      const auto route = routes.find(address);
-      if (route != routes.end() && route->second == entry->get()) routes.erase(route);
-      outgoing_.erase(entry);
-    });
+    const auto reclaim = [this](const Error& shortage) { return ReclaimDescriptors(shortage); };
+    *entry = std::make_shared<OutgoingConnection>(
+        reactor_, options_, address, reclaim, [this, entry, address, lane] {
+          auto& routes = routes_[static_cast<size_t>(lane)];
+          const auto route = routes.find(address);
+          if (route != routes.end() && route->second == entry->get()) routes.erase(route);
+          outgoing_.erase(entry);
+        });
     (*entry)->Start();
     return entry->get();
+  }
+
+  // Closes the half of the idle connections that were used least recently, so that a process with fewer
+  // descriptors than peers keeps working. The shortage is final only if no descriptor can become free.
+  Result<void> ReclaimDescriptors(const Error& shortage) {
+    std::vector<std::shared_ptr<OutgoingConnection>> idle_connections;
+    bool is_transient = !incoming_.empty();
+    for (const auto& connection : outgoing_) {
+      if (!connection->HasDescriptor()) continue;
+      is_transient = true;
+      if (connection->IsIdle()) idle_connections.push_back(connection);
+    }
+    if (idle_connections.empty())
+      return tl::unexpected(Error{is_transient ? ErrorCode::kUnavailable : shortage.code, shortage.message});
+    std::ranges::stable_sort(idle_connections, {}, &OutgoingConnection::receive_time);
+    idle_connections.resize((idle_connections.size() + 1) / 2);
+    for (const auto& connection : idle_connections) connection->Close(shortage);
+    return {};
   }
 
   void AcceptConnections(Listener& listener) {

@@ -2,11 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include <deque>
 #include <thread>
 
-#include "disk/controlled_device.h"
 #include "rpc/stop_signals.h"
 #include "security/process_identity.h"
+#include "storage_server/disk_opener.h"
 #include "storage_server/idle_policy.h"
 #include "storage_server/storage_shard.h"
 
@@ -39,15 +40,6 @@ DiskOptions BuildDiskOptions(const SchedulerConfig& config) {
   return options;
 }
 
-Result<std::unique_ptr<BlockDevice>> OpenDevice(EventLoop& loop, const DiskConfig& disk) {
-  const DiskFileOptions options{disk.path, disk.size, disk.is_sparse};
-  if (!disk.model) return OpenUringDevice(loop, options);
-  return OpenControlledDevice(
-      loop, options,
-      {static_cast<uint64_t>(disk.model->bandwidth_mib_s * kMiB),
-       ConvertFromSeconds(disk.model->seek_ms / 1000), ConvertFromSeconds(disk.model->flush_ms / 1000)});
-}
-
 // Runs the shards on their threads, and the signal and failure handling on the calling thread.
 class StorageServer {
  public:
@@ -77,16 +69,6 @@ class StorageServer {
   void RunShard(EventLoop& loop, uint32_t index) {
     pthread_setname_np(pthread_self(), fmt::format("shard-{}", index).c_str());
     std::vector<std::unique_ptr<BlockDevice>> devices;
-    std::vector<ShardDisk> disks;
-    for (uint32_t slot = index; slot < server_.disks.size(); slot += server_.shard_count) {
-      Result<std::unique_ptr<BlockDevice>> device = OpenDevice(loop, server_.disks[slot]);
-      if (!device) {
-        ReportOpenFailure(slot, device.error());
-        continue;
-      }
-      disks.push_back({slot, devices.emplace_back(std::move(*device)).get()});
-    }
-
     const std::unique_ptr<Transport> transport = loop.CreateTransport(identity_.transport_options);
     StorageShard shard(loop, *transport,
                        {.server = id_,
@@ -95,12 +77,24 @@ class StorageServer {
                         .metadata_addresses = config_.ListMetadataAddresses(),
                         .disk = BuildDiskOptions(config_.scheduler),
                         .capability_key = identity_.capability_key},
-                       disks);
+                       {});
     if (const Result<void> started = shard.Start(); !started) {
       main_loop_->PostFromAnyThread([this, error = started.error()] { StopWithError(error); });
       return;
     }
-    for (const auto& disk : shard.disks()) WatchOpening(loop, *disk);
+    std::deque<DiskOpener> openers;
+    for (uint32_t slot = index; slot < server_.disks.size(); slot += server_.shard_count) {
+      const auto on_opened = [&, slot](std::unique_ptr<BlockDevice> device) {
+        WatchOpening(loop, shard.AddDisk({slot, devices.emplace_back(std::move(device)).get()}));
+      };
+      const auto on_failure = [&, slot](const Error& error, bool is_final) {
+        shard.SetOpenFailure(slot, error.message);
+        if (is_final) return ReportOpenFailure(slot, error);
+        spdlog::warn("{}; retrying", error.message);
+      };
+      shard.SetOpenFailure(slot, "it is being opened");
+      openers.emplace_back(loop, server_.disks[slot], DiskOpener::Callbacks{on_opened, on_failure});
+    }
     loop.SetIdlePolicy([&] { return ChooseIdlePolicy(shard.disks(), loop.GetTime()); });
     loop.Run();
   }

@@ -72,13 +72,17 @@ StorageShard::StorageShard(Executor& executor, Transport& transport, ShardOption
       leader_(transport, options_.metadata_addresses),
       heartbeats_(executor, leader_, *this),
       counters_(executor, transport, dispatcher_, map(), options_.disk.scheduler) {
-  for (const ShardDisk& disk : disks) {
-    disks_.push_back(std::make_unique<ServedDisk>(executor, transport, leader_, map(), disk, options_.disk));
-    counters_.AddQueue(disks_.back()->queue());
-  }
+  for (const ShardDisk& disk : disks) AddDisk(disk);
   RegisterClientHandlers();
   RegisterMemberHandlers();
   RegisterDiskHandlers();
+}
+
+ServedDisk& StorageShard::AddDisk(ShardDisk disk) {
+  open_failures_.erase(disk.slot);
+  disks_.push_back(std::make_unique<ServedDisk>(executor_, transport_, leader_, map(), disk, options_.disk));
+  counters_.AddQueue(disks_.back()->queue());
+  return *disks_.back();
 }
 
 Result<void> StorageShard::Start() {
@@ -215,6 +219,7 @@ ShardStatistics StorageShard::BuildStatistics() const {
         {disk->slot(), disk->incarnation(), disk->failure() ? disk->failure()->message : "",
          disk->engine() != nullptr ? disk->engine()->GetDiskCounters().read_error_count : 0});
   }
+  for (const auto& [slot, message] : open_failures_) statistics.slots.push_back({slot, 0, message});
   return statistics;
 }
 

@@ -1,6 +1,7 @@
 // The part of a storage server that runs on one executor and listens on one address.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -29,6 +30,9 @@ class StorageShard final : private HeartbeatSender::Listener {
                const std::vector<ShardDisk>& disks);
 
   Result<void> Start();
+  ServedDisk& AddDisk(ShardDisk disk);
+  // Reports in the statistics why `slot` has no device, until AddDisk supplies one.
+  void SetOpenFailure(uint32_t slot, std::string message) { open_failures_[slot] = std::move(message); }
 
   const ClusterMap& map() const { return heartbeats_.map(); }
   const std::vector<std::unique_ptr<ServedDisk>>& disks() const { return disks_; }
@@ -61,6 +65,7 @@ class StorageShard final : private HeartbeatSender::Listener {
   CounterExchange counters_;
   RequestRecorder recorder_{executor_};
   std::vector<std::unique_ptr<ServedDisk>> disks_;
+  std::map<uint32_t, std::string> open_failures_;
 };
 
 }  // namespace fairfs

@@ -1,11 +1,13 @@
 /* Exercises libfairfs.so from C against the cluster in FAIRFS_CONFIG. The argument selects a scenario. */
 #include <errno.h>
 #include <fairfs/fairfs.h>
+#include <fcntl.h>
 #include <semaphore.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -149,6 +151,42 @@ static void check_timeout(fairfs_client* client) {
   free(copy);
 }
 
+/* Leaves exactly `count` descriptors free. */
+static void limit_free_descriptors(int count) {
+  struct rlimit limit;
+  CHECK(getrlimit(RLIMIT_NOFILE, &limit) == 0);
+  for (limit.rlim_cur = 0; count > 0 || fcntl((int)limit.rlim_cur, F_GETFD) >= 0; ++limit.rlim_cur)
+    count -= fcntl((int)limit.rlim_cur, F_GETFD) < 0;
+  CHECK(setrlimit(RLIMIT_NOFILE, &limit) == 0);
+}
+
+/* With too few descriptors each call fails with EMFILE. With fewer than one for each server, all succeed. */
+static void check_descriptors(fairfs_client* unused_client) {
+  (void)unused_client;
+  enum { SIZE = 8 << 20, LOOP_DESCRIPTOR_COUNT = 4 };
+  char* data = malloc(SIZE);
+  char* copy = malloc(SIZE);
+  for (int count = 0; count <= LOOP_DESCRIPTOR_COUNT + 4; ++count) {
+    limit_free_descriptors(count);
+    fairfs_client* client = NULL;
+    fairfs_file* file = NULL;
+    int result = fairfs_connect(&(fairfs_client_options){.thread_count = 1}, &client);
+    if (result == 0) result = fairfs_open(client, "/descriptors", CREATE_FLAGS, 0640, NULL, &file, NULL);
+    if (count < LOOP_DESCRIPTOR_COUNT + 2) {
+      CHECK(fairfs_convert_to_errno(result) == EMFILE);
+    } else {
+      size_t length = 0;
+      memset(data, count, SIZE);
+      CHECK(result == 0 && fairfs_write(file, 0, data, SIZE, NULL) == 0);
+      CHECK(fairfs_read(file, 0, copy, SIZE, &length, NULL) == 0);
+      CHECK(length == SIZE && memcmp(data, copy, SIZE) == 0 && fairfs_close(file, NULL) == 0);
+    }
+    fairfs_disconnect(client);
+  }
+  free(data);
+  free(copy);
+}
+
 int main(int argument_count, char** arguments) {
   const struct {
     const char* name;
@@ -157,6 +195,7 @@ int main(int argument_count, char** arguments) {
                    {"data", check_data},
                    {"locks", check_locks},
                    {"fork", check_fork},
+                   {"descriptors", check_descriptors},
                    {"timeout", check_timeout}};
   for (size_t index = 0; argument_count == 2 && index < sizeof(scenarios) / sizeof(scenarios[0]); ++index) {
     if (strcmp(arguments[1], scenarios[index].name) != 0) continue;
@@ -166,6 +205,6 @@ int main(int argument_count, char** arguments) {
     fairfs_disconnect(client);
     return 0;
   }
-  fputs("usage: c_interface_check names|data|locks|fork|timeout\n", stderr);
+  fputs("usage: c_interface_check names|data|locks|fork|descriptors|timeout\n", stderr);
   return 2;
 }

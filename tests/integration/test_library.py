@@ -10,7 +10,7 @@ CHECK_PROGRAM = BINARY.parent / "c_interface_check"
 LIBRARY = BINARY.parents[1] / "lib/libfairfs.so"
 
 
-@pytest.mark.parametrize("scenario", ["names", "data", "locks", "fork"])
+@pytest.mark.parametrize("scenario", ["names", "data", "locks", "fork", "descriptors"])
 def test_c_interface(cluster: Cluster, scenario: str) -> None:
     subprocess.run([CHECK_PROGRAM, scenario], env=cluster.environment, check=True, timeout=COMMAND_TIMEOUT_S)
 

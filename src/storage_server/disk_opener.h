@@ -1,0 +1,35 @@
+// Opens one configured disk, however late it appears.
+#pragma once
+
+#include <functional>
+#include <thread>
+
+#include "common/cluster_config.h"
+#include "disk/uring_device.h"
+
+namespace fairfs {
+
+// Retries on a thread of its own while the disk is missing, locked (as by udev) or failing, so that a disk
+// that blocks delays no other. Any other error ends the attempts.
+class DiskOpener {
+ public:
+  struct Callbacks {
+    std::function<void(std::unique_ptr<BlockDevice>)> on_opened;
+    // Runs for each error that differs from the previous one.
+    std::function<void(const Error&, bool is_final)> on_failure;
+  };
+
+  // `callbacks` run on `loop`, which must not run after this object is destroyed.
+  DiskOpener(EventLoop& loop, DiskConfig disk, Callbacks callbacks);
+
+ private:
+  void RetryUntilOpen(const std::stop_token& stop);
+  void CreateDevice(DiskFile file);
+
+  EventLoop& loop_;
+  const DiskConfig disk_;
+  const Callbacks callbacks_;
+  std::jthread thread_;
+};
+
+}  // namespace fairfs
