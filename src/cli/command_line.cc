@@ -1,7 +1,10 @@
+#include <spdlog/spdlog.h>
+
 #include <CLI/CLI.hpp>
 #include <map>
 
 #include "cli/commands.h"
+#include "common/log_formatter.h"
 
 namespace fairfs {
 namespace {
@@ -64,6 +67,10 @@ CommandRegistrar::CommandRegistrar(void (*register_commands)(Command)) noexcept 
 
 int RunCommandLine(int argument_count, char** arguments) {
   CLI::App app("A parallel file system that shares its bandwidth fairly among jobs", "fairfs");
+  spdlog::set_formatter(std::make_unique<EscapingLogFormatter>());
+  app.failure_message([](const CLI::App*, const CLI::Error& error) {
+    return EscapeText(error.what()) + "\nRun with --help for more information.\n";
+  });
   GlobalOptions options;
   app.fallthrough();
   app.set_version_flag("--version", "fairfs " FAIRFS_VERSION);
@@ -83,7 +90,7 @@ int RunCommandLine(int argument_count, char** arguments) {
     return kUsageExitStatus;
   }
   const Result<void> result = action->second(options);
-  if (!result) fmt::print(stderr, "fairfs: {}\n", result.error().message);
+  if (!result) fmt::print(stderr, "fairfs: {}\n", EscapeText(result.error().message));
   return result ? 0 : 1;
 }
 

@@ -153,7 +153,7 @@ Result<void> RemovePath(Client& client, const PathArguments& arguments, const st
   const std::string name = GetBaseName(path);
   if (name.empty() || name == "." || name == "..") {
     return MakeError(ErrorCode::kInvalidArgument,
-                     "refusing to remove \"{}\": it is the root or ends with . or ..", EscapeText(path));
+                     "refusing to remove \"{}\": it is the root or ends with . or ..", path);
   }
   // With a trailing slash, the path of a symlink would name its target.
   const std::string entry_path = path.substr(0, path.find_last_not_of('/') + 1);
@@ -201,8 +201,8 @@ Result<void> MovePath(Client& client, const CopyArguments& arguments) {
                                       : arguments.destination;
   const Result<void> renamed = client.Rename(arguments.source, destination);
   if (renamed) return {};
-  return MakeError(renamed.error().code, "cannot move {} to {}: {}", EscapeText(arguments.source),
-                   EscapeText(destination), renamed.error().message);
+  return MakeError(renamed.error().code, "cannot move {} to {}: {}", arguments.source, destination,
+                   renamed.error().message);
 }
 
 void RegisterCommands(Command root) {

@@ -24,7 +24,7 @@ Result<void> WriteLocal(int descriptor, const std::string& path, off_t offset, s
     const size_t length = data.size() - position;
     const ssize_t count = offset < 0 ? write(descriptor, &data[position], length)
                                      : pwrite(descriptor, &data[position], length, offset + position);
-    if (count < 0) return MakeSystemError(errno, "cannot write " + EscapeText(path));
+    if (count < 0) return MakeSystemError(errno, "cannot write " + path);
     position += count;
   }
   return {};
@@ -37,7 +37,7 @@ bool IsZero(std::span<const char> data) {
 Result<void> CheckSystemCall(int status, std::string_view action, const std::string& path) {
   if (status == 0) return {};
   const int error_number = errno;
-  return MakeSystemError(error_number, fmt::format("cannot {} {}", action, EscapeText(path)));
+  return MakeSystemError(error_number, fmt::format("cannot {} {}", action, path));
 }
 
 class Downloader {
@@ -115,7 +115,7 @@ class Downloader {
       const int error_number = errno;
       struct stat status {};
       if (lstat(local.c_str(), &status) != 0 || !S_ISDIR(status.st_mode)) {
-        return MakeSystemError(error_number, "cannot create the directory " + EscapeText(local));
+        return MakeSystemError(error_number, "cannot create the directory " + local);
       }
     }
     for (DirectoryEntry& entry : *entries) {
@@ -187,8 +187,7 @@ Result<void> GetPath(Client& client, const CopyArguments& arguments) {
   }
   const std::optional<std::string> local =
       ChooseDestination(arguments, exists && S_ISDIR(status.st_mode), is_directory);
-  if (!local)
-    return MakeError(ErrorCode::kNotDirectory, "{} is not a directory", EscapeText(arguments.destination));
+  if (!local) return MakeError(ErrorCode::kNotDirectory, "{} is not a directory", arguments.destination);
   // As with cp, a symlink that is named as the destination of a file is followed, and not replaced.
   std::error_code error;
   const std::string resolved = is_directory ? *local : std::filesystem::canonical(*local, error).native();

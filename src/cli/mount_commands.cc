@@ -12,6 +12,7 @@
 #include "cli/commands.h"
 #include "cluster/process.h"
 #include "common/file_descriptor.h"
+#include "common/log_formatter.h"
 #include "fuse/mount.h"
 
 namespace fairfs {
@@ -24,7 +25,9 @@ struct MountArguments {
 };
 
 void DetachFromCaller() {
-  spdlog::set_default_logger(spdlog::syslog_logger_mt("mount", "fairfs"));
+  spdlog::set_default_logger(
+      spdlog::syslog_logger_mt("mount", "fairfs", 0, LOG_USER, /*enable_formatting=*/true));
+  spdlog::set_formatter(std::make_unique<EscapingLogFormatter>("%v"));
   const FileDescriptor null_device(open("/dev/null", O_RDWR | O_CLOEXEC));
   for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO})
     dup2(null_device.get(), descriptor);

@@ -1,12 +1,10 @@
 // Paths and user-chosen names as text.
 #pragma once
 
+#include "common/escape_text.h"
 #include "common/result.h"
 
 namespace fairfs {
-
-// Returns `text` with control characters and backslashes escaped, for output to a terminal.
-std::string EscapeText(std::string_view text);
 
 // Adds `path` to the message of a failed `result`, unless the message already has it, and the ENOSPC
 // message to kNoSpace.
@@ -16,7 +14,7 @@ Result<T> AddPathToError(const std::string& path, Result<T> result) {
     result.error().message.insert(0, "No space left on device: ");
   }
   if (!result && result.error().message.find(path) == std::string::npos) {
-    result.error().message = fmt::format("{}: {}", EscapeText(path), result.error().message);
+    result.error().message = fmt::format("{}: {}", path, result.error().message);
   }
   return result;
 }

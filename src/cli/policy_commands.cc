@@ -6,6 +6,7 @@
 
 #include "cli/client_connection.h"
 #include "common/parse.h"
+#include "common/user_name.h"
 
 namespace fairfs {
 namespace {
@@ -48,14 +49,14 @@ template <typename Integer>
 Result<Integer> ParseInteger(std::string_view text) {
   Integer value = 0;
   if (absl::SimpleAtoi(std::string(text), &value)) return value;
-  return MakeError(ErrorCode::kInvalidArgument, "\"{}\" is not an integer in [0, {}]", EscapeText(text),
+  return MakeError(ErrorCode::kInvalidArgument, "\"{}\" is not an integer in [0, {}]", text,
                    std::numeric_limits<Integer>::max());
 }
 
 Result<uint32_t> ParseUser(const std::string& text) {
   if (Result<uint32_t> uid = ParseInteger<uint32_t>(text)) return uid;
   if (const passwd* user = getpwnam(text.c_str())) return user->pw_uid;
-  return MakeError(ErrorCode::kNotFound, "\"{}\" is neither a user name nor a uid", EscapeText(text));
+  return MakeError(ErrorCode::kNotFound, "\"{}\" is neither a user name nor a uid", text);
 }
 
 Result<uint32_t> ParseOwner(const std::string& text) { return text == "any" ? kAnyUid : ParseUser(text); }
@@ -139,12 +140,13 @@ Result<void> SetQuota(Client& client, const QuotaArguments& arguments) {
 Result<void> PrintQuotas(Client& client) {
   const Result<std::vector<QuotaDescription>> quotas = client.ListQuotas();
   if (!quotas) return ForwardError(quotas);
-  constexpr std::string_view kRow = "{:>7} {:>12} {:>12} {:>12} {:>12}\n";
-  fmt::print(kRow, "UID", "BYTES", "BYTE_LIMIT", "FILES", "FILE_LIMIT");
+  constexpr std::string_view kRow = "{:>7} {:>12} {:>12} {:>12} {:>12}  {}\n";
+  fmt::print(kRow, "UID", "BYTES", "BYTE_LIMIT", "FILES", "FILE_LIMIT", "USER");
   for (const QuotaDescription& quota : *quotas) {
     fmt::print(kRow, quota.uid, FormatSize(quota.used_bytes),
                quota.byte_limit == 0 ? "-" : FormatSize(quota.byte_limit), quota.file_count,
-               quota.file_limit == 0 ? "-" : std::to_string(quota.file_limit));
+               quota.file_limit == 0 ? "-" : std::to_string(quota.file_limit),
+               EscapeText(GetUserName(quota.uid)));
   }
   return {};
 }

@@ -28,7 +28,7 @@ Result<size_t> ReadLocal(int descriptor, const std::string& path, off_t offset, 
     const size_t length = data.size() - position;
     const ssize_t count = offset < 0 ? read(descriptor, &data[position], length)
                                      : pread(descriptor, &data[position], length, offset + position);
-    if (count < 0) return MakeSystemError(errno, "cannot read " + EscapeText(path));
+    if (count < 0) return MakeSystemError(errno, "cannot read " + path);
     if (count == 0) break;
     position += count;
   }
@@ -54,7 +54,7 @@ class Uploader {
   Result<void> PutDirectory(const std::string& local, const std::string& remote) {
     std::error_code error;
     const auto mode = static_cast<uint32_t>(fs::status(local, error).permissions()) & kPermissionBits;
-    if (error) return MakeSystemError(error.value(), EscapeText(local));
+    if (error) return MakeSystemError(error.value(), local);
     FAIRFS_RETURN_IF_ERROR(AddPathToError(remote, MakeDirectory(remote, mode)));
     for (fs::directory_iterator entry(local, error); !error && entry != fs::directory_iterator();
          entry.increment(error)) {
@@ -62,7 +62,7 @@ class Uploader {
         return PutEntry(entry, JoinPath(remote, entry.path().filename()));
       });
     }
-    if (error) return MakeSystemError(error.value(), "cannot list " + EscapeText(local));
+    if (error) return MakeSystemError(error.value(), "cannot list " + local);
     return {};
   }
 
@@ -83,7 +83,7 @@ class Uploader {
     if (entry.is_symlink(error)) return PutSymlink(entry.path(), remote);
     if (entry.is_directory(error)) return PutDirectory(entry.path(), remote);
     if (entry.is_regular_file(error)) return PutFile(entry.path(), remote);
-    if (error) return MakeSystemError(error.value(), EscapeText(entry.path().native()));
+    if (error) return MakeSystemError(error.value(), entry.path().native());
     fmt::print(stderr, "skipped {}, which is not a file, directory or symlink\n",
                EscapeText(entry.path().native()));
     return {};
@@ -92,7 +92,7 @@ class Uploader {
   Result<void> PutSymlink(const std::string& local, const std::string& remote) {
     std::error_code error;
     const std::string target = fs::read_symlink(local, error);
-    if (error) return MakeSystemError(error.value(), "cannot read the symlink " + EscapeText(local));
+    if (error) return MakeSystemError(error.value(), "cannot read the symlink " + local);
     const std::string temporary = session_.MakeTemporaryPath(remote);
     return Publish(temporary, remote, client_.MakeSymlink(target, temporary, session_.options()));
   }
@@ -101,7 +101,7 @@ class Uploader {
     const FileDescriptor input(open(local.c_str(), O_RDONLY | O_CLOEXEC));
     struct stat status {};
     if (!input || fstat(input.get(), &status) != 0) {
-      return MakeSystemError(errno, "cannot open " + EscapeText(local));
+      return MakeSystemError(errno, "cannot open " + local);
     }
     const std::string temporary = session_.MakeTemporaryPath(remote);
     return Publish(temporary, remote, WriteFile(input.get(), status, local, temporary));
@@ -141,7 +141,7 @@ class Uploader {
           const Result<size_t> length = ReadLocal(input, local, static_cast<off_t>(offset), data);
           if (!length) return ForwardError(length);
           if (*length < data.size())
-            return MakeError(ErrorCode::kIoError, "{} shrank during the copy", EscapeText(local));
+            return MakeError(ErrorCode::kIoError, "{} shrank during the copy", local);
           return handle.Write(offset, data, session_.options());
         });
   }
@@ -197,8 +197,7 @@ class Uploader {
 
 Result<void> PutPath(Client& client, const CopyArguments& arguments) {
   struct stat status {};
-  if (stat(arguments.source.c_str(), &status) != 0)
-    return MakeSystemError(errno, EscapeText(arguments.source));
+  if (stat(arguments.source.c_str(), &status) != 0) return MakeSystemError(errno, arguments.source);
   const bool is_directory = S_ISDIR(status.st_mode);
   if (is_directory && !arguments.is_recursive) {
     return MakeError(ErrorCode::kIsDirectory, "{} is a directory; use -r", EscapeText(arguments.source));
@@ -206,8 +205,7 @@ Result<void> PutPath(Client& client, const CopyArguments& arguments) {
   const Result<FileAttributes> existing = client.Stat(arguments.destination);
   const std::optional<std::string> remote =
       ChooseDestination(arguments, existing && existing->type == FileType::kDirectory, is_directory);
-  if (!remote)
-    return MakeError(ErrorCode::kNotDirectory, "{} is not a directory", EscapeText(arguments.destination));
+  if (!remote) return MakeError(ErrorCode::kNotDirectory, "{} is not a directory", arguments.destination);
   return Uploader(client).Run(arguments.source, *remote, is_directory);
 }
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "client/deadline.h"
+#include "client/node_id.h"
 #include "client/sequence_window.h"
 #include "protocol/leader_client.h"
 #include "protocol/metadata_context.h"
@@ -34,6 +35,7 @@ class MetadataClient {
     call->sequence = Request::kIsMutation ? sequences_.Allocate() : 0;
     call->request = std::move(request);
     call->request.context.id = {client_id_, call->sequence};
+    call->request.context.node_id = GetNodeId();
     call->done = std::move(done);
     StartCall(std::move(call));
   }

@@ -1,6 +1,8 @@
 #include "cluster/local_cluster.h"
 
 #include <absl/random/random.h>
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <sys/file.h>
 
@@ -97,7 +99,7 @@ std::string ReadLogTail(const std::string& path) {
   log.seekg(std::max<std::streamoff>(log.tellg() - kLogTailSize, 0));
   std::ostringstream tail;
   tail << log.rdbuf();
-  return tail.str();
+  return absl::StrJoin(absl::StrSplit(tail.str(), '\n', absl::SkipEmpty()), " | ");  // An error is one line.
 }
 
 }  // namespace
@@ -285,7 +287,7 @@ Result<void> LocalCluster::WaitUntilReady(std::span<const DaemonId> daemons) con
 
 Result<void> LocalCluster::CheckRunning(DaemonId daemon) const {
   if (FindProcess(daemon)) return {};
-  return MakeError(ErrorCode::kUnavailable, "{} has exited. The end of {}:\n{}", GetDaemonName(daemon),
+  return MakeError(ErrorCode::kUnavailable, "{} has exited. The end of {}: {}", GetDaemonName(daemon),
                    GetLogPath(daemon), ReadLogTail(GetLogPath(daemon)));
 }
 

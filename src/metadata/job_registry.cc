@@ -37,7 +37,7 @@ Result<void> ValidateName(std::string_view field, std::string_view name) {
                      kMaxJobNameLength);
   }
   if (std::ranges::any_of(name, absl::ascii_iscntrl)) {
-    return MakeError(ErrorCode::kInvalidArgument, "{} name {:?} contains a control character", field, name);
+    return MakeError(ErrorCode::kInvalidArgument, "{} name '{}' contains a control character", field, name);
   }
   return {};
 }

@@ -126,6 +126,7 @@ Result<void> Leader::Admit(ClientRequest& request) {
       request.peer.is_server && (uid == request.peer.uid || !options_.are_peers_authenticated);
   FAIRFS_RETURN_IF_ERROR(jobs_.ResolveJob(context.job, uid, is_administrator));
   jobs_.RecordRequest(context.job);
+  job_activity_.RecordRequest(request.message.type, context);
   request.job = MakeJobId(context.job);
   return queue_.CheckCapacity(request.job, request.message.body.size());
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "metadata/cluster_state.h"
+#include "metadata/job_activity.h"
 #include "metadata/job_registry.h"
 #include "metadata/log_trimmer.h"
 #include "metadata/object_reclaimer.h"
@@ -44,6 +45,7 @@ class Leader {
   Result<KeepAliveReply> Serve(Operation& operation, const KeepAliveRequest& request);
   Result<EmptyReply> Serve(Operation& operation, const CloseSessionRequest& request);
   Result<ListJobsReply> Serve(Operation& operation, const ListJobsRequest& request);
+  Result<JobActivityReply> Serve(Operation& operation, const JobActivityRequest& request);
   Result<ClusterStatus> Serve(Operation& operation, const GetClusterStatusRequest& request);
 
   Result<void> Admit(ClientRequest& request);
@@ -61,6 +63,7 @@ class Leader {
   SpeculativeState state_;
   ClusterState cluster_;
   JobRegistry jobs_;
+  JobActivityTable job_activity_{executor_};
   SessionTable sessions_;
   ObjectReclaimer reclaimer_;
   LogTrimmer trimmer_;

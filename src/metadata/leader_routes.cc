@@ -33,7 +33,7 @@ const Leader::Route* Leader::FindRoute(MessageType type) {
                   TestLockRequest, KeepAliveRequest, CloseSessionRequest, SetJobRequest, RemoveJobRequest,
                   SetAccountRequest, ListJobsRequest, GetUsageRequest, GetClusterStatusRequest,
                   SetDiskModeRequest, ChangeGroupRequest, AttachGroupsRequest, SetQuotaRequest,
-                  ListQuotasRequest>();
+                  ListQuotasRequest, JobActivityRequest>();
   const auto route = routes.find(type);
   return route == routes.end() ? nullptr : &route->second;
 }
@@ -53,6 +53,10 @@ Result<EmptyReply> Leader::Serve(Operation& operation, const CloseSessionRequest
 
 Result<ListJobsReply> Leader::Serve(Operation& /*operation*/, const ListJobsRequest& /*request*/) {
   return jobs_.ListJobs();
+}
+
+Result<JobActivityReply> Leader::Serve(Operation& /*operation*/, const JobActivityRequest& request) {
+  return job_activity_.ListActivity(request.max_idle_time);
 }
 
 Result<ClusterStatus> Leader::Serve(Operation& operation, const GetClusterStatusRequest& /*request*/) {

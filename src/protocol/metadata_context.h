@@ -32,6 +32,7 @@ struct RequestContext {
   // Needed by requests with `kIsMutation`; the others need only `id.client`. A client's first mutation
   // starts its session. The sequence is independent of the one for writes to storage servers.
   RequestId id;
+  uint64_t node_id = 0;  // The same for all clients on one machine. Used only to count a job's nodes.
 };
 
 // A path relative to the directory `base`, as in openat. An absolute path starts at the root, and an empty

@@ -24,6 +24,7 @@ inline double GetBucketLimitSeconds(size_t bucket) { return 10e-6 * std::exp2(bu
 // Totals of the client requests that a shard has completed for a job since the job was last idle.
 struct JobTotals {
   JobId job;
+  WallTime start_time;  // Changes whenever the totals restart from zero.
   uint64_t bytes = 0;
   uint64_t request_count = 0;
   uint64_t overdue_count = 0;  // Requests that took over 2 s after their admission.
@@ -42,6 +43,8 @@ struct JobStatistics {
   double delivered_share = 0;
   double entitled_share = 0;
   uint32_t disk_count = 0;
+  double cost_per_s = 0;
+  double limit_bytes_per_s = 0;  // 0 is unlimited.
 };
 
 struct SlotStatistics {

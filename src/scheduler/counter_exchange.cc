@@ -192,7 +192,9 @@ std::vector<JobStatistics> CounterExchange::GetJobStatistics() const {
                           .bytes_per_s = entry.bytes_per_s,
                           .delivered_share = entry.cost_per_s / total_cost,
                           .entitled_share = entry.entitled_cost_per_s / total_entitled_cost,
-                          .disk_count = entry.disk_count});
+                          .disk_count = entry.disk_count,
+                          .cost_per_s = entry.cost_per_s,
+                          .limit_bytes_per_s = weights_.GetShare(entry.job).limit_bytes_per_s});
   }
   return statistics;
 }

@@ -23,6 +23,7 @@ void RequestRecorder::RecordRequest(JobId job, uint64_t bytes, Duration client_w
   entry.is_active = true;
   JobTotals& totals = entry.totals;
   totals.job = job;
+  if (totals.request_count == 0) totals.start_time = executor_.GetWallTime();
   totals.bytes += bytes;
   ++totals.request_count;
   totals.overdue_count += server_time > kPromisedWait ? 1 : 0;

@@ -1,6 +1,7 @@
 """The file and job commands on a real local cluster."""
 import filecmp
 import os
+import pwd
 import pty
 import random
 import signal
@@ -192,7 +193,8 @@ def test_job_layout_and_quota_settings(cluster: Cluster) -> None:
 
     cluster.run("quota", "set", 4321, "--files", 77)
     rows = [line.split() for line in cluster.run("quota", "list").stdout.splitlines()]
-    assert [row[-1] for row in rows if row[0] == "4321"] == ["77"]
+    assert [row[-2] for row in rows if row[0] == "4321"] == ["77"]
+    assert {row[0]: row[-1] for row in rows}[str(os.geteuid())] == pwd.getpwuid(os.geteuid()).pw_name
 
 
 @pytest.mark.parametrize(
