@@ -32,6 +32,7 @@ struct DiskInfo {
   DiskMode mode = DiskMode::kActive;
   uint64_t modified_version = 0;
   uint64_t recorded_free_bytes = 0;  // A new leader uses this until the disk's first report.
+  bool is_slow = false;              // Much slower than its peers; see SlowDiskDetector.
 
   bool IsPlaceable() const { return is_up && mode == DiskMode::kActive; }
 };
