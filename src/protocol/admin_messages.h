@@ -112,8 +112,8 @@ struct ChangeGroupRequest {
   GroupId group;
   Epoch epoch;
   DiskId member;
-  // If present, this disk joins, and `member` leaves once it is synced. Otherwise `member` becomes the
-  // primary of a group that has no synced member, and whatever it lacks is lost.
+  // If present, this disk joins, and `member` leaves once it is synced. Otherwise `member` is unused, and a
+  // group that waits for a disk continues with the copies that are online; whatever they lack is lost.
   std::optional<DiskId> replacement;
 };
 

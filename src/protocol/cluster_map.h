@@ -44,6 +44,12 @@ struct GroupMember {
   bool is_leaving = false;   // Is removed from the group as soon as a replacement is synced.
 };
 
+// Disks that each received every write that a group committed in one or more earlier epochs.
+struct PastMembership {
+  Epoch last_epoch;
+  std::vector<GroupMember> members;
+};
+
 // Two disks, or three while data moves, that hold the same objects. A write commits on all members.
 struct GroupInfo {
   static constexpr size_t kRequiredFieldCount = 6;
@@ -52,10 +58,13 @@ struct GroupInfo {
   Epoch epoch;
   std::vector<GroupMember> members;  // Never empty. The first is the primary.
   uint64_t modified_version = 0;
-  // After a restore: only the members together hold every write, so none may leave before an epoch is active.
+  // Only the members together are known to hold every write, so none is relied on before the epoch is active.
   bool is_merging = false;
   // After a restore: may hold objects that no layout names, so no new segment may use the group.
   bool is_sealed = false;
+  // Locates the second copies of all writes while the group is merging or has fewer than two synced members.
+  std::vector<PastMembership> past_memberships;
+  std::vector<DiskId> incomplete_disks;  // Present or past members that opened an old or damaged image.
 
   const GroupMember* FindMember(DiskId disk) const;
   size_t CountSyncedMembers() const;

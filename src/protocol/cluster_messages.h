@@ -18,6 +18,12 @@ struct GroupEpoch {
   Epoch epoch;
 };
 
+struct StoredGroup {
+  GroupId group;
+  Epoch complete_epoch;     // See CompleteEpochRecord.
+  uint64_t byte_count = 0;  // Of its data on this disk; may be a few seconds old.
+};
+
 struct SilentPeer {
   DiskId disk;
   Duration silence{};
@@ -42,6 +48,7 @@ struct DiskReport {
   std::vector<GroupEpoch> damaged_groups;     // This disk has lost index entries of these groups.
   std::vector<GroupId> retained_groups;       // This disk is not a member of these but has an old copy.
   std::vector<SilentPeer> silent_peers;       // Members of this disk's groups that do not answer it.
+  std::vector<StoredGroup> stored_groups;     // In order of id.
 };
 
 struct HeartbeatReply {

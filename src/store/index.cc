@@ -107,10 +107,13 @@ Result<void> Index::ApplyRecord(const Record& record, std::span<const DiskRange>
       requests_.AddRequest(write->object.group, entry, uptime);
     if (!IsFileDeleted(write->object.file)) return objects_.ApplyWrite(*write, ranges);
   } else if (const auto* discard = std::get_if<DiscardRecord>(&record)) {
+    complete_epochs_.erase(discard->object.group);
     return objects_.ApplyDiscard(*discard);
   } else if (const auto* drop_object = std::get_if<DropObjectRecord>(&record)) {
+    complete_epochs_.erase(drop_object->object.group);
     objects_.DropObjects(drop_object->object, drop_object->object);
   } else if (const auto* drop_group = std::get_if<DropGroupRecord>(&record)) {
+    complete_epochs_.erase(drop_group->group);
     objects_.DropObjects({drop_group->group}, {drop_group->group, FileId{UINT64_MAX}, UINT32_MAX});
     requests_.DropGroup(drop_group->group);
   } else if (const auto* deletion = std::get_if<DeleteFilesRecord>(&record)) {
@@ -118,6 +121,8 @@ Result<void> Index::ApplyRecord(const Record& record, std::span<const DiskRange>
   } else if (const auto* update = std::get_if<RequestsRecord>(&record)) {
     requests_.DiscardRequests(update->group, update->discard_below);
     for (const RequestEntry& entry : update->requests) requests_.AddRequest(update->group, entry, uptime);
+  } else if (const auto* complete = std::get_if<CompleteEpochRecord>(&record)) {
+    complete_epochs_[complete->group] = complete->epoch;
   } else {
     FAIRFS_CHECK(std::holds_alternative<AcknowledgeLossRecord>(record));
     has_lost_records_ = false;
@@ -138,13 +143,26 @@ std::vector<GroupId> Index::ListGroups() const {
   absl::btree_set<GroupId> groups;
   CollectGroups(objects_.directory().rows(), groups);
   CollectGroups(requests_.table().rows(), groups);
+  for (const auto& [group, epoch] : complete_epochs_) groups.insert(group);
   return {groups.begin(), groups.end()};
+}
+
+void Index::MarkRecordsLost() {
+  has_lost_records_ = true;
+  complete_epochs_.clear();
+}
+
+Epoch Index::GetCompleteEpoch(GroupId group) const {
+  const auto entry = complete_epochs_.find(group);
+  return entry == complete_epochs_.end() ? Epoch{} : entry->second;
 }
 
 TableChunk Index::TakeChanges(Manifest& manifest) {
   manifest.uptime = GetUptime();
   manifest.has_lost_records = has_lost_records_;
   manifest.record_sequence = record_sequence_;
+  manifest.complete_epochs.clear();
+  for (const auto& [group, epoch] : complete_epochs_) manifest.complete_epochs.push_back({group, epoch});
   PassState& pass = manifest.pass;
   const bool is_last_step = ++pass.completed_step_count == pass.step_count;
   const Duration expiry_time = manifest.uptime - kRetentionTime;
@@ -169,6 +187,7 @@ Result<void> Index::FinishRestore(const Manifest& manifest) {
   uptime_origin_ = context_.executor.GetTime() - manifest.uptime;
   has_lost_records_ = manifest.has_lost_records;
   record_sequence_ = manifest.record_sequence;
+  for (const auto& [group, epoch] : manifest.complete_epochs) complete_epochs_[group] = epoch;
   FAIRFS_RETURN_IF_ERROR(requests_.FinishRestore());
   return objects_.FinishRestore();
 }

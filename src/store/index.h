@@ -37,6 +37,7 @@ struct Manifest {
   Duration uptime{};
   bool has_lost_records = false;
   uint64_t record_sequence = 0;
+  std::vector<CompleteEpochRecord> complete_epochs;
 };
 
 // Applies frames in log order. A frame whose object needs a page load delays those after it.
@@ -62,7 +63,8 @@ class Index {
   std::vector<GroupId> ListGroups() const;
   uint64_t record_sequence() const { return record_sequence_; }
   bool has_lost_records() const { return has_lost_records_; }
-  void MarkRecordsLost() { has_lost_records_ = true; }
+  void MarkRecordsLost();
+  Epoch GetCompleteEpoch(GroupId group) const;
 
   // Performs one step of `manifest.pass`, updates `manifest` except its chunks, and returns the rows to
   // save. Rows expire only here, so that replay sees the same tombstones as the first application.
@@ -89,6 +91,7 @@ class Index {
   ObjectIndex objects_;
   RequestTable requests_;
   TombstoneTable tombstones_;
+  absl::btree_map<GroupId, Epoch> complete_epochs_;
   bool has_lost_records_ = false;
   uint64_t record_sequence_ = 0;  // Of the last frame with a Record.
   TimePoint uptime_origin_;

@@ -34,6 +34,7 @@ class LogStore final : public Store {
   std::optional<ObjectSummary> FindObject(const ObjectId& object) const override;
   std::vector<ObjectSummary> ListObjects(const ObjectId& first, size_t max_count) const override;
   std::vector<GroupId> ListGroups() const override { return index_.ListGroups(); }
+  Epoch GetCompleteEpoch(GroupId group) const override { return index_.GetCompleteEpoch(group); }
   bool IsFileDeleted(FileId file) const override { return index_.IsFileDeleted(file); }
   RequestStatus FindRequest(GroupId group, const RequestId& id) const override {
     return index_.requests().FindRequest(group, id);

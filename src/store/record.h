@@ -71,7 +71,16 @@ struct RequestsRecord {
 // Resets Store::HasLostRecords, once the cluster map accounts for the loss.
 struct AcknowledgeLossRecord {};
 
+// States that the disk holds every write that the group committed before `epoch`. Any copy of the disk that
+// has this record also has those writes, so the statement is true for an old image and after a lost tail.
+// It is withdrawn by lost records, and by each DiscardRecord, DropObjectRecord or DropGroupRecord of the
+// group.
+struct CompleteEpochRecord {
+  GroupId group;
+  Epoch epoch;
+};
+
 using Record = std::variant<WriteRecord, DiscardRecord, DropObjectRecord, DropGroupRecord, DeleteFilesRecord,
-                            RequestsRecord, AcknowledgeLossRecord>;
+                            RequestsRecord, AcknowledgeLossRecord, CompleteEpochRecord>;
 
 }  // namespace fairfs

@@ -128,6 +128,8 @@ class Store {
   // Returns up to `max_count` objects of `first.group`, in order, starting at `first`.
   virtual std::vector<ObjectSummary> ListObjects(const ObjectId& first, size_t max_count) const = 0;
   virtual std::vector<GroupId> ListGroups() const = 0;
+  // Returns the epoch of the group's CompleteEpochRecord, or epoch 0.
+  virtual Epoch GetCompleteEpoch(GroupId group) const = 0;
   virtual bool IsFileDeleted(FileId file) const = 0;
   virtual RequestStatus FindRequest(GroupId group, const RequestId& id) const = 0;
   // Each entry carries its client's `completed_below`.

@@ -123,6 +123,23 @@ TEST_F(StoreDamageTest, DamagedHeaderIsReportedUntilAcknowledged) {
   EXPECT_FALSE(store->HasLostRecords());
 }
 
+TEST_F(StoreDamageTest, CompleteEpochSurvivesRestartsUntilRecordsAreLostOrRemoved) {
+  ASSERT_OK(Open());
+  for (const Record& removal : {Record(DiscardRecord{kObject}), Record(DropObjectRecord{kObject}),
+                                Record(DropGroupRecord{kObject.group})}) {
+    ASSERT_OK(Append(CompleteEpochRecord{kObject.group, Epoch{7}}));
+    for (int restart = 0; restart < 2; ++restart) ASSERT_OK(Open());
+    EXPECT_EQ(store->GetCompleteEpoch(kObject.group), Epoch{7});
+    ASSERT_OK(Append(removal));
+    EXPECT_EQ(store->GetCompleteEpoch(kObject.group), Epoch{0});
+  }
+  ASSERT_OK(Append(CompleteEpochRecord{kObject.group, Epoch{8}}));
+  WritePieces(3);
+  CorruptBlock(GetFrameAddress(1));
+  ASSERT_OK(Open());
+  EXPECT_EQ(store->GetCompleteEpoch(kObject.group), Epoch{0});
+}
+
 TEST_F(StoreDamageTest, DamageInTheLastCommitOfAnIdleDiskIsReported) {
   WritePieces(3);
   const uint64_t durable_sequence = store->GetDurableSequence();
