@@ -36,7 +36,7 @@ set(directories src/common src/rpc src/protocol src/security src/disk src/schedu
                 src/metadata src/storage_server src/client src/fuse src/cluster src/admin src/bench src/cli)
 if(FAIRFS_BUILD_TESTS)
   list(APPEND directories tests/history tests/simulation tests/fairness tests/faults tests/integration
-                          tests/fuzz tools tools/peers examples)
+                          tests/formats tests/fuzz tools tools/peers examples)
 endif()
 list(APPEND directories packaging)
 foreach(directory IN LISTS directories)

@@ -49,7 +49,8 @@ def test_blocked_flush_without_io_uring_takes_no_disk_down(start_cluster, tmp_pa
         try:
             cluster.run("status", "--wait", 60)
             marker.touch()
-            with subprocess.Popen([BINARY, "put", tmp_path / "file", "/file"], env=cluster.environment) as put:
+            command = [BINARY, "put", tmp_path / "file", "/file"]
+            with subprocess.Popen(command, env=cluster.environment) as put:
                 try:
                     end_time = time.monotonic() + 4
                     while time.monotonic() < end_time:

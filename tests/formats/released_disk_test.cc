@@ -1,0 +1,58 @@
+#include "common/file_io.h"
+#include "formats/store_description.h"
+#include "store/format.h"
+
+namespace fairfs {
+namespace {
+
+std::string ReadReleasedFile(uint32_t version, std::string_view extension) {
+  return ReadSmallFile(fmt::format("{}/disk-format-{}.{}", FAIRFS_RELEASED_DISKS, version, extension),
+                       2 * kImageSize)
+      .value();
+}
+
+class ReleasedDiskTest : public testing::TestWithParam<uint32_t> {
+ protected:
+  void SetUp() override {
+    harness_.image->Write(0, Buffer::CopyFrom(ReadReleasedFile(GetParam(), "img")));
+    harness_.image->FlushThrough(harness_.image->GetLastWriteSequence());
+    ASSERT_OK(harness_.Open());
+  }
+
+  StoreHarness harness_{kImageSize};
+};
+
+TEST_P(ReleasedDiskTest, HasWhatItsReleaseRead) {
+  EXPECT_EQ(DescribeStore(harness_), ReadReleasedFile(GetParam(), "txt"));
+  ASSERT_OK(harness_.Open());
+  EXPECT_EQ(DescribeStore(harness_), ReadReleasedFile(GetParam(), "txt"));
+}
+
+TEST_P(ReleasedDiskTest, KeepsItsDataWhileEveryZoneIsCleaned) {
+  const auto describe_old_objects = [&] {
+    std::string text;
+    for (const ObjectSummary& summary : harness_.store->ListObjects({}, 1000))
+      text += DescribeObject(harness_, summary);
+    return text;
+  };
+  const std::string expected = describe_old_objects();
+  ASSERT_FALSE(expected.empty());
+  constexpr uint64_t kLength = 64 * kKiB;
+  for (uint64_t sequence = 1; sequence < 4 * kImageSize / kLength; ++sequence)
+    ASSERT_OK(harness_.Write({GroupId{9}, FileId{9}, 1},
+                             {MixBits(sequence) % kMiB, kLength, {Epoch{3}, sequence}}));
+  ASSERT_OK(harness_.Open());
+  EXPECT_EQ(describe_old_objects(), expected);
+}
+
+TEST_P(ReleasedDiskTest, OpeningRaisesTheVersionSoOlderProgramsRefuseIt) {
+  const std::string expected = "fairfs-d" + Encode(store::kFormatVersion);
+  for (uint32_t copy = 0; copy < store::kSuperblockCount; ++copy)
+    EXPECT_TRUE(
+        harness_.image->Read(copy * store::kBlockSize, store::kBlockSize).view().starts_with(expected));
+}
+
+INSTANTIATE_TEST_SUITE_P(Versions, ReleasedDiskTest, testing::Values(1));
+
+}  // namespace
+}  // namespace fairfs

@@ -1,0 +1,64 @@
+"""Clusters that earlier releases wrote and then lost power in; see released_cluster.py."""
+import fcntl
+import json
+import os
+import subprocess
+
+import pytest
+from conftest import REPOSITORY, Cluster, wait_until
+from mount_support import mount_cluster
+from released_cluster import MIB, describe_tree
+from test_restore import restore_backup
+
+ARCHIVES = sorted(REPOSITORY.glob("tests/formats/released/cluster-*"))
+
+
+@pytest.fixture(params=ARCHIVES, ids=lambda path: path.name)
+def released_cluster(request, tmp_path):
+    cluster = Cluster(tmp_path / "cluster")
+    cluster.directory.mkdir()
+    with open(request.param, "rb") as archive:
+        fcntl.flock(archive, fcntl.LOCK_EX)  # etcd's data fixes the addresses, so only one copy can run.
+        subprocess.run(["tar", "-xf", request.param, "-C", cluster.directory], check=True)
+        cluster.run("key", "generate")
+        try:
+            cluster.control("up")
+            yield cluster
+        finally:
+            cluster.destroy()
+
+
+def check_contents(cluster, root):
+    assert describe_tree(root / "tree") == json.loads((cluster.directory / "tree.json").read_text())
+    jobs = cluster.run("job", "list").stdout
+    assert {"ocean", "8", "lab"} <= set(next(line for line in jobs.splitlines() if "ocean" in line).split())
+    assert "77" in next(line for line in cluster.run("quota", "list").stdout.splitlines() if "1234" in line)
+    assert "128" in cluster.run("layout", "get", "/tree/narrow").stdout
+
+
+def test_released_cluster_opens_whole_and_completes_its_pending_work(released_cluster, tmp_path):
+    cluster = released_cluster
+    cluster.run("status", "--wait", 60)
+    with mount_cluster(cluster, tmp_path / "mount") as root:
+        check_contents(cluster, root)
+        assert sorted(os.listdir(root)) == ["tree", "truncating"]
+        assert (root / "truncating").read_bytes() == b"x" * 100
+        wait_until(lambda: json.loads(cluster.run("status", "--json").stdout)["pending_deletion_count"] == 0)
+        cluster.run("fsck")
+        data = os.urandom(3 * MIB)
+        with open(root / "truncating", "r+b") as file:
+            file.write(data)
+    cluster.control("restart", "--server", "all")
+    cluster.run("status", "--wait", 60)
+    with mount_cluster(cluster, tmp_path / "mount") as root:
+        check_contents(cluster, root)
+        assert (root / "truncating").read_bytes() == data
+        subprocess.run(["rm", "-r", root / "tree"], check=True)
+    quota = next(line for line in cluster.run("quota", "list").stdout.splitlines() if "1234" in line)
+    assert "EiB" not in quota and "PiB" not in quota  # A refund of more than was charged would wrap around.
+
+
+def test_backup_of_a_released_cluster_is_restored(released_cluster, tmp_path):
+    restore_backup(released_cluster, released_cluster.directory / "backup")
+    with mount_cluster(released_cluster, tmp_path / "mount") as root:
+        check_contents(released_cluster, root)
