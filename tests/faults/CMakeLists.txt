@@ -3,3 +3,5 @@ fairfs_add_component(faults DEPENDS fairfs_client fairfs_cluster fairfs_simulati
 find_package(CLI11 REQUIRED)
 add_executable(fairfs_inject_faults inject_faults_main.cc)
 target_link_libraries(fairfs_inject_faults fairfs_faults CLI11::CLI11)
+add_executable(fairfs_record_load record_load_main.cc)
+target_link_libraries(fairfs_record_load fairfs_faults CLI11::CLI11)
