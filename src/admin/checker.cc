@@ -20,6 +20,7 @@ struct CopyState {
   uint64_t digest = 0;
   uint64_t generation = 0;
   uint64_t data_bytes = 0;
+  bool is_damaged = false;
 
   bool operator==(const CopyState& other) const {
     return digest == other.digest && generation == other.generation;
@@ -31,14 +32,16 @@ using Copies = std::map<ObjectId, std::map<DiskId, CopyState>>;
 
 struct ScrubbedObject {
   ObjectId id;
-  uint64_t data_bytes = 0;
+  uint64_t data_bytes = 0;  // Not verified yet.
+  uint64_t offset = 0;
+  bool is_damaged = false;
 };
 
 class Checker {
  public:
   Checker(AdminClient& client, ClusterMap map) : client_(client), map_(std::move(map)) {}
 
-  CheckReport Run(bool verifies_data) {
+  Result<CheckReport> Run(bool verifies_data) {
     std::map<GroupId, Copies> differences;
     std::map<DiskId, std::vector<ScrubbedObject>> objects_by_disk;
     for (const GroupInfo& group : map_.groups) {
@@ -46,11 +49,17 @@ class Checker {
       if (GetGroupState(map_, group) > GroupState::kMoving) {
         report_.problems.push_back(fmt::format("group {} has fewer than two full copies online", group.id));
       }
-      for (const auto& [object, copies] : ListCopies(group)) {
+      const Copies group_copies = ListCopies(group);
+      FAIRFS_RETURN_IF_ERROR(refusal_);
+      for (const auto& [object, copies] : group_copies) {
         ++report_.object_count;
         if (!AreEqual(group, copies)) differences[group.id][object] = copies;
         for (const auto& [disk, state] : copies) {
-          if (verifies_data) objects_by_disk[disk].push_back({object, state.data_bytes});
+          if (verifies_data) {
+            objects_by_disk[disk].push_back({object, state.data_bytes});
+          } else if (state.is_damaged) {
+            AddProblem(object, disk, "damaged");
+          }
         }
       }
     }
@@ -74,12 +83,14 @@ class Checker {
       if (!member.is_synced) continue;
       const Result<std::vector<ObjectSummary>> objects = ListGroupObjects(client_, map_, group, member.disk);
       if (!objects) {
+        if (objects.error().code == ErrorCode::kPermissionDenied) refusal_ = ForwardError(objects);
         report_.problems.push_back(fmt::format("cannot list group {} on disk {}: {}", group.id, member.disk,
                                                objects.error().message));
         return {};
       }
       for (const ObjectSummary& summary : *objects)
-        copies[summary.object][member.disk] = {summary.digest, summary.generation, summary.data_bytes};
+        copies[summary.object][member.disk] = {summary.digest, summary.generation, summary.data_bytes,
+                                               summary.damage != ObjectDamage::kNone};
     }
     return copies;
   }
@@ -107,37 +118,53 @@ class Checker {
     }
     while (!objects_by_disk.empty()) {
       std::vector<std::pair<Address, ScrubRequest>> calls;
+      std::vector<ScrubbedObject> batch;
       for (auto& [disk, objects] : objects_by_disk) {
         uint64_t batch_bytes = 0;
         for (size_t count = std::min(objects.size(), kMaxScrubBatchCount);
              count > 0 && batch_bytes < kScrubBatchBytes; --count) {
-          const auto [id, data_bytes] = objects.back();
+          const ScrubbedObject& object = batch.emplace_back(objects.back());
           objects.pop_back();
-          calls.emplace_back(map_.disks[disk.value].address,
-                             ScrubRequest{disk, map_.groups[id.group.value].epoch, id});
-          batch_bytes += data_bytes;
+          calls.emplace_back(
+              map_.disks[disk.value].address,
+              ScrubRequest{disk, map_.groups[object.id.group.value].epoch, object.id, object.offset});
+          batch_bytes += object.data_bytes;
         }
       }
       std::erase_if(objects_by_disk, [](const auto& entry) { return entry.second.empty(); });
       const std::vector<Result<ScrubReply>> replies = client_.CallShards(calls, kScrubTimeout);
-      for (size_t index = 0; index < calls.size(); ++index) RecordScrub(calls[index].second, replies[index]);
+      for (size_t index = 0; index < calls.size(); ++index) {
+        const DiskId disk = calls[index].second.disk;
+        if (RecordScrub(batch[index], disk, replies[index])) objects_by_disk[disk].push_back(batch[index]);
+      }
     }
   }
 
-  void RecordScrub(const ScrubRequest& request, const Result<ScrubReply>& reply) {
-    if (reply) {
-      report_.verified_bytes += reply->verified_bytes;
-      report_.repaired_count += reply->repaired_count;
-      if (reply->unrepaired_count == 0) return;
+  // Returns true if part of `object` remains to be verified.
+  bool RecordScrub(ScrubbedObject& object, DiskId disk, const Result<ScrubReply>& reply) {
+    if (!reply) {
+      AddProblem(object.id, disk, reply.error().message);
+      return false;
     }
-    report_.problems.push_back(fmt::format("segment {} of inode {} on disk {}: {}", request.object.segment,
-                                           request.object.file, request.disk,
-                                           reply ? "damaged, and not repaired" : reply.error().message));
+    report_.verified_bytes += reply->verified_bytes;
+    report_.repaired_count += reply->repaired_count;
+    if (reply->unrepaired_count != 0 && !std::exchange(object.is_damaged, true)) {
+      AddProblem(object.id, disk, "damaged, and not repaired");
+    }
+    object.data_bytes -= std::min(object.data_bytes, reply->verified_bytes);
+    object.offset = reply->end;
+    return object.offset < kMaxFileSize;
+  }
+
+  void AddProblem(const ObjectId& object, DiskId disk, std::string_view problem) {
+    report_.problems.push_back(
+        fmt::format("segment {} of inode {} on disk {}: {}", object.segment, object.file, disk, problem));
   }
 
   AdminClient& client_;
   const ClusterMap map_;
   CheckReport report_;
+  Result<void> refusal_;  // A caller that may not list objects learns nothing about them.
 };
 
 }  // namespace

@@ -40,7 +40,8 @@ Result<void> CheckFileSystem(AdminClient& client, const MaintenanceArguments& ar
                FormatSize(report->verified_bytes), report->repaired_count, report->problems.size());
   }
   if (report->problems.empty()) return {};
-  return MakeError(ErrorCode::kCorrupt, "the check found {} problems", report->problems.size());
+  return MakeError(ErrorCode::kCorrupt, "the check found {} problem{}", report->problems.size(),
+                   report->problems.size() == 1 ? "" : "s");
 }
 
 // Polls the cluster map until it satisfies `condition`, and returns it.

@@ -104,12 +104,20 @@ struct DeleteFilesRequest {
   std::vector<FileId> files;
 };
 
+// Damage that a store knows of without reading the object's data. Stored on disk.
+enum class ObjectDamage : uint8_t {
+  kNone,
+  kLostPage,    // The index page is unreadable. The summary describes the object as it was before.
+  kLostPieces,  // Some ranges were copied from damaged blocks, and have not been restored or overwritten.
+};
+
 struct ObjectSummary {
   ObjectId object;
   uint64_t generation = 0;
   uint64_t data_end = 0;
   uint64_t data_bytes = 0;
   uint64_t digest = 0;  // Equal for two copies if each byte has the same version in both.
+  ObjectDamage damage = ObjectDamage::kNone;
 };
 
 struct ListObjectsReply {
@@ -131,9 +139,10 @@ struct ScrubReply {
   uint64_t verified_bytes = 0;
   uint32_t repaired_count = 0;    // Damaged ranges that were restored from another member.
   uint32_t unrepaired_count = 0;  // Damaged ranges with no reachable good copy.
+  uint64_t end = kMaxFileSize;    // Where the next request continues; kMaxFileSize at the end of the object.
 };
 
-// Verifies the checksums of one copy of an object, and repairs it from another member.
+// Verifies a bounded part of one copy of an object, from `offset` on, and repairs it from another member.
 struct ScrubRequest {
   static constexpr MessageType kType = 106;
   static constexpr Access kAccess = Access::kServerOnly;
@@ -142,6 +151,7 @@ struct ScrubRequest {
   DiskId disk;
   Epoch epoch;
   ObjectId object;
+  uint64_t offset = 0;
 };
 
 }  // namespace fairfs

@@ -1,36 +1,66 @@
 #include "replication/catch_up.h"
 
 #include <algorithm>
+#include <deque>
+#include <map>
 
 #include "common/concurrent_loop.h"
 #include "replication/copy_source.h"
 #include "replication/extent_diff.h"
+#include "replication/fetch.h"
+#include "replication/plan_reader.h"
 
 namespace fairfs {
 namespace {
 
 constexpr Duration kListTimeout = 3s;
-constexpr Duration kFetchTimeout = 10s;
 // Enough requests for the source to sort and merge its reads, and for this disk to batch its flushes.
-constexpr size_t kObjectConcurrency = 4;
-constexpr uint64_t kFetchBytesPerObject = 2 * kMiB;
-constexpr size_t kMaxExtentsPerRecord = 4096;
+constexpr size_t kObjectConcurrency = 64;
+constexpr size_t kBatchConcurrency = 16;
+constexpr uint64_t kFetchBytesPerDisk = 16 * kMiB;
+constexpr uint64_t kMinFetchBytesPerGroup = 2 * kMiB;
 
-class CatchUp : public std::enable_shared_from_this<CatchUp> {
+// Returns the parts of `extents` before `end`.
+std::vector<Extent> ClipExtents(std::vector<Extent> extents, uint64_t end) {
+  std::erase_if(extents, [end](const Extent& extent) { return extent.offset >= end; });
+  if (!extents.empty()) extents.back().length = std::min(extents.back().end(), end) - extents.back().offset;
+  return extents;
+}
+
+// Bounds the bytes that one catch-up has in flight. A waiting batch owns its catch-up, so only running
+// batches own this, and shutdown destroys both.
+struct FetchQueue {
+  std::deque<std::pair<uint64_t, Callback<void>>> waiting_batches;  // With the bytes that each reads.
+  uint64_t in_flight_bytes = 0;
+  Result<void> result;  // After a failure, the waiting batches fail too.
+};
+
+// Outlives its coroutines, because its owner waits for Run.
+class CatchUp {
  public:
-  CatchUp(std::shared_ptr<GroupContext> group, DiskId source, CatchUpMode mode, Callback<CatchUpResult> done)
-      : group_(std::move(group)), source_(source), mode_(mode), done_(std::move(done)) {}
+  CatchUp(std::shared_ptr<GroupContext> group, DiskId source, CatchUpMode mode)
+      : group_(std::move(group)), source_(source), is_backfill_(mode == CatchUpMode::kBackfill) {}
 
   // A merge lists requests first, because each must become durable together with its data: the source may
   // be lost halfway. A backfill lists them last, because that also yields the commit barrier.
-  void Start() {
-    if (mode_ == CatchUpMode::kMerge) return ListRequests({});
-    CompareObjectPage({group_->info.id});
+  Coroutine Run(Callback<CatchUpResult> done) {
+    Result<void> result;
+    if (!is_backfill_)
+      result = co_await AwaitCallback<void>([&](auto resume) { ListRequests(std::move(resume)); });
+    if (result) result = co_await AwaitCallback<void>([&](auto resume) { CopyObjects(std::move(resume)); });
+    if (result && is_backfill_) {
+      result = co_await AwaitCallback<void>([&](auto resume) { ListRequests(std::move(resume)); });
+    }
+    if (result)
+      result = co_await AwaitCallback<void>([&](auto resume) { ImportRequests(std::move(resume)); });
+    if (!result) co_return done(ForwardError(result));
+    done(result_);
   }
 
  private:
   Store& GetStore() const { return group_->disk.GetStore(); }
-  JobId GetJob() const { return mode_ == CatchUpMode::kMerge ? kUrgentJob : kRepairJob; }
+  JobId GetJob() const { return is_backfill_ ? kRepairJob : kUrgentJob; }
+  bool IsLive(const Extent& extent) const { return extent.version.epoch == group_->info.epoch; }
 
   template <typename Request>
   void CallSource(const Request& request, Callback<typename Request::Reply> done) {
@@ -38,46 +68,81 @@ class CatchUp : public std::enable_shared_from_this<CatchUp> {
     SendRequest(group_->disk.transport, group_->GetAddress(source_), request, kListTimeout, std::move(done));
   }
 
-  void ListRequests(RequestId after) {
-    CallSource(ListRequestsRequest{group_->MakeTarget(source_), after},
-               [this, self = shared_from_this()](Result<ListRequestsReply> reply) {
-                 if (!reply) return done_(ForwardError(reply));
-                 for (const RequestEntry& entry : reply->requests) requests_[entry.version] = entry;
-                 if (!reply->requests.empty()) return ListRequests(reply->requests.back().id);
-                 result_.commit_barrier = reply->next_sequence;
-                 if (mode_ == CatchUpMode::kMerge) return CompareObjectPage({group_->info.id});
-                 DiscardOldRequests();
-               });
+  void AppendRecord(Record record, Callback<void> done) {
+    group_->AppendRecord(GetJob(), std::move(record), Buffer(), std::move(done));
   }
 
-  void CompareObjectPage(ObjectId first) {
-    CallSource(ListObjectsRequest{source_, group_->info.epoch, first},
-               [this, self = shared_from_this(), first](Result<ListObjectsReply> reply) {
-                 if (!reply) return done_(ForwardError(reply));
-                 std::optional<ObjectId> next;
-                 if (!reply->objects.empty()) next = GetSuccessor(reply->objects.back().object);
-                 CopyObjects(FindDifferingObjects(reply->objects, first, next), next);
-               });
+  Coroutine ListRequests(Callback<void> done) {
+    for (RequestId after;;) {
+      const Result<ListRequestsReply> reply = co_await AwaitCallback<ListRequestsReply>([&](auto resume) {
+        CallSource(ListRequestsRequest{group_->MakeTarget(source_), after}, std::move(resume));
+      });
+      if (!reply) co_return done(ForwardError(reply));
+      for (const RequestEntry& entry : reply->requests) requests_[entry.version] = entry;
+      result_.commit_barrier = reply->next_sequence;
+      if (reply->requests.empty()) co_return done({});
+      after = reply->requests.back().id;
+    }
   }
 
-  // Compares the ids in [first, end).
-  std::vector<ObjectId> FindDifferingObjects(const std::vector<ObjectSummary>& source_objects, ObjectId first,
-                                             std::optional<ObjectId> end) const {
-    std::set<ObjectId> differing;
-    while (mode_ == CatchUpMode::kBackfill) {
-      const std::vector<ObjectSummary> page = ListObjectPage(GetStore(), {.first = first}).objects;
-      for (const ObjectSummary& local : page) {
-        if (!end || local.object < *end) differing.insert(local.object);
+  // Appends one record at a time, because the scheduler may reorder queued records.
+  Coroutine ImportRequests(Callback<void> done) {
+    // An entry of an uncommitted write would make a retry of that write reuse its obsolete version.
+    Result<void> result;
+    if (is_backfill_) {
+      result = co_await AwaitCallback<void>([&](auto resume) {
+        AppendRecord(RequestsRecord{group_->info.id, group_->info.epoch}, std::move(resume));
+      });
+    }
+    for (auto next = requests_.begin(); result && next != requests_.end();) {
+      RequestsRecord record{group_->info.id};
+      for (; next != requests_.end() && record.requests.size() < kMaxPageExtentCount; ++next) {
+        const RequestStatus status = GetStore().FindRequest(group_->info.id, next->second.id);
+        if (!status.is_abandoned && status.version < next->first) record.requests.push_back(next->second);
       }
-      if (page.empty() || (end && page.back().object >= *end)) break;
-      first = GetSuccessor(page.back().object);
+      if (record.requests.empty()) break;
+      result = co_await AwaitCallback<void>(
+          [&](auto resume) { AppendRecord(std::move(record), std::move(resume)); });
+    }
+    done(std::move(result));
+  }
+
+  Coroutine CopyObjects(Callback<void> done) {
+    for (std::optional<ObjectId> first = ObjectId{group_->info.id}; first;) {
+      const Result<ListObjectsReply> page = co_await AwaitCallback<ListObjectsReply>([&](auto resume) {
+        CallSource(ListObjectsRequest{source_, group_->info.epoch, *first}, std::move(resume));
+      });
+      if (!page) co_return done(ForwardError(page));
+      const std::vector<ObjectId> objects = FindDifferingObjects(page->objects, first);
+      const auto copy_object = [&](size_t index, Callback<void> copied) {
+        CopyObject(objects[index], std::move(copied));
+      };
+      Result<void> result = co_await AwaitCallback<void>([&](auto resume) {
+        RunConcurrentLoop(objects.size(), kObjectConcurrency, copy_object, std::move(resume));
+      });
+      if (!result) co_return done(std::move(result));
+    }
+    done({});
+  }
+
+  // Compares the ids from `cursor` on that both disks list in one page, and advances `cursor` past them.
+  std::vector<ObjectId> FindDifferingObjects(const std::vector<ObjectSummary>& source_objects,
+                                             std::optional<ObjectId>& cursor) {
+    std::vector<ObjectSummary> local_objects;
+    if (is_backfill_) local_objects = ListObjectPage(GetStore(), {.first = *cursor}).objects;
+    cursor.reset();
+    if (!source_objects.empty()) cursor = GetSuccessor(source_objects.back().object);
+    if (!local_objects.empty() && (!cursor || local_objects.size() == kObjectPageSize)) {
+      const ObjectId local_end = GetSuccessor(local_objects.back().object);
+      cursor = std::min(cursor.value_or(local_end), local_end);
+    }
+    std::set<ObjectId> differing;
+    for (const ObjectSummary& local : local_objects) {
+      if (local.object < cursor) differing.insert(local.object);
     }
     for (const ObjectSummary& source : source_objects) {
-      const std::optional<ObjectSummary> local = GetStore().FindObject(source.object);
-      const bool is_equal = local && local->digest == source.digest &&
-                            local->generation == source.generation &&
-                            !group_->disk.damaged_objects.contains(source.object);
-      if (is_equal || GetStore().IsFileDeleted(source.object.file)) {
+      if (source.object >= cursor) break;
+      if (HasEqualCopy(source) || GetStore().IsFileDeleted(source.object.file)) {
         differing.erase(source.object);
       } else {
         differing.insert(source.object);
@@ -86,166 +151,177 @@ class CatchUp : public std::enable_shared_from_this<CatchUp> {
     return {differing.begin(), differing.end()};
   }
 
-  void CopyObjects(std::vector<ObjectId> objects, std::optional<ObjectId> next) {
-    const size_t object_count = objects.size();
-    RunConcurrentLoop(
-        object_count, kObjectConcurrency,
-        [this, objects = std::move(objects)](size_t index, Callback<void> done) {
-          ListSourceExtents(objects[index], {}, std::move(done));
-        },
-        [this, self = shared_from_this(), next](Result<void> copied) {
-          if (!copied) return done_(ForwardError(copied));
-          if (next) return CompareObjectPage(*next);
-          if (mode_ == CatchUpMode::kMerge) return ImportRequests();
-          ListRequests({});
-        });
+  bool HasEqualCopy(const ObjectSummary& source) {
+    const std::optional<ObjectSummary> local = GetStore().FindObject(source.object);
+    if (!local || local->digest != source.digest || local->generation != source.generation) return false;
+    if (local->damage == ObjectDamage::kLostPage) {
+      // A merge cannot replace the object. The controller demotes this member, and a backfill does.
+      group_->disk.damaged_objects.insert(source.object);
+      return !is_backfill_;
+    }
+    return local->damage == ObjectDamage::kNone || source.damage == ObjectDamage::kLostPage;
   }
 
-  void ListSourceExtents(ObjectId object, ListExtentsReply source, Callback<void> done) {
-    const ListExtentsRequest request{group_->MakeTarget(source_), object, source.end};
-    CallSource(request, [this, object, source = std::move(source),
-                         done = std::move(done)](Result<ListExtentsReply> page) mutable {
-      if (!page) return done(ForwardError(page));
+  // Compares and copies one page of extents at a time.
+  Coroutine CopyObject(ObjectId object, Callback<void> done) {
+    uint64_t generation = 0;
+    std::vector<Extent> missing;
+    for (uint64_t offset = 0; offset < kMaxFileSize;) {
+      const Result<ListExtentsReply> source = co_await AwaitCallback<ListExtentsReply>([&](auto resume) {
+        CallSource(ListExtentsRequest{group_->MakeTarget(source_), object, offset}, std::move(resume));
+      });
+      if (!source) co_return done(ForwardError(source));
+      if (source->is_page_lost && !is_backfill_) {
+        co_return done(MakeError(ErrorCode::kCorrupt, "disk {} has lost an index page of file {}", source_,
+                                 object.file));
+      }
       // The first page's generation is the oldest, so the extents include its truncation.
-      if (source.end == 0) source.generation = page->generation;
-      source.end = page->end;
-      std::ranges::copy(page->extents, std::back_inserter(source.extents));
-      if (source.end < kMaxFileSize) return ListSourceExtents(object, std::move(source), std::move(done));
-      PlanRange(
-          group_->disk, object, 0, kMaxFileSize,
-          [this, object, source = std::move(source), done = std::move(done)](Result<ReadPlan> plan) mutable {
-            if (plan) return ReconcileObject(object, source, GetExtents(*plan), std::move(done));
-            if (mode_ == CatchUpMode::kMerge || plan.error().code != ErrorCode::kCorrupt) {
-              return done(ForwardError(plan));
-            }
-            DropObject(object, std::move(done));
-          });
-    });
+      if (offset == 0) generation = source->generation;
+      Result<ReadPlan> plan = co_await AwaitCallback<ReadPlan>([&](auto resume) {
+        PlanRange(group_->disk, object, offset, source->end - offset, std::move(resume), kMaxPageExtentCount);
+      });
+      if (is_backfill_ && MustDrop(object, offset, *source, plan))
+        co_return DropObject(object, std::move(done));
+      if (!plan) co_return done(ForwardError(plan));
+      plan->pin.reset();
+
+      const uint64_t end = offset + plan->length;
+      const std::vector<Extent> local = GetExtents(*plan);
+      std::vector<Extent> uncommitted;
+      if (is_backfill_) uncommitted = FindNewerExtents(local, source->extents);
+      std::erase_if(uncommitted, [this](const Extent& extent) { return IsLive(extent); });
+      Result<void> result;
+      if (!uncommitted.empty()) {
+        // Discarding uncovers ranges that need the source's older data, so the page is compared again.
+        result = co_await AwaitCallback<void>([&](auto resume) {
+          AppendRecord(DiscardRecord{object, std::move(uncommitted)}, std::move(resume));
+        });
+      } else {
+        WriteRecord record = ComparePage(*source, *plan, missing);
+        // The generation comes with the last holes, because it marks the truncation as done.
+        if (end == kMaxFileSize && generation > GetGeneration(object)) record.generation = generation;
+        if (record.generation != 0 || !record.pieces.empty()) {
+          result = co_await AwaitCallback<void>(
+              [&](auto resume) { AppendRecord(std::move(record), std::move(resume)); });
+        }
+        if (result) {
+          result = co_await AwaitCallback<void>(
+              [&](auto resume) { CopyExtents(object, missing, end, std::move(resume)); });
+        }
+        offset = end;
+      }
+      if (!result) co_return done(std::move(result));
+    }
+    done({});
+  }
+
+  uint64_t GetGeneration(const ObjectId& object) const {
+    return GetStore().FindObject(object).value_or(ObjectSummary{}).generation;
+  }
+
+  bool MustDrop(const ObjectId& object, uint64_t offset, const ListExtentsReply& source,
+                const Result<ReadPlan>& plan) const {
+    if (!plan) return plan.error().code == ErrorCode::kCorrupt;
+    // A generation cannot be lowered, so an uncommitted truncation takes the whole object with it.
+    if (GetGeneration(object) > source.generation) return true;
+    return offset == 0 && source.extents.empty() && !source.is_page_lost && GetStore().FindObject(object) &&
+           std::ranges::none_of(plan->extents,
+                                [&](const PlannedExtent& planned) { return IsLive(planned.extent); });
   }
 
   void DropObject(ObjectId object, Callback<void> done) {
     result_.needs_another_pass = true;
-    group_->AppendRecord(GetJob(), DropObjectRecord{object}, Buffer(),
-                         [this, object, done = std::move(done)](Result<void> dropped) mutable {
-                           if (dropped) group_->disk.damaged_objects.erase(object);
-                           done(std::move(dropped));
-                         });
+    AppendRecord(DropObjectRecord{object},
+                 [this, object, done = std::move(done)](Result<void> dropped) mutable {
+                   if (dropped) group_->disk.damaged_objects.erase(object);
+                   done(std::move(dropped));
+                 });
   }
 
-  void ReconcileObject(ObjectId object, const ListExtentsReply& source, std::vector<Extent> local,
-                       Callback<void> done) {
-    const std::optional<ObjectSummary> summary = GetStore().FindObject(object);
-    const uint64_t local_generation = summary ? summary->generation : 0;
-    std::vector<Record> records;
-    if (mode_ == CatchUpMode::kBackfill) {
-      const auto is_live = [&](const Extent& extent) { return extent.version.epoch == group_->info.epoch; };
-      const bool is_obsolete = summary && source.extents.empty() && std::ranges::none_of(local, is_live);
-      // A generation cannot be lowered, so an uncommitted truncation takes the whole object with it.
-      if (is_obsolete || local_generation > source.generation) return DropObject(object, std::move(done));
-      std::vector<Extent> uncommitted = FindNewerExtents(local, source.extents);
-      std::erase_if(uncommitted, is_live);
-      if (!uncommitted.empty()) {
-        uncommitted.resize(std::min(uncommitted.size(), kMaxExtentsPerRecord));
-        return DiscardExtents(object, std::move(uncommitted), std::move(done));
+  // Returns the holes and lost pieces that `local` lacks, and appends the data that it lacks to `missing`.
+  static WriteRecord ComparePage(const ListExtentsReply& source, const ReadPlan& local,
+                                 std::vector<Extent>& missing) {
+    const uint64_t end = local.offset + local.length;
+    const std::vector<Extent> extents = GetExtents(local);
+    WriteRecord record{.object = local.object};
+    for (const Extent& extent : FindNewerExtents(ClipExtents(source.lost_extents, end), extents)) {
+      record.pieces.push_back({extent});
+    }
+    const std::vector<Extent> offered =
+        ClipExtents(FindNewerExtents(source.extents, source.lost_extents), end);
+    for (const Extent& extent : FindNewerExtents(offered, FindNewerExtents(extents, GetLostExtents(local)))) {
+      if (extent.is_hole) {
+        record.pieces.push_back({extent});
+      } else {
+        missing.push_back(extent);
       }
     }
-    const std::vector<Extent> missing = FindNewerExtents(source.extents, local);
-    std::vector<Piece> holes;
-    for (const Extent& extent : missing) {
-      if (extent.is_hole) holes.push_back({extent});
-    }
-    // The generation comes with the last holes, because it marks the truncation as done.
-    for (size_t index = 0; index < holes.size(); index += kMaxExtentsPerRecord) {
-      const size_t end = std::min(holes.size(), index + kMaxExtentsPerRecord);
-      records.emplace_back(WriteRecord{
-          object, end == holes.size() ? source.generation : 0, {holes.begin() + index, holes.begin() + end}});
-    }
-    if (holes.empty() && source.generation > local_generation)
-      records.emplace_back(WriteRecord{object, source.generation});
-    AppendRecords(std::move(records), [this, object, windows = SplitIntoWindows(missing),
-                                       done = std::move(done)](Result<void> appended) mutable {
-      if (!appended) return done(std::move(appended));
-      CopyWindows(object, std::move(windows), std::move(done));
-    });
+    return record;
   }
 
-  // Discarding uncovers ranges that need the source's older data, so the object is compared again.
-  void DiscardExtents(ObjectId object, std::vector<Extent> extents, Callback<void> done) {
-    group_->AppendRecord(GetJob(), DiscardRecord{object, std::move(extents)}, Buffer(),
-                         [this, object, done = std::move(done)](Result<void> discarded) mutable {
-                           if (!discarded) return done(std::move(discarded));
-                           ListSourceExtents(object, {}, std::move(done));
-                         });
-  }
-
-  void CopyWindows(ObjectId object, std::vector<ByteRange> windows, Callback<void> done) {
-    uint64_t longest = kMinStripeUnit;
-    for (const ByteRange& window : windows) longest = std::max(longest, window.end - window.begin);
-    const size_t window_count = windows.size();
+  // Copies and removes `missing`, except a last batch that the page after `end` may continue. One record
+  // for a whole window keeps each stripe unit whole if the copy is interrupted.
+  void CopyExtents(const ObjectId& object, std::vector<Extent>& missing, uint64_t end, Callback<void> done) {
+    std::vector<std::vector<Extent>> batches = SplitIntoBatches(std::exchange(missing, {}));
+    if (end != kMaxFileSize && !batches.empty()) {
+      missing = std::move(batches.back());
+      batches.pop_back();
+    }
+    const size_t batch_count = batches.size();
     RunConcurrentLoop(
-        window_count, kFetchBytesPerObject / longest,
-        [this, object, windows = std::move(windows)](size_t index, Callback<void> copied) {
-          FetchPieces(
-              *group_, source_, GetJob(), object, windows[index],
-              [this, object, copied = std::move(copied)](Result<WithPayload<FetchReply>> reply) mutable {
-                if (!reply) return copied(ForwardError(reply));
-                AppendWindow(object, std::move(*reply), std::move(copied));
-              });
+        batch_count, kBatchConcurrency,
+        [this, object, batches = std::move(batches)](size_t index, Callback<void> copied) mutable {
+          CopyBatch(object, std::move(batches[index]), std::move(copied));
         },
         std::move(done));
   }
 
-  // One record for the whole window keeps each stripe unit whole if the copy is interrupted.
-  void AppendWindow(ObjectId object, WithPayload<FetchReply> fetched, Callback<void> done) {
-    WriteRecord record{.object = object, .pieces = std::move(fetched.body.pieces)};
-    for (const Piece& piece : record.pieces) {
-      const auto request = requests_.find(piece.extent.version);
-      if (request != requests_.end()) record.requests.push_back(request->second);
-    }
-    if (record.pieces.empty()) return done({});
-    group_->AppendRecord(GetJob(), std::move(record), std::move(fetched.payload), std::move(done));
-  }
-
-  // An entry of an uncommitted write would make a retry of that write reuse its obsolete version.
-  void DiscardOldRequests() {
-    group_->AppendRecord(GetJob(), RequestsRecord{group_->info.id, group_->info.epoch}, Buffer(),
-                         [this, self = shared_from_this()](Result<void> discarded) {
-                           if (!discarded) return done_(ForwardError(discarded));
-                           ImportRequests();
-                         });
-  }
-
-  void ImportRequests() {
-    std::vector<Record> records;
-    size_t entry_count = 0;
-    for (const auto& [version, entry] : requests_) {
-      const RequestStatus status = GetStore().FindRequest(group_->info.id, entry.id);
-      if (status.is_abandoned || status.version >= version) continue;
-      if (entry_count++ % kMaxExtentsPerRecord == 0) records.emplace_back(RequestsRecord{group_->info.id});
-      std::get<RequestsRecord>(records.back()).requests.push_back(entry);
-    }
-    AppendRecords(std::move(records), [this, self = shared_from_this()](Result<void> imported) {
-      if (!imported) return done_(ForwardError(imported));
-      done_(result_);
+  Coroutine CopyBatch(ObjectId object, std::vector<Extent> batch, Callback<void> done) {
+    uint64_t read_bytes = 0;
+    for (const Extent& extent : batch)
+      read_bytes += std::max<uint64_t>(extent.length, BlockDevice::kBlockSize);
+    std::shared_ptr<FetchQueue> queue = fetch_queue_.lock();
+    if (!queue) fetch_queue_ = queue = std::make_shared<FetchQueue>();
+    Result<void> result = co_await AwaitCallback<void>([&](auto resume) {
+      queue->waiting_batches.emplace_back(read_bytes, std::move(resume));
+      StartWaitingBatches(std::exchange(queue, nullptr));
     });
+    queue = fetch_queue_.lock();
+    const auto append = [&](std::vector<Piece> pieces, Buffer payload, Callback<void> appended) {
+      WriteRecord record{.object = object, .pieces = std::move(pieces)};
+      for (const Piece& piece : record.pieces) {
+        const auto request = requests_.find(piece.extent.version);
+        if (request != requests_.end()) record.requests.push_back(request->second);
+      }
+      group_->AppendRecord(GetJob(), std::move(record), std::move(payload), std::move(appended));
+    };
+    if (result) {
+      result = co_await AwaitCallback<void>([&](auto resume) {
+        FetchExtents(group_, source_, GetJob(), object, std::move(batch), append, std::move(resume));
+      });
+    }
+    queue->in_flight_bytes -= read_bytes;
+    if (!result) queue->result = result;
+    StartWaitingBatches(queue);
+    done(std::move(result));
   }
 
-  // Appends one at a time, because the scheduler may reorder queued records.
-  void AppendRecords(std::vector<Record> records, Callback<void> done) {
-    const size_t record_count = records.size();
-    RunConcurrentLoop(
-        record_count, 1,
-        [this, records = std::move(records)](size_t index, Callback<void> appended) mutable {
-          group_->AppendRecord(GetJob(), std::move(records[index]), Buffer(), std::move(appended));
-        },
-        std::move(done));
+  void StartWaitingBatches(const std::shared_ptr<FetchQueue>& queue) {
+    const uint64_t max_bytes =
+        std::max(kMinFetchBytesPerGroup, kFetchBytesPerDisk / group_->disk.catch_up_count);
+    for (auto& waiting = queue->waiting_batches; !waiting.empty() && queue->in_flight_bytes < max_bytes;
+         waiting.pop_front()) {
+      queue->in_flight_bytes += waiting.front().first;
+      group_->disk.executor.Post(
+          [queue, start = std::move(waiting.front().second)]() mutable { start(queue->result); });
+    }
   }
 
   const std::shared_ptr<GroupContext> group_;
   const DiskId source_;
-  const CatchUpMode mode_;
-  Callback<CatchUpResult> done_;
+  const bool is_backfill_;
   std::map<Version, RequestEntry> requests_;
+  std::weak_ptr<FetchQueue> fetch_queue_;
   CatchUpResult result_;
 };
 
@@ -253,34 +329,15 @@ class CatchUp : public std::enable_shared_from_this<CatchUp> {
 
 void RunCatchUp(std::shared_ptr<GroupContext> group, DiskId source, CatchUpMode mode,
                 Callback<CatchUpResult> done) {
-  std::make_shared<CatchUp>(std::move(group), source, mode, std::move(done))->Start();
-}
-
-void FetchPieces(const GroupContext& group, DiskId source, JobId job, const ObjectId& object, ByteRange range,
-                 ReplyCallback<FetchRequest> done) {
-  if (group.is_retired) return done(group.MakeRetiredError());
-  SendRequest(group.disk.transport, group.GetAddress(source), Lane::kData,
-              FetchRequest{group.MakeTarget(source), job, object, range.begin, range.end - range.begin},
-              Buffer(), kFetchTimeout,
-              [done = std::move(done)](Result<WithPayload<FetchReply>> reply) mutable {
-                if (!reply) return done(std::move(reply));
-                const Result<void> verified = VerifyPayload(reply->body.pieces, reply->payload);
-                if (!verified) return done(ForwardError(verified));
-                done(std::move(reply));
-              });
-}
-
-std::vector<ByteRange> SplitIntoWindows(const std::vector<Extent>& extents) {
-  std::vector<ByteRange> windows;
-  for (const Extent& extent : extents) {
-    for (uint64_t offset = extent.offset; !extent.is_hole && offset < extent.end();
-         offset = windows.back().end) {
-      const uint64_t window_begin = AlignDown(offset, kMaxStripeUnit);
-      if (windows.empty() || windows.back().begin < window_begin) windows.push_back({offset, offset});
-      windows.back().end = std::min(extent.end(), window_begin + kMaxStripeUnit);
-    }
-  }
-  return windows;
+  DiskContext& disk = group->disk;
+  ++disk.catch_up_count;
+  auto catch_up = std::make_unique<CatchUp>(std::move(group), source, mode);
+  CatchUp& running = *catch_up;
+  running.Run(
+      [&disk, catch_up = std::move(catch_up), done = std::move(done)](Result<CatchUpResult> result) mutable {
+        --disk.catch_up_count;
+        done(std::move(result));
+      });
 }
 
 }  // namespace fairfs

@@ -1,10 +1,8 @@
 // Copies from another member what this disk lacks.
 #pragma once
 
-#include <map>
 #include <memory>
 
-#include "protocol/layout.h"
 #include "replication/group_context.h"
 
 namespace fairfs {
@@ -28,12 +26,5 @@ struct CatchUpResult {
 // differ are copied, so the cost follows the difference.
 void RunCatchUp(std::shared_ptr<GroupContext> group, DiskId source, CatchUpMode mode,
                 Callback<CatchUpResult> done);
-
-// Returns a verified snapshot of `range`, which lies in one stripe unit window, from `source`.
-void FetchPieces(const GroupContext& group, DiskId source, JobId job, const ObjectId& object, ByteRange range,
-                 ReplyCallback<FetchRequest> done);
-
-// Returns the span of the data in each stripe unit window that `extents` touch. Holes are ignored.
-std::vector<ByteRange> SplitIntoWindows(const std::vector<Extent>& extents);
 
 }  // namespace fairfs

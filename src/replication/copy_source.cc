@@ -3,13 +3,24 @@
 #include <algorithm>
 
 #include "common/checksum.h"
+#include "replication/plan_reader.h"
 
 namespace fairfs {
 namespace {
 
-constexpr size_t kObjectPageSize = 4096;
 constexpr size_t kRequestPageSize = 4096;
-constexpr size_t kExtentPageSize = 65536;
+
+Result<void> ValidateRanges(const std::vector<ByteRange>& ranges) {
+  uint64_t previous_end = 0;
+  for (const auto& [begin, end] : ranges) {
+    if (begin < previous_end || begin >= end || end > kMaxFileSize) {
+      return MakeError(ErrorCode::kInvalidArgument, "range [{}, {}) is empty, too large or before offset {}",
+                       begin, end, previous_end);
+    }
+    previous_end = end;
+  }
+  return {};
+}
 
 }  // namespace
 
@@ -18,15 +29,7 @@ ListObjectsReply ListObjectPage(const Store& store, const ListObjectsRequest& re
 }
 
 std::vector<RequestEntry> ListRequestPage(const Store& store, const ListRequestsRequest& request) {
-  const auto get_key = [](const RequestEntry& entry) {
-    return std::pair(entry.id.client, entry.id.sequence);
-  };
-  std::vector<RequestEntry> entries = store.ListRequests(request.target.group);
-  std::erase_if(entries,
-                [&](const RequestEntry& entry) { return get_key(entry) <= get_key({request.after}); });
-  std::ranges::sort(entries, {}, get_key);
-  entries.resize(std::min(entries.size(), kRequestPageSize));
-  return entries;
+  return store.ListRequests(request.target.group, request.after, kRequestPageSize);
 }
 
 void ListExtentPage(DiskContext& disk, const ListExtentsRequest& request, Callback<ListExtentsReply> done) {
@@ -34,39 +37,68 @@ void ListExtentPage(DiskContext& disk, const ListExtentsRequest& request, Callba
     return done(
         MakeError(ErrorCode::kInvalidArgument, "offset {} exceeds the maximum file size", request.offset));
   }
-  PlanRange(disk, request.object, request.offset, kMaxFileSize - request.offset,
-            [&disk, done = std::move(done)](Result<ReadPlan> plan) mutable {
-              if (!plan) return done(ForwardError(plan));
-              const std::optional<ObjectSummary> summary = disk.GetStore().FindObject(plan->object);
-              ListExtentsReply reply{summary ? summary->generation : 0, GetExtents(*plan), kMaxFileSize};
-              if (reply.extents.size() > kExtentPageSize) {
-                reply.end = reply.extents[kExtentPageSize].offset;
-                reply.extents.resize(kExtentPageSize);
-              }
-              done(std::move(reply));
-            });
+  auto reply_with_plan = [&disk, request, done = std::move(done)](Result<ReadPlan> plan) mutable {
+    const ObjectSummary summary = disk.GetStore().FindObject(request.object).value_or(ObjectSummary{});
+    if (plan) {
+      return done(ListExtentsReply{summary.generation, GetExtents(*plan), GetLostExtents(*plan),
+                                   plan->offset + plan->length});
+    }
+    if (summary.damage != ObjectDamage::kLostPage) return done(ForwardError(plan));
+    // This version replaces every write of earlier epochs. The receiver has those of this epoch.
+    std::vector<Extent> lost;
+    if (request.offset < summary.data_end) {
+      lost.push_back({request.offset, summary.data_end - request.offset, {request.target.epoch, 0}});
+    }
+    done(ListExtentsReply{summary.generation, lost, lost, kMaxFileSize, /*is_page_lost=*/true});
+  };
+  PlanRange(disk, request.object, request.offset, kMaxFileSize - request.offset, std::move(reply_with_plan),
+            kMaxPageExtentCount);
 }
 
-WithPayload<FetchReply> BuildFetchReply(const std::vector<Extent>& extents, uint64_t offset,
-                                        const Buffer& data) {
+Coroutine ReadPieces(DiskContext& disk, FetchRequest request, ReplyCallback<FetchRequest> done) {
+  if (const Result<void> valid = ValidateRanges(request.ranges); !valid) co_return done(ForwardError(valid));
   FetchReply reply;
-  Buffer payload = Buffer::Allocate(data.size());
-  size_t payload_size = 0;
-  for (const Extent& extent : extents) {
-    const std::string_view bytes =
-        extent.is_hole ? "" : data.view().substr(extent.offset - offset, extent.length);
-    reply.pieces.push_back({extent, ComputeBlockChecksums(bytes)});
-    std::copy(bytes.begin(), bytes.end(), payload.data() + payload_size);
-    payload_size += bytes.size();
+  std::vector<PlannedExtent> extents;
+  std::vector<std::shared_ptr<void>> pins;
+  uint64_t payload_size = 0;
+  // Only the first plan can wait, for the index page, so together the plans are one snapshot.
+  for (size_t index = 0; index < request.ranges.size() && reply.end == kMaxFileSize; ++index) {
+    const ByteRange range = request.ranges[index];
+    Result<ReadPlan> plan = co_await AwaitCallback<ReadPlan>([&](auto resume) {
+      PlanRange(disk, request.object, range.begin, range.end - range.begin, std::move(resume),
+                kMaxBatchExtentCount - extents.size());
+    });
+    if (!plan) co_return done(ForwardError(plan));
+    pins.push_back(std::move(plan->pin));
+    if (range.begin + plan->length != range.end) reply.end = range.begin + plan->length;
+    for (PlannedExtent& planned : plan->extents) {
+      payload_size += planned.blocks.length == 0 ? 0 : planned.extent.length;
+      if (payload_size > kMaxStripeUnit) {
+        reply.end = planned.extent.offset;
+        break;
+      }
+      extents.push_back(std::move(planned));
+    }
   }
-  return {std::move(reply), payload.Slice(0, payload_size)};
+  const Result<std::vector<ExtentData>> parts = co_await AwaitCallback<std::vector<ExtentData>>(
+      [&](auto resume) { ReadExtents(disk, request.job, request.object, extents, std::move(resume)); });
+  if (!parts) co_return done(ForwardError(parts));
+  std::vector<Buffer> buffers;
+  for (const ExtentData& part : *parts) {
+    reply.pieces.push_back({part.extent, ComputeBlockChecksums(part.data.view())});
+    buffers.push_back(part.data);
+  }
+  done(WithPayload<FetchReply>{std::move(reply), JoinBuffers(buffers)});
 }
 
-std::vector<Extent> GetExtents(const ReadPlan& plan) {
-  std::vector<Extent> extents;
-  extents.reserve(plan.extents.size());
-  for (const PlannedExtent& planned : plan.extents) extents.push_back(planned.extent);
-  return extents;
+Buffer JoinBuffers(const std::vector<Buffer>& parts) {
+  if (parts.size() == 1) return parts.front();
+  size_t size = 0;
+  for (const Buffer& part : parts) size += part.size();
+  Buffer joined = Buffer::Allocate(size);
+  char* position = joined.data();
+  for (const Buffer& part : parts) position = std::ranges::copy(part.view(), position).out;
+  return joined;
 }
 
 }  // namespace fairfs

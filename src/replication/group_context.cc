@@ -29,16 +29,16 @@ void GroupContext::AppendRecord(JobId job, Record record, Buffer payload, Callba
 }
 
 void PlanRange(DiskContext& disk, const ObjectId& object, uint64_t offset, uint64_t length,
-               Callback<ReadPlan> done) {
-  if (std::optional<ReadPlan> plan = disk.GetStore().PlanRead(object, offset, length)) {
+               Callback<ReadPlan> done, size_t max_extent_count) {
+  if (std::optional<ReadPlan> plan = disk.GetStore().PlanRead(object, offset, length, max_extent_count)) {
     return done(std::move(*plan));
   }
-  disk.GetStore().LoadObject(
-      object, [&disk, object, offset, length, done = std::move(done)](Result<void> loaded) mutable {
-        if (loaded) return PlanRange(disk, object, offset, length, std::move(done));
-        if (loaded.error().code == ErrorCode::kCorrupt) disk.damaged_objects.insert(object);
-        done(ForwardError(loaded));
-      });
+  disk.GetStore().LoadObject(object, [&disk, object, offset, length, max_extent_count,
+                                      done = std::move(done)](Result<void> loaded) mutable {
+    if (loaded) return PlanRange(disk, object, offset, length, std::move(done), max_extent_count);
+    if (loaded.error().code == ErrorCode::kCorrupt) disk.damaged_objects.insert(object);
+    done(ForwardError(loaded));
+  });
 }
 
 Result<void> CheckStoredGeneration(const Store& store, const ObjectTarget& target) {
@@ -64,7 +64,7 @@ Result<void> ValidateRange(uint64_t offset, uint64_t length) {
 Result<void> VerifyPayload(const std::vector<Piece>& pieces, const Buffer& payload) {
   std::string_view remaining = payload.view();
   for (const Piece& piece : pieces) {
-    if (piece.extent.is_hole) continue;
+    if (piece.checksums.empty()) continue;
     if (piece.extent.length > remaining.size() ||
         piece.checksums.size() != DivideRoundingUp(piece.extent.length, kChecksumBlockSize)) {
       return MakeError(ErrorCode::kInvalidArgument,

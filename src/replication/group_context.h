@@ -20,6 +20,7 @@ struct DiskContext {
   DiskId disk;
   std::set<ObjectId> damaged_objects;  // Their index pages are unreadable; a backfill replaces them.
   SpaceLedger space;
+  uint32_t catch_up_count = 0;  // In progress; they share the bytes that the disk may have in flight.
 
   Store& GetStore() const { return storage.GetStore(); }
   uint64_t GetFreeBytes() const { return GetStore().GetUsage().free_bytes; }
@@ -45,9 +46,9 @@ struct GroupContext {
 };
 
 // Returns a snapshot of a range, loading the object's index page if necessary. Invokes `done` at once if
-// the page is resident. Records a damaged page in `disk.damaged_objects`.
+// the page is resident. Records a damaged page in `disk.damaged_objects`. See also Store::PlanRead.
 void PlanRange(DiskContext& disk, const ObjectId& object, uint64_t offset, uint64_t length,
-               Callback<ReadPlan> done);
+               Callback<ReadPlan> done, size_t max_extent_count = SIZE_MAX);
 
 // Returns kStaleHandle if the file is deleted, and kStaleGeneration if `target` predates a truncation.
 Result<void> CheckStoredGeneration(const Store& store, const ObjectTarget& target);

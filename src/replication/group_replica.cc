@@ -8,6 +8,7 @@
 #include "replication/activation.h"
 #include "replication/catch_up.h"
 #include "replication/copy_source.h"
+#include "replication/plan_reader.h"
 #include "replication/repair.h"
 #include "replication/streaming_replica.h"
 
@@ -181,37 +182,32 @@ void GroupReplica::ServePlan(const ReadRequest& request, ReadPlan plan, bool is_
       data_length == request.length
           ? end
           : std::clamp(pipeline_->GetCommittedDataEnd(plan.object), request.offset, end);
-  group_->disk.storage.SubmitRead(
-      request.tag, std::move(plan), request.streaming_unit,
-      [self = shared_from_this(), request, is_repaired, valid_end,
-       done = std::move(done)](Result<ServedRead> read) mutable {
-        if (read) {
-          const ReadReply reply{read->receipt, static_cast<uint32_t>(valid_end - request.offset),
-                                ComputeChecksum(read->data.view())};
-          return done(WithPayload<ReadReply>{reply, std::move(read->data)});
-        }
-        if (read.error().code == ErrorCode::kCorrupt && !is_repaired)
-          return self->RepairAndRead(request, std::move(done));
-        // The other member may have a good copy, even if this disk has failed or cannot keep a repair.
-        done(MakeError(
-            read.error().code == ErrorCode::kCorrupt ? ErrorCode::kCorrupt : ErrorCode::kUnavailable, "{}",
-            read.error().message));
-      });
+  ReadInBatches(group_->disk.storage, request.tag, std::move(plan), request.streaming_unit,
+                [self = shared_from_this(), request, is_repaired, valid_end,
+                 done = std::move(done)](Result<ServedRead> read) mutable {
+                  if (read) {
+                    const ReadReply reply{read->receipt, static_cast<uint32_t>(valid_end - request.offset),
+                                          ComputeChecksum(read->data.view())};
+                    return done(WithPayload<ReadReply>{reply, std::move(read->data)});
+                  }
+                  if (read.error().code == ErrorCode::kCorrupt && !is_repaired)
+                    return self->RepairAndRead(request, std::move(done));
+                  // The other member may have a good copy, even if this disk has failed or cannot keep a
+                  // repair.
+                  done(MakeError(read.error().code == ErrorCode::kCorrupt ? ErrorCode::kCorrupt
+                                                                          : ErrorCode::kUnavailable,
+                                 "{}", read.error().message));
+                });
 }
 
 void GroupReplica::RepairAndRead(const ReadRequest& request, ReplyCallback<ReadRequest> done) {
-  PlanRange(group_->disk, request.target.object, request.offset, request.length,
-            [self = shared_from_this(), request, done = std::move(done)](Result<ReadPlan> plan) mutable {
-              if (!plan) return self->StartRead(request, /*is_repaired=*/true, std::move(done));
-              RepairRange(self->group_, *plan,
-                          [self, request, done = std::move(done)](Result<void> repaired) mutable {
-                            if (repaired)
-                              return self->StartRead(request, /*is_repaired=*/true, std::move(done));
-                            const ErrorCode code = repaired.error().code;
-                            done(MakeError(code == ErrorCode::kCorrupt ? code : ErrorCode::kUnavailable, "{}",
-                                           repaired.error().message));
-                          });
-            });
+  RepairRange(group_, request.target.object, {request.offset, request.offset + request.length},
+              [self = shared_from_this(), request, done = std::move(done)](Result<void> repaired) mutable {
+                // An overwrite may have replaced what could not be repaired.
+                if (repaired || repaired.error().code == ErrorCode::kCorrupt)
+                  return self->StartRead(request, /*is_repaired=*/true, std::move(done));
+                done(MakeError(ErrorCode::kUnavailable, "{}", repaired.error().message));
+              });
 }
 
 void GroupReplica::Replicate(ReplicateRequest request, Buffer payload, Callback<EmptyReply> done) {
@@ -251,25 +247,6 @@ void GroupReplica::MergeFromPrimary(Callback<EmptyReply> done) {
                  callback(merged ? Result<EmptyReply>() : ForwardError(merged));
                }
              });
-}
-
-void GroupReplica::Fetch(const FetchRequest& request, ReplyCallback<FetchRequest> done) {
-  if (const Result<void> checked = ValidateRange(request.offset, request.length); !checked) {
-    return done(ForwardError(checked));
-  }
-  PlanRange(group_->disk, request.object, request.offset, request.length,
-            [group = group_, job = request.job, done = std::move(done)](Result<ReadPlan> plan) mutable {
-              if (!plan) return done(ForwardError(plan));
-              group->disk.storage.SubmitRead(
-                  group->MakeTag(job), *plan, /*streaming_unit=*/0,
-                  [group, plan = *plan, job, done = std::move(done)](Result<ServedRead> read) mutable {
-                    if (read) return done(BuildFetchReply(GetExtents(plan), plan.offset, read->data));
-                    // A backfill retries, and a third member may have the data. A repair must not start
-                    // another, or two damaged copies would ask each other forever.
-                    if (job == kRepairJob) RepairRange(group, plan, [](const Result<void>&) {});
-                    done(ForwardError(read));
-                  });
-            });
 }
 
 ListRequestsReply GroupReplica::ListRequests(const ListRequestsRequest& request) const {

@@ -39,7 +39,6 @@ class GroupReplica : public std::enable_shared_from_this<GroupReplica> {
 
   void Replicate(ReplicateRequest request, Buffer payload, Callback<EmptyReply> done);
   void MergeFromPrimary(Callback<EmptyReply> done);
-  void Fetch(const FetchRequest& request, ReplyCallback<FetchRequest> done);
   ListRequestsReply ListRequests(const ListRequestsRequest& request) const;
 
   LeaseEntry BuildLeaseEntry() const;

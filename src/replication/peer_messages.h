@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "protocol/cluster_messages.h"
+#include "protocol/layout.h"
 #include "protocol/storage_messages.h"
 #include "store/record.h"
 
@@ -74,7 +75,9 @@ struct LeaseRequest {
 struct ListExtentsReply {
   uint64_t generation = 0;
   std::vector<Extent> extents;
-  uint64_t end = 0;  // `extents` describes [ListExtentsRequest::offset, end).
+  std::vector<Extent> lost_extents;  // Those of `extents` that are lost pieces.
+  uint64_t end = 0;                  // `extents` describes [ListExtentsRequest::offset, end).
+  bool is_page_lost = false;         // The index page is unreadable, so all of the object is listed as lost.
 };
 
 // Lists one page of an object's extents.
@@ -90,10 +93,12 @@ struct ListExtentsRequest {
 
 // The payload is the concatenated data of `pieces`.
 struct FetchReply {
-  std::vector<Piece> pieces;
+  std::vector<Piece> pieces;    // Damaged blocks are lost pieces.
+  uint64_t end = kMaxFileSize;  // The parts of the ranges from here on did not fit in the reply.
 };
 
-// Returns a snapshot of a range of at most kMaxStripeUnit bytes, committed or not, with its versions.
+// Returns a snapshot of `ranges`, committed or not, with its versions. A disk that has left the group
+// answers from its old copy.
 struct FetchRequest {
   static constexpr MessageType kType = 205;
   static constexpr Access kAccess = Access::kServerOnly;
@@ -102,8 +107,18 @@ struct FetchRequest {
   MemberTarget target;
   JobId job;
   ObjectId object;
-  uint64_t offset = 0;
-  uint64_t length = 0;
+  std::vector<ByteRange> ranges;  // In order of offset.
+};
+
+// Sent by `source`, which has left the group, before it deletes its old copy. Answered once the member has
+// restored from that copy what it can of its lost pieces.
+struct OfferCopyRequest {
+  static constexpr MessageType kType = 230;
+  static constexpr Access kAccess = Access::kServerOnly;
+  using Reply = EmptyReply;
+
+  MemberTarget target;
+  DiskId source;
 };
 
 struct ListRequestsReply {

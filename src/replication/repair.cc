@@ -5,121 +5,212 @@
 #include <algorithm>
 
 #include "common/concurrent_loop.h"
-#include "replication/catch_up.h"
 #include "replication/copy_source.h"
+#include "replication/extent_diff.h"
+#include "replication/fetch.h"
+#include "replication/plan_reader.h"
 
 namespace fairfs {
 namespace {
 
 constexpr size_t kScrubConcurrency = 16;
+constexpr size_t kMaxBatchesPerScrub = 32;
 
-struct Repair {
-  std::shared_ptr<GroupContext> group;
-  ObjectId object;
-  ByteRange range;
-  std::vector<Extent> extents;
-  std::vector<GroupMember> untried_peers;
-  ErrorCode failure = ErrorCode::kCorrupt;
-  Callback<void> done;
-};
-
-// Keeps only the versions that this disk already has: any other may be uncommitted.
-std::pair<WriteRecord, Buffer> SelectKnownPieces(const Repair& repair, WithPayload<FetchReply> fetched) {
-  WriteRecord record{.object = repair.object};
-  std::string data;
-  size_t payload_offset = 0;
-  for (Piece& piece : fetched.body.pieces) {
-    if (piece.extent.is_hole) continue;
-    const std::string_view bytes = fetched.payload.view().substr(payload_offset, piece.extent.length);
-    payload_offset += bytes.size();
-    if (std::ranges::find(repair.extents, piece.extent.version, &Extent::version) == repair.extents.end())
-      continue;
-    data += bytes;
-    record.pieces.push_back(std::move(piece));
-  }
-  return {std::move(record), Buffer::CopyFrom(data)};
-}
-
-void TryNextPeer(const std::shared_ptr<Repair>& repair) {
-  if (repair->untried_peers.empty()) {
-    return repair->done(MakeError(
-        repair->failure, "file {} is damaged at offset {} on disk {}, and no other copy is available",
-        repair->object.file, repair->range.begin, repair->group->disk.disk));
-  }
-  const GroupMember peer = repair->untried_peers.front();
-  repair->untried_peers.erase(repair->untried_peers.begin());
-  FetchPieces(*repair->group, peer.disk, kUrgentJob, repair->object, repair->range,
-              [repair, peer](Result<WithPayload<FetchReply>> reply) {
-                if (!reply) {
-                  if (reply.error().code != ErrorCode::kCorrupt) repair->failure = ErrorCode::kUnavailable;
-                  return TryNextPeer(repair);
-                }
-                auto [record, payload] = SelectKnownPieces(*repair, std::move(*reply));
-                if (record.pieces.empty()) {
-                  // A synced member without these versions has newer ones, which will replace the damage.
-                  if (peer.is_synced) repair->failure = ErrorCode::kUnavailable;
-                  return TryNextPeer(repair);
-                }
-                repair->group->AppendRecord(kUrgentJob, std::move(record), std::move(payload),
-                                            std::move(repair->done));
-              });
-}
-
-void ScrubWindow(const std::shared_ptr<GroupContext>& group, ReadPlan plan, ScrubReply& totals,
-                 Callback<void> done) {
-  ReadPlan submitted = plan;
-  group->disk.storage.SubmitRead(
-      group->MakeTag(kScrubJob), std::move(submitted), /*streaming_unit=*/0,
-      [group, plan = std::move(plan), &totals, done = std::move(done)](Result<ServedRead> read) mutable {
-        if (!read && read.error().code != ErrorCode::kCorrupt) return done(ForwardError(read));
-        for (const Extent& extent : GetExtents(plan))
-          totals.verified_bytes += extent.is_hole ? 0 : extent.length;
-        if (read) return done({});
-        RepairRange(group, plan, [&totals, done = std::move(done)](Result<void> repaired) mutable {
-          ++(repaired ? totals.repaired_count : totals.unrepaired_count);
-          done({});
+// Rewrites what `source` has of `damaged`, and removes that from it. Returns true if `source` has other
+// versions, or none, for part of the remainder.
+Coroutine RestoreFromDisk(std::shared_ptr<GroupContext> group, DiskId source, ObjectId object,
+                          std::vector<Extent>& damaged, Callback<bool> done) {
+  std::vector<Extent> restored;
+  std::vector<Extent> matching;
+  const auto rewrite = [&](std::vector<Piece> pieces, const Buffer& payload, Callback<void> rewritten) {
+    WriteRecord record{.object = object};
+    std::vector<Buffer> parts;
+    uint64_t position = 0;
+    for (Piece& piece : pieces) {
+      const Buffer data = payload.Slice(position, piece.GetPayloadLength());
+      position += data.size();
+      // Any other version may be uncommitted.
+      const auto local = std::ranges::upper_bound(damaged, piece.extent.offset, {}, &Extent::end);
+      if (local == damaged.end() || local->version != piece.extent.version) continue;
+      matching.push_back(piece.extent);
+      if (data.empty()) continue;
+      restored.push_back(piece.extent);
+      parts.push_back(data);
+      record.pieces.push_back(std::move(piece));
+    }
+    if (record.pieces.empty()) return rewritten({});
+    if (group->is_retired) return rewritten(group->MakeRetiredError());
+    // The record frees as much as it takes, so it does not compete with the space that clients reserve.
+    group->disk.storage.SubmitWrite(
+        group->MakeTag(kUrgentJob), /*is_replica=*/false, std::move(record), JoinBuffers(parts),
+        [rewritten = std::move(rewritten)](const Result<ServiceReceipt>& receipt) mutable {
+          rewritten(receipt ? Result<void>() : ForwardError(receipt));
         });
-      });
+  };
+  for (std::vector<Extent>& batch : SplitIntoBatches(damaged)) {
+    const Result<void> fetched = co_await AwaitCallback<void>([&](auto resume) {
+      FetchExtents(group, source, kUrgentJob, object, std::move(batch), rewrite, std::move(resume));
+    });
+    if (!fetched) co_return done(ForwardError(fetched));
+  }
+  const bool has_other_versions = !FindNewerExtents(damaged, matching).empty();
+  damaged = FindNewerExtents(damaged, restored);
+  done(has_other_versions);
+}
+
+Coroutine RestoreFromPeers(std::shared_ptr<GroupContext> group, ObjectId object, std::vector<Extent> damaged,
+                           Callback<void> done) {
+  spdlog::warn("disk {}: repairing {} ranges of file {} from offset {} on", group->disk.disk, damaged.size(),
+               object.file, damaged.front().offset);
+  ErrorCode failure = ErrorCode::kCorrupt;
+  for (const GroupMember& peer : group->ListPeers()) {
+    const Result<bool> has_other_versions = co_await AwaitCallback<bool>(
+        [&](auto resume) { RestoreFromDisk(group, peer.disk, object, damaged, std::move(resume)); });
+    if (damaged.empty()) co_return done({});
+    // A synced member without these versions has newer ones, which will replace the damage.
+    if (has_other_versions ? *has_other_versions && peer.is_synced
+                           : has_other_versions.error().code != ErrorCode::kCorrupt) {
+      failure = ErrorCode::kUnavailable;
+    }
+  }
+  done(MakeError(failure, "file {} is damaged at offset {} on disk {}, and no other copy is available",
+                 object.file, damaged.front().offset, group->disk.disk));
+}
+
+// Returns the consecutive parts of `plan` that one disk request should read.
+std::vector<std::span<const PlannedExtent>> SplitPlan(const ReadPlan& plan) {
+  std::vector<std::span<const PlannedExtent>> batches;
+  for (std::span<const PlannedExtent> rest = plan.extents; !rest.empty();
+       rest = rest.subspan(batches.back().size())) {
+    size_t count = 0;
+    for (uint64_t bytes = 0; count < std::min(rest.size(), kMaxBatchExtentCount) && bytes < kMaxStripeUnit;) {
+      bytes += rest[count++].blocks.length;
+    }
+    batches.push_back(rest.first(count));
+  }
+  return batches;
+}
+
+// Adds the outcome to `totals`. If some damage remains, sets `repair_result` to the reason.
+Coroutine VerifyBatch(std::shared_ptr<GroupContext> group, JobId job, ObjectId object,
+                      std::span<const PlannedExtent> batch, ScrubReply& totals, Result<void>& repair_result,
+                      Callback<void> done) {
+  const Result<std::vector<ExtentData>> parts = co_await AwaitCallback<std::vector<ExtentData>>(
+      [&](auto resume) { ReadExtents(group->disk, job, object, batch, std::move(resume)); });
+  if (!parts) co_return done(ForwardError(parts));
+  std::vector<Extent> damaged;
+  for (const ExtentData& part : *parts) {
+    totals.verified_bytes += part.data.size();
+    if (part.is_damaged()) damaged.push_back(part.extent);
+  }
+  if (damaged.empty()) co_return done({});
+  Result<void> restored = co_await AwaitCallback<void>(
+      [&](auto resume) { RestoreFromPeers(group, object, std::move(damaged), std::move(resume)); });
+  ++(restored ? totals.repaired_count : totals.unrepaired_count);
+  if (!restored) repair_result = std::move(restored);
+  done({});
+}
+
+// Verifies and repairs a bounded prefix of `range`.
+Coroutine VerifyPage(std::shared_ptr<GroupContext> group, JobId job, ObjectId object, ByteRange range,
+                     Result<void>& repair_result, Callback<ScrubReply> done) {
+  const Result<ReadPlan> plan = co_await AwaitCallback<ReadPlan>([&](auto resume) {
+    PlanRange(group->disk, object, range.begin, range.end - range.begin, std::move(resume),
+              kMaxPageExtentCount);
+  });
+  if (!plan) co_return done(ForwardError(plan));
+  const std::vector<std::span<const PlannedExtent>> batches = SplitPlan(*plan);
+  const size_t batch_count = std::min(batches.size(), kMaxBatchesPerScrub);
+  ScrubReply totals;
+  totals.end =
+      batch_count < batches.size() ? batches[batch_count].front().extent.offset : range.begin + plan->length;
+  const auto verify_batch = [&](size_t index, Callback<void> verified) {
+    VerifyBatch(group, job, object, batches[index], totals, repair_result, std::move(verified));
+  };
+  const Result<void> result = co_await AwaitCallback<void>([&](auto resume) {
+    RunConcurrentLoop(batch_count, kScrubConcurrency, verify_batch, std::move(resume));
+  });
+  if (!result) co_return done(ForwardError(result));
+  done(totals);
+}
+
+Coroutine RestoreObject(std::shared_ptr<GroupContext> group, DiskId source, ObjectId object,
+                        Callback<void> done) {
+  for (uint64_t offset = 0; offset < kMaxFileSize;) {
+    const Result<ReadPlan> plan = co_await AwaitCallback<ReadPlan>([&](auto resume) {
+      PlanRange(group->disk, object, offset, kMaxFileSize - offset, std::move(resume), kMaxPageExtentCount);
+    });
+    if (!plan) co_return done(ForwardError(plan));
+    offset += plan->length;
+    std::vector<Extent> lost = GetLostExtents(*plan);
+    const Result<bool> restored = co_await AwaitCallback<bool>(
+        [&](auto resume) { RestoreFromDisk(group, source, object, lost, std::move(resume)); });
+    if (!restored) co_return done(ForwardError(restored));
+    co_await YieldTo(group->disk.executor);
+  }
+  done({});
 }
 
 }  // namespace
 
-void RepairRange(std::shared_ptr<GroupContext> group, const ReadPlan& damaged, Callback<void> done) {
-  spdlog::warn("disk {}: repairing {} bytes of file {} at offset {}", group->disk.disk, damaged.length,
-               damaged.object.file, damaged.offset);
-  auto repair = std::make_shared<Repair>();
-  repair->object = damaged.object;
-  repair->range = {damaged.offset, damaged.offset + damaged.length};
-  repair->extents = GetExtents(damaged);
-  repair->untried_peers = group->ListPeers();
-  repair->group = std::move(group);
-  repair->done = std::move(done);
-  TryNextPeer(repair);
+Coroutine RepairRange(std::shared_ptr<GroupContext> group, ObjectId object, ByteRange range,
+                      Callback<void> done) {
+  Result<void> repair_result;
+  while (range.begin < range.end && repair_result) {
+    const Result<ScrubReply> page = co_await AwaitCallback<ScrubReply>(
+        [&](auto resume) { VerifyPage(group, kUrgentJob, object, range, repair_result, std::move(resume)); });
+    if (!page) co_return done(ForwardError(page));
+    range.begin = page->end;
+  }
+  done(std::move(repair_result));
 }
 
-void ScrubObject(std::shared_ptr<GroupContext> group, const ObjectId& object, Callback<ScrubReply> done) {
-  PlanRange(group->disk, object, 0, kMaxFileSize,
-            [group, object, done = std::move(done)](Result<ReadPlan> whole) mutable {
-              if (!whole && whole.error().code == ErrorCode::kCorrupt)
-                return done(ScrubReply{.unrepaired_count = 1});
-              if (!whole) return done(ForwardError(whole));
-              const std::vector<ByteRange> windows = SplitIntoWindows(GetExtents(*whole));
-              const auto totals = std::make_shared<ScrubReply>();
-              RunConcurrentLoop(
-                  windows.size(), kScrubConcurrency,
-                  [group, object, windows, totals](size_t index, Callback<void> scrubbed) {
-                    PlanRange(group->disk, object, windows[index].begin,
-                              windows[index].end - windows[index].begin,
-                              [group, totals, scrubbed = std::move(scrubbed)](Result<ReadPlan> plan) mutable {
-                                if (!plan) return scrubbed(ForwardError(plan));
-                                ScrubWindow(group, std::move(*plan), *totals, std::move(scrubbed));
-                              });
-                  },
-                  [totals, done = std::move(done)](Result<void> scrubbed) mutable {
-                    if (!scrubbed) return done(ForwardError(scrubbed));
-                    done(*totals);
-                  });
-            });
+Coroutine ScrubObject(std::shared_ptr<GroupContext> group, ObjectId object, uint64_t offset,
+                      Callback<ScrubReply> done) {
+  if (offset >= kMaxFileSize) {
+    co_return done(MakeError(ErrorCode::kInvalidArgument, "offset {} exceeds the maximum file size", offset));
+  }
+  Result<void> repair_result;
+  Result<ScrubReply> page = co_await AwaitCallback<ScrubReply>([&](auto resume) {
+    VerifyPage(group, kScrubJob, object, {offset, kMaxFileSize}, repair_result, std::move(resume));
+  });
+  if (!page && page.error().code == ErrorCode::kCorrupt) page = ScrubReply{.unrepaired_count = 1};
+  done(std::move(page));
+}
+
+Coroutine FetchWithRepair(std::shared_ptr<GroupContext> group, FetchRequest request,
+                          ReplyCallback<FetchRequest> done) {
+  Result<WithPayload<FetchReply>> reply = co_await AwaitCallback<WithPayload<FetchReply>>(
+      [&](auto resume) { ReadPieces(group->disk, request, std::move(resume)); });
+  // A repair must not start another, or two damaged copies would ask each other forever.
+  if (!reply || request.job != kRepairJob) co_return done(std::move(reply));
+  std::vector<Extent> damaged;
+  for (const Piece& piece : reply->body.pieces) {
+    if (piece.is_lost()) damaged.push_back(piece.extent);
+  }
+  if (damaged.empty()) co_return done(std::move(reply));
+  // What this does not restore is copied as lost, so that the rest of the group gets its second copy.
+  std::ignore = co_await AwaitCallback<void>(
+      [&](auto resume) { RestoreFromPeers(group, request.object, std::move(damaged), std::move(resume)); });
+  ReadPieces(group->disk, std::move(request), std::move(done));
+}
+
+Coroutine RestoreLostPieces(std::shared_ptr<GroupContext> group, DiskId source, Callback<EmptyReply> done) {
+  if (group->disk.map.FindDisk(source) == nullptr) {
+    co_return done(MakeError(ErrorCode::kUnavailable, "disk {} is not in the cluster map", source));
+  }
+  for (ObjectId first{group->info.id};;) {
+    const ListObjectsReply page = ListObjectPage(group->disk.GetStore(), {.first = first});
+    if (page.objects.empty()) co_return done(EmptyReply{});
+    for (const ObjectSummary& summary : page.objects) {
+      if (summary.damage != ObjectDamage::kLostPieces) continue;
+      const Result<void> restored = co_await AwaitCallback<void>(
+          [&](auto resume) { RestoreObject(group, source, summary.object, std::move(resume)); });
+      if (!restored && restored.error().code != ErrorCode::kCorrupt) co_return done(ForwardError(restored));
+    }
+    first = GetSuccessor(page.objects.back().object);
+    co_await YieldTo(group->disk.executor);
+  }
 }
 
 }  // namespace fairfs

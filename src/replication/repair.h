@@ -1,17 +1,27 @@
-// Reads that restore damaged data from another member, and scrubbing.
+// Restores damaged blocks from another copy, and scrubbing.
 #pragma once
 
 #include <memory>
 
+#include "common/coroutine.h"
 #include "replication/group_context.h"
 
 namespace fairfs {
 
-// Rewrites the extents of `damaged`, a plan whose read failed, with the same versions from another member.
-// Fails with kCorrupt if no member has a good copy, and with kUnavailable if one could not be asked.
-void RepairRange(std::shared_ptr<GroupContext> group, const ReadPlan& damaged, Callback<void> done);
+// Finds the damaged blocks in `range` and rewrites them with the same versions from other members. Fails
+// with kCorrupt if no member has a good copy of some block, and with another code if a retry may succeed.
+Coroutine RepairRange(std::shared_ptr<GroupContext> group, ObjectId object, ByteRange range,
+                      Callback<void> done);
 
-// Reads all of this disk's copy of `object` as kScrubJob, and repairs what is damaged.
-void ScrubObject(std::shared_ptr<GroupContext> group, const ObjectId& object, Callback<ScrubReply> done);
+// Reads a bounded part of this disk's copy of `object` as kScrubJob, and repairs what is damaged.
+Coroutine ScrubObject(std::shared_ptr<GroupContext> group, ObjectId object, uint64_t offset,
+                      Callback<ScrubReply> done);
+
+// Answers `request`. For a backfill, it first tries to repair the damage that it finds.
+Coroutine FetchWithRepair(std::shared_ptr<GroupContext> group, FetchRequest request,
+                          ReplyCallback<FetchRequest> done);
+
+// Restores those of the group's lost pieces that `source`, a former member, has.
+Coroutine RestoreLostPieces(std::shared_ptr<GroupContext> group, DiskId source, Callback<EmptyReply> done);
 
 }  // namespace fairfs

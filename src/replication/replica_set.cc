@@ -136,7 +136,7 @@ void ReplicaSet::DropObsoleteGroups() {
     // return to the group incremental.
     if (group == nullptr || group->FindMember(disk_.disk) != nullptr || group->CountSyncedMembers() < 2)
       continue;
-    if (!dropping_groups_.insert(id).second) continue;
+    if (!offers_.HasOffered(*group) || !dropping_groups_.insert(id).second) continue;
     disk_.storage.SubmitWrite({.job = kUrgentJob}, /*is_replica=*/false, DropGroupRecord{id}, Buffer(),
                               [this, id](const Result<ServiceReceipt>&) { dropping_groups_.erase(id); });
   }

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 
+#include "replication/copy_offers.h"
 #include "replication/group_replica.h"
 
 namespace fairfs {
@@ -43,6 +44,7 @@ class ReplicaSet {
   DiskContext disk_;
   const uint64_t incarnation_;
   LeaseTable leases_;
+  CopyOffers offers_{disk_};
   std::map<GroupId, std::shared_ptr<GroupReplica>> replicas_;
   // Counted in renewals, not in time, so that a pause of this process does not look like a silent peer.
   std::map<DiskId, uint32_t> unanswered_renewal_counts_;

@@ -44,6 +44,8 @@ void DiskMaintenance::ScrubNextObject() {
   const auto continue_after = [this](Duration delay) {
     disk_.executor.ScheduleAfter(delay, [this] { ScrubNextObject(); });
   };
+  const ObjectId cursor = scrub_cursor_;
+  const uint64_t offset = std::exchange(scrub_offset_, 0);
   const std::vector<ObjectSummary> objects = TakeObjects(scrub_cursor_, 1);
   const GroupInfo* group = objects.empty() ? nullptr : disk_.map.FindGroup(objects.front().object.group);
   if (group == nullptr) return continue_after(kIdleScrubDelay);
@@ -53,10 +55,16 @@ void DiskMaintenance::ScrubNextObject() {
   const StoreUsage usage = disk_.GetStore().GetUsage();
   const double bytes_per_second = std::max(
       kMinScrubBytesPerSecond, (usage.capacity_bytes - usage.free_bytes) / ConvertToSeconds(kScrubPeriod));
-  const uint64_t cost = std::max<uint64_t>(objects.front().data_bytes, kMinStripeUnit);
-  ScrubObject((*replica)->context(), objects.front().object,
-              [continue_after, delay = ConvertFromSeconds(cost / bytes_per_second)](
-                  const Result<ScrubReply>&) { continue_after(delay); });
+  const ObjectId object = objects.front().object;
+  ScrubObject((*replica)->context(), object, object == cursor ? offset : 0,
+              [this, object, continue_after, bytes_per_second](const Result<ScrubReply>& reply) {
+                if (reply && reply->end < kMaxFileSize) {
+                  scrub_cursor_ = object;
+                  scrub_offset_ = reply->end;
+                }
+                const uint64_t cost = std::max<uint64_t>(reply ? reply->verified_bytes : 0, kMinStripeUnit);
+                continue_after(ConvertFromSeconds(cost / bytes_per_second));
+              });
 }
 
 void DiskMaintenance::CollectOrphans() {

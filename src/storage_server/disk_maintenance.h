@@ -22,6 +22,7 @@ class DiskMaintenance {
   DiskContext& disk_;
   LeaderClient& leader_;
   ObjectId scrub_cursor_;
+  uint64_t scrub_offset_ = 0;  // In the object at `scrub_cursor_`.
   ObjectId orphan_cursor_;
 };
 

@@ -46,8 +46,9 @@ void DiskReader::SubmitRead(JobState& job, const RequestTag& tag, ReadPlan plan,
   request.done.emplace<0>(std::move(done));
   const bool is_scrub = job.id == kScrubJob;
   const bool is_new = StartRequest(request, is_scrub);
-  // Repair and scrubbing go through one object at a time, and not through a file.
-  if (options_.is_read_ahead_enabled && !is_scrub && job.id != kRepairJob && !request.chunks.empty()) {
+  // Copying and scrubbing go through one object at a time, and not through a file.
+  const bool is_copy = job.id == kRepairJob || job.id == kUrgentJob;
+  if (options_.is_read_ahead_enabled && !is_scrub && !is_copy && !request.chunks.empty()) {
     submitting_job_ = &job;
     read_ahead_.HandleRead(job.id, request.plan, streaming_unit, is_new, is_throttled);
   }
@@ -206,6 +207,10 @@ Result<Buffer> DiskReader::AssembleData(const PendingRead& request) {
     const uint32_t first_chunk = index == 0 ? 0 : request.chunk_ends[index - 1];
     const auto chunks =
         std::span(request.chunks).subspan(first_chunk, request.chunk_ends[index] - first_chunk);
+    if (planned.is_lost()) {
+      return MakeError(ErrorCode::kCorrupt, "{} bytes at offset {} of file {} were lost to disk damage",
+                       planned.extent.length, planned.extent.offset, plan.object.file);
+    }
     if (chunks.empty()) continue;
     Result<Buffer> verified = VerifyExtent(planned, GatherRange(chunks, planned.blocks));
     if (!verified) cache_.Invalidate(planned.blocks);

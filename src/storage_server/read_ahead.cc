@@ -8,6 +8,8 @@
 namespace fairfs {
 namespace {
 
+// A range with more extents is not read ahead: each would pin a whole block of the cache.
+constexpr size_t kMaxPlanExtentCount = 8192;
 constexpr size_t kMaxRunCount = 4096;
 constexpr uint64_t kMinStreamRequestCount = 3;
 // Applies instead to a file whose prefetched data has mostly gone unused.
@@ -179,15 +181,17 @@ std::vector<ReadPlan> ReadAhead::AdvanceRun(FileState& file, Run& run, uint64_t 
     uint64_t first_offset = limit;
     for (const ObjectSummary& summary : objects) {
       limit = std::min(limit, AlignUp(run.end + probe_length, kMinStripeUnit));
-      std::optional<ReadPlan> plan = store_.PlanRead(summary.object, run.end, limit - run.end);
+      std::optional<ReadPlan> plan =
+          store_.PlanRead(summary.object, run.end, limit - run.end, kMaxPlanExtentCount);
       if (!plan) {
         if (run.request_count >= kMinStreamRequestCount && !std::exchange(is_loading_object_, true)) {
           store_.LoadObject(summary.object, [this](Result<void>) { is_loading_object_ = false; });
         }
         return {};
       }
+      if (plan->offset + plan->length < limit) return {};
       std::erase_if(plan->extents, [&](const PlannedExtent& planned) {
-        return !IsStreamedHere(run, summary.object, planned.extent);
+        return planned.is_lost() || !IsStreamedHere(run, summary.object, planned.extent);
       });
       if (plan->extents.empty()) continue;
       first_offset = std::min(first_offset, plan->extents.front().extent.offset);

@@ -21,6 +21,9 @@ void ReadCache::PinRange(DiskRange range, uint64_t max_chunk_length, bool is_pri
     if (next != chunks_.end() && next->second->range.address <= address) {
       chunk = next->second;
       if (chunk->is_linked()) UnlinkChunk(*chunk);
+    } else if (is_private && !chunks.empty() && chunks.back()->range.address <= address &&
+               address < chunks.back()->end()) {
+      chunk = chunks.back();  // Tiny extents share a device block.
     } else {
       const uint64_t limit = next == chunks_.end() ? end : std::min(end, next->second->range.address);
       chunk = std::make_shared<Chunk>();

@@ -142,6 +142,12 @@ void StorageShard::RouteToReplica(Handler handler, bool may_refresh, Request req
   if constexpr (std::is_same_v<Request, FenceRequest>) {
     if ((*disk)->replicas()->HasLeftGroup(target.group, target.epoch)) return done(WithPayload<EmptyReply>{});
   }
+  if constexpr (std::is_same_v<Request, FetchRequest>) {
+    if ((*disk)->replicas()->HasLeftGroup(target.group, target.epoch)) {
+      ReadPieces((*disk)->replicas()->context(), std::move(request), std::move(done));
+      return;
+    }
+  }
   const Result<std::shared_ptr<GroupReplica>> replica =
       (*disk)->replicas()->FindReplica(target.group, target.epoch);
   if (!replica) return done(ForwardError(replica));
@@ -174,7 +180,7 @@ void StorageShard::RegisterClientHandlers() {
       });
   RegisterGroupHandler<ScrubRequest>(
       [](ServedDisk&, GroupReplica& replica, const auto& request, const Buffer&, auto done) {
-        ScrubObject(replica.context(), request.object, OmitPayload(std::move(done)));
+        ScrubObject(replica.context(), request.object, request.offset, OmitPayload(std::move(done)));
       });
 }
 
@@ -195,9 +201,14 @@ void StorageShard::RegisterMemberHandlers() {
       [](ServedDisk&, GroupReplica& replica, const auto&, const Buffer&, auto done) {
         replica.MergeFromPrimary(OmitPayload(std::move(done)));
       });
-  RegisterGroupHandler<FetchRequest>([](ServedDisk&, GroupReplica& replica, const auto& request,
-                                        const Buffer&,
-                                        auto done) { replica.Fetch(request, std::move(done)); });
+  RegisterGroupHandler<FetchRequest>(
+      [](ServedDisk&, GroupReplica& replica, auto request, const Buffer&, auto done) {
+        FetchWithRepair(replica.context(), std::move(request), std::move(done));
+      });
+  RegisterGroupHandler<OfferCopyRequest>(
+      [](ServedDisk&, GroupReplica& replica, const auto& request, const Buffer&, auto done) {
+        RestoreLostPieces(replica.context(), request.source, OmitPayload(std::move(done)));
+      });
   RegisterGroupHandler<ListObjectsRequest>(
       [](ServedDisk& disk, GroupReplica&, const auto& request, const Buffer&, auto done) {
         done(WithPayload<ListObjectsReply>{ListObjectPage(disk.engine()->GetStore(), request)});

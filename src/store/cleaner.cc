@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "common/checksum.h"
+#include "common/concurrent_loop.h"
 
 namespace fairfs::store {
 namespace {
@@ -75,8 +76,8 @@ void Cleaner::CollectMoves(const ObjectId& object) {
   const ExtentMap* extents = objects.FindExtents(object);
   if (extents == nullptr) return;
   std::vector<Move> moves;
-  extents->VisitExtents(0, kMaxFileSize, [&](const StoredExtent& extent) {
-    if (extent.is_hole() || context_.geometry.GetZone(extent.address) != victim_) return;
+  extents->VisitExtents(0, kMaxFileSize, SIZE_MAX, [&](const StoredExtent& extent) {
+    if (!extent.has_blocks() || context_.geometry.GetZone(extent.address) != victim_) return;
     const DiskRange blocks = extent.GetBlocks();
     moves.push_back(
         {extent.offset - extent.head_length, blocks.address, static_cast<uint32_t>(blocks.length)});
@@ -140,13 +141,7 @@ void Cleaner::ReadMoves(std::span<ObjectMove> moves) {
       for (ObjectMove& element : moves) ReadMoves({&element, 1});
       return;
     }
-    if (!data) {
-      // The original checksums make reads of the zeros fail until the range is repaired.
-      spdlog::error("cleaner lost {} bytes at address {}: {}", range.length, range.address,
-                    data.error().message);
-      data = Buffer::Allocate(range.length);
-      std::memset(data->data(), 0, range.length);
-    }
+    if (!data) return ReadDeviceBlocks(moves.front());
     for (ObjectMove& element : moves) {
       element.data = data->Slice(element.move.source_address - range.address, element.move.length);
     }
@@ -154,6 +149,36 @@ void Cleaner::ReadMoves(std::span<ObjectMove> moves) {
   };
   ++pending_read_count_;
   context_.scheduler->ScheduleRead(controller_.GetCleanerJob(), range, context_.lifetime.Guard(on_read));
+}
+
+void Cleaner::ReadDeviceBlocks(ObjectMove& element) {
+  const uint64_t begin = element.move.source_address;
+  const uint64_t end = begin + element.move.length;
+  // The original checksums make reads of the remaining zeros fail until they are repaired.
+  element.data = Buffer::Allocate(end - begin);
+  std::memset(element.data.data(), 0, end - begin);
+  ++pending_read_count_;
+  // One at a time, or the scheduler would merge the reads again.
+  RunConcurrentLoop(
+      DivideRoundingUp(end, kBlockSize) - begin / kBlockSize, 1,
+      [this, &element, begin, end](size_t index, Callback<void> done) {
+        const uint64_t block_address = AlignDown(begin, kBlockSize) + index * kBlockSize;
+        const uint64_t address = std::max(begin, block_address);
+        context_.scheduler->ScheduleRead(
+            controller_.GetCleanerJob(), {address, std::min(end, block_address + kBlockSize) - address},
+            context_.lifetime.Guard(
+                [&element, begin, address, done = std::move(done)](Result<Buffer> data) mutable {
+                  if (data) {
+                    std::ranges::copy(data->view(), element.data.data() + (address - begin));
+                  } else {
+                    spdlog::error("cleaner lost the block at address {}: {}", address, data.error().message);
+                  }
+                  done({});
+                }));
+      },
+      [this](const Result<void>&) {
+        if (--pending_read_count_ == 0) WriteBatch();
+      });
 }
 
 void Cleaner::WriteBatch() {

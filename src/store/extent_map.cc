@@ -36,7 +36,7 @@ bool IsValidExtent(const StoredExtent& extent, const Geometry& geometry) {
   if (extent.length == 0 || extent.offset > kMaxFileSize || extent.length > kMaxFileSize - extent.offset) {
     return false;
   }
-  if (extent.is_hole()) return extent.head_length == 0 && extent.tail_length == 0;
+  if (!extent.has_blocks()) return extent.head_length == 0 && extent.tail_length == 0;
   const DiskRange blocks = extent.GetBlocks();
   return extent.head_length < kChecksumBlockSize && extent.head_length <= extent.offset &&
          extent.end() + extent.tail_length <= kMaxFileSize && blocks.length <= kMaxStripeUnit &&
@@ -49,8 +49,8 @@ bool IsValidExtent(const StoredExtent& extent, const Geometry& geometry) {
 StoredExtent StoredExtent::Slice(uint64_t begin, uint64_t limit) const {
   begin = std::max(begin, offset);
   limit = std::min(limit, end());
-  StoredExtent part{.offset = begin, .length = limit - begin, .version = version};
-  if (is_hole()) return part;
+  StoredExtent part{.offset = begin, .length = limit - begin, .address = address, .version = version};
+  if (!has_blocks()) return part;
   const uint64_t blocks_offset = offset - head_length;
   const uint64_t first_block = (begin - blocks_offset) / kChecksumBlockSize;
   const uint64_t end_block = DivideRoundingUp(limit - blocks_offset, kChecksumBlockSize);
@@ -68,7 +68,7 @@ void ExtentMap::Write(StoredExtent extent, UsageObserver observer) {
   auto position = extents_.upper_bound(extent.offset);
   while (position != extents_.end() && position->second.offset < extent.end()) {
     const StoredExtent& stored = position->second;
-    if (stored.version <= extent.version) {
+    if (extent.is_lost() ? stored.version < extent.version : stored.version <= extent.version) {
       RemovePart(position, extent.offset, extent.end(), observer);
       continue;
     }
@@ -101,7 +101,7 @@ void ExtentMap::Relocate(const Move& move, uint64_t destination_address, UsageOb
   auto position = extents_.upper_bound(move.offset);
   while (position != extents_.end() && position->second.offset < end) {
     const StoredExtent& stored = position->second;
-    bool is_copied = !stored.is_hole() && GetDisplacement(stored) == move.source_address - move.offset;
+    bool is_copied = stored.has_blocks() && GetDisplacement(stored) == move.source_address - move.offset;
     if (is_copied) {
       const DiskRange blocks = stored.Slice(move.offset, end).GetBlocks();
       is_copied = blocks.address >= move.source_address &&
@@ -118,12 +118,14 @@ void ExtentMap::Relocate(const Move& move, uint64_t destination_address, UsageOb
   }
 }
 
-void ExtentMap::VisitExtents(uint64_t begin, uint64_t end,
-                             absl::FunctionRef<void(const StoredExtent&)> visit) const {
+uint64_t ExtentMap::VisitExtents(uint64_t begin, uint64_t end, size_t max_count,
+                                 absl::FunctionRef<void(const StoredExtent&)> visit) const {
   for (auto position = extents_.upper_bound(begin);
        begin < end && position != extents_.end() && position->second.offset < end; ++position) {
+    if (max_count-- == 0) return position->second.offset;
     visit(position->second);
   }
+  return end;
 }
 
 uint64_t ExtentMap::GetDataEnd() const {
@@ -160,7 +162,7 @@ void ExtentMap::EncodeRange(uint64_t begin, uint64_t end, std::string& output) c
   RangeHeader range{begin, end};
   const size_t range_offset = output.size();
   output.resize(range_offset + sizeof(range));
-  VisitExtents(begin, end, [&](const StoredExtent& stored) {
+  VisitExtents(begin, end, SIZE_MAX, [&](const StoredExtent& stored) {
     const StoredExtent extent = stored.Slice(begin, end);
     const ExtentHeader header{extent.offset,
                               extent.length,
@@ -204,7 +206,7 @@ bool ExtentMap::DecodeRange(std::string_view& input, const Geometry& geometry, U
                         header.head_length, header.tail_length};
     if (!IsValidExtent(extent, geometry) || extent.offset < previous_end || extent.end() > range.end)
       return false;
-    if (!extent.is_hole())
+    if (extent.has_blocks())
       extent.checksums.resize(DivideRoundingUp(extent.GetBlocks().length, kChecksumBlockSize));
     for (uint32_t& checksum : extent.checksums) {
       if (!ConsumeEncoded(input, checksum)) return false;
@@ -250,7 +252,8 @@ void ExtentMap::UpdateTotals(const StoredExtent& extent, int64_t sign, UsageObse
       MixBits(extent.version.epoch.value * uint64_t{2} + extent.is_hole() + 1) + extent.version.sequence);
   // The terms of adjacent extents telescope, so the sum does not depend on how an extent is split.
   digest_ += sign * (version_hash | 1) * (MixBits(extent.end()) - MixBits(extent.offset));
-  if (extent.is_hole()) return;
+  if (extent.is_lost()) lost_extent_count_ += sign;
+  if (!extent.has_blocks()) return;
   data_bytes_ += sign * extent.length;
   checksum_count_ += sign * extent.checksums.size();
   observer(extent.address, sign * static_cast<int64_t>(CountExclusiveBytes(extent)));
@@ -263,7 +266,7 @@ uint64_t ExtentMap::CountExclusiveBytes(const StoredExtent& extent) const {
     const uint64_t block_end = std::min(block_begin + kChecksumBlockSize, end);
     for (auto other = extents_.upper_bound(block_begin);
          other != extents_.end() && other->second.offset < block_end; ++other) {
-      if (!other->second.is_hole() && GetDisplacement(other->second) == GetDisplacement(extent)) {
+      if (other->second.has_blocks() && GetDisplacement(other->second) == GetDisplacement(extent)) {
         return block_end - block_begin;
       }
     }

@@ -9,6 +9,9 @@
 
 namespace fairfs::store {
 
+// The address of a lost piece, which has no blocks. It lies in the superblock.
+inline constexpr uint64_t kLostAddress = 1;
+
 // A block is a checksum block of the piece that wrote the extent. An extent that was partly overwritten
 // keeps its first and last block whole, and may share them with other remainders of that piece.
 struct StoredExtent {
@@ -22,6 +25,8 @@ struct StoredExtent {
 
   uint64_t end() const { return offset + length; }
   bool is_hole() const { return address == 0; }
+  bool is_lost() const { return address == kLostAddress; }
+  bool has_blocks() const { return address > kLostAddress; }
   DiskRange GetBlocks() const { return {address - head_length, head_length + length + tail_length}; }
   // Returns the part that lies in [begin, limit), which must not be empty.
   StoredExtent Slice(uint64_t begin, uint64_t limit) const;
@@ -39,11 +44,14 @@ class ExtentMap {
   // Redirects the bytes that still lie at the source of `move` to `destination_address`.
   void Relocate(const Move& move, uint64_t destination_address, UsageObserver observer);
 
-  // Calls `visit` with each extent that overlaps [begin, end), in order.
-  void VisitExtents(uint64_t begin, uint64_t end, absl::FunctionRef<void(const StoredExtent&)> visit) const;
+  // Calls `visit` with each extent that overlaps [begin, end), in order, but at most `max_count`. Returns
+  // the offset of the first one that it did not visit, or `end`.
+  uint64_t VisitExtents(uint64_t begin, uint64_t end, size_t max_count,
+                        absl::FunctionRef<void(const StoredExtent&)> visit) const;
 
   uint64_t GetDataEnd() const;
   uint64_t data_bytes() const { return data_bytes_; }
+  bool has_lost_pieces() const { return lost_extent_count_ != 0; }
   // Depends only on the version of each byte and on whether it is a hole.
   uint64_t digest() const { return digest_; }
   uint64_t GetMemoryBytes() const;
@@ -81,6 +89,7 @@ class ExtentMap {
   uint64_t data_bytes_ = 0;
   uint64_t digest_ = 0;
   uint64_t checksum_count_ = 0;
+  uint64_t lost_extent_count_ = 0;
 };
 
 }  // namespace fairfs::store

@@ -49,7 +49,7 @@ TEST(ExtentMapTest, UsageCountsEachReferencedBlockOnce) {
     map.Write(MakeExtent(random() % 100'000, length, sequence + random() % 20, sequence * 64 * kKiB),
               [&](uint64_t, int64_t delta) { usage += delta; });
     std::map<uint64_t, uint64_t> block_lengths;
-    map.VisitExtents(0, kMaxFileSize, [&](const StoredExtent& extent) {
+    map.VisitExtents(0, kMaxFileSize, SIZE_MAX, [&](const StoredExtent& extent) {
       const DiskRange blocks = extent.GetBlocks();
       for (uint64_t offset = 0; offset < blocks.length; offset += kChecksumBlockSize) {
         block_lengths[blocks.address + offset] =
@@ -70,7 +70,7 @@ TEST(ExtentMapTest, RelocationSkipsOverwrittenAndDiscardedBytes) {
   map.Relocate({.offset = 0, .source_address = 100'000, .length = 12'288}, 300'000, IgnoreUsage);
 
   std::map<uint64_t, uint64_t> addresses;
-  map.VisitExtents(0, kMaxFileSize,
+  map.VisitExtents(0, kMaxFileSize, SIZE_MAX,
                    [&](const StoredExtent& extent) { addresses[extent.offset] = extent.address; });
   EXPECT_EQ(addresses, (std::map<uint64_t, uint64_t>{{0, 200'000}, {100, 300'100}, {8192, 308'192}}));
 }

@@ -64,7 +64,7 @@ Result<void> ValidateRecord(const Record& record) {
     for (const auto& [extent, checksums] : write->pieces) {
       FAIRFS_RETURN_IF_ERROR(ValidateFileRange(extent.offset, extent.length));
       const uint64_t expected = extent.is_hole ? 0 : DivideRoundingUp(extent.length, kChecksumBlockSize);
-      if (checksums.size() != expected) {
+      if (!checksums.empty() && checksums.size() != expected) {
         return MakeError(ErrorCode::kInvalidArgument, "piece of length {} has {} checksums, expected {}",
                          extent.length, checksums.size(), expected);
       }
@@ -85,7 +85,7 @@ void VisitPayloadLengths(const LogEntry& entry, Visitor visit) {
   } else if (const auto* relocation = std::get_if<Relocation>(&entry)) {
     for (const Move& move : relocation->moves) visit(move.length);
   } else if (const auto* write = std::get_if<WriteRecord>(std::get_if<Record>(&entry))) {
-    for (const Piece& piece : write->pieces) visit(piece.extent.is_hole ? 0 : piece.extent.length);
+    for (const Piece& piece : write->pieces) visit(piece.GetPayloadLength());
   }
 }
 

@@ -24,7 +24,7 @@ namespace store {
 namespace {
 
 ObjectSummary MakeSummary(const ObjectId& object, const DirectoryEntry& entry) {
-  return {object, entry.generation, entry.data_end, entry.data_bytes, entry.digest};
+  return {object, entry.generation, entry.data_end, entry.data_bytes, entry.digest, entry.damage};
 }
 
 }  // namespace

@@ -39,12 +39,14 @@ class LogStore final : public Store {
   RequestStatus FindRequest(GroupId group, const RequestId& id) const override {
     return index_.requests().FindRequest(group, id);
   }
-  std::vector<RequestEntry> ListRequests(GroupId group) const override {
-    return index_.requests().ListRequests(group);
+  std::vector<RequestEntry> ListRequests(GroupId group, const RequestId& after,
+                                         size_t max_count) const override {
+    return index_.requests().ListRequests(group, after, max_count);
   }
 
-  std::optional<ReadPlan> PlanRead(const ObjectId& object, uint64_t offset, uint64_t length) override {
-    return index_.objects().PlanRead(object, offset, length);
+  std::optional<ReadPlan> PlanRead(const ObjectId& object, uint64_t offset, uint64_t length,
+                                   size_t max_extent_count) override {
+    return index_.objects().PlanRead(object, offset, length, max_extent_count);
   }
   void LoadObject(const ObjectId& object, Callback<void> done) override;
 

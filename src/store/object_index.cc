@@ -36,7 +36,7 @@ int64_t AddZoneUsage(std::vector<ZoneUsage>& zones, uint32_t zone, int64_t delta
 bool ObjectIndex::NeedsLoad(const ObjectId& object) const {
   if (pages_.contains(object)) return false;
   const auto row = directory_.rows().find(object);
-  return row != directory_.rows().end() && !row->second.is_damaged;
+  return row != directory_.rows().end() && !row->second.is_page_lost();
 }
 
 void ObjectIndex::LoadPage(const ObjectId& object, Task done) {
@@ -91,8 +91,7 @@ void ObjectIndex::InstallPage(const ObjectId& object, DirectoryEntry& entry, Res
   spdlog::error("lost the index page of group {} file {} segment {}: {}", object.group, object.file,
                 object.segment, extents.error().message);
   ReleaseObject(object, entry);
-  entry.is_damaged = true;
-  entry.digest = context_.executor.GenerateRandom();  // Differs from the digest of every other copy.
+  entry.damage = ObjectDamage::kLostPage;
 }
 
 Result<ExtentMap> ObjectIndex::DecodePage(const DirectoryEntry& entry, const Result<std::string>& base,
@@ -112,7 +111,7 @@ Result<ExtentMap> ObjectIndex::DecodePage(const DirectoryEntry& entry, const Res
 
 Result<void> ObjectIndex::CheckIntact(const ObjectId& object) const {
   const auto row = directory_.rows().find(object);
-  if (row == directory_.rows().end() || !row->second.is_damaged) return {};
+  if (row == directory_.rows().end() || !row->second.is_page_lost()) return {};
   return MakeError(ErrorCode::kCorrupt, "the index page of group {} file {} segment {} is damaged",
                    object.group, object.file, object.segment);
 }
@@ -126,23 +125,26 @@ const ExtentMap* ObjectIndex::FindExtents(const ObjectId& object) {
   return &page.extents;
 }
 
-std::optional<ReadPlan> ObjectIndex::PlanRead(const ObjectId& object, uint64_t offset, uint64_t length) {
+std::optional<ReadPlan> ObjectIndex::PlanRead(const ObjectId& object, uint64_t offset, uint64_t length,
+                                              size_t max_extent_count) {
   ReadPlan plan{object, offset, length};
   const ExtentMap* extents = FindExtents(object);
   if (extents == nullptr) return directory_.rows().contains(object) ? std::nullopt : std::optional(plan);
 
   const uint64_t end = offset + std::min(length, UINT64_MAX - offset);
   absl::InlinedVector<std::shared_ptr<void>, 1> pins;
-  extents->VisitExtents(offset, end, [&](const StoredExtent& stored) {
-    const StoredExtent part = stored.Slice(offset, end);
-    plan.extents.push_back({{part.offset, part.length, part.version, part.is_hole()},
-                            part.is_hole() ? DiskRange{} : part.GetBlocks(),
-                            part.head_length,
-                            {part.checksums.begin(), part.checksums.end()}});
-    if (part.is_hole()) return;
-    const std::shared_ptr<void>& pin = zones_.GetPin(context_.geometry.GetZone(part.address));
-    if (pins.empty() || pins.back() != pin) pins.push_back(pin);
-  });
+  const uint64_t plan_end =
+      extents->VisitExtents(offset, end, max_extent_count, [&](const StoredExtent& stored) {
+        const StoredExtent part = stored.Slice(offset, end);
+        plan.extents.push_back({{part.offset, part.length, part.version, part.is_hole()},
+                                part.has_blocks() ? part.GetBlocks() : DiskRange{},
+                                part.head_length,
+                                part.checksums});
+        if (!part.has_blocks()) return;
+        const std::shared_ptr<void>& pin = zones_.GetPin(context_.geometry.GetZone(part.address));
+        if (pins.empty() || pins.back() != pin) pins.push_back(pin);
+      });
+  if (plan_end != end) plan.length = plan_end - offset;
   if (pins.size() == 1) {
     plan.pin = std::move(pins.front());
   } else if (!pins.empty()) {
@@ -155,8 +157,8 @@ Result<void> ObjectIndex::ApplyWrite(const WriteRecord& record, std::span<const 
   return ModifyObject(record.object, record.generation, [&](ExtentMap& extents, UsageObserver observer) {
     auto range = ranges.begin();
     for (const auto& [extent, checksums] : record.pieces) {
-      if (extent.is_hole) {
-        extents.Write({.offset = extent.offset, .length = extent.length, .version = extent.version},
+      if (checksums.empty()) {
+        extents.Write({extent.offset, extent.length, extent.is_hole ? 0 : kLostAddress, extent.version},
                       observer);
         continue;
       }
@@ -206,7 +208,7 @@ Result<void> ObjectIndex::ModifyObject(const ObjectId& object, uint64_t generati
   const auto [row, is_new] = directory_.rows().try_emplace(object);
   DirectoryEntry& entry = row->second;
   entry.generation = std::max(entry.generation, generation);
-  if (entry.is_damaged) {
+  if (entry.is_page_lost()) {
     directory_.MarkChanged(object);
     return CheckIntact(object);
   }
@@ -226,6 +228,7 @@ Result<void> ObjectIndex::ModifyObject(const ObjectId& object, uint64_t generati
   entry.data_end = page.extents.GetDataEnd();
   entry.data_bytes = page.extents.data_bytes();
   entry.digest = page.extents.digest();
+  entry.damage = page.extents.has_lost_pieces() ? ObjectDamage::kLostPieces : ObjectDamage::kNone;
   return {};
 }
 
@@ -362,7 +365,7 @@ Result<void> ObjectIndex::FinishRestore() {
     });
     if (!has_valid_zones || !std::ranges::is_sorted(entry.zones, {}, &ZoneUsage::zone) ||
         !entry.base.IsValid(geometry) || !entry.delta.IsValid(geometry) ||
-        entry.is_damaged != entry.base.ranges.empty() || (entry.is_damaged && !entry.zones.empty())) {
+        entry.is_page_lost() != entry.base.ranges.empty() || (entry.is_page_lost() && !entry.zones.empty())) {
       return MakeError(ErrorCode::kCorrupt, "invalid directory entry for group {} file {} segment {}",
                        object.group, object.file, object.segment);
     }

@@ -30,7 +30,10 @@ struct DirectoryEntry {
   BlobAddress base;
   BlobAddress delta;
   uint32_t delta_total_bytes = 0;  // The size of all deltas that were written for this base.
-  bool is_damaged = false;         // The page was lost. A damaged object has no zones and no page.
+  ObjectDamage damage = ObjectDamage::kNone;
+
+  // Such an object has no zones and no page.
+  bool is_page_lost() const { return damage == ObjectDamage::kLostPage; }
 };
 
 struct EncodedPage {
@@ -54,7 +57,8 @@ class ObjectIndex {
   Result<void> CheckIntact(const ObjectId& object) const;
   // Returns nullptr if the object is absent, is damaged or needs a load.
   const ExtentMap* FindExtents(const ObjectId& object);
-  std::optional<ReadPlan> PlanRead(const ObjectId& object, uint64_t offset, uint64_t length);
+  std::optional<ReadPlan> PlanRead(const ObjectId& object, uint64_t offset, uint64_t length,
+                                   size_t max_extent_count);
 
   // These require that NeedsLoad is false. `ranges` are those of the frame's payload.
   Result<void> ApplyWrite(const WriteRecord& record, std::span<const DiskRange> ranges);

@@ -18,9 +18,14 @@ struct Extent {
   uint64_t end() const { return offset + length; }
 };
 
+// A piece that is not a hole and has no checksums is lost: its data was damaged on the disk that it was
+// copied from. Reads of it fail, and it never replaces an equal version.
 struct Piece {
   Extent extent;
   std::vector<uint32_t> checksums;  // ComputeBlockChecksums of the piece's data; empty for a hole.
+
+  bool is_lost() const { return !extent.is_hole && checksums.empty(); }
+  uint64_t GetPayloadLength() const { return checksums.empty() ? 0 : extent.length; }
 };
 
 // States that the write `id` was given `version`.

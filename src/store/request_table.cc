@@ -64,13 +64,21 @@ RequestStatus RequestTable::FindRequest(GroupId group, const RequestId& id) cons
   return status;
 }
 
-std::vector<RequestEntry> RequestTable::ListRequests(GroupId group) const {
+std::vector<RequestEntry> RequestTable::ListRequests(GroupId group, const RequestId& after,
+                                                     size_t max_count) const {
   std::vector<RequestEntry> entries;
   const auto& rows = table_.rows();
-  for (auto row = rows.lower_bound({group}); row != rows.end() && row->first.group == group; ++row) {
-    for (const RequestVersion& request : row->second.requests) {
+  for (auto row = rows.lower_bound({group, after.client}); row != rows.end() && row->first.group == group;
+       ++row) {
+    const std::vector<RequestVersion>& requests = row->second.requests;
+    auto request = requests.begin();
+    if (row->first.client == after.client) {
+      request = std::ranges::upper_bound(requests, after.sequence, {}, &RequestVersion::sequence);
+    }
+    for (; request != requests.end(); ++request) {
+      if (entries.size() == max_count) return entries;
       entries.push_back(
-          {{row->first.client, request.sequence, row->second.completed_below}, request.version});
+          {{row->first.client, request->sequence, row->second.completed_below}, request->version});
     }
   }
   return entries;

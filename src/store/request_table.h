@@ -33,7 +33,7 @@ class RequestTable {
   void DropGroup(GroupId group);
 
   RequestStatus FindRequest(GroupId group, const RequestId& id) const;
-  std::vector<RequestEntry> ListRequests(GroupId group) const;
+  std::vector<RequestEntry> ListRequests(GroupId group, const RequestId& after, size_t max_count) const;
 
   Table& table() { return table_; }
   const Table& table() const { return table_; }

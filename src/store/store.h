@@ -1,6 +1,8 @@
 // The log-structured store of one disk. The format is in docs/disk-format.md.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <memory>
 #include <optional>
 #include <vector>
@@ -23,11 +25,13 @@ struct DiskRange {
 // A stored extent, clipped to the range of a read.
 struct PlannedExtent {
   Extent extent;
-  // The rest is unused for a hole. `blocks` is not aligned: it is the whole checksum blocks that contain
-  // the extent, whose first byte is `skip_length` bytes into it.
+  // The rest is empty for a hole or a lost piece. `blocks` is not aligned: it is the whole checksum blocks
+  // that contain the extent, whose first byte is `skip_length` bytes into it.
   DiskRange blocks;
   uint32_t skip_length = 0;
-  std::vector<uint32_t> checksums;
+  absl::InlinedVector<uint32_t, 4> checksums;
+
+  bool is_lost() const { return !extent.is_hole && blocks.length == 0; }
 };
 
 // A snapshot of one range of an object. The planned disk ranges are not reused while `pin` is held.
@@ -132,11 +136,15 @@ class Store {
   virtual Epoch GetCompleteEpoch(GroupId group) const = 0;
   virtual bool IsFileDeleted(FileId file) const = 0;
   virtual RequestStatus FindRequest(GroupId group, const RequestId& id) const = 0;
-  // Each entry carries its client's `completed_below`.
-  virtual std::vector<RequestEntry> ListRequests(GroupId group) const = 0;
+  // Returns up to `max_count` entries that follow `after` in order of client and sequence. Each carries its
+  // client's `completed_below`.
+  virtual std::vector<RequestEntry> ListRequests(GroupId group, const RequestId& after = {},
+                                                 size_t max_count = SIZE_MAX) const = 0;
 
   // Returns std::nullopt if the object's index page must be loaded first. An absent object has no extents.
-  virtual std::optional<ReadPlan> PlanRead(const ObjectId& object, uint64_t offset, uint64_t length) = 0;
+  // If the range has more than `max_extent_count` extents, the plan ends where the next one begins.
+  virtual std::optional<ReadPlan> PlanRead(const ObjectId& object, uint64_t offset, uint64_t length,
+                                           size_t max_extent_count = SIZE_MAX) = 0;
   // Loads the object's index page, so that PlanRead succeeds inside `done`. Fails with kCorrupt if the
   // page is damaged.
   virtual void LoadObject(const ObjectId& object, Callback<void> done) = 0;

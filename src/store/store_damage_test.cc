@@ -205,7 +205,8 @@ TEST_F(StoreDamageTest, DamagedPageFailsItsObjectUntilDropped) {
     ASSERT_OK(Open());
     EXPECT_ERROR(PlanRead(kObject), ErrorCode::kCorrupt);
     EXPECT_ERROR(Write(kObject, MakePiece(2)), ErrorCode::kCorrupt);
-    EXPECT_NE(store->FindObject(kObject).value_or(ObjectSummary{.digest = digest}).digest, digest);
+    EXPECT_EQ(store->FindObject(kObject).value_or(ObjectSummary{}).damage, ObjectDamage::kLostPage);
+    EXPECT_EQ(store->FindObject(kObject).value_or(ObjectSummary{}).digest, digest);
     EXPECT_OK(VerifyPlan(PlanRead(kOtherObject)));
   }
   ASSERT_OK(Append(DropObjectRecord{kObject}));

@@ -1,0 +1,70 @@
+#include "replication/fetch.h"
+
+#include <algorithm>
+
+#include "replication/plan_reader.h"
+
+namespace fairfs {
+namespace {
+
+// The timeout doubles, because a source whose repair job has a small share may need this long.
+constexpr Duration kFirstFetchTimeout = 10s;
+constexpr Duration kLastFetchTimeout = 80s;
+
+}  // namespace
+
+Coroutine FetchExtents(std::shared_ptr<GroupContext> group, DiskId source, JobId job, ObjectId object,
+                       std::vector<Extent> extents, PieceConsumer consume, Callback<void> done) {
+  FetchRequest request{group->MakeTarget(source), job, object};
+  for (const Extent& extent : extents) request.ranges.push_back({extent.offset, extent.end()});
+  Duration timeout = kFirstFetchTimeout;
+  while (!request.ranges.empty()) {
+    if (group->is_retired) co_return done(group->MakeRetiredError());
+    const TimePoint send_time = group->disk.executor.GetTime();
+    Result<WithPayload<FetchReply>> reply = co_await AwaitCallback<WithPayload<FetchReply>>([&](auto resume) {
+      SendRequest(group->disk.transport, group->GetAddress(source), Lane::kData, request, Buffer(), timeout,
+                  std::move(resume));
+    });
+    if (!reply && group->disk.executor.GetTime() - send_time > timeout / 2 && timeout < kLastFetchTimeout) {
+      timeout *= 2;
+      continue;
+    }
+    if (!reply) co_return done(ForwardError(reply));
+    Result<void> result = VerifyPayload(reply->body.pieces, reply->payload);
+    if (result && !reply->body.pieces.empty()) {
+      result = co_await AwaitCallback<void>([&](auto resume) {
+        consume(std::move(reply->body.pieces), std::move(reply->payload), std::move(resume));
+      });
+    }
+    if (!result) co_return done(std::move(result));
+    const uint64_t end = reply->body.end;
+    std::erase_if(request.ranges, [end](ByteRange range) { return range.end <= end; });
+    if (!request.ranges.empty()) request.ranges.front().begin = std::max(request.ranges.front().begin, end);
+  }
+  done({});
+}
+
+std::vector<std::vector<Extent>> SplitIntoBatches(const std::vector<Extent>& extents) {
+  std::vector<std::vector<Extent>> batches;
+  uint64_t batch_bytes = 0;
+  for (auto first = extents.begin(), last = first; first != extents.end(); first = last) {
+    const uint64_t window_end = AlignDown(first->offset, kMaxStripeUnit) + kMaxStripeUnit;
+    uint64_t window_bytes = 0;
+    size_t extent_count = 0;
+    for (; last != extents.end() && last->offset < window_end && extent_count < kMaxBatchExtentCount;
+         ++last) {
+      window_bytes += last->length;
+      ++extent_count;
+    }
+    if (batches.empty() || batch_bytes + window_bytes > kMaxStripeUnit ||
+        batches.back().size() + extent_count > kMaxBatchExtentCount) {
+      batches.emplace_back();
+      batch_bytes = 0;
+    }
+    batches.back().insert(batches.back().end(), first, last);
+    batch_bytes += window_bytes;
+  }
+  return batches;
+}
+
+}  // namespace fairfs
