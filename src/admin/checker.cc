@@ -83,7 +83,7 @@ class Checker {
       if (!member.is_synced) continue;
       const Result<std::vector<ObjectSummary>> objects = ListGroupObjects(client_, map_, group, member.disk);
       if (!objects) {
-        if (objects.error().code == ErrorCode::kPermissionDenied) refusal_ = ForwardError(objects);
+        if (objects.error().code == ErrorCode::kNotPermitted) refusal_ = ForwardError(objects);
         report_.problems.push_back(fmt::format("cannot list group {} on disk {}: {}", group.id, member.disk,
                                                objects.error().message));
         return {};

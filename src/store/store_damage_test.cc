@@ -180,7 +180,7 @@ TEST_F(StoreDamageTest, CleanerKeepsDamageDetectable) {
   EXPECT_OK(ReadExtent(PlanPiece(0)));
 }
 
-TEST_F(StoreDamageTest, CleanerLosesOnlyTheUnreadablePiece) {
+TEST_F(StoreDamageTest, CleanerLosesOnlyTheUnreadableBlock) {
   WritePieces(2);
   const uint64_t address = PlanPiece(1).blocks.address;
   bool is_rewritten = false;
@@ -193,6 +193,7 @@ TEST_F(StoreDamageTest, CleanerLosesOnlyTheUnreadablePiece) {
   ASSERT_NE(PlanPiece(1).blocks.address, address);
   EXPECT_ERROR(ReadExtent(PlanPiece(1)), ErrorCode::kCorrupt);
   EXPECT_OK(ReadExtent(PlanPiece(0)));
+  EXPECT_OK(VerifyPlan(PlanRead(kObject, kPieceSize + kChecksumBlockSize)));
 }
 
 TEST_F(StoreDamageTest, DamagedPageFailsItsObjectUntilDropped) {

@@ -1,0 +1,183 @@
+// Every repair ends: with tiny extents, damaged blocks, damaged index pages and full disks.
+#include "replication/peer_messages.h"
+#include "simulation/scenario.h"
+
+namespace fairfs {
+namespace {
+
+using testing::ElementsAre;
+
+class RepairTest : public Scenario {
+ protected:
+  static constexpr uint64_t kBlock = 4 * kKiB;
+
+  // The history checker reports each read that ExpectUnreadable makes.
+  void TearDown() override {
+    std::vector<std::string> violations = cluster_->ListViolations();
+    std::erase_if(violations, [](const std::string& text) {
+      return text.starts_with("the error is not retryable") && text.ends_with("lost to disk damage");
+    });
+    EXPECT_THAT(violations, testing::IsEmpty());
+  }
+
+  // Damages every occurrence of `pattern` on the host's disk.
+  static void CorruptPattern(StorageHost& host, std::string_view pattern) {
+    MemoryImage& image = host.disks().front().image();
+    const Buffer contents = image.Read(0, image.GetSize());
+    size_t address = contents.view().find(pattern);
+    ASSERT_NE(address, std::string::npos);
+    for (; address != std::string::npos; address = contents.view().find(pattern, address + 1)) {
+      image.Corrupt(address);
+    }
+  }
+
+  static void CorruptData(StorageHost& host, OperationId write, uint64_t offset) {
+    std::string word(kWordSize, '\0');
+    FillWriteData(write, offset, word);
+    CorruptPattern(host, word);
+  }
+
+  // Leaves the data on the disks only, and no index page in memory.
+  void EmptyCaches() {
+    for (int restart = 0; restart < 2; ++restart) {
+      RunFor(2s);
+      RestartServersAfterPowerLoss(PowerLossMode::kDropAll);
+      ASSERT_OK(cluster_->WaitUntilSettled());
+    }
+  }
+
+  void ReplaceDisk(StorageHost& host) {
+    WipeDisks(host);
+    host.Start();
+    ASSERT_OK(cluster_->WaitUntilSettled());
+  }
+
+  void ExpectUnreadable(uint64_t offset, uint64_t length) {
+    const Operation read = cluster_->WaitForOperation(GetClient(1).Submit(MakeRead(offset, length), 30s));
+    ASSERT_TRUE(read.error) << DescribeOperation(read);
+    EXPECT_EQ(read.error->code, ErrorCode::kCorrupt) << read.error->message;
+  }
+
+  void ExpectRange(uint64_t offset, uint64_t length, OperationId source) {
+    EXPECT_THAT(Run(1, MakeRead(offset, length)).runs, ElementsAre(DataRun{offset, offset + length, source}));
+  }
+
+  void ExpectIntactReplicas() {
+    const ClusterMap map = cluster_->WaitUntilSettled().value().map;
+    EXPECT_OK(cluster_->ScrubObjects(map));
+    EXPECT_OK(cluster_->CheckReplicasAreEqual(map));
+  }
+
+  // Writes `count` separate words, `stride` bytes apart, and returns their runs.
+  std::vector<DataRun> WriteWords(uint64_t offset, uint64_t count, uint64_t stride) {
+    std::vector<DataRun> runs;
+    for (; runs.size() < count; offset += stride) {
+      runs.push_back({offset, offset + kWordSize, Submit(0, MakeWrite(offset, kWordSize))});
+      if (runs.size() % 100 == 0 || runs.size() == count) ExpectSuccess(runs.back().source);
+    }
+    RunFor(1s);
+    return runs;
+  }
+};
+
+TEST_F(RepairTest, MessagesDoNotGrowWithTheExtentCount) {
+  StartCluster({.storage_host_count = 3, .disk = {.size = 64 * kMiB}});
+  size_t max_reply_size = 0;
+  cluster_->network().InterceptOutgoing([&](const InterceptedCall& call) {
+    call.done = [&, done = std::move(call.done)](Result<Message> reply) mutable {
+      if (reply) max_reply_size = std::max(max_reply_size, reply->body.size());
+      done(std::move(reply));
+    };
+  });
+  const std::vector<DataRun> runs = WriteWords(kLength, 10'000, kWordSize);
+  ReplaceDisk(*primary_);
+  ReplaceDisk(*secondary_);
+  EXPECT_EQ(Run(1, MakeRead(kLength, runs.size() * kWordSize)).runs, runs);
+  ExpectIntactReplicas();
+  EXPECT_LT(max_reply_size, 160 * kKiB);
+}
+
+TEST_F(RepairTest, DamagedBlockOfTheOnlyCopyCostsOnlyThatBlock) {
+  StartCluster();
+  const OperationId write = Run(0, MakeWrite(0, 16 * kBlock)).id;
+  EmptyCaches();
+  CorruptData(*primary_, write, 5 * kBlock);
+  ReplaceDisk(*secondary_);
+  ReplaceDisk(*primary_);
+  EmptyCaches();
+  ExpectRange(0, 5 * kBlock, write);
+  ExpectRange(6 * kBlock, 10 * kBlock, write);
+  ExpectUnreadable(5 * kBlock, kBlock);
+  EXPECT_ERROR(cluster_->ScrubObjects(cluster_->WaitUntilSettled().value().map), ErrorCode::kCorrupt);
+
+  ExpectRange(5 * kBlock, kBlock / 2, Run(0, MakeWrite(5 * kBlock, kBlock / 2)).id);
+  ExpectUnreadable(5 * kBlock, kBlock);
+  ExpectRange(5 * kBlock, kBlock, Run(0, MakeWrite(5 * kBlock, kBlock)).id);
+  ExpectIntactReplicas();
+}
+
+TEST_F(RepairTest, CopiesWithDifferentDamagedBlocksRepairEachOther) {
+  StartCluster();
+  const OperationId write = Run(0, MakeWrite(0, 16 * kBlock)).id;
+  EmptyCaches();
+  CorruptData(*primary_, write, 2 * kBlock);
+  CorruptData(*secondary_, write, 3 * kBlock);
+  ExpectRange(0, 16 * kBlock, write);
+  ExpectIntactReplicas();
+}
+
+TEST_F(RepairTest, FormerMemberRestoresALostBlockBeforeItDeletesItsCopy) {
+  StartCluster();
+  const OperationId write = Run(0, MakeWrite()).id;
+  EmptyCaches();
+  CorruptData(*primary_, write, 0);
+  secondary_->Kill();
+  RunFor(5min);
+  ExpectUnreadable(0, kLength);
+  secondary_->Start();
+  RunFor(5s);
+  ExpectData(1, write);
+  ExpectIntactReplicas();
+}
+
+TEST_F(RepairTest, DamagedIndexPageOfTheOnlyCopyCostsOnlyThatObject) {
+  StartCluster();
+  EmptyCaches();
+  // The header of a page with one extent.
+  CorruptPattern(*primary_, Encode(uint64_t{0}) + Encode(kMaxFileSize) + Encode(uint64_t{1}));
+  ReplaceDisk(*secondary_);
+  ExpectUnreadable(0, kLength);
+  ExpectData(1, Run(0, MakeWrite()).id);
+  ExpectIntactReplicas();
+}
+
+TEST_F(RepairTest, OneScrubRepairsAFullDisk) {
+  StartCluster({.storage_host_count = 2, .disk = {.size = 32 * kMiB}});
+  std::vector<OperationId> writes;
+  const auto has_room = [&] { return primary_->reports().front().free_bytes > 2 * kMiB; };
+  for (; has_room(); RunFor(300ms)) writes.push_back(Run(0, MakeWrite(writes.size() * kMiB, kMiB)).id);
+  RunFor(1s);
+  for (size_t index = 0; index < writes.size(); ++index) CorruptData(*primary_, writes[index], index * kMiB);
+  ExpectIntactReplicas();
+}
+
+TEST_F(RepairTest, BackfillKeepsTheDisksStreaming) {
+  constexpr uint64_t kSize = 128 * kMiB;
+  StartCluster({.storage_host_count = 2, .disk = {.size = 256 * kMiB, .is_modelled = true}});
+  for (uint64_t offset = 0; offset < kSize; offset += 64 * kKiB) {
+    const OperationId write = Submit(0, MakeWrite(offset, 64 * kKiB));
+    if (offset % kMiB == 0) ExpectSuccess(write);
+  }
+  RunFor(2s);
+  std::vector<TimePoint> fetch_times;
+  cluster_->network().InterceptOutgoing([&](const InterceptedCall& call) {
+    if (call.request.type == FetchRequest::kType) fetch_times.push_back(cluster_->scheduler().GetTime());
+  });
+  ReplaceDisk(*secondary_);
+  EXPECT_LT(fetch_times.size(), kSize / kMiB * 5 / 4);
+  // In virtual time, the reference disk transfers this size in 1 s.
+  EXPECT_LT(fetch_times.back() - fetch_times.front(), 1300ms);
+}
+
+}  // namespace
+}  // namespace fairfs
