@@ -9,12 +9,12 @@
 
 #include "common/checksum.h"
 #include "metadata/etcd_log.h"
+#include "metadata/issued_numbers.h"
 #include "metadata/metadata_server.h"
 #include "metadata/rocksdb_store.h"
 #include "metadata/schema.h"
 #include "metadata/snapshot_transfer.h"
 #include "protocol/leader_client.h"
-#include "replication/attachment.h"
 #include "rpc/blocking_call.h"
 #include "security/process_identity.h"
 
@@ -24,13 +24,6 @@ namespace {
 constexpr size_t kMaxFrameSize = 2 * kMaxMessageBodySize;
 constexpr int kAttemptCount = 50;
 constexpr Duration kRetryDelay = 200ms;
-
-// The disks may hold file ids, generations and epochs that were issued after the backup was made, also after
-// an earlier restore of it. So each restarts from a multiple of the time, which grows faster than it does.
-constexpr std::chrono::sys_days kNumberingStart = std::chrono::year(2024) / 1 / 1;
-constexpr uint64_t kFileIdsPerSecond = 1 << 17;  // The mount's 48 bits last for 68 years.
-constexpr uint64_t kGenerationsPerSecond = 1 << 20;
-constexpr uint64_t kEpochsPerSecond = 2;
 
 struct FrameHeader {
   uint32_t size = 0;
@@ -108,49 +101,6 @@ Result<void> WriteBackup(const ClusterConfig& config, FILE* file, const std::str
   return {};
 }
 
-// Sets the number that `select` returns to `floor`.
-template <typename Record, typename Select>
-Result<std::string> RaiseNumber(std::string_view value, uint64_t floor, Select select) {
-  Result<Record> record = Decode<Record>(value);
-  if (!record) return ForwardError(record);
-  auto& number = select(*record);
-  if (floor <= number || floor > std::numeric_limits<std::decay_t<decltype(number)>>::max()) {
-    return MakeError(ErrorCode::kInvalidArgument,
-                     "this host's clock is wrong: it yields {} as the successor of {} in the backup", floor,
-                     number);
-  }
-  number = floor;
-  return Encode(*record);
-}
-
-Result<std::string> SkipIssuedNumbers(std::string_view key, std::string_view value, uint64_t elapsed_s) {
-  const auto select_generation = [](auto& record) -> auto& { return record.generation; };
-  switch (static_cast<Table>(key.empty() ? '\0' : key[0])) {
-    case Table::kCounters:
-      return RaiseNumber<Counters>(
-          value, elapsed_s * kFileIdsPerSecond, [&](Counters & counters) -> auto& {
-            counters.first_epoch.value = elapsed_s * kEpochsPerSecond;
-            return counters.next_file_id;
-          });
-    case Table::kInode:
-      return RaiseNumber<Inode>(
-          value, elapsed_s * kGenerationsPerSecond, [](Inode & inode) -> auto& {
-            inode.has_lost_writer = inode.first_segment || inode.has_later_segments;  // It may have grown.
-            return inode.generation;
-          });
-    case Table::kTruncation:
-      return RaiseNumber<TruncationRecord>(value, elapsed_s * kGenerationsPerSecond, select_generation);
-    case Table::kGroup:
-      return RaiseNumber<GroupInfo>(
-          value, elapsed_s * kEpochsPerSecond, [](GroupInfo & group) -> auto& {
-            DetachGroup(group);
-            return group.epoch.value;
-          });
-    default:
-      return std::string(value);
-  }
-}
-
 Result<void> LoadBackup(EventLoop& loop, KeyValueStore& store, const std::string& path) {
   const File file(fopen(path.c_str(), "rbe"), fclose);
   if (!file) return MakeSystemError(errno, "cannot open " + path);
@@ -164,7 +114,7 @@ Result<void> LoadBackup(EventLoop& loop, KeyValueStore& store, const std::string
                      path, kOldestMetadataFormatVersion, kMetadataFormatVersion);
   }
   FAIRFS_RETURN_IF_ERROR(RunUntilComplete<void>(loop, [&](auto done) { store.Clear(std::move(done)); }));
-  const uint64_t elapsed_s = std::max<int64_t>((loop.GetWallTime() - kNumberingStart) / 1s, 0);
+  const WallTime now = loop.GetWallTime();
   while (true) {
     const Result<std::string> frame = ReadFrame(file.get(), path);
     if (!frame) return ForwardError(frame);
@@ -173,7 +123,7 @@ Result<void> LoadBackup(EventLoop& loop, KeyValueStore& store, const std::string
     if (!parsed) return ForwardError(parsed);
     std::string changes;
     for (const Change& change : *parsed) {
-      const Result<std::string> value = SkipIssuedNumbers(change.key, change.value.value_or(""), elapsed_s);
+      const Result<std::string> value = SkipIssuedNumbers(change.key, change.value.value_or(""), now);
       if (!value) return ForwardError(value);
       AppendChange(change.key, *value, changes);
     }

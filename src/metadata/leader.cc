@@ -1,5 +1,7 @@
 #include "metadata/leader.h"
 
+#include "metadata/issued_numbers.h"
+
 namespace fairfs {
 namespace {
 
@@ -63,6 +65,7 @@ Leader::Leader(Executor& executor, Transport& transport, ConsensusLog& log, KeyV
       trimmer_(executor, transport, log, replica, options.addresses, options.index) {
   Transaction transaction(state_);
   CreateRootIfMissing(transaction);
+  SkipIssuedFileIds(transaction, executor);
   transaction.Submit();
   lifetime_.SchedulePeriodically(executor_, kMaxBlockedTime / 4, [this] { ExpireBlockedRequests(); });
 }
@@ -83,7 +86,7 @@ void Leader::FindDeletedFiles(const FindDeletedFilesRequest& request, Callback<F
   const Counters counters = transaction.Get<Counters>(MakeKey(Table::kCounters)).value_or(Counters());
   FindDeletedFilesReply reply;
   for (const FileId file : request.files) {
-    if (file > kRootDirectory && file.value < counters.next_file_id &&
+    if (file > kRootDirectory && file.value >= counters.first_file_id && file.value < counters.next_file_id &&
         !transaction.Get<Inode>(MakeKey(Table::kInode, file))) {
       reply.files.push_back(file);
     }

@@ -50,7 +50,9 @@ class LogReplica {
   bool HasLease() const { return is_leader_ && executor_.GetTime() < lease_expiry_time_; }
   // Returns the address of another server that appears to be the leader, or an empty string.
   Address GetLeaderHint() const;
-  ReplicaStatus GetStatus() const { return {position_.index, durable_index_}; }
+  ReplicaStatus GetStatus() const {
+    return {.applied_index = position_.index, .durable_index = durable_index_};
+  }
 
  private:
   struct PendingAppend {

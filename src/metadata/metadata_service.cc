@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <functional>
+
 #include "metadata/leader.h"
 
 namespace fairfs {
@@ -24,23 +26,26 @@ MetadataService::MetadataService(Executor& executor, Transport& transport, Conse
       options_(std::move(options)),
       replica_(executor, transport, log, store, options_.addresses.at(options_.index), ListPeers(options_),
                *this),
-      snapshot_source_(executor, store) {
+      snapshot_source_(executor, store),
+      relay_(transport, options_.addresses[options_.index],
+             std::bind_front(&MetadataService::HandleRequest, this)) {
   RegisterHandlers();
 }
 
 MetadataService::~MetadataService() = default;
 
 Result<void> MetadataService::Start() {
-  FAIRFS_RETURN_IF_ERROR(transport_.Listen(
-      options_.addresses[options_.index], [this](const Peer& peer, Message message, Callback<Message> done) {
-        if (!Leader::IsClientRequest(message.type)) {
-          return dispatcher_.Dispatch(peer, std::move(message), std::move(done));
-        }
-        if (!leader_) return done(MakeNotLeaderError());
-        leader_->HandleClientRequest(peer, std::move(message), std::move(done));
-      }));
+  FAIRFS_RETURN_IF_ERROR(transport_.Listen(options_.addresses[options_.index],
+                                           std::bind_front(&MetadataService::HandleRequest, this)));
   executor_.SchedulePeriodically(kIsolationCheckInterval, [this] { ResignIfIsolated(); });
   return replica_.Start();
+}
+
+void MetadataService::HandleRequest(const Peer& peer, Message message, Callback<Message> done) {
+  if (!Leader::IsClientRequest(message.type))
+    return dispatcher_.Dispatch(peer, std::move(message), std::move(done));
+  if (!leader_) return done(MakeNotLeaderError());
+  leader_->HandleClientRequest(peer, std::move(message), std::move(done));
 }
 
 ReplicaStatus MetadataService::GetStatus() const {
@@ -62,6 +67,7 @@ tl::unexpected<Error> MetadataService::MakeNotLeaderError() const {
 }
 
 void MetadataService::RegisterHandlers() {
+  relay_.RegisterHandlers(dispatcher_);
   dispatcher_.Register<HeartbeatRequest>(
       [this](const Peer&, const HeartbeatRequest& request, Callback<HeartbeatReply> done) {
         isolation_detector_.RecordHeartbeat(request.server, executor_.GetTime());

@@ -9,6 +9,7 @@
 #include "metadata/isolation_detector.h"
 #include "metadata/log_replica.h"
 #include "metadata/metadata_options.h"
+#include "metadata/request_relay.h"
 #include "metadata/snapshot_transfer.h"
 
 namespace fairfs {
@@ -33,6 +34,7 @@ class MetadataService final : private LogReplica::Observer {
   void HandleFailure(const Error& error) override;
 
   void RegisterHandlers();
+  void HandleRequest(const Peer& peer, Message message, Callback<Message> done);
   void ResignIfIsolated();
   tl::unexpected<Error> MakeNotLeaderError() const;
 
@@ -43,6 +45,7 @@ class MetadataService final : private LogReplica::Observer {
   const MetadataOptions options_;
   LogReplica replica_;
   SnapshotSource snapshot_source_;
+  RequestRelay relay_;
   IsolationDetector isolation_detector_;
   Dispatcher dispatcher_;
   std::unique_ptr<Leader> leader_;

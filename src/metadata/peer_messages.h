@@ -1,8 +1,8 @@
-// Messages between metadata servers, and for backups. Types 650 to 699.
+// Messages between metadata servers, and for backups. Types 650 to 659.
 #pragma once
 
 #include "metadata/key_value_store.h"
-#include "rpc/typed_rpc.h"
+#include "protocol/consensus_messages.h"
 
 namespace fairfs {
 
@@ -20,12 +20,6 @@ struct AppliedPosition {
   uint32_t format_version = kMetadataFormatVersion;
   uint64_t log_id = 0;
   uint64_t index = 0;
-};
-
-struct ReplicaStatus {
-  uint64_t applied_index = 0;
-  uint64_t durable_index = 0;           // The server would recover at least this index after a power loss.
-  uint32_t reporting_server_count = 0;  // As in MetadataServerStatus.
 };
 
 struct GetReplicaStatusRequest {

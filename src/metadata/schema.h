@@ -83,6 +83,8 @@ struct Counters {
   uint64_t file_count = 0;
   // Of new groups. After a restore, disks may hold newer versions under the same group ids.
   Epoch first_epoch{1};
+  uint64_t first_file_id =
+      0;  // Objects with lower ids belong to an earlier file system, which may be restored.
 };
 
 struct HandleRecord {

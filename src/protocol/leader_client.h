@@ -1,51 +1,50 @@
 // Finds the metadata leader and sends requests to it.
 #pragma once
 
-#include <algorithm>
+#include <optional>
 #include <vector>
 
+#include "common/lifetime.h"
 #include "rpc/typed_rpc.h"
 
 namespace fairfs {
 
 // Makes one attempt for each call. After a failed attempt the next call goes to the server that the reply
 // named as leader, or else to the next server. The caller decides whether and when to retry.
+//
+// If a follower names a leader that has just failed to answer, that follower relays the following calls until
+// the leader answers a ping or changes. Requests that only servers may send are never relayed, because the
+// leader must notice that storage servers cannot reach it.
 class LeaderClient {
  public:
-  LeaderClient(Transport& transport, std::vector<Address> addresses)
-      : transport_(transport), addresses_(std::move(addresses)) {
-    FAIRFS_CHECK(!addresses_.empty());
-  }
+  LeaderClient(Transport& transport, std::vector<Address> addresses);
 
   template <typename Request>
   void Send(const Request& request, Duration timeout, Callback<typename Request::Reply> done) {
-    SendRequest(transport_, addresses_[leader_index_], request, timeout,
-                [this, index = leader_index_, number = ++call_count_,
-                 done = std::move(done)](Result<typename Request::Reply> reply) mutable {
-                  if (reply) last_successful_number_ = std::max(last_successful_number_, number);
-                  if (!reply && index == leader_index_ && number > last_successful_number_)
-                    HandleFailure(reply.error());
-                  done(std::move(reply));
+    SendMessage({Request::kType, Encode(request)}, Request::kAccess, timeout,
+                [done = std::move(done)](Result<Message> reply) mutable {
+                  if (!reply) return done(ForwardError(reply));
+                  done(DecodeMessage<typename Request::Reply>(reply->body));
                 });
   }
 
  private:
-  void HandleFailure(const Error& error) {
-    if (error.code == ErrorCode::kNotLeader && !error.message.empty()) {
-      const size_t index = std::ranges::find(addresses_, error.message) - addresses_.begin();
-      if (index == addresses_.size()) addresses_.push_back(error.message);
-      leader_index_ = index;
-    } else if (error.code == ErrorCode::kNotLeader || error.code == ErrorCode::kUnavailable ||
-               error.code == ErrorCode::kOutcomeUnknown) {
-      leader_index_ = (leader_index_ + 1) % addresses_.size();
-    }
-  }
+  void SendMessage(Message request, Access access, Duration timeout, Callback<Message> done);
+  void SendThroughRelay(size_t relay_index, Message request, Duration timeout, Callback<Message> done);
+  void HandleFailure(size_t index, const Error& error);
+  void PingLeader();
+  size_t FindOrAddAddress(const Address& address);
 
   Transport& transport_;
   std::vector<Address> addresses_;
   size_t leader_index_ = 0;
+  std::vector<size_t> silent_indexes_;  // The servers whose last direct call got no reply.
+  std::optional<size_t> relay_index_;
+  size_t relayed_leader_index_ = 0;  // Valid with `relay_index_`.
+  bool is_pinging_ = false;
   uint64_t call_count_ = 0;
   uint64_t last_successful_number_ = 0;  // The failure of an earlier call says nothing about the leader.
+  Lifetime lifetime_;
 };
 
 }  // namespace fairfs

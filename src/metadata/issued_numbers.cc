@@ -1,0 +1,94 @@
+#include "metadata/issued_numbers.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "metadata/transaction.h"
+#include "replication/attachment.h"
+
+namespace fairfs {
+namespace {
+
+constexpr std::chrono::sys_days kNumberingStart = std::chrono::year(2024) / 1 / 1;
+constexpr uint64_t kFileIdsPerSecond = 1 << 17;
+constexpr uint64_t kMaxFileIdFloor = uint64_t{15} << 44;  // The mount has 48 bits, which last for 68 years.
+constexpr uint64_t kMinFileIdSkip = 1 << 24;
+constexpr uint64_t kMaxFileIdSkip = 1 << 28;
+constexpr uint64_t kGenerationsPerSecond = 1 << 20;
+constexpr uint64_t kVersionsPerSecond = 1 << 20;
+constexpr uint64_t kEpochsPerSecond = 2;
+
+uint64_t ComputeFloor(WallTime now, uint64_t numbers_per_s) {
+  return std::max<int64_t>((now - kNumberingStart) / 1ms, 0) * numbers_per_s / 1000;
+}
+
+template <typename Number>
+Result<void> RaiseNumber(Number& number, WallTime now, uint64_t numbers_per_s) {
+  const uint64_t floor = ComputeFloor(now, numbers_per_s);
+  if (floor <= number || floor > std::numeric_limits<Number>::max()) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "this host's clock is wrong: it yields {} as the successor of {} in the metadata", floor,
+                     number);
+  }
+  number = floor;
+  return {};
+}
+
+template <typename Record, typename Update>
+Result<std::string> UpdateRecord(std::string_view value, Update update) {
+  Result<Record> record = Decode<Record>(value);
+  if (!record) return ForwardError(record);
+  FAIRFS_RETURN_IF_ERROR(update(*record));
+  return Encode(*record);
+}
+
+}  // namespace
+
+void SkipIssuedFileIds(Transaction& transaction, Executor& executor) {
+  Counters counters = transaction.Get<Counters>(MakeKey(Table::kCounters)).value_or(Counters());
+  const bool is_new = counters.next_file_id == kRootInode + 1;
+  const uint64_t floor = ComputeFloor(executor.GetWallTime(), kFileIdsPerSecond);
+  if (floor > counters.next_file_id && floor < kMaxFileIdFloor) {
+    counters.next_file_id = floor;
+  } else {
+    // This leader's clock or an earlier leader's is wrong. A random skip makes a collision improbable.
+    counters.next_file_id += kMinFileIdSkip + executor.GenerateRandom() % (kMaxFileIdSkip - kMinFileIdSkip);
+  }
+  if (is_new) counters.first_file_id = counters.next_file_id;
+  transaction.Put(MakeKey(Table::kCounters), counters);
+}
+
+Result<std::string> SkipIssuedNumbers(std::string_view key, std::string_view value, WallTime now) {
+  switch (static_cast<Table>(key.empty() ? '\0' : key[0])) {
+    case Table::kCounters:
+      return UpdateRecord<Counters>(value, [&](Counters& counters) {
+        return RaiseNumber(counters.first_epoch.value, now, kEpochsPerSecond);
+      });
+    case Table::kInode:
+      return UpdateRecord<Inode>(value, [&](Inode& inode) {
+        inode.has_lost_writer = inode.first_segment || inode.has_later_segments;  // It may have grown.
+        return RaiseNumber(inode.generation, now, kGenerationsPerSecond);
+      });
+    case Table::kTruncation:
+      return UpdateRecord<TruncationRecord>(value, [&](TruncationRecord& truncation) {
+        return RaiseNumber(truncation.generation, now, kGenerationsPerSecond);
+      });
+    case Table::kGroup:
+      return UpdateRecord<GroupInfo>(value, [&](GroupInfo& group) {
+        DetachGroup(group);
+        group.modified_version = ComputeFloor(now, kVersionsPerSecond);
+        return RaiseNumber(group.epoch.value, now, kEpochsPerSecond);
+      });
+    case Table::kDisk:
+      return UpdateRecord<DiskInfo>(
+          value, [&](DiskInfo& disk) { return RaiseNumber(disk.modified_version, now, kVersionsPerSecond); });
+    case Table::kJobTableHeader:
+      return UpdateRecord<JobTableHeader>(value, [&](JobTableHeader& header) {
+        return RaiseNumber(header.version, now, kVersionsPerSecond);
+      });
+    default:
+      return std::string(value);
+  }
+}
+
+}  // namespace fairfs

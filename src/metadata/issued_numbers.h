@@ -1,0 +1,24 @@
+// Keeps numbers unique when the metadata is rolled back.
+//
+// Disks and clients may hold file ids, generations, epochs and versions that the metadata has lost. So each
+// restarts from a multiple of the wall time, which grows faster than the number does.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "common/executor.h"
+#include "common/result.h"
+
+namespace fairfs {
+
+class Transaction;
+
+// Runs at the start of every term, because a leader cannot know whether the log has been rolled back.
+void SkipIssuedFileIds(Transaction& transaction, Executor& executor);
+
+// Returns the record `value` of `key` with its other numbers raised. A replica group is also detached from
+// its disks. Fails if `now` is too early to yield a higher number.
+Result<std::string> SkipIssuedNumbers(std::string_view key, std::string_view value, WallTime now);
+
+}  // namespace fairfs

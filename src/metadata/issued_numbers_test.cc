@@ -1,0 +1,41 @@
+#include "metadata/test_cluster.h"
+
+namespace fairfs {
+namespace {
+
+class IssuedNumbersTest : public testing::Test {
+ protected:
+  // Returns the log and every store to an earlier state, so that no server can detect the rollback.
+  void RollBack(const MemoryLogState& log_state, const std::vector<MemoryStoreImage>& images) {
+    for (size_t index = 0; index < 3; ++index) cluster.Kill(index);
+    cluster.log_state = log_state;
+    for (size_t index = 0; index < 3; ++index) cluster.images[index] = images[index];
+    for (size_t index = 0; index < 3; ++index) cluster.Start(index);
+  }
+
+  TestCluster cluster;
+  TestClient client{cluster};
+};
+
+TEST_F(IssuedNumbersTest, FileIdIsNotReusedAfterAnUndetectedRollback) {
+  ASSERT_OK(client.MakeFile("kept"));
+  const MemoryLogState log_state = cluster.log_state;
+  const std::vector<MemoryStoreImage> images = cluster.images;
+  const uint64_t lost_inode = client.MakeFile("lost").value().inode;
+  RollBack(log_state, images);
+  EXPECT_GT(client.MakeFile("new").value().inode, lost_inode);
+}
+
+TEST_F(IssuedNumbersTest, NewFileSystemNeitherReusesNorDeletesTheFilesOfAnEarlierOne) {
+  const FileId old_file{client.MakeFile("old").value().inode};
+  RollBack({}, std::vector<MemoryStoreImage>(3));
+  const FileId new_file{client.MakeFile("new").value().inode};
+  EXPECT_GT(new_file, old_file);
+  ASSERT_OK(client.Unlink("new"));
+  const FindDeletedFilesRequest request{.files = {old_file, new_file}};
+  EXPECT_EQ(client.CallServer(cluster.addresses[cluster.WaitForLeader()], request).value().files,
+            std::vector{new_file});
+}
+
+}  // namespace
+}  // namespace fairfs
