@@ -1,8 +1,8 @@
 find_package(prometheus-cpp REQUIRED)
-pkg_check_modules(httplib REQUIRED IMPORTED_TARGET cpp-httplib)
+pkg_check_modules(microhttpd REQUIRED IMPORTED_TARGET libmicrohttpd)
 find_file(chart_library chart.min.js PATHS /usr/share/javascript/chart.js REQUIRED)
 
-fairfs_add_component(admin DEPENDS fairfs_client fairfs_cluster fairfs_replication fairfs_security prometheus-cpp::core PkgConfig::httplib)
+fairfs_add_component(admin DEPENDS fairfs_client fairfs_cluster fairfs_replication fairfs_security prometheus-cpp::core PkgConfig::microhttpd)
 
 # The page and its chart library are compiled in, so that a report is one self-contained file.
 set(page ${CMAKE_CURRENT_SOURCE_DIR}/dashboard.html)

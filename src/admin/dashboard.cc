@@ -11,10 +11,9 @@ FAIRFS_EMBED_FILE(kChartLibrary, FAIRFS_CHART_LIBRARY_PATH);
 
 namespace fairfs {
 
-std::string RenderDashboard(const Json& history, bool is_live) {
+std::string RenderDashboard(const Json& page_data) {
   // Without "<", a job's name cannot end the script element.
-  const std::string data =
-      absl::StrReplaceAll(FormatJson({{"isLive", is_live}, {"history", history}}), {{"<", "\\u003c"}});
+  const std::string data = absl::StrReplaceAll(FormatJson(page_data), {{"<", "\\u003c"}});
   return absl::StrReplaceAll(kDashboardPage, {{"/*CHART_LIBRARY*/", kChartLibrary}, {"/*DATA*/", data}});
 }
 

@@ -5,7 +5,7 @@
 
 namespace fairfs {
 
-// Returns a self-contained page for Monitor::GetHistory. A live page fetches newer samples by itself.
-std::string RenderDashboard(const Json& history, bool is_live);
+// Returns a self-contained page for History::DescribePage. A live page fetches newer data by itself.
+std::string RenderDashboard(const Json& page_data);
 
 }  // namespace fairfs

@@ -3,8 +3,12 @@
 #include <prometheus/metric_family.h>
 #include <prometheus/text_serializer.h>
 
+#include "admin/history.h"
+
 namespace fairfs {
 namespace {
+
+constexpr size_t kMaxJobCount = 1000;
 
 using Labels = std::vector<prometheus::ClientMetric::Label>;
 
@@ -17,11 +21,17 @@ struct MetricField {
 
 constexpr auto kJobMetrics = std::to_array<MetricField>({
     {"job_weight", "weight", "The job's effective weight."},
+    {"job_weight_share", "weight_share", "The job's fraction of the weights of all active jobs."},
     {"job_entitled_share", "entitled_share",
      "The fraction of all service that the job is owed and asks for."},
     {"job_delivered_share", "delivered_share", "The fraction of all service that the job receives."},
     {"job_bytes_per_second", "bytes_per_s", "The job's application bandwidth."},
     {"job_requests_per_second", "requests_per_s", "The job's completed requests."},
+    {"job_metadata_requests_per_second", "metadata_requests_per_s",
+     "The job's requests to the metadata leader."},
+    {"job_in_flight_requests", "in_flight_request_count",
+     "The mean number of the job's requests in storage servers."},
+    {"job_nodes", "node_count", "The machines from which the job has recently sent metadata requests."},
     {"job_overdue_requests_per_second", "overdue_requests_per_s",
      "Requests that took over 2 s after admission."},
     {"job_p99_latency_seconds", "p99_ms", "The 99th percentile of the job's request latency.", 1e-3},
@@ -61,16 +71,22 @@ class MetricList {
 
 }  // namespace
 
-std::string FormatMetrics(const Json& sample) {
+std::string FormatMetrics(const Json& sample, const Interval& interval, Duration sample_age) {
   MetricList metrics;
+  metrics.AddValue("sample_age_seconds", "The time since the monitor last sampled the cluster.", {},
+                   ConvertToSeconds(sample_age));
+  if (sample_age > kStaleSampleAge) return metrics.Serialize();
+  const Json jobs = DescribeJobs(interval, kMaxJobCount);
+  metrics.AddValue("omitted_jobs", "The number of active jobs that have no series.", {},
+                   interval.jobs.size() - jobs.size());
   metrics.AddValue("metadata_leader_up", "Whether a metadata leader answers.", {}, sample["has_leader"]);
   metrics.AddValue("problems", "The number of problems that fairfs status lists.", {},
                    sample["problems"].size());
   for (const MetricField& metric : kJobMetrics) {
-    for (const Json& job : sample["jobs"]) {
-      // The round trip makes the name valid UTF-8.
-      metrics.AddValue(metric.name, metric.help, {{"job_name", Json::parse(FormatJson(job["name"]))}},
-                       job[metric.field], metric.scale);
+    for (const Json& job : jobs) {
+      if (job[metric.field].is_null()) continue;
+      metrics.AddValue(metric.name, metric.help, {{"job_name", job["name"]}}, job[metric.field],
+                       metric.scale);
     }
   }
   if (!sample["has_leader"].get<bool>()) return metrics.Serialize();

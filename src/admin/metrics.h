@@ -1,11 +1,11 @@
 // The Prometheus view of a sample.
 #pragma once
 
-#include "admin/health.h"
+#include "admin/interval.h"
 
 namespace fairfs {
 
-// Returns the text format. Only the jobs in `sample` have series, so their number is bounded.
-std::string FormatMetrics(const Json& sample);
+// `sample` is DescribeHealth's document. A stale sample gives only its age.
+std::string FormatMetrics(const Json& sample, const Interval& interval, Duration sample_age);
 
 }  // namespace fairfs

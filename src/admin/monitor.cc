@@ -1,23 +1,23 @@
 #include "admin/monitor.h"
 
-#include <httplib.h>
-
 #include <condition_variable>
 
 #include "admin/dashboard.h"
+#include "admin/http_server.h"
 #include "admin/metrics.h"
-#include "common/parse.h"
 
 namespace fairfs {
 namespace {
 
 constexpr Duration kSampleInterval = 1s;
-constexpr size_t kHistoryJobCount = 24;
+// The choices of dashboard.html.
+constexpr Duration kDefaultWindow = 10min;
+constexpr std::array<Duration, 4> kWindows = {1min, kDefaultWindow, 1h, 24h};
 
 }  // namespace
 
-Monitor::Monitor(std::unique_ptr<AdminClient> client, size_t max_sample_count)
-    : client_(std::move(client)), sampler_(*client_), max_sample_count_(max_sample_count) {
+Monitor::Monitor(std::unique_ptr<AdminClient> client, std::optional<Duration> retention)
+    : client_(std::move(client)), sampler_(*client_), history_(retention) {
   RecordSample();
   thread_ = std::jthread([this](const std::stop_token& stop) {
     std::mutex sleep_mutex;
@@ -29,52 +29,42 @@ Monitor::Monitor(std::unique_ptr<AdminClient> client, size_t max_sample_count)
 }
 
 void Monitor::RecordSample() {
-  Json sample = sampler_.TakeSample();
-  Json summary = sample;
-  summary.erase("disks");
-  Json& jobs = summary["jobs"];
-  if (jobs.size() > kHistoryJobCount) jobs.erase(jobs.begin() + kHistoryJobCount, jobs.end());
+  JobSample sample = sampler_.TakeJobSample();
   const std::lock_guard lock(mutex_);
-  latest_sample_ = std::move(sample);
-  history_.push_back(std::move(summary));
-  if (history_.size() > max_sample_count_) history_.pop_front();
+  history_.AddSample(std::move(sample.health), std::move(sample.interval));
+  sample_time_ = std::chrono::steady_clock::now();
 }
 
-Json Monitor::GetLatestSample() const {
+Json Monitor::DescribePage(Duration window) const {
   const std::lock_guard lock(mutex_);
-  return latest_sample_;
+  Json page_data = history_.DescribePage(window);
+  page_data["age_s"] = ConvertToSeconds(std::chrono::steady_clock::now() - sample_time_);
+  return page_data;
 }
 
-Json Monitor::GetHistory() const {
+std::string Monitor::BuildMetrics() const {
   const std::lock_guard lock(mutex_);
-  return history_;
+  return FormatMetrics(history_.health(), history_.MergeIntervals(kSampleInterval),
+                       std::chrono::steady_clock::now() - sample_time_);
 }
 
-Result<void> ServeMonitor(const Monitor& monitor, const std::string& address) {
-  const Result<HostPort> endpoint = ParseAddress(address);
-  FAIRFS_RETURN_IF_ERROR(endpoint);
-  httplib::Server server;
-  server.set_payload_max_length(0);
-  // The library's default also sets SO_REUSEPORT, which would let two monitors share a port.
-  server.set_socket_options([](int descriptor) {
-    const int enabled = 1;
-    setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled));
-  });
-  server.Get("/", [&](const httplib::Request&, httplib::Response& response) {
-    response.set_content(RenderDashboard(monitor.GetHistory(), /*is_live=*/true), "text/html; charset=utf-8");
-  });
-  server.Get("/history.json", [&](const httplib::Request&, httplib::Response& response) {
-    response.set_content(FormatJson(monitor.GetHistory()), "application/json");
-  });
-  server.Get("/metrics", [&](const httplib::Request&, httplib::Response& response) {
-    response.set_content(FormatMetrics(monitor.GetLatestSample()), "text/plain; version=0.0.4");
-  });
-  if (!server.bind_to_port(endpoint->host, endpoint->port))
-    return MakeSystemError(errno, "cannot listen on " + address);
-  fmt::print("Serving http://{}/\n", address);
-  std::fflush(stdout);
-  server.listen_after_bind();
-  return MakeSystemError(errno, "cannot accept connections on " + address);
+History Monitor::StopSampling() {
+  thread_ = {};
+  RecordSample();
+  return std::move(history_);
+}
+
+Result<void> ServeMonitor(std::unique_ptr<AdminClient> client, const std::string& address) {
+  const Monitor monitor(std::move(client), kWindows.back());
+  std::map<std::string, HttpRoute> routes;
+  routes["/"] = {"text/html; charset=utf-8",
+                 [&] { return RenderDashboard(monitor.DescribePage(kDefaultWindow)); }};
+  routes["/metrics"] = {"text/plain; version=0.0.4", [&] { return monitor.BuildMetrics(); }};
+  for (const Duration window : kWindows) {
+    routes[fmt::format("/history/{}.json", window / 1s)] = {
+        "application/json", [&, window] { return FormatJson(monitor.DescribePage(window)); }};
+  }
+  return ServeHttp(address, std::move(routes));
 }
 
 }  // namespace fairfs

@@ -1,10 +1,10 @@
 // Samples a cluster in the background, and serves the result over HTTP.
 #pragma once
 
-#include <deque>
 #include <mutex>
 #include <thread>
 
+#include "admin/history.h"
 #include "admin/sampler.h"
 
 namespace fairfs {
@@ -12,26 +12,27 @@ namespace fairfs {
 // Takes a sample each second on its own thread. Thread-safe.
 class Monitor {
  public:
-  // Keeps the last `max_sample_count` samples.
-  Monitor(std::unique_ptr<AdminClient> client, size_t max_sample_count);
+  // `retention` is as for History.
+  Monitor(std::unique_ptr<AdminClient> client, std::optional<Duration> retention);
 
-  Json GetLatestSample() const;
-  // Returns the samples, oldest first, each with only its busiest jobs and without its disks.
-  Json GetHistory() const;
+  // Returns History::DescribePage's document with "age_s", the age of the last sample.
+  Json DescribePage(Duration window) const;
+  std::string BuildMetrics() const;
+  // Takes a last sample and returns the history. No other call may follow.
+  History StopSampling();
 
  private:
   void RecordSample();
 
   const std::unique_ptr<AdminClient> client_;
   Sampler sampler_;
-  const size_t max_sample_count_;
   mutable std::mutex mutex_;
-  Json latest_sample_;
-  std::deque<Json> history_;
+  History history_;
+  TimePoint sample_time_;
   std::jthread thread_;
 };
 
 // Serves the dashboard at / and Prometheus metrics at /metrics. Returns only on failure.
-Result<void> ServeMonitor(const Monitor& monitor, const std::string& address);
+Result<void> ServeMonitor(std::unique_ptr<AdminClient> client, const std::string& address);
 
 }  // namespace fairfs

@@ -1,33 +1,37 @@
-// Turns the shards' running totals into rates for each job.
+// Polls the leader, the shards and etcd.
 #pragma once
 
-#include <map>
-
-#include "admin/health.h"
+#include "admin/etcd_probe.h"
+#include "admin/job_counters.h"
 #include "cluster/admin_client.h"
 
 namespace fairfs {
+
+struct JobSample {
+  Json health;        // DescribeHealth's document with "time".
+  Interval interval;  // Since the previous sample; empty in the first.
+};
 
 class Sampler {
  public:
   // `client` must outlive the sampler.
   explicit Sampler(AdminClient& client) : client_(client) {}
 
-  // Returns DescribeHealth's document with "time" and "jobs", the busiest first. Rates cover the time since
-  // the previous sample, so the first sample has no jobs.
+  // Returns DescribeHealth's document with "time". Waits long enough for the election of a leader.
   Json TakeSample();
+  // Waits only briefly for a leader, so that samples stay frequent during an outage.
+  JobSample TakeJobSample();
 
  private:
   std::vector<ShardObservation> ObserveShards();
-  void ProbeEtcdMembers();
-  Json DescribeJobs(const std::vector<ShardObservation>& shards, double elapsed_s, bool has_leader);
+  Json DescribeCluster(const Result<ClusterStatus>& status, const std::vector<ShardObservation>& shards);
+  void QueryJobActivity(Interval& interval);
 
   AdminClient& client_;
-  TimePoint previous_time_;
-  std::vector<ShardObservation> previous_shards_;
-  std::map<JobId, std::string> job_names_;
-  TimePoint next_etcd_probe_time_;
-  std::vector<uint32_t> unreachable_etcd_members_;
+  EtcdProbe etcd_probe_;
+  JobCounters counters_;
+  std::optional<TimePoint> sample_time_;
+  std::optional<TimePoint> activity_time_;
 };
 
 }  // namespace fairfs

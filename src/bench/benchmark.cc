@@ -4,11 +4,11 @@
 
 #include <future>
 
-#include "admin/dashboard.h"
 #include "admin/monitor.h"
 #include "bench/disk_files.h"
 #include "bench/fault_injection.h"
 #include "bench/job_runner.h"
+#include "bench/report_page.h"
 #include "common/parse.h"
 
 namespace fairfs {
@@ -17,7 +17,6 @@ namespace {
 constexpr size_t kParallelJobCount = 32;
 // Lets the job table reach the servers, and the load of the preparation decay in their reports.
 constexpr Duration kSettlingTime = 1s;
-constexpr size_t kMaxMonitorSampleCount = 3600;
 constexpr char kInputPrefix[] = "input";
 
 Result<void> RemoveTree(Client& client, const std::string& path) {
@@ -51,14 +50,14 @@ void VisitRunners(std::deque<JobRunner>& runners, void (JobRunner::*function)())
 // Runs the measured time, and waits for the requests in flight. `monitor_client` may be null.
 Result<void> RunJobs(const Workload& workload, std::deque<JobRunner>& runners, TimePoint start_time,
                      const LocalCluster* cluster, std::unique_ptr<AdminClient> monitor_client,
-                     RunResults& results) {
+                     RunResults& results, std::optional<History>& history) {
   for (JobRunner& runner : runners) runner.Start(start_time);
   std::future<Result<void>> faults = std::async(std::launch::async, [&] {
     return cluster != nullptr ? InjectFaults(*cluster, workload.faults, start_time) : Result<void>();
   });
   std::this_thread::sleep_until(start_time);
   std::optional<Monitor> monitor;
-  if (monitor_client) monitor.emplace(std::move(monitor_client), kMaxMonitorSampleCount);
+  if (monitor_client) monitor.emplace(std::move(monitor_client), /*retention=*/std::nullopt);
   // A restarted daemon's counters start again from zero.
   const bool is_usage_measured = cluster != nullptr && workload.faults.empty();
   const ResourceUsage initial_totals = is_usage_measured ? SampleResourceTotals(*cluster) : ResourceUsage();
@@ -67,7 +66,7 @@ Result<void> RunJobs(const Workload& workload, std::deque<JobRunner>& runners, T
   if (is_usage_measured) {
     results.usage = ComputeResourceUsage(initial_totals, SampleResourceTotals(*cluster), workload.duration);
   }
-  if (monitor) results.dashboard = RenderDashboard(monitor->GetHistory(), /*is_live=*/false);
+  if (monitor) history = monitor->StopSampling();
   Result<void> injected = faults.get();
   VisitRunners(runners, &JobRunner::Drain);
   return injected;
@@ -164,12 +163,14 @@ Result<RunResults> Benchmark::Run(WorkerId worker, std::optional<WallTime> start
                      .worker_count = worker.count,
                      .start_unix_us = (now + delay).time_since_epoch() / 1us};
   fmt::print(stderr, "Running {} for {:g} s\n", workload_.name, ConvertToSeconds(workload_.duration));
+  std::optional<History> history;
   FAIRFS_RETURN_IF_ERROR(RunJobs(workload_, runners, GetMonotonicTime() + delay, local_cluster,
-                                 std::move(*monitor_client), results));
+                                 std::move(*monitor_client), results, history));
   VisitRunners(runners, &JobRunner::VerifyFiles);
   for (size_t index = 0; index < runners.size(); ++index) {
     results.totals[job_indexes[index]] = runners[index].CollectResults(results.rows);
   }
+  if (history) results.dashboard = RenderReportPage(workload_, results, std::move(*history));
   return results;
 }
 

@@ -45,13 +45,16 @@ Result<void> InjectFault(const LocalCluster& cluster, const FaultSpec& fault) {
 
 }  // namespace
 
+std::string DescribeFault(const FaultSpec& fault) {
+  return fmt::format("{} of {}", GetActionName(fault.action),
+                     fault.server ? fmt::format("server {}", *fault.server) : "all servers");
+}
+
 Result<void> InjectFaults(const LocalCluster& cluster, std::span<const FaultSpec> faults,
                           TimePoint start_time) {
   for (const FaultSpec& fault : faults) {
     std::this_thread::sleep_until(start_time + fault.time);
-    const std::string description =
-        fmt::format("{} of {}", GetActionName(fault.action),
-                    fault.server ? fmt::format("server {}", *fault.server) : "all servers");
+    const std::string description = DescribeFault(fault);
     fmt::print(stderr, "{:.2f} s: {}\n", ConvertToSeconds(GetMonotonicTime() - start_time), description);
     const Result<void> injected = InjectFault(cluster, fault);
     if (!injected) return MakeError(injected.error().code, "{}: {}", description, injected.error().message);

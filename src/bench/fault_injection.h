@@ -6,6 +6,8 @@
 
 namespace fairfs {
 
+std::string DescribeFault(const FaultSpec& fault);
+
 // Injects each fault at its time after `start_time`, and returns after the last one.
 Result<void> InjectFaults(const LocalCluster& cluster, std::span<const FaultSpec> faults,
                           TimePoint start_time);

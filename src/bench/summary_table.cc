@@ -2,6 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "common/escape_text.h"
+
 namespace fairfs {
 namespace {
 
@@ -15,7 +17,7 @@ void PrintJobRow(const Json& job, size_t name_width) {
   fmt::print(
       "{:<{}} {:>6g} {:>9.2f} {:>9} {:>8} {:>5.1f}% {:>7.1f} {:>7.1f} {:>7.1f} {:>7.1f} {:>7.1f} {:>7.1f} "
       "{:>7}\n",
-      job["name"].get<std::string>(), name_width, job["weight"].get<double>(), rate,
+      EscapeText(job["name"].get<std::string>()), name_width, job["weight"].get<double>(), rate,
       limit > 0 ? fmt::format("{:.2f}", limit) : "-",
       limit > 0 ? fmt::format("{:.1f}%", 100 * rate / limit) : "-", 100 * job["share"].get<double>(),
       latency["p50"].get<double>(), latency["p99"].get<double>(), latency["max"].get<double>(),
@@ -27,15 +29,15 @@ void PrintJobRow(const Json& job, size_t name_width) {
 
 void PrintSummary(const Workload& workload, const RunResults& results, const Json& report) {
   size_t name_width = 3;
-  for (const JobSpec& job : workload.jobs) name_width = std::max(name_width, job.name.size());
+  for (const JobSpec& job : workload.jobs) name_width = std::max(name_width, EscapeText(job.name).size());
   fmt::print("\n{:<{}} {:^23} {:^23}\n", "", name_width + 43, "latency (ms)", "mean wait (ms)");
   fmt::print(
       "{:<{}} weight     MiB/s     limit of limit  share     p50     p99     max  client   queue    disk "
       "stretch\n",
       "job", name_width);
   for (const Json& job : report["jobs"]) PrintJobRow(job, name_width);
-  fmt::print("\n{}: {:.1f} MiB/s in all over {:g} s\n", workload.name, report["mib_s"].get<double>(),
-             ConvertToSeconds(workload.duration));
+  fmt::print("\n{}: {:.1f} MiB/s in all over {:g} s\n", EscapeText(workload.name),
+             report["mib_s"].get<double>(), ConvertToSeconds(workload.duration));
   if (const std::optional<ResourceUsage>& usage = results.usage) {
     fmt::print("CPU cores: {:.1f} benchmark and clients, {:.1f} storage, {:.1f} metadata and etcd\n",
                usage->benchmark_cores, usage->storage_cores, usage->metadata_cores);
@@ -50,13 +52,15 @@ void PrintSummary(const Workload& workload, const RunResults& results, const Jso
     const double rotation_fraction = totals.rotation_wait_us / 1e6 / job.process_count / job.queue_depth /
                                      ConvertToSeconds(workload.duration);
     if (rotation_fraction >= 0.01) {
-      fmt::print("{}: writers waited {:.0f}% of the time for older files\n", job.name,
+      fmt::print("{}: writers waited {:.0f}% of the time for older files\n", EscapeText(job.name),
                  100 * rotation_fraction);
     }
     if (totals.unissued_count != 0) {
-      fmt::print("{}: {} arrivals found no free process in time\n", job.name, totals.unissued_count);
+      fmt::print("{}: {} arrivals found no free process in time\n", EscapeText(job.name),
+                 totals.unissued_count);
     }
-    if (!totals.first_error.empty()) fmt::print("{}: first error: {}\n", job.name, totals.first_error);
+    if (!totals.first_error.empty())
+      fmt::print("{}: first error: {}\n", EscapeText(job.name), EscapeText(totals.first_error));
   }
 }
 

@@ -1,4 +1,5 @@
 // fairfs top and monitor.
+#include <sys/ioctl.h>
 #include <unistd.h>
 
 #include "admin/monitor.h"
@@ -8,7 +9,7 @@
 namespace fairfs {
 namespace {
 
-constexpr size_t kMonitorSampleCount = 300;
+constexpr size_t kMinVisibleJobCount = 4;
 
 struct MonitorArguments {
   bool is_json = false;
@@ -17,24 +18,53 @@ struct MonitorArguments {
   std::string listen_address = "127.0.0.1:9464";
 };
 
-std::string EscapeField(const Json& field) { return EscapeText(field.get<std::string>()); }
-
-void PrintHealth(const Json& sample) {
-  fmt::print("cluster {}: {}\n", EscapeField(sample["cluster"]), EscapeField(sample["health"]));
-  for (const Json& problem : sample["problems"]) fmt::print("  - {}\n", EscapeField(problem));
+// Returns the number of jobs that fit on the terminal below `header_line_count` lines.
+size_t CountVisibleJobs(size_t header_line_count) {
+  winsize size{};
+  if (ioctl(STDOUT_FILENO, TIOCGWINSZ, &size) != 0 || size.ws_row == 0) return SIZE_MAX;
+  return std::max<size_t>(size.ws_row, header_line_count + kMinVisibleJobCount) - header_line_count;
 }
 
-void PrintJobs(const Json& sample) {
-  PrintHealth(sample);
-  fmt::print("{:<24} {:>7} {:>9} {:>9} {:>9} {:>8} {:>8}  {}\n", "JOB", "WEIGHT", "ENTITLED", "DELIVERED",
-             "MiB/s", "REQ/s", "P99 ms", "WAIT ms: CLIENT   QUEUE    DISK");
-  for (const Json& job : sample["jobs"]) {
-    const auto get = [&](const char* field) { return job[field].get<double>(); };
-    fmt::print(
-        "{:<24} {:>7.3g} {:>8.1f}% {:>8.1f}% {:>9.1f} {:>8.0f} {:>8.1f}  {:>15.1f} {:>7.1f} {:>7.1f}\n",
-        EscapeField(job["name"]), get("weight"), 100 * get("entitled_share"), 100 * get("delivered_share"),
-        get("bytes_per_s") / kMiB, get("requests_per_s"), get("p99_ms"), get("client_wait_ms"),
-        get("queue_wait_ms"), get("disk_wait_ms"));
+std::string DescribeShortfall(const Json& job) {
+  const std::string cause = job["shortfall_cause"];
+  if (cause == "in_flight")
+    return fmt::format("too little in flight ({:.1f})", job["in_flight_request_count"].get<double>());
+  if (cause == "layout") return "files on few servers";
+  if (cause == "limit") return "at its limit";
+  return cause.empty() ? "" : "below its entitlement";
+}
+
+void PrintJobs(const JobSample& sample, bool is_live) {
+  const Json& health = sample.health;
+  fmt::print("cluster {}: {}\n", EscapeText(health["cluster"].get<std::string>()),
+             health["health"].get<std::string>());
+  for (const Json& problem : health["problems"])
+    fmt::print("  - {}\n", EscapeText(problem.get<std::string>()));
+  const Json jobs =
+      DescribeJobs(sample.interval, is_live ? CountVisibleJobs(health["problems"].size() + 4) : SIZE_MAX);
+  size_t name_width = 12;
+  for (const Json& job : jobs) name_width = std::max(name_width, job["name"].get<std::string>().size());
+  constexpr std::string_view kRow =
+      "{:<{}} {:<8} {:>5} {:>6} {:>8} {:>9} {:>8} {:>7} {:>6} {:>7} {:>7} {:>7} {:>7}  {}\n";
+  fmt::print(kRow, "JOB", name_width, "USER", "NODES", "WEIGHT", "ENTITLED", "DELIVERED", "MiB/s", "REQ/s",
+             "META/s", "P99_MS", "CLIENT", "QUEUE", "DISK", "BELOW_WEIGHT");
+  for (const Json& job : jobs) {
+    const auto format_field = [&](const char* field, int digit_count, double scale = 1) {
+      return fmt::format("{:.{}f}", scale * job[field].get<double>(), digit_count);
+    };
+    const bool has_nodes = job["node_count"] != 0;
+    fmt::print(kRow, job["name"].get<std::string>(), name_width,
+               has_nodes ? job["user"].get<std::string>() : "-", has_nodes ? job["node_count"].dump() : "-",
+               job["weight"].is_null() ? "-" : fmt::format("{:.3g}", job["weight"].get<double>()),
+               format_field("entitled_share", 1, 100) + "%", format_field("delivered_share", 1, 100) + "%",
+               format_field("bytes_per_s", 1, 1.0 / kMiB), format_field("requests_per_s", 0),
+               format_field("metadata_requests_per_s", 0), format_field("p99_ms", 1),
+               format_field("client_wait_ms", 1), format_field("queue_wait_ms", 1),
+               format_field("disk_wait_ms", 1), DescribeShortfall(job));
+  }
+  if (jobs.size() < sample.interval.jobs.size()) {
+    fmt::print("The slowest and busiest {} of {} jobs; `fairfs top | less` lists all.\n", jobs.size(),
+               sample.interval.jobs.size());
   }
 }
 
@@ -44,17 +74,17 @@ Result<void> ShowJobs(AdminClient& client, const MonitorArguments& arguments) {
   }
   const bool is_live = isatty(STDOUT_FILENO) != 0 && !arguments.is_json;
   Sampler sampler(client);
-  sampler.TakeSample();
+  sampler.TakeJobSample();
   for (uint32_t index = 0; index < arguments.sample_count.value_or(is_live ? UINT32_MAX : 1); ++index) {
     std::this_thread::sleep_for(ConvertFromSeconds(arguments.interval_s));
-    const Json sample = sampler.TakeSample();
+    const JobSample sample = sampler.TakeJobSample();
     if (is_live) fmt::print("\033[H\033[J");
     if (arguments.is_json) {
-      fmt::print(
-          "{}\n",
-          FormatJson({{"time", sample["time"]}, {"health", sample["health"]}, {"jobs", sample["jobs"]}}));
+      fmt::print("{}\n", FormatJson({{"time", sample.health["time"]},
+                                     {"health", sample.health["health"]},
+                                     {"jobs", DescribeJobs(sample.interval, SIZE_MAX)}}));
     } else {
-      PrintJobs(sample);
+      PrintJobs(sample, is_live);
     }
     std::fflush(stdout);
   }
@@ -77,7 +107,7 @@ void RegisterCommands(Command root) {
       .SetAction([arguments](const GlobalOptions& options) -> Result<void> {
         auto client = AdminClient::Connect(options.config_path);
         FAIRFS_RETURN_IF_ERROR(client);
-        return ServeMonitor(Monitor(std::move(*client), kMonitorSampleCount), arguments->listen_address);
+        return ServeMonitor(std::move(*client), arguments->listen_address);
       });
 }
 

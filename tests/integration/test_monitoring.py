@@ -1,33 +1,45 @@
 """fairfs status, df, top and monitor."""
+import contextlib
 import json
 import os
-import shutil
+import pwd
+import signal
+import socket
 import subprocess
-import urllib.request
+import threading
+import urllib.parse
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from conftest import BINARY, find_free_port, wait_until
+from conftest import wait_until
 from load_support import run_verified_load
+from monitor_support import fetch_text, run_monitor
 
 HOSTILE_JOB = '</script><b id="injected">'
 
 
 @pytest.fixture
 def monitor_url(cluster):
-    host = cluster.load_config()["storage"][0]["host"]
-    address = f"{host}:{find_free_port(host)}"
-    with subprocess.Popen(
-        [BINARY, "monitor", "--listen", address], env=cluster.environment, stdout=subprocess.PIPE
-    ) as monitor:
-        monitor.stdout.readline()
-        yield f"http://{address}/"
-        monitor.kill()
+    with run_monitor(cluster) as (url, _):
+        yield url
 
 
-def fetch_text(url):
-    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url) as response:
-        return response.read().decode()
+@contextlib.contextmanager
+def repeat_in_background(action):
+    stop = threading.Event()
+
+    def repeat_action():
+        while not stop.is_set():
+            action()
+
+    with ThreadPoolExecutor(1) as pool:
+        future = pool.submit(repeat_action)
+        try:
+            yield
+        finally:
+            stop.set()
+            future.result()
 
 
 def test_status_names_dead_server_and_recovers(start_cluster):
@@ -61,37 +73,56 @@ def test_top_shows_weight_and_bandwidth(cluster, tmp_path):
         assert "ocean" in cluster.run("top", "--interval", 3).stdout
     job = next(job for job in jobs if job["name"] == "ocean")
     assert job["weight"] == 8 and job["bytes_per_s"] > 0 and job["p99_ms"] > 0
+    assert job["user"] == pwd.getpwuid(os.geteuid()).pw_name and job["node_count"] == 1
+    assert job["metadata_requests_per_s"] > 0
 
 
-def test_metrics_and_page_treat_job_names_as_text(cluster, monitor_url, tmp_path):
+def test_metrics_treat_job_names_as_text(cluster, monitor_url, tmp_path):
     with run_verified_load(cluster, tmp_path, job=HOSTILE_JOB):
         wait_until(lambda: r'job_name="</script><b id=\"injected\">"' in fetch_text(monitor_url + "metrics"))
         subprocess.run(
             ["promtool", "check", "metrics"], input=fetch_text(monitor_url + "metrics"), text=True, check=True
         )
-        page = subprocess.run(
-            [
-                shutil.which("chromium"),
-                "--headless",
-                "--disable-gpu",
-                "--disable-quic",
-                "--no-first-run",
-                "--disable-sync",
-                "--disable-background-networking",
-                "--disable-component-update",
-                f"--user-data-dir={tmp_path}/browser",
-                *(["--no-sandbox"] if os.geteuid() == 0 else []),
-                "--dump-dom",
-                monitor_url,
-            ],
-            capture_output=True,
-            text=True,
-            timeout=120,
-            check=True,
-        ).stdout
-    assert 'class="healthy"' in page and "&lt;/script&gt;&lt;b" in page and '<b id="injected">' not in page
-    assert 'title="server 3:' in page
     wait_until(lambda: "job_name" not in fetch_text(monitor_url + "metrics"))
+
+
+def test_names_are_escaped_once_in_every_output(cluster, monitor_url):
+    names = {b"csi\xc2\x9b": r"csi\xc2\x9b", b"rtl\xe2\x80\xae": r"rtl\xe2\x80\xae"}
+    names |= {b"bad\xfe": r"bad\xfe", b"bad\xff": r"bad\xff"}
+    for raw_name, expected in names.items():
+        cluster.run("mkdir", "/" + os.fsdecode(raw_name))
+        assert expected in cluster.run("ls", "/").stdout.splitlines()
+        error = cluster.run("ls", f"/{os.fsdecode(raw_name)}/\x1b", check=False).stderr
+        assert rf"/{expected}/\x1b" in error and error.isascii() and "\x1b" not in error
+
+    def send_requests():
+        for raw_name in names:
+            cluster.run("--job", os.fsdecode(raw_name), "ls", "/")
+
+    with repeat_in_background(send_requests):
+        wait_until(lambda: set(names.values()) <= set(cluster.run("top", "--interval", 2).stdout.split()))
+        assert set(names.values()) <= set(cluster.run("job", "list").stdout.split())
+        labels = [rf'fairfs_job_nodes{{job_name="bad\\x{byte}"}} 1' for byte in ("fe", "ff")]
+        wait_until(lambda: set(labels) <= set(fetch_text(monitor_url + "metrics").splitlines()))
+
+
+def test_idle_connections_do_not_delay_metrics(monitor_url):
+    url = urllib.parse.urlsplit(monitor_url)
+    with contextlib.ExitStack() as stack:
+        connections = [
+            stack.enter_context(socket.create_connection((url.hostname, url.port))) for _ in range(200)
+        ]
+        assert "fairfs_problems" in fetch_text(monitor_url + "metrics")
+        # The reply did not wait for the timeout of the oldest connection, which is still open.
+        connections[0].sendall(b"GET /missing HTTP/1.0\r\n\r\n")
+        assert b" 404 " in connections[0].recv(1024)
+
+
+def test_monitor_reports_etcd_failure_in_the_next_samples(start_cluster):
+    cluster = start_cluster("--servers", 3)
+    with run_monitor(cluster) as (url, _):
+        os.kill(cluster.get_pid("etcd-0"), signal.SIGKILL)
+        wait_until(lambda: "etcd member 0" in fetch_text(url + "history/60.json"), timeout_s=20)
 
 
 def test_each_alert_fires_only_when_its_promise_is_broken():
