@@ -120,6 +120,7 @@ TEST(IntervalTest, NamesTheCauseOfAShortfall) {
     return DescribeJob(interval, JobId{1})["shortfall_cause"];
   };
   EXPECT_EQ(get_cause({.delivered_cost = 45, .entitled_cost = 50}), "");
+  EXPECT_EQ(get_cause({.delivered_cost = 1, .entitled_cost = 2}), "in_flight");
   EXPECT_EQ(get_cause({.delivered_cost = 10, .entitled_cost = 50}), "below_entitlement");
   EXPECT_EQ(
       get_cause({.queue_time_s = 0.5, .server_bytes = {9, 0}, .delivered_cost = 10, .entitled_cost = 10}),

@@ -30,11 +30,13 @@ double ComputeP99Milliseconds(const JobInterval& job) {
 
 // Returns why `job` receives less than its weight would give it, or an empty string if it does not.
 std::string_view ExplainShortfall(const JobInterval& job, double duration_s) {
-  if (job.name.starts_with("system.") || job.delivered_cost >= kPromisedShareFraction * job.weighted_cost)
-    return "";
+  if (job.delivered_cost >= kPromisedShareFraction * job.weighted_cost) return "";
   if (job.limit_bytes_per_s > 0 && job.bytes >= kPromisedShareFraction * job.limit_bytes_per_s * duration_s)
     return "limit";
-  if (job.delivered_cost < kPromisedShareFraction * job.entitled_cost) return "below_entitlement";
+  if (job.entitled_cost >= kPromisedShareFraction * job.weighted_cost &&
+      job.delivered_cost < kPromisedShareFraction * job.entitled_cost) {
+    return "below_entitlement";
+  }
   // By Little's law, the total queue time over the duration is the mean number of queued requests.
   const bool is_backlogged = job.queue_time_s >= duration_s * std::max(job.disk_count, 1U);
   const bool has_unused_server = std::ranges::count(job.server_bytes, 0) != 0;

@@ -29,7 +29,7 @@ struct JobInterval {
   // Parts of Interval::total_cost.
   double delivered_cost = 0;
   double entitled_cost = 0;
-  double weighted_cost = 0;  // In proportion to the weights of the active jobs, whatever their demand.
+  double weighted_cost = 0;  // The client jobs' service, divided by their weights whatever their demand.
 
   void Append(const JobInterval& later);
 };

@@ -42,7 +42,8 @@ void AddShares(const std::vector<ShardObservation>& shards, Interval& interval) 
   const auto shard = std::ranges::max_element(shards, {}, SumCostRates);
   if (shard == shards.end() || !shard->statistics) return;
   interval.total_cost = SumCostRates(*shard) * interval.duration_s;
-  double total_weight = 0;
+  double client_weight = 0;
+  double client_cost = 0;
   for (const JobStatistics& share : shard->statistics->shares) {
     const bool is_background = FindSystemJobName(share.job) != nullptr;
     const bool is_active =
@@ -56,11 +57,16 @@ void AddShares(const std::vector<ShardObservation>& shards, Interval& interval) 
     job.delivered_cost = share.cost_per_s * interval.duration_s;
     job.entitled_cost = share.entitled_share * interval.total_cost;
     // Background jobs have no client requests; only the scheduler counts their bytes.
-    if (is_background) job.bytes = std::llround(share.bytes_per_s * interval.duration_s);
-    total_weight += share.weight;
+    if (is_background) {
+      job.bytes = std::llround(share.bytes_per_s * interval.duration_s);
+    } else {
+      client_weight += share.weight;
+      client_cost += job.delivered_cost;
+    }
   }
   for (auto& [id, job] : interval.jobs) {
-    if (job.weight && total_weight > 0) job.weighted_cost = *job.weight / total_weight * interval.total_cost;
+    if (job.weight && client_weight > 0 && FindSystemJobName(id) == nullptr)
+      job.weighted_cost = *job.weight / client_weight * client_cost;
   }
 }
 

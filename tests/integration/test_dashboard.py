@@ -30,6 +30,7 @@ request_size = "64KiB"
 file_size = "1MiB"
 [[job]]
 name = "reader"
+weight = 100
 processes = 4
 operation = "read"
 pattern = "random"
@@ -74,6 +75,7 @@ def test_report_page_agrees_with_report_json(browser: Browser, output_directory:
         expected_p99_ms = job["latency_ms"]["p99"]
         assert expected_p99_ms - 0.1 <= float(row["p99 ms"]) <= 1.19 * expected_p99_ms + 0.1
         assert job["name"] in browser.get_text("legend")
+    assert rows["reader"]["Below its weight"].startswith("too little in flight")
     assert sum(float(row["Delivered %"]) for row in rows.values()) <= 100 + 0.05 * len(rows)
     assert len({row["color"] for row in rows.values()}) == len(rows)
     assert re.fullmatch(rf"unavailable for \d+ s of {DURATION_S} s", browser.get_text("health"))
