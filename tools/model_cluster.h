@@ -2,7 +2,6 @@
 #pragma once
 
 #include <deque>
-#include <map>
 #include <memory>
 #include <set>
 #include <vector>
@@ -10,6 +9,7 @@
 #include "client/client_core.h"
 #include "disk/modelled_device.h"
 #include "disk/sparse_device.h"
+#include "host_executor.h"
 #include "metadata/memory_log.h"
 #include "metadata/memory_store.h"
 #include "metadata/metadata_service.h"
@@ -20,19 +20,30 @@ namespace fairfs {
 
 inline constexpr Duration kModelHopTime = 150us;
 
+struct ModelOptions {
+  Duration hop_time = kModelHopTime;
+  bool has_late_timers = false;  // On the storage servers; see HostExecutor.
+  DiskOptions disk;
+  bool is_placement_load_aware = true;
+};
+
 // The hosts are named "metadata", "storage<N>" and "client<N>".
 class ModelCluster {
  public:
   // `metadata_executor` must share the time of `executor`.
-  ModelCluster(Executor& executor, Executor& metadata_executor, Duration hop_time = kModelHopTime)
-      : executor_(executor), log_(metadata_executor, log_state_), store_(metadata_executor, image_) {
-    network_.SetDeliveryPolicy([this, hop_time](const Envelope& envelope) {
-      return Delivery{.delay = hop_time,
+  ModelCluster(Executor& executor, Executor& metadata_executor, const ModelOptions& options = {})
+      : executor_(executor),
+        options_(options),
+        log_(metadata_executor, log_state_),
+        store_(metadata_executor, image_) {
+    network_.SetDeliveryPolicy([this](const Envelope& envelope) {
+      return Delivery{.delay = options_.hop_time,
                       .is_dropped = disconnected_hosts_.contains(envelope.source) ||
                                     disconnected_hosts_.contains(envelope.destination)};
     });
     metadata_.emplace(metadata_executor, AddTransport(metadata_executor, "metadata"), log_, store_,
-                      MetadataOptions{.addresses = {kMetadataAddress}});
+                      MetadataOptions{.addresses = {kMetadataAddress},
+                                      .is_placement_load_aware = options.is_placement_load_aware});
     FAIRFS_CHECK(metadata_->Start());
   }
 
@@ -40,21 +51,43 @@ class ModelCluster {
   const std::deque<StorageShard>& shards() const { return shards_; }
   ClientCore& GetLastClient() { return clients_.back(); }
 
+  // Returns the first shard of the latest process of `server`.
+  const StorageShard& GetShard(ServerId server) const { return *servers_[server.value].first_shard; }
+
   void AddServer(uint32_t shard_count, uint32_t disks_per_shard, uint64_t disk_size, const DiskModel& model) {
-    const ServerId server{server_count_++};
-    const std::string host = GetHostName(server);
-    for (uint32_t shard = 0; shard < shard_count; ++shard) {
+    Server& server = servers_.emplace_back(Server{.shard_count = shard_count, .model = model});
+    while (server.media.size() < size_t{shard_count} * disks_per_shard)
+      server.media.push_back(std::make_shared<SparseDevice>(executor_, disk_size));
+    StartServer(ServerId{static_cast<uint32_t>(servers_.size() - 1)});
+  }
+
+  // Ends the process of `id`. Its objects stay in shards(), and its disks keep their contents.
+  void StopServer(ServerId id) {
+    Server& server = servers_[id.value];
+    server.executor->Stop();
+    server.transports.clear();
+    server.devices.clear();
+  }
+
+  void StartServer(ServerId id) {
+    Server& server = servers_[id.value];
+    const std::string host = GetHostName(id);
+    server.executor = &host_executors_.emplace_back(executor_, options_.has_late_timers);
+    const size_t disks_per_shard = server.media.size() / server.shard_count;
+    for (uint32_t shard = 0; shard < server.shard_count; ++shard) {
       std::vector<ShardDisk> disks;
       for (uint32_t slot = shard * disks_per_shard; disks.size() < disks_per_shard; ++slot) {
-        disks.push_back({slot, &devices_.emplace_back(
-                                   executor_, std::make_shared<SparseDevice>(executor_, disk_size), model)});
-        devices_by_server_[server].push_back(&devices_.back());
+        server.devices.push_back(&devices_.emplace_back(*server.executor, server.media[slot], server.model));
+        disks.push_back({slot, server.devices.back()});
       }
-      const ShardOptions options{.server = server,
+      const ShardOptions options{.server = id,
                                  .failure_domain = host,
                                  .address = fmt::format("{}:{}", host, shard + 1),
-                                 .metadata_addresses = {kMetadataAddress}};
-      FAIRFS_CHECK(shards_.emplace_back(executor_, AddTransport(executor_, host), options, disks).Start());
+                                 .metadata_addresses = {kMetadataAddress},
+                                 .disk = options_.disk};
+      Transport& transport = *server.transports.emplace_back(network_.CreateTransport(executor_, host));
+      FAIRFS_CHECK(shards_.emplace_back(*server.executor, transport, options, disks).Start());
+      if (shard == 0) server.first_shard = &shards_.back();
     }
   }
 
@@ -62,15 +95,28 @@ class ModelCluster {
   void DisconnectServer(ServerId server) { disconnected_hosts_.insert(GetHostName(server)); }
   void ReconnectServer(ServerId server) { disconnected_hosts_.erase(GetHostName(server)); }
   void SetSlowFactor(ServerId server, double factor) {
-    for (ModelledDevice* device : devices_by_server_.at(server)) device->SetSlowFactor(factor);
+    for (ModelledDevice* device : servers_.at(server.value).devices) device->SetSlowFactor(factor);
   }
 
   ClientCore& AddClient() {
-    return clients_.emplace_back(executor_, AddTransport(executor_, fmt::format("client{}", clients_.size())),
-                                 ClientCoreOptions{{kMetadataAddress}});
+    return AddClient(AddTransport(executor_, fmt::format("client{}", clients_.size())));
+  }
+  ClientCore& AddClient(Transport& transport) {
+    return clients_.emplace_back(executor_, transport, ClientCoreOptions{{kMetadataAddress}});
   }
 
  private:
+  struct Server {
+    uint32_t shard_count = 1;
+    DiskModel model;
+    std::vector<std::shared_ptr<SparseDevice>> media;
+    // Of the latest process.
+    HostExecutor* executor = nullptr;
+    std::vector<std::unique_ptr<Transport>> transports;
+    std::vector<ModelledDevice*> devices;
+    const StorageShard* first_shard = nullptr;
+  };
+
   static constexpr const char* kMetadataAddress = "metadata:1";
 
   static std::string GetHostName(ServerId server) { return fmt::format("storage{}", server); }
@@ -80,6 +126,7 @@ class ModelCluster {
   }
 
   Executor& executor_;
+  const ModelOptions options_;
   std::set<std::string, std::less<>> disconnected_hosts_;
   MemoryNetwork network_;
   std::vector<std::unique_ptr<Transport>> transports_;
@@ -88,9 +135,9 @@ class ModelCluster {
   MemoryStoreImage image_;
   MemoryStore store_;
   std::optional<MetadataService> metadata_;
-  uint32_t server_count_ = 0;
+  std::deque<HostExecutor> host_executors_;
+  std::deque<Server> servers_;
   std::deque<ModelledDevice> devices_;
-  std::map<ServerId, std::vector<ModelledDevice*>> devices_by_server_;
   std::deque<StorageShard> shards_;
   std::deque<ClientCore> clients_;
 };

@@ -1,8 +1,9 @@
 // Runs a workload file on the production client, metadata and storage code in virtual time:
 //   workload_model WORKLOAD.toml OUTPUT_DIRECTORY [KEY=VALUE ...]
 // The result is deterministic and independent of the machine's load, and has no CPU cost. Barriers, activity
-// schedules other than start_s, and the scheduler switches are ignored. A fault that stops a server only
-// disconnects it. Clients write zeros. The extra key round_trip_ms sets the network's delay.
+// schedules other than start_s and stop_s are ignored. A fault that stops a server only disconnects it.
+// Clients write zeros. The extra key round_trip_ms sets the network's delay, and late_timers=true delays the
+// servers' timers as a busy machine does.
 #include <absl/strings/numbers.h>
 #include <absl/strings/strip.h>
 #include <spdlog/spdlog.h>
@@ -14,6 +15,7 @@
 #include "bench/report.h"
 #include "common/manual_executor.h"
 #include "model_cluster.h"
+#include "storage_server/disk_options.h"
 
 namespace fairfs {
 namespace {
@@ -190,10 +192,15 @@ Result<void> RunModel(const std::string& path, const std::string& directory,
   std::erase_if(overrides, [&](absl::string_view setting) {
     return absl::ConsumePrefix(&setting, "round_trip_ms=") && absl::SimpleAtod(setting, &round_trip_ms);
   });
+  const bool has_late_timers = std::erase(overrides, "late_timers=true") != 0;
   const Result<Workload> workload = LoadWorkload(path, overrides, nullptr);
   FAIRFS_RETURN_IF_ERROR(workload);
   ManualExecutor executor(workload->seed);
-  ModelCluster cluster(executor, executor, ConvertFromSeconds(round_trip_ms / 2000));
+  ModelCluster cluster(executor, executor,
+                       {.hop_time = ConvertFromSeconds(round_trip_ms / 2000),
+                        .has_late_timers = has_late_timers,
+                        .disk = BuildDiskOptions(workload->scheduler),
+                        .is_placement_load_aware = workload->scheduler.use_load_aware_placement});
   const ClusterConfig config = AddServers(*workload, cluster);
   const uint32_t disk_count = workload->server_count * workload->disks_per_server;
   executor.RunFor(10s);
