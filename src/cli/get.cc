@@ -178,7 +178,7 @@ Result<void> GetPath(Client& client, const CopyArguments& arguments) {
   if (!attributes) return ForwardError(attributes);
   const bool is_directory = attributes->type == FileType::kDirectory;
   if (is_directory && !arguments.is_recursive) {
-    return MakeError(ErrorCode::kIsDirectory, "{} is a directory; use -r", EscapeText(remote));
+    return MakeError(ErrorCode::kIsDirectory, "{} is a directory; use -r", remote);
   }
   struct stat status {};
   const bool exists = stat(arguments.destination.c_str(), &status) == 0;

@@ -200,7 +200,7 @@ Result<void> PutPath(Client& client, const CopyArguments& arguments) {
   if (stat(arguments.source.c_str(), &status) != 0) return MakeSystemError(errno, arguments.source);
   const bool is_directory = S_ISDIR(status.st_mode);
   if (is_directory && !arguments.is_recursive) {
-    return MakeError(ErrorCode::kIsDirectory, "{} is a directory; use -r", EscapeText(arguments.source));
+    return MakeError(ErrorCode::kIsDirectory, "{} is a directory; use -r", arguments.source);
   }
   const Result<FileAttributes> existing = client.Stat(arguments.destination);
   const std::optional<std::string> remote =
