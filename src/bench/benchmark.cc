@@ -17,6 +17,8 @@ namespace {
 constexpr size_t kParallelJobCount = 32;
 // Lets the job table reach the servers, and the load of the preparation decay in their reports.
 constexpr Duration kSettlingTime = 1s;
+// Also lets the jobs' processes start their threads and open their files.
+constexpr Duration kMountedStartDelay = 10s;
 constexpr char kInputPrefix[] = "input";
 
 Result<void> RemoveTree(Client& client, const std::string& path) {
@@ -125,6 +127,7 @@ Result<void> Benchmark::PrepareJob(size_t job_index) {
   JobAssignment assignment = BuildAssignment(job_index, {.count = preparation.process_count}, kInputPrefix);
   FAIRFS_RETURN_IF_ERROR(client_->SetJob(job.name, {.weight = job.weight}));
   FAIRFS_RETURN_IF_ERROR(client_->MakeDirectory(assignment.directory));
+  FAIRFS_RETURN_IF_ERROR(client_->SetLayout(assignment.directory, job.layout));
   if (job.CreatesFiles()) return {};
   FAIRFS_RETURN_IF_ERROR(CheckBuffersFit(preparation, preparation.process_count));
   JobRunner runner(preparation, std::move(assignment), *client_);
@@ -134,41 +137,55 @@ Result<void> Benchmark::PrepareJob(size_t job_index) {
 }
 
 Result<RunResults> Benchmark::Run(WorkerId worker, std::optional<WallTime> start_time,
-                                  const LocalCluster* local_cluster) {
+                                  const LocalCluster* local_cluster, MountedJobs* mounted_jobs) {
   const std::string output_prefix =
       fmt::format("output{}", start_time.value_or(WallTime()).time_since_epoch() / 1ms);
   std::deque<JobRunner> runners;
+  std::vector<MountedJobPlan> plans;
   std::vector<size_t> job_indexes;
   for (size_t index = 0; index < workload_.jobs.size(); ++index) {
     const JobSpec& job = workload_.jobs[index];
     const ProcessRange range = AssignProcesses(job, index, worker);
     if (range.count == 0) continue;
     FAIRFS_RETURN_IF_ERROR(CheckBuffersFit(job, range.count));
-    runners.emplace_back(
-        job, BuildAssignment(index, range, job.CreatesFiles() ? output_prefix : kInputPrefix), *client_);
+    JobAssignment assignment =
+        BuildAssignment(index, range, job.CreatesFiles() ? output_prefix : kInputPrefix);
     job_indexes.push_back(index);
-    FAIRFS_RETURN_IF_ERROR(runners.back().Open(options_));
+    if (mounted_jobs != nullptr) {
+      plans.push_back({job, std::move(assignment), options_, workload_.duration});
+    } else {
+      FAIRFS_RETURN_IF_ERROR(runners.emplace_back(job, std::move(assignment), *client_).Open(options_));
+    }
   }
   Result<std::unique_ptr<AdminClient>> monitor_client;
   if (!start_time) monitor_client = AdminClient::Connect(options_.config_path);
   if (!monitor_client) return ForwardError(monitor_client);
   const WallTime now = std::chrono::system_clock::now();
-  const Duration delay = start_time.value_or(now + kSettlingTime) - now;
+  const Duration delay =
+      start_time.value_or(now + (plans.empty() ? kSettlingTime : kMountedStartDelay)) - now;
+  const TimePoint run_start_time = GetMonotonicTime() + delay;
   if (delay < 0s) {
     return MakeError(ErrorCode::kDeadlineExceeded, "the worker was ready {:.1f} s after --start-time",
                      ConvertToSeconds(-delay));
   }
+  for (MountedJobPlan& plan : plans)
+    FAIRFS_RETURN_IF_ERROR(mounted_jobs->StartJob(std::move(plan), run_start_time));
   RunResults results{.totals = std::vector<JobMeasurements>(workload_.jobs.size()),
                      .worker_index = worker.index,
                      .worker_count = worker.count,
                      .start_unix_us = (now + delay).time_since_epoch() / 1us};
   fmt::print(stderr, "Running {} for {:g} s\n", workload_.name, ConvertToSeconds(workload_.duration));
   std::optional<History> history;
-  FAIRFS_RETURN_IF_ERROR(RunJobs(workload_, runners, GetMonotonicTime() + delay, local_cluster,
+  FAIRFS_RETURN_IF_ERROR(RunJobs(workload_, runners, run_start_time, local_cluster,
                                  std::move(*monitor_client), results, history));
   VisitRunners(runners, &JobRunner::VerifyFiles);
   for (size_t index = 0; index < runners.size(); ++index) {
     results.totals[job_indexes[index]] = runners[index].CollectResults(results.rows);
+  }
+  for (size_t index = 0; index < plans.size(); ++index) {
+    Result<JobMeasurements> totals = mounted_jobs->CollectResults(index, results.rows);
+    if (!totals) return ForwardError(totals);
+    results.totals[job_indexes[index]] = std::move(*totals);
   }
   if (history) results.dashboard = RenderReportPage(workload_, results, std::move(*history));
   return results;

@@ -1,6 +1,7 @@
 // The phases of a benchmark on a running cluster.
 #pragma once
 
+#include "bench/mounted_jobs.h"
 #include "bench/report.h"
 #include "cluster/local_cluster.h"
 
@@ -30,9 +31,9 @@ class Benchmark {
   // Sets the jobs' weights and writes their input files, after removing those of an earlier run.
   Result<void> Prepare();
   // Runs the jobs from `start_time`, or as soon as possible. `local_cluster` may be null; otherwise it gets
-  // the workload's faults.
+  // the workload's faults. The jobs use the library if `mounted_jobs` is null.
   Result<RunResults> Run(WorkerId worker, std::optional<WallTime> start_time,
-                         const LocalCluster* local_cluster);
+                         const LocalCluster* local_cluster, MountedJobs* mounted_jobs);
   Result<void> RemoveFiles();
 
  private:

@@ -11,9 +11,9 @@ constexpr Duration kDelayAfterFailure = 100ms;
 
 }  // namespace
 
-EmulatedProcess::EmulatedProcess(JobContext& job, Client& client, FileSeries& series, uint32_t index)
+EmulatedProcess::EmulatedProcess(JobContext& job, FileOpener& opener, FileSeries& series, uint32_t index)
     : job_(job),
-      client_(client),
+      opener_(opener),
       series_(series),
       index_(index),
       slots_(job.spec.queue_depth),
@@ -38,13 +38,14 @@ void EmulatedProcess::OpenFile(uint32_t file_index) {
                       .write = spec.operation != OperationMix::kRead,
                       .create = spec.CreatesFiles()};
   if (options.create) options.layout = spec.layout;
-  client_.OpenAsync(
-      series_.GetPath(file_index), options,
-      [this, file_index](Result<std::unique_ptr<File>> file) { HandleOpen(file_index, std::move(file)); });
+  opener_.OpenAsync(series_.GetPath(file_index), options,
+                    [this, file_index](Result<std::unique_ptr<BenchmarkFile>> file) {
+                      HandleOpen(file_index, std::move(file));
+                    });
 }
 
-void EmulatedProcess::HandleOpen(uint32_t file_index, Result<std::unique_ptr<File>> file) {
-  File* const opened_file = file ? file->get() : nullptr;
+void EmulatedProcess::HandleOpen(uint32_t file_index, Result<std::unique_ptr<BenchmarkFile>> file) {
+  BenchmarkFile* const opened_file = file ? file->get() : nullptr;
   std::vector<Slot*> waiters;
   {
     const std::scoped_lock lock(mutex_);
@@ -95,7 +96,7 @@ void EmulatedProcess::WaitForStartTime(Slot& slot) {
 
 void EmulatedProcess::BeginRequest(Slot& slot) {
   const uint32_t file_index = slot.request.file_index;
-  File* file = nullptr;
+  BenchmarkFile* file = nullptr;
   bool is_next_file_due = false;
   {
     const std::scoped_lock lock(mutex_);
@@ -113,7 +114,7 @@ void EmulatedProcess::BeginRequest(Slot& slot) {
   file != nullptr ? IssueRequest(slot, *file) : OpenFile(file_index);
 }
 
-void EmulatedProcess::IssueRequest(Slot& slot, File& file) {
+void EmulatedProcess::IssueRequest(Slot& slot, BenchmarkFile& file) {
   const PlannedRequest& request = slot.request;
   const std::span<char> data(slot.buffer.data(), request.length);
   const bool is_tracked = job_.spec.OverwritesFiles();
@@ -191,7 +192,7 @@ void EmulatedProcess::CompleteRequest(Slot& slot, Duration end_time, TraceStatus
 }
 
 void EmulatedProcess::CloseFile(uint32_t file_index) {
-  std::shared_ptr<File> file;
+  std::shared_ptr<BenchmarkFile> file;
   {
     const std::scoped_lock lock(mutex_);
     file = std::move(handles_.extract(file_index).mapped().file);

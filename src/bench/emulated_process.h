@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "bench/file_contents.h"
+#include "bench/file_opener.h"
 #include "bench/file_series.h"
 #include "bench/trace.h"
 #include "common/buffer.h"
@@ -13,7 +14,7 @@ namespace fairfs {
 // Has its own buffers and file handles, and therefore its own service notes. Thread-safe.
 class EmulatedProcess {
  public:
-  EmulatedProcess(JobContext& job, Client& client, FileSeries& series, uint32_t index);
+  EmulatedProcess(JobContext& job, FileOpener& opener, FileSeries& series, uint32_t index);
 
   // Opens the file with `file_index`, unless it is open or being opened.
   void OpenFile(uint32_t file_index);
@@ -42,7 +43,7 @@ class EmulatedProcess {
   };
 
   struct Handle {
-    std::unique_ptr<File> file;
+    std::unique_ptr<BenchmarkFile> file;
     bool is_opening = false;
     std::vector<Slot*> waiters;
     uint64_t completed_count = 0;
@@ -52,10 +53,10 @@ class EmulatedProcess {
   void PlanRequest(Slot& slot);
   void WaitForStartTime(Slot& slot);
   void BeginRequest(Slot& slot);
-  void IssueRequest(Slot& slot, File& file);
+  void IssueRequest(Slot& slot, BenchmarkFile& file);
   void CompleteRequest(Slot& slot, Duration end_time, TraceStatus status);
 
-  void HandleOpen(uint32_t file_index, Result<std::unique_ptr<File>> file);
+  void HandleOpen(uint32_t file_index, Result<std::unique_ptr<BenchmarkFile>> file);
   void HandleRead(Slot& slot, const Result<size_t>& length);
   void HandleError(Slot& slot, const Error& error);
   void RecordWrite(const Slot& slot);
@@ -64,7 +65,7 @@ class EmulatedProcess {
   Duration GetRunTime() const { return GetMonotonicTime() - job_.start_time; }
 
   JobContext& job_;
-  Client& client_;
+  FileOpener& opener_;
   FileSeries& series_;
   const uint32_t index_;
   std::vector<Slot> slots_;

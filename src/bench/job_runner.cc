@@ -25,15 +25,21 @@ JobRunner::~JobRunner() {
   Drain();
 }
 
-Result<void> JobRunner::Open(const ClientOptions& options) {
+Result<void> JobRunner::Open(const ClientOptions& options, std::span<const std::string> mount_directories) {
   const JobSpec& spec = job_.spec;
   const JobAssignment& assignment = job_.assignment;
   ClientOptions job_options = options;
   job_options.job = spec.name;
-  while (clients_.size() < DivideRoundingUp(assignment.process_count, spec.processes_per_client)) {
+  // On a mount each process has its own threads: one for each request, and one that opens and closes files.
+  while (!mount_directories.empty() && openers_.size() < assignment.process_count) {
+    const size_t node_index = assignment.job_index + openers_.size() / spec.processes_per_client;
+    openers_.push_back(
+        CreateMountOpener(mount_directories[node_index % mount_directories.size()], spec.queue_depth + 1));
+  }
+  while (openers_.size() < DivideRoundingUp(assignment.process_count, spec.processes_per_client)) {
     Result<std::unique_ptr<Client>> client = Client::Connect(job_options);
     if (!client) return ForwardError(client);
-    clients_.push_back(std::move(*client));
+    openers_.push_back(CreateLibraryOpener(std::move(*client)));
   }
   if (!spec.has_file_per_process) {
     series_.emplace_back(job_, maintenance_client_, background_, 0, assignment.process_count);
@@ -41,8 +47,8 @@ Result<void> JobRunner::Open(const ClientOptions& options) {
   for (uint32_t local_index = 0; local_index < assignment.process_count; ++local_index) {
     const uint32_t index = assignment.first_process + local_index;
     if (spec.has_file_per_process) series_.emplace_back(job_, maintenance_client_, background_, index, 1);
-    Client& client = *clients_[local_index * clients_.size() / assignment.process_count];
-    processes_.emplace_back(job_, client, series_.back(), index).OpenFile(0);
+    FileOpener& opener = *openers_[local_index * openers_.size() / assignment.process_count];
+    processes_.emplace_back(job_, opener, series_.back(), index).OpenFile(0);
   }
   WaitUntilIdle();
   return CheckNoError();

@@ -12,8 +12,9 @@ class JobRunner {
   JobRunner(JobSpec spec, JobAssignment assignment, Client& maintenance_client);
   ~JobRunner();
 
-  // Creates the clients and processes, and opens each process's first file.
-  Result<void> Open(const ClientOptions& options);
+  // Creates the clients and processes, and opens each process's first file. If `mount_directories`
+  // is not empty, its mounts take the clients' turns, and the environment must name the job.
+  Result<void> Open(const ClientOptions& options, std::span<const std::string> mount_directories = {});
   void Start(TimePoint start_time);
   // For a preparation job: waits until its files are complete, and returns its first error.
   Result<void> WaitUntilFinished();
@@ -33,7 +34,7 @@ class JobRunner {
   Client& maintenance_client_;
   TaskPool background_;
   std::deque<FileSeries> series_;
-  std::vector<std::unique_ptr<Client>> clients_;
+  std::vector<std::unique_ptr<FileOpener>> openers_;
   std::deque<EmulatedProcess> processes_;
 };
 

@@ -32,7 +32,8 @@ Demand BuildDemand(const JobSpec& job, const ClusterConfig& cluster, const DiskM
   const double bandwidth = model.bandwidth_mib_s * kMiB;
   const auto size = static_cast<double>(job.request_size);
   const double writes = job.GetWriteFraction();
-  const double seeks = job.IsSequential() ? 0 : (1 - writes) * model.seek_ms / 1000 / size;
+  const double seeks =
+      job.IsSequential() ? 0 : (1 - writes) * (model.seek_ms + model.rotation_ms / 2) / 1000 / size;
   // A seek away from a stream costs a second seek back.
   const double seek_seconds_per_byte = has_streams ? 2 * seeks : seeks;
   const double cost_per_byte =

@@ -17,6 +17,7 @@ namespace fairfs {
 namespace {
 
 constexpr uint32_t kMaxWorkerCount = 100'000;
+constexpr uint32_t kMaxMountCount = 1000;
 constexpr double kMaxStartDelaySeconds = 86'400;
 
 struct BenchArguments {
@@ -27,6 +28,7 @@ struct BenchArguments {
   std::string disk_directory;
   std::optional<std::string> worker;
   std::optional<double> start_time;
+  uint32_t mount_count = 0;
   std::vector<std::string> worker_directories;
 };
 
@@ -65,6 +67,19 @@ Result<WorkerId> ParseWorkerId(const std::string& text) {
                    kMaxWorkerCount);
 }
 
+Result<RunResults> RunBenchmark(const BenchArguments& arguments, Benchmark& benchmark,
+                                const std::string& config_path, WorkerId worker,
+                                const LocalCluster* cluster) {
+  if (arguments.mount_count > kMaxMountCount)
+    return MakeError(ErrorCode::kInvalidArgument, "--mounts {} exceeds {}", arguments.mount_count,
+                     kMaxMountCount);
+  MountedJobs mounted_jobs(std::filesystem::absolute(arguments.output_directory) / "mounts");
+  FAIRFS_RETURN_IF_ERROR(mounted_jobs.StartMounts(config_path, arguments.mount_count));
+  std::optional<WallTime> start_time;
+  if (arguments.start_time) start_time = WallTime(ConvertFromSeconds(*arguments.start_time));
+  return benchmark.Run(worker, start_time, cluster, arguments.mount_count == 0 ? nullptr : &mounted_jobs);
+}
+
 Result<RunResults> RunWorker(const BenchArguments& arguments, const Inputs& inputs) {
   if (!arguments.worker || !arguments.start_time || !inputs.cluster) {
     return MakeError(ErrorCode::kInvalidArgument,
@@ -83,13 +98,13 @@ Result<RunResults> RunWorker(const BenchArguments& arguments, const Inputs& inpu
   Result<Benchmark> benchmark =
       Benchmark::Connect(workload, arguments.cluster_path, GetSharedDirectory(workload));
   if (!benchmark) return ForwardError(benchmark);
-  Result<RunResults> results =
-      benchmark->Run(*worker, WallTime(ConvertFromSeconds(*arguments.start_time)), nullptr);
+  Result<RunResults> results = RunBenchmark(arguments, *benchmark, arguments.cluster_path, *worker, nullptr);
   if (results) results->limits = ComputePhysicalLimits(workload, *inputs.cluster);
   return results;
 }
 
-Result<RunResults> RunOnExistingCluster(const std::string& config_path, const Inputs& inputs) {
+Result<RunResults> RunOnExistingCluster(const BenchArguments& arguments, const Inputs& inputs) {
+  const std::string& config_path = arguments.cluster_path;
   const Workload& workload = inputs.workload;
   const Result<LocalCluster> cluster = LocalCluster::Open(std::filesystem::path(config_path).parent_path());
   const bool is_local = cluster && cluster->config().name == inputs.cluster->name &&
@@ -107,7 +122,8 @@ Result<RunResults> RunOnExistingCluster(const std::string& config_path, const In
   if (!benchmark) return ForwardError(benchmark);
   const Result<void> prepared = benchmark->Prepare();
   Result<RunResults> results =
-      prepared ? benchmark->Run({}, std::nullopt, is_local ? &*cluster : nullptr) : ForwardError(prepared);
+      prepared ? RunBenchmark(arguments, *benchmark, config_path, {}, is_local ? &*cluster : nullptr)
+               : ForwardError(prepared);
   if (results) results->limits = ComputePhysicalLimits(workload, *inputs.cluster);
   if (const Result<void> removed = benchmark->RemoveFiles(); !removed) {
     spdlog::warn("cannot remove the benchmark's files: {}", removed.error().message);
@@ -125,7 +141,7 @@ Result<RunResults> RunOnTemporaryCluster(const BenchArguments& arguments, const 
   if (!benchmark) return ForwardError(benchmark);
   fmt::print(stderr, "Preparing input files\n");
   FAIRFS_RETURN_IF_ERROR(benchmark->Prepare());
-  Result<RunResults> results = benchmark->Run({}, std::nullopt, &cluster);
+  Result<RunResults> results = RunBenchmark(arguments, *benchmark, cluster.GetConfigPath(), {}, &cluster);
   if (!results) return results;
   if (workload.disk_model) results->limits = ComputePhysicalLimits(workload, cluster.config());
   results->cluster_failure = FindUnexpectedExit(cluster, workload.faults);
@@ -140,7 +156,7 @@ Result<void> RunWorkload(const BenchArguments& arguments, const Inputs& inputs) 
                      "the scheduler settings in [cluster] differ from those in {}", arguments.cluster_path);
   }
   Result<RunResults> results = arguments.worker || arguments.start_time ? RunWorker(arguments, inputs)
-                               : inputs.cluster ? RunOnExistingCluster(arguments.cluster_path, inputs)
+                               : inputs.cluster ? RunOnExistingCluster(arguments, inputs)
                                                 : RunOnTemporaryCluster(arguments, inputs.workload);
   if (!results) return ForwardError(results);
   return PublishResults(inputs.workload, *results, arguments.output_directory);
@@ -195,6 +211,7 @@ void RegisterCommands(Command root) {
       .AddOption("--cluster", arguments->cluster_path, cluster_help)
       .AddOption("--disk-dir", arguments->disk_directory,
                  "The directory for disk files (default /dev/shm if modelled)")
+      .AddOption("--mounts", arguments->mount_count, "Run the jobs with system calls on this many new mounts")
       .AddOption("--worker", arguments->worker, "Run only part I/N of the workload, after 'bench prepare'")
       .AddOption("--start-time", arguments->start_time, "The Unix time at which all workers start");
   add_command("check", "Validate the workload file and list its jobs", CheckWorkload)
@@ -208,6 +225,10 @@ void RegisterCommands(Command root) {
       .AddRequiredOption("DIRECTORY", arguments->worker_directories, "The output directory of each worker")
       .AddRequiredOption("-o,--output", arguments->output_directory, output_help)
       .AddOption("--cluster", arguments->cluster_path, "The cluster file that the workers used");
+  auto plan_path = std::make_shared<std::string>();
+  bench.AddSubcommand("job", "Run one job on mounts; 'bench run --mounts' starts this")
+      .AddRequiredOption("PLAN", *plan_path, "The file with the job's plan")
+      .SetAction([plan_path](const GlobalOptions&) { return RunMountedJob(*plan_path); });
 }
 
 const CommandRegistrar kRegistrar(RegisterCommands);

@@ -170,8 +170,9 @@ std::string FormatStorageServer(const StorageServerConfig& server, const std::st
     if (disk.size != 0) text += fmt::format(", size = {}", disk.size);
     if (disk.is_sparse) text += ", sparse = true";
     if (disk.model) {
-      text += fmt::format(", model = {{ bandwidth_mib_s = {}, seek_ms = {}, flush_ms = {} }}",
-                          disk.model->bandwidth_mib_s, disk.model->seek_ms, disk.model->flush_ms);
+      text += fmt::format(
+          ", model = {{ bandwidth_mib_s = {}, seek_ms = {}, flush_ms = {}, rotation_ms = {} }}",
+          disk.model->bandwidth_mib_s, disk.model->seek_ms, disk.model->flush_ms, disk.model->rotation_ms);
     }
     text += " },\n";
   }
@@ -264,6 +265,7 @@ DiskModelConfig ReadDiskModelConfig(const TomlTable& table) {
   table.ReadNumber("bandwidth_mib_s", model.bandwidth_mib_s, 1, 1e6);
   table.ReadNumber("seek_ms", model.seek_ms, 0, 1000);
   table.ReadNumber("flush_ms", model.flush_ms, 0, 1000);
+  table.ReadNumber("rotation_ms", model.rotation_ms, 0, 1000);
   return model;
 }
 

@@ -38,6 +38,7 @@ struct DiskModelConfig {
   double bandwidth_mib_s = 128;
   double seek_ms = 4.5;
   double flush_ms = 1;
+  double rotation_ms = 0;  // See DiskModel::rotation_time.
 
   bool operator==(const DiskModelConfig&) const = default;
 };

@@ -1,20 +1,40 @@
 #include "disk/modelled_device.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace fairfs {
+
+DiskModel BuildDiskModel(const DiskModelConfig& config) {
+  return {static_cast<uint64_t>(config.bandwidth_mib_s * kMiB), ConvertFromSeconds(config.seek_ms / 1000),
+          ConvertFromSeconds(config.flush_ms / 1000), ConvertFromSeconds(config.rotation_ms / 1000)};
+}
 
 Duration ModelledDevice::GetTransferTime(uint64_t length) const {
   if (model_.bandwidth_bytes_per_s == 0) return 0ns;
   return ConvertFromSeconds(static_cast<double>(length) / static_cast<double>(model_.bandwidth_bytes_per_s));
 }
 
+Duration ModelledDevice::GetSeekTime(uint64_t offset) const {
+  const Duration rotation = model_.rotation_time;
+  if (rotation == 0s) return model_.seek_time;
+  // The mean square root of the distance between two uniform addresses is 8/15, so the factor's mean is 1.
+  const double distance = std::abs(static_cast<double>(offset) - static_cast<double>(head_offset_)) /
+                          static_cast<double>(GetSize());
+  const Duration arm_time =
+      ConvertFromSeconds(ConvertToSeconds(model_.seek_time) * (0.2 + 1.5 * std::sqrt(distance)));
+  const Duration arrival_phase =
+      (std::max(idle_time_, executor_.GetTime()) + arm_time).time_since_epoch() % rotation;
+  return arm_time + (GetTransferTime(offset) + rotation - arrival_phase) % rotation;
+}
+
 Duration ModelledDevice::MoveHead(uint64_t offset, uint64_t length) {
-  Duration positioning_time = model_.seek_time;
+  const Duration seek_time = GetSeekTime(offset);
+  Duration positioning_time = seek_time;
   if (offset >= head_offset_) {
     positioning_time = std::min(positioning_time, GetTransferTime(offset - head_offset_));
   }
-  if (offset != head_offset_ && positioning_time == model_.seek_time) ++seek_count_;
+  if (offset != head_offset_ && positioning_time == seek_time) ++seek_count_;
   head_offset_ = offset + length;
   return positioning_time + GetTransferTime(length);
 }

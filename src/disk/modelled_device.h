@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "common/cluster_config.h"
 #include "common/executor.h"
 #include "common/lifetime.h"
 #include "disk/block_device.h"
@@ -17,7 +18,12 @@ struct DiskModel {
   // The cost of a non-contiguous access. A forward gap costs its transfer time if that is less.
   Duration seek_time = 4500us;
   Duration flush_time = 1ms;
+  // If nonzero, `seek_time` is the arm's mean time between two random addresses. A seek then grows with the
+  // square root of its distance, and also waits for its sector to come round.
+  Duration rotation_time{};
 };
+
+DiskModel BuildDiskModel(const DiskModelConfig& config);
 
 // One head that serves operations in submission order. An operation starts at the later of its submission
 // and the modelled end of its predecessor, so timer lateness does not accumulate. It completes when both
@@ -47,6 +53,7 @@ class ModelledDevice final : public BlockDevice {
   };
 
   Duration GetTransferTime(uint64_t length) const;
+  Duration GetSeekTime(uint64_t offset) const;
   // Returns the time of an access, and moves the head to its end.
   Duration MoveHead(uint64_t offset, uint64_t length);
   // Queues an operation that takes `cost`, and returns the callback to give to the wrapped device.

@@ -52,6 +52,20 @@ TEST_F(ModelledDeviceTest, StreamsAtReferenceBandwidth) {
   EXPECT_NEAR(TimeAccesses(device_, DiskOperation::kWrite, 0, 256 * kKiB, 64, 256 * kKiB), 125, 0.01);
 }
 
+TEST_F(ModelledDeviceTest, RotatingDiskAddsHalfARotationToASeekThatGrowsWithDistance) {
+  ModelledDevice device(executor_, memory_, {.seek_time = 6ms, .rotation_time = 8ms});
+  const auto get_mean_time = [&](uint64_t range) {
+    constexpr int kCount = 2000;
+    double total_ms = 0;
+    for (int index = 0; index < kCount; ++index)
+      total_ms += TimeAccesses(device, DiskOperation::kRead,
+                               AlignDown(executor_.GenerateRandom() % range, 4096), 4096);
+    return total_ms / kCount;
+  };
+  EXPECT_NEAR(get_mean_time(kTiB), 6 + 4, 0.3);
+  EXPECT_NEAR(get_mean_time(kTiB / 100), 6 * (0.2 + 0.08) + 4, 0.3);
+}
+
 TEST_F(ModelledDeviceTest, SmallReadTakesFiveMilliseconds) {
   EXPECT_NEAR(TimeAccesses(device_, DiskOperation::kRead, kGiB, 64 * kKiB), 5, 0.02);
 }

@@ -38,10 +38,8 @@ void DiskOpener::RetryUntilOpen(const std::stop_token& stop) {
 
 void DiskOpener::CreateDevice(DiskFile file) {
   if (!disk_.model) return callbacks_.on_opened(CreateUringDevice(loop_, std::move(file)));
-  Result<std::unique_ptr<BlockDevice>> device = OpenControlledDevice(
-      loop_, std::move(file),
-      {static_cast<uint64_t>(disk_.model->bandwidth_mib_s * kMiB),
-       ConvertFromSeconds(disk_.model->seek_ms / 1000), ConvertFromSeconds(disk_.model->flush_ms / 1000)});
+  Result<std::unique_ptr<BlockDevice>> device =
+      OpenControlledDevice(loop_, std::move(file), BuildDiskModel(*disk_.model));
   if (!device) return callbacks_.on_failure(device.error(), /*is_final=*/true);
   callbacks_.on_opened(std::move(*device));
 }

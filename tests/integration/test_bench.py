@@ -260,3 +260,15 @@ def test_bad_workload_is_refused(tmp_path, setting, expected):
 @pytest.mark.parametrize("path", sorted(REPOSITORY.glob("workloads/**/*.toml")), ids=lambda path: path.stem)
 def test_example_workload_is_valid(path):
     assert run_fairfs("bench", "check", path).stdout.startswith(path.stem)
+
+
+def test_jobs_run_on_mounts_under_their_names(tmp_path):
+    narrow_reader = format_job("reader", "read", "random", servers=[0, 1], rate_per_s=50)
+    workload = write_workload(tmp_path, WRITER, MIXED, narrow_reader)
+    output = tmp_path / "output"
+    run_fairfs("bench", "run", workload, "--output", output, "--mounts", 2)
+    for name in "writer", "mixed", "reader":
+        assert {row["status"] for row in read_trace(output, name)} == {"ok"}
+        assert f'"{name}"' in (output / "report.html").read_text()
+    assert str(output) not in open("/proc/mounts").read()
+    assert not list_processes(output)
