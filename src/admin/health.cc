@@ -7,6 +7,7 @@
 #include <set>
 
 #include "replication/attachment.h"
+#include "replication/group_recovery.h"
 
 namespace fairfs {
 namespace {
@@ -53,19 +54,20 @@ std::map<SlotKey, SlotStatistics> InspectShards(const ClusterConfig& config,
                                                 const std::vector<ShardObservation>& shards,
                                                 Problems& problems) {
   std::map<SlotKey, SlotStatistics> slots;
-  std::optional<ServerId> last_silent_server;
+  std::set<ServerId> silent_servers;
+  std::set<ServerId> answering_servers;
   std::set<uint64_t> incarnations;
   if (status) {
     for (const DiskInfo& disk : status->map.disks) incarnations.insert(disk.incarnation);
   }
   for (const ShardObservation& shard : shards) {
     if (!shard.statistics) {
-      if (std::exchange(last_silent_server, shard.server) == shard.server || IsRetired(status, shard.server))
-        continue;
+      if (!silent_servers.insert(shard.server).second || IsRetired(status, shard.server)) continue;
       problems.push_back(fmt::format("storage server {} does not answer: {}", shard.server,
                                      shard.statistics.error().message));
       continue;
     }
+    answering_servers.insert(shard.server);
     for (const SlotStatistics& slot : shard.statistics->slots) {
       slots[{shard.server, slot.slot}] = slot;
       if (slot.failure.empty() && (!status || incarnations.contains(slot.incarnation))) continue;
@@ -73,6 +75,15 @@ std::map<SlotKey, SlotStatistics> InspectShards(const ClusterConfig& config,
           "{} on storage server {} is offline: {}", GetDiskPath(config, {shard.server, slot.slot}),
           shard.server,
           slot.failure.empty() ? "it is starting, or cannot reach the metadata leader" : slot.failure));
+    }
+  }
+  for (const ServerId server : answering_servers) {
+    if (silent_servers.contains(server) || IsRetired(status, server)) continue;
+    for (uint32_t slot = 0; slot < config.storage_servers[server.value].disks.size(); ++slot) {
+      if (slots.contains({server, slot})) continue;
+      problems.push_back(fmt::format(
+          "{} on storage server {} is offline: the server has not opened it, or has an older cluster file",
+          GetDiskPath(config, {server, slot}), server));
     }
   }
   return slots;
@@ -102,11 +113,34 @@ Json DescribeDisks(const ClusterConfig& config, const ClusterStatus& status,
       problems.push_back(name +
                          " is down although its server answers: it is starting, has been replaced, or cannot "
                          "reach the leader or its partners");
-    } else if (disk.is_up && health.heartbeat_age && used_fraction > kNearlyFullFraction) {
+    } else if (disk.is_up && !health.heartbeat_age) {
+      problems.push_back(name + " has not reported to the metadata leader yet");
+    } else if (disk.is_up && used_fraction > kNearlyFullFraction) {
       problems.push_back(fmt::format("{} is {:.0f}% full", name, 100 * used_fraction));
     }
   }
   return disks;
+}
+
+std::string DescribeWait(const ClusterMap& map, const GroupInfo& group) {
+  const std::vector<DiskId> holders = ListHolders(group);
+  std::vector<DiskId> offline_disks;
+  std::ranges::copy_if(holders, std::back_inserter(offline_disks),
+                       [&](DiskId disk) { return !map.disks[disk.value].is_up; });
+  std::ranges::sort(offline_disks);
+  if (offline_disks.empty())
+    return "only old or damaged copies; `fairfs disk accept-loss` serves what remains";
+  const std::string disks = fmt::format("disk {}", fmt::join(offline_disks, " or "));
+  if (offline_disks.size() == holders.size()) {
+    return fmt::format(
+        "no copy online, and wait for {}; if all are permanently lost, `fairfs disk accept-loss {}` gives up "
+        "their data",
+        disks, offline_disks.front());
+  }
+  return fmt::format(
+      "no copy online that is known to be complete, and wait for {}; if it is permanently lost, `fairfs disk "
+      "accept-loss` serves what remains",
+      disks);
 }
 
 Json DescribeGroups(const ClusterMap& map, Problems& problems) {
@@ -120,14 +154,12 @@ Json DescribeGroups(const ClusterMap& map, Problems& problems) {
       cause = group.members.size() > 1
                   ? "one full copy while a second is made"
                   : "one copy and accept no writes, because no disk in another failure domain is up";
-    } else if (group.is_merging) {
-      cause = "copies that are being merged after the restore, which needs all their disks";
     } else if (IsDetached(group)) {
       cause = "no disks since the restore; start every storage server and run `fairfs metadata attach`";
-    } else if (state == GroupState::kUnavailable) {
-      cause = group.CountSyncedMembers() == 0
-                  ? "no full copy left; `fairfs disk accept-loss` serves what remains"
-                  : fmt::format("no full copy online, and wait for disk {}", group.members.front().disk);
+    } else if (IsWaiting(map.disks, group)) {
+      cause = DescribeWait(map, group);
+    } else if (group.is_merging) {
+      cause = "copies that are being merged";
     }
     if (!cause.empty()) groups_by_cause[cause].push_back(group.id.value);
   }
@@ -143,6 +175,24 @@ Json DescribeGroups(const ClusterMap& map, Problems& problems) {
   return result;
 }
 
+// Returns the consequences of one more failure that only more hardware can prevent.
+Problems ListWarnings(const ClusterStatus& status) {
+  std::map<std::string_view, uint64_t> capacity_by_domain;
+  uint64_t free_bytes = 0;
+  for (size_t index = 0; index < std::min(status.map.disks.size(), status.disks.size()); ++index) {
+    const DiskInfo& disk = status.map.disks[index];
+    if (!disk.IsPlaceable()) continue;
+    capacity_by_domain[disk.failure_domain] += disk.capacity_bytes;
+    free_bytes += status.disks[index].free_bytes;
+  }
+  if (capacity_by_domain.size() < 3) return {"writes need two failure domains, and there is no spare one"};
+  for (const auto& [domain, capacity_bytes] : capacity_by_domain) {
+    if (capacity_bytes > free_bytes)
+      return {fmt::format("the other disks lack the space to restore the copies on {} if it fails", domain)};
+  }
+  return {};
+}
+
 }  // namespace
 
 std::string FormatJson(const Json& value, int indent) {
@@ -151,11 +201,12 @@ std::string FormatJson(const Json& value, int indent) {
 
 GroupState GetGroupState(const ClusterMap& map, const GroupInfo& group) {
   if (group.is_merging) return GroupState::kUnavailable;
-  const auto copy_count = std::ranges::count_if(group.members, [&](const GroupMember& member) {
-    const DiskInfo& disk = map.disks[member.disk.value];
-    return member.is_synced && disk.is_up && disk.incarnation == member.incarnation;
-  });
-  if (copy_count < 2) return copy_count == 0 ? GroupState::kUnavailable : GroupState::kDegraded;
+  std::set<std::string_view> domains;
+  for (const GroupMember& member : group.members) {
+    if (member.is_synced && IsRunning(map.disks, member))
+      domains.insert(map.disks[member.disk.value].failure_domain);
+  }
+  if (domains.size() < 2) return domains.empty() ? GroupState::kUnavailable : GroupState::kDegraded;
   return group.members.size() == 2 ? GroupState::kHealthy : GroupState::kMoving;
 }
 
@@ -166,6 +217,7 @@ Json DescribeHealth(const ClusterConfig& config, const Result<ClusterStatus>& st
   Json document = {{"cluster", config.name},
                    {"health", "unavailable"},
                    {"problems", nullptr},
+                   {"warnings", status ? ListWarnings(*status) : Problems()},
                    {"has_leader", status.has_value()}};
   if (!status) {
     problems.push_back(

@@ -8,6 +8,8 @@
 #include "admin/rebalancer.h"
 #include "cli/commands.h"
 #include "common/parse.h"
+#include "replication/attachment.h"
+#include "replication/group_recovery.h"
 
 namespace fairfs {
 namespace {
@@ -158,15 +160,29 @@ Result<void> SetMode(AdminClient& client, const MaintenanceArguments& arguments)
 Result<void> AcceptLoss(AdminClient& client, const MaintenanceArguments& arguments) {
   const Result<ClusterStatus> status = client.CallLeader(GetClusterStatusRequest{});
   FAIRFS_RETURN_IF_ERROR(status);
-  const DiskId disk{*arguments.disk};
+  const ClusterMap& map = status->map;
+  const bool has_selection = arguments.disk || arguments.server;
+  const Result<std::vector<DiskId>> selected_disks =
+      has_selection ? SelectDisks(map, arguments) : std::vector<DiskId>();
+  FAIRFS_RETURN_IF_ERROR(selected_disks);
+  // A group whose disks are all offline loses everything, so it needs one of them to be named.
+  const auto is_selected = [&](DiskId disk) {
+    return has_selection ? std::ranges::count(*selected_disks, disk) != 0 : map.disks[disk.value].is_up;
+  };
   size_t group_count = 0;
-  for (const GroupInfo& group : status->map.groups) {
-    if (group.CountSyncedMembers() != 0 || group.FindMember(disk) == nullptr) continue;
-    FAIRFS_RETURN_IF_ERROR(
-        client.CallLeader(ChangeGroupRequest{.group = group.id, .epoch = group.epoch, .member = disk}));
-    ++group_count;
+  for (const GroupInfo& group : map.groups) {
+    if (IsDetached(group) || !IsWaiting(map.disks, group) ||
+        std::ranges::none_of(ListHolders(group), is_selected))
+      continue;
+    const Result<EmptyReply> accepted =
+        client.CallLeader(ChangeGroupRequest{.group = group.id, .epoch = group.epoch});
+    if (accepted) {
+      ++group_count;
+    } else if (accepted.error().code != ErrorCode::kAlreadyExists) {
+      return ForwardError(accepted);
+    }
   }
-  fmt::print("Disk {} is now the full copy of {} more groups\n", disk, group_count);
+  fmt::print("{} waiting groups now continue with the copies that are online\n", group_count);
   return {};
 }
 
@@ -196,9 +212,10 @@ void RegisterCommands(Command root) {
         .AddOption("--server", arguments->server, "All disks of this storage server");
   }
   add_command(disk, "accept-loss",
-              "Serve groups that have no full copy from this disk; missing data reads as old data or zeros",
-              AcceptLoss)
-      .AddRequiredOption("DISK", arguments->disk, "The disk's id, as in fairfs df");
+              "Stop waiting for lost disks; writes that only they had read as old data or zeros", AcceptLoss)
+      .AddOption("DISK", arguments->disk,
+                 "Only the groups of this disk, also if none of their copies is online")
+      .AddOption("--server", arguments->server, "The same for all disks of this storage server");
 }
 
 const CommandRegistrar kRegistrar(RegisterCommands);

@@ -19,6 +19,7 @@ std::string EscapeField(const Json& field) { return EscapeText(field.get<std::st
 void PrintHealth(const Json& sample) {
   fmt::print("cluster {}: {}\n", EscapeField(sample["cluster"]), EscapeField(sample["health"]));
   for (const Json& problem : sample["problems"]) fmt::print("  - {}\n", EscapeField(problem));
+  for (const Json& warning : sample["warnings"]) fmt::print("  warning: {}\n", EscapeField(warning));
 }
 
 void PrintSummary(const Json& sample) {

@@ -126,31 +126,25 @@ Result<void> ClusterState::SetDiskMode(DiskId id, DiskMode mode) {
 Result<void> ClusterState::ChangeGroup(const ChangeGroupRequest& request) {
   const GroupInfo* current = map_.FindGroup(request.group);
   if (current == nullptr || current->epoch != request.epoch ||
-      current->FindMember(request.member) == nullptr) {
+      (request.replacement && current->FindMember(request.member) == nullptr)) {
     return MakeError(ErrorCode::kAlreadyExists, "group {} is no longer in epoch {} with disk {}",
                      request.group, request.epoch, request.member);
   }
-  GroupInfo group = *current;
-  const auto member = std::ranges::find(group.members, request.member, &GroupMember::disk);
-  if (request.replacement) {
-    const DiskInfo* disk = map_.FindDisk(*request.replacement);
-    if (!IsGroupHealthy(map_, group) || disk == nullptr || !disk->IsPlaceable() ||
-        group.FindMember(disk->id) != nullptr) {
-      return MakeError(ErrorCode::kInvalidArgument, "disk {} cannot join group {} now", *request.replacement,
-                       group.id);
-    }
-    member->is_leaving = true;
-    group.members.push_back({disk->id, disk->incarnation});
-  } else {
-    if (group.CountSyncedMembers() != 0) {
-      return MakeError(ErrorCode::kInvalidArgument, "group {} still has a complete copy", group.id);
-    }
-    if (IsDetached(group)) {
-      return MakeError(ErrorCode::kInvalidArgument, "group {} awaits `fairfs metadata attach`", group.id);
-    }
-    member->is_synced = true;
-    std::iter_swap(group.members.begin(), member);
+  if (!request.replacement) {
+    Result<GroupInfo> merging = controller_.AcceptLoss(map_, *current);
+    FAIRFS_RETURN_IF_ERROR(merging);
+    SubmitChanges({.groups = {std::move(*merging)}});
+    return {};
   }
+  GroupInfo group = *current;
+  const DiskInfo* disk = map_.FindDisk(*request.replacement);
+  if (!IsGroupHealthy(map_, group) || group.is_merging || disk == nullptr || !disk->IsPlaceable() ||
+      group.FindMember(disk->id) != nullptr) {
+    return MakeError(ErrorCode::kInvalidArgument, "disk {} cannot join group {} now", *request.replacement,
+                     group.id);
+  }
+  std::ranges::find(group.members, request.member, &GroupMember::disk)->is_leaving = true;
+  group.members.push_back({disk->id, disk->incarnation});
   ++group.epoch.value;
   SubmitChanges({.groups = {group}});
   return {};

@@ -4,6 +4,7 @@
 
 #include "common/concurrent_loop.h"
 #include "replication/catch_up.h"
+#include "replication/group_recovery.h"
 
 namespace fairfs {
 namespace {
@@ -45,7 +46,9 @@ class Activation : public std::enable_shared_from_this<Activation> {
   void RunStep(Step step) {
     if (group_->is_retired) return;
     std::vector<GroupMember> peers = group_->ListPeers();
-    if (step != Step::kFence) std::erase_if(peers, [](const GroupMember& peer) { return !peer.is_synced; });
+    // In a merging epoch, any member may have the only copy of a committed write.
+    if (step == Step::kMergeIntoMembers || (step == Step::kMergeIntoPrimary && !group_->info.is_merging))
+      std::erase_if(peers, [](const GroupMember& peer) { return !peer.is_synced; });
     RunConcurrentLoop(
         peers.size(), peers.size(),
         [this, step, peers](size_t index, Callback<void> done) {
@@ -53,14 +56,39 @@ class Activation : public std::enable_shared_from_this<Activation> {
         },
         [this, self = shared_from_this(), step](Result<void> result) {
           if (!result) {
-            GetExecutor().ScheduleAfter(retry_delay_, [self, step] { self->RunStep(step); });
-            retry_delay_ = std::min(2 * retry_delay_, kMaxRetryDelay);
-          } else if (step == Step::kMergeIntoMembers) {
-            WaitForFormerLeases();
+            ScheduleRetry([self, step] { self->RunStep(step); });
+          } else if (step == Step::kFence) {
+            fence_time_ = GetExecutor().GetTime();
+            RunStep(Step::kMergeIntoPrimary);
+          } else if (step == Step::kMergeIntoPrimary) {
+            RunStep(Step::kMergeIntoMembers);
           } else {
-            RunStep(step == Step::kFence ? Step::kMergeIntoPrimary : Step::kMergeIntoMembers);
+            RecordCompleteEpoch();
           }
         });
+  }
+
+  void ScheduleRetry(Task retry) {
+    GetExecutor().ScheduleAfter(retry_delay_, std::move(retry));
+    retry_delay_ = std::min(2 * retry_delay_, kMaxRetryDelay);
+  }
+
+  // Once a client has seen this epoch, no later merge may add an uncommitted write of an earlier one.
+  void RecordCompleteEpoch() {
+    if (group_->is_retired) return;
+    if (group_->info.epoch == Epoch{1}) return WaitForFormerLeases();
+    group_->AppendRecord(kUrgentJob, CompleteEpochRecord{group_->info.id, group_->info.epoch}, Buffer(),
+                         [self = shared_from_this()](Result<void> appended) {
+                           if (appended) return self->WaitForFormerLeases();
+                           self->ScheduleRetry([self] { self->RecordCompleteEpoch(); });
+                         });
+  }
+
+  // The primary of a merge may never have been in an epoch with a past member, so it does not know its lease.
+  bool MayHaveUnknownLeaseHolder() const {
+    const GroupInfo& info = group_->info;
+    return info.is_merging &&
+           (info.past_memberships.empty() || ListHolders(info).size() > info.members.size());
   }
 
   void RunStepOnPeer(Step step, DiskId peer, Callback<void> done) {
@@ -85,7 +113,8 @@ class Activation : public std::enable_shared_from_this<Activation> {
     if (group_->is_retired) return;
     const TimePoint now = GetExecutor().GetTime();
     const bool may_have_inherited_grants =
-        group_->info.epoch != Epoch{1} && now < leases_.GetInheritedExpiryTime();
+        (group_->info.epoch != Epoch{1} && now < leases_.GetInheritedExpiryTime()) ||
+        (MayHaveUnknownLeaseHolder() && now < fence_time_ + kGrantDuration);
     if (!may_have_inherited_grants && leases_.ListGrantsToFormerMembers(group_->info, now).empty())
       return on_active_();
     GetExecutor().ScheduleAfter(kGrantPollInterval,
@@ -95,6 +124,7 @@ class Activation : public std::enable_shared_from_this<Activation> {
   const std::shared_ptr<GroupContext> group_;
   LeaseTable& leases_;
   Task on_active_;
+  TimePoint fence_time_;
   Duration retry_delay_ = kFirstRetryDelay;
 };
 

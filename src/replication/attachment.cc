@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <map>
 
+#include "replication/group_recovery.h"
+
 namespace fairfs {
 namespace {
 
@@ -12,8 +14,8 @@ constexpr uint64_t kDetachedIncarnation = 0;  // No disk has it.
 
 void DetachGroup(GroupInfo& group) {
   group.is_sealed = true;
-  if (group.CountSyncedMembers() == 0) return;
   group.is_merging = false;
+  group.past_memberships.clear();
   for (GroupMember& member : group.members) member = {member.disk, kDetachedIncarnation};
 }
 
@@ -48,15 +50,23 @@ Result<std::vector<GroupInfo>> PlanAttachment(const ClusterMap& map, const Membe
   std::vector<GroupInfo> attached_groups;
   for (GroupInfo& group : groups) {
     if (!IsDetached(group)) continue;
-    // The controller has given a member its incarnation if that disk opened with lost records.
-    std::erase_if(group.members,
-                  [](const GroupMember& member) { return member.incarnation == kDetachedIncarnation; });
-    if (const auto entry = holders.find(group.id); entry != holders.end()) {
-      group.members = entry->second;
-      group.is_merging = true;
-    } else if (group.members.empty()) {
-      group.members = {running_disks[group.id.value % running_disks.size()]};  // The group holds no data.
+    std::vector<OnlineCopy> copies;
+    for (const GroupMember& holder : holders[group.id])
+      copies.push_back(controller.monitor().GetOnlineCopy(map.disks[holder.disk.value], group.id));
+    const auto is_incomplete = [&](const OnlineCopy& copy) {
+      return std::ranges::count(group.incomplete_disks, copy.disk) != 0;
+    };
+    group.members = holders[group.id];
+    if (!std::ranges::all_of(copies, is_incomplete)) {
+      attached_groups.push_back(ForceMerge(std::move(group), std::move(copies)));
+      continue;
     }
+    // Without a synced member, the group waits until the loss is accepted.
+    group.members.clear();
+    for (const DiskId disk : group.incomplete_disks)
+      group.members.push_back({disk, map.disks[disk.value].incarnation});
+    if (group.members.empty())
+      group.members = {running_disks[group.id.value % running_disks.size()]};  // The group holds no data.
     ++group.epoch.value;
     attached_groups.push_back(std::move(group));
   }

@@ -8,12 +8,12 @@
 
 namespace fairfs {
 
-// Also seals the group. One that already lacks a synced member keeps its members.
+// Also seals the group.
 void DetachGroup(GroupInfo& group);
 
 bool IsDetached(const GroupInfo& group);
 
-// Returns the next epoch of each detached group. Every running disk that holds any of its data is a synced
+// Returns the next epoch of each detached group. Every running disk that holds any of its data is a
 // member, so they merge their copies; the controller then reduces them to two. The caller must know that no
 // other disk holds newer data. Fails with kUnavailable if a disk that is up has not reported its groups yet.
 // Groups that only the disks know are added, in an epoch after `first_epoch`.

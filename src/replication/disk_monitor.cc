@@ -115,6 +115,13 @@ const DiskReport* DiskMonitor::FindReport(const DiskInfo& disk) const {
   return observation == nullptr ? nullptr : &observation->report;
 }
 
+StoredGroup DiskMonitor::GetStoredGroup(const DiskInfo& disk, GroupId group) const {
+  const DiskReport* report = FindReport(disk);
+  if (report == nullptr) return {group};
+  const auto entry = std::ranges::lower_bound(report->stored_groups, group, {}, &StoredGroup::group);
+  return entry != report->stored_groups.end() && entry->group == group ? *entry : StoredGroup{group};
+}
+
 uint64_t DiskMonitor::GetHighestSequence(const DiskInfo& disk) const {
   const DiskReport* report = FindReport(disk);
   return std::max(disk.sequence_floor, report == nullptr ? 0 : report->log_sequence);

@@ -7,6 +7,7 @@
 #include <map>
 
 #include "protocol/cluster_messages.h"
+#include "replication/group_recovery.h"
 
 namespace fairfs {
 
@@ -34,6 +35,11 @@ class DiskMonitor {
   void SuspendUnreachableDisks(const ClusterMap& map);
 
   const DiskReport* FindReport(const DiskInfo& disk) const;
+  // Returns zeros if the disk has not reported the group.
+  StoredGroup GetStoredGroup(const DiskInfo& disk, GroupId group) const;
+  OnlineCopy GetOnlineCopy(const DiskInfo& disk, GroupId group) const {
+    return {disk.id, disk.incarnation, GetStoredGroup(disk, group).complete_epoch};
+  }
   // Returns the highest log sequence that any incarnation of the disk has reported.
   uint64_t GetHighestSequence(const DiskInfo& disk) const;
   // Falls back to the value in the map if the disk has not reported to this leader.

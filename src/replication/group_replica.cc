@@ -68,6 +68,17 @@ void GroupReplica::UpdateInfo(const GroupInfo& info) {
   }
   replica_index_ = info.CountSyncedMembers() > 1 ? std::optional(synced_index) : std::nullopt;
   group_->disk.storage.SetReplicaIndex(info.id, replica_index_);
+  RecordCompleteEpoch();
+}
+
+// The primary's record is part of the activation. Without this one, a restart only needs more disks.
+void GroupReplica::RecordCompleteEpoch() {
+  if (committed_below_ == 0 || !group_->IsSynced() || group_->info.epoch == Epoch{1} ||
+      std::exchange(is_complete_epoch_recorded_, true)) {
+    return;
+  }
+  group_->AppendRecord(kUrgentJob, CompleteEpochRecord{group_->info.id, group_->info.epoch}, Buffer(),
+                       [](const Result<void>&) {});
 }
 
 bool GroupReplica::IsBackfilled() const {
@@ -263,6 +274,7 @@ void GroupReplica::HandleCommitNotice(uint64_t committed_below) {
   committed_below_ = std::max(committed_below_, committed_below);
   if (!was_active) {
     on_active_();
+    RecordCompleteEpoch();
     if (!group_->IsSynced()) backfill_barrier_ = 0;
   }
   if (needs_backfill_pass_ && backfill_barrier_ && committed_below_ >= *backfill_barrier_) RunBackfillPass();

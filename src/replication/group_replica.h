@@ -47,6 +47,7 @@ class GroupReplica : public std::enable_shared_from_this<GroupReplica> {
 
  private:
   void ReleaseEarlyWrites();
+  void RecordCompleteEpoch();
   Result<void> CheckActive() const;
   Result<void> CheckActivePrimary() const;
   Result<void> CheckReadable(const ObjectTarget& target) const;
@@ -68,6 +69,7 @@ class GroupReplica : public std::enable_shared_from_this<GroupReplica> {
   // The rest is used on the other members.
   uint64_t committed_below_ = 0;  // See LeaseEntry.
   bool is_merged_ = false;
+  bool is_complete_epoch_recorded_ = false;
   std::vector<Callback<EmptyReply>> merge_callbacks_;
   std::optional<uint64_t> backfill_barrier_;  // Present between the passes of a backfill and after the last.
   bool needs_backfill_pass_ = true;

@@ -5,13 +5,14 @@
 #include <algorithm>
 #include <set>
 
+#include "replication/attachment.h"
+#include "replication/group_recovery.h"
+
 namespace fairfs {
 namespace {
 
 constexpr size_t kReplicaCount = 2;
 constexpr size_t kMaxMemberCount = 2 * kReplicaCount;  // Both replicas may be moving at once.
-// After an outage of a whole group, the first member to return waits this long for the others.
-constexpr Duration kRestartGraceTime = 2s;
 // The map records each disk's log sequence this often, so that a later leader recognizes an older image.
 // Every shard fetches each change, so a larger cluster records less often.
 constexpr Duration kMinSequenceRecordInterval = 5s;
@@ -27,11 +28,11 @@ bool ContainsEpoch(const std::vector<GroupEpoch>& entries, const GroupInfo& grou
 //
 // | Observation                                             | Change                                       |
 // | ------------------------------------------------------- | -------------------------------------------- |
-// | A member opened an old or damaged image                 | It is no longer synced                       |
+// | A member opened an old or damaged image                 | It is listed as incomplete                   |
 // | A member has caught up                                  | It is synced, in the same epoch              |
 // | A member is down, and a synced member has kept running  | It is removed                                |
 // | A member restarted or is damaged, and the same holds    | It is no longer synced                       |
-// | Every synced member restarted or is down                | Those that restarted continue, and merge     |
+// | Every synced member restarted or is down                | The group waits until PlanMerge succeeds     |
 // | Fewer than two members can stay                         | A replacement joins, not synced              |
 // | A former member is back before two members are synced   | It joins too, because it has less to copy    |
 // | Two members that can stay are synced                    | Any others are removed                       |
@@ -50,7 +51,7 @@ class MapPlanner {
     ClusterMapUpdate update;
     for (const GroupInfo& group : map_.groups) {
       if (IsSettled(group)) continue;
-      std::optional<GroupInfo> changed = group.is_merging ? PlanMergingGroup(group) : PlanGroup(group);
+      std::optional<GroupInfo> changed = PlanGroup(group);
       if (changed) update.groups.push_back(std::move(*changed));
     }
     for (const DiskId id : changed_disks_) update.disks.push_back(disks_[id.value]);
@@ -58,6 +59,8 @@ class MapPlanner {
   }
 
  private:
+  enum class Survivor : uint8_t { kUnconfirmed, kDamaged, kIntact };
+
   struct MembershipCount {
     uint32_t total = 0;
     uint32_t backfilling = 0;
@@ -81,7 +84,7 @@ class MapPlanner {
   }
 
   bool IsSettled(const GroupInfo& group) const {
-    return !group.is_merging && group.members.size() == kReplicaCount &&
+    return !group.is_merging && group.past_memberships.empty() && group.members.size() == kReplicaCount &&
            GetDisk(group.members[0]).failure_domain != GetDisk(group.members[1]).failure_domain &&
            std::ranges::all_of(group.members, [&](const GroupMember& member) {
              return member.is_synced && CanStay(member) && IsHealthy(group, member);
@@ -119,6 +122,9 @@ class MapPlanner {
   void CountMemberships() {
     counts_.resize(disks_.size());
     for (const GroupInfo& group : map_.groups) {
+      for (const PastMembership& membership : group.past_memberships) {
+        for (const GroupMember& member : membership.members) ++counts_[member.disk.value].total;
+      }
       for (const GroupMember& member : group.members) {
         ++counts_[member.disk.value].total;
         counts_[member.disk.value].backfilling += member.is_synced ? 0 : 1;
@@ -149,96 +155,115 @@ class MapPlanner {
     }
   }
 
-  // Waits for every member. The primary reports the group as backfilled once the epoch is active.
-  std::optional<GroupInfo> PlanMergingGroup(GroupInfo group) const {
-    if (std::ranges::any_of(group.members, [&](const GroupMember& member) { return HasRestarted(member); })) {
-      for (GroupMember& member : group.members) member.incarnation = GetDisk(member).incarnation;
-      ++group.epoch.value;
-      return group;
-    }
-    const DiskReport* report = monitor_.FindReport(GetDisk(group.members.front()));
-    if (report == nullptr || !ContainsEpoch(report->backfilled_groups, group)) return std::nullopt;
-    group.is_merging = false;
-    return group;
-  }
-
   std::optional<GroupInfo> PlanGroup(GroupInfo group) {
-    bool needs_new_epoch = false;
+    bool is_changed = RecordIncompleteDisks(group);
+    if (!IsDetached(group)) {
+      is_changed |= RecordProgress(group);
+      if (std::optional<GroupInfo> next = PlanNextEpoch(group)) return next;
+    }
+    return is_changed ? std::optional(group) : std::nullopt;
+  }
+
+  bool RecordIncompleteDisks(GroupInfo& group) const {
+    if (incomplete_disks_.empty()) return false;
+    const size_t old_count = group.incomplete_disks.size();
+    for (const DiskId disk : ListHolders(group)) {
+      if (incomplete_disks_.contains(disk) && std::ranges::count(group.incomplete_disks, disk) == 0)
+        group.incomplete_disks.push_back(disk);
+    }
+    return group.incomplete_disks.size() != old_count;
+  }
+
+  // For the primary of a merging group, this means that the epoch is active.
+  bool HasReportedBackfill(const GroupInfo& group, const GroupMember& member) const {
+    const DiskReport* report = monitor_.FindReport(GetDisk(member));
+    return !HasRestarted(member) && report != nullptr && ContainsEpoch(report->backfilled_groups, group);
+  }
+
+  // Records the end of a merge or of a backfill, in the same epoch.
+  bool RecordProgress(GroupInfo& group) {
     bool is_changed = false;
+    if (group.is_merging) {
+      if (!HasReportedBackfill(group, group.members.front())) return false;
+      FinishMerge(group);
+      is_changed = true;
+    }
     for (GroupMember& member : group.members) {
-      if (incomplete_disks_.contains(member.disk)) {
-        member = {member.disk, GetDisk(member).incarnation, /*is_synced=*/false, member.is_leaving};
-        needs_new_epoch = true;
-      } else {
-        is_changed |= MarkIfBackfilled(group, member);
-      }
+      if (member.is_synced || !HasReportedBackfill(group, member)) continue;
+      member.is_synced = true;
+      std::erase(group.incomplete_disks, member.disk);
+      // An image from before the backfill must not pass as this disk.
+      RecordReport(disks_[member.disk.value]);
+      is_changed = true;
     }
-    needs_new_epoch |= HandleFailedMembers(group);
-    // Only a running synced member can activate an epoch. Without one, every member is worth waiting for.
-    const auto is_running = [&](const GroupMember& member) {
-      return GetDisk(member).is_up && !HasRestarted(member);
-    };
-    if (group.CountSyncedMembers() != 0 && std::ranges::all_of(group.members, is_running)) {
-      needs_new_epoch |= AdjustMemberCount(group);
+    if (is_changed && group.CountSyncedMembers() >= kReplicaCount) {
+      group.past_memberships.clear();
+      std::erase_if(group.incomplete_disks, [&](DiskId disk) { return group.FindMember(disk) == nullptr; });
     }
-    if (!needs_new_epoch) return is_changed ? std::optional(group) : std::nullopt;
-    std::stable_partition(group.members.begin(), group.members.end(), std::mem_fn(&GroupMember::is_synced));
-    ++group.epoch.value;
-    return group;
+    return is_changed;
   }
 
-  bool MarkIfBackfilled(const GroupInfo& group, GroupMember& member) {
-    DiskInfo& disk = disks_[member.disk.value];
-    const DiskReport* report = monitor_.FindReport(disk);
-    if (member.is_synced || HasRestarted(member) || report == nullptr ||
-        !ContainsEpoch(report->backfilled_groups, group)) {
-      return false;
+  std::optional<GroupInfo> PlanNextEpoch(const GroupInfo& group) {
+    if (IsWaiting(disks_, group)) return PlanRecovery(group);
+    if (group.is_merging) return std::nullopt;
+    GroupInfo next = group;
+    bool is_changed = false;
+    if (!std::ranges::all_of(group.members,
+                             [&](const GroupMember& member) { return IsHealthy(group, member); })) {
+      const Survivor survivor = FindSurvivor(group);
+      if (survivor == Survivor::kUnconfirmed) return std::nullopt;
+      const auto is_restarted_copy = [&](const GroupMember& member) {
+        return member.is_synced && GetDisk(member).is_up && HasRestarted(member);
+      };
+      // The restarted copy must stay synced, because the survivor cannot backfill the damaged objects.
+      if (survivor == Survivor::kDamaged && std::ranges::any_of(group.members, is_restarted_copy))
+        return PlanRecovery(group);
+      is_changed = HandleFailedMembers(next, survivor == Survivor::kIntact);
     }
-    member.is_synced = true;
-    // An image from before the backfill must not pass as this disk.
-    RecordReport(disk);
-    return true;
+    is_changed |= AdjustMemberCount(next);
+    if (!is_changed) return std::nullopt;
+    if (next.CountSyncedMembers() < kReplicaCount) RecordPastMembership(group, next);
+    std::stable_partition(next.members.begin(), next.members.end(), std::mem_fn(&GroupMember::is_synced));
+    ++next.epoch.value;
+    return next;
   }
 
-  bool HandleFailedMembers(GroupInfo& group) const {
-    if (std::ranges::all_of(group.members,
-                            [&](const GroupMember& member) { return IsHealthy(group, member); }))
-      return false;
+  std::optional<GroupInfo> PlanRecovery(const GroupInfo& group) const {
+    std::vector<OnlineCopy> copies;
+    for (const DiskId id : ListHolders(group)) {
+      const DiskInfo& disk = disks_[id.value];
+      if (!disk.is_up) continue;
+      // It is about to report or to be declared down.
+      if (!monitor_.IsConfirmedAfter(disk, {})) return std::nullopt;
+      copies.push_back(monitor_.GetOnlineCopy(disk, group.id));
+    }
+    return PlanMerge(group, std::move(copies));
+  }
+
+  // Returns the best synced member that has kept running. It must have reported since the failure, because
+  // it may have failed at the same moment.
+  Survivor FindSurvivor(const GroupInfo& group) const {
     Duration restart_time{};
     for (const GroupMember& member : group.members) {
       if (HasRestarted(member))
         restart_time = std::max(restart_time, monitor_.GetRegistrationTime(GetDisk(member)));
     }
-    // A survivor must have reported since the failure. Otherwise it may have failed at the same moment,
-    // and relying on it alone would give up a good copy.
-    bool has_survivor = false;
-    bool has_intact_survivor = false;
-    bool has_unconfirmed = false;
-    bool has_restarted = false;
-    bool has_down = false;
+    Survivor survivor = Survivor::kUnconfirmed;
     for (const GroupMember& member : group.members) {
-      if (!member.is_synced) continue;
-      if (!GetDisk(member).is_up) {
-        has_down = true;
-      } else if (HasRestarted(member)) {
-        has_restarted = true;
-      } else if (monitor_.IsConfirmedAfter(GetDisk(member), restart_time)) {
-        has_survivor = true;
-        has_intact_survivor |= !IsDamaged(group, member);
-      } else {
-        has_unconfirmed = true;
-      }
+      if (member.is_synced && !HasRestarted(member) &&
+          monitor_.IsConfirmedAfter(GetDisk(member), restart_time))
+        survivor = std::max(survivor, IsDamaged(group, member) ? Survivor::kDamaged : Survivor::kIntact);
     }
-    const bool is_waiting =
-        has_unconfirmed || (has_down && monitor_.GetClock() < restart_time + kRestartGraceTime);
-    if (!has_survivor && (!has_restarted || is_waiting)) return false;
+    return survivor;
+  }
 
+  bool HandleFailedMembers(GroupInfo& group, bool has_intact_survivor) const {
     bool is_changed =
         std::erase_if(group.members, [&](const GroupMember& member) { return !GetDisk(member).is_up; }) != 0;
     for (GroupMember& member : group.members) {
       if (!HasRestarted(member) && !(has_intact_survivor && IsDamaged(group, member))) continue;
       member.incarnation = GetDisk(member).incarnation;
-      member.is_synced = member.is_synced && !has_intact_survivor;
+      member.is_synced = false;
       is_changed = true;
     }
     return is_changed;
@@ -329,6 +354,33 @@ ClusterMapUpdate MembershipController::PlanChanges(const ClusterMap& map, TimePo
   const bool records_sequences = now >= sequence_record_time_ + record_interval;
   if (records_sequences) sequence_record_time_ = now;
   return MapPlanner(map, monitor_).Plan(records_sequences);
+}
+
+Result<GroupInfo> MembershipController::AcceptLoss(const ClusterMap& map, const GroupInfo& group) const {
+  if (IsDetached(group))
+    return MakeError(ErrorCode::kInvalidArgument, "group {} awaits `fairfs metadata attach`", group.id);
+  if (!IsWaiting(map.disks, group))
+    return MakeError(ErrorCode::kAlreadyExists, "group {} no longer waits for a disk", group.id);
+  const std::vector<DiskId> holders = ListHolders(group);
+  std::vector<OnlineCopy> copies;
+  const DiskInfo* emptiest_disk = nullptr;
+  for (const DiskInfo& disk : map.disks) {
+    if (!disk.is_up) continue;
+    const DiskReport* report = FindReport(disk);
+    if (report == nullptr)
+      return MakeError(ErrorCode::kUnavailable, "disk {} has not reported its groups yet", disk.id);
+    if (std::ranges::count(holders, disk.id) != 0 ||
+        std::ranges::count(report->retained_groups, group.id) != 0) {
+      copies.push_back(monitor_.GetOnlineCopy(disk, group.id));
+    }
+    if (disk.IsPlaceable() && (emptiest_disk == nullptr || report->free_bytes > GetFreeBytes(*emptiest_disk)))
+      emptiest_disk = &disk;
+  }
+  if (copies.empty() && emptiest_disk != nullptr)
+    copies.push_back(monitor_.GetOnlineCopy(*emptiest_disk, group.id));
+  if (copies.empty()) return MakeError(ErrorCode::kUnavailable, "no active disk is up");
+  spdlog::warn("group {} continues with the {} copies that are online", group.id, copies.size());
+  return ForceMerge(group, std::move(copies));
 }
 
 }  // namespace fairfs

@@ -19,6 +19,11 @@ class MembershipController {
   // version of the map before that version is durable.
   ClusterMapUpdate PlanChanges(const ClusterMap& map, TimePoint now);
 
+  // Returns the next epoch of a waiting group, which merges the copies that are online. Without any, the
+  // group is empty. Fails with kAlreadyExists if the group does not wait.
+  Result<GroupInfo> AcceptLoss(const ClusterMap& map, const GroupInfo& group) const;
+
+  const DiskMonitor& monitor() const { return monitor_; }
   // Returns the latest report of the disk's registered incarnation, or nullptr.
   const DiskReport* FindReport(const DiskInfo& disk) const { return monitor_.FindReport(disk); }
   uint64_t GetFreeBytes(const DiskInfo& disk) const { return monitor_.GetFreeBytes(disk); }

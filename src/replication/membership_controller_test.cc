@@ -55,6 +55,16 @@ class MembershipControllerTest : public testing::Test {
     return text;
   }
 
+  bool IsGroupWaiting() const { return IsWaiting(map_.disks, map_.groups[0]); }
+
+  void ExpectWaitThenMergeInto1() {
+    RunFor(10s);
+    EXPECT_TRUE(IsGroupWaiting());
+    Restart(1);
+    RunFor(300ms);
+    EXPECT_EQ(DescribeMembers(), "1 0?");
+  }
+
   TimePoint now_;
   ClusterMap map_;
   MembershipController controller_{now_};
@@ -101,8 +111,7 @@ TEST_F(MembershipControllerTest, OldImageIsNeverTheSurvivingCopy) {
   silent_servers_ = {0, 1};
   RunFor(5s);
   Restart(0, /*opened_sequence=*/49);
-  RunFor(10s);
-  EXPECT_EQ(DescribeMembers(), "1 0?");
+  ExpectWaitThenMergeInto1();
 }
 
 TEST_F(MembershipControllerTest, NextLeaderRecognizesOldImage) {
@@ -111,8 +120,28 @@ TEST_F(MembershipControllerTest, NextLeaderRecognizesOldImage) {
   controller_ = MembershipController(now_);
   silent_servers_ = {1};
   Restart(0, /*opened_sequence=*/49);
-  RunFor(10s);
-  EXPECT_EQ(DescribeMembers(), "1 0?");
+  ExpectWaitThenMergeInto1();
+}
+
+TEST_F(MembershipControllerTest, MemberThatFailsDuringMergeIsAwaited) {
+  Restart(0);
+  Restart(1);
+  RunFor(300ms);
+  ASSERT_TRUE(map_.groups[0].is_merging);
+  silent_servers_ = {1};
+  RunFor(1min);
+  EXPECT_TRUE(IsGroupWaiting());
+  EXPECT_EQ(DescribeMembers(), "0 1");
+}
+
+TEST_F(MembershipControllerTest, RepeatedRestartsDoNotGrowTheGroupRecord) {
+  for (int restart = 0; restart < 20; ++restart) {
+    Restart(1);
+    RunFor(300ms);
+  }
+  EXPECT_EQ(map_.groups[0].past_memberships.size(), 1);
+  FinishBackfill(1);
+  EXPECT_THAT(map_.groups[0].past_memberships, testing::IsEmpty());
 }
 
 TEST_F(MembershipControllerTest, DelayedReportOfDeadIncarnationIsIgnored) {

@@ -134,8 +134,10 @@ void ReplicaSet::DropObsoleteGroups() {
     const GroupInfo* group = disk_.map.FindGroup(id);
     // Until the group has two full copies, this one is the second copy of older writes, and it makes a
     // return to the group incremental.
-    if (group == nullptr || group->FindMember(disk_.disk) != nullptr || group->CountSyncedMembers() < 2)
+    if (group == nullptr || group->FindMember(disk_.disk) != nullptr || group->CountSyncedMembers() < 2 ||
+        group->is_merging) {
       continue;
+    }
     if (!offers_.HasOffered(*group) || !dropping_groups_.insert(id).second) continue;
     disk_.storage.SubmitWrite({.job = kUrgentJob}, /*is_replica=*/false, DropGroupRecord{id}, Buffer(),
                               [this, id](const Result<ServiceReceipt>&) { dropping_groups_.erase(id); });

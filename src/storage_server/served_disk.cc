@@ -80,6 +80,7 @@ std::optional<DiskReport> ServedDisk::BuildReport() {
     load.write_backlog_s = static_cast<float>(ConvertToSeconds(engine_->GetWriteBacklog(load.job)));
   }
   if (replicas() != nullptr) replicas_->FillReport(report);
+  if (!failure_) report.stored_groups = inventory_.ListStoredGroups(*store_);
   if (!replicas_ && !failure_) report.retained_groups = store_->ListGroups();
   return report;
 }

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "protocol/leader_client.h"
+#include "replication/group_inventory.h"
 #include "replication/replica_set.h"
 #include "scheduler/admission_controller.h"
 #include "storage_server/disk_engine.h"
@@ -59,6 +60,7 @@ class ServedDisk {
   const TimePoint start_time_;
   const uint64_t incarnation_;
   uint64_t opened_sequence_ = 0;
+  GroupInventory inventory_;
   uint64_t report_count_ = 0;
   std::optional<Error> failure_;
   FairQueue queue_;

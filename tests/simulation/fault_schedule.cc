@@ -13,6 +13,9 @@ using enum FaultKind;
 
 constexpr size_t kOverlappingKindCount = static_cast<size_t>(kEmptyDisk);
 
+constexpr std::array kSimultaneousStopProbabilities = {0.0, 0.5, 1.0};
+constexpr uint64_t kTailBlockCount = 8;
+
 // The steps of the protocols, at which a fault is most likely to find a bug.
 constexpr std::array kCriticalTypes = {
     WriteRequest::kType,          ReadRequest::kType,        DataEndRequest::kType,
@@ -26,6 +29,16 @@ template <typename Host>
 Host* FindHost(std::deque<Host>& hosts, const SimulatedHost& target) {
   const auto host = std::ranges::find(hosts, target.name(), &Host::name);
   return host == hosts.end() ? nullptr : &*host;
+}
+
+std::vector<MemoryImage> CopyImages(StorageHost& host) {
+  std::vector<MemoryImage> images;
+  for (SimulatedDisk& disk : host.disks()) images.push_back(disk.image());
+  return images;
+}
+
+std::vector<MemoryImage> MakeBlankImages(StorageHost& host) {
+  return {host.disks().size(), MemoryImage(host.disks().front().image().GetSize())};
 }
 
 }  // namespace
@@ -60,6 +73,10 @@ void FaultSchedule::RunOverlappingFaults() {
     RunUntil([] { return false; },
              random_.DrawChance(0.5) ? random_.DrawDuration(100us, 1s) : random_.DrawDuration(1s, 2s));
   }
+  WaitForFaultEnds();
+}
+
+void FaultSchedule::WaitForFaultEnds() {
   RunUntil([&] { return ends_.empty(); }, 1h);
 }
 
@@ -146,7 +163,7 @@ void FaultSchedule::BeginFault(FaultKind kind, SimulatedHost& target) {
       return;
     }
     default:
-      return CutAllPower(duration);
+      return CutAllPower(random_.DrawChance(0.3) ? duration + 6s : duration);
   }
 }
 
@@ -194,6 +211,21 @@ void FaultSchedule::CutAllPower(Duration duration) {
   }
 }
 
+void FaultSchedule::BeginStaggeredRestart(StorageHost& host) {
+  const double stop_probability = DrawElement(kSimultaneousStopProbabilities);
+  const bool is_power_loss = random_.DrawChance(0.5);
+  for (SimulatedHost* other : cluster_.hosts()) {
+    const bool is_stopped = other == &host || (FindHost(cluster_.client_hosts(), *other) == nullptr &&
+                                               random_.DrawChance(stop_probability));
+    if (!is_stopped || !other->IsRunning()) continue;
+    is_power_loss ? other->CutPower() : other->Kill();
+    const Duration delay =
+        random_.DrawChance(0.5) ? random_.DrawDuration(1ms, 3s) : random_.DrawDuration(3s, 10s);
+    spdlog::info("stopping {} for {:.3f} s", other->name(), ConvertToSeconds(delay));
+    ScheduleEnd(delay, [other] { other->Start(); });
+  }
+}
+
 Result<void> FaultSchedule::DestroyCopy(FaultKind kind) {
   const Result<ClusterStatus> status = cluster_.WaitUntilSettled();
   FAIRFS_RETURN_IF_ERROR(status);
@@ -202,67 +234,85 @@ Result<void> FaultSchedule::DestroyCopy(FaultKind kind) {
   if (kind == kCorruption) return CorruptDisk();
   if (kind == kGroupMove) return MoveGroup(status->map);
   if (kind == kMetadataRollback) return RollBackMetadata();
-  return kind == kDrain ? DrainDisk(status->map) : ReplaceDisks(kind);
-}
-
-Result<void> FaultSchedule::ReplaceDisks(FaultKind kind) {
+  if (kind == kDrain) return DrainDisk(status->map);
+  if (kind == kForkedDisk) return ForkDisks();
+  if (kind == kDamagedTail) return DamageTail();
+  if (kind == kLossDuringRepair) return LoseCopyDuringRepair(status->map);
+  // A recent image is newer than any log sequence that the leader has seen.
+  if (random_.DrawChance(0.5)) {
+    SaveImages();
+    RunUntil([] { return false; }, random_.DrawDuration(1ms, 1s));
+  }
   StorageHost& host = DrawElement(cluster_.storage_hosts());
-  const bool is_full_restart = random_.DrawChance(0.3);
-  if (is_full_restart) {
-    CutAllPower(100ms);
-  } else if (random_.DrawChance(0.4) && WaitUntilImagesAreOutdated(host)) {
-    for (StorageHost& other : cluster_.storage_hosts()) {
-      other.CutPower();
-      ScheduleEnd(random_.DrawDuration(1s, 6s), [&other] { other.Start(); });
-    }
-  }
-  host.CutPower();
-  for (size_t slot = 0; slot < host.disks().size(); ++slot) {
-    SimulatedDisk& disk = host.disks()[slot];
-    disk.ReplaceImage(kind == kOldDisk ? old_disks_.at(host.name())[slot]
-                                       : MemoryImage(disk.image().GetSize()));
-  }
-  ScheduleEnd(random_.DrawDuration(1ms, 3s), [&host] { host.Start(); });
-  RunUntil([&] { return ends_.empty(); }, 1h);
-  FAIRFS_RETURN_IF_ERROR(WaitUntilRegistered(host));
-  FAIRFS_RETURN_IF_ERROR(FormatRemovedDisks(host));
-  // A new leader cannot tell that a recent image is old, so the peer is the only good copy until they merge.
-  if (is_full_restart && kind == kOldDisk) FAIRFS_RETURN_IF_ERROR(cluster_.WaitUntilSettled());
-  if (random_.DrawChance(0.7)) RunOverlappingFaults();
+  FAIRFS_RETURN_IF_ERROR(
+      ReplaceDisks(host, kind == kOldDisk ? old_disks_.at(host.name()) : MakeBlankImages(host)));
   return {};
 }
 
-// Returns true once the leader has seen each disk ahead of its saved image. Until then only the peer can tell
-// that the image is old, and the peer must not be down when the image returns.
-bool FaultSchedule::WaitUntilImagesAreOutdated(StorageHost& host) {
-  const std::vector<DiskReport> earlier_reports = host.reports();
-  const auto have_advanced = [&] {
-    return std::ranges::equal(earlier_reports, host.reports(), std::less(), &DiskReport::log_sequence,
-                              &DiskReport::log_sequence);
-  };
-  RunUntil(have_advanced, 1s);
-  if (!have_advanced()) return false;
-  RunUntil([] { return false; }, kHeartbeatInterval);
-  return true;
+Result<std::vector<MemoryImage>> FaultSchedule::ReplaceDisks(StorageHost& host,
+                                                             const std::vector<MemoryImage>& images) {
+  spdlog::info("replacing the disks of {}", host.name());
+  BeginStaggeredRestart(host);
+  std::vector<MemoryImage> replaced_images = CopyImages(host);
+  for (size_t slot = 0; slot < images.size(); ++slot) host.disks()[slot].ReplaceImage(images[slot]);
+  if (random_.DrawChance(0.5)) WaitForFaultEnds();
+  if (random_.DrawChance(0.7)) RunOverlappingFaults();
+  WaitForFaultEnds();
+  FAIRFS_RETURN_IF_ERROR(FormatRemovedDisks(host));
+  return replaced_images;
 }
 
-// Until the map shows the loss, a second fault could make the controller rely on the lost copy.
-Result<void> FaultSchedule::WaitUntilRegistered(StorageHost& host) {
-  const TimePoint deadline = cluster_.scheduler().GetTime() + 60s;
-  while (cluster_.scheduler().GetTime() < deadline) {
-    const Result<ClusterStatus> status = cluster_.GetStatus();
-    FAIRFS_RETURN_IF_ERROR(status);
-    const auto is_accounted_for = [&](const GroupMember& member) {
-      return status->map.FindDisk(member.disk)->address != host.GetAddress() ||
-             std::ranges::count(host.reports(), member.incarnation, &DiskReport::incarnation) != 0;
-    };
-    const auto has_replaced_members = [&](const GroupInfo& group) {
-      return std::ranges::all_of(group.members, is_accounted_for);
-    };
-    if (std::ranges::all_of(status->map.groups, has_replaced_members)) return {};
-    cluster_.scheduler().RunFor(20ms);
-  }
-  return MakeError(ErrorCode::kDeadlineExceeded, "groups still have the former disks of {}", host.name());
+// The first branch may have a higher log sequence than the second, whose writes it lacks.
+Result<void> FaultSchedule::ForkDisks() {
+  StorageHost& host = DrawElement(cluster_.storage_hosts());
+  const Result<std::vector<MemoryImage>> first_branch = ReplaceDisks(host, old_disks_.at(host.name()));
+  FAIRFS_RETURN_IF_ERROR(first_branch);
+  FAIRFS_RETURN_IF_ERROR(cluster_.WaitUntilSettled());
+  FAIRFS_RETURN_IF_ERROR(ReplaceDisks(host, *first_branch));
+  return {};
+}
+
+Result<void> FaultSchedule::DamageTail() {
+  StorageHost& host = DrawElement(cluster_.storage_hosts());
+  SimulatedDisk& disk = DrawElement(host.disks());
+  const size_t block_count = disk.ListWrittenBlocks().size();
+  RunUntil([&] { return disk.ListWrittenBlocks().size() > block_count; }, 1s);
+  RunUntil([] { return false; }, random_.DrawDuration(1ms, 200ms));
+  BeginStaggeredRestart(host);
+  disk.LosePower(random_.DrawBits(), PowerLossMode::kRandom);
+  const std::vector<uint64_t> blocks = disk.ListWrittenBlocks();
+  CorruptBlock(host, disk,
+               blocks[blocks.size() - random_.DrawLogarithmic(1, std::min(blocks.size(), kTailBlockCount))]);
+  WaitForFaultEnds();
+  return ScrubUntilRepaired();
+}
+
+// One member stops, and the other loses its disks or their latest writes while the replacement is incomplete.
+Result<void> FaultSchedule::LoseCopyDuringRepair(const ClusterMap& map) {
+  if (map.groups.empty()) return {};
+  const GroupInfo& group = DrawElement(map.groups);
+  const size_t stopped_index = random_.DrawBelow(2);
+  const auto get_host = [&](size_t index) -> StorageHost& {
+    return cluster_.storage_hosts().at(map.FindDisk(group.members[index].disk)->server.value);
+  };
+  StorageHost& stopped_host = get_host(stopped_index);
+  StorageHost& host = get_host(1 - stopped_index);
+  const auto lost_fetches = lost_types_.emplace(FetchRequest::kType, false);
+  stopped_host.CutPower();
+  RunUntil([] { return false; }, random_.DrawDuration(1s, 4s));
+  const std::vector<MemoryImage> images = random_.DrawChance(0.3) ? MakeBlankImages(host) : CopyImages(host);
+  RunUntil([] { return false; }, random_.DrawDuration(10ms, 2s));
+  lost_types_.erase(lost_fetches);
+  ScheduleEnd(random_.DrawDuration(1s, 10s), [&stopped_host] { stopped_host.Start(); });
+  FAIRFS_RETURN_IF_ERROR(ReplaceDisks(host, images));
+  return {};
+}
+
+void FaultSchedule::CorruptBlock(StorageHost& host, SimulatedDisk& disk, uint64_t address) {
+  const uint64_t offset = random_.DrawLogarithmic(1, BlockDevice::kBlockSize) - 1;
+  const uint64_t length = random_.DrawLogarithmic(1, BlockDevice::kBlockSize - offset);
+  spdlog::info("corrupting {} bytes at address {} of {}", length, address + offset, host.name());
+  disk.image().Corrupt(address + offset, length);
 }
 
 Result<void> FaultSchedule::CorruptDisk() {
@@ -272,11 +322,7 @@ Result<void> FaultSchedule::CorruptDisk() {
   const uint64_t block_count = random_.DrawLogarithmic(1, 4);
   for (uint64_t remaining = block_count; remaining != 0; --remaining) {
     // Recent blocks are the most likely to be live.
-    const uint64_t address = blocks[blocks.size() - random_.DrawLogarithmic(1, blocks.size())];
-    const uint64_t offset = random_.DrawLogarithmic(1, BlockDevice::kBlockSize) - 1;
-    const uint64_t length = random_.DrawLogarithmic(1, BlockDevice::kBlockSize - offset);
-    spdlog::info("corrupting {} bytes at address {} of {}", length, address + offset, host.name());
-    disk.image().Corrupt(address + offset, length);
+    CorruptBlock(host, disk, blocks[blocks.size() - random_.DrawLogarithmic(1, blocks.size())]);
   }
   if (random_.DrawChance(0.3)) disk.FailNext(DiskOperation::kRead);
   RunUntil([] { return false; }, random_.DrawDuration(1ms, 1s));
@@ -291,6 +337,10 @@ Result<void> FaultSchedule::CorruptDisk() {
     disk.Wipe();
     host.Start();
   }
+  return ScrubUntilRepaired();
+}
+
+Result<void> FaultSchedule::ScrubUntilRepaired() {
   Result<void> scrubbed;
   for (const TimePoint deadline = cluster_.scheduler().GetTime() + 60s;
        cluster_.scheduler().GetTime() < deadline;) {
@@ -362,11 +412,7 @@ Result<void> FaultSchedule::MoveGroup(const ClusterMap& map) {
 }
 
 void FaultSchedule::SaveImages() {
-  for (StorageHost& host : cluster_.storage_hosts()) {
-    std::vector<MemoryImage>& images = old_disks_[host.name()];
-    images.clear();
-    for (SimulatedDisk& disk : host.disks()) images.push_back(disk.image());
-  }
+  for (StorageHost& host : cluster_.storage_hosts()) old_disks_[host.name()] = CopyImages(host);
   for (MetadataHost& host : cluster_.metadata_hosts()) old_metadata_[host.name()] = host.image();
 }
 

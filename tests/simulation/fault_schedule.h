@@ -23,6 +23,9 @@ enum class FaultKind : uint8_t {
   // These begin only in a settled cluster, so that one good copy remains.
   kEmptyDisk,
   kOldDisk,
+  kForkedDisk,
+  kDamagedTail,
+  kLossDuringRepair,
   kCorruption,
   kMetadataRollback,
   kDrain,
@@ -30,10 +33,10 @@ enum class FaultKind : uint8_t {
 };
 
 inline constexpr std::array kFaultNames = {
-    "kill",          "power_loss",        "pause",        "isolation",         "broken_link",
-    "network_noise", "lost_message_type", "disk_failure", "log_outage",        "cluster_power_loss",
-    "empty_disk",    "old_disk",          "corruption",   "metadata_rollback", "drain",
-    "group_move"};
+    "kill",          "power_loss",        "pause",        "isolation",    "broken_link",
+    "network_noise", "lost_message_type", "disk_failure", "log_outage",   "cluster_power_loss",
+    "empty_disk",    "old_disk",          "forked_disk",  "damaged_tail", "loss_during_repair",
+    "corruption",    "metadata_rollback", "drain",        "group_move"};
 
 using FaultCounts = std::array<uint32_t, kFaultNames.size()>;  // By FaultKind.
 
@@ -64,16 +67,23 @@ class FaultSchedule {
   void BlockLinks(SimulatedHost& target, const std::vector<SimulatedHost*>& peers, Duration duration);
   void ScheduleEnd(Duration duration, Task end);
   void CutAllPower(Duration duration);
+  // Stops `host`, and often other servers at the same moment. Each starts again after a delay of its own.
+  void BeginStaggeredRestart(StorageHost& host);
+  void WaitForFaultEnds();
 
   Result<void> DestroyCopy(FaultKind kind);
-  Result<void> ReplaceDisks(FaultKind kind);
+  // Restarts `host` with `images`, and returns the images that it had.
+  Result<std::vector<MemoryImage>> ReplaceDisks(StorageHost& host, const std::vector<MemoryImage>& images);
+  Result<void> ForkDisks();
+  Result<void> DamageTail();
+  Result<void> LoseCopyDuringRepair(const ClusterMap& map);
   Result<void> CorruptDisk();
+  void CorruptBlock(StorageHost& host, SimulatedDisk& disk, uint64_t address);
+  Result<void> ScrubUntilRepaired();
   Result<void> RollBackMetadata();
   Result<void> DrainDisk(const ClusterMap& map);
   Result<void> FormatRemovedDisks(StorageHost& host);
   Result<void> MoveGroup(const ClusterMap& map);
-  bool WaitUntilImagesAreOutdated(StorageHost& host);
-  Result<void> WaitUntilRegistered(StorageHost& host);
   void SaveImages();
 
   template <typename Hosts>

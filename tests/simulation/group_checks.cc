@@ -5,7 +5,8 @@
 namespace fairfs {
 
 std::string DescribeGroup(const GroupInfo& group) {
-  std::string text = fmt::format("group {} in epoch {} with", group.id, group.epoch);
+  std::string text =
+      fmt::format("{}group {} in epoch {} with", group.is_merging ? "merging " : "", group.id, group.epoch);
   for (const GroupMember& member : group.members) {
     text += fmt::format(" disk {} ({})", member.disk, member.is_synced ? "synced" : "not synced");
   }
@@ -18,7 +19,7 @@ Result<void> CheckGroupsAreSettled(const ClusterMap& map, const std::set<DiskId>
            member.incarnation == map.FindDisk(member.disk)->incarnation;
   };
   for (const GroupInfo& group : map.groups) {
-    if (group.members.size() != 2 || !std::ranges::all_of(group.members, is_settled) ||
+    if (group.is_merging || group.members.size() != 2 || !std::ranges::all_of(group.members, is_settled) ||
         map.FindDisk(group.members[0].disk)->server == map.FindDisk(group.members[1].disk)->server) {
       return MakeError(ErrorCode::kUnavailable, "{}", DescribeGroup(group));
     }

@@ -13,7 +13,7 @@ constexpr Duration kProgressTimeout = 60s;
 constexpr Duration kMaxHealthyLatency = 4s;
 
 ClusterOptions DrawClusterOptions(Random& random) {
-  ClusterOptions options;
+  ClusterOptions options{.accepts_loss_of_destroyed_disks = true};
   options.storage_host_count = random.DrawChance(0.1) ? 2 : random.DrawBetween(3, 5);
   options.disks_per_host = options.storage_host_count <= 3 && random.DrawChance(0.3) ? 2 : 1;
   options.metadata_host_count = random.DrawChance(0.2) ? 1 : 3;

@@ -4,6 +4,7 @@
 
 #include "history/checker.h"
 #include "protocol/storage_messages.h"
+#include "replication/group_recovery.h"
 #include "simulation/group_checks.h"
 
 namespace fairfs {
@@ -34,7 +35,8 @@ std::string DescribeObjects(const std::vector<ObjectSummary>& objects) {
 }  // namespace
 
 SimulatedCluster::SimulatedCluster(uint64_t seed, const ClusterOptions& options)
-    : scheduler_(seed),
+    : accepts_loss_of_destroyed_disks_(options.accepts_loss_of_destroyed_disks),
+      scheduler_(seed),
       network_(scheduler_, options.max_network_delay),
       context_{scheduler_, network_, ListMetadataAddresses(options.metadata_host_count),
                options.max_clock_drift},
@@ -98,6 +100,31 @@ Result<void> SimulatedCluster::MoveMember(const GroupInfo& group, DiskId member,
   return {};
 }
 
+Result<void> SimulatedCluster::AcceptLoss(const GroupInfo& group) {
+  FAIRFS_RETURN_IF_ERROR(CallLeader(ChangeGroupRequest{MakeMutationContext(), group.id, group.epoch}));
+  return {};
+}
+
+void SimulatedCluster::AcceptLossOfDestroyedDisks(const ClusterMap& map) {
+  std::set<DiskId> existing_disks;
+  for (StorageHost& host : storage_hosts_) {
+    if (host.reports().size() != host.disks().size()) return;
+    for (const DiskReport& report : host.reports()) {
+      const auto disk = std::ranges::find(map.disks, report.uuid, &DiskInfo::uuid);
+      if (disk == map.disks.end() || disk->incarnation != report.incarnation || !disk->is_up) return;
+      existing_disks.insert(disk->id);
+    }
+  }
+  for (const GroupInfo& group : map.groups) {
+    const auto is_destroyed = [&](DiskId disk) {
+      return !existing_disks.contains(disk) && !map.FindDisk(disk)->is_up;
+    };
+    // This fails if the group has continued meanwhile.
+    if (IsWaiting(map.disks, group) && std::ranges::any_of(ListHolders(group), is_destroyed))
+      std::ignore = AcceptLoss(group);
+  }
+}
+
 Result<void> SimulatedCluster::CreateFile(uint32_t file, const std::optional<LayoutPolicy>& policy) {
   return WaitForCallback<void>(
       [&](auto done) { client_hosts_.front().CreateFile(file, policy, std::move(done)); });
@@ -115,6 +142,8 @@ Result<ClusterStatus> SimulatedCluster::WaitUntilSettled() {
   while (true) {
     Result<ClusterStatus> status = GetStatus();
     FAIRFS_RETURN_IF_ERROR(status);
+    if (accepts_loss_of_destroyed_disks_ && status->map.version == stable_version)
+      AcceptLossOfDestroyedDisks(status->map);
     Result<void> settled = CheckSettled(*status);
     const bool is_due =
         status->map.version == stable_version && scheduler_.GetTime() - stable_since >= kStableTime;

@@ -17,6 +17,8 @@ struct ClusterOptions {
   double max_clock_drift = 0;
   SimulatedDiskOptions disk;
   StoreOptions store;
+  // WaitUntilSettled acts as an administrator, for groups that wait only for disks that no host has any more.
+  bool accepts_loss_of_destroyed_disks = false;
 };
 
 // The methods that wait advance virtual time, so they must not be called from a task.
@@ -47,6 +49,7 @@ class SimulatedCluster {
   Result<ClusterStatus> GetStatus();
   Result<void> SetDiskMode(DiskId disk, DiskMode mode);
   Result<void> MoveMember(const GroupInfo& group, DiskId member, DiskId replacement);
+  Result<void> AcceptLoss(const GroupInfo& group);
   Result<void> CreateFile(uint32_t file, const std::optional<LayoutPolicy>& policy = std::nullopt);
   // Returns the operation once it has completed or `timeout` has passed.
   Operation WaitForOperation(OperationId id, Duration timeout = 60s);
@@ -74,12 +77,14 @@ class SimulatedCluster {
   template <typename Request>
   Result<typename Request::Reply> CallLeader(const Request& request);
   RequestContext MakeMutationContext();
+  void AcceptLossOfDestroyedDisks(const ClusterMap& map);
   Result<void> CheckSettled(const ClusterStatus& status);
   Result<void> CheckGroupsAreActive(const ClusterMap& map);
   void ObserveHeartbeat(const InterceptedCall& call);
   void ObserveWrite(const InterceptedCall& call);
   void CheckDurability(uint64_t offset, std::string_view data);
 
+  const bool accepts_loss_of_destroyed_disks_;
   EventScheduler scheduler_;
   LogRedirection log_redirection_{scheduler_};
   SimulatedNetwork network_;

@@ -1,0 +1,43 @@
+// Decides how a group continues after every synced member has restarted or is down. Performs no I/O.
+//
+// A restarted disk may lack its tail, or be an old or forked image, and cannot know it. Its
+// CompleteEpochRecord is true nevertheless. The writes of that epoch and of later ones are on each member of
+// their epoch, so they are certain to be found on one that has kept running, or on one of two that restarted.
+#pragma once
+
+#include <span>
+
+#include "protocol/cluster_map.h"
+
+namespace fairfs {
+
+// A disk that is up and may hold writes of the group.
+struct OnlineCopy {
+  DiskId disk;
+  uint64_t incarnation = 0;
+  Epoch complete_epoch;
+};
+
+// True if the disk is up in the incarnation that `member` names.
+bool IsRunning(std::span<const DiskInfo> disks, const GroupMember& member);
+
+// True if no epoch of the group can become active until a disk returns or the loss is accepted.
+bool IsWaiting(std::span<const DiskInfo> disks, const GroupInfo& group);
+
+// Returns the present members, and then the past members.
+std::vector<DiskId> ListHolders(const GroupInfo& group);
+
+// Adds the membership of `previous`, whose epoch ends, to `next.past_memberships`.
+void RecordPastMembership(const GroupInfo& previous, GroupInfo& next);
+
+// Returns the next epoch, in which the primary merges `copies`, or std::nullopt if they may lack a committed
+// write.
+std::optional<GroupInfo> PlanMerge(const GroupInfo& group, std::vector<OnlineCopy> copies);
+
+// As PlanMerge, but gives up all other copies. `copies` must not be empty.
+GroupInfo ForceMerge(GroupInfo group, std::vector<OnlineCopy> copies);
+
+// Records that the merging epoch has become active.
+void FinishMerge(GroupInfo& group);
+
+}  // namespace fairfs

@@ -1,0 +1,220 @@
+// Disks that restart with a damaged tail, an old or forked image, or nothing, while other copies are offline.
+#include "replication/group_recovery.h"
+#include "replication/peer_messages.h"
+#include "simulation/scenario.h"
+
+namespace fairfs {
+namespace {
+
+enum class Loss : uint8_t { kDamagedTail, kOldImage };
+
+class RestartTest : public Scenario {
+ protected:
+  static MemoryImage CopyImage(StorageHost& host) { return host.disks().front().image(); }
+  GroupInfo GetGroup() { return *cluster_->GetStatus().value().map.FindGroup(group_); }
+
+  void KillServers() {
+    for (SimulatedHost& host : cluster_->storage_hosts()) host.Kill();
+    for (SimulatedHost& host : cluster_->metadata_hosts()) host.Kill();
+  }
+  void StartHostsExcept(const SimulatedHost& late_host) {
+    for (SimulatedHost* host : cluster_->hosts()) {
+      if (host != &late_host) host->Start();
+    }
+  }
+
+  void ExpectGroupToWait() {
+    const OperationId read = Submit(2, MakeRead());
+    RunFor(20s);
+    EXPECT_TRUE(IsPending(read));
+    const ClusterMap map = cluster_->GetStatus().value().map;
+    EXPECT_TRUE(IsWaiting(map.disks, *map.FindGroup(group_)));
+  }
+
+  // Kills the secondary and keeps its replacement incomplete until HealNetwork. `first_write_` is then only
+  // on the original members, and the returned write, at offset kLength, only on the primary and the
+  // replacement.
+  OperationId WriteDuringRepair() {
+    DropMessages(FetchRequest::kType, /*is_reply=*/false, *primary_);
+    secondary_->Kill();
+    return Run(0, MakeWrite(kLength)).id;
+  }
+
+  void ExpectBothWrites(OperationId second_write) {
+    EXPECT_THAT(
+        Run(1, MakeRead(0, 2 * kLength)).runs,
+        testing::ElementsAre(DataRun{0, kLength, first_write_}, DataRun{kLength, 2 * kLength, second_write}));
+  }
+  void ExpectEqualReplicas() {
+    EXPECT_OK(cluster_->CheckReplicasAreEqual(cluster_->WaitUntilSettled().value().map));
+  }
+};
+
+class LostWriteTest : public RestartTest, public testing::WithParamInterface<Loss> {
+ protected:
+  void LoseWrite(StorageHost& host, OperationId write, const MemoryImage& earlier_image) {
+    if (GetParam() == Loss::kOldImage) return host.disks().front().ReplaceImage(earlier_image);
+    host.disks().front().LosePower(/*seed=*/0, PowerLossMode::kDropAll);
+    std::string word(kWordSize, '\0');
+    for (const uint64_t offset : {uint64_t{0}, kLength}) {
+      FillWriteData(write, offset, word);
+      MemoryImage& image = host.disks().front().image();
+      const size_t address = image.Read(0, image.GetSize()).view().find(word);
+      if (address != std::string::npos) return image.Corrupt(address);
+    }
+    FAIL() << "write " << write << " is not on " << host.name();
+  }
+};
+
+TEST_P(LostWriteTest, GroupWaitsForTheLateMember) {
+  for (const bool is_primary_late : {false, true}) {
+    StartCluster();
+    StorageHost& early_host = is_primary_late ? *secondary_ : *primary_;
+    StorageHost& late_host = is_primary_late ? *primary_ : *secondary_;
+    const MemoryImage image = CopyImage(early_host);
+    const OperationId write = Run(0, MakeWrite()).id;
+    KillServers();
+    LoseWrite(early_host, write, image);
+    StartHostsExcept(late_host);
+    ExpectGroupToWait();
+    late_host.Start();
+    ExpectData(1, write);
+    ExpectEqualReplicas();
+    TearDown();
+  }
+}
+
+TEST_P(LostWriteTest, IncompleteReplacementSuppliesTheWrite) {
+  for (const bool is_full_restart : {false, true}) {
+    StartCluster();
+    WriteDuringRepair();
+    const MemoryImage image = CopyImage(*primary_);
+    const OperationId write = Run(0, MakeWrite(kLength)).id;
+    is_full_restart ? KillServers() : primary_->Kill();
+    LoseWrite(*primary_, write, image);
+    HealNetwork();
+    StartHostsExcept(*secondary_);
+    ExpectBothWrites(write);
+    TearDown();
+  }
+}
+
+TEST_P(LostWriteTest, InterruptedMergeWaitsForTheOtherMember) {
+  StartCluster();
+  const MemoryImage image = CopyImage(*primary_);
+  const OperationId write = Run(0, MakeWrite()).id;
+  KillServers();
+  LoseWrite(*primary_, write, image);
+  DropMessages(FetchRequest::kType, /*is_reply=*/false, *secondary_);
+  for (SimulatedHost* host : cluster_->hosts()) host->Start();
+  RunFor(8s);
+  secondary_->Kill();
+  HealNetwork();
+  ExpectGroupToWait();
+  secondary_->Start();
+  ExpectData(1, write);
+}
+
+INSTANTIATE_TEST_SUITE_P(EachLoss, LostWriteTest, testing::Values(Loss::kDamagedTail, Loss::kOldImage));
+
+TEST_F(RestartTest, ImageFromBeforeTheRepairWaitsForTheFormerMember) {
+  StartCluster();
+  const MemoryImage image = CopyImage(*primary_);
+  first_write_ = Run(0, MakeWrite()).id;
+  const OperationId write = WriteDuringRepair();
+  KillServers();
+  primary_->disks().front().ReplaceImage(image);
+  HealNetwork();
+  StartHostsExcept(*secondary_);
+  ExpectGroupToWait();
+  secondary_->Start();
+  ExpectBothWrites(write);
+  ExpectEqualReplicas();
+}
+
+TEST_F(RestartTest, ForkedImageWithHigherSequenceIsNotTrusted) {
+  StartCluster({.storage_host_count = 2});
+  MemoryImage image = CopyImage(*primary_);
+  for (int index = 0; index < 50; ++index) Run(0, MakeWrite());
+  primary_->CutPower();
+  const MemoryImage first_branch = CopyImage(*primary_);
+  primary_->disks().front().ReplaceImage(image);
+  primary_->Start();
+  ExpectEqualReplicas();
+  const OperationId write = Run(0, MakeWrite()).id;
+  KillServers();
+  primary_->disks().front().ReplaceImage(first_branch);
+  StartHostsExcept(*secondary_);
+  ExpectGroupToWait();
+  secondary_->Start();
+  ExpectData(1, write);
+}
+
+TEST_F(RestartTest, AcceptLossMergesTheFormerMemberAndTheReplacement) {
+  StartCluster();
+  const OperationId write = WriteDuringRepair();
+  WipeDisks(*primary_);
+  HealNetwork();
+  for (SimulatedHost* host : cluster_->hosts()) host->Start();
+  ExpectGroupToWait();
+  ASSERT_OK(cluster_->AcceptLoss(GetGroup()));
+  ExpectBothWrites(write);
+  ExpectEqualReplicas();
+}
+
+TEST_F(RestartTest, AcceptLossContinuesWithoutTheDeadMember) {
+  StartCluster();
+  EXPECT_ERROR(cluster_->AcceptLoss(GetGroup()), ErrorCode::kAlreadyExists);
+  KillServers();
+  StartHostsExcept(*secondary_);
+  ExpectGroupToWait();
+  ASSERT_OK(cluster_->AcceptLoss(GetGroup()));
+  ExpectBothWrites(Run(0, MakeWrite(kLength)).id);
+}
+
+TEST_F(RestartTest, AcceptLossEmptiesGroupWithNoCopy) {
+  StartCluster();
+  for (StorageHost* host : {primary_, secondary_}) WipeDisks(*host);
+  for (SimulatedHost* host : cluster_->hosts()) host->Start();
+  RunFor(10s);
+  ASSERT_OK(cluster_->AcceptLoss(GetGroup()));
+  ExpectData(1, Run(0, MakeWrite()).id);
+  ExpectEqualReplicas();
+}
+
+TEST_F(RestartTest, TwoOfThreeMembersSufficeDuringAMove) {
+  for (size_t dead_index = 0; dead_index < 3; ++dead_index) {
+    StartCluster({.storage_host_count = 3});
+    const GroupInfo group = GetGroup();
+    DropMessages(FetchRequest::kType, /*is_reply=*/false, *primary_);
+    const DiskId third_disk{3 - group.members[0].disk.value - group.members[1].disk.value};
+    ASSERT_OK(cluster_->MoveMember(group, group.members[0].disk, third_disk));
+    RunFor(1s);
+    const OperationId write = Run(0, MakeWrite(kLength)).id;
+    StorageHost& dead_host = GetMemberHost(cluster_->GetStatus().value().map, dead_index);
+    KillServers();
+    HealNetwork();
+    StartHostsExcept(dead_host);
+    ExpectBothWrites(write);
+    TearDown();
+  }
+}
+
+TEST_F(RestartTest, MergeDoesNotBringBackAnUncommittedWriteOfAFormerMember) {
+  StartCluster();
+  DropMessages(ReplicateRequest::kType, /*is_reply=*/false, *secondary_);
+  Submit(0, MakeWrite());
+  RunFor(100ms);
+  GetClient(0).Kill();
+  primary_->Kill();
+  DropMessages(FetchRequest::kType, /*is_reply=*/false, *secondary_);
+  ExpectData(1, first_write_);
+  KillServers();
+  HealNetwork();
+  for (SimulatedHost* host : cluster_->hosts()) host->Start();
+  ExpectData(1, first_write_);
+  ExpectEqualReplicas();
+}
+
+}  // namespace
+}  // namespace fairfs
