@@ -21,7 +21,7 @@ def restore_backup(cluster, backup_path):
     for disk in list_disks(cluster):
         assert cluster.run("disk", "accept-loss", disk["id"], check=False).stdout in (
             "",
-            f"Disk {disk['id']} is now the full copy of 0 more groups\n",
+            "0 waiting groups now continue with the copies that are online\n",
         )
     assert "metadata attach" in cluster.run("status").stdout
     cluster.run("metadata", "attach")

@@ -1,0 +1,68 @@
+#include "admin/health.h"
+
+#include <gmock/gmock.h>
+
+namespace fairfs {
+namespace {
+
+using testing::HasSubstr;
+
+// Three servers with one empty disk each, and group 0 on disks 0 and 1.
+class HealthTest : public testing::Test {
+ protected:
+  HealthTest() {
+    for (uint32_t index = 0; index < 3; ++index) {
+      config_.storage_servers.emplace_back().disks.push_back({.path = "/dev/first"});
+      status_.map.disks.push_back({.id = DiskId{index},
+                                   .server = ServerId{index},
+                                   .failure_domain = fmt::format("rack{}", index),
+                                   .capacity_bytes = kGiB,
+                                   .incarnation = index + 1,
+                                   .is_up = true});
+      status_.disks.push_back({.disk = DiskId{index}, .free_bytes = kGiB, .heartbeat_age = 0s});
+      shards_.push_back({ServerId{index}, "", ShardStatistics{.slots = {{.incarnation = index + 1}}}});
+    }
+    status_.map.groups.push_back(status_.map.BuildGroup(GroupId{0}, DiskId{0}, DiskId{1}));
+  }
+
+  std::string DescribeField(const char* field) const {
+    return FormatJson(DescribeHealth(config_, status_, shards_)[field]);
+  }
+
+  ClusterConfig config_;
+  ClusterStatus status_;
+  std::vector<ShardObservation> shards_;
+};
+
+TEST_F(HealthTest, ConfiguredDiskThatIsNotOpenIsAProblem) {
+  EXPECT_EQ(DescribeField("health"), R"("healthy")");
+  config_.storage_servers[2].disks.push_back({.path = "/dev/second"});
+  EXPECT_EQ(DescribeField("health"), R"("degraded")");
+  EXPECT_THAT(DescribeField("problems"), HasSubstr("/dev/second on storage server 2 is offline"));
+}
+
+TEST_F(HealthTest, CopiesInOneFailureDomainAreOneCopy) {
+  status_.map.disks[1].failure_domain = "rack0";
+  EXPECT_EQ(DescribeField("health"), R"("degraded")");
+}
+
+TEST_F(HealthTest, WaitingGroupNamesTheDiskAndTheCommand) {
+  status_.map.disks[0].incarnation = 10;
+  status_.map.disks[1].is_up = false;
+  EXPECT_EQ(DescribeField("health"), R"("unavailable")");
+  EXPECT_THAT(DescribeField("problems"), testing::AllOf(HasSubstr("groups (0)"), HasSubstr("disk 1;"),
+                                                        HasSubstr("`fairfs disk accept-loss`")));
+  status_.map.disks[0].is_up = false;
+  EXPECT_THAT(DescribeField("problems"), HasSubstr("`fairfs disk accept-loss 0`"));
+}
+
+TEST_F(HealthTest, WarnsIfOneMoreFailureWouldStopWritesOrRepair) {
+  EXPECT_EQ(DescribeField("warnings"), "[]");
+  for (DiskHealth& disk : status_.disks) disk.free_bytes = kGiB / 4;
+  EXPECT_THAT(DescribeField("warnings"), HasSubstr("lack the space"));
+  status_.map.disks[2].mode = DiskMode::kRemoved;
+  EXPECT_THAT(DescribeField("warnings"), HasSubstr("two failure domains"));
+}
+
+}  // namespace
+}  // namespace fairfs
