@@ -39,7 +39,10 @@ struct FetchQueue {
 class CatchUp {
  public:
   CatchUp(std::shared_ptr<GroupContext> group, DiskId source, CatchUpMode mode)
-      : group_(std::move(group)), source_(source), is_backfill_(mode == CatchUpMode::kBackfill) {}
+      : group_(std::move(group)),
+        source_(source),
+        is_backfill_(mode == CatchUpMode::kBackfill),
+        first_epoch_(is_backfill_ ? Epoch{} : GetStore().GetCompleteEpoch(group_->info.id)) {}
 
   // A merge lists requests first, because each must become durable together with its data: the source may
   // be lost halfway. A backfill lists them last, because that also yields the commit barrier.
@@ -78,7 +81,9 @@ class CatchUp {
         CallSource(ListRequestsRequest{group_->MakeTarget(source_), after}, std::move(resume));
       });
       if (!reply) co_return done(ForwardError(reply));
-      for (const RequestEntry& entry : reply->requests) requests_[entry.version] = entry;
+      for (const RequestEntry& entry : reply->requests) {
+        if (entry.version.epoch >= first_epoch_) requests_[entry.version] = entry;
+      }
       result_.commit_barrier = reply->next_sequence;
       if (reply->requests.empty()) co_return done({});
       after = reply->requests.back().id;
@@ -167,21 +172,26 @@ class CatchUp {
     uint64_t generation = 0;
     std::vector<Extent> missing;
     for (uint64_t offset = 0; offset < kMaxFileSize;) {
-      const Result<ListExtentsReply> source = co_await AwaitCallback<ListExtentsReply>([&](auto resume) {
+      Result<ListExtentsReply> source = co_await AwaitCallback<ListExtentsReply>([&](auto resume) {
         CallSource(ListExtentsRequest{group_->MakeTarget(source_), object, offset}, std::move(resume));
       });
       if (!source) co_return done(ForwardError(source));
-      if (source->is_page_lost && !is_backfill_) {
-        co_return done(MakeError(ErrorCode::kCorrupt, "disk {} has lost an index page of file {}", source_,
-                                 object.file));
-      }
+      // The controller demotes a member with a lost page after the merge, and a backfill replaces the object.
+      if (source->is_page_lost && !is_backfill_) co_return done({});
       // The first page's generation is the oldest, so the extents include its truncation.
       if (offset == 0) generation = source->generation;
+      if (!source->extents.empty() && source->extents.back().end() == kMaxFileSize &&
+          source->extents.back().version.epoch < first_epoch_) {
+        generation = 0;  // That truncation is ignored.
+      }
+      for (std::vector<Extent>* extents : {&source->extents, &source->lost_extents})
+        std::erase_if(*extents, [this](const Extent& extent) { return extent.version.epoch < first_epoch_; });
       Result<ReadPlan> plan = co_await AwaitCallback<ReadPlan>([&](auto resume) {
         PlanRange(group_->disk, object, offset, source->end - offset, std::move(resume), kMaxPageExtentCount);
       });
       if (is_backfill_ && MustDrop(object, offset, *source, plan))
         co_return DropObject(object, std::move(done));
+      if (!plan && plan.error().code == ErrorCode::kCorrupt) co_return done({});
       if (!plan) co_return done(ForwardError(plan));
       plan->pin.reset();
 
@@ -320,6 +330,7 @@ class CatchUp {
   const std::shared_ptr<GroupContext> group_;
   const DiskId source_;
   const bool is_backfill_;
+  const Epoch first_epoch_;  // A write of an earlier epoch that this disk lacks was never committed.
   std::map<Version, RequestEntry> requests_;
   std::weak_ptr<FetchQueue> fetch_queue_;
   CatchUpResult result_;

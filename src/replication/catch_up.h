@@ -8,7 +8,7 @@
 namespace fairfs {
 
 enum class CatchUpMode : uint8_t {
-  // Between synced members before an epoch is active: adds the writes that only the source has.
+  // Before an epoch is active: adds the writes that only the source has, from this disk's complete epoch on.
   kMerge,
   // From an active primary: also removes what only this disk has, which was never committed.
   kBackfill,

@@ -39,6 +39,10 @@ void DiskMonitor::HandleHeartbeat(const ClusterMap& map, const HeartbeatRequest&
       // A late report is no evidence that the disk is still running.
       if (observation.report.incarnation == incarnation && report.number <= observation.report.number)
         continue;
+      if (!std::ranges::includes(observation.report.damaged_groups, report.damaged_groups, {},
+                                 &GroupEpoch::group, &GroupEpoch::group)) {
+        observation.damage_time = clock_;
+      }
       observation.report = report;
       observation.report_time = clock_;
     } else if (report.replaced_incarnation == incarnation && report.failure.empty()) {
@@ -143,6 +147,11 @@ bool DiskMonitor::IsConfirmedAfter(const DiskInfo& disk, Duration time) const {
   const Observation* observation = FindObservation(disk);
   return observation != nullptr && IsUp(disk) &&
          observation->report_time > std::max(time, clock_ - kRecentReportAge);
+}
+
+Duration DiskMonitor::GetDamageTime(const DiskInfo& disk) const {
+  const Observation* observation = FindObservation(disk);
+  return observation == nullptr ? Duration() : observation->damage_time;
 }
 
 Duration DiskMonitor::GetRegistrationTime(const DiskInfo& disk) const {

@@ -49,6 +49,8 @@ class DiskMonitor {
   bool IsConfirmedAfter(const DiskInfo& disk, Duration time) const;
   // Returns when the disk's incarnation was registered, or zero if an earlier leader did that.
   Duration GetRegistrationTime(const DiskInfo& disk) const;
+  // Returns when the disk last added a group to its damaged groups.
+  Duration GetDamageTime(const DiskInfo& disk) const;
   Duration GetClock() const { return clock_; }
 
  private:
@@ -56,6 +58,7 @@ class DiskMonitor {
     DiskReport report;
     Duration report_time{};
     Duration registration_time{};
+    Duration damage_time{};
     Duration suspension_end{};
   };
 

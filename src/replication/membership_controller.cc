@@ -243,15 +243,18 @@ class MapPlanner {
   // Returns the best synced member that has kept running. It must have reported since the failure, because
   // it may have failed at the same moment.
   Survivor FindSurvivor(const GroupInfo& group) const {
-    Duration restart_time{};
+    Duration failure_time{};
     for (const GroupMember& member : group.members) {
-      if (HasRestarted(member))
-        restart_time = std::max(restart_time, monitor_.GetRegistrationTime(GetDisk(member)));
+      if (HasRestarted(member)) {
+        failure_time = std::max(failure_time, monitor_.GetRegistrationTime(GetDisk(member)));
+      } else if (IsDamaged(group, member)) {
+        failure_time = std::max(failure_time, monitor_.GetDamageTime(GetDisk(member)));
+      }
     }
     Survivor survivor = Survivor::kUnconfirmed;
     for (const GroupMember& member : group.members) {
       if (member.is_synced && !HasRestarted(member) &&
-          monitor_.IsConfirmedAfter(GetDisk(member), restart_time))
+          monitor_.IsConfirmedAfter(GetDisk(member), failure_time))
         survivor = std::max(survivor, IsDamaged(group, member) ? Survivor::kDamaged : Survivor::kIntact);
     }
     return survivor;

@@ -134,6 +134,13 @@ TEST_F(MembershipControllerTest, MemberThatFailsDuringMergeIsAwaited) {
   EXPECT_EQ(DescribeMembers(), "0 1");
 }
 
+TEST_F(MembershipControllerTest, DamagedMemberIsNotDemotedForOneThatHasJustFailed) {
+  silent_servers_ = {1};
+  reports_[0].damaged_groups = {{GroupId{0}, Epoch{1}}};
+  RunFor(2s);
+  EXPECT_EQ(DescribeMembers(), "0 2?");
+}
+
 TEST_F(MembershipControllerTest, RepeatedRestartsDoNotGrowTheGroupRecord) {
   for (int restart = 0; restart < 20; ++restart) {
     Restart(1);
