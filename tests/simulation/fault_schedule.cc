@@ -37,6 +37,25 @@ std::vector<MemoryImage> CopyImages(StorageHost& host) {
   return images;
 }
 
+// True if `host` has activated a later epoch than `map` has, for each group that it shares with
+// `failed_host`.
+bool HasCompletedFailover(const ClusterMap& map, StorageHost& host, const StorageHost& failed_host) {
+  return std::ranges::all_of(map.groups, [&](const GroupInfo& group) {
+    const auto has_member_on = [&](const StorageHost& other) {
+      return std::ranges::any_of(group.members, [&](const GroupMember& member) {
+        return map.FindDisk(member.disk)->address == other.GetAddress();
+      });
+    };
+    const auto is_later = [&](const StoredGroup& stored) {
+      return stored.group == group.id && stored.complete_epoch > group.epoch;
+    };
+    return !has_member_on(host) || !has_member_on(failed_host) ||
+           std::ranges::any_of(host.reports(), [&](const DiskReport& report) {
+             return std::ranges::any_of(report.stored_groups, is_later);
+           });
+  });
+}
+
 std::vector<MemoryImage> MakeBlankImages(StorageHost& host) {
   return {host.disks().size(), MemoryImage(host.disks().front().image().GetSize())};
 }
@@ -297,10 +316,23 @@ Result<void> FaultSchedule::LoseCopyDuringRepair(const ClusterMap& map) {
   };
   StorageHost& stopped_host = get_host(stopped_index);
   StorageHost& host = get_host(1 - stopped_index);
+  // A write in progress at the failover may be read while only `host` has it. It is never acknowledged, so a
+  // loss of everything since the failover may take it back; that variant begins with no write in progress.
+  const bool loses_failover = random_.DrawChance(0.5);
+  std::vector<decltype(lost_types_)::iterator> lost_mutations;
+  if (loses_failover) {
+    for (const MessageType type : {WriteRequest::kType, TruncateObjectRequest::kType})
+      lost_mutations.push_back(lost_types_.emplace(type, false));
+    RunUntil([] { return false; }, 1s);
+  }
   const auto lost_fetches = lost_types_.emplace(FetchRequest::kType, false);
   stopped_host.CutPower();
-  RunUntil([] { return false; }, random_.DrawDuration(1s, 4s));
-  const std::vector<MemoryImage> images = random_.DrawChance(0.3) ? MakeBlankImages(host) : CopyImages(host);
+  RunUntil([&] { return HasCompletedFailover(map, host, stopped_host); }, 10s);
+  for (const auto entry : lost_mutations) lost_types_.erase(entry);
+  RunUntil([] { return false; }, random_.DrawDuration(1ms, 2s));
+  const std::vector<MemoryImage> images = !loses_failover           ? CopyImages(host)
+                                          : random_.DrawChance(0.5) ? MakeBlankImages(host)
+                                                                    : old_disks_.at(host.name());
   RunUntil([] { return false; }, random_.DrawDuration(10ms, 2s));
   lost_types_.erase(lost_fetches);
   ScheduleEnd(random_.DrawDuration(1s, 10s), [&stopped_host] { stopped_host.Start(); });

@@ -208,6 +208,7 @@ TEST_F(RestartTest, MergeDoesNotBringBackAnUncommittedWriteOfAFormerMember) {
   GetClient(0).Kill();
   primary_->Kill();
   DropMessages(FetchRequest::kType, /*is_reply=*/false, *secondary_);
+  RunFor(3s);
   ExpectData(1, first_write_);
   KillServers();
   HealNetwork();
