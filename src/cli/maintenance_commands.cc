@@ -7,6 +7,7 @@
 #include "admin/health.h"
 #include "admin/rebalancer.h"
 #include "cli/commands.h"
+#include "common/escape_text.h"
 #include "common/parse.h"
 #include "replication/attachment.h"
 #include "replication/group_recovery.h"
@@ -36,7 +37,7 @@ Result<void> CheckFileSystem(AdminClient& client, const MaintenanceArguments& ar
                                    {"problems", report->problems}},
                                   2));
   } else {
-    for (const std::string& problem : report->problems) fmt::print("{}\n", problem);
+    for (const std::string& problem : report->problems) fmt::print("{}\n", EscapeText(problem));
     fmt::print("{} groups, {} objects ({} being written), {} verified, {} ranges repaired, {} problems\n",
                report->group_count, report->object_count, report->changing_object_count,
                FormatSize(report->verified_bytes), report->repaired_count, report->problems.size());
