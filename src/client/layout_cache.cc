@@ -8,11 +8,16 @@ namespace {
 constexpr size_t kMaxCachedLayoutCount = 1024;
 constexpr uint64_t kMaxTotalWeight = 1 << 22;
 
-bool IsValidLayout(const SegmentLayout& layout) {
+bool HasValidWeights(const std::vector<StripeTarget>& targets) {
   uint64_t total_weight = 0;
-  for (const StripeTarget& target : layout.targets) total_weight += target.weight;
+  for (const StripeTarget& target : targets) total_weight += target.weight;
+  return total_weight != 0 && total_weight <= kMaxTotalWeight;
+}
+
+bool IsValidLayout(const SegmentLayout& layout) {
   return std::has_single_bit(layout.stripe_unit) && layout.stripe_unit >= kMinStripeUnit &&
-         layout.stripe_unit <= kMaxStripeUnit && total_weight != 0 && total_weight <= kMaxTotalWeight;
+         layout.stripe_unit <= kMaxStripeUnit && HasValidWeights(layout.targets) &&
+         std::ranges::all_of(layout.moves, HasValidWeights, &LayoutMove::targets);
 }
 
 }  // namespace
@@ -39,9 +44,10 @@ void LayoutCache::InstallView(FileView view) {
   const uint32_t recent_index = view.segments.front().index;
   for (SegmentLayout& layout : view.segments) {
     const uint32_t index = layout.index;
-    if (layouts_.contains(index)) continue;
-    context_.map_cache.FetchGroup(std::ranges::max(layout.targets, {}, &StripeTarget::group).group);
-    layouts_.emplace(index, StripeMap(std::move(layout)));
+    const StripeMap* cached = FindLayout(index);
+    if (cached != nullptr && cached->layout().generation >= layout.generation) continue;
+    context_.map_cache.FetchGroup(ListLayoutGroups(layout).back());
+    layouts_.insert_or_assign(index, StripeMap(std::move(layout)));
   }
   EvictLayouts(recent_index);
 }
@@ -60,8 +66,22 @@ void LayoutCache::ObserveGeneration(uint64_t generation) {
   layouts_.clear();
 }
 
-void LayoutCache::Invalidate(uint64_t generation) {
-  if (generation == generation_) layouts_.clear();
+void LayoutCache::Invalidate(const ObjectTarget& target) {
+  const StripeMap* map = FindLayout(target.object.segment);
+  if (map != nullptr && GetTargetGeneration(*map) <= target.generation) layouts_.erase(target.object.segment);
+}
+
+void LayoutCache::RequestMove(HandleState& handle, uint64_t offset, uint64_t target_generation,
+                              const Deadline& deadline, Callback<void> done) {
+  const StripeMap* map = FindLayout(GetSegmentIndex(offset, segment_size_));
+  if (map == nullptr || GetTargetGeneration(*map) > target_generation) return done({});
+  handle.CallWithHandle(
+      MoveSegmentRequest{.file = handle.file(), .offset = offset, .generation = target_generation}, deadline,
+      [self = shared_from_this(), done = std::move(done)](Result<FileView> view) mutable {
+        const Result<void> checked = view ? ValidateFileView(*view) : ForwardError(view);
+        if (checked) self->InstallView(std::move(*view));
+        done(checked);
+      });
 }
 
 void LayoutCache::Resolve(LayoutDemand demand, const Deadline& deadline, Callback<bool> done) {

@@ -1,6 +1,7 @@
 // The segment layouts of one file, which all of a client's handles of that file share.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <memory>
 #include <vector>
@@ -33,8 +34,15 @@ class LayoutCache : public std::enable_shared_from_this<LayoutCache> {
   // `view` must be valid. A view of an older generation is ignored.
   void InstallView(FileView view);
   void ObserveGeneration(uint64_t generation);
-  // Call when a storage server has refused `generation`.
-  void Invalidate(uint64_t generation);
+  // Returns ObjectTarget::generation for a cached layout.
+  uint64_t GetTargetGeneration(const StripeMap& map) const {
+    return std::max(generation_, map.layout().generation);
+  }
+  // Call when a storage server has refused `target` with kStaleGeneration.
+  void Invalidate(const ObjectTarget& target);
+  // Call when a storage server has refused a write at `offset` with kNoSpace. Success means "try it again".
+  void RequestMove(HandleState& handle, uint64_t offset, uint64_t target_generation, const Deadline& deadline,
+                   Callback<void> done);
 
   // Returns true once the layout has been cached, and false if the segment was a hole of `generation()` at
   // some time after this call.

@@ -35,11 +35,12 @@ class SizeQuery : public std::enable_shared_from_this<SizeQuery> {
       return position_ < request_.count ? Finish() : FetchSegments(view_.segments.back().index);
     }
     const SegmentLayout& layout = view_.segments[position_++];
-    pending_count_ = layout.targets.size();
-    for (const StripeTarget& target : layout.targets) {
+    const std::vector<GroupId> groups = ListLayoutGroups(layout);
+    pending_count_ = groups.size();
+    for (const GroupId group : groups) {
       context_.storage.Submit({.kind = RequestKind::kDataEnd,
-                               .target = {.object = {target.group, request_.file, layout.index},
-                                          .generation = view_.generation,
+                               .target = {.object = {group, request_.file, layout.index},
+                                          .generation = std::max(view_.generation, layout.generation),
                                           .capability = view_.capability},
                                .deadline = deadline_},
                               [self = shared_from_this()](const StorageRequest&, Result<StorageReply> reply) {

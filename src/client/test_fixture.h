@@ -68,7 +68,7 @@ class ClientTest : public testing::Test {
   struct StorageServer {
     StorageServer(ClientTest& test, uint32_t index, const std::string& host)
         : transport(test.network.CreateTransport(test.executor, host)),
-          device(test.executor, kGiB),
+          device(test.executor, test.disk_sizes[index]),
           shard(test.executor, *transport, {ServerId{index}, host, host + ":1", {kMetadataAddress}},
                 {{0, &device}}) {}
 
@@ -84,7 +84,7 @@ class ClientTest : public testing::Test {
       return Delivery{.is_dropped = is_isolated || (drop_message && drop_message(envelope))};
     });
     ASSERT_OK(metadata.Start());
-    for (uint32_t index = 0; index < kServerCount; ++index) {
+    for (uint32_t index = 0; index < disk_sizes.size(); ++index) {
       ASSERT_OK(servers.emplace_back(*this, index, fmt::format("storage{}", index)).shard.Start());
     }
     executor.RunFor(5s);
@@ -161,6 +161,7 @@ class ClientTest : public testing::Test {
     };
   }
 
+  std::vector<uint64_t> disk_sizes = std::vector(kServerCount, kGiB);  // One for each server.
   ManualExecutor executor;
   MemoryNetwork network;
   std::set<std::string, std::less<>> isolated_hosts;

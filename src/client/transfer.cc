@@ -10,6 +10,8 @@ namespace {
 // Limits on the part of one operation that is in progress at a time.
 constexpr uint64_t kWindowBytes = 256 * kMiB;
 constexpr uint32_t kWindowPieceCount = 4096;
+// The attempts take about 3 s, in which the leader normally hears that the disk is full and moves the unit.
+constexpr uint32_t kMaxRefusalCount = 40;
 
 // A part of an extent.
 struct Piece {
@@ -18,13 +20,16 @@ struct Piece {
   char* data = nullptr;
   uint32_t extent_index = 0;
   uint32_t retry_count = 0;
+  uint32_t refusal_count = 0;  // With kNoSpace.
   uint64_t extent_length = 0;
+  uint64_t generation = 0;  // Of the file, at the last attempt.
   // Reads: the file had at least this size in this generation before the next attempt.
   uint64_t known_size = 0;
   uint64_t known_size_generation = 0;
   // Writes: the identity and the group of an earlier attempt that may have taken effect.
   WriteIdentity write;
   GroupId written_group;
+  uint64_t written_generation = 0;
 
   uint64_t GetEnd() const { return offset + length; }
 };
@@ -83,22 +88,28 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
     RetryPiece(piece);  // SkipPiece releases it.
   }
 
-  void HandleStorageError(Piece piece, uint64_t generation, Error error) {
-    if (error.code == ErrorCode::kStaleGeneration) {
-      layouts_.Invalidate(generation);
-    } else if (error.code != ErrorCode::kCapabilityExpired) {
+  void HandleStorageError(Piece piece, const ObjectTarget& target, Error error) {
+    const ErrorCode code = error.code;
+    if (code == ErrorCode::kStaleGeneration) {
+      layouts_.Invalidate(target);
+    } else if (code == ErrorCode::kNoSpace ? ++piece.refusal_count > kMaxRefusalCount
+                                           : code != ErrorCode::kCapabilityExpired) {
       return FailPiece(piece, std::move(error));
     }
     const Duration delay = piece.retry_count == 0 ? 0s : ComputeBackoff(context_.executor, piece.retry_count);
     ++piece.retry_count;
-    context_.executor.ScheduleAfter(delay, [this, self = shared_from_this(), piece, code = error.code] {
-      if (code == ErrorCode::kStaleGeneration) return RetryPiece(piece);
-      access_.handle->RenewCapability(deadline_, [this, self, piece](Result<void> renewed) {
-        if (renewed || ClassifyError(renewed.error().code) != ErrorClass::kPermanent)
-          return RetryPiece(piece);
-        FailPiece(piece, std::move(renewed.error()));
-      });
-    });
+    context_.executor.ScheduleAfter(
+        delay, [this, self = shared_from_this(), piece, code, generation = target.generation] {
+          if (code == ErrorCode::kStaleGeneration) return RetryPiece(piece);
+          auto resume = [this, self, piece](Result<void> result) {
+            if (result || ClassifyError(result.error().code) != ErrorClass::kPermanent)
+              return RetryPiece(piece);
+            FailPiece(piece, std::move(result.error()));
+          };
+          if (code == ErrorCode::kCapabilityExpired)
+            return access_.handle->RenewCapability(deadline_, std::move(resume));
+          layouts_.RequestMove(*access_.handle, piece.offset, generation, deadline_, std::move(resume));
+        });
   }
 
   // Called for each successful reply of a storage server.
@@ -167,11 +178,12 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
       return ResolveLayout(TakePiece(GetSegmentRange(index, layouts_.segment_size()).end), index);
 
     const uint32_t unit = map->layout().stripe_unit;
-    const Piece piece = TakePiece(AlignDown(offset, unit) + unit);
+    Piece piece = TakePiece(AlignDown(offset, unit) + unit);
+    piece.generation = layouts_.generation();
     HandleState& handle = *access_.handle;
     tag_.stripe_width = map->layout().targets.size();
     SendPiece(piece, {.target = {.object = {map->GetGroup(offset), handle.file(), index},
-                                 .generation = layouts_.generation(),
+                                 .generation = layouts_.GetTargetGeneration(*map),
                                  .capability = handle.capability()},
                       .tag = tag_,
                       .offset = offset,
@@ -230,9 +242,9 @@ class ReadTransfer final : public Transfer {
     }
     context().storage.Submit(std::move(request), [this, self = shared_from_this(), piece](
                                                      const StorageRequest& sent, Result<StorageReply> reply) {
-      if (!reply) return HandleStorageError(piece, sent.target.generation, std::move(reply.error()));
+      if (!reply) return HandleStorageError(piece, sent.target, std::move(reply.error()));
       RecordReply();
-      HandleData(piece, sent.target.generation, reply->valid_length, std::move(reply->payload));
+      HandleData(piece, piece.generation, reply->valid_length, std::move(reply->payload));
     });
   }
 
@@ -313,14 +325,17 @@ class WriteTransfer final : public Transfer {
   void SendPiece(Piece piece, StorageRequest request) override {
     if (piece.write.sequence == 0) {
       piece.write = context().storage.BeginWrite();
-    } else if (request.target.object.group != piece.written_group || request.length != piece.length) {
-      // Only the first group can recognize the retry, so it might take effect twice.
+    } else if (piece.generation != piece.written_generation &&
+               (request.target.object.group != piece.written_group || request.length != piece.length)) {
+      // Only the first group can recognize the retry, so it might take effect twice. In contrast, a unit that
+      // has moved within one generation of the file was never written in its old group.
       return context().executor.Post([this, self = shared_from_this(), piece] {
         FailPiece(piece,
                   {ErrorCode::kOutcomeUnknown, "the file was truncated while a write was being retried"});
       });
     }
     piece.written_group = request.target.object.group;
+    piece.written_generation = piece.generation;
     request.kind = RequestKind::kWrite;
     request.write = piece.write;
     request.is_append = is_append_;
@@ -339,8 +354,8 @@ class WriteTransfer final : public Transfer {
     if (reply || reply.error().code == ErrorCode::kStaleGeneration ||
         reply.error().code == ErrorCode::kAlreadyExists || !piece.write.may_have_taken_effect)
       context().storage.EndWrite(std::exchange(piece.write, {}));
-    if (!reply) return HandleStorageError(piece, sent.target.generation, std::move(reply.error()));
-    access().handle->RecordWrite(sent.target.generation, reply->data_end);
+    if (!reply) return HandleStorageError(piece, sent.target, std::move(reply.error()));
+    access().handle->RecordWrite(piece.generation, reply->data_end);
     has_taken_effect_ = true;
     RecordReply();
     EndPiece(piece);

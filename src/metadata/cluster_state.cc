@@ -19,6 +19,10 @@ uint32_t ChooseStripeUnit(const LayoutPolicy& policy, uint32_t index, uint64_t w
   return std::bit_floor(std::clamp<uint64_t>(write_size, kMinStripeUnit, kMaxStripeUnit));
 }
 
+tl::unexpected<Error> MakeAttachmentError() {
+  return MakeError(ErrorCode::kUnavailable, "the restored cluster awaits `fairfs metadata attach`");
+}
+
 template <typename Entry>
 void CollectWrites(const WriteSet& writes, Table table, std::vector<Entry>& entries, uint64_t& version) {
   ForEachWrite<Entry>(writes, table, [&](std::string_view, std::optional<Entry> entry) {
@@ -180,10 +184,8 @@ uint64_t ClusterState::GetSegmentSize(const LayoutPolicy& policy) const {
 
 Result<SegmentLayout> ClusterState::AllocateLayout(JobId job, const Inode& inode, uint32_t index,
                                                    uint64_t write_size) {
-  if (is_awaiting_attachment_) {
-    return MakeError(ErrorCode::kUnavailable, "the restored cluster awaits `fairfs metadata attach`");
-  }
-  planner_.RecordAllocation(job, inode.policy, state_.executor().GetTime());
+  if (is_awaiting_attachment_) return MakeAttachmentError();
+  RecordWriter(job, inode.policy);
   Result<std::vector<StripeTarget>> targets =
       index == 0 && inode.policy.servers.empty()
           ? ChooseFirstTarget(job, inode.GetId())
@@ -207,20 +209,45 @@ Result<std::vector<StripeTarget>> ClusterState::ChooseFirstTarget(JobId job, Fil
   return std::vector<StripeTarget>{{burst_placement_->GetGroup(file.value * kMinStripeUnit)}};
 }
 
-Result<std::vector<StripeTarget>> ClusterState::ChooseTargets(JobId job, const LayoutPolicy& policy,
-                                                              uint32_t index, uint64_t seed,
-                                                              uint64_t byte_count) {
-  PlacementRequest request{.policy = policy, .segment_index = index, .file_seed = seed, .job = job};
+void ClusterState::RecordWriter(JobId job, const LayoutPolicy& policy) {
+  planner_.RecordAllocation(job, policy, state_.executor().GetTime());
+}
+
+PlacementRequest ClusterState::BuildPlacementRequest(const LayoutPolicy& policy, uint32_t index,
+                                                     uint64_t seed) {
+  PlacementRequest request{.policy = policy, .segment_index = index, .file_seed = seed};
   if (is_placement_load_aware_) {
     request.disk_preferences = planner_.GetPreferences(map_, disk_statuses_, state_.executor().GetTime());
   }
+  return request;
+}
+
+Result<DesiredPlacement> ClusterState::ComputeDesiredPlacement(const LayoutPolicy& policy, FileId file,
+                                                               uint32_t index) {
+  if (is_awaiting_attachment_) return MakeAttachmentError();
+  Result<std::vector<WeightedPair>> pairs = PairAllowedDisks(
+      map_, disk_statuses_, BuildPlacementRequest({.servers = policy.servers}, index, file.value));
+  if (!pairs) return ForwardError(pairs);
+  return DesiredPlacement(std::move(*pairs));
+}
+
+Result<std::vector<StripeTarget>> ClusterState::ChooseTargets(JobId job, const LayoutPolicy& policy,
+                                                              uint32_t index, uint64_t seed,
+                                                              uint64_t byte_count) {
+  PlacementRequest request = BuildPlacementRequest(policy, index, seed);
+  request.job = job;
   const Result<std::vector<WeightedPair>> pairs = PlaceSegment(map_, disk_statuses_, request);
   if (!pairs) return ForwardError(pairs);
+  return SelectGroups(*pairs, byte_count);
+}
+
+std::vector<StripeTarget> ClusterState::SelectGroups(const std::vector<WeightedPair>& pairs,
+                                                     uint64_t byte_count) {
   std::vector<StripeTarget> targets;
   ClusterMapUpdate changes;
-  for (const WeightedPair& pair : *pairs) {
+  for (const WeightedPair& pair : pairs) {
     const std::optional<GroupId> existing = group_selector_.SelectGroup(
-        map_.disks[pair.primary.value], map_.disks[pair.secondary.value], byte_count / pairs->size());
+        map_.disks[pair.primary.value], map_.disks[pair.secondary.value], byte_count / pairs.size());
     GroupId group{static_cast<uint32_t>(map_.groups.size() + changes.groups.size())};
     if (!existing) {
       changes.groups.push_back(map_.BuildGroup(group, pair.primary, pair.secondary));

@@ -5,6 +5,7 @@
 #include "metadata/transaction.h"
 #include "replication/membership_controller.h"
 #include "scheduler/load_planner.h"
+#include "scheduler/move_planner.h"
 
 namespace fairfs {
 
@@ -28,6 +29,16 @@ class ClusterState {
   // Creates the groups that the layout needs.
   Result<SegmentLayout> AllocateLayout(JobId job, const Inode& inode, uint32_t index, uint64_t write_size);
 
+  // For SegmentMover.
+  const ClusterMap& map() const { return map_; }
+  std::span<const PlacementDisk> disk_statuses() const { return disk_statuses_; }
+  // Tells the load planner that the writes of `job` can be placed under `policy`.
+  void RecordWriter(JobId job, const LayoutPolicy& policy);
+  // Ignores the stripe count of `policy`, and backlogs, which come and go faster than a move is worth.
+  Result<DesiredPlacement> ComputeDesiredPlacement(const LayoutPolicy& policy, FileId file, uint32_t index);
+  // Finds or creates a group for each of `pairs`, which get `byte_count` bytes together.
+  std::vector<StripeTarget> SelectGroups(const std::vector<WeightedPair>& pairs, uint64_t byte_count);
+
   FileSystemUsage GetUsage() const;  // Without the file count.
   std::vector<DiskHealth> GetDiskHealth() const;
 
@@ -41,6 +52,7 @@ class ClusterState {
   void RunController();
   void SubmitChanges(ClusterMapUpdate changes);
   void IndexMap();
+  PlacementRequest BuildPlacementRequest(const LayoutPolicy& policy, uint32_t index, uint64_t seed);
   Result<std::vector<StripeTarget>> ChooseTargets(JobId job, const LayoutPolicy& policy, uint32_t index,
                                                   uint64_t seed, uint64_t byte_count);
   Result<std::vector<StripeTarget>> ChooseFirstTarget(JobId job, FileId file);

@@ -6,6 +6,7 @@
 #include "metadata/cluster_state.h"
 #include "metadata/operations.h"
 #include "metadata/paths.h"
+#include "metadata/segment_mover.h"
 
 namespace fairfs {
 namespace {
@@ -17,6 +18,7 @@ constexpr uint32_t kOpenReplySegmentCount = 3;
 // The capability grants what `handle` does.
 FileView BuildView(Operation& operation, const Inode& inode, const HandleRecord& handle,
                    std::vector<SegmentLayout> segments) {
+  for (SegmentLayout& layout : segments) operation.mover.HideUnfinishedMove(inode.GetId(), layout);
   FileView view{.attributes = inode.GetAttributes(),
                 .generation = inode.generation,
                 .segment_size = inode.segment_size,
@@ -35,6 +37,11 @@ Result<void> CheckRegular(const Inode& inode, std::string_view path) {
   if (inode.attributes.type == FileType::kRegular) return {};
   if (inode.IsDirectory()) return MakeError(ErrorCode::kIsDirectory, "'{}' is a directory", path);
   return MakeError(ErrorCode::kInvalidArgument, "'{}' is not a regular file", path);
+}
+
+Result<void> CheckWritable(const HandleRecord& handle, HandleId id) {
+  if (handle.is_writable) return {};
+  return MakeError(ErrorCode::kPermissionDenied, "handle {} is not open for writing", id);
 }
 
 Result<void> CheckSegmentCount(uint32_t count) {
@@ -69,7 +76,7 @@ Result<void> SetSize(Operation& operation, Inode& inode, uint64_t size) {
     // Nothing can extend the file during a truncation, so requests for the same size share one.
     if (inode.attributes.size != size) return operation.WaitForTruncation(inode);
   } else if (!inode.IsSizeExact() || size < inode.attributes.size) {
-    ++inode.generation;
+    inode.generation = inode.GetNextGeneration();
     inode.is_truncating = true;
     inode.has_lost_writer = false;  // It is fenced, and needs a new handle to learn the generation.
     transaction.Put(MakeKey(Table::kTruncation, inode.GetId()),
@@ -81,17 +88,6 @@ Result<void> SetSize(Operation& operation, Inode& inode, uint64_t size) {
   MarkModified(operation, inode, transaction.time());
   if (inode.is_truncating) operation.awaited_truncation = Truncation{inode.GetId(), inode.generation};
   return {};
-}
-
-void RecordGroups(Transaction& transaction, FileId file, const SegmentLayout& layout) {
-  std::string key = MakeKey(Table::kFileGroups, file);
-  std::vector<GroupId> groups = transaction.Get<std::vector<GroupId>>(key).value_or(std::vector<GroupId>());
-  const size_t old_count = groups.size();
-  for (const StripeTarget& target : layout.targets) {
-    const auto position = std::ranges::lower_bound(groups, target.group);
-    if (position == groups.end() || *position != target.group) groups.insert(position, target.group);
-  }
-  if (groups.size() != old_count) transaction.Put(std::move(key), groups);
 }
 
 // The caller stores `inode`.
@@ -114,13 +110,7 @@ Result<SegmentLayout> AllocateSegment(Operation& operation, Inode& inode, uint32
       operation.cluster.AllocateLayout(MakeJobId(operation.context.job), inode, index, write_size);
   if (!layout) return layout;
   SetChargedBytes(transaction, inode, charged_bytes);
-  if (index == 0) {
-    inode.first_segment = *layout;
-  } else {
-    inode.has_later_segments = true;
-    transaction.Put(MakeKey(Table::kSegment, inode.GetId(), index), *layout);
-    RecordGroups(transaction, inode.GetId(), *layout);
-  }
+  StoreSegment(transaction, inode, *layout);
   return layout;
 }
 
@@ -253,9 +243,7 @@ Result<FileView> Execute(Operation& operation, const GetSegmentsRequest& request
   FAIRFS_RETURN_IF_ERROR(CheckSegmentCount(request.count));
   const Result<HandleRecord> handle = LoadHandle(operation, request.file, request.handle);
   if (!handle) return ForwardError(handle);
-  if (request.allocate && !handle->is_writable) {
-    return MakeError(ErrorCode::kPermissionDenied, "handle {} is not open for writing", request.handle);
-  }
+  if (request.allocate) FAIRFS_RETURN_IF_ERROR(CheckWritable(*handle, request.handle));
   Result<Inode> inode = LoadInode(operation.transaction, request.file);
   if (!inode) return ForwardError(inode);
   FAIRFS_RETURN_IF_ERROR(operation.WaitForTruncation(*inode));
@@ -273,6 +261,33 @@ Result<FileView> Execute(Operation& operation, const GetSegmentsRequest& request
     segments.insert(segments.begin() + static_cast<ptrdiff_t>(position), std::move(*layout));
   }
   if (segments.size() != old_count) StoreInode(operation.transaction, *inode);
+  return BuildView(operation, *inode, *handle, std::move(segments));
+}
+
+Result<FileView> Execute(Operation& operation, const MoveSegmentRequest& request) {
+  const Result<HandleRecord> handle = LoadHandle(operation, request.file, request.handle);
+  if (!handle) return ForwardError(handle);
+  FAIRFS_RETURN_IF_ERROR(CheckWritable(*handle, request.handle));
+  const Result<Inode> inode = LoadInode(operation.transaction, request.file);
+  if (!inode) return ForwardError(inode);
+  FAIRFS_RETURN_IF_ERROR(operation.WaitForTruncation(*inode));
+  if (request.offset >= GetMaxSize(*inode)) {
+    return MakeError(ErrorCode::kFileTooLarge, "offset {} exceeds {}", request.offset, GetMaxSize(*inode));
+  }
+  const uint64_t index = GetSegmentIndex(request.offset, inode->segment_size);
+  std::vector<SegmentLayout> segments =
+      LoadSegments(operation.transaction, *inode, index, index + 1, 1, ScanOrder::kAscending);
+  if (operation.transaction.IsAborted())
+    return MakeError(ErrorCode::kUnavailable, "the transaction was aborted");
+  if (!segments.empty() && !operation.mover.IsMoving(request.file, index) &&
+      std::max(inode->generation, segments.front().generation) <= request.generation) {
+    FAIRFS_RETURN_IF_ERROR(operation.mover.MoveRefusedWrite(MakeJobId(operation.context.job), *inode,
+                                                            segments.front(), request.offset));
+  }
+  if (operation.mover.IsMoving(request.file, index)) {
+    operation.blocking_file = request.file;
+    return MakeError(ErrorCode::kUnavailable, "segment {} of file {} is being moved", index, request.file);
+  }
   return BuildView(operation, *inode, *handle, std::move(segments));
 }
 

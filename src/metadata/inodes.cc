@@ -126,7 +126,7 @@ void ReleaseHandle(Transaction& transaction, std::string key, const HandleRecord
 std::vector<SegmentLayout> LoadSegments(Transaction& transaction, const Inode& inode, uint64_t first_index,
                                         uint64_t end_index, size_t max_count, ScanOrder order) {
   std::vector<SegmentLayout> segments;
-  const uint64_t first_later_index = std::max<uint64_t>(first_index, 1);
+  const uint64_t first_later_index = std::max<uint64_t>(first_index, inode.move_generation == 0 ? 1 : 0);
   const auto make_key = [&](uint64_t index) { return MakeKey(Table::kSegment, inode.GetId(), index); };
   if (inode.has_later_segments && first_later_index < end_index) {
     if (end_index - first_index <= max_count && order == ScanOrder::kAscending) {
@@ -142,11 +142,28 @@ std::vector<SegmentLayout> LoadSegments(Transaction& transaction, const Inode& i
       }
     }
   }
-  if (first_index == 0 && end_index > 0 && inode.first_segment) {
-    segments.insert(order == ScanOrder::kAscending ? segments.begin() : segments.end(), *inode.first_segment);
+  if (first_index == 0 && end_index > 0 && inode.first_segment &&
+      std::ranges::find(segments, 0U, &SegmentLayout::index) == segments.end()) {
+    const FirstSegmentLayout& first = *inode.first_segment;
+    segments.insert(order == ScanOrder::kAscending ? segments.begin() : segments.end(),
+                    {first.index, first.stripe_unit, first.seed, first.targets});
     if (segments.size() > max_count) segments.pop_back();
   }
   return segments;
+}
+
+void StoreSegment(Transaction& transaction, Inode& inode, const SegmentLayout& layout) {
+  if (layout.index == 0 && layout.generation == 0) {
+    inode.first_segment = {layout.index, layout.stripe_unit, layout.seed, layout.targets};
+    return;
+  }
+  inode.has_later_segments = true;
+  transaction.Put(MakeKey(Table::kSegment, inode.GetId(), layout.index), layout);
+  std::string key = MakeKey(Table::kFileGroups, inode.GetId());
+  const auto old_groups = transaction.Get<std::vector<GroupId>>(key).value_or(std::vector<GroupId>());
+  std::vector<GroupId> groups;
+  std::ranges::set_union(old_groups, ListLayoutGroups(layout), std::back_inserter(groups));
+  if (groups.size() != old_groups.size()) transaction.Put(std::move(key), groups);
 }
 
 }  // namespace fairfs

@@ -62,6 +62,7 @@ Leader::Leader(Executor& executor, Transport& transport, ConsensusLog& log, KeyV
       sessions_(state_),
       reclaimer_(state_, transport, cluster_.committed_map(),
                  [this](FileId file) { ResumeBlockedRequests(file); }),
+      mover_(state_, transport, cluster_, [this](FileId file) { ResumeBlockedRequests(file); }),
       trimmer_(executor, transport, log, replica, options.addresses, options.index) {
   Transaction transaction(state_);
   CreateRootIfMissing(transaction);
@@ -161,7 +162,8 @@ void Leader::ExecuteRequests() {
 void Leader::ExecuteRequest(std::unique_ptr<ClientRequest> request) {
   const Route& route = *FindRoute(request->message.type);
   Transaction transaction(state_, /*may_block=*/request->prefetch_count >= kMaxPrefetchesPerRequest);
-  Operation operation{transaction, request->peer, request->context, cluster_, options_.sign_capability};
+  Operation operation{transaction, request->peer, request->context,
+                      cluster_,    mover_,        options_.sign_capability};
   Result<std::string> body = route.is_mutation ? ExecuteMutation(operation, route, request->message)
                                                : route.execute(*this, operation, request->message.body);
   if (transaction.IsAborted()) {

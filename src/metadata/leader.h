@@ -8,6 +8,7 @@
 #include "metadata/object_reclaimer.h"
 #include "metadata/operation.h"
 #include "metadata/request_queue.h"
+#include "metadata/segment_mover.h"
 #include "metadata/session_table.h"
 
 namespace fairfs {
@@ -66,6 +67,7 @@ class Leader {
   JobActivityTable job_activity_{executor_};
   SessionTable sessions_;
   ObjectReclaimer reclaimer_;
+  SegmentMover mover_;
   LogTrimmer trimmer_;
 
   RequestQueue queue_;

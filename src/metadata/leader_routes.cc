@@ -29,11 +29,11 @@ const Leader::Route* Leader::FindRoute(MessageType type) {
       BuildRoutes<StatRequest, MakeNodeRequest, RemoveRequest, RenameRequest, LinkRequest, ReadLinkRequest,
                   SetAttributesRequest, ListRequest, GetExtendedAttributeRequest, SetExtendedAttributeRequest,
                   ListExtendedAttributesRequest, GetLayoutPolicyRequest, SetLayoutPolicyRequest, OpenRequest,
-                  CloseRequest, TruncateRequest, GetSegmentsRequest, GetLastSegmentsRequest, SetLockRequest,
-                  TestLockRequest, KeepAliveRequest, CloseSessionRequest, SetJobRequest, RemoveJobRequest,
-                  SetAccountRequest, ListJobsRequest, GetUsageRequest, GetClusterStatusRequest,
-                  SetDiskModeRequest, ChangeGroupRequest, AttachGroupsRequest, SetQuotaRequest,
-                  ListQuotasRequest, JobActivityRequest>();
+                  CloseRequest, TruncateRequest, GetSegmentsRequest, GetLastSegmentsRequest,
+                  MoveSegmentRequest, SetLockRequest, TestLockRequest, KeepAliveRequest, CloseSessionRequest,
+                  SetJobRequest, RemoveJobRequest, SetAccountRequest, ListJobsRequest, GetUsageRequest,
+                  GetClusterStatusRequest, SetDiskModeRequest, ChangeGroupRequest, AttachGroupsRequest,
+                  SetQuotaRequest, ListQuotasRequest, JobActivityRequest>();
   const auto route = routes.find(type);
   return route == routes.end() ? nullptr : &route->second;
 }

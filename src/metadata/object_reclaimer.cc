@@ -78,7 +78,7 @@ void ObjectReclaimer::ContinueTruncation(FileId file) {
          LoadSegments(transaction, *inode, GetSegmentIndex(record->size, inode->segment_size),
                       record->end_index, kSegmentsPerTruncationStep, ScanOrder::kDescending)) {
       indexes.push_back(layout.index);
-      for (const StripeTarget& target : layout.targets) objects.push_back({target.group, file, layout.index});
+      for (const GroupId group : ListLayoutGroups(layout)) objects.push_back({group, file, layout.index});
     }
   }
   auto finish = lifetime_.Guard([this, file, indexes = std::move(indexes)](Result<void> result) {

@@ -7,6 +7,7 @@
 namespace fairfs {
 
 class ClusterState;
+class SegmentMover;
 
 // A handler is a function `Result<Reply> Execute(Operation&, const Request&)`. Its writes are discarded if
 // it fails, and it may be executed again, so it must change nothing but the transaction.
@@ -15,9 +16,10 @@ struct Operation {
   const Peer& peer;
   const RequestContext& context;  // Validated; `job` is not empty.
   ClusterState& cluster;
+  SegmentMover& mover;
   const CapabilitySigner& sign_capability;
 
-  // Set with a failure: the request is executed again once this file's truncation is complete.
+  // Set with a failure: the request is executed again once this file's truncation or move is complete.
   std::optional<FileId> blocking_file;
   // Set with a success: the reply is withheld until this truncation is complete.
   std::optional<Truncation> awaited_truncation;

@@ -29,6 +29,7 @@ Result<OpenReply> Execute(Operation& operation, const OpenRequest& request);
 Result<EmptyReply> Execute(Operation& operation, const CloseRequest& request);
 Result<TruncateReply> Execute(Operation& operation, const TruncateRequest& request);
 Result<FileView> Execute(Operation& operation, const GetSegmentsRequest& request);
+Result<FileView> Execute(Operation& operation, const MoveSegmentRequest& request);
 Result<FileView> Execute(Operation& operation, const GetLastSegmentsRequest& request);
 // Returns kStaleHandle unless the caller's session has this handle for `file`.
 Result<HandleRecord> LoadHandle(Operation& operation, FileId file, HandleId handle);

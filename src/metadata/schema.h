@@ -24,7 +24,7 @@ enum class Table : char {
   kSession = 'n',            // client: SessionRecord
   kQuota = 'q',              // uid: UserQuota
   kReply = 'r',              // client, sequence: ReplyRecord
-  kSegment = 's',            // file, index: SegmentLayout, except for segment 0
+  kSegment = 's',            // file, index: SegmentLayout; for segment 0 only after a move
   kTruncation = 't',         // file: TruncationRecord
   kExtendedAttribute = 'x',  // file, name: string
 };
@@ -45,6 +45,14 @@ constexpr bool IsObserved(Table table) {
          table == Table::kTruncation;
 }
 
+// The first fields of SegmentLayout.
+struct FirstSegmentLayout {
+  uint32_t index = 0;
+  uint32_t stripe_unit = 0;
+  uint64_t seed = 0;
+  std::vector<StripeTarget> targets;
+};
+
 struct Inode {
   static constexpr size_t kRequiredFieldCount = 14;
 
@@ -57,15 +65,18 @@ struct Inode {
 
   uint64_t generation = 0;
   uint64_t segment_size = 0;
-  std::optional<SegmentLayout> first_segment;
-  bool has_later_segments = false;  // One was allocated at some time.
+  std::optional<FirstSegmentLayout> first_segment;
+  bool has_later_segments = false;  // The file has had a record in Table::kSegment at some time.
   uint32_t handle_count = 0;
   uint32_t writer_count = 0;
   bool has_lost_writer = false;  // Data may extend past the size although no writable handle exists.
   bool is_truncating = false;
-  uint64_t charged_bytes = 0;  // Counted in the owner's quota.
-  FileTime report_floor;       // A WriteReport with an earlier modification time is out of date.
+  uint64_t charged_bytes = 0;    // Counted in the owner's quota.
+  FileTime report_floor;         // A WriteReport with an earlier modification time is out of date.
+  uint64_t move_generation = 0;  // The highest SegmentLayout::generation that the file has had.
 
+  // Truncations and moves draw from one sequence, because both are fenced by an object's generation.
+  uint64_t GetNextGeneration() const { return std::max(generation, move_generation) + 1; }
   FileId GetId() const { return FileId{attributes.inode}; }
   bool IsDirectory() const { return attributes.type == FileType::kDirectory; }
   bool IsSizeExact() const { return writer_count == 0 && !has_lost_writer && !is_truncating; }

@@ -103,6 +103,19 @@ struct GetSegmentsRequest {
   uint64_t write_size = 0;  // The size of the application's write, which selects the stripe unit.
 };
 
+// Sent after a storage server has refused a write at `offset` with kNoSpace. Moves the segment's unwritten
+// units off full disks, and returns its layout, with which the client tries again. Returns kNoSpace if the
+// unit cannot move. Needs a writable handle.
+struct MoveSegmentRequest {
+  FAIRFS_METADATA_REQUEST(580, FileView, false);
+
+  RequestContext context;
+  FileId file;
+  HandleId handle = 0;
+  uint64_t offset = 0;
+  uint64_t generation = 0;  // Of the refused write.
+};
+
 // For size queries: returns up to `count` allocated segments with indexes below `end_index`, last first,
 // without those that end at or below `attributes.size`. Fewer than `count` means that there are no more.
 // Needs no handle; the capability is meant only for DataEndRequest.

@@ -29,10 +29,80 @@ uint64_t PermuteIndex(uint64_t index, uint64_t count, uint64_t key) {
 
 }  // namespace
 
-StripeMap::StripeMap(SegmentLayout layout) : layout_(std::move(layout)) {
-  const std::vector<StripeTarget>& targets = layout_.targets;
+std::vector<ByteRange> MergeRanges(std::vector<ByteRange> ranges, uint64_t max_gap, size_t max_count) {
+  std::ranges::sort(ranges, {}, &ByteRange::begin);
+  std::vector<ByteRange> merged;
+  std::vector<uint64_t> gaps;
+  for (const ByteRange& range : ranges) {
+    if (!merged.empty() && range.begin <= merged.back().end + max_gap) {
+      merged.back().end = std::max(merged.back().end, range.end);
+      continue;
+    }
+    if (!merged.empty()) gaps.push_back(range.begin - merged.back().end);
+    merged.push_back(range);
+  }
+  if (merged.size() <= max_count) return merged;
+  std::ranges::sort(gaps, std::greater<>());
+  return MergeRanges(std::move(merged), gaps[max_count - 1], max_count);
+}
+
+bool ContainsOffset(const std::vector<ByteRange>& ranges, uint64_t offset) {
+  const auto range = std::ranges::upper_bound(ranges, offset, {}, &ByteRange::end);
+  return range != ranges.end() && range->begin <= offset;
+}
+
+std::vector<GroupId> ListLayoutGroups(const SegmentLayout& layout) {
+  std::vector<GroupId> groups;
+  std::ranges::transform(layout.targets, std::back_inserter(groups), &StripeTarget::group);
+  for (const LayoutMove& move : layout.moves) {
+    std::ranges::transform(move.targets, std::back_inserter(groups), &StripeTarget::group);
+  }
+  std::ranges::sort(groups);
+  groups.erase(std::unique(groups.begin(), groups.end()), groups.end());
+  return groups;
+}
+
+std::map<GroupId, double> ComputeGroupShares(const SegmentLayout& layout) {
+  std::map<GroupId, double> shares;
+  const auto distribute_share = [&](double share, const std::vector<StripeTarget>& targets) {
+    double total_weight = 0;
+    for (const StripeTarget& target : targets) total_weight += target.weight;
+    for (const StripeTarget& target : targets) {
+      if (share > 0 && target.weight != 0) shares[target.group] += share * target.weight / total_weight;
+    }
+  };
+  distribute_share(1, layout.targets);
+  for (const LayoutMove& move : layout.moves) {
+    double moved_share = 0;
+    for (const GroupId group : move.sealed_groups) {
+      if (const auto node = shares.extract(group)) moved_share += node.mapped();
+    }
+    distribute_share(moved_share, move.targets);
+  }
+  return shares;
+}
+
+StripeMap::StripeMap(SegmentLayout layout) : layout_(std::move(layout)), cycle_(layout_.targets) {
+  FAIRFS_CHECK(layout_.stripe_unit != 0);
+  for (const LayoutMove& move : layout_.moves) move_cycles_.emplace_back(move.targets);
+}
+
+GroupId StripeMap::GetGroup(uint64_t file_offset) const {
+  const uint64_t unit = file_offset / layout_.stripe_unit;
+  GroupId group = cycle_.GetGroup(layout_.targets, layout_.seed, unit);
+  for (size_t index = 0; index < layout_.moves.size(); ++index) {
+    const LayoutMove& move = layout_.moves[index];
+    if (std::ranges::binary_search(move.sealed_groups, group) &&
+        !ContainsOffset(move.kept_ranges, file_offset)) {
+      group = move_cycles_[index].GetGroup(move.targets, MixBits(layout_.seed + move.generation), unit);
+    }
+  }
+  return group;
+}
+
+StripeMap::Cycle::Cycle(const std::vector<StripeTarget>& targets) {
   for (const StripeTarget& target : targets) total_weight_ += target.weight;
-  FAIRFS_CHECK(total_weight_ != 0 && layout_.stripe_unit != 0);
+  FAIRFS_CHECK(total_weight_ != 0);
   if (std::ranges::count(targets, targets.front().weight, &StripeTarget::weight) == std::ssize(targets))
     return;
   phases_.reserve(targets.size());
@@ -43,8 +113,7 @@ StripeMap::StripeMap(SegmentLayout layout) : layout_(std::move(layout)) {
 
 // The cycle is sorted by the 32-bit key (turn * 2^32 + phase) / weight, so a key is nearly proportional to
 // its index. Only the entries with keys near that estimate are generated.
-GroupId StripeMap::GetCycleEntry(uint64_t cycle_index) const {
-  const std::vector<StripeTarget>& targets = layout_.targets;
+GroupId StripeMap::Cycle::GetEntry(const std::vector<StripeTarget>& targets, uint64_t cycle_index) const {
   if (phases_.empty()) return targets[cycle_index % targets.size()].group;
   for (uint64_t margin = 4 + targets.size() / 64;; margin *= 2) {
     const uint64_t begin_key = ((cycle_index - std::min(cycle_index, margin)) << 32) / total_weight_;
@@ -65,13 +134,12 @@ GroupId StripeMap::GetCycleEntry(uint64_t cycle_index) const {
   }
 }
 
-GroupId StripeMap::GetGroup(uint64_t file_offset) const {
-  const uint64_t unit = file_offset / layout_.stripe_unit;
-  const uint64_t width = layout_.targets.size();
+GroupId StripeMap::Cycle::GetGroup(const std::vector<StripeTarget>& targets, uint64_t seed,
+                                   uint64_t unit) const {
+  const uint64_t width = targets.size();
   const uint64_t stripe = unit / width;
-  const uint64_t position =
-      stripe * width + PermuteIndex(unit % width, width, MixBits(layout_.seed + stripe));
-  return GetCycleEntry(position % total_weight_);
+  const uint64_t position = stripe * width + PermuteIndex(unit % width, width, MixBits(seed + stripe));
+  return GetEntry(targets, position % total_weight_);
 }
 
 }  // namespace fairfs

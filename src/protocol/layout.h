@@ -1,6 +1,7 @@
 // The mapping from file offsets to segments, and from stripe units to replica groups.
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "protocol/object.h"
@@ -20,7 +21,13 @@ struct LayoutPolicy {
 struct ByteRange {
   uint64_t begin = 0;
   uint64_t end = 0;
+
+  friend bool operator==(const ByteRange&, const ByteRange&) = default;
 };
+
+// Returns sorted, disjoint ranges that cover `ranges`. Closes each gap of at most `max_gap` bytes, and then
+// the shortest gaps until at most `max_count` ranges remain.
+std::vector<ByteRange> MergeRanges(std::vector<ByteRange> ranges, uint64_t max_gap, size_t max_count);
 
 // `segment_size` is a power of two above kFirstSegmentSize and is fixed when the file is created.
 // Segment 1 is [kFirstSegmentSize, segment_size), and each later segment is `segment_size` long.
@@ -38,13 +45,34 @@ struct StripeTarget {
   uint16_t weight = 1;  // The group's relative share of the segment's stripe units.
 };
 
-// Immutable from allocation until a truncation removes the whole segment.
+// Gives new groups to the stripe units that mapped to `sealed_groups` and were unwritten when those were
+// sealed.
+struct LayoutMove {
+  uint64_t generation = 0;             // Of the seals.
+  std::vector<GroupId> sealed_groups;  // Sorted.
+  std::vector<ByteRange> kept_ranges;  // Sorted. They cover every unit that the sealed groups held.
+  bool is_exact = false;               // `kept_ranges` has not been shortened by closing gaps.
+  std::vector<StripeTarget> targets;   // May include sealed groups.
+};
+
+// From allocation until a truncation removes the whole segment, only the last two fields change.
 struct SegmentLayout {
+  static constexpr size_t kRequiredFieldCount = 4;
+
   uint32_t index = 0;
   uint32_t stripe_unit = 0;  // A power of two in [kMinStripeUnit, kMaxStripeUnit].
   uint64_t seed = 0;
   std::vector<StripeTarget> targets;
+  // Requests carry the higher of this and the file's generation. A sealed object refuses lower ones.
+  uint64_t generation = 0;
+  std::vector<LayoutMove> moves;  // In order of generation.
 };
+
+// Returns the groups that may hold data of the segment, in order.
+std::vector<GroupId> ListLayoutGroups(const SegmentLayout& layout);
+
+// Returns the fraction of the units outside all kept ranges that each group gets. Omits zeros.
+std::map<GroupId, double> ComputeGroupShares(const SegmentLayout& layout);
 
 // Maps the stripe units of one segment to groups. Any run of consecutive units is spread over the groups
 // nearly in proportion to their weights, in an order that changes from stripe to stripe.
@@ -56,13 +84,28 @@ class StripeMap {
   GroupId GetGroup(uint64_t file_offset) const;
 
  private:
-  // The cycle lists each group `weight` times, evenly spaced. It is not stored, because on a large cluster it
-  // has tens of thousands of entries.
-  GroupId GetCycleEntry(uint64_t cycle_index) const;
+  // Lists each target `weight` times, evenly spaced. The entries are not stored, because on a large cluster
+  // there are tens of thousands.
+  class Cycle {
+   public:
+    explicit Cycle(const std::vector<StripeTarget>& targets);
+
+    // `targets` is the constructor's argument.
+    GroupId GetGroup(const std::vector<StripeTarget>& targets, uint64_t seed, uint64_t unit) const;
+
+   private:
+    GroupId GetEntry(const std::vector<StripeTarget>& targets, uint64_t cycle_index) const;
+
+    uint64_t total_weight_ = 0;
+    std::vector<uint32_t> phases_;  // One for each target. Empty if all weights are equal.
+  };
 
   SegmentLayout layout_;
-  uint64_t total_weight_ = 0;
-  std::vector<uint32_t> phases_;  // One for each target. Empty if all weights are equal.
+  Cycle cycle_;
+  std::vector<Cycle> move_cycles_;  // Parallel to `layout_.moves`.
 };
+
+// True if one of the sorted, disjoint `ranges` contains `offset`.
+bool ContainsOffset(const std::vector<ByteRange>& ranges, uint64_t offset);
 
 }  // namespace fairfs

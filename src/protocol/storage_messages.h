@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "protocol/capability.h"
-#include "protocol/object.h"
+#include "protocol/layout.h"
 #include "protocol/scheduling_messages.h"
 #include "rpc/typed_rpc.h"
 
@@ -15,8 +15,8 @@ struct ObjectTarget {
   ObjectId object;
   DiskId disk;
   Epoch epoch;
-  // The number of completed truncations of the file that the sender knows of. An object with a higher
-  // generation refuses the request with kStaleGeneration.
+  // Of the last completed truncation of the file, or move of the segment, that the sender knows of. An object
+  // with a higher generation refuses the request with kStaleGeneration, except a read of stored data.
   uint64_t generation = 0;
   Capability capability;
 };
@@ -92,6 +92,44 @@ struct TruncateObjectRequest {
 
   ObjectTarget target;
   uint64_t size = 0;
+};
+
+inline constexpr size_t kMaxHeldRangeCount = 4096;
+
+struct SealObjectReply {
+  // Cover each stripe unit that holds data or has a write that may still commit. See MergeRanges.
+  std::vector<ByteRange> held_ranges;
+};
+
+// Raises the object's generation to `target.generation`, so that writers with an older layout can add no
+// stripe unit. Creates the object if necessary. Idempotent. Sent to the primary.
+struct SealObjectRequest {
+  static constexpr MessageType kType = 107;
+  static constexpr Access kAccess = Access::kServerOnly;
+  using Reply = SealObjectReply;
+
+  ObjectTarget target;
+  uint32_t stripe_unit = 0;
+  uint64_t max_gap = 0;  // Shorter gaps between held units are reported as held.
+};
+
+struct GrowingObject {
+  ObjectId object;
+  JobId job;
+  uint64_t data_bytes = 0;
+};
+
+struct ListGrowingObjectsReply {
+  std::vector<GrowingObject> objects;
+};
+
+// Lists the objects whose primary is `disk` and in which clients keep writing ranges that hold no data.
+struct ListGrowingObjectsRequest {
+  static constexpr MessageType kType = 108;
+  static constexpr Access kAccess = Access::kServerOnly;
+  using Reply = ListGrowingObjectsReply;
+
+  DiskId disk;
 };
 
 // Durably deletes every object of `files` on one disk. Idempotent. Sent to each member of their groups.

@@ -5,6 +5,7 @@
 
 #include "common/executor.h"
 #include "protocol/cluster_map.h"
+#include "replication/growth_tracker.h"
 #include "replication/peer_messages.h"
 #include "replication/replica_storage.h"
 #include "replication/space_ledger.h"
@@ -21,9 +22,14 @@ struct DiskContext {
   std::set<ObjectId> damaged_objects;  // Their index pages are unreadable; a backfill replaces them.
   SpaceLedger space;
   uint32_t catch_up_count = 0;  // In progress; they share the bytes that the disk may have in flight.
+  GrowthTracker growth;
 
   Store& GetStore() const { return storage.GetStore(); }
   uint64_t GetFreeBytes() const { return GetStore().GetUsage().free_bytes; }
+  Result<ReserveSpaceReply> ReserveSpace(const ReserveSpaceRequest& request) {
+    const StoreUsage usage = GetStore().GetUsage();
+    return space.ReserveSpace(request, usage.free_bytes, usage.overwrite_bytes);
+  }
 };
 
 // Held by every operation of the epoch. Once `is_retired` is set, no operation starts further disk writes.
@@ -50,7 +56,8 @@ struct GroupContext {
 void PlanRange(DiskContext& disk, const ObjectId& object, uint64_t offset, uint64_t length,
                Callback<ReadPlan> done, size_t max_extent_count = SIZE_MAX);
 
-// Returns kStaleHandle if the file is deleted, and kStaleGeneration if `target` predates a truncation.
+// Returns kStaleHandle if the file is deleted, and kStaleGeneration if `target` predates a truncation or
+// seal.
 Result<void> CheckStoredGeneration(const Store& store, const ObjectTarget& target);
 
 // Returns kInvalidArgument unless [offset, offset + length) is not empty and lies in one stripe unit window.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <bit>
 
 #include "common/checksum.h"
 #include "replication/activation.h"
@@ -130,6 +131,22 @@ void GroupReplica::Truncate(const TruncateObjectRequest& request, Callback<Empty
   pipeline_->Truncate(request, std::move(done));
 }
 
+void GroupReplica::Seal(const SealObjectRequest& request, Callback<SealObjectReply> done) {
+  if (const Result<void> checked = CheckActivePrimary(); !checked) return done(ForwardError(checked));
+  if (!std::has_single_bit(request.stripe_unit) || request.target.generation == 0 ||
+      request.max_gap > kMaxFileSize) {
+    return done(MakeError(ErrorCode::kInvalidArgument,
+                          "cannot seal with stripe_unit {}, generation {} and max_gap {}",
+                          request.stripe_unit, request.target.generation, request.max_gap));
+  }
+  pipeline_->Seal(request, std::move(done));
+}
+
+bool GroupReplica::IsStale(const ObjectTarget& target) const {
+  const std::optional<ObjectSummary> summary = group_->disk.GetStore().FindObject(target.object);
+  return summary && summary->generation > target.generation;
+}
+
 Result<DataEndReply> GroupReplica::GetDataEnd(const ObjectTarget& target) const {
   FAIRFS_RETURN_IF_ERROR(CheckActivePrimary());
   FAIRFS_RETURN_IF_ERROR(CheckReadable(target));
@@ -157,8 +174,12 @@ void GroupReplica::StartRead(const ReadRequest& request, bool is_repaired, Reply
             [this, self = shared_from_this(), request, is_repaired,
              done = std::move(done)](Result<ReadPlan> plan) mutable {
               // The snapshot is the linearization point, so the lease is checked after it is taken.
-              if (const Result<void> checked = CheckReadable(request.target); !checked)
+              const Result<void> checked = CheckReadable(request.target);
+              // Stored data is current in every generation; only the meaning of a hole depends on the layout.
+              if (!checked && !(checked.error().code == ErrorCode::kStaleGeneration && plan &&
+                                CountDataBytes(*plan) == request.length)) {
                 return done(ForwardError(checked));
+              }
               if (ShouldRedirect(request)) return done(WithPayload<ReadReply>{{.is_redirected = true}});
               if (plan) return ServePlan(request, std::move(*plan), is_repaired, std::move(done));
               // If another member is synced, the controller demotes this one and the client retries there.
@@ -171,12 +192,11 @@ void GroupReplica::StartRead(const ReadRequest& request, bool is_repaired, Reply
 void GroupReplica::ServePlan(const ReadRequest& request, ReadPlan plan, bool is_repaired,
                              ReplyCallback<ReadRequest> done) {
   bool is_committed = true;
-  uint64_t data_length = 0;
+  const uint64_t data_length = CountDataBytes(plan);
   for (const PlannedExtent& planned : plan.extents) {
     const Version version = planned.extent.version;
     is_committed &=
         pipeline_ ? pipeline_->IsCommitted(version) : version < Version{group_->info.epoch, committed_below_};
-    data_length += planned.extent.is_hole ? 0 : planned.extent.length;
   }
   const uint64_t end = request.offset + request.length;
   if (!pipeline_ && (!is_committed || data_length != request.length)) {

@@ -30,7 +30,10 @@ class GroupReplica : public std::enable_shared_from_this<GroupReplica> {
   // True if this replica is not marked as synced but has caught up.
   bool IsBackfilled() const;
 
+  // True if `target` predates a finished truncation or seal of its object.
+  bool IsStale(const ObjectTarget& target) const;
   void Write(WriteRequest request, Buffer payload, Callback<WriteReply> done);
+  void Seal(const SealObjectRequest& request, Callback<SealObjectReply> done);
   void Truncate(const TruncateObjectRequest& request, Callback<EmptyReply> done);
   // Returns true if the other member streams the requested unit, and false if the index page is not loaded.
   bool ShouldRedirect(const ReadRequest& request) const;

@@ -140,6 +140,7 @@ struct ReserveSpaceReply {
   uint64_t credit_bytes = 0;     // Reserved for the writes that start after the request was sent.
   uint64_t standing_credit = 0;  // As in LeaseReply.
   uint64_t free_bytes = 0;       // Includes reserved space.
+  uint64_t overwrite_bytes = 0;  // See StoreUsage.
 };
 
 // Sent by the primary. Replaces the group's reservation on the member, which lasts until the epoch ends.
@@ -149,10 +150,11 @@ struct ReserveSpaceRequest {
   using Reply = ReserveSpaceReply;
 
   MemberTarget target;
-  uint64_t number = 0;         // Increases with each request of the epoch.
-  uint64_t pending_bytes = 0;  // Of writes that have started and not committed.
-  uint64_t credit_bytes = 0;   // Credit from earlier replies that the primary keeps.
-  uint64_t waiting_bytes = 0;  // Of writes that wait for credit.
+  uint64_t number = 0;           // Increases with each request of the epoch.
+  uint64_t pending_bytes = 0;    // Of writes that have started and not committed.
+  uint64_t credit_bytes = 0;     // Credit from earlier replies that the primary keeps.
+  uint64_t waiting_bytes = 0;    // Of writes that wait for credit.
+  uint64_t immovable_bytes = 0;  // The part of `waiting_bytes` that may use StoreUsage::overwrite_bytes.
 };
 
 }  // namespace fairfs

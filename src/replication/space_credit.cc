@@ -18,8 +18,9 @@ bool SpaceCredit::HasCredit(uint64_t size) const {
   return std::ranges::all_of(members_, [&](const Member& member) { return member.credit_bytes >= size; });
 }
 
-void SpaceCredit::WaitForCredit(uint64_t size, Callback<void> done) {
-  waiters_.push_back({size, std::move(done)});
+void SpaceCredit::WaitForCredit(uint64_t size, bool is_immovable, Callback<void> done) {
+  waiters_.push_back({size, is_immovable, std::move(done)});
+  immovable_bytes_ += is_immovable ? size : 0;
   waiting_bytes_ += size;
   UpdateReservations();
 }
@@ -45,7 +46,7 @@ void SpaceCredit::SetStandingCredit(DiskId peer, uint64_t standing_credit) {
 }
 
 void SpaceCredit::AbandonWaiters() {
-  waiting_bytes_ = 0;
+  waiting_bytes_ = immovable_bytes_ = 0;
   for (Waiter& waiter : std::exchange(waiters_, {})) waiter.done(group_->MakeRetiredError());
 }
 
@@ -62,22 +63,26 @@ void SpaceCredit::UpdateReservations() {
 
 void SpaceCredit::SendReservation(Member& member) {
   member.is_request_pending = true;
-  const ReserveSpaceRequest request{group_->MakeTarget(member.disk), ++request_count_, pending_bytes_,
-                                    member.credit_bytes, waiting_bytes_};
+  const ReserveSpaceRequest request{group_->MakeTarget(member.disk),
+                                    ++request_count_,
+                                    pending_bytes_,
+                                    member.credit_bytes,
+                                    waiting_bytes_,
+                                    immovable_bytes_};
   auto handle_reply = [this, self = shared_from_this(), &member, request,
                        started_bytes = started_bytes_](const Result<ReserveSpaceReply>& reply) {
     if (group_->is_retired) return;
     member.is_request_pending = false;
     if (reply) return HandleGrant(member, request, *reply, started_bytes_ - started_bytes);
     member.reserved_bytes = kUnknownSize;  // The next update repeats the request.
-    FailUncoveredWaiters(member, kUnknownSize);
+    FailUncoveredWaiters(member, {.free_bytes = kUnknownSize});
   };
   if (member.disk != group_->disk.disk) {
     return SendRequest(group_->disk.transport, group_->GetAddress(member.disk), request, kReserveTimeout,
                        std::move(handle_reply));
   }
   group_->disk.executor.Post([group = group_, request, handle_reply = std::move(handle_reply)] {
-    if (!group->is_retired) handle_reply(group->disk.space.ReserveSpace(request, group->disk.GetFreeBytes()));
+    if (!group->is_retired) handle_reply(group->disk.ReserveSpace(request));
   });
 }
 
@@ -86,21 +91,24 @@ void SpaceCredit::HandleGrant(Member& member, const ReserveSpaceRequest& request
   member.credit_bytes = reply.credit_bytes - std::min(reply.credit_bytes, used_bytes);
   member.standing_credit = reply.standing_credit;
   member.reserved_bytes = request.pending_bytes + reply.credit_bytes;
-  if (reply.credit_bytes < request.waiting_bytes) FailUncoveredWaiters(member, reply.free_bytes);
-  while (!waiters_.empty() && HasCredit(waiters_.front().size)) {
-    Waiter waiter = std::move(waiters_.front());
-    waiters_.pop_front();
-    waiting_bytes_ -= waiter.size;
-    waiter.done({});
-  }
+  if (reply.credit_bytes < request.waiting_bytes) FailUncoveredWaiters(member, reply);
+  while (!waiters_.empty() && HasCredit(waiters_.front().size)) TakeWaiter(waiters_.begin()).done({});
   UpdateReservations();
 }
 
-void SpaceCredit::FailUncoveredWaiters(const Member& member, uint64_t free_bytes) {
+SpaceCredit::Waiter SpaceCredit::TakeWaiter(const std::deque<Waiter>::iterator& position) {
+  Waiter waiter = std::move(*position);
+  waiters_.erase(position);
+  waiting_bytes_ -= waiter.size;
+  immovable_bytes_ -= waiter.is_immovable ? waiter.size : 0;
+  return waiter;
+}
+
+void SpaceCredit::FailUncoveredWaiters(const Member& member, const ReserveSpaceReply& reply) {
   while (waiting_bytes_ > member.credit_bytes) {
-    Waiter waiter = std::move(waiters_.back());
-    waiters_.pop_back();
-    waiting_bytes_ -= waiter.size;
+    const auto movable = std::ranges::find(waiters_.rbegin(), waiters_.rend(), false, &Waiter::is_immovable);
+    Waiter waiter = TakeWaiter(std::prev(movable == waiters_.rend() ? waiters_.end() : movable.base()));
+    const uint64_t free_bytes = reply.free_bytes + (waiter.is_immovable ? reply.overwrite_bytes : 0);
     waiter.done(free_bytes < waiter.size
                     ? MakeError(ErrorCode::kNoSpace, "disk {} has {} bytes free, and the write needs {}",
                                 member.disk, free_bytes, waiter.size)

@@ -17,8 +17,8 @@ class SpaceCredit : public std::enable_shared_from_this<SpaceCredit> {
   bool HasCredit(uint64_t size) const;
   // Succeeds when HasCredit(size) holds. Fails with kNoSpace if a member has less free space than `size`, and
   // with a retryable error if other writes have reserved that space, a member does not answer or the epoch
-  // ends.
-  void WaitForCredit(uint64_t size, Callback<void> done);
+  // ends. If `is_immovable`, StoreUsage::overwrite_bytes counts as free.
+  void WaitForCredit(uint64_t size, bool is_immovable, Callback<void> done);
   void RecordWriteStart(uint64_t size);
   void RecordWriteCommit(uint64_t size);
 
@@ -38,6 +38,7 @@ class SpaceCredit : public std::enable_shared_from_this<SpaceCredit> {
 
   struct Waiter {
     uint64_t size = 0;
+    bool is_immovable = false;
     Callback<void> done;
   };
 
@@ -45,8 +46,9 @@ class SpaceCredit : public std::enable_shared_from_this<SpaceCredit> {
   void SendReservation(Member& member);
   void HandleGrant(Member& member, const ReserveSpaceRequest& request, const ReserveSpaceReply& reply,
                    uint64_t used_bytes);
-  // Fails the newest waiters until the member's credit covers the rest.
-  void FailUncoveredWaiters(const Member& member, uint64_t free_bytes);
+  // Fails the newest waiters, movable ones first, until the member's credit covers the rest.
+  void FailUncoveredWaiters(const Member& member, const ReserveSpaceReply& reply);
+  Waiter TakeWaiter(const std::deque<Waiter>::iterator& position);
 
   const std::shared_ptr<GroupContext> group_;
   std::vector<Member> members_;  // The primary is first.
@@ -55,6 +57,7 @@ class SpaceCredit : public std::enable_shared_from_this<SpaceCredit> {
   uint64_t pending_bytes_ = 0;  // Started and not committed.
   std::deque<Waiter> waiters_;
   uint64_t waiting_bytes_ = 0;
+  uint64_t immovable_bytes_ = 0;  // A part of `waiting_bytes_`.
 };
 
 }  // namespace fairfs

@@ -15,21 +15,25 @@ void SpaceLedger::RemoveGroup(GroupId group) {
   reservations_.erase(group);
 }
 
-Result<ReserveSpaceReply> SpaceLedger::ReserveSpace(const ReserveSpaceRequest& request, uint64_t free_bytes) {
+Result<ReserveSpaceReply> SpaceLedger::ReserveSpace(const ReserveSpaceRequest& request, uint64_t free_bytes,
+                                                    uint64_t overwrite_bytes) {
   Reservation& reservation = reservations_.at(request.target.group);
   if (request.number <= reservation.number) {
     return MakeError(ErrorCode::kUnavailable, "reservation number {} does not follow {}", request.number,
                      reservation.number);
   }
   reserved_bytes_ -= reservation.byte_count;
-  const uint64_t available_bytes =
-      free_bytes - std::min(free_bytes, reserved_bytes_ + repair_bytes_ + request.pending_bytes);
+  const auto subtract_promised = [&](uint64_t byte_count) {
+    return byte_count - std::min(byte_count, reserved_bytes_ + repair_bytes_ + request.pending_bytes);
+  };
+  const uint64_t available_bytes = subtract_promised(free_bytes);
   const uint64_t standing_credit = std::min(available_bytes, GetStandingCredit(free_bytes));
   const uint64_t credit_bytes =
-      std::max({request.credit_bytes, standing_credit, std::min(available_bytes, request.waiting_bytes)});
+      std::max({request.credit_bytes, standing_credit, std::min(available_bytes, request.waiting_bytes),
+                std::min(subtract_promised(free_bytes + overwrite_bytes), request.immovable_bytes)});
   reservation = {request.number, request.pending_bytes + credit_bytes};
   reserved_bytes_ += reservation.byte_count;
-  return ReserveSpaceReply{credit_bytes, standing_credit, free_bytes};
+  return ReserveSpaceReply{credit_bytes, standing_credit, free_bytes, overwrite_bytes};
 }
 
 uint64_t SpaceLedger::GetStandingCredit(uint64_t free_bytes) const {

@@ -16,7 +16,8 @@ class SpaceLedger {
   void RemoveGroup(GroupId group);
 
   // Replaces the reservation of a group that has been added. Refuses a reordered or duplicated request.
-  Result<ReserveSpaceReply> ReserveSpace(const ReserveSpaceRequest& request, uint64_t free_bytes);
+  Result<ReserveSpaceReply> ReserveSpace(const ReserveSpaceRequest& request, uint64_t free_bytes,
+                                         uint64_t overwrite_bytes = 0);
   // Returns the credit that each group may hold for future writes. It is zero on a nearly full disk.
   uint64_t GetStandingCredit(uint64_t free_bytes) const;
 

@@ -12,8 +12,39 @@ namespace {
 constexpr Duration kReplicateTimeout = 4s;
 constexpr uint32_t kMaxBackoffExponent = 5;
 constexpr Duration kFirstRetryDelay = 10ms;
+constexpr size_t kExtentsPerTask = 4096;
 
 bool HaveOverlap(ByteRange left, ByteRange right) { return left.begin < right.end && right.begin < left.end; }
+
+tl::unexpected<Error> MakeFencingError(const ObjectId& object, ErrorCode code) {
+  return MakeError(code, "segment {} of file {} is being truncated or sealed", object.segment, object.file);
+}
+
+// Adds the object's data from `offset` on to `ranges`, one page of extents in each task.
+void ListHeldRanges(const std::shared_ptr<GroupContext>& group, const SealObjectRequest& request,
+                    uint64_t offset, std::vector<ByteRange> ranges, Callback<SealObjectReply> done) {
+  auto handle_plan = [group, request, ranges = std::move(ranges),
+                      done = std::move(done)](const Result<ReadPlan>& plan) mutable {
+    if (group->is_retired) return done(group->MakeRetiredError());
+    if (!plan) return done(ForwardError(plan));
+    for (const PlannedExtent& planned : plan->extents) {
+      if (!planned.extent.is_hole) ranges.push_back({planned.extent.offset, planned.extent.end()});
+    }
+    for (ByteRange& range : ranges) {
+      range = {AlignDown(range.begin, request.stripe_unit), AlignUp(range.end, request.stripe_unit)};
+    }
+    ranges = MergeRanges(std::move(ranges), request.max_gap, kMaxHeldRangeCount);
+    const uint64_t end = plan->offset + plan->length;
+    if (end == kMaxFileSize) return done(SealObjectReply{std::move(ranges)});
+    group->disk.executor.ScheduleAfter(
+        0s, [group, request, end, ranges = std::move(ranges), done = std::move(done)]() mutable {
+          if (group->is_retired) return done(group->MakeRetiredError());
+          ListHeldRanges(group, request, end, std::move(ranges), std::move(done));
+        });
+  };
+  PlanRange(group->disk, request.target.object, offset, kMaxFileSize - offset, std::move(handle_plan),
+            kExtentsPerTask);
+}
 
 }  // namespace
 
@@ -40,16 +71,17 @@ void WritePipeline::Write(WriteRequest request, Buffer payload, Callback<WriteRe
     return done(
         MakeError(ErrorCode::kOutcomeUnknown, "client has abandoned request {}", request.id.sequence));
   }
+  const auto repeat_later = [&]() -> Task {
+    return
+        [this, request = std::move(request), payload = std::move(payload), done = std::move(done)]() mutable {
+          Write(std::move(request), std::move(payload), std::move(done));
+        };
+  };
   // kStaleGeneration tells the client that no attempt of this write has taken effect or ever will. So it
-  // waits for the truncation to commit, and a write that preceded the truncation is acknowledged instead.
+  // waits for a truncation or seal to commit, and a write that preceded that is acknowledged instead.
+  if (IsBeingFenced(object)) return busy_objects_.at(object).fenced_writes.push_back(repeat_later());
   Result<void> checked = CheckGeneration(request.target);
-  if (!checked && checked.error().code == ErrorCode::kStaleGeneration) {
-    if (IsBeingTruncated(object)) {
-      checked.error().code = ErrorCode::kUnavailable;
-    } else if (status.version) {
-      checked = {};
-    }
-  }
+  if (!checked && checked.error().code == ErrorCode::kStaleGeneration && status.version) checked = {};
   if (checked) checked = CheckRedundancy();
   if (!checked) return done(ForwardError(checked));
   if (!status.version && !space_->HasCredit(payload.size())) {
@@ -62,12 +94,7 @@ void WritePipeline::Write(WriteRequest request, Buffer payload, Callback<WriteRe
   }
   if (const auto busy = busy_objects_.find(object); busy != busy_objects_.end()) {
     for (Waiter& waiter : busy->second.waiters) {
-      if (!HaveOverlap(waiter.range, range)) continue;
-      waiter.delayed_writes.emplace_back([this, request = std::move(request), payload = std::move(payload),
-                                          done = std::move(done)]() mutable {
-        Write(std::move(request), std::move(payload), std::move(done));
-      });
-      return;
+      if (HaveOverlap(waiter.range, range)) return waiter.delayed_writes.push_back(repeat_later());
     }
   }
 
@@ -111,9 +138,7 @@ void WritePipeline::WriteIfEmpty(WriteRequest request, Buffer payload, Callback<
 
 void WritePipeline::Truncate(const TruncateObjectRequest& request, Callback<EmptyReply> done) {
   const ObjectId object = request.target.object;
-  if (IsBeingTruncated(object)) {
-    return done(MakeError(ErrorCode::kUnavailable, "a truncation of file {} is in progress", object.file));
-  }
+  if (IsBeingFenced(object)) return done(MakeFencingError(object, ErrorCode::kUnavailable));
   const std::optional<ObjectSummary> summary = group_->disk.GetStore().FindObject(object);
   if ((summary ? summary->generation : 0) >= request.target.generation) return done(EmptyReply{});
   if (const Result<void> checked = CheckRedundancy(); !checked) return done(ForwardError(checked));
@@ -127,15 +152,32 @@ void WritePipeline::Truncate(const TruncateObjectRequest& request, Callback<Empt
              });
 }
 
-bool WritePipeline::IsBeingTruncated(const ObjectId& object) const {
+void WritePipeline::Seal(const SealObjectRequest& request, Callback<SealObjectReply> done) {
+  const ObjectId object = request.target.object;
+  if (IsBeingFenced(object)) return done(MakeFencingError(object, ErrorCode::kUnavailable));
+  Result<void> checked = CheckGeneration(request.target);
+  if (checked) checked = CheckRedundancy();
+  if (!checked) return done(ForwardError(checked));
+  StartWrite(group_->MakeTag(kUrgentJob), {.object = object, .generation = request.target.generation},
+             Buffer(), [this, request, done = std::move(done)](const Result<WriteReply>& reply) mutable {
+               if (!reply) return done(ForwardError(reply));
+               // The seal has not waited for earlier writes, which may queue for seconds at the disk that it
+               // is meant to relieve. Each of them is now either in progress or in the index.
+               std::vector<ByteRange> ranges;
+               if (const auto busy = busy_objects_.find(request.target.object); busy != busy_objects_.end()) {
+                 for (const auto& [key, end] : busy->second.ends) ranges.push_back({key.first, end});
+               }
+               ListHeldRanges(group_, request, 0, std::move(ranges), std::move(done));
+             });
+}
+
+bool WritePipeline::IsBeingFenced(const ObjectId& object) const {
   const auto busy = busy_objects_.find(object);
-  return busy != busy_objects_.end() && busy->second.truncation_generation != 0;
+  return busy != busy_objects_.end() && busy->second.is_fencing;
 }
 
 Result<void> WritePipeline::CheckGeneration(const ObjectTarget& target) const {
-  if (IsBeingTruncated(target.object)) {
-    return MakeError(ErrorCode::kStaleGeneration, "file {} is being truncated", target.object.file);
-  }
+  if (IsBeingFenced(target.object)) return MakeFencingError(target.object, ErrorCode::kStaleGeneration);
   return CheckStoredGeneration(group_->disk.GetStore(), target);
 }
 
@@ -166,6 +208,7 @@ void WritePipeline::AbandonWrites() {
     }
   }
   for (auto& [object, busy] : busy_objects) {
+    for (Task& write : busy.fenced_writes) write();
     for (Waiter& waiter : busy.waiters) {
       waiter.resume();
       for (Task& write : waiter.delayed_writes) write();
@@ -184,11 +227,15 @@ Result<void> WritePipeline::CheckRedundancy() const {
 
 void WritePipeline::WriteWhenReserved(WriteRequest request, Buffer payload, Callback<WriteReply> done) {
   const uint64_t size = payload.size();
-  space_->WaitForCredit(size, [this, request = std::move(request), payload = std::move(payload),
-                               done = std::move(done)](Result<void> reserved) mutable {
-    if (!reserved) return done(ForwardError(reserved));
-    Write(std::move(request), std::move(payload), std::move(done));
-  });
+  // The stripe unit is unknown here, but it lies inside this window.
+  const uint64_t window = AlignDown(request.offset, kMaxStripeUnit);
+  const bool is_immovable = MayHoldData(request.target.object, {window, window + kMaxStripeUnit});
+  space_->WaitForCredit(size, is_immovable,
+                        [this, request = std::move(request), payload = std::move(payload),
+                         done = std::move(done)](Result<void> reserved) mutable {
+                          if (!reserved) return done(ForwardError(reserved));
+                          Write(std::move(request), std::move(payload), std::move(done));
+                        });
 }
 
 void WritePipeline::StartWrite(const RequestTag& tag, WriteRecord record, Buffer payload,
@@ -198,12 +245,13 @@ void WritePipeline::StartWrite(const RequestTag& tag, WriteRecord record, Buffer
   const uint64_t committed_data_end = GetCommittedDataEnd(record.object);
   BusyObject& busy = busy_objects_[record.object];
   busy.committed_data_end = committed_data_end;
-  busy.truncation_generation = record.generation;
+  busy.is_fencing = record.generation != 0;
 
   PendingWrite& write = writes_.try_emplace(writes_.end(), sequence)->second;
-  write.range = {record.pieces.front().extent.offset, record.pieces.front().extent.end()};
+  const bool is_seal = record.pieces.empty();
+  if (!is_seal) write.range = {record.pieces.front().extent.offset, record.pieces.front().extent.end()};
   // A truncation follows all of the object's writes, because it recomputes the end of its data.
-  const ByteRange conflict_range = record.generation != 0 ? ByteRange{0, kMaxFileSize} : write.range;
+  const ByteRange conflict_range = busy.is_fencing && !is_seal ? ByteRange{0, kMaxFileSize} : write.range;
   for (const uint64_t predecessor : busy.FindOverlappingWrites(conflict_range)) {
     writes_.at(predecessor).successors.push_back(sequence);
     ++write.predecessor_count;
@@ -234,8 +282,10 @@ void WritePipeline::WriteCopy(uint64_t sequence, DiskId member, uint32_t attempt
             pending.receipt = *receipt;
           } else if (receipt.error().code == ErrorCode::kCorrupt) {
             self->group_->disk.damaged_objects.insert(pending.record.object);
+            // Repeating the copy would block the backfill that lets another member take over.
+            pending.is_page_lost = self->group_->info.CountSyncedMembers() == 1;
           }
-          self->HandleCopyResult(sequence, member, attempt, receipt.has_value());
+          self->HandleCopyResult(sequence, member, attempt, receipt || pending.is_page_lost);
         });
     return;
   }
@@ -281,13 +331,19 @@ std::vector<uint64_t> WritePipeline::CommitWrite(uint64_t sequence) {
   const auto entry = busy_objects_.find(write.record.object);
   BusyObject& busy = entry->second;
   busy.ends.erase({write.range.begin, sequence});
-  // A retry adds no data, and a truncation may have removed what its first attempt wrote.
-  const bool is_first_attempt =
-      write.record.pieces.front().extent.version == Version{group_->info.epoch, sequence};
-  if (is_first_attempt && write.record.generation == 0) {
+  std::vector<Task> fenced_writes;
+  if (write.record.generation != 0) {
+    busy.is_fencing = false;
+    fenced_writes.swap(busy.fenced_writes);
+  } else if (write.record.pieces.front().extent.version == Version{group_->info.epoch, sequence}) {
+    // A retry adds no data, and a truncation may have removed what its first attempt wrote.
     busy.committed_data_end = std::max(busy.committed_data_end, write.range.end);
   }
-  const WriteReply reply{write.receipt, busy.committed_data_end};
+  Result<WriteReply> reply = WriteReply{write.receipt, busy.committed_data_end};
+  if (write.is_page_lost) {
+    reply = MakeError(ErrorCode::kOutcomeUnknown, "disk {} has lost an index page of file {}",
+                      group_->disk.disk, write.record.object.file);
+  }
   std::list<Waiter> released;
   for (auto waiter = busy.waiters.begin(); waiter != busy.waiters.end();) {
     const auto current = waiter++;
@@ -301,6 +357,7 @@ std::vector<uint64_t> WritePipeline::CommitWrite(uint64_t sequence) {
   for (Waiter& waiter : released) {
     for (Task& delayed_write : waiter.delayed_writes) delayed_write();
   }
+  for (Task& fenced_write : fenced_writes) fenced_write();
   return std::move(write.successors);
 }
 

@@ -23,8 +23,9 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
 
   void Write(WriteRequest request, Buffer payload, Callback<WriteReply> done);
   void Truncate(const TruncateObjectRequest& request, Callback<EmptyReply> done);
+  void Seal(const SealObjectRequest& request, Callback<SealObjectReply> done);
 
-  // Returns kStaleGeneration if `target` predates a truncation of its object, finished or not.
+  // Returns kStaleGeneration if `target` predates a truncation or seal of its object, finished or not.
   Result<void> CheckGeneration(const ObjectTarget& target) const;
   bool IsCommitted(Version version) const;
   uint64_t GetCommittedDataEnd(const ObjectId& object) const;
@@ -49,6 +50,7 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
     Buffer payload;
     ServiceReceipt receipt;
     size_t missing_copy_count = 0;
+    bool is_page_lost = false;     // This disk cannot store the write, which is therefore not acknowledged.
     size_t predecessor_count = 0;  // Earlier overlapping writes that have not committed.
     std::vector<uint64_t> successors;
     absl::InlinedVector<Callback<WriteReply>, 1> callbacks;
@@ -63,7 +65,8 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
   // Exists while an object has writes in progress, because the index then shows uncommitted data.
   struct BusyObject {
     uint64_t committed_data_end = 0;
-    uint64_t truncation_generation = 0;                             // Nonzero during a truncation.
+    bool is_fencing = false;                                        // A truncation or a seal is in progress.
+    std::vector<Task> fenced_writes;                                // They wait for it.
     absl::btree_map<std::pair<uint64_t, uint64_t>, uint64_t> ends;  // By (offset, sequence).
     std::list<Waiter> waiters;
 
@@ -75,7 +78,7 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
   // Also true if the object's index page is not resident.
   bool MayHoldData(const ObjectId& object, ByteRange range) const;
   void WriteIfEmpty(WriteRequest request, Buffer payload, Callback<WriteReply> done);
-  bool IsBeingTruncated(const ObjectId& object) const;
+  bool IsBeingFenced(const ObjectId& object) const;
   Result<void> CheckRedundancy() const;
   void WriteWhenReserved(WriteRequest request, Buffer payload, Callback<WriteReply> done);
   void StartWrite(const RequestTag& tag, WriteRecord record, Buffer payload, Callback<WriteReply> done);

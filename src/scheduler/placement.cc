@@ -56,24 +56,6 @@ tl::unexpected<Error> ExplainFailure(const ClusterMap& map, const LayoutPolicy& 
   return MakeError(ErrorCode::kUnavailable, "fewer than two failure domains have an active disk that is up");
 }
 
-// Returns `count` distinct pairs, each drawn with a probability in proportion to its weight.
-std::vector<WeightedPair> SamplePairs(const std::vector<WeightedPair>& pairs, size_t count, uint64_t seed) {
-  std::vector<uint64_t> ends;
-  ends.reserve(pairs.size());
-  for (const WeightedPair& pair : pairs) ends.push_back((ends.empty() ? 0 : ends.back()) + pair.weight);
-  const uint64_t start = ((seed * kGoldenRatio) >> 32) * ends.back() >> 32;
-  std::vector<bool> is_taken(pairs.size());
-  std::vector<WeightedPair> sample;
-  for (size_t draw = 0; draw < count; ++draw) {
-    const uint64_t position = (start + draw * ends.back() / count) % ends.back();
-    size_t index = std::ranges::upper_bound(ends, position) - ends.begin();
-    while (is_taken[index]) index = (index + 1) % pairs.size();
-    is_taken[index] = true;
-    sample.push_back({.primary = pairs[index].primary, .secondary = pairs[index].secondary});
-  }
-  return sample;
-}
-
 // Returns the time for which the writes that `job` has queued on the disk occupy it.
 double GetWriteBacklogSeconds(const PlacementDisk& status, JobId job) {
   const auto load = std::ranges::find(status.load.jobs, job, &JobLoad::job);
@@ -103,8 +85,26 @@ void ReduceStalledWeights(std::span<const PlacementDisk* const> statuses, JobId 
 
 }  // namespace
 
-Result<std::vector<WeightedPair>> PlaceSegment(const ClusterMap& map, std::span<const PlacementDisk> statuses,
-                                               const PlacementRequest& request) {
+std::vector<WeightedPair> SamplePairs(const std::vector<WeightedPair>& pairs, size_t count, uint64_t seed) {
+  std::vector<uint64_t> ends;
+  ends.reserve(pairs.size());
+  for (const WeightedPair& pair : pairs) ends.push_back((ends.empty() ? 0 : ends.back()) + pair.weight);
+  const uint64_t start = ((seed * kGoldenRatio) >> 32) * ends.back() >> 32;
+  std::vector<bool> is_taken(pairs.size());
+  std::vector<WeightedPair> sample;
+  for (size_t draw = 0; draw < count; ++draw) {
+    const uint64_t position = (start + draw * ends.back() / count) % ends.back();
+    size_t index = std::ranges::upper_bound(ends, position) - ends.begin();
+    while (is_taken[index]) index = (index + 1) % pairs.size();
+    is_taken[index] = true;
+    sample.push_back({.primary = pairs[index].primary, .secondary = pairs[index].secondary});
+  }
+  return sample;
+}
+
+Result<std::vector<WeightedPair>> PairAllowedDisks(const ClusterMap& map,
+                                                   std::span<const PlacementDisk> statuses,
+                                                   const PlacementRequest& request) {
   const PlacementDisk unreported_status;
   std::vector<PairingDisk> disks;
   std::vector<const PlacementDisk*> disk_statuses;
@@ -124,7 +124,8 @@ Result<std::vector<WeightedPair>> PlaceSegment(const ClusterMap& map, std::span<
   }
   const std::vector<uint32_t> weights = ComputeDiskWeights(std::move(preferences), std::move(free_bytes));
   for (size_t index = 0; index < disks.size(); ++index) disks[index].weight = weights[index];
-  if (!request.disk_preferences.empty()) ReduceStalledWeights(disk_statuses, request.job, disks);
+  if (request.job && !request.disk_preferences.empty())
+    ReduceStalledWeights(disk_statuses, *request.job, disks);
 
   const size_t stripe_count = request.segment_index == 0 ? 1 : request.policy.stripe_count;
   const uint64_t seed = stripe_count == 0 ? request.file_seed : request.file_seed / kNarrowFilesPerMatching;
@@ -135,12 +136,23 @@ Result<std::vector<WeightedPair>> PlaceSegment(const ClusterMap& map, std::span<
     pairs = PairDisks(disks, seed);
   }
   if (pairs.empty()) return ExplainFailure(map, request.policy);
+  return pairs;
+}
 
-  const size_t max_count = stripe_count == 0 ? kMaxPairCount : std::min(stripe_count, kMaxPairCount);
-  if (pairs.size() > max_count) return SamplePairs(pairs, max_count, request.file_seed);
+size_t GetMaxPairCount(const LayoutPolicy& policy, uint64_t segment_index) {
+  if (segment_index == 0) return 1;
+  return policy.stripe_count == 0 ? kMaxPairCount : std::min<size_t>(policy.stripe_count, kMaxPairCount);
+}
+
+Result<std::vector<WeightedPair>> PlaceSegment(const ClusterMap& map, std::span<const PlacementDisk> statuses,
+                                               const PlacementRequest& request) {
+  Result<std::vector<WeightedPair>> pairs = PairAllowedDisks(map, statuses, request);
+  if (!pairs) return pairs;
+  const size_t max_count = GetMaxPairCount(request.policy, request.segment_index);
+  if (pairs->size() > max_count) return SamplePairs(*pairs, max_count, request.file_seed);
   uint16_t divisor = 0;
-  for (const WeightedPair& pair : pairs) divisor = std::gcd(divisor, pair.weight);
-  for (WeightedPair& pair : pairs) pair.weight /= divisor;
+  for (const WeightedPair& pair : *pairs) divisor = std::gcd(divisor, pair.weight);
+  for (WeightedPair& pair : *pairs) pair.weight /= divisor;
   return pairs;
 }
 

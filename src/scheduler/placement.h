@@ -25,7 +25,7 @@ struct PlacementRequest {
   // The same for all segments of a file, such as its id. Consecutive values spread files evenly.
   uint64_t file_seed = 0;
   std::span<const double> disk_preferences;  // From LoadPlanner, by disk id. If empty, load is ignored.
-  JobId job;
+  std::optional<JobId> job;                  // If present, disks on which its writes have stalled get less.
 };
 
 // The caller finds or creates a group with these two members.
@@ -41,6 +41,15 @@ struct WeightedPair {
 // copies, and otherwise with kUnavailable.
 Result<std::vector<WeightedPair>> PlaceSegment(const ClusterMap& map, std::span<const PlacementDisk> statuses,
                                                const PlacementRequest& request);
+
+// The first step of PlaceSegment, which then samples GetMaxPairCount pairs if there are more.
+Result<std::vector<WeightedPair>> PairAllowedDisks(const ClusterMap& map,
+                                                   std::span<const PlacementDisk> statuses,
+                                                   const PlacementRequest& request);
+size_t GetMaxPairCount(const LayoutPolicy& policy, uint64_t segment_index);
+
+// Returns `count` distinct pairs of weight 1, each drawn with a probability in proportion to its weight.
+std::vector<WeightedPair> SamplePairs(const std::vector<WeightedPair>& pairs, size_t count, uint64_t seed);
 
 // Returns the segment size of a new file: a power of two, about 16 to 64 MiB for each pair.
 uint64_t ChooseSegmentSize(const ClusterMap& map, const LayoutPolicy& policy);

@@ -157,6 +157,11 @@ void StorageShard::RouteToReplica(Handler handler, bool may_refresh, Request req
 void StorageShard::RegisterClientHandlers() {
   RegisterGroupHandler<WriteRequest>(
       [this](ServedDisk& disk, GroupReplica& replica, WriteRequest request, Buffer payload, auto done) {
+        // The writer must learn of a move at once, also if this disk admits nothing.
+        if (replica.IsStale(request.target))
+          return replica.Write(std::move(request), std::move(payload), OmitPayload(std::move(done)));
+        DiskContext& context = replica.context()->disk;
+        context.growth.RecordWrite(context.GetStore(), request, payload.size(), executor_.GetTime());
         if (auto admitted = AdmitRequest(disk, recorder_, request.tag, payload.size(), std::move(done))) {
           replica.Write(std::move(request), std::move(payload), OmitPayload(std::move(admitted)));
         }
@@ -178,6 +183,10 @@ void StorageShard::RegisterClientHandlers() {
       [](ServedDisk&, GroupReplica& replica, const auto& request, const Buffer&, auto done) {
         replica.Truncate(request, OmitPayload(std::move(done)));
       });
+  RegisterGroupHandler<SealObjectRequest>(
+      [](ServedDisk&, GroupReplica& replica, const auto& request, const Buffer&, auto done) {
+        replica.Seal(request, OmitPayload(std::move(done)));
+      });
   RegisterGroupHandler<ScrubRequest>(
       [](ServedDisk&, GroupReplica& replica, const auto& request, const Buffer&, auto done) {
         ScrubObject(replica.context(), request.object, request.offset, OmitPayload(std::move(done)));
@@ -191,8 +200,7 @@ void StorageShard::RegisterMemberHandlers() {
       });
   RegisterGroupHandler<ReserveSpaceRequest>(
       [](ServedDisk&, GroupReplica& replica, const auto& request, const Buffer&, auto done) {
-        DiskContext& disk = replica.context()->disk;
-        OmitPayload(std::move(done))(disk.space.ReserveSpace(request, disk.GetFreeBytes()));
+        OmitPayload(std::move(done))(replica.context()->disk.ReserveSpace(request));
       });
   RegisterGroupHandler<FenceRequest>([](ServedDisk&, GroupReplica&, const auto&, const Buffer&, auto done) {
     done(WithPayload<EmptyReply>{});  // Only a fenced replica is routed to.
@@ -245,6 +253,13 @@ void StorageShard::RegisterDiskHandlers() {
         const Result<ServedDisk*> disk = FindDisk(request.disk);
         if (!disk) return done(ForwardError(disk));
         done((*disk)->replicas()->HandleLeaseRequest(request));
+      });
+  dispatcher_.Register<ListGrowingObjectsRequest>(
+      [this](const Peer&, const ListGrowingObjectsRequest& request, Callback<ListGrowingObjectsReply> done) {
+        const Result<ServedDisk*> disk = FindDisk(request.disk);
+        if (!disk) return done(ForwardError(disk));
+        const DiskContext& context = (*disk)->replicas()->context();
+        done(ListGrowingObjectsReply{context.growth.ListObjects(context.GetStore(), executor_.GetTime())});
       });
   dispatcher_.Register<DeleteFilesRequest>(
       [this](const Peer&, DeleteFilesRequest request, Callback<EmptyReply> done) {

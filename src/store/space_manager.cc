@@ -14,6 +14,7 @@ constexpr uint32_t kMaxUnproductiveCheckpointCount = 8;
 constexpr Duration kStallRetryInterval = 10s;
 constexpr Duration kPinPollInterval = 10ms;
 constexpr Duration kIdleTimeout = 500ms;
+constexpr uint64_t kMaxOverwriteReserve = kGiB;
 
 uint64_t ComputeBatchBytes(const Geometry& geometry) {
   return std::max(std::min(geometry.GetTotalBytes() / 24, 2 * kGiB), 2 * geometry.zone_size);
@@ -83,7 +84,10 @@ uint64_t SpaceManager::GetUsedBytes() const {
 }
 
 StoreUsage SpaceManager::GetUsage() const {
-  return {capacity_bytes_, capacity_bytes_ - std::min(capacity_bytes_, GetUsedBytes())};
+  const uint64_t reserve_bytes = std::min(capacity_bytes_ / 64, kMaxOverwriteReserve);
+  const uint64_t unused_bytes = capacity_bytes_ - std::min(capacity_bytes_, GetUsedBytes());
+  const uint64_t overwrite_bytes = std::min(unused_bytes, reserve_bytes);
+  return {capacity_bytes_ - reserve_bytes, unused_bytes - overwrite_bytes, overwrite_bytes};
 }
 
 uint64_t SpaceManager::GetProspectiveBytes() const {

@@ -43,6 +43,13 @@ struct ReadPlan {
   std::shared_ptr<void> pin;
 };
 
+inline uint64_t CountDataBytes(const ReadPlan& plan) {
+  uint64_t byte_count = 0;
+  for (const PlannedExtent& planned : plan.extents)
+    byte_count += planned.extent.is_hole ? 0 : planned.extent.length;
+  return byte_count;
+}
+
 // Returns the data of `planned`, given the bytes at `planned.blocks`, or kCorrupt.
 Result<Buffer> VerifyExtent(const PlannedExtent& planned, const Buffer& blocks);
 
@@ -73,6 +80,8 @@ struct StoreOptions {
 struct StoreUsage {
   uint64_t capacity_bytes = 0;  // For client data: the disk less its overhead and reserve.
   uint64_t free_bytes = 0;      // `capacity_bytes` less live data, or 0. Includes space to be cleaned.
+  // What is left of a further reserve for writes that cannot move to another disk, such as overwrites.
+  uint64_t overwrite_bytes = 0;
 };
 
 struct RequestStatus {

@@ -29,6 +29,32 @@ void ChangeRequestId(const InterceptedCall& call) {
   call.request.body = Encode(request);
 }
 
+void DropSealedRange(const InterceptedCall& call) {
+  if (call.request.type != SealObjectRequest::kType) return;
+  call.done = [done = std::move(call.done)](Result<Message> message) mutable {
+    if (message) {
+      SealObjectReply reply = Decode<SealObjectReply>(message->body).value();
+      if (!reply.held_ranges.empty()) reply.held_ranges.pop_back();
+      message->body = Encode(reply);
+    }
+    done(std::move(message));
+  };
+}
+
+// Raises the generation of each write to that of the last seal of its object.
+Interceptor MakeSealBypass() {
+  return [generations = std::map<ObjectId, uint64_t>()](const InterceptedCall& call) mutable {
+    if (call.request.type == SealObjectRequest::kType) {
+      const ObjectTarget target = Decode<SealObjectRequest>(call.request.body).value().target;
+      generations[target.object] = target.generation;
+    } else if (call.request.type == WriteRequest::kType) {
+      WriteRequest request = Decode<WriteRequest>(call.request.body).value();
+      request.target.generation = std::max(request.target.generation, generations[request.target.object]);
+      call.request.body = Encode(request);
+    }
+  };
+}
+
 }  // namespace
 
 std::unique_ptr<SimulatedCluster> CreateCluster(uint64_t seed, ClusterOptions options, PlantedBug bug) {
@@ -37,6 +63,8 @@ std::unique_ptr<SimulatedCluster> CreateCluster(uint64_t seed, ClusterOptions op
   if (bug == PlantedBug::kAcknowledgeOneCopy) cluster->network().InterceptOutgoing(ForgeReplicaReply);
   if (bug == PlantedBug::kReadWithoutLease) cluster->network().InterceptOutgoing(ForgeLeaseGrant);
   if (bug == PlantedBug::kApplyRetryTwice) cluster->network().InterceptOutgoing(ChangeRequestId);
+  if (bug == PlantedBug::kSealForgetsRange) cluster->network().InterceptOutgoing(DropSealedRange);
+  if (bug == PlantedBug::kSealDoesNotFence) cluster->network().InterceptOutgoing(MakeSealBypass());
   return cluster;
 }
 

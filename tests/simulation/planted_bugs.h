@@ -13,10 +13,17 @@ enum class PlantedBug : uint8_t {
   kAcknowledgeOneCopy,      // The primary gets a forged reply before the secondary has the write.
   kReadWithoutLease,        // Each lease request gets a forged grant.
   kApplyRetryTwice,         // Each attempt of a write gets a new request id.
+  kSealForgetsRange,        // The reply to a seal omits its last range.
+  kSealDoesNotFence,        // Each write claims to know the latest layout.
 };
 
-inline constexpr std::array kPlantedBugNames = {"none", "acknowledge-before-flush", "acknowledge-one-copy",
-                                                "read-without-lease", "apply-retry-twice"};
+inline constexpr std::array kPlantedBugNames = {"none",
+                                                "acknowledge-before-flush",
+                                                "acknowledge-one-copy",
+                                                "read-without-lease",
+                                                "apply-retry-twice",
+                                                "seal-forgets-range",
+                                                "seal-does-not-fence"};
 
 // Returns a running cluster that has `bug`.
 std::unique_ptr<SimulatedCluster> CreateCluster(uint64_t seed, ClusterOptions options, PlantedBug bug);

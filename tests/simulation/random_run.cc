@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/ids.h"
+#include "simulation/move_pressure.h"
 
 namespace fairfs {
 namespace {
@@ -106,11 +107,15 @@ Result<void> RunPhases(SimulatedCluster& cluster, const OperationMix& mix, Opera
 
 }  // namespace
 
-RunReport RunSimulation(uint64_t seed, PlantedBug bug) {
+RunReport RunSimulation(uint64_t seed, PlantedBug bug, bool has_move_pressure) {
   Random random(MixBits(seed));
-  const OperationMix mix = DrawOperationMix(random);
+  OperationMix mix = DrawOperationMix(random);
+  if (has_move_pressure) SpreadOperations(random, mix);
   OperationGenerator generator(mix, random.DrawBits());
-  const std::unique_ptr<SimulatedCluster> cluster = CreateCluster(seed, DrawClusterOptions(random), bug);
+  ClusterOptions options = DrawClusterOptions(random);
+  if (has_move_pressure) options.disk.size *= 4;  // Its files have more distinct bytes.
+  const std::unique_ptr<SimulatedCluster> cluster = CreateCluster(seed, options, bug);
+  if (has_move_pressure) ApplyMovePressure(*cluster);
   FaultSchedule faults(*cluster);
   const Result<void> result = RunPhases(*cluster, mix, generator, faults);
   RunReport report{.violations = cluster->ListViolations(),

@@ -15,6 +15,7 @@ struct RunReport {
   FaultCounts fault_counts{};
 };
 
-RunReport RunSimulation(uint64_t seed, PlantedBug bug = PlantedBug::kNone);
+// See ApplyMovePressure for `has_move_pressure`.
+RunReport RunSimulation(uint64_t seed, PlantedBug bug = PlantedBug::kNone, bool has_move_pressure = false);
 
 }  // namespace fairfs

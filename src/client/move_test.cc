@@ -1,0 +1,147 @@
+// Writes whose segments move, against the production servers in virtual time.
+#include "client/test_fixture.h"
+
+namespace fairfs {
+namespace {
+
+class MoveTest : public ClientTest {
+ protected:
+  MoveTest() { disk_sizes = {64 * kMiB, 64 * kMiB, 192 * kMiB, 256 * kMiB, 256 * kMiB}; }
+
+  std::shared_ptr<FileHandle> Create(const std::string& path, const LayoutPolicy& policy) {
+    const OpenRequest request{.path = {.path = path}, .is_writable = true, .create = true, .policy = policy};
+    return Wait<std::shared_ptr<FileHandle>>(
+               [&](auto done) { first.core.Open(request, 0, {}, std::move(done)); })
+        .value();
+  }
+
+  // Writes a new file on servers 0 and 1 until they are full.
+  void FillSmallServers() {
+    const auto filler = Create("filler", {.servers = {ServerId{0}, ServerId{1}}});
+    const std::string data = GenerateBytes(kMiB);
+    Result<void> written;
+    for (uint64_t offset = 0; written; offset += data.size()) written = Write(*filler, offset, data);
+    EXPECT_ERROR(written, ErrorCode::kNoSpace);
+  }
+
+  // Returns a file that is placed on servers 0 and 1, and may move anywhere.
+  std::shared_ptr<FileHandle> CreateOnSmallServers(std::string_view data, uint32_t stripe_unit = 0) {
+    auto file = Create("file", {.stripe_unit = stripe_unit, .servers = {ServerId{0}, ServerId{1}}});
+    EXPECT_OK(Write(*file, 0, data));
+    EXPECT_OK(Call(first,
+                   SetLayoutPolicyRequest{.path = {.path = "file"}, .policy = {.stripe_unit = stripe_unit}}));
+    return file;
+  }
+
+  uint64_t SumDataBytes(FileId file) {
+    uint64_t byte_count = 0;
+    for (const StorageServer& server : servers) {
+      const Store& store = server.shard.disks().front()->engine()->GetStore();
+      for (const GroupId group : store.ListGroups()) {
+        for (const ObjectSummary& summary : store.ListObjects({group}, SIZE_MAX)) {
+          byte_count += summary.object.file == file ? summary.data_bytes : 0;
+        }
+      }
+    }
+    return byte_count;
+  }
+};
+
+TEST_F(MoveTest, PlacedSegmentLeavesFullServers) {
+  const std::string data = GenerateBytes(12 * kMiB);
+  const uint64_t first_size = 2 * kMiB + 1000;  // Ends inside a stripe unit, which cannot move.
+  const auto file = CreateOnSmallServers(std::string_view(data).substr(0, first_size));
+  const auto stale_file = Open(second);
+  FillSmallServers();
+
+  ASSERT_OK(Write(*file, first_size, std::string_view(data).substr(first_size)));
+  EXPECT_EQ(GetSize(second), data.size());
+  EXPECT_TRUE(Read(*stale_file, 0, data.size()) == data);
+}
+
+TEST_F(MoveTest, FirstSegmentMovesAndIsTruncatedAndDeleted) {
+  auto file = CreateOnSmallServers("", kMinStripeUnit);
+  const FileId id{file->GetAttributes().inode};
+  FillSmallServers();
+  const std::string data = GenerateBytes(kMiB);
+  ASSERT_OK(Write(*file, 0, data));
+  EXPECT_TRUE(Read(*Open(second), 0, kMiB) == data);
+
+  ASSERT_OK(Truncate(*file, 1000));
+  EXPECT_EQ(SumDataBytes(id), 2 * 1000);
+  EXPECT_EQ(GetSize(second), 1000);
+  ASSERT_OK(Close(*file));
+  ASSERT_OK(Call(second, CloseSessionRequest()));
+  ASSERT_OK(Call(first, RemoveRequest{.path = {.path = "file"}}));
+  executor.RunFor(5s);
+  EXPECT_EQ(SumDataBytes(id), 0);
+}
+
+TEST_F(MoveTest, HolesBetweenWrittenUnitsLeaveFullServers) {
+  const auto file = Create("file", {.stripe_unit = kMinStripeUnit, .servers = {ServerId{0}, ServerId{1}}});
+  const std::string data = GenerateBytes(8 * kMiB);
+  const auto write_units = [&](uint64_t first_offset) {
+    for (uint64_t offset = first_offset; offset < data.size(); offset += 2 * kMinStripeUnit) {
+      ASSERT_OK(Write(*file, offset, std::string_view(data).substr(offset, kMinStripeUnit)));
+    }
+  };
+  write_units(0);
+  ASSERT_OK(Call(first, SetLayoutPolicyRequest{.path = {.path = "file"}}));
+  FillSmallServers();
+  write_units(kMinStripeUnit);
+  EXPECT_TRUE(Read(*Open(second), 0, data.size()) == data);
+}
+
+TEST_F(MoveTest, FullServersAcceptOverwrites) {
+  const auto file = CreateOnSmallServers(GenerateBytes(4 * kMiB));
+  FillSmallServers();
+  const std::string data = GenerateBytes(4 * kMiB, /*seed=*/2);
+  for (uint64_t offset = 0; offset < data.size(); offset += kMinStripeUnit) {
+    ASSERT_OK(Write(*file, offset, std::string_view(data).substr(offset, kMinStripeUnit)));
+  }
+  EXPECT_TRUE(Read(*file, 0, data.size()) == data);
+}
+
+TEST_F(MoveTest, StaleClientReadsOldDataWithoutMetadataServers) {
+  const std::string data = GenerateBytes(2 * kMiB);
+  const auto file = CreateOnSmallServers(data);
+  const auto stale_file = Open(second);
+  FillSmallServers();
+  ASSERT_OK(Write(*file, data.size(), data));
+  isolated_hosts = {"metadata"};
+  EXPECT_TRUE(Read(*stale_file, 0, data.size()) == data);
+}
+
+TEST_F(MoveTest, CheckpointFillsUnevenDisksBesideNarrowFiles) {
+  constexpr uint64_t kRankCount = 24;
+  constexpr uint64_t kRegionSize = 24 * kMiB;
+  const std::string data = GenerateBytes(96 * kKiB);
+  const auto checkpoint = Open(first, "checkpoint");
+  const auto narrow = Create("narrow", {.servers = {ServerId{0}, ServerId{3}}});
+  size_t running_count = 0;
+  std::optional<double> used_fraction;  // At the checkpoint's first error.
+  const std::function<void(FileHandle&, uint64_t)> write_next = [&](FileHandle& file, uint64_t offset) {
+    ++running_count;
+    file.Write(offset, data, {}, [&, offset](const Result<void>& written) {
+      --running_count;
+      if (written) return used_fraction ? void() : write_next(file, offset + data.size());
+      EXPECT_ERROR(written, ErrorCode::kNoSpace);
+      if (&file == narrow.get() || used_fraction) return;
+      double free_bytes = 0;
+      double capacity_bytes = 0;
+      for (const StorageServer& server : servers) {
+        const StoreUsage usage = server.shard.disks().front()->engine()->GetStore().GetUsage();
+        free_bytes += usage.free_bytes;
+        capacity_bytes += usage.capacity_bytes;
+      }
+      used_fraction = 1 - free_bytes / capacity_bytes;
+    });
+  };
+  write_next(*narrow, 0);
+  for (uint64_t rank = 0; rank < kRankCount; ++rank) write_next(*checkpoint, rank * kRegionSize);
+  executor.RunUntil([&] { return running_count == 0; }, 10min);
+  EXPECT_GE(used_fraction.value_or(0), 0.95);
+}
+
+}  // namespace
+}  // namespace fairfs

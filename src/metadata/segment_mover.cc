@@ -1,0 +1,306 @@
+#include "metadata/segment_mover.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <set>
+
+#include "metadata/inodes.h"
+
+namespace fairfs {
+namespace {
+
+constexpr Duration kPollInterval = 100ms;
+constexpr Duration kPollTimeout = 1s;
+constexpr size_t kMaxDisksPerPoll = 4;
+// Any disk with writes is polled this rarely, which finds segments that avoid disks that have recovered.
+constexpr uint64_t kPollsPerRandomDisk = 5;
+
+constexpr Duration kReviewInterval = 200ms;
+constexpr Duration kReviewIntervalAfterMove = 500ms;
+constexpr Duration kReviewIntervalIfComplete = 3s;
+constexpr size_t kMaxQueuedReviewCount = 16384;
+constexpr size_t kReviewsPerSlice = 8;
+constexpr Duration kSlicePause = 1ms;
+// An object with this much of its share of the segment is left alone.
+constexpr double kMaxFilledFraction = 0.8;
+
+// Writes to the other sealed objects of the segment wait for this long if one object does not answer.
+constexpr Duration kSealTimeout = 500ms;
+constexpr size_t kMaxSealCount = 4096;
+constexpr size_t kMaxInexactRangeCount = 256;
+// Bounds of the encoded moves of a segment, below which another may start. kMaxSegmentsPerRequest layouts
+// must fit in a reply.
+constexpr size_t kMaxMoveBytesForLoad = 32 * kKiB;
+constexpr size_t kMaxMoveBytesForSpace = 128 * kKiB;
+
+std::optional<SegmentLayout> LoadSegment(Transaction& transaction, const Result<Inode>& inode,
+                                         uint32_t index) {
+  if (!inode || inode->is_truncating) return std::nullopt;
+  std::vector<SegmentLayout> segments =
+      LoadSegments(transaction, *inode, index, uint64_t{index} + 1, 1, ScanOrder::kAscending);
+  if (segments.empty() || transaction.IsAborted()) return std::nullopt;
+  return std::move(segments.front());
+}
+
+bool HasRoomForMove(const SegmentLayout& layout, const MovePlan& plan) {
+  return Encode(layout.moves).size() < (plan.has_full_disk ? kMaxMoveBytesForSpace : kMaxMoveBytesForLoad);
+}
+
+// A sequential writer leaves gaps of up to two stripes between the units of one object.
+uint64_t ComputeMaxGap(const SegmentLayout& layout) {
+  double max_share = 0;
+  for (const auto& [group, share] : ComputeGroupShares(layout)) max_share = std::max(max_share, share);
+  return static_cast<uint64_t>(2 / max_share) * layout.stripe_unit;
+}
+
+bool IsNearlyComplete(const GrowingObject& growing, const Inode& inode, const SegmentLayout& layout) {
+  if (!layout.moves.empty()) return false;
+  const ByteRange range = GetSegmentRange(layout.index, inode.segment_size);
+  const double share = ComputeGroupShares(layout)[growing.object.group];
+  return growing.data_bytes >= kMaxFilledFraction * share * (range.end - range.begin);
+}
+
+}  // namespace
+
+SegmentMover::SegmentMover(SpeculativeState& state, Transport& transport, ClusterState& cluster,
+                           MoveObserver on_finished)
+    : state_(state),
+      executor_(state.executor()),
+      transport_(transport),
+      cluster_(cluster),
+      on_finished_(std::move(on_finished)) {
+  lifetime_.SchedulePeriodically(executor_, kPollInterval, [this] { PollDisks(); });
+}
+
+void SegmentMover::HideUnfinishedMove(FileId file, SegmentLayout& layout) const {
+  if (layout.generation == 0) return;
+  const auto move = moves_.find({file, layout.index});
+  if (move != moves_.end() && move->second.generation == layout.generation) --layout.generation;
+}
+
+const Result<DesiredPlacement>& SegmentMover::GetDesiredPlacement(const LayoutPolicy& policy) {
+  auto entry = desired_placements_.find(policy.servers);
+  if (entry == desired_placements_.end()) {
+    entry = desired_placements_.emplace(policy.servers, cluster_.ComputeDesiredPlacement(policy, FileId{}, 1))
+                .first;
+  }
+  return entry->second;
+}
+
+Result<std::optional<MovePlan>> SegmentMover::PlanSegmentMove(JobId job, const Inode& inode,
+                                                              const SegmentLayout& layout) {
+  const Result<DesiredPlacement>& desired = GetDesiredPlacement(inode.policy);
+  if (!desired) return ForwardError(desired);
+  const std::map<GroupId, double> shares = ComputeGroupShares(layout);
+  const bool is_narrow =
+      GetMaxPairCount(inode.policy, layout.index) < desired->pairs().size() || layout.index == 0;
+  const auto build_problem = [&](const DesiredPlacement& placement) {
+    return MoveProblem{cluster_.map(), cluster_.disk_statuses(),       placement, shares, job,
+                       is_narrow,      layout.seed + layout.generation};
+  };
+  if (is_narrow) return PlanMove(build_problem(*desired));
+  if (!NeedsMove(build_problem(*desired))) return std::nullopt;
+  // The file's own pairs are costly to compute, but most of them need no seal.
+  const Result<DesiredPlacement> own =
+      cluster_.ComputeDesiredPlacement(inode.policy, inode.GetId(), layout.index);
+  if (!own) return ForwardError(own);
+  return PlanMove(build_problem(*own));
+}
+
+Result<void> SegmentMover::MoveRefusedWrite(JobId job, const Inode& inode, const SegmentLayout& layout,
+                                            uint64_t offset) {
+  const GroupId group = StripeMap(layout).GetGroup(offset);
+  const auto last_seal = std::ranges::find_if(
+      layout.moves.rbegin(), layout.moves.rend(),
+      [&](const LayoutMove& move) { return std::ranges::binary_search(move.sealed_groups, group); });
+  const bool is_kept = last_seal != layout.moves.rend() && ContainsOffset(last_seal->kept_ranges, offset);
+  if (is_kept && last_seal->is_exact && last_seal->generation > inode.generation) {
+    return MakeError(ErrorCode::kNoSpace, "offset {} of file {} is stored in group {}, which has a full disk",
+                     offset, inode.GetId(), group);
+  }
+  const std::span<const PlacementDisk> statuses = cluster_.disk_statuses();
+  if (std::ranges::none_of(cluster_.map().groups[group.value].members, [&](const GroupMember& member) {
+        return member.disk.value < statuses.size() && statuses[member.disk.value].IsFull();
+      })) {
+    return {};
+  }
+  desired_placements_.clear();  // They may predate that report.
+  Result<std::optional<MovePlan>> planned = PlanSegmentMove(job, inode, layout);
+  if (!planned) return ForwardError(planned);
+  std::optional<MovePlan>& plan = *planned;
+  if (is_kept || !plan || !std::ranges::binary_search(plan->sealed_groups, group)) {
+    const std::map<GroupId, double> shares{{group, 1}};
+    plan =
+        PlanMove({cluster_.map(), cluster_.disk_statuses(), *GetDesiredPlacement(inode.policy), shares, job,
+                  /*is_narrow=*/true, layout.seed + layout.generation});
+  }
+  if (!plan)
+    return MakeError(ErrorCode::kUnavailable, "group {} has a full disk and cannot be sealed now", group);
+  if (!HasRoomForMove(layout, *plan)) {
+    return MakeError(ErrorCode::kNoSpace,
+                     "group {} has a full disk, and segment {} of file {} has moved {} times", group,
+                     layout.index, inode.GetId(), layout.moves.size());
+  }
+  StartMove({inode.GetId(), layout.index}, std::move(*plan), /*is_exact=*/is_kept);
+  return {};
+}
+
+void SegmentMover::PollDisks() {
+  const TimePoint now = executor_.GetTime();
+  desired_placements_.clear();
+  std::erase_if(next_review_times_, [now](const auto& entry) { return entry.second <= now; });
+  const ClusterMap& map = cluster_.committed_map();
+  const std::span<const PlacementDisk> statuses = cluster_.disk_statuses();
+  std::vector<DiskId> written_disks;
+  for (const DiskInfo& disk : map.disks) {
+    if (disk.is_up && disk.id.value < statuses.size() && HasWrites(statuses[disk.id.value]))
+      written_disks.push_back(disk.id);
+  }
+  if (written_disks.empty() || !GetDesiredPlacement({})) return;
+
+  std::vector<bool> is_suspect(map.disks.size());
+  for (const DiskId disk : written_disks)
+    is_suspect[disk.value] = HasLowShare(*GetDesiredPlacement({}), disk);
+  if (++poll_count_ % kPollsPerRandomDisk == 0)
+    is_suspect[written_disks[MixBits(poll_count_) % written_disks.size()].value] = true;
+  // Only primaries see the writes that admission control defers.
+  std::set<std::pair<uint64_t, DiskId>> primaries;  // In an order that differs from poll to poll.
+  for (const GroupInfo& group : map.groups) {
+    const DiskId primary = group.members.front().disk;
+    if (std::ranges::any_of(group.members,
+                            [&](const GroupMember& member) { return is_suspect[member.disk.value]; }) &&
+        std::ranges::binary_search(written_disks, primary)) {
+      primaries.emplace(MixBits(MixBits(poll_count_) + primary.value), primary);
+    }
+  }
+  while (primaries.size() > kMaxDisksPerPoll) primaries.erase(primaries.begin());
+  for (const auto& [order, disk] : primaries) {
+    SendRequest(transport_, map.disks[disk.value].address, ListGrowingObjectsRequest{disk}, kPollTimeout,
+                lifetime_.Guard([this](const Result<ListGrowingObjectsReply>& reply) {
+                  if (reply) QueueReviews(reply->objects);
+                }));
+  }
+}
+
+void SegmentMover::QueueReviews(const std::vector<GrowingObject>& objects) {
+  const bool was_idle = reviews_.empty();
+  for (const GrowingObject& growing : objects) {
+    if (reviews_.size() < kMaxQueuedReviewCount &&
+        next_review_times_.try_emplace({growing.object.file, growing.object.segment}, TimePoint::max())
+            .second) {
+      reviews_.push_back(growing);
+    }
+  }
+  if (was_idle) RunReviews();
+}
+
+void SegmentMover::RunReviews() {
+  for (size_t count = 0; count < kReviewsPerSlice && !reviews_.empty() && seal_count_ < kMaxSealCount;
+       ++count) {
+    ReviewSegment(reviews_.front());
+    reviews_.pop_front();
+  }
+  if (!reviews_.empty()) executor_.ScheduleAfter(kSlicePause, lifetime_.Guard([this] { RunReviews(); }));
+}
+
+void SegmentMover::ReviewSegment(const GrowingObject& growing) {
+  const SegmentKey key{growing.object.file, growing.object.segment};
+  next_review_times_[key] = executor_.GetTime() + kReviewInterval;
+  if (moves_.contains(key)) return;
+  Transaction transaction(state_);
+  const Result<Inode> inode = LoadInode(transaction, key.first);
+  const std::optional<SegmentLayout> layout = LoadSegment(transaction, inode, key.second);
+  if (!layout || IsNearlyComplete(growing, *inode, *layout)) return;
+  cluster_.RecordWriter(growing.job, inode->policy);
+  Result<std::optional<MovePlan>> plan = PlanSegmentMove(growing.job, *inode, *layout);
+  if (plan && *plan && HasRoomForMove(*layout, **plan)) StartMove(key, std::move(**plan), /*is_exact=*/false);
+}
+
+void SegmentMover::StartMove(SegmentKey key, MovePlan plan, bool is_exact) {
+  seal_count_ += plan.sealed_groups.size();
+  FAIRFS_CHECK(moves_.emplace(key, Move{std::move(plan), is_exact}).second);
+  executor_.Post(lifetime_.Guard([this, key] { LogGeneration(key); }));
+}
+
+void SegmentMover::LogGeneration(SegmentKey key) {
+  Transaction transaction(state_);
+  Result<Inode> inode = LoadInode(transaction, key.first);
+  std::optional<SegmentLayout> layout = LoadSegment(transaction, inode, key.second);
+  Move& move = moves_.at(key);
+  // A truncation visits only the layout's groups, and must find every sealed object.
+  if (!layout || !std::ranges::includes(ListLayoutGroups(*layout), move.plan.sealed_groups))
+    return FinishMove(key);
+  move.generation = layout->generation = inode->move_generation = inode->GetNextGeneration();
+  move.max_gap = move.is_exact ? 0 : ComputeMaxGap(*layout);
+  StoreSegment(transaction, *inode, *layout);
+  StoreInode(transaction, *inode);
+  transaction.DependOnOpenBatch();
+  transaction.Submit();
+  // Clients could never pass a seal whose generation a change of leader has undone.
+  state_.WaitUntilConfirmed(
+      transaction.required_batch(),
+      lifetime_.Guard([this, key, stripe_unit = layout->stripe_unit](const Result<void>& confirmed) {
+        if (confirmed) SealObjects(key, stripe_unit);
+      }));
+}
+
+void SegmentMover::SealObjects(SegmentKey key, uint32_t stripe_unit) {
+  Move& move = moves_.at(key);
+  const ClusterMap& map = cluster_.committed_map();
+  move.pending_seal_count = move.plan.sealed_groups.size();
+  for (const GroupId id : move.plan.sealed_groups) {
+    const GroupInfo& group = map.groups.at(id.value);
+    const DiskInfo& primary = map.disks[group.members.front().disk.value];
+    const SealObjectRequest request{.target = {.object = {id, key.first, key.second},
+                                               .disk = primary.id,
+                                               .epoch = group.epoch,
+                                               .generation = move.generation},
+                                    .stripe_unit = stripe_unit,
+                                    .max_gap = move.max_gap};
+    SendRequest(transport_, primary.address, request, kSealTimeout,
+                lifetime_.Guard([this, key, id, &move](const Result<SealObjectReply>& reply) {
+                  if (reply) {
+                    move.sealed_groups.push_back(id);
+                    std::ranges::copy(reply->held_ranges, std::back_inserter(move.held_ranges));
+                  }
+                  if (--move.pending_seal_count != 0) return;
+                  LogMove(key);
+                  FinishMove(key);
+                }));
+  }
+}
+
+void SegmentMover::LogMove(SegmentKey key) {
+  Move& move = moves_.at(key);
+  next_review_times_[key] = executor_.GetTime() + kReviewIntervalAfterMove;
+  Transaction transaction(state_);
+  Result<Inode> inode = LoadInode(transaction, key.first);
+  std::optional<SegmentLayout> layout = LoadSegment(transaction, inode, key.second);
+  // After a truncation, clients have a generation that passes the seals.
+  if (!layout || inode->generation > move.generation || move.sealed_groups.empty()) return;
+
+  std::vector<ByteRange> kept_ranges = MergeRanges(
+      std::move(move.held_ranges), move.max_gap, move.is_exact ? kMaxHeldRangeCount : kMaxInexactRangeCount);
+  const ByteRange range = GetSegmentRange(key.second, inode->segment_size);
+  if (!move.plan.has_full_disk && kept_ranges.size() == 1 &&
+      kept_ranges.front().end - kept_ranges.front().begin + 2 * move.max_gap >= range.end - range.begin) {
+    next_review_times_[key] = executor_.GetTime() + kReviewIntervalIfComplete;
+    return;
+  }
+  spdlog::debug("segment {} of file {} moves from {} groups to {}", key.second, key.first,
+                move.sealed_groups.size(), move.plan.pairs.size());
+  std::ranges::sort(move.sealed_groups);
+  const uint64_t byte_count = (range.end - range.begin) / layout->targets.size() * move.sealed_groups.size();
+  layout->moves.push_back({move.generation, std::move(move.sealed_groups), std::move(kept_ranges),
+                           move.is_exact, cluster_.SelectGroups(move.plan.pairs, byte_count)});
+  StoreSegment(transaction, *inode, *layout);
+  transaction.Submit();
+}
+
+void SegmentMover::FinishMove(SegmentKey key) {
+  seal_count_ -= moves_.extract(key).mapped().plan.sealed_groups.size();
+  on_finished_(key.first);
+}
+
+}  // namespace fairfs

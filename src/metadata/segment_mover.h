@@ -1,0 +1,77 @@
+// Moves the unwritten parts of segments away from slow, contended, full and draining disks. Runs on the
+// leader.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "metadata/cluster_state.h"
+#include "protocol/storage_messages.h"
+#include "scheduler/move_planner.h"
+
+namespace fairfs {
+
+// A move has three steps:
+// 1. Log a new generation in the layout. Clients still get a lower one.
+// 2. Seal some of the segment's objects with it. Each reports the stripe units that it holds.
+// 3. Log a LayoutMove for the objects that have answered, and give clients the new generation.
+// A move can be abandoned at any step: with the new generation and no LayoutMove, the seals have no effect.
+// So a new leader has nothing to recover.
+class SegmentMover {
+ public:
+  using MoveObserver = absl::AnyInvocable<void(FileId)>;
+
+  // `on_finished` runs when a move has been submitted or abandoned.
+  SegmentMover(SpeculativeState& state, Transport& transport, ClusterState& cluster,
+               MoveObserver on_finished);
+
+  // Must be applied to each layout that a client gets.
+  void HideUnfinishedMove(FileId file, SegmentLayout& layout) const;
+  bool IsMoving(FileId file, uint32_t index) const { return moves_.contains({file, index}); }
+  // Starts a move for a write at `offset` that has failed with kNoSpace. Returns kNoSpace if no move can
+  // help, and does nothing if the disks' reports do not explain the failure.
+  Result<void> MoveRefusedWrite(JobId job, const Inode& inode, const SegmentLayout& layout, uint64_t offset);
+
+ private:
+  using SegmentKey = std::pair<FileId, uint32_t>;
+
+  struct Move {
+    MovePlan plan;
+    bool is_exact = false;
+    uint64_t generation = 0;  // Set by step 1.
+    uint64_t max_gap = 0;
+    size_t pending_seal_count = 0;
+    std::vector<GroupId> sealed_groups;
+    std::vector<ByteRange> held_ranges;
+  };
+
+  // Returns the placement for any file with `policy`, cached until the next poll.
+  const Result<DesiredPlacement>& GetDesiredPlacement(const LayoutPolicy& policy);
+  Result<std::optional<MovePlan>> PlanSegmentMove(JobId job, const Inode& inode, const SegmentLayout& layout);
+
+  void PollDisks();
+  void QueueReviews(const std::vector<GrowingObject>& objects);
+  void RunReviews();
+  void ReviewSegment(const GrowingObject& growing);
+
+  void StartMove(SegmentKey key, MovePlan plan, bool is_exact);
+  void LogGeneration(SegmentKey key);
+  void SealObjects(SegmentKey key, uint32_t stripe_unit);
+  void LogMove(SegmentKey key);
+  void FinishMove(SegmentKey key);
+
+  SpeculativeState& state_;
+  Executor& executor_;
+  Transport& transport_;
+  ClusterState& cluster_;
+  MoveObserver on_finished_;
+  std::map<std::vector<ServerId>, Result<DesiredPlacement>> desired_placements_;
+  uint64_t poll_count_ = 0;
+  std::deque<GrowingObject> reviews_;
+  std::map<SegmentKey, TimePoint> next_review_times_;
+  std::map<SegmentKey, Move> moves_;
+  size_t seal_count_ = 0;  // Planned by `moves_`.
+  Lifetime lifetime_;
+};
+
+}  // namespace fairfs

@@ -1,0 +1,30 @@
+// Finds the objects of one disk that clients are filling, whose segments may be worth moving.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "store/store.h"
+
+namespace fairfs {
+
+// Samples each object's writes a few times a second. Overwrites do not count, because they cannot move.
+class GrowthTracker {
+ public:
+  // Call when a write of `length` bytes arrives, before admission control can defer it.
+  void RecordWrite(Store& store, const WriteRequest& request, uint64_t length, TimePoint now);
+  // Omits objects with only one sample, such as small files: they are complete before a move could help.
+  std::vector<GrowingObject> ListObjects(const Store& store, TimePoint now) const;
+
+ private:
+  struct Entry {
+    JobId job;
+    TimePoint sample_time;
+    TimePoint growth_time;
+    uint32_t growth_count = 0;
+  };
+
+  absl::btree_map<ObjectId, Entry> entries_;
+  TimePoint purge_time_;
+};
+
+}  // namespace fairfs

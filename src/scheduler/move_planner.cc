@@ -1,0 +1,222 @@
+#include "scheduler/move_planner.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+#include <boost/pending/disjoint_sets.hpp>
+#include <cmath>
+
+namespace fairfs {
+namespace {
+
+// A disk with this multiple of its desired share costs a striped writer a sixth of its bandwidth.
+constexpr double kMaxShareRatio = 1.2;
+// A pair within this multiple of its desired share is not sealed.
+constexpr double kMaxUnsealedRatio = 1.05;
+// A narrow segment leaves a disk with less than the first relative share, for disks with at least the second.
+constexpr double kMinRelativeShareToStay = 0.4;
+constexpr double kMinRelativeShareToReceive = 0.75;
+constexpr double kMinBacklogFraction = 0.5;
+// The moved share is spread over this many distant pairs for each sealed group, which adds about 3% to each.
+constexpr size_t kDistantPairsPerSealedGroup = 16;
+constexpr double kMaxPairWeight = 1000;
+
+using DiskPair = std::pair<DiskId, DiskId>;
+using DiskSet = absl::flat_hash_set<DiskId>;
+
+struct PairShare {
+  WeightedPair pair;
+  double share = 0;
+};
+
+const PlacementDisk& GetStatus(const MoveProblem& problem, DiskId disk) {
+  static const PlacementDisk unreported_status;
+  return disk.value < problem.statuses.size() ? problem.statuses[disk.value] : unreported_status;
+}
+
+const std::vector<GroupMember>& GetMembers(const MoveProblem& problem, GroupId group) {
+  return problem.map.groups[group.value].members;
+}
+
+// A group with a failed member cannot commit a seal until it has a new epoch.
+bool CanSeal(const MoveProblem& problem, GroupId group) {
+  const std::vector<GroupMember>& members = GetMembers(problem, group);
+  return members.size() >= 2 && std::ranges::all_of(members, [&](const GroupMember& member) {
+           return problem.map.disks[member.disk.value].is_up &&
+                  !GetStatus(problem, member.disk).is_report_overdue;
+         });
+}
+
+bool HasMemberIn(const MoveProblem& problem, GroupId group, const DiskSet& disks) {
+  return std::ranges::any_of(GetMembers(problem, group),
+                             [&](const GroupMember& member) { return disks.contains(member.disk); });
+}
+
+bool IsBacklogged(const PlacementDisk& status, JobId job) {
+  const auto load = std::ranges::find(status.load.jobs, job, &JobLoad::job);
+  return load != status.load.jobs.end() &&
+         std::max(load->backlog_fraction, load->write_fraction) >= kMinBacklogFraction;
+}
+
+DiskSet FindOverloadedDisks(const MoveProblem& problem) {
+  std::vector<double> shares(problem.map.disks.size());
+  for (const auto& [group, share] : problem.group_shares) {
+    if (!CanSeal(problem, group)) continue;
+    for (const GroupMember& member : GetMembers(problem, group)) shares[member.disk.value] += share;
+  }
+  DiskSet disks;
+  for (const DiskInfo& disk : problem.map.disks) {
+    const double share = shares[disk.id.value];
+    if (share == 0) continue;
+    const PlacementDisk& status = GetStatus(problem, disk.id);
+    const bool has_excess = problem.is_narrow
+                                ? problem.desired.GetRelativeShare(disk.id) < kMinRelativeShareToStay
+                                : share > kMaxShareRatio * problem.desired.GetShare(disk.id);
+    if (has_excess && (status.IsFull() || !disk.IsPlaceable() || IsBacklogged(status, problem.job)))
+      disks.insert(disk.id);
+  }
+  return disks;
+}
+
+// Replaces each group on `overloaded` disks by one pair, preferably on disks that the segment does not use.
+MovePlan PlanNarrowMove(const MoveProblem& problem, const DiskSet& overloaded) {
+  MovePlan plan;
+  DiskSet used_disks;
+  for (const auto& [group, share] : problem.group_shares) {
+    if (CanSeal(problem, group) && HasMemberIn(problem, group, overloaded))
+      plan.sealed_groups.push_back(group);
+    for (const GroupMember& member : GetMembers(problem, group)) used_disks.insert(member.disk);
+  }
+  std::vector<WeightedPair> candidates = problem.desired.pairs();
+  const auto prefer_disks = [&](auto is_preferred) {
+    const auto is_rejected = [&](const WeightedPair& pair) {
+      return !is_preferred(pair.primary) || !is_preferred(pair.secondary);
+    };
+    if (!std::ranges::all_of(candidates, is_rejected)) std::erase_if(candidates, is_rejected);
+  };
+  std::erase_if(candidates, [&](const WeightedPair& pair) {
+    return overloaded.contains(pair.primary) || overloaded.contains(pair.secondary);
+  });
+  if (candidates.empty()) return {};
+  prefer_disks(
+      [&](DiskId disk) { return problem.desired.GetRelativeShare(disk) >= kMinRelativeShareToReceive; });
+  prefer_disks([&](DiskId disk) { return !used_disks.contains(disk); });
+  plan.pairs = SamplePairs(candidates, std::min(plan.sealed_groups.size(), candidates.size()), problem.seed);
+  return plan;
+}
+
+// Returns the disks that present or desired pairs connect to `overloaded`. Only those need new partners.
+DiskSet FindNearbyDisks(const MoveProblem& problem, const DiskSet& overloaded) {
+  boost::disjoint_sets_with_storage<> components(problem.map.disks.size());
+  for (const WeightedPair& pair : problem.desired.pairs())
+    components.union_set(pair.primary.value, pair.secondary.value);
+  for (const auto& [group, share] : problem.group_shares) {
+    const std::vector<GroupMember>& members = GetMembers(problem, group);
+    for (const GroupMember& member : members)
+      components.union_set(members.front().disk.value, member.disk.value);
+  }
+  absl::flat_hash_set<size_t> roots;
+  for (const DiskId disk : overloaded) roots.insert(components.find_set(disk.value));
+  DiskSet disks;
+  for (const DiskInfo& disk : problem.map.disks) {
+    if (roots.contains(components.find_set(disk.id.value))) disks.insert(disk.id);
+  }
+  return disks;
+}
+
+// Omits shares that are too small for a weight.
+std::vector<WeightedPair> ConvertToWeights(const std::vector<PairShare>& shares) {
+  double max_share = 0;
+  for (const PairShare& entry : shares) max_share = std::max(max_share, entry.share);
+  std::vector<WeightedPair> pairs;
+  for (const auto& [pair, share] : shares) {
+    const auto weight =
+        static_cast<uint16_t>(share > 0 ? std::lround(kMaxPairWeight * share / max_share) : 0);
+    if (weight != 0) pairs.push_back({pair.primary, pair.secondary, weight});
+  }
+  return pairs;
+}
+
+// Gives the nearby disks their desired pairs and shares. The rest of the moved share goes to distant pairs.
+MovePlan PlanWideMove(const MoveProblem& problem, const DiskSet& overloaded) {
+  const DiskSet nearby_disks = FindNearbyDisks(problem, overloaded);
+  std::map<DiskPair, double> deficits;
+  for (const WeightedPair& pair : problem.desired.pairs()) {
+    deficits[std::minmax(pair.primary, pair.secondary)] += problem.desired.GetShare(pair);
+  }
+  MovePlan plan;
+  double moved_share = 0;
+  std::vector<double> kept_disk_shares(problem.map.disks.size());
+  for (const auto& [group, share] : problem.group_shares) {
+    const std::vector<GroupMember>& members = GetMembers(problem, group);
+    const auto deficit =
+        members.size() == 2 ? deficits.find(std::minmax(members[0].disk, members[1].disk)) : deficits.end();
+    const bool is_desired = deficit != deficits.end() && share <= kMaxUnsealedRatio * deficit->second;
+    if (!is_desired && nearby_disks.contains(members.front().disk) && CanSeal(problem, group)) {
+      plan.sealed_groups.push_back(group);
+      moved_share += share;
+      continue;
+    }
+    if (deficit != deficits.end()) deficit->second -= share;
+    for (const GroupMember& member : members) kept_disk_shares[member.disk.value] += share;
+  }
+
+  std::vector<PairShare> shares;
+  std::vector<PairShare> distant_shares;
+  for (const WeightedPair& pair : problem.desired.pairs()) {
+    if (nearby_disks.contains(pair.primary)) {
+      shares.push_back({pair, std::max(0.0, deficits[std::minmax(pair.primary, pair.secondary)])});
+      moved_share -= shares.back().share;
+    } else {
+      const auto get_free_fraction = [&](DiskId disk) {
+        return 1 - kept_disk_shares[disk.value] / problem.desired.GetShare(disk);
+      };
+      const double fraction = std::min(get_free_fraction(pair.primary), get_free_fraction(pair.secondary));
+      distant_shares.push_back({pair, fraction * problem.desired.GetShare(pair)});
+    }
+  }
+  std::vector<WeightedPair> distant_pairs = ConvertToWeights(distant_shares);
+  const size_t max_count = kDistantPairsPerSealedGroup * plan.sealed_groups.size();
+  if (distant_pairs.size() > max_count) distant_pairs = SamplePairs(distant_pairs, max_count, problem.seed);
+  double total_weight = 0;
+  for (const WeightedPair& pair : distant_pairs) total_weight += pair.weight;
+  for (const WeightedPair& pair : distant_pairs)
+    shares.push_back({pair, moved_share * pair.weight / total_weight});
+  plan.pairs = ConvertToWeights(shares);
+  return plan;
+}
+
+}  // namespace
+
+DesiredPlacement::DesiredPlacement(std::vector<WeightedPair> pairs) : pairs_(std::move(pairs)) {
+  for (const WeightedPair& pair : pairs_) total_weight_ += pair.weight;
+  for (const WeightedPair& pair : pairs_) {
+    for (const DiskId disk : {pair.primary, pair.secondary}) {
+      disk_shares_.resize(std::max<size_t>(disk_shares_.size(), disk.value + 1));
+      disk_count_ += disk_shares_[disk.value] == 0 ? 1 : 0;
+      disk_shares_[disk.value] += GetShare(pair);
+    }
+  }
+}
+
+bool HasWrites(const PlacementDisk& status) {
+  return std::ranges::any_of(status.load.jobs, [](const JobLoad& load) { return load.write_fraction > 0; });
+}
+
+bool HasLowShare(const DesiredPlacement& desired, DiskId disk) {
+  return kMaxShareRatio * desired.GetRelativeShare(disk) < 1;
+}
+
+bool NeedsMove(const MoveProblem& problem) { return !FindOverloadedDisks(problem).empty(); }
+
+std::optional<MovePlan> PlanMove(const MoveProblem& problem) {
+  const DiskSet overloaded = FindOverloadedDisks(problem);
+  if (overloaded.empty()) return std::nullopt;
+  MovePlan plan = problem.is_narrow ? PlanNarrowMove(problem, overloaded) : PlanWideMove(problem, overloaded);
+  if (plan.sealed_groups.empty() || plan.pairs.empty()) return std::nullopt;
+  plan.has_full_disk =
+      std::ranges::any_of(overloaded, [&](DiskId disk) { return GetStatus(problem, disk).IsFull(); });
+  return plan;
+}
+
+}  // namespace fairfs

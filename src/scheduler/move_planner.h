@@ -1,0 +1,58 @@
+// Decides whether the unwritten part of a segment should move, and where to. Pure functions.
+#pragma once
+
+#include <map>
+
+#include "scheduler/placement.h"
+
+namespace fairfs {
+
+// Where a new segment of full width would go now.
+class DesiredPlacement {
+ public:
+  // `pairs` is a result of PairAllowedDisks.
+  explicit DesiredPlacement(std::vector<WeightedPair> pairs);
+
+  const std::vector<WeightedPair>& pairs() const { return pairs_; }
+  double GetShare(const WeightedPair& pair) const { return pair.weight / total_weight_; }
+  // The fraction of the segment's units of which `disk` stores a copy.
+  double GetShare(DiskId disk) const {
+    return disk.value < disk_shares_.size() ? disk_shares_[disk.value] : 0;
+  }
+  // Relative to the mean of the disks with a positive share.
+  double GetRelativeShare(DiskId disk) const { return GetShare(disk) * disk_count_ / 2; }
+
+ private:
+  std::vector<WeightedPair> pairs_;
+  double total_weight_ = 0;
+  std::vector<double> disk_shares_;
+  double disk_count_ = 0;
+};
+
+struct MoveProblem {
+  const ClusterMap& map;
+  std::span<const PlacementDisk> statuses;  // As in PlaceSegment.
+  const DesiredPlacement& desired;
+  const std::map<GroupId, double>& group_shares;  // From ComputeGroupShares.
+  JobId job;
+  bool is_narrow = false;  // The segment is meant to use only some of the desired pairs.
+  uint64_t seed = 0;       // Differs among segments.
+};
+
+struct MovePlan {
+  std::vector<GroupId> sealed_groups;  // Sorted.
+  std::vector<WeightedPair> pairs;     // They get the unwritten units of those.
+  bool has_full_disk = false;          // Among the members of `sealed_groups`.
+};
+
+bool HasWrites(const PlacementDisk& status);
+// True if a segment that gives all disks the same share would overload `disk`.
+bool HasLowShare(const DesiredPlacement& desired, DiskId disk);
+
+// True if the segment uses a disk that is full or draining, or one on which the job's writes queue and which
+// has clearly more than its desired share.
+bool NeedsMove(const MoveProblem& problem);
+// Seals only groups near those disks. Returns std::nullopt if no move is needed or possible.
+std::optional<MovePlan> PlanMove(const MoveProblem& problem);
+
+}  // namespace fairfs

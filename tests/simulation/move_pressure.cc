@@ -1,0 +1,65 @@
+#include "simulation/move_pressure.h"
+
+#include "history/checker.h"
+#include "protocol/cluster_messages.h"
+
+namespace fairfs {
+namespace {
+
+constexpr uint64_t kUnitCount = 48;              // In each of the first three segments.
+constexpr uint64_t kMaxBytesPerFile = 2 * kMiB;  // The simulated disks are small.
+constexpr Duration kSlowPeriod = 700ms;
+constexpr float kFastBytesPerSecond = 1e8;
+constexpr float kSlowBytesPerSecond = 5e6;
+constexpr double kRefusalProbability = 0.02;
+
+void ForgeLoads(SimulatedCluster& cluster, const InterceptedCall& call) {
+  HeartbeatRequest heartbeat = Decode<HeartbeatRequest>(call.request.body).value();
+  const uint64_t period = cluster.scheduler().GetTime().time_since_epoch() / kSlowPeriod;
+  const bool is_slow = period % cluster.storage_hosts().size() == heartbeat.server.value;
+  for (DiskReport& report : heartbeat.disks) {
+    report.load = {.utilization = 1,
+                   .streaming_bytes_per_s = is_slow ? kSlowBytesPerSecond : kFastBytesPerSecond};
+    report.load.jobs.push_back({.job = MakeJobId("job0"),
+                                .cost_per_s = report.load.streaming_bytes_per_s / 2,
+                                .write_fraction = 1,
+                                .backlog_fraction = 1});
+  }
+  call.request.body = Encode(heartbeat);
+}
+
+void ReplyAtOnce(const InterceptedCall& call, Result<Message> reply) {
+  call.executor.Post([done = std::exchange(call.done, nullptr), reply = std::move(reply)]() mutable {
+    done(std::move(reply));
+  });
+}
+
+}  // namespace
+
+void SpreadOperations(Random& random, OperationMix& mix) {
+  const std::array<uint64_t, 3> segment_offsets = {0, kMiB, kGiB};
+  mix.hot_offsets.resize(
+      std::min(random.DrawLogarithmic(8, 96), kMaxBytesPerFile / (mix.hot_range + mix.max_length)));
+  for (uint64_t& offset : mix.hot_offsets) {
+    offset = segment_offsets[random.DrawBelow(segment_offsets.size())] +
+             random.DrawBelow(kUnitCount) * 5 * kAtomicUnitSize;
+  }
+}
+
+void ApplyMovePressure(SimulatedCluster& cluster) {
+  const auto objects = std::make_shared<std::set<ObjectId>>();
+  cluster.network().InterceptOutgoing([&cluster, objects](const InterceptedCall& call) {
+    if (call.request.type == HeartbeatRequest::kType) return ForgeLoads(cluster, call);
+    if (call.request.type == ListGrowingObjectsRequest::kType) {
+      ListGrowingObjectsReply reply;
+      for (const ObjectId& object : *objects) reply.objects.push_back({object, MakeJobId("job0")});
+      return ReplyAtOnce(call, Message{call.request.type, Encode(reply)});
+    }
+    if (call.request.type != WriteRequest::kType) return;
+    objects->insert(Decode<WriteRequest>(call.request.body).value().target.object);
+    if (cluster.random().DrawChance(kRefusalProbability))
+      ReplyAtOnce(call, MakeError(ErrorCode::kNoSpace, "forged refusal"));
+  });
+}
+
+}  // namespace fairfs
