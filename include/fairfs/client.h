@@ -74,6 +74,11 @@ struct WriteExtent {
   std::span<const char> data;
 };
 
+struct DataRange {
+  uint64_t begin = 0;
+  uint64_t end = 0;  // Exclusive.
+};
+
 // Where the requests of one file handle have spent their time. All fields are running totals.
 struct FileStatistics {
   uint64_t request_count = 0;  // Requests that storage servers completed.
@@ -139,6 +144,10 @@ class File {
   // Waits for this handle's operations, and releases its locks. Later calls fail with kInvalidArgument.
   virtual Result<void> Close(const CallOptions& options = {}) = 0;
   virtual void CloseAsync(Completion<void> done, const CallOptions& options = {}) = 0;
+
+  // Returns, in order, the ranges that may hold acknowledged data; all other bytes are holes. A range may
+  // contain holes too, and may extend past the end of the file.
+  virtual Result<std::vector<DataRange>> ListDataRanges(const CallOptions& options = {}) = 0;
 };
 
 // Absent fields are left unchanged.

@@ -14,7 +14,19 @@ inline constexpr uint32_t kAnyUid = UINT32_MAX;  // The owner of a job that ever
 inline constexpr size_t kMaxNameLength = 255;
 inline constexpr size_t kMaxPathLength = 4095;
 
-enum class FileType : uint8_t { kRegular, kDirectory, kSymlink, kFifo, kSocket };
+enum class FileType : uint8_t {
+  kRegular,
+  kDirectory,
+  kSymlink,
+  kFifo,
+  kSocket,
+  kBlockDevice,
+  kCharacterDevice
+};
+
+constexpr bool IsDevice(FileType type) {
+  return type == FileType::kBlockDevice || type == FileType::kCharacterDevice;
+}
 
 struct FileAttributes {
   uint64_t inode = 0;  // Never reused.
@@ -23,10 +35,10 @@ struct FileAttributes {
   uint32_t link_count = 0;
   uint32_t uid = 0;
   uint32_t gid = 0;
-  uint64_t size = 0;
+  uint64_t size = 0;  // Of a directory, its entry count; of a device node, its device number.
   // If false, `size` is a lower bound: the file is open for writing, or a writer did not close it.
   bool is_size_exact = true;
-  FileTime access_time;  // Reads do not change it.
+  FileTime access_time;  // Maintained as with Linux's `relatime` and `nodiratime`.
   FileTime modification_time;
   FileTime change_time;
 };

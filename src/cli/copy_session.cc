@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <map>
 #include <random>
 
 #include "common/buffer.h"
@@ -70,18 +71,30 @@ std::shared_ptr<void> CopySession::ReserveMemory(uint64_t file_size) {
           }};
 }
 
-Result<void> CopySession::CopyChunks(File& file, uint64_t size,
+Result<void> CopySession::CopyChunks(File& file, uint64_t size, const std::vector<DataRange>& ranges,
                                      const std::function<Result<std::unique_ptr<File>>()>& open_handle,
                                      const ChunkCopier& copy_chunk) {
-  const uint64_t chunk_count = DivideRoundingUp(size, kChunkSize);
-  std::atomic<uint64_t> next_chunk = 0;
+  // Numbers the chunks consecutively: each entry maps the first number of a run to its index in the file.
+  std::map<uint64_t, uint64_t> first_chunks;
+  uint64_t chunk_count = 0;
+  uint64_t end_chunk = 0;
+  for (const DataRange& range : ranges) {
+    if (range.begin >= size) break;
+    const uint64_t first_chunk = std::max(end_chunk, range.begin / kChunkSize);
+    end_chunk = DivideRoundingUp(std::min(range.end, size), kChunkSize);
+    first_chunks[chunk_count] = first_chunk;
+    chunk_count += end_chunk - first_chunk;
+  }
+  std::atomic<uint64_t> next_number = 0;
   const auto copy_chunks = [&](File& handle) -> Result<void> {
     const Buffer buffer = Buffer::Allocate(std::min(size, kChunkSize));
-    for (uint64_t chunk = next_chunk++; chunk < chunk_count; chunk = next_chunk++) {
+    for (uint64_t number = next_number++; number < chunk_count; number = next_number++) {
+      const auto& [first_number, first_chunk] = *std::prev(first_chunks.upper_bound(number));
+      const uint64_t chunk = first_chunk + (number - first_number);
       const uint64_t length = std::min(kChunkSize, size - chunk * kChunkSize);
       Result<void> copied = CheckInterruption();
       if (copied) copied = copy_chunk(handle, chunk * kChunkSize, {buffer.data(), length});
-      if (!copied) next_chunk = chunk_count;
+      if (!copied) next_number = chunk_count;
       FAIRFS_RETURN_IF_ERROR(copied);
       byte_count_ += length;
     }

@@ -39,9 +39,10 @@ class CopySession {
   // Blocks until the buffers for a file of `file_size` bytes fit the memory limit. Destroying the result
   // releases the reservation.
   std::shared_ptr<void> ReserveMemory(uint64_t file_size);
-  // Calls `copy_chunk` for each chunk of a file of `size` bytes. A large file uses several threads, and
-  // further handles from `open_handle`, which lie on other event loops. Closes `file` and those handles.
-  Result<void> CopyChunks(File& file, uint64_t size,
+  // Calls `copy_chunk` for each chunk of a file of `size` bytes that overlaps `ranges`, which are in order. A
+  // large file uses several threads, and further handles from `open_handle`, which lie on other event loops.
+  // Closes `file` and those handles.
+  Result<void> CopyChunks(File& file, uint64_t size, const std::vector<DataRange>& ranges,
                           const std::function<Result<std::unique_ptr<File>>()>& open_handle,
                           const ChunkCopier& copy_chunk);
   void CountFile() { ++file_count_; }

@@ -4,12 +4,12 @@
 #include <algorithm>
 
 #include "cli/copy_session.h"
+#include "cli/tree_remover.h"
 #include "client/file_mode.h"
+#include "client/threaded_client.h"
 
 namespace fairfs {
 namespace {
-
-constexpr uint32_t kRemovalThreadCount = 64;
 
 struct PathArguments {
   std::vector<std::string> paths;
@@ -26,7 +26,8 @@ std::string FormatTime(FileTime time) {
 }
 
 const char* GetTypeName(FileType type) {
-  constexpr std::array kNames{"file", "directory", "symlink", "fifo", "socket"};
+  constexpr std::array kNames{"file",   "directory",    "symlink",         "fifo",
+                              "socket", "block device", "character device"};
   return static_cast<size_t>(type) < kNames.size() ? kNames[static_cast<size_t>(type)] : "unknown";
 }
 
@@ -106,49 +107,6 @@ Result<void> MakeDirectory(Client& client, const PathArguments& arguments, const
   return {};
 }
 
-// Removes a tree with many requests in flight. The task that removes a directory's last entry also removes
-// the directory.
-class TreeRemover {
- public:
-  explicit TreeRemover(Client& client) : client_(client) {}
-
-  Result<void> Run(const std::string& path) {
-    return tasks_.Run([&] { return RemoveEntry(nullptr, path, FileType::kDirectory); });
-  }
-
- private:
-  struct Directory {
-    std::shared_ptr<Directory> parent;
-    std::string path;
-    std::atomic<size_t> entry_count = 0;
-  };
-
-  Result<void> RemoveEntry(std::shared_ptr<Directory> parent, const std::string& path, FileType type) {
-    if (type == FileType::kDirectory) {
-      const Result<std::vector<DirectoryEntry>> entries = AddPathToError(path, client_.List(path));
-      if (!entries) return ForwardError(entries);
-      auto directory = std::make_shared<Directory>();
-      directory->parent = std::exchange(parent, directory);
-      directory->path = path;
-      directory->entry_count = entries->size() + 1;
-      for (const DirectoryEntry& entry : *entries) {
-        tasks_.Add([this, parent, name = entry.name, type = entry.attributes.type] {
-          return RemoveEntry(parent, JoinPath(parent->path, name), type);
-        });
-      }
-    } else {
-      FAIRFS_RETURN_IF_ERROR(AddPathToError(path, client_.Unlink(path)));
-    }
-    for (; parent != nullptr && --parent->entry_count == 0; parent = parent->parent) {
-      FAIRFS_RETURN_IF_ERROR(AddPathToError(parent->path, client_.RemoveDirectory(parent->path)));
-    }
-    return {};
-  }
-
-  Client& client_;
-  ParallelTasks tasks_{kRemovalThreadCount};
-};
-
 Result<void> RemovePath(Client& client, const PathArguments& arguments, const std::string& path) {
   const std::string name = GetBaseName(path);
   if (name.empty() || name == "." || name == "..") {
@@ -160,7 +118,7 @@ Result<void> RemovePath(Client& client, const PathArguments& arguments, const st
   Result<void> removed = client.Unlink(entry_path);
   if (removed || (arguments.is_forced && removed.error().code == ErrorCode::kNotFound)) return {};
   if (removed.error().code != ErrorCode::kIsDirectory) return removed;
-  if (arguments.is_recursive) return TreeRemover(client).Run(entry_path);
+  if (arguments.is_recursive) return RemoveTree(GetRuntime(client), entry_path);
   removed = client.RemoveDirectory(entry_path);
   if (!removed && removed.error().code == ErrorCode::kNotEmpty) removed.error().message += "; use -r";
   return removed;

@@ -143,9 +143,14 @@ class Downloader {
     FAIRFS_RETURN_IF_ERROR(CheckSystemCall(output ? 0 : -1, "create", local));
     FAIRFS_RETURN_IF_ERROR(
         CheckSystemCall(ftruncate(output.get(), static_cast<off_t>(attributes->size)), "extend", local));
+    // A file of one chunk is not worth the request.
+    const Result<std::vector<DataRange>> ranges = attributes->size > CopySession::kChunkSize
+                                                      ? (*file)->ListDataRanges(session_.options())
+                                                      : std::vector<DataRange>{{0, attributes->size}};
+    if (!ranges) return ForwardError(ranges);
     const auto reservation = session_.ReserveMemory(attributes->size);
     FAIRFS_RETURN_IF_ERROR(
-        session_.CopyChunks(**file, attributes->size, open_handle,
+        session_.CopyChunks(**file, attributes->size, *ranges, open_handle,
                             [&](File& handle, uint64_t offset, std::span<char> data) -> Result<void> {
                               FAIRFS_RETURN_IF_ERROR(ReadChunk(handle, offset, data));
                               if (IsZero(data)) return {};

@@ -4,6 +4,7 @@
 
 #include "cli/commands.h"
 #include "cluster/admin_client.h"
+#include "common/escape_text.h"
 #include "common/parse.h"
 #include "metadata/backup.h"
 
@@ -72,13 +73,14 @@ void RegisterCommands(Command root) {
   const auto arguments = std::make_shared<Arguments>();
 
   metadata.AddSubcommand("backup", "Write a consistent copy of a running cluster's metadata to a file")
-      .AddRequiredOption("FILE", arguments->path, "The new backup file")
+      .AddRequiredOption("FILE", arguments->path,
+                         "The backup file; an earlier backup is replaced once the new one is complete")
       .SetAction([arguments](const GlobalOptions& options) -> Result<void> {
         const Result<ClusterConfig> config = LoadClusterConfig(options.config_path);
         if (!config) return ForwardError(config);
         const Result<uint64_t> size = BackUpMetadata(*config, arguments->path);
         if (!size) return ForwardError(size);
-        fmt::print("Wrote {} to {}\n", FormatSize(*size), arguments->path);
+        fmt::print("Wrote {} to {}\n", FormatSize(*size), EscapeText(arguments->path));
         return {};
       });
 

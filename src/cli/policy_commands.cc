@@ -174,8 +174,7 @@ void RegisterJobCommands(Command root) {
       .AddOption("--reservation", arguments->reservation, "A guaranteed rate such as 200MiB/s; 0 is none")
       .AddOption("--limit", arguments->limit, "A maximum rate; 0 is none")
       .AddOption("--account", arguments->account, "The account whose weight the job shares")
-      .AddOption("--owner", arguments->owner,
-                 "The user who may charge the job, or any (default: only administrators)")
+      .AddOption("--owner", arguments->owner, "The user who may charge the job, or any (the default)")
       .SetAction(MakeClientAction([arguments](Client& client) { return SetJob(client, *arguments); }));
   job.AddSubcommand("list", "List the configured and the recently active jobs")
       .SetAction(MakeClientAction(PrintJobs));

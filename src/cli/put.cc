@@ -35,6 +35,22 @@ Result<size_t> ReadLocal(int descriptor, const std::string& path, off_t offset, 
   return position;
 }
 
+// Includes the last byte, because writing it sets the size of the copy.
+std::vector<DataRange> ListLocalDataRanges(int descriptor, uint64_t size) {
+  std::vector<DataRange> ranges;
+  for (uint64_t offset = 0; offset < size;) {
+    const off_t begin = lseek(descriptor, static_cast<off_t>(offset), SEEK_DATA);
+    if (begin < 0 && errno == ENXIO) break;
+    const off_t end = begin < 0 ? -1 : lseek(descriptor, begin, SEEK_HOLE);
+    if (end < 0) return {{0, size}};
+    // The rest of the last chunk is copied anyway.
+    offset = AlignUp(std::max<uint64_t>(end, offset + 1), CopySession::kChunkSize);
+    ranges.push_back({static_cast<uint64_t>(begin), offset});
+  }
+  ranges.push_back({size - 1, size});
+  return ranges;
+}
+
 class Uploader {
  public:
   explicit Uploader(Client& client) : session_(client), client_(client) {}
@@ -131,19 +147,15 @@ class Uploader {
     const auto open_handle = [&] {
       return client_.Open(remote, {.read = false, .write = true}, session_.options());
     };
-    return session_.CopyChunks(
-        file, size, open_handle, [&](File& handle, uint64_t offset, std::span<char> data) -> Result<void> {
-          // A hole is skipped, except in the last chunk, which sets the size.
-          const off_t data_offset = lseek(input, static_cast<off_t>(offset), SEEK_DATA);
-          const uint64_t end = offset + data.size();
-          if (end < size && (data_offset < 0 ? errno == ENXIO : static_cast<uint64_t>(data_offset) >= end))
-            return {};
-          const Result<size_t> length = ReadLocal(input, local, static_cast<off_t>(offset), data);
-          if (!length) return ForwardError(length);
-          if (*length < data.size())
-            return MakeError(ErrorCode::kIoError, "{} shrank during the copy", local);
-          return handle.Write(offset, data, session_.options());
-        });
+    return session_.CopyChunks(file, size, ListLocalDataRanges(input, size), open_handle,
+                               [&](File& handle, uint64_t offset, std::span<char> data) -> Result<void> {
+                                 const Result<size_t> length =
+                                     ReadLocal(input, local, static_cast<off_t>(offset), data);
+                                 if (!length) return ForwardError(length);
+                                 if (*length < data.size())
+                                   return MakeError(ErrorCode::kIoError, "{} shrank during the copy", local);
+                                 return handle.Write(offset, data, session_.options());
+                               });
   }
 
   // Reads in order, and writes several chunks at a time.

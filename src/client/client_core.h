@@ -33,6 +33,8 @@ class FileHandle {
   virtual bool IsCreated() const = 0;
   virtual FileStatistics GetStatistics() const = 0;
 
+  // Updates a stale access time, as each read does. For a caller that serves reads from a cache.
+  virtual void RecordRead() = 0;
   // Returns the number of bytes read, which is less than `data.size()` only at the end of the file.
   virtual void Read(uint64_t offset, std::span<char> data, const CallOptions& options,
                     Callback<size_t> done) = 0;

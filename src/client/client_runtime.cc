@@ -26,7 +26,7 @@ std::string GetSetting(const std::string& value, const char* variable) {
 std::string ChooseJob(const ClientOptions& options) {
   std::string job = GetSetting(options.job, "FAIRFS_JOB");
   if (!job.empty()) return job;
-  return IdentifyJob(ReadProcessFile("self", "cgroup"), ReadProcessFile("self", "environ"));
+  return IdentifyJob(ReadProcessFile("self", "cgroup"), ReadJobEnvironment("self"));
 }
 
 Credentials GetProcessCredentials() {

@@ -20,6 +20,10 @@ constexpr uint32_t GetPosixMode(const FileAttributes& attributes) {
       return S_IFIFO | attributes.mode;
     case FileType::kSocket:
       return S_IFSOCK | attributes.mode;
+    case FileType::kBlockDevice:
+      return S_IFBLK | attributes.mode;
+    case FileType::kCharacterDevice:
+      return S_IFCHR | attributes.mode;
   }
   return attributes.mode;
 }

@@ -6,6 +6,10 @@
 namespace fairfs {
 namespace {
 
+constexpr int kMaxAncestorCount = 64;
+constexpr std::string_view kJobIdVariable = "SLURM_JOB_ID";
+constexpr std::string_view kClusterVariable = "SLURM_CLUSTER_NAME";
+
 std::string_view GetLeadingDigits(std::string_view text) {
   return text.substr(0, text.find_first_not_of("0123456789"));
 }
@@ -28,9 +32,33 @@ std::string IdentifyJob(std::string_view cgroups, std::string_view environment) 
   const size_t job = cgroups.find(kJobComponent, cgroups.find("slurm"));
   std::string_view id =
       job == std::string_view::npos ? "" : GetLeadingDigits(cgroups.substr(job + kJobComponent.size()));
-  if (id.empty()) id = GetLeadingDigits(FindEnvironmentValue(environment, "SLURM_JOB_ID"));
-  return id.empty() ? std::string(FindEnvironmentValue(environment, "FAIRFS_JOB"))
-                    : fmt::format("slurm.{}", id);
+  if (id.empty()) id = GetLeadingDigits(FindEnvironmentValue(environment, kJobIdVariable));
+  if (id.empty()) return std::string(FindEnvironmentValue(environment, "FAIRFS_JOB"));
+  const std::string_view cluster = FindEnvironmentValue(environment, kClusterVariable);
+  return fmt::format("slurm.{}{}{}", id, cluster.empty() ? "" : ".", cluster);
+}
+
+std::string ReadJobEnvironment(std::string_view process) {
+  std::string environment = ReadProcessFile(process, "environ");
+  if (!FindEnvironmentValue(environment, kJobIdVariable).empty()) return environment;
+  const std::string cgroups = ReadProcessFile(process, "cgroup");
+  if (cgroups.find("slurm") == std::string::npos) return environment;
+  std::string ancestor(process);
+  for (int count = 0; count < kMaxAncestorCount; ++count) {
+    constexpr std::string_view kParentLabel = "\nPPid:\t";
+    const std::string status = ReadProcessFile(ancestor, "status");
+    const size_t label = status.find(kParentLabel);
+    if (label == std::string::npos) break;
+    ancestor = GetLeadingDigits(std::string_view(status).substr(label + kParentLabel.size()));
+    if (ReadProcessFile(ancestor, "cgroup") != cgroups) break;
+    const std::string inherited = ReadProcessFile(ancestor, "environ");
+    if (FindEnvironmentValue(inherited, kJobIdVariable).empty()) continue;
+    for (const std::string_view name : {kJobIdVariable, kClusterVariable}) {
+      environment += fmt::format("{}{}={}", '\0', name, FindEnvironmentValue(inherited, name));
+    }
+    break;
+  }
+  return environment;
 }
 
 std::string ReadProcessFile(std::string_view process, std::string_view name) {

@@ -1,6 +1,7 @@
 #include "client/open_file.h"
 
 #include "client/access_pattern.h"
+#include "client/access_recorder.h"
 #include "client/locking.h"
 #include "client/transfer.h"
 
@@ -16,17 +17,21 @@ constexpr size_t kMaxExtentCount = 1 << 20;
 
 class OpenFile final : public FileHandle, public std::enable_shared_from_this<OpenFile> {
  public:
-  OpenFile(HandleAccess access, const OpenReply& reply, uint64_t write_behind_bytes)
+  OpenFile(HandleAccess access, const OpenRequest& request, const OpenReply& reply,
+           uint64_t write_behind_bytes)
       : access_(std::move(access)),
         context_(access_.file->context),
         attributes_(reply.file.attributes),
         is_created_(reply.is_created),
         write_behind_bytes_(write_behind_bytes),
-        session_key_(context_.session.AddHandle(access_.handle)) {}
+        session_key_(context_.session.AddHandle(access_.handle)),
+        access_recorder_(context_, request, attributes_) {}
 
   const FileAttributes& GetAttributes() const override { return attributes_; }
   bool IsCreated() const override { return is_created_; }
   FileStatistics GetStatistics() const override { return access_.handle->source().statistics; }
+
+  void RecordRead() override { access_recorder_.RecordRead(*access_.handle); }
 
   void Read(uint64_t offset, std::span<char> data, const CallOptions& options,
             Callback<size_t> done) override {
@@ -40,6 +45,7 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
                 Callback<std::vector<size_t>> done) override {
     const Result<void> checked = CheckAccess(access_.handle->is_readable(), "reading", extents.size());
     if (!checked) return context_.PostResult(std::move(done), ForwardError(checked));
+    RecordRead();
     const uint64_t max_size = GetMaxFileSize(*access_.file);
     const auto is_in_range = [&](const ReadExtent& extent) {
       return extent.data.size() <= max_size - std::min(extent.offset, max_size);
@@ -72,6 +78,13 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
       byte_count += extent.data.size();
     }
     if (!checked) return context_.PostResult(std::move(done), checked);
+    if (byte_count != 0 && access_recorder_.MustClearSetIdBits()) {
+      return RunWithoutSetIdBits(
+          options, std::move(done),
+          [this, copy = std::vector(extents.begin(), extents.end())](const Deadline& deadline, auto tracked) {
+            StartWrite(access_, copy, deadline, std::move(tracked));
+          });
+    }
     WriteBehindBuffer& buffer = access_.file->write_behind;
     if (byte_count != 0 && byte_count <= write_behind_bytes_) {
       buffer.Write(access_.file, access_.handle, extents, write_behind_bytes_, MakeDeadline(options),
@@ -94,7 +107,7 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
   void Append(std::span<const char> data, const CallOptions& options, Callback<uint64_t> done) override {
     const Result<void> checked = CheckAccess(access_.handle->is_writable(), "writing");
     if (!checked) return context_.PostResult(std::move(done), ForwardError(checked));
-    RunAfterBufferedWrites(options, std::move(done), [this, data](const Deadline& deadline, auto tracked) {
+    RunWithoutSetIdBits(options, std::move(done), [this, data](const Deadline& deadline, auto tracked) {
       // The append may outlast its callback, and a Close must still wait for it.
       const uint64_t sequence = operations_.Allocate();
       StartAppend(access_, data, deadline, std::move(tracked),
@@ -245,6 +258,21 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
                           });
   }
 
+  // As RunAfterBufferedWrites, but also waits until the set-id bits have been cleared.
+  template <typename T, typename Start>
+  void RunWithoutSetIdBits(const CallOptions& options, Callback<T> done, Start start) {
+    RunAfterBufferedWrites(
+        options, std::move(done), [this, start](const Deadline& deadline, Callback<T> tracked) {
+          if (!access_recorder_.MustClearSetIdBits()) return start(deadline, std::move(tracked));
+          access_recorder_.ClearSetIdBits(
+              *access_.handle, deadline,
+              [start, deadline, tracked = std::move(tracked)](Result<void> cleared) mutable {
+                if (!cleared) return tracked(ForwardError(cleared));
+                start(deadline, std::move(tracked));
+              });
+        });
+  }
+
   void SubmitRead(std::span<const ReadExtent> extents, Deadline deadline,
                   Callback<std::vector<size_t>> done) {
     const ReadExtent last = extents.empty() ? ReadExtent{} : extents.back();
@@ -275,6 +303,7 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
   const bool is_created_;
   const uint64_t write_behind_bytes_;
   const uint64_t session_key_;
+  AccessRecorder access_recorder_;
   bool is_closing_ = false;
   SequenceWindow operations_;
   std::deque<std::pair<uint64_t, Task>> barriers_;  // Each waits for the operations below its sequence.
@@ -300,7 +329,7 @@ std::shared_ptr<FileHandle> CreateFileHandle(ClientContext& context, const OpenR
   });
   if (handle->is_readable() && (is_parallel || has_full_stripe))
     context.map_cache.ConnectToShards(Lane::kControl);
-  auto open_file = std::make_shared<OpenFile>(HandleAccess{file, handle}, reply, write_behind_bytes);
+  auto open_file = std::make_shared<OpenFile>(HandleAccess{file, handle}, request, reply, write_behind_bytes);
 
   // Caching the remaining layouts now lets the handle work through an outage of the metadata servers.
   const uint64_t size = reply.file.attributes.size;

@@ -1,4 +1,6 @@
 // The public Client, which turns paths into metadata requests.
+#include "client/threaded_client.h"
+
 #include <algorithm>
 
 #include "client/threaded_file.h"
@@ -26,6 +28,8 @@ Result<void> DropValue(const Result<T>& result) {
 class ThreadedClient final : public Client {
  public:
   explicit ThreadedClient(std::shared_ptr<ClientRuntime> runtime) : runtime_(std::move(runtime)) {}
+
+  ClientRuntime& runtime() { return *runtime_; }
 
   Result<std::unique_ptr<File>> Open(const std::string& path, const OpenOptions& open_options,
                                      const CallOptions& options) override {
@@ -190,15 +194,17 @@ class ThreadedClient final : public Client {
 
   Result<void> SetQuota(uint32_t uid, std::optional<uint64_t> byte_limit, std::optional<uint64_t> file_limit,
                         const CallOptions& options) override {
-    return Send(SetQuotaRequest{{}, uid, byte_limit, file_limit}, options);
+    return Send(SetQuotaRequest{{}, {QuotaKind::kUser, uid}, byte_limit, file_limit}, options);
   }
 
   Result<std::vector<QuotaDescription>> ListQuotas(const CallOptions& options) override {
     const Result<ListQuotasReply> reply = runtime_->CallMetadata(ListQuotasRequest{}, options);
     if (!reply) return ForwardError(reply);
     std::vector<QuotaDescription> quotas;
-    for (const UserQuota& quota : reply->quotas) {
-      quotas.push_back({quota.uid, quota.byte_limit, quota.file_limit, quota.used_bytes, quota.file_count});
+    for (const QuotaStatus& quota : reply->quotas) {
+      if (quota.id.kind != QuotaKind::kUser) continue;
+      quotas.push_back({static_cast<uint32_t>(quota.id.value), quota.byte_limit, quota.file_limit,
+                        quota.used_bytes, quota.file_count});
     }
     return quotas;
   }
@@ -240,6 +246,8 @@ class ThreadedClient final : public Client {
 };
 
 }  // namespace
+
+ClientRuntime& GetRuntime(Client& client) { return static_cast<ThreadedClient&>(client).runtime(); }
 
 Result<std::unique_ptr<Client>> Client::Connect(const ClientOptions& options) {
   Result<std::shared_ptr<ClientRuntime>> runtime = ClientRuntime::Create(options);

@@ -154,6 +154,21 @@ class ThreadedFile final : public File {
     });
   }
 
+  Result<std::vector<DataRange>> ListDataRanges(const CallOptions& options) override {
+    std::vector<DataRange> ranges;
+    while (true) {
+      const Result<DataRangesReply> page = runtime_->CallMetadata(
+          FindDataRangesRequest{.file = FileId{GetInode()}, .offset = ranges.empty() ? 0 : ranges.back().end},
+          options);
+      if (!page) return ForwardError(page);
+      for (const ByteRange& range : page->ranges) {
+        if (ranges.empty() || ranges.back().end != range.begin) ranges.push_back({range.begin});
+        ranges.back().end = range.end;
+      }
+      if (page->ranges.size() < kMaxSegmentsPerRequest) return ranges;
+    }
+  }
+
  private:
   const std::shared_ptr<ClientRuntime> runtime_;
   ClientThread& thread_;

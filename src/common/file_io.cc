@@ -34,9 +34,12 @@ Result<void> ReplaceFile(const std::string& path, std::string_view contents) {
     if (length < 0) return MakeSystemError(errno, "cannot write " + temporary_path);
     contents.remove_prefix(length);
   }
-  if (fsync(file.get()) != 0 || rename(temporary_path.c_str(), path.c_str()) != 0) {
-    return MakeSystemError(errno, "cannot replace " + path);
-  }
+  if (fsync(file.get()) != 0) return MakeSystemError(errno, "cannot write " + temporary_path);
+  return RenameDurably(temporary_path, path);
+}
+
+Result<void> RenameDurably(const std::string& source_path, const std::string& path) {
+  if (rename(source_path.c_str(), path.c_str()) != 0) return MakeSystemError(errno, "cannot replace " + path);
   const std::string parent = std::filesystem::absolute(path).parent_path();
   const FileDescriptor directory(open(parent.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!directory || fsync(directory.get()) != 0) {

@@ -14,6 +14,9 @@ Result<std::string> ReadSmallFile(const std::string& path, size_t max_size);
 // Replaces `path` atomically and durably.
 Result<void> ReplaceFile(const std::string& path, std::string_view contents);
 
+// Renames a file whose contents are already durable, and makes the new name durable.
+Result<void> RenameDurably(const std::string& source_path, const std::string& path);
+
 // Durably creates `path`, which must not exist, with exactly `mode`.
 Result<void> CreateFileWithMode(const std::string& path, std::string_view contents, uint32_t mode);
 

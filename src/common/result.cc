@@ -35,6 +35,7 @@ constexpr auto kErrnoMappings = std::to_array<ErrnoMapping>({
     {ErrorCode::kFileTooLarge, EFBIG},
     {ErrorCode::kStaleHandle, ESTALE},
     {ErrorCode::kProtocolError, EPROTO},
+    {ErrorCode::kCrossProject, EXDEV},
     {ErrorCode::kTooManyOpenFiles, EMFILE},
     {ErrorCode::kTooManyOpenFiles, ENFILE},
 });

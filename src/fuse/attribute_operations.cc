@@ -79,16 +79,17 @@ void SetAttributes(fuse_req_t raw_request, fuse_ino_t node, struct stat* values,
   });
 }
 
-void GetUsage(fuse_req_t request, fuse_ino_t) {
+void GetUsage(fuse_req_t request, fuse_ino_t node) {
   KernelRequest(request).CallMetadata(
-      GetUsageRequest{}, [](const KernelRequest& self, const FileSystemUsage& usage) {
+      GetPathUsageRequest{.path = {GetFileId(node)}}, [](const KernelRequest& self, const PathUsage& reply) {
+        const FileSystemUsage& usage = reply.usage;
         struct statvfs result {};
         result.f_bsize = kMaxStripeUnit;
         result.f_frsize = kFragmentSize;
         result.f_blocks = usage.capacity_bytes / kFragmentSize;
         result.f_bfree = result.f_bavail = usage.free_bytes / kFragmentSize;
-        result.f_files = kAdvertisedFileCapacity;
-        result.f_ffree = result.f_favail = kAdvertisedFileCapacity - usage.file_count;
+        result.f_files = reply.file_limit != 0 ? reply.file_limit : kAdvertisedFileCapacity;
+        result.f_ffree = result.f_favail = result.f_files - std::min(result.f_files, usage.file_count);
         result.f_namemax = kMaxNameLength;
         fuse_reply_statfs(self.get(), &result);
       });
@@ -107,8 +108,9 @@ void ReplyExtendedAttribute(const KernelRequest& request, const std::string& val
 
 void GetExtendedAttribute(fuse_req_t raw_request, fuse_ino_t node, const char* name, size_t size) {
   const KernelRequest request(raw_request);
-  // The kernel and ls ask for security labels and ACLs all the time.
-  if (!std::string_view(name).starts_with("user.")) return request.ReplyError(EOPNOTSUPP);
+  // The kernel and ls ask for security labels all the time.
+  if (!std::string_view(name).starts_with("user.") && !IsAclAttribute(name))
+    return request.ReplyError(EOPNOTSUPP);
   request.CallMetadata(GetExtendedAttributeRequest{.path = {GetFileId(node)}, .name = name},
                        [size](const KernelRequest& self, const ExtendedAttributeReply& reply) {
                          ReplyExtendedAttribute(self, reply.value, size);

@@ -43,7 +43,9 @@ OpenRequest BuildOpenRequest(const KernelRequest& request, PathReference path, i
                    .is_for_execution = (flags & kExecutionFlag) != 0,
                    .exclusive = (flags & O_EXCL) != 0,
                    .truncate = (flags & O_TRUNC) != 0,
-                   .follow_symlink = false};
+                   .follow_symlink = false,
+                   .umask = fuse_req_ctx(request.get())->umask,
+                   .keeps_access_time = (flags & O_NOATIME) != 0};
   open.context.job = settings.job;
   return open;
 }

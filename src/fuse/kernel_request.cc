@@ -1,7 +1,6 @@
 #include "fuse/kernel_request.h"
 
-#include <array>
-
+#include "client/file_mode.h"
 #include "common/concurrent_loop.h"
 
 namespace fairfs {
@@ -59,16 +58,19 @@ RequestContext KernelRequest::BuildContext() const {
 }
 
 fuse_entry_param BuildEntry(NodeId node, const FileAttributes& attributes) {
-  constexpr std::array<mode_t, 5> kTypeBits = {S_IFREG, S_IFDIR, S_IFLNK, S_IFIFO, S_IFSOCK};
   fuse_entry_param entry{.ino = node};
   entry.attr.st_ino = attributes.inode;
-  entry.attr.st_mode = kTypeBits.at(static_cast<size_t>(attributes.type)) | attributes.mode;
+  entry.attr.st_mode = GetPosixMode(attributes);
   entry.attr.st_nlink = attributes.link_count;
   entry.attr.st_uid = attributes.uid;
   entry.attr.st_gid = attributes.gid;
-  entry.attr.st_size = attributes.size;
+  if (IsDevice(attributes.type)) {
+    entry.attr.st_rdev = attributes.size;
+  } else {
+    entry.attr.st_size = attributes.size;
+  }
   entry.attr.st_blksize = kMaxStripeUnit;
-  entry.attr.st_blocks = DivideRoundingUp(attributes.size, kStatBlockSize);
+  entry.attr.st_blocks = DivideRoundingUp(entry.attr.st_size, kStatBlockSize);
   entry.attr.st_atim = ConvertToTimespec(attributes.access_time);
   entry.attr.st_mtim = ConvertToTimespec(attributes.modification_time);
   entry.attr.st_ctim = ConvertToTimespec(attributes.change_time);

@@ -25,7 +25,8 @@ ssize_t WriteReply(int descriptor, iovec* parts, int part_count, void* state) {
   const bool is_first = !std::exchange(static_cast<MountState*>(state)->is_initialized, true);
   if (is_first && part_count == 2 && parts[1].iov_len == sizeof(fuse_init_out)) {
     auto* reply = static_cast<fuse_init_out*>(parts[1].iov_base);
-    reply->flags |= FUSE_INIT_EXT;
+    // The metadata leader clears set-id bits. libfuse 3.14 ignores FUSE_CAP_HANDLE_KILLPRIV.
+    reply->flags |= FUSE_INIT_EXT | FUSE_HANDLE_KILLPRIV;
     reply->flags2 |= kAllowMmapFlag2;
   }
   return writev(descriptor, parts, part_count);
@@ -34,7 +35,9 @@ ssize_t WriteReply(int descriptor, iovec* parts, int part_count, void* state) {
 fuse_lowlevel_ops BuildOperations() {
   fuse_lowlevel_ops operations{};
   operations.init = [](void*, fuse_conn_info* connection) {
-    connection->want &= ~(FUSE_CAP_SPLICE_READ | FUSE_CAP_HANDLE_KILLPRIV);
+    connection->want &= ~FUSE_CAP_SPLICE_READ;
+    // The metadata leader applies the umask unless there is a default ACL.
+    connection->want |= FUSE_CAP_DONT_MASK;
     connection->max_write = kMaxStripeUnit;
     connection->max_background = connection->congestion_threshold = kMaxBackgroundRequestCount;
   };

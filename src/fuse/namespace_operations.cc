@@ -122,18 +122,23 @@ void ReadLink(fuse_req_t raw_request, fuse_ino_t node) {
 }
 
 void MakeNode(fuse_req_t request, fuse_ino_t parent, const char* name, FileType type, mode_t mode,
-              const char* target = "") {
-  KernelRequest(request).CallMetadata(
-      MakeNodeRequest{
-          .path = {GetFileId(parent), name}, .type = type, .mode = mode & ALLPERMS, .symlink_target = target},
-      ReplyEntry);
+              const char* target = "", dev_t device_number = 0) {
+  KernelRequest(request).CallMetadata(MakeNodeRequest{.path = {GetFileId(parent), name},
+                                                      .type = type,
+                                                      .mode = mode & ALLPERMS,
+                                                      .symlink_target = target,
+                                                      .device_number = device_number,
+                                                      .umask = fuse_req_ctx(request)->umask},
+                                      ReplyEntry);
 }
 
-void MakeSpecialNode(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode, dev_t) {
+void MakeSpecialNode(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,
+                     dev_t device_number) {
   if (S_ISREG(mode)) return MakeNode(request, parent, name, FileType::kRegular, mode);
   if (S_ISFIFO(mode)) return MakeNode(request, parent, name, FileType::kFifo, mode);
   if (S_ISSOCK(mode)) return MakeNode(request, parent, name, FileType::kSocket, mode);
-  fuse_reply_err(request, EPERM);
+  MakeNode(request, parent, name, S_ISBLK(mode) ? FileType::kBlockDevice : FileType::kCharacterDevice, mode,
+           "", device_number);
 }
 
 void Rename(fuse_req_t request, fuse_ino_t parent, const char* name, fuse_ino_t new_parent,

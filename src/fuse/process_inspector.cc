@@ -69,8 +69,7 @@ void ProcessInspector::Inspect(uint32_t thread_id, absl::AnyInvocable<void(Proce
   const TimerId timer =
       loop_.ScheduleAfter(kEnvironmentTimeout, [finish, thread_id] { finish(BuildSettings(thread_id, "")); });
   reader_loop_->PostFromAnyThread([this, thread_id, finish, timer] {
-    ProcessSettings settings =
-        BuildSettings(thread_id, ReadProcessFile(std::to_string(thread_id), "environ"));
+    ProcessSettings settings = BuildSettings(thread_id, ReadJobEnvironment(std::to_string(thread_id)));
     loop_.PostFromAnyThread([this, finish, timer, settings = std::move(settings)] {
       loop_.CancelTimer(timer);
       finish(settings);

@@ -1,4 +1,4 @@
-// Requests about jobs, accounts, quotas and disks.
+// Requests about jobs, accounts and disks.
 #include "metadata/cluster_state.h"
 #include "metadata/job_registry.h"
 #include "metadata/operations.h"
@@ -9,13 +9,6 @@ namespace {
 constexpr double kMinWeight = 1e-3;
 constexpr double kMaxWeight = 1e6;
 constexpr uint64_t kMaxRate = 1024 * kTiB;
-constexpr size_t kMaxListedQuotaCount = 100'000;
-
-Result<void> CheckAdministrator(const Operation& operation) {
-  if (operation.peer.is_server) return {};
-  return MakeError(ErrorCode::kNotPermitted, "uid {} needs the cluster key for this request",
-                   operation.peer.uid);
-}
 
 Result<void> ValidateWeight(double weight) {
   if (weight >= kMinWeight && weight <= kMaxWeight) return {};
@@ -39,6 +32,12 @@ Result<void> ValidateSettings(const JobSettings& settings) {
 }
 
 }  // namespace
+
+Result<void> CheckAdministrator(const Operation& operation) {
+  if (operation.peer.is_server) return {};
+  return MakeError(ErrorCode::kNotPermitted, "uid {} needs the cluster key for this request",
+                   operation.peer.uid);
+}
 
 Result<JobSettings> Execute(Operation& operation, const SetJobRequest& request) {
   FAIRFS_RETURN_IF_ERROR(CheckAdministrator(operation));
@@ -93,8 +92,7 @@ Result<EmptyReply> Execute(Operation& operation, const SetAccountRequest& reques
 
 Result<FileSystemUsage> Execute(Operation& operation, const GetUsageRequest& /*request*/) {
   FileSystemUsage usage = operation.cluster.GetUsage();
-  usage.file_count =
-      operation.transaction.Get<Counters>(MakeKey(Table::kCounters)).value_or(Counters()).file_count;
+  usage.file_count = LoadCounters(operation.transaction).file_count;
   return usage;
 }
 
@@ -114,26 +112,6 @@ Result<EmptyReply> Execute(Operation& operation, const AttachGroupsRequest& /*re
   FAIRFS_RETURN_IF_ERROR(CheckAdministrator(operation));
   FAIRFS_RETURN_IF_ERROR(operation.cluster.AttachGroups());
   return EmptyReply();
-}
-
-Result<UserQuota> Execute(Operation& operation, const SetQuotaRequest& request) {
-  FAIRFS_RETURN_IF_ERROR(CheckAdministrator(operation));
-  UserQuota quota = LoadQuota(operation.transaction, request.uid);
-  quota.byte_limit = request.byte_limit.value_or(quota.byte_limit);
-  quota.file_limit = request.file_limit.value_or(quota.file_limit);
-  operation.transaction.Put(MakeKey(Table::kQuota, request.uid), quota);
-  return quota;
-}
-
-Result<ListQuotasReply> Execute(Operation& operation, const ListQuotasRequest& /*request*/) {
-  if (!operation.peer.is_server)
-    return ListQuotasReply{{LoadQuota(operation.transaction, operation.peer.uid)}};
-  ListQuotasReply reply;
-  for (const auto& row :
-       operation.transaction.Scan<UserQuota>(MakePrefixRange(MakeKey(Table::kQuota)), kMaxListedQuotaCount)) {
-    reply.quotas.push_back(row.record);
-  }
-  return reply;
 }
 
 }  // namespace fairfs

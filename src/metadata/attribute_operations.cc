@@ -18,31 +18,21 @@ Result<void> ChangeOwner(Operation& operation, Inode& inode, uint32_t uid, uint3
     return MakeError(ErrorCode::kNotPermitted, "uid {} cannot give inode {} to {}:{}", credentials.uid,
                      attributes.inode, uid, gid);
   }
-  if (uid != attributes.uid) {
-    const auto byte_count = static_cast<int64_t>(inode.charged_bytes);
-    ChargeQuota(operation.transaction, attributes.uid, -byte_count, -1);
-    ChargeQuota(operation.transaction, uid, byte_count, 1);
-  }
-  attributes.uid = uid;
-  attributes.gid = gid;
-  if (!inode.IsDirectory()) ClearSetIdBits(inode);
-  return {};
+  if (!inode.IsDirectory()) ClearSetIdBits(credentials, inode);
+  const QuotaLimits limits = credentials.uid == 0 ? QuotaLimits::kIgnore : QuotaLimits::kEnforce;
+  return ChangeChargedInode(operation.transaction, inode, limits, [&] {
+    attributes.uid = uid;
+    attributes.gid = gid;
+  });
 }
 
 Result<void> ChangeMode(const Credentials& credentials, Inode& inode, uint32_t mode) {
-  FileAttributes& attributes = inode.attributes;
+  const FileAttributes& attributes = inode.attributes;
   if (attributes.type == FileType::kSymlink) {
     return MakeError(ErrorCode::kUnsupported, "the mode of symlink inode {} is fixed", attributes.inode);
   }
-  // The kernel clears the set-id bits in the name of whoever writes to the file.
-  const uint32_t changed_bits = mode ^ attributes.mode;
-  const bool only_clears_set_id = attributes.type == FileType::kRegular && changed_bits != 0 &&
-                                  (changed_bits & ~(attributes.mode & (S_ISUID | S_ISGID))) == 0;
-  if (!only_clears_set_id || !CheckAccess(credentials, inode, W_OK)) {
-    FAIRFS_RETURN_IF_ERROR(CheckOwner(credentials, inode));
-  }
-  if (credentials.uid != 0 && !IsGroupMember(credentials, attributes.gid)) mode &= ~S_ISGID;
-  attributes.mode = mode;
+  FAIRFS_RETURN_IF_ERROR(CheckOwner(credentials, inode));
+  SetMode(inode, MaySetGroupId(credentials, attributes.gid) ? mode : mode & ~S_ISGID);
   return {};
 }
 
@@ -81,11 +71,74 @@ Result<Inode> ResolveAttributeOwner(Operation& operation, const PathReference& p
   return inode;
 }
 
+Result<ExtendedAttributeReply> GetAcl(Operation& operation, const GetExtendedAttributeRequest& request) {
+  const Result<Inode> inode = ResolveInode(operation, request.path, /*follow_symlink=*/true);
+  if (!inode) return ForwardError(inode);
+  const Acl& acl = request.name == kAccessAclAttribute ? inode->access_acl : inode->default_acl;
+  if (acl.empty()) return MakeError(ErrorCode::kNoAttribute, "attribute '{}' does not exist", request.name);
+  return ExtendedAttributeReply{FormatAcl(acl)};
+}
+
+// As on Linux, `request.mode` is ignored, and the removal of a missing ACL succeeds.
+Result<EmptyReply> SetAcl(Operation& operation, const SetExtendedAttributeRequest& request) {
+  Result<Acl> acl = ParseAcl(request.value.value_or(""));
+  if (!acl) return ForwardError(acl);
+  Result<Inode> inode = ResolveInode(operation, request.path, /*follow_symlink=*/true);
+  if (!inode) return ForwardError(inode);
+  if (inode->attributes.type == FileType::kSymlink) {
+    return MakeError(ErrorCode::kUnsupported, "symlink inode {} cannot have an ACL", inode->GetId());
+  }
+  const bool is_default = request.name == kDefaultAclAttribute;
+  if (is_default && !inode->IsDirectory() && !acl->empty()) {
+    return MakeError(ErrorCode::kPermissionDenied,
+                     "inode {} is not a directory, so it cannot have a default ACL", inode->GetId());
+  }
+  FAIRFS_RETURN_IF_ERROR(CheckOwner(operation.credentials(), *inode));
+  if (!is_default && !acl->empty() && !MaySetGroupId(operation.credentials(), inode->attributes.gid)) {
+    inode->attributes.mode &= ~S_ISGID;
+  }
+  FAIRFS_RETURN_IF_ERROR(ChangeChargedInode(operation.transaction, *inode, QuotaLimits::kEnforce, [&] {
+    if (is_default) {
+      inode->default_acl = std::move(*acl);
+    } else {
+      SetAccessAcl(*inode, std::move(*acl));
+    }
+  }));
+  inode->attributes.change_time = operation.transaction.time();
+  StoreInode(operation.transaction, *inode);
+  return EmptyReply();
+}
+
 }  // namespace
 
-void ClearSetIdBits(Inode& inode) {
+void ClearSetIdBits(const Credentials& credentials, Inode& inode) {
   uint32_t& mode = inode.attributes.mode;
-  mode &= ~(S_ISUID | ((mode & S_IXGRP) != 0 ? S_ISGID : 0));
+  const bool keeps_group_id = (mode & S_IXGRP) == 0 && MaySetGroupId(credentials, inode.attributes.gid);
+  mode &= ~(S_ISUID | (keeps_group_id ? 0 : S_ISGID));
+}
+
+Result<EmptyReply> Execute(Operation& operation, const RecordAccessRequest& request) {
+  const Credentials& credentials = operation.credentials();
+  const Result<HandleRecord> handle = LoadHandle(operation, request.file, request.handle);
+  Result<Inode> inode =
+      handle ? LoadInode(operation.transaction, request.file) : LoadReachableInode(operation, request.file);
+  if (!inode) return ForwardError(inode);
+  if (!handle || (request.is_write && !handle->is_writable)) {
+    FAIRFS_RETURN_IF_ERROR(CheckAccess(credentials, *inode, request.is_write ? W_OK : R_OK));
+  }
+  FileAttributes& attributes = inode->attributes;
+  const WallTime now = operation.transaction.time();
+  if (request.is_write) {
+    const uint32_t old_mode = attributes.mode;
+    if (credentials.uid != 0 && attributes.type == FileType::kRegular) ClearSetIdBits(credentials, *inode);
+    if (attributes.mode == old_mode) return EmptyReply();
+    attributes.change_time = now;
+  } else {
+    if (!IsAccessTimeStale(attributes, now)) return EmptyReply();
+    attributes.access_time = now;
+  }
+  StoreInode(operation.transaction, *inode);
+  return EmptyReply();
 }
 
 Result<FileAttributes> Execute(Operation& operation, const StatRequest& request) {
@@ -117,6 +170,7 @@ Result<FileAttributes> Execute(Operation& operation, const SetAttributesRequest&
 }
 
 Result<ExtendedAttributeReply> Execute(Operation& operation, const GetExtendedAttributeRequest& request) {
+  if (IsAclAttribute(request.name)) return GetAcl(operation, request);
   const Result<Inode> inode = ResolveAttributeOwner(operation, request.path, request.name, R_OK);
   if (!inode) return ForwardError(inode);
   std::optional<std::string> value = operation.transaction.Get<std::string>(
@@ -126,6 +180,7 @@ Result<ExtendedAttributeReply> Execute(Operation& operation, const GetExtendedAt
 }
 
 Result<EmptyReply> Execute(Operation& operation, const SetExtendedAttributeRequest& request) {
+  if (IsAclAttribute(request.name)) return SetAcl(operation, request);
   if (request.value && request.value->size() > kMaxExtendedAttributeSize) {
     return MakeError(ErrorCode::kLimitExceeded, "attribute size {} exceeds {}", request.value->size(),
                      kMaxExtendedAttributeSize);
@@ -140,7 +195,8 @@ Result<EmptyReply> Execute(Operation& operation, const SetExtendedAttributeReque
   }
   Transaction& transaction = operation.transaction;
   std::string key = MakeKey(Table::kExtendedAttribute, inode->GetId(), request.name);
-  const bool exists = transaction.Get<std::string>(key).has_value();
+  const std::optional<std::string> old_value = transaction.Get<std::string>(key);
+  const bool exists = old_value.has_value();
   if (!exists && (!request.value || request.mode == ExtendedAttributeMode::kReplace)) {
     return MakeError(ErrorCode::kNoAttribute, "attribute '{}' does not exist", request.name);
   }
@@ -151,6 +207,10 @@ Result<EmptyReply> Execute(Operation& operation, const SetExtendedAttributeReque
     return MakeError(ErrorCode::kNoSpace, "inode {} has {} attributes", inode->GetId(),
                      kMaxExtendedAttributeCount);
   }
+  FAIRFS_RETURN_IF_ERROR(ChangeChargedInode(transaction, *inode, QuotaLimits::kEnforce, [&] {
+    if (old_value) inode->extended_attribute_bytes -= request.name.size() + old_value->size();
+    if (request.value) inode->extended_attribute_bytes += request.name.size() + request.value->size();
+  }));
   if (request.value) {
     transaction.Put(std::move(key), *request.value);
   } else {
@@ -166,6 +226,8 @@ Result<ExtendedAttributeNames> Execute(Operation& operation, const ListExtendedA
   const Result<Inode> inode = ResolveInode(operation, request.path, /*follow_symlink=*/true);
   if (!inode) return ForwardError(inode);
   ExtendedAttributeNames reply;
+  if (!inode->access_acl.empty()) reply.names.emplace_back(kAccessAclAttribute);
+  if (!inode->default_acl.empty()) reply.names.emplace_back(kDefaultAclAttribute);
   for (const KeyValue& entry :
        operation.transaction.ScanValues(MakePrefixRange(MakeKey(Table::kExtendedAttribute, inode->GetId())),
                                         inode->extended_attribute_count)) {

@@ -3,11 +3,13 @@
 #include "metadata/backup.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include <cstdio>
-#include <filesystem>
+#include <fstream>
 
 #include "common/checksum.h"
+#include "common/file_io.h"
 #include "metadata/etcd_log.h"
 #include "metadata/issued_numbers.h"
 #include "metadata/metadata_server.h"
@@ -21,6 +23,7 @@
 namespace fairfs {
 namespace {
 
+constexpr std::string_view kMagicPrefix = "fairfs metadata backup ";
 constexpr size_t kMaxFrameSize = 2 * kMaxMessageBodySize;
 constexpr int kAttemptCount = 50;
 constexpr Duration kRetryDelay = 200ms;
@@ -32,7 +35,17 @@ struct FrameHeader {
 
 using File = std::unique_ptr<FILE, decltype(&fclose)>;
 
-std::string FormatMagic(uint32_t version) { return fmt::format("fairfs metadata backup {}\n", version); }
+std::string FormatMagic(uint32_t version) { return fmt::format("{}{}\n", kMagicPrefix, version); }
+
+// A mistyped path must not destroy another file.
+Result<void> CheckReplaceable(const std::string& path) {
+  struct stat status {};
+  if (lstat(path.c_str(), &status) != 0) return {};
+  std::string prefix(kMagicPrefix.size(), '\0');
+  if (S_ISREG(status.st_mode)) std::ifstream(path).read(prefix.data(), std::ssize(prefix));
+  if (prefix == kMagicPrefix || (S_ISREG(status.st_mode) && status.st_size == 0)) return {};
+  return MakeError(ErrorCode::kAlreadyExists, "{} exists and is not a metadata backup", path);
+}
 
 template <typename T, typename Start>
 Result<T> RunWithRetries(EventLoop& loop, Start start) {
@@ -135,12 +148,15 @@ Result<void> LoadBackup(EventLoop& loop, KeyValueStore& store, const std::string
 }  // namespace
 
 Result<uint64_t> BackUpMetadata(const ClusterConfig& config, const std::string& path) {
-  const int descriptor = open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600);
+  FAIRFS_RETURN_IF_ERROR(CheckReplaceable(path));
+  std::string temporary_path = path + ".XXXXXX";
+  const int descriptor = mkostemp(temporary_path.data(), O_CLOEXEC);
   const File file(descriptor < 0 ? nullptr : fdopen(descriptor, "wb"), fclose);
   if (!file) return MakeSystemError(errno, "cannot create " + path);
-  const Result<void> written = WriteBackup(config, file.get(), path);
+  Result<void> written = WriteBackup(config, file.get(), path);
+  if (written) written = RenameDurably(temporary_path, path);
   if (written) return ftell(file.get());
-  unlink(path.c_str());
+  unlink(temporary_path.c_str());
   return ForwardError(written);
 }
 

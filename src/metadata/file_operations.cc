@@ -57,8 +57,7 @@ uint64_t GetMaxSize(const Inode& inode) {
 
 Result<void> RaiseCharge(Transaction& transaction, Inode& inode, uint64_t charged_bytes) {
   if (charged_bytes <= inode.charged_bytes) return {};
-  FAIRFS_RETURN_IF_ERROR(
-      CheckQuota(transaction, inode.attributes.uid, charged_bytes - inode.charged_bytes, 0));
+  FAIRFS_RETURN_IF_ERROR(CheckQuota(transaction, inode, charged_bytes - inode.charged_bytes));
   SetChargedBytes(transaction, inode, charged_bytes);
   return {};
 }
@@ -66,7 +65,7 @@ Result<void> RaiseCharge(Transaction& transaction, Inode& inode, uint64_t charge
 void MarkModified(Operation& operation, Inode& inode, FileTime time) {
   inode.attributes.modification_time = inode.report_floor = time;
   inode.attributes.change_time = operation.transaction.time();
-  if (operation.credentials().uid != 0) ClearSetIdBits(inode);
+  if (operation.credentials().uid != 0) ClearSetIdBits(operation.credentials(), inode);
 }
 
 // Performs step 1 of a truncation (docs/architecture.md), unless no data can lie past `size`.
@@ -102,8 +101,7 @@ Result<SegmentLayout> AllocateSegment(Operation& operation, Inode& inode, uint32
   const uint64_t charged_bytes =
       std::max(inode.charged_bytes, GetSegmentRange(index, inode.segment_size).begin);
   if (charged_bytes >= inode.attributes.size) {
-    FAIRFS_RETURN_IF_ERROR(
-        CheckQuota(transaction, inode.attributes.uid, charged_bytes - inode.charged_bytes + 1, 0));
+    FAIRFS_RETURN_IF_ERROR(CheckQuota(transaction, inode, charged_bytes - inode.charged_bytes + 1));
   }
   if (transaction.IsAborted()) return MakeError(ErrorCode::kUnavailable, "the transaction was aborted");
   Result<SegmentLayout> layout =
@@ -120,7 +118,7 @@ Result<Inode> CreateFile(Operation& operation, ResolvedPath& path, const OpenReq
     return MakeError(ErrorCode::kIsDirectory, "'{}' ends in a slash", request.path.path);
   }
   if (request.policy) FAIRFS_RETURN_IF_ERROR(operation.cluster.ValidatePolicy(*request.policy));
-  Result<Inode> inode = CreateChild(operation, path, FileType::kRegular, request.mode);
+  Result<Inode> inode = CreateChild(operation, path, {.attributes = {.mode = request.mode}}, request.umask);
   if (inode && request.policy) {
     inode->policy = *request.policy;
     inode->segment_size = operation.cluster.GetSegmentSize(inode->policy);

@@ -254,8 +254,8 @@ TEST_F(FileTest, QuotasLimitFilesAndBytes) {
   TestClient user(cluster, 7, /*has_cluster_key=*/false);
   const OpenReply open = user.OpenForWriting("a").value();
   const uint64_t limit = 2 * open.file.segment_size;
-  ASSERT_OK(client.Call(SetQuotaRequest{.uid = 7, .byte_limit = limit, .file_limit = 2}));
-  EXPECT_ERROR(user.Call(SetQuotaRequest{.uid = 7, .byte_limit = 0}), ErrorCode::kNotPermitted);
+  ASSERT_OK(client.Call(SetQuotaRequest{.id = {.value = 7}, .byte_limit = limit, .file_limit = 2}));
+  EXPECT_ERROR(user.Call(SetQuotaRequest{.id = {.value = 7}, .byte_limit = 0}), ErrorCode::kNotPermitted);
   ASSERT_OK(user.MakeFile("b"));
   EXPECT_ERROR(user.MakeFile("c"), ErrorCode::kQuotaExceeded);
   EXPECT_EQ(user.Allocate(open, 1, 5)->segments.size(), 2);
@@ -264,7 +264,7 @@ TEST_F(FileTest, QuotasLimitFilesAndBytes) {
   EXPECT_ERROR(user.Call(TruncateRequest{.path = {.path = "b"}, .size = 11}), ErrorCode::kQuotaExceeded);
   EXPECT_OK(user.Call(TruncateRequest{.path = {.path = "b"}, .size = 10}));
   ASSERT_OK(user.Unlink("a"));
-  const UserQuota quota = user.Call(ListQuotasRequest())->quotas.at(0);
+  const QuotaStatus quota = user.Call(ListQuotasRequest())->quotas.at(0);
   EXPECT_EQ(quota.used_bytes, 10);
   EXPECT_EQ(quota.file_count, 1);
 }

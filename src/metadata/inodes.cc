@@ -34,13 +34,18 @@ void DeleteInode(Transaction& transaction, const Inode& inode) {
     transaction.Erase(MakeKey(Table::kLocks, file));
   }
   ScheduleObjectDeletion(transaction, inode);
-  ChargeQuota(transaction, inode.attributes.uid, -static_cast<int64_t>(inode.charged_bytes), -1);
-  Counters counters = transaction.Get<Counters>(MakeKey(Table::kCounters)).value_or(Counters());
+  std::ignore = ReplaceCharge(transaction, ComputeCharge(transaction, inode), {}, QuotaLimits::kIgnore);
+  if (inode.project == file) RemoveLimits(transaction, {QuotaKind::kProject, file.value});
+  Counters counters = LoadCounters(transaction);
   --counters.file_count;
   transaction.Put(MakeKey(Table::kCounters), counters);
 }
 
 }  // namespace
+
+Counters LoadCounters(Transaction& transaction) {
+  return transaction.Get<Counters>(MakeKey(Table::kCounters)).value_or(Counters{.recount_end = 0});
+}
 
 Result<Inode> LoadInode(Transaction& transaction, FileId file) {
   std::optional<Inode> inode = transaction.Get<Inode>(MakeKey(Table::kInode, file));
@@ -57,62 +62,35 @@ void StoreOrDeleteInode(Transaction& transaction, const Inode& inode) {
   StoreInode(transaction, inode);
 }
 
-Result<Inode> AllocateInode(Transaction& transaction, FileType type, uint32_t mode, uint32_t uid,
-                            uint32_t gid) {
-  FAIRFS_RETURN_IF_ERROR(CheckQuota(transaction, uid, 0, 1));
-  ChargeQuota(transaction, uid, 0, 1);
-  Counters counters = transaction.Get<Counters>(MakeKey(Table::kCounters)).value_or(Counters());
-  Inode inode{.attributes = {.inode = counters.next_file_id++,
-                             .type = type,
-                             .mode = mode,
-                             .link_count = type == FileType::kDirectory ? 2U : 1U,
-                             .uid = uid,
-                             .gid = gid,
-                             .access_time = transaction.time(),
-                             .modification_time = transaction.time(),
-                             .change_time = transaction.time()}};
+void DropLink(Transaction& transaction, Inode& inode) {
+  FileAttributes& attributes = inode.attributes;
+  if (inode.IsDirectory() || attributes.link_count == 1) {
+    attributes.link_count = 0;  // The inode itself stays charged until it is deleted.
+  } else {
+    std::ignore =
+        ChangeChargedInode(transaction, inode, QuotaLimits::kIgnore, [&] { --attributes.link_count; });
+  }
+  attributes.change_time = transaction.time();
+  StoreOrDeleteInode(transaction, inode);
+}
+
+Result<void> AllocateInode(Transaction& transaction, Inode& inode) {
+  Counters counters = LoadCounters(transaction);
+  FileAttributes& attributes = inode.attributes;
+  attributes.inode = counters.next_file_id++;
+  attributes.link_count = inode.IsDirectory() ? 2 : 1;
+  attributes.access_time = attributes.modification_time = attributes.change_time = transaction.time();
   ++counters.file_count;
   transaction.Put(MakeKey(Table::kCounters), counters);
-  return inode;
+  return ReplaceCharge(transaction, {}, ComputeCharge(transaction, inode), QuotaLimits::kEnforce);
 }
 
 void CreateRootIfMissing(Transaction& transaction) {
   if (transaction.Get<Counters>(MakeKey(Table::kCounters))) return;
-  Inode root = AllocateInode(transaction, FileType::kDirectory, S_ISVTX | ACCESSPERMS, 0, 0).value();
-  root.parent = kRootDirectory;
+  Inode root{.attributes = {.type = FileType::kDirectory, .mode = S_ISVTX | ACCESSPERMS},
+             .parent = kRootDirectory};
+  FAIRFS_CHECK(AllocateInode(transaction, root).has_value());
   StoreInode(transaction, root);
-}
-
-UserQuota LoadQuota(Transaction& transaction, uint32_t uid) {
-  return transaction.Get<UserQuota>(MakeKey(Table::kQuota, uid)).value_or(UserQuota{.uid = uid});
-}
-
-Result<void> CheckQuota(Transaction& transaction, uint32_t uid, uint64_t byte_count, uint64_t file_count) {
-  const UserQuota quota = LoadQuota(transaction, uid);
-  if (byte_count != 0 && quota.byte_limit != 0 &&
-      (quota.used_bytes > quota.byte_limit || byte_count > quota.byte_limit - quota.used_bytes)) {
-    return MakeError(ErrorCode::kQuotaExceeded, "user {} uses {} bytes of a quota of {} and needs {} more",
-                     uid, quota.used_bytes, quota.byte_limit, byte_count);
-  }
-  if (file_count != 0 && quota.file_limit != 0 && quota.file_count + file_count > quota.file_limit) {
-    return MakeError(ErrorCode::kQuotaExceeded, "user {} has {} files and a quota of {}", uid,
-                     quota.file_count, quota.file_limit);
-  }
-  return {};
-}
-
-void ChargeQuota(Transaction& transaction, uint32_t uid, int64_t byte_count, int64_t file_count) {
-  UserQuota quota = LoadQuota(transaction, uid);
-  quota.used_bytes += byte_count;
-  quota.file_count += file_count;
-  transaction.Put(MakeKey(Table::kQuota, uid), quota);
-}
-
-void SetChargedBytes(Transaction& transaction, Inode& inode, uint64_t charged_bytes) {
-  if (charged_bytes == inode.charged_bytes) return;
-  ChargeQuota(transaction, inode.attributes.uid, static_cast<int64_t>(charged_bytes - inode.charged_bytes),
-              0);
-  inode.charged_bytes = charged_bytes;
 }
 
 void ReleaseHandle(Transaction& transaction, std::string key, const HandleRecord& handle, Inode& inode) {

@@ -1,9 +1,11 @@
-// Inodes, their handles and their quota charges.
+// Inodes and their handles.
 #pragma once
 
-#include "metadata/transaction.h"
+#include "metadata/quotas.h"
 
 namespace fairfs {
+
+Counters LoadCounters(Transaction& transaction);
 
 // Returns kStaleHandle if the file has been deleted.
 Result<Inode> LoadInode(Transaction& transaction, FileId file);
@@ -11,16 +13,12 @@ void StoreInode(Transaction& transaction, const Inode& inode);
 // Stores `inode`, or deletes it and schedules the deletion of its objects if it has no name and no handle.
 void StoreOrDeleteInode(Transaction& transaction, const Inode& inode);
 
-// Returns an inode with a new id and one link, which the caller stores.
-Result<Inode> AllocateInode(Transaction& transaction, FileType type, uint32_t mode, uint32_t uid,
-                            uint32_t gid);
-void CreateRootIfMissing(Transaction& transaction);
+// Removes one name's link from `inode`, and stores or deletes it.
+void DropLink(Transaction& transaction, Inode& inode);
 
-UserQuota LoadQuota(Transaction& transaction, uint32_t uid);
-// Returns kQuotaExceeded if the user cannot be charged that much more.
-Result<void> CheckQuota(Transaction& transaction, uint32_t uid, uint64_t byte_count, uint64_t file_count);
-void ChargeQuota(Transaction& transaction, uint32_t uid, int64_t byte_count, int64_t file_count);
-void SetChargedBytes(Transaction& transaction, Inode& inode, uint64_t charged_bytes);
+// Gives `inode` a new id, one link and the current times, and charges it. The caller stores it.
+Result<void> AllocateInode(Transaction& transaction, Inode& inode);
+void CreateRootIfMissing(Transaction& transaction);
 
 // Removes a handle and stores or deletes its inode. `key` is the handle's.
 void ReleaseHandle(Transaction& transaction, std::string key, const HandleRecord& handle, Inode& inode);

@@ -12,7 +12,20 @@ constexpr size_t kMaxRecentJobCount = 20'000;
 constexpr Duration kRecentJobTimeout = 10min;
 constexpr Duration kActiveTimeResolution = 1h;
 
+constexpr std::string_view kSlurmPrefix = "slurm.";
+
 bool IsSystemJob(std::string_view name) { return name.starts_with("system."); }
+bool IsReservedName(std::string_view name) { return IsSystemJob(name) || name.starts_with("user."); }
+
+// Every user may charge an ordinary job until it is given an owner.
+std::optional<uint32_t> GetOwner(const JobRecord& job) {
+  return job.owner_uid || IsReservedName(job.settings.name) ? job.owner_uid : kAnyUid;
+}
+
+bool MayCharge(const JobRecord& job, uint32_t uid) {
+  const std::optional<uint32_t> owner = GetOwner(job);
+  return owner == uid || owner == kAnyUid;
+}
 
 template <typename Record>
 void ApplyWrites(const WriteSet& writes, Table table, std::map<std::string, Record>& records) {
@@ -75,14 +88,19 @@ void JobRegistry::HandleCommit(const WriteSet& writes) {
 }
 
 Result<void> JobRegistry::ResolveJob(std::string& name, uint32_t uid, bool is_administrator) const {
-  if (!name.empty()) {
-    FAIRFS_RETURN_IF_ERROR(ValidateName("job", name));
-    if (is_administrator) return {};
-  }
+  if (!name.empty()) FAIRFS_RETURN_IF_ERROR(ValidateName("job", name));
   const auto job = jobs_.find(name);
-  if (job != jobs_.end() && (job->second.owner_uid == uid || job->second.owner_uid == kAnyUid)) return {};
+  if (job != jobs_.end() && (is_administrator || MayCharge(job->second, uid))) return {};
+  if (name.starts_with(kSlurmPrefix)) {
+    if (const std::string* registered_name = FindSlurmJob(name, uid)) {
+      name = *registered_name;
+      return {};
+    }
+  }
+  if (is_administrator && !name.empty()) return {};
   std::string user_job = fmt::format("user.{}", uid);
-  if (name != user_job && (job != jobs_.end() || IsSystemJob(name) || name.starts_with("user."))) {
+  // The user has not chosen the name of a Slurm job, so that is never a reason for a refusal.
+  if (name != user_job && !name.starts_with(kSlurmPrefix) && (job != jobs_.end() || IsReservedName(name))) {
     return MakeError(
         ErrorCode::kNotPermitted,
         "job '{}' does not belong to uid {}; an administrator can assign it with `fairfs job set --owner`",
@@ -90,6 +108,19 @@ Result<void> JobRegistry::ResolveJob(std::string& name, uint32_t uid, bool is_ad
   }
   name = std::move(user_job);
   return {};
+}
+
+const std::string* JobRegistry::FindSlurmJob(const std::string& name, uint32_t uid) const {
+  const std::string short_name = name.substr(0, name.find('.', kSlurmPrefix.size()));
+  if (short_name != name) {
+    const auto job = jobs_.find(short_name);
+    return job != jobs_.end() && MayCharge(job->second, uid) ? &job->first : nullptr;
+  }
+  const std::string prefix = name + '.';
+  for (auto job = jobs_.lower_bound(prefix); job != jobs_.end() && job->first.starts_with(prefix); ++job) {
+    if (MayCharge(job->second, uid)) return &job->first;
+  }
+  return nullptr;
 }
 
 void JobRegistry::RecordRequest(const std::string& name) {
@@ -113,7 +144,7 @@ ListJobsReply JobRegistry::ListJobs() const {
   for (const auto& [name, job] : jobs_) {
     jobs[name] = {.settings = job.settings,
                   .is_configured = true,
-                  .owner_uid = job.owner_uid,
+                  .owner_uid = GetOwner(job),
                   .idle_time = now - start_time_};
   }
   for (const auto& [name, time] : request_times_) {

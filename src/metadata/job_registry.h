@@ -30,6 +30,9 @@ class JobRegistry {
   ListJobsReply ListJobs() const;
 
  private:
+  // A process may not know its cluster, and a site may register "slurm.<id>" without one. Returns the name of
+  // the job of `uid` that differs from `name` only in that, or nullptr.
+  const std::string* FindSlurmJob(const std::string& name, uint32_t uid) const;
   void ExpireIdleJobs();
 
   SpeculativeState& state_;

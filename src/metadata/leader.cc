@@ -5,7 +5,8 @@
 namespace fairfs {
 namespace {
 
-constexpr size_t kMaxRequestSize = kMaxExtendedAttributeSize + 32 * kKiB;
+constexpr size_t kMaxRequestSize =
+    kMaxExtendedAttributeSize + kMaxSupplementaryGroupCount * sizeof(uint32_t) + 32 * kKiB;
 // The event loop serves heartbeats and commits between slices.
 constexpr int kRequestsPerSlice = 192;
 constexpr Duration kMaxSliceTime = 400us;

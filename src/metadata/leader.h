@@ -7,6 +7,7 @@
 #include "metadata/log_trimmer.h"
 #include "metadata/object_reclaimer.h"
 #include "metadata/operation.h"
+#include "metadata/quota_recounter.h"
 #include "metadata/request_queue.h"
 #include "metadata/segment_mover.h"
 #include "metadata/session_table.h"
@@ -68,6 +69,7 @@ class Leader {
   SessionTable sessions_;
   ObjectReclaimer reclaimer_;
   SegmentMover mover_;
+  QuotaRecounter quota_recounter_{state_};
   LogTrimmer trimmer_;
 
   RequestQueue queue_;

@@ -33,7 +33,8 @@ const Leader::Route* Leader::FindRoute(MessageType type) {
                   MoveSegmentRequest, SetLockRequest, TestLockRequest, KeepAliveRequest, CloseSessionRequest,
                   SetJobRequest, RemoveJobRequest, SetAccountRequest, ListJobsRequest, GetUsageRequest,
                   GetClusterStatusRequest, SetDiskModeRequest, ChangeGroupRequest, AttachGroupsRequest,
-                  SetQuotaRequest, ListQuotasRequest, JobActivityRequest>();
+                  SetQuotaRequest, ListQuotasRequest, RemoveQuotaRequest, GetPathUsageRequest,
+                  RecordAccessRequest, FindDataRangesRequest, JobActivityRequest>();
   const auto route = routes.find(type);
   return route == routes.end() ? nullptr : &route->second;
 }

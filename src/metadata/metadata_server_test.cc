@@ -108,7 +108,7 @@ TEST_F(MetadataServerTest, RestoresABackupIntoAnEmptyCluster) {
   MakeDirectories(20);
   const std::string path = cluster.directory() + "/backup";
   ASSERT_OK(BackUpMetadata(cluster.config(), path));
-  EXPECT_ERROR(BackUpMetadata(cluster.config(), path), ErrorCode::kAlreadyExists);
+  EXPECT_ERROR(BackUpMetadata(cluster.config(), cluster.directory()), ErrorCode::kAlreadyExists);
   const uint64_t lost_inode = Call(MakeNodeRequest{.path = {.path = "lost"}})->inode;
   const auto restore = [&](const std::string& source) {
     return cluster.RunInChild([&] { return RestoreMetadata(cluster.config(), 1, source); });

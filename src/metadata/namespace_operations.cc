@@ -26,10 +26,38 @@ Result<ResolvedPath> ResolveEntry(Operation& operation, const PathReference& ref
 }
 
 Result<void> CheckEntryWritable(const Credentials& credentials, const ResolvedPath& path) {
-  FAIRFS_RETURN_IF_ERROR(CheckAccess(credentials, path.directory, W_OK));
-  const FileAttributes& directory = path.directory.attributes;
-  if (!path.inode || (directory.mode & S_ISVTX) == 0 || credentials.uid == directory.uid) return {};
-  return CheckOwner(credentials, *path.inode);
+  return CheckEntryWritable(credentials, path.directory, path.inode ? &*path.inode : nullptr);
+}
+
+// Applies the rule of Linux's `fs.protected_hardlinks`: a link outlives the owner's attempts to remove the
+// file.
+Result<void> CheckLinkable(const Credentials& credentials, const Inode& inode) {
+  const FileAttributes& attributes = inode.attributes;
+  const bool is_set_id = (attributes.mode & S_ISUID) != 0 || (~attributes.mode & (S_ISGID | S_IXGRP)) == 0;
+  if (CheckOwner(credentials, inode) || (attributes.type == FileType::kRegular && !is_set_id &&
+                                         IsAccessGranted(credentials, inode, R_OK | W_OK))) {
+    return {};
+  }
+  return MakeError(ErrorCode::kNotPermitted,
+                   "uid {} may link inode {} of uid {} only if it is a readable and writable regular file "
+                   "without set-id bits",
+                   credentials.uid, attributes.inode, attributes.uid);
+}
+
+tl::unexpected<Error> MakeCrossProjectError(const Inode& inode, const Inode& directory) {
+  return MakeError(ErrorCode::kCrossProject,
+                   "inode {} and directory inode {} belong to different project quotas", inode.GetId(),
+                   directory.GetId());
+}
+
+// Charges `inode`, which is moving, to the project of `directory`. The top of a project keeps its own.
+Result<void> ChangeProject(Transaction& transaction, Inode& inode, const Inode& directory) {
+  if (inode.project == directory.project || inode.project == inode.GetId()) return {};
+  if (inode.IsDirectory() && inode.attributes.size != 0) {
+    return MakeCrossProjectError(inode, directory);
+  }
+  return ChangeChargedInode(transaction, inode, QuotaLimits::kEnforce,
+                            [&] { inode.project = directory.project; });
 }
 
 Result<void> CheckRemovable(const Inode& inode, bool expects_directory, std::string_view path) {
@@ -43,12 +71,6 @@ Result<void> CheckRemovable(const Inode& inode, bool expects_directory, std::str
     return MakeError(ErrorCode::kNotEmpty, "directory '{}' is not empty", path);
   }
   return {};
-}
-
-void DropLink(Transaction& transaction, Inode& inode) {
-  inode.attributes.link_count = inode.IsDirectory() ? 0 : inode.attributes.link_count - 1;
-  inode.attributes.change_time = transaction.time();
-  StoreOrDeleteInode(transaction, inode);
 }
 
 // Checks that `inode` may move into `destination`.
@@ -80,7 +102,7 @@ void MoveInto(Transaction& transaction, Inode& directory, std::string_view name,
 }  // namespace
 
 Result<FileAttributes> Execute(Operation& operation, const MakeNodeRequest& request) {
-  if (request.type > FileType::kSocket) {
+  if (request.type > FileType::kCharacterDevice) {
     return MakeError(ErrorCode::kInvalidArgument, "file type {} is unknown", static_cast<int>(request.type));
   }
   const bool is_symlink = request.type == FileType::kSymlink;
@@ -90,12 +112,20 @@ Result<FileAttributes> Execute(Operation& operation, const MakeNodeRequest& requ
   }
   Result<ResolvedPath> path = ResolveNewName(operation, request.path);
   if (!path) return ForwardError(path);
-  Result<Inode> inode = CreateChild(operation, *path, request.type, is_symlink ? ACCESSPERMS : request.mode);
-  if (!inode) return ForwardError(inode);
+  Inode node{.attributes = {.type = request.type, .mode = request.mode}};
   if (is_symlink) {
-    inode->symlink_target = request.symlink_target;
-    inode->attributes.size = request.symlink_target.size();
+    node.symlink_target = request.symlink_target;
+    node.attributes.mode = ACCESSPERMS;
+    node.attributes.size = request.symlink_target.size();
+  } else if (IsDevice(request.type)) {
+    if (operation.credentials().uid != 0) {
+      return MakeError(ErrorCode::kNotPermitted, "uid {} cannot create a device node",
+                       operation.credentials().uid);
+    }
+    node.attributes.size = request.device_number;
   }
+  const Result<Inode> inode = CreateChild(operation, *path, std::move(node), request.umask);
+  if (!inode) return ForwardError(inode);
   StoreInode(operation.transaction, *inode);
   return inode->GetAttributes();
 }
@@ -152,11 +182,13 @@ Result<EmptyReply> Execute(Operation& operation, const RenameRequest& request) {
   if (replaced) {
     RemoveEntry(transaction, destination_directory, destination->name, *replaced);
     if (is_exchange) {
+      FAIRFS_RETURN_IF_ERROR(ChangeProject(transaction, *replaced, source_directory));
       MoveInto(transaction, source_directory, source->name, *replaced);
     } else {
       DropLink(transaction, *replaced);
     }
   }
+  FAIRFS_RETURN_IF_ERROR(ChangeProject(transaction, *moved, destination_directory));
   MoveInto(transaction, destination_directory, destination->name, *moved);
   return EmptyReply();
 }
@@ -166,7 +198,8 @@ Result<FileAttributes> Execute(Operation& operation, const LinkRequest& request)
   if (!inode) return ForwardError(inode);
   Result<ResolvedPath> path = ResolveNewName(operation, request.destination);
   if (!path) return ForwardError(path);
-  FAIRFS_RETURN_IF_ERROR(CheckAccess(operation.credentials(), path->directory, W_OK));
+  FAIRFS_RETURN_IF_ERROR(CheckLinkable(operation.credentials(), *inode));
+  FAIRFS_RETURN_IF_ERROR(CheckEntryWritable(operation.credentials(), *path));
   FileAttributes& attributes = inode->attributes;
   if (inode->IsDirectory()) {
     return MakeError(ErrorCode::kNotPermitted, "cannot link directory '{}'", request.source.path);
@@ -180,7 +213,9 @@ Result<FileAttributes> Execute(Operation& operation, const LinkRequest& request)
   if (attributes.link_count == kMaxLinkCount) {
     return MakeError(ErrorCode::kLimitExceeded, "inode {} has {} links", attributes.inode, kMaxLinkCount);
   }
-  ++attributes.link_count;
+  if (inode->project != path->directory.project) return MakeCrossProjectError(*inode, path->directory);
+  FAIRFS_RETURN_IF_ERROR(ChangeChargedInode(operation.transaction, *inode, QuotaLimits::kEnforce,
+                                            [&] { ++attributes.link_count; }));
   MoveInto(operation.transaction, path->directory, path->name, *inode);
   return inode->GetAttributes();
 }
@@ -191,6 +226,7 @@ Result<ReadLinkReply> Execute(Operation& operation, const ReadLinkRequest& reque
   if (inode->attributes.type != FileType::kSymlink) {
     return MakeError(ErrorCode::kInvalidArgument, "'{}' is not a symlink", request.path.path);
   }
+  TouchSymlink(operation.transaction, *inode);
   return ReadLinkReply{std::move(inode->symlink_target)};
 }
 

@@ -263,7 +263,8 @@ TEST_F(NamespaceTest, UserChargesOnlyOwnJobsDirectlyAndThroughMount) {
   ASSERT_OK(root.Call(SetJobRequest{.name = "own", .owner_uid = 1001}));
   ASSERT_OK(root.Call(SetJobRequest{.name = "shared", .owner_uid = kAnyUid}));
   ASSERT_OK(root.Call(SetJobRequest{.name = "foreign", .owner_uid = 1002}));
-  ASSERT_OK(root.Call(SetJobRequest{.name = "unowned"}));
+  for (const char* name : {"unowned", "user.1002", "system.urgent"})
+    ASSERT_OK(root.Call(SetJobRequest{.name = name}));
   const auto get_charged_job = [](TestClient& client, const std::string& name) {
     client.context.job = name;
     return client.Call(OpenRequest{.path = {.path = "f"}}).map([](const OpenReply& reply) {
@@ -273,12 +274,12 @@ TEST_F(NamespaceTest, UserChargesOnlyOwnJobsDirectlyAndThroughMount) {
   TestClient mount{cluster};
   mount.context.credentials = alice.context.credentials;
   for (TestClient* client : {&alice, &mount}) {
-    for (const char* name : {"own", "shared"})
+    for (const char* name : {"own", "shared", "unowned"})
       EXPECT_EQ(get_charged_job(*client, name).value(), MakeJobId(name));
     for (const char* name : {"", "invented", "user.1001"}) {
       EXPECT_EQ(get_charged_job(*client, name).value(), MakeJobId("user.1001"));
     }
-    for (const char* name : {"foreign", "unowned", "user.1002", "system.urgent"}) {
+    for (const char* name : {"foreign", "user.1002", "system.urgent"}) {
       EXPECT_EQ(get_charged_job(*client, name).error().code, ErrorCode::kNotPermitted) << name;
     }
   }

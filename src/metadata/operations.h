@@ -21,8 +21,13 @@ Result<EmptyReply> Execute(Operation& operation, const SetExtendedAttributeReque
 Result<ExtendedAttributeNames> Execute(Operation& operation, const ListExtendedAttributesRequest& request);
 Result<LayoutPolicy> Execute(Operation& operation, const GetLayoutPolicyRequest& request);
 Result<EmptyReply> Execute(Operation& operation, const SetLayoutPolicyRequest& request);
-// Clears the set-user-id bit, and the set-group-id bit of a group-executable file.
-void ClearSetIdBits(Inode& inode);
+Result<EmptyReply> Execute(Operation& operation, const RecordAccessRequest& request);
+// Clears the set-user-id bit, and the set-group-id bit if the file is group-executable or the caller could
+// not have set it.
+void ClearSetIdBits(const Credentials& credentials, Inode& inode);
+
+// data_ranges.cc
+Result<DataRangesReply> Execute(Operation& operation, const FindDataRangesRequest& request);
 
 // file_operations.cc
 Result<OpenReply> Execute(Operation& operation, const OpenRequest& request);
@@ -47,7 +52,13 @@ Result<FileSystemUsage> Execute(Operation& operation, const GetUsageRequest& req
 Result<EmptyReply> Execute(Operation& operation, const SetDiskModeRequest& request);
 Result<EmptyReply> Execute(Operation& operation, const ChangeGroupRequest& request);
 Result<EmptyReply> Execute(Operation& operation, const AttachGroupsRequest& request);
-Result<UserQuota> Execute(Operation& operation, const SetQuotaRequest& request);
+// Returns kNotPermitted unless the peer has the cluster key.
+Result<void> CheckAdministrator(const Operation& operation);
+
+// quota_operations.cc
+Result<QuotaStatus> Execute(Operation& operation, const SetQuotaRequest& request);
+Result<EmptyReply> Execute(Operation& operation, const RemoveQuotaRequest& request);
+Result<PathUsage> Execute(Operation& operation, const GetPathUsageRequest& request);
 Result<ListQuotasReply> Execute(Operation& operation, const ListQuotasRequest& request);
 
 }  // namespace fairfs

@@ -73,22 +73,9 @@ void TouchDirectory(Transaction& transaction, Inode& directory) {
 
 }  // namespace
 
-bool IsGroupMember(const Credentials& credentials, uint32_t gid) {
-  return credentials.gid == gid || std::ranges::find(credentials.groups, gid) != credentials.groups.end();
-}
-
 Result<void> CheckAccess(const Credentials& credentials, const Inode& inode, uint32_t mask) {
+  if (IsAccessGranted(credentials, inode, mask)) return {};
   const FileAttributes& attributes = inode.attributes;
-  uint32_t granted = attributes.mode;
-  if (credentials.uid == 0) {
-    const bool is_executable = inode.IsDirectory() || (attributes.mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0;
-    granted = R_OK | W_OK | (is_executable ? X_OK : 0);
-  } else if (credentials.uid == attributes.uid) {
-    granted >>= 6;
-  } else if (IsGroupMember(credentials, attributes.gid)) {
-    granted >>= 3;
-  }
-  if ((mask & ~granted & S_IRWXO) == 0) return {};
   return MakeError(ErrorCode::kPermissionDenied,
                    "permission denied for uid {} (inode {}, owner {}:{}, mode {:04o})", credentials.uid,
                    attributes.inode, attributes.uid, attributes.gid, attributes.mode);
@@ -97,6 +84,10 @@ Result<void> CheckAccess(const Credentials& credentials, const Inode& inode, uin
 Result<void> CheckOwner(const Credentials& credentials, const Inode& inode) {
   if (credentials.uid == 0 || credentials.uid == inode.attributes.uid) return {};
   return MakeError(ErrorCode::kNotPermitted, "uid {} does not own inode {}", credentials.uid, inode.GetId());
+}
+
+bool MaySetGroupId(const Credentials& credentials, uint32_t gid) {
+  return credentials.uid == 0 || IsGroupMember(credentials, gid);
 }
 
 Result<Inode> LoadReachableInode(Operation& operation, FileId id) {
@@ -146,6 +137,7 @@ Result<ResolvedPath> ResolvePath(Operation& operation, const PathReference& refe
       if (resolved.inode && resolved.inode->attributes.type == FileType::kSymlink &&
           (follows_last || !path.empty())) {
         target = resolved.inode->symlink_target;
+        TouchSymlink(operation.transaction, *resolved.inode);
       }
     }
     if (!path.empty() || resolved.has_trailing_slash) target->append("/").append(path);
@@ -165,6 +157,19 @@ Result<Inode> ResolveInode(Operation& operation, const PathReference& reference,
   return std::move(*inode);
 }
 
+void TouchSymlink(Transaction& transaction, Inode& symlink) {
+  if (symlink.attributes.access_time > transaction.time() - kAccessTimeResolution) return;
+  symlink.attributes.access_time = transaction.time();
+  StoreInode(transaction, symlink);
+}
+
+Result<void> CheckEntryWritable(const Credentials& credentials, const Inode& directory, const Inode* child) {
+  FAIRFS_RETURN_IF_ERROR(CheckAccess(credentials, directory, W_OK | X_OK));
+  const FileAttributes& attributes = directory.attributes;
+  if (child == nullptr || (attributes.mode & S_ISVTX) == 0 || credentials.uid == attributes.uid) return {};
+  return CheckOwner(credentials, *child);
+}
+
 void AddEntry(Transaction& transaction, Inode& directory, std::string_view name, const Inode& child) {
   transaction.Put(MakeEntryKey(directory.GetId(), name), child.GetId());
   ++directory.attributes.size;
@@ -179,27 +184,30 @@ void RemoveEntry(Transaction& transaction, Inode& directory, std::string_view na
   TouchDirectory(transaction, directory);
 }
 
-Result<Inode> CreateChild(Operation& operation, ResolvedPath& path, FileType type, uint32_t mode) {
+Result<Inode> CreateChild(Operation& operation, ResolvedPath& path, Inode inode, uint32_t umask) {
   const Credentials& credentials = operation.credentials();
-  const bool is_directory = type == FileType::kDirectory;
-  if (path.has_trailing_slash && !is_directory) {
+  FileAttributes& attributes = inode.attributes;
+  if (path.has_trailing_slash && !inode.IsDirectory()) {
     return MakeError(ErrorCode::kNotFound, "directory '{}' does not exist", path.name);
   }
-  FAIRFS_RETURN_IF_ERROR(CheckAccess(credentials, path.directory, W_OK));
+  FAIRFS_RETURN_IF_ERROR(CheckEntryWritable(credentials, path.directory, nullptr));
   const bool inherits_group = (path.directory.attributes.mode & S_ISGID) != 0;
-  const uint32_t gid = inherits_group ? path.directory.attributes.gid : credentials.gid;
-  mode &= ALLPERMS;
-  if (is_directory) {
-    mode = (mode & ~(S_ISUID | S_ISGID)) | (inherits_group ? S_ISGID : 0);
-  } else if (credentials.uid != 0 && !IsGroupMember(credentials, gid)) {
-    mode &= ~S_ISGID;
+  attributes.uid = credentials.uid;
+  attributes.gid = inherits_group ? path.directory.attributes.gid : credentials.gid;
+  attributes.mode &= ALLPERMS;
+  if (inode.IsDirectory()) {
+    attributes.mode = (attributes.mode & ~(S_ISUID | S_ISGID)) | (inherits_group ? S_ISGID : 0);
+  } else if ((attributes.mode & S_IXGRP) != 0 && !MaySetGroupId(credentials, attributes.gid)) {
+    attributes.mode &= ~S_ISGID;
   }
-  Result<Inode> inode = AllocateInode(operation.transaction, type, mode, credentials.uid, gid);
-  if (!inode) return inode;
-  inode->parent = path.directory.GetId();
-  if (is_directory || type == FileType::kRegular) inode->policy = path.directory.policy;
-  if (type == FileType::kRegular) inode->segment_size = operation.cluster.GetSegmentSize(inode->policy);
-  AddEntry(operation.transaction, path.directory, path.name, *inode);
+  InheritPermissions(inode, path.directory, umask);
+  inode.parent = path.directory.GetId();
+  inode.project = path.directory.project;
+  const bool is_regular = attributes.type == FileType::kRegular;
+  if (is_regular || inode.IsDirectory()) inode.policy = path.directory.policy;
+  if (is_regular) inode.segment_size = operation.cluster.GetSegmentSize(inode.policy);
+  FAIRFS_RETURN_IF_ERROR(AllocateInode(operation.transaction, inode));
+  AddEntry(operation.transaction, path.directory, path.name, inode);
   return inode;
 }
 

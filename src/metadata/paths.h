@@ -1,17 +1,19 @@
 // Path resolution, permission checks and directory entries.
 #pragma once
 
+#include "metadata/acl.h"
 #include "metadata/operation.h"
 
 namespace fairfs {
 
 inline constexpr int kMaxDirectoryDepth = 4096;
 
-bool IsGroupMember(const Credentials& credentials, uint32_t gid);
 // `mask` is a combination of R_OK, W_OK and X_OK. Returns kPermissionDenied.
 Result<void> CheckAccess(const Credentials& credentials, const Inode& inode, uint32_t mask);
 // Returns kNotPermitted unless the caller is root or the owner.
 Result<void> CheckOwner(const Credentials& credentials, const Inode& inode);
+// Returns whether the caller may give a file of the group `gid` the set-group-id bit.
+bool MaySetGroupId(const Credentials& credentials, uint32_t gid);
 
 // Loads an inode that a request names by id. Ids are easy to guess, so a peer without the cluster key must
 // own the inode, have search permission on every directory above it, or have it open (kPermissionDenied).
@@ -43,12 +45,18 @@ Result<Inode> ResolveInode(Operation& operation, const PathReference& reference,
 // Returns kInvalidArgument or kNameTooLong for a path or symlink target that cannot be resolved.
 Result<void> ValidatePath(std::string_view path);
 
+// Records a use of `symlink` in its access time, at most once in kAccessTimeResolution.
+void TouchSymlink(Transaction& transaction, Inode& symlink);
+
+// Returns an error unless the caller may add, remove or replace an entry of `directory` for `child`, if any.
+Result<void> CheckEntryWritable(const Credentials& credentials, const Inode& directory, const Inode* child);
+
 // Add or remove an entry for `child`, and update and store `directory`. The caller updates `child`.
 void AddEntry(Transaction& transaction, Inode& directory, std::string_view name, const Inode& child);
 void RemoveEntry(Transaction& transaction, Inode& directory, std::string_view name, const Inode& child);
 
-// Checks that the caller may create the missing last component of `path`, and creates it. The caller stores
-// the returned inode.
-Result<Inode> CreateChild(Operation& operation, ResolvedPath& path, FileType type, uint32_t mode);
+// Checks that the caller may create the missing last component of `path`, and creates it from `inode`, which
+// has the type, the requested mode and any symlink target. The caller stores the returned inode.
+Result<Inode> CreateChild(Operation& operation, ResolvedPath& path, Inode inode, uint32_t umask);
 
 }  // namespace fairfs

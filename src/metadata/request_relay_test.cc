@@ -39,7 +39,7 @@ TEST_F(RequestRelayTest, PartitionedClientUsesAFollowerUntilThePartitionEnds) {
 
 TEST_F(RequestRelayTest, RelayedRequestKeepsTheIdentityOfItsSender) {
   EXPECT_EQ(client.MakeFile("f").value().uid, 1000);
-  EXPECT_ERROR(client.Call(SetQuotaRequest{.uid = 1000}), ErrorCode::kNotPermitted);
+  EXPECT_ERROR(client.Call(SetQuotaRequest{.id = {.value = 1000}}), ErrorCode::kNotPermitted);
   client.context.credentials.uid = 0;
   EXPECT_ERROR(client.MakeFile("g"), ErrorCode::kNotPermitted);
 }

@@ -22,7 +22,9 @@ enum class Table : char {
   kLockHolder = 'k',         // client, file: FileId
   kLocks = 'l',              // file: vector<HeldLock>
   kSession = 'n',            // client: SessionRecord
-  kQuota = 'q',              // uid: UserQuota
+  kQuota = 'q',              // uid: QuotaRecord
+  kGroupQuota = 'Q',         // gid: QuotaRecord
+  kProjectQuota = 'P',       // directory: QuotaRecord
   kReply = 'r',              // client, sequence: ReplyRecord
   kSegment = 's',            // file, index: SegmentLayout; for segment 0 only after a move
   kTruncation = 't',         // file: TruncationRecord
@@ -35,7 +37,8 @@ inline Table GetTable(std::string_view key) { return static_cast<Table>(key[0]);
 // before the leader has written to the range.
 constexpr bool IsScanned(Table table) {
   return table == Table::kEntry || table == Table::kHandle || table == Table::kLockHolder ||
-         table == Table::kQuota || table == Table::kSegment || table == Table::kExtendedAttribute;
+         table == Table::kQuota || table == Table::kGroupQuota || table == Table::kProjectQuota ||
+         table == Table::kSegment || table == Table::kExtendedAttribute;
 }
 
 // Whether the leader acts on the table's writes when they commit.
@@ -52,6 +55,14 @@ struct FirstSegmentLayout {
   uint64_t seed = 0;
   std::vector<StripeTarget> targets;
 };
+
+// The values of `tag` are Linux's.
+struct AclEntry {
+  uint16_t tag = 0;
+  uint16_t permissions = 0;
+  uint32_t id = 0;
+};
+using Acl = std::vector<AclEntry>;
 
 struct Inode {
   static constexpr size_t kRequiredFieldCount = 14;
@@ -71,9 +82,13 @@ struct Inode {
   uint32_t writer_count = 0;
   bool has_lost_writer = false;  // Data may extend past the size although no writable handle exists.
   bool is_truncating = false;
-  uint64_t charged_bytes = 0;    // Counted in the owner's quota.
-  FileTime report_floor;         // A WriteReport with an earlier modification time is out of date.
-  uint64_t move_generation = 0;  // The highest SegmentLayout::generation that the file has had.
+  uint64_t charged_bytes = 0;             // The data that its quotas count.
+  FileTime report_floor;                  // A WriteReport with an earlier modification time is out of date.
+  uint64_t move_generation = 0;           // The highest SegmentLayout::generation that the file has had.
+  uint64_t extended_attribute_bytes = 0;  // Of the names and values.
+  FileId project;                         // The top directory of its project, or zero.
+  Acl access_acl;                         // Empty if the mode says everything.
+  Acl default_acl;
 
   // Truncations and moves draw from one sequence, because both are fenced by an object's generation.
   uint64_t GetNextGeneration() const { return std::max(generation, move_generation) + 1; }
@@ -96,6 +111,20 @@ struct Counters {
   Epoch first_epoch{1};
   uint64_t first_file_id =
       0;  // Objects with lower ids belong to an earlier file system, which may be restored.
+  // Format 2 charged only an inode and its data, and only to its owner. That still holds for the file ids in
+  // this range, which QuotaRecounter empties.
+  uint64_t recount_begin = 0;
+  uint64_t recount_end = UINT64_MAX;
+};
+
+struct QuotaRecord {
+  static constexpr size_t kRequiredFieldCount = 5;
+
+  uint32_t unused_id = 0;
+  uint64_t byte_limit = 0;  // 0 is unlimited.
+  uint64_t file_limit = 0;  // 0 is unlimited.
+  uint64_t used_bytes = 0;
+  uint64_t file_count = 0;
 };
 
 struct HandleRecord {

@@ -62,6 +62,20 @@ struct GetUsageRequest {
   RequestContext context;
 };
 
+struct PathUsage {
+  FileSystemUsage usage;
+  uint64_t file_limit = 0;  // 0 is unlimited.
+};
+
+// Serves statfs: returns the usage as limited by the quota of the path's project, and by the group quota of a
+// set-group-id directory.
+struct GetPathUsageRequest {
+  FAIRFS_METADATA_REQUEST(640, PathUsage, false);
+
+  RequestContext context;
+  PathReference path;
+};
+
 struct DiskHealth {
   DiskId disk;
   uint64_t free_bytes = 0;
@@ -124,31 +138,50 @@ struct AttachGroupsRequest {
   RequestContext context;
 };
 
-// Bytes are the sizes in the inodes that the user owns, holes included.
-struct UserQuota {
-  static constexpr size_t kRequiredFieldCount = 5;
+enum class QuotaKind : uint8_t { kUser, kGroup, kProject };
 
-  uint32_t uid = 0;
+struct QuotaId {
+  QuotaKind kind = QuotaKind::kUser;
+  uint64_t value = 0;  // A uid, a gid, or the inode of the project's top directory.
+
+  bool operator==(const QuotaId&) const = default;
+};
+
+// Bytes are file sizes, holes included, and the sizes of attributes. Each name counts as a file.
+struct QuotaStatus {
+  QuotaId id;
   uint64_t byte_limit = 0;  // 0 is unlimited.
   uint64_t file_limit = 0;  // 0 is unlimited.
   uint64_t used_bytes = 0;
   uint64_t file_count = 0;
 };
 
+// Setting a project's quota makes its directory the top of a project. The entries that already exist join it
+// through ScanAction::kAssignProject.
 struct SetQuotaRequest {
-  FAIRFS_METADATA_REQUEST(607, UserQuota, true);
+  FAIRFS_METADATA_REQUEST(607, QuotaStatus, true);
 
   RequestContext context;
-  uint32_t uid = 0;
+  QuotaId id;
   std::optional<uint64_t> byte_limit;
   std::optional<uint64_t> file_limit;
 };
 
-struct ListQuotasReply {
-  std::vector<UserQuota> quotas;
+// Removes the limits. A project's directory returns to the project of its parent.
+struct RemoveQuotaRequest {
+  FAIRFS_METADATA_REQUEST(641, EmptyReply, true);
+
+  RequestContext context;
+  QuotaId id;
 };
 
-// A peer without the cluster key gets only its own entry.
+struct ListQuotasReply {
+  std::vector<QuotaStatus> quotas;
+  bool is_recounting = false;  // The usage still lacks some files that an earlier release created.
+};
+
+// A peer without the cluster key gets its own entry, and those of its groups and of the projects it can
+// reach.
 struct ListQuotasRequest {
   FAIRFS_METADATA_REQUEST(608, ListQuotasReply, false);
 

@@ -4,6 +4,7 @@
 // layouts. It answers kUnavailable if the delay is long.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "protocol/capability.h"
@@ -47,8 +48,42 @@ struct OpenRequest {
   bool exclusive = false;
   bool truncate = false;  // The reply is sent once the truncation is complete.
   bool follow_symlink = true;
-  uint32_t mode = 0644;                // For a new file; the client has applied the umask.
+  uint32_t mode = 0644;                // For a new file.
   std::optional<LayoutPolicy> policy;  // For a new file, in place of its directory's.
+  uint32_t umask = 0;                  // Ignored in a directory with a default ACL.
+  bool keeps_access_time = false;      // As O_NOATIME.
+};
+
+inline constexpr Duration kAccessTimeResolution = 24h;
+
+// Returns whether a read at `time` updates the access time, by the rule of Linux's `relatime`.
+constexpr bool IsAccessTimeStale(const FileAttributes& attributes, FileTime time) {
+  return attributes.access_time <= std::max(attributes.modification_time, attributes.change_time) ||
+         attributes.access_time <= time - kAccessTimeResolution;
+}
+
+// Applies the side effect of a read, which updates a stale access time, or of a write, which clears the
+// set-id bits. Needs the handle or the permission. Idempotent, so it needs no request sequence.
+struct RecordAccessRequest {
+  FAIRFS_METADATA_REQUEST(590, EmptyReply, false);
+
+  RequestContext context;
+  FileId file;
+  HandleId handle = 0;
+  bool is_write = false;
+};
+
+struct DataRangesReply {
+  std::vector<ByteRange> ranges;  // In order. Fewer than kMaxSegmentsPerRequest: there are no more.
+};
+
+// Returns the first few allocated ranges that end after `offset`. The bytes between them are holes.
+struct FindDataRangesRequest {
+  FAIRFS_METADATA_REQUEST(591, DataRangesReply, false);
+
+  RequestContext context;
+  FileId file;
+  uint64_t offset = 0;
 };
 
 // What a handle has written.

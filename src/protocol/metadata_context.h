@@ -14,7 +14,7 @@
 namespace fairfs {
 
 inline constexpr FileId kRootDirectory{kRootInode};
-inline constexpr size_t kMaxSupplementaryGroupCount = 1024;
+inline constexpr size_t kMaxSupplementaryGroupCount = 65536;  // Linux's NGROUPS_MAX.
 inline constexpr size_t kMaxJobNameLength = 128;
 // The limit on `sequence - completed_below`. Beyond it, a request gets kUnavailable.
 inline constexpr uint64_t kMaxMetadataRequestWindow = 65536;

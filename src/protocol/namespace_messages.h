@@ -22,7 +22,7 @@ struct StatRequest {
   uint32_t access_mask = 0;  // R_OK, W_OK and X_OK bits that the caller must have.
 };
 
-// Serves mkdir, symlink and mknod. The client has applied the umask to `mode`.
+// Serves mkdir, symlink and mknod.
 struct MakeNodeRequest {
   FAIRFS_METADATA_REQUEST(501, FileAttributes, true);
 
@@ -31,6 +31,8 @@ struct MakeNodeRequest {
   FileType type = FileType::kDirectory;
   uint32_t mode = 0;
   std::string symlink_target;
+  uint64_t device_number = 0;
+  uint32_t umask = 0;  // Ignored in a directory with a default ACL.
 };
 
 // Serves unlink and rmdir.
@@ -110,7 +112,14 @@ struct ExtendedAttributeReply {
   std::string value;
 };
 
-// Names must begin with "user."; others give kUnsupported. These requests follow symlinks.
+inline constexpr std::string_view kAccessAclAttribute = "system.posix_acl_access";
+inline constexpr std::string_view kDefaultAclAttribute = "system.posix_acl_default";
+
+constexpr bool IsAclAttribute(std::string_view name) {
+  return name == kAccessAclAttribute || name == kDefaultAclAttribute;
+}
+
+// Names must begin with "user." or name an ACL; others give kUnsupported. These requests follow symlinks.
 struct GetExtendedAttributeRequest {
   FAIRFS_METADATA_REQUEST(508, ExtendedAttributeReply, false);
 

@@ -50,7 +50,9 @@ Result<MungeCredential> DecodeMungeCredential(const std::string& socket_path, co
   const munge_err_t error =
       munge_decode(encoded.c_str(), context.get(), &payload, &size, &credential.uid, &credential.gid);
   const MallocPointer owner(payload, std::free);
-  if (error != EMUNGE_SUCCESS) return MakeMungeError(context, error);
+  // These two are reported only for an authentic credential, whose fields are then valid.
+  const bool has_clock_skew = error == EMUNGE_CRED_EXPIRED || error == EMUNGE_CRED_REWOUND;
+  if (error != EMUNGE_SUCCESS && !has_clock_skew) return MakeMungeError(context, error);
   if (size > 0) credential.payload.assign(static_cast<const char*>(payload), size);
   return credential;
 }

@@ -114,6 +114,44 @@ def test_sparse_file_stays_sparse(cluster: Cluster, tmp_path: Path) -> None:
     assert (tmp_path / "result").stat().st_blocks * 512 < 20 * MIB
 
 
+def test_copy_of_sparse_file_skips_its_holes(cluster: Cluster, tmp_path: Path) -> None:
+    size = 8 << 40  # Reading the holes would take hours.
+    offsets = [0, 5 * MIB - 2, *(index << 36 for index in range(1, 71)), size - 3 * MIB]
+    with (tmp_path / "sparse").open("wb", 0) as output:
+        output.truncate(size)
+        for offset in offsets:
+            os.pwrite(output.fileno(), b"%16d" % offset, offset)
+    cluster.run("put", tmp_path / "sparse", "/huge")
+    cluster.run("get", "/huge", tmp_path / "result")
+    cluster.run("rm", "/huge")
+    with (tmp_path / "result").open("rb", 0) as result:
+        assert result.seek(0, os.SEEK_END) == size
+        assert [int(os.pread(result.fileno(), 16, offset)) for offset in offsets] == offsets
+    (tmp_path / "result").unlink()
+
+
+def test_tree_deeper_than_the_path_limit_is_removed(cluster: Cluster) -> None:
+    chain = "/".join(["n" * 200] * 15)
+    cluster.run("mkdir", "/deep")
+    for _ in range(4):
+        cluster.run("mkdir", "-p", f"/upper/{chain}")
+        cluster.run("put", HEADER_TREE / "stdio.h", f"/upper/{chain}")
+        cluster.run("mv", "/deep", f"/upper/{chain}")
+        cluster.run("mv", "/upper", "/deep")
+    cluster.run("rm", "-r", "/deep")
+    assert "deep" not in cluster.run("ls").stdout.split()
+
+
+def test_backup_replaces_only_an_earlier_backup(cluster: Cluster, tmp_path: Path) -> None:
+    cluster.run("metadata", "backup", tmp_path / "backup")
+    cluster.run("mkdir", "/after-first-backup")
+    cluster.run("metadata", "backup", tmp_path / "backup")
+    assert b"after-first-backup" in (tmp_path / "backup").read_bytes()
+    (tmp_path / "notes").write_text("notes")
+    assert "not a metadata backup" in cluster.run("metadata", "backup", tmp_path / "notes", check=False).stderr
+    assert sorted(os.listdir(tmp_path)) == ["backup", "notes"] and (tmp_path / "notes").read_text() == "notes"
+
+
 # With 8 bytes in a line: no chunk, exactly one, and more chunks than are in flight at once.
 @pytest.mark.parametrize("line_count", [0, MIB // 2, 18 * MIB + 1])
 def test_standard_input_and_output(cluster: Cluster, line_count: int) -> None:

@@ -86,7 +86,6 @@ def test_special_files_allocation_and_refusals(mounts):
     os.mknod(path, stat.S_IFREG | 0o600)
     os.mkfifo(mounts[0] / "fifo")
     assert (mounts[1] / "fifo").is_fifo()
-    expect_errno(errno.EPERM, os.mknod, mounts[0] / "null", stat.S_IFCHR, os.makedev(1, 3))
     expect_errno(errno.ENAMETOOLONG, os.mkdir, mounts[0] / ("n" * 256))
     with open(path, "r+b") as file:
         os.posix_fallocate(file.fileno(), 0, 5000)

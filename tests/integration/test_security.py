@@ -1,4 +1,5 @@
 """An ordinary user, authenticated by a private munged, on a cluster that root administers."""
+import contextlib
 import os
 import shutil
 import subprocess
@@ -41,6 +42,18 @@ class SharedCluster(Cluster):
         return path
 
 
+@contextlib.contextmanager
+def run_munged(directory: Path, name: str, environment: dict[str, str] | None = None) -> Iterator[None]:
+    options = [f"--{option}={directory}/{name}.{option}" for option in ("socket", "pid-file", "seed-file")]
+    command = ["/usr/sbin/munged", "--foreground", "--force", f"--key-file={directory}/munge.key", *options]
+    with subprocess.Popen(command, env=environment, stderr=subprocess.DEVNULL) as munged:
+        try:
+            wait_until((directory / f"{name}.pid-file").exists)
+            yield
+        finally:
+            munged.terminate()
+
+
 @pytest.fixture(scope="module")
 def site() -> Iterator[SharedCluster]:
     with tempfile.TemporaryDirectory(prefix="fairfs-security-", dir="/tmp") as name:
@@ -49,28 +62,15 @@ def site() -> Iterator[SharedCluster]:
         shutil.copy(BINARY, directory / "fairfs")
         (directory / "local").mkdir()
         (directory / "local").chmod(0o777)
-        munge_key = directory / "munge.key"
-        munge_key.touch(0o600)
-        munge_key.write_bytes(os.urandom(32))
-        munged = subprocess.Popen(
-            [
-                "/usr/sbin/munged",
-                "--foreground",
-                "--force",
-                f"--key-file={munge_key}",
-                *(f"--{option}={directory}/munge.{option}" for option in ("socket", "pid-file", "seed-file")),
-            ],
-            stderr=subprocess.DEVNULL,
-        )
+        (directory / "munge.key").touch(0o600)
+        (directory / "munge.key").write_bytes(os.urandom(32))
         cluster = SharedCluster(directory)
-        try:
-            wait_until((directory / "munge.pid-file").exists)
-            cluster.control("up", "--servers", 3, "--set", "security.munge_socket=munge.socket")
-            yield cluster
-        finally:
-            cluster.destroy()
-            munged.terminate()
-            munged.wait()
+        with run_munged(directory, "munge"):
+            try:
+                cluster.control("up", "--servers", 3, "--set", "security.munge_socket=munge.socket")
+                yield cluster
+            finally:
+                cluster.destroy()
 
 
 def assert_succeeded(result: subprocess.CompletedProcess[str]) -> None:
@@ -115,6 +115,17 @@ def test_user_charges_only_own_or_shared_jobs(site: SharedCluster) -> None:
     assert f"user.{USER_ID}" in jobs and "invented" not in jobs
 
 
+@pytest.mark.parametrize(
+    "uid, registered_job, given_job",
+    [(6001, "atmosphere", "atmosphere"), (6002, "slurm.5.east", "slurm.5"), (6003, "slurm.6", "slurm.6.east")],
+)
+def test_registered_job_is_charged(site: SharedCluster, uid: int, registered_job: str, given_job: str) -> None:
+    site.run("job", "set", "slurm.5.central", "--owner", OTHER_USER_ID)
+    site.run("job", "set", registered_job, *(["--owner", uid] if given_job.startswith("slurm") else []))
+    assert_succeeded(site.run_as(uid, "ls", "/", "--job", given_job))
+    assert f"user.{uid}" not in site.run("job", "list").stdout
+
+
 def test_user_cannot_read_keys_or_stored_data(site: SharedCluster) -> None:
     result = site.run_program_as(USER_ID, "find", site.directory, "-type", "f", "-readable")
     readable_paths = [Path(line).relative_to(site.directory) for line in result.stdout.splitlines()]
@@ -148,6 +159,16 @@ def test_missing_munge_is_reported_at_once(site: SharedCluster) -> None:
     config_path = site.directory / "no_munge.toml"
     config_path.write_text(site.config_path.read_text().replace("munge.socket", "missing.socket"))
     assert_refused(site.run_as(USER_ID, "ls", "/", "--config", config_path), "missing.socket")
+
+
+@pytest.mark.parametrize("clock_offset", ["+2h", "-2h"])
+def test_user_authenticates_from_a_host_with_a_wrong_clock(site: SharedCluster, clock_offset: str) -> None:
+    config_path = site.directory / "skewed.toml"
+    config_path.write_text(site.config_path.read_text().replace("munge.socket", f"{clock_offset}.socket"))
+    library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
+    with run_munged(site.directory, clock_offset, {"LD_PRELOAD": str(library), "FAKETIME": clock_offset}):
+        assert_succeeded(site.run_as(USER_ID, "mkdir", f"/skew{clock_offset}", "--config", config_path))
+    assert f"uid: {USER_ID}" in site.run("stat", f"/skew{clock_offset}").stdout
 
 
 def test_daemon_needs_key_and_key_is_never_replaced(site: SharedCluster, tmp_path: Path) -> None:

@@ -115,11 +115,11 @@ def test_job_is_registered_charged_and_removed(mounted_cluster, slurm_environmen
     ) as srun:
         try:
             wait_until(lambda: (directory / "output").exists())
-            assert list_jobs()["slurm.1"] == ["1", "-", "-", "0", "climate"]
-            wait_until(lambda: list_active_jobs() == ["slurm.1"])
+            assert list_jobs()["slurm.1.test"] == ["1", "-", "-", "0", "climate"]
+            wait_until(lambda: list_active_jobs() == ["slurm.1.test"])
             (directory / "stop").touch()
             assert srun.wait(60) == 0
         finally:
             srun.kill()
     # A job that was recently active stays listed, with the default settings.
-    wait_until(lambda: list_jobs().get("slurm.1", ["-", "-"])[-2:] == ["-", "-"])
+    wait_until(lambda: list_jobs().get("slurm.1.test", ["-", "-"])[-2:] == ["-", "-"])
