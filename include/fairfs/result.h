@@ -45,8 +45,8 @@ enum class ErrorCode : uint16_t {
   kFileTooLarge = 117,
   kStaleHandle = 118,  // The file has been deleted.
   kProtocolError = 119,
-  kCrossProject = 120,      // A link or a directory's rename would cross the boundary of a project quota.
   kTooManyOpenFiles = 120,  // This process has reached its limit of file descriptors.
+  kCrossProject = 121,      // A link or a directory's rename would cross the boundary of a project quota.
 };
 
 enum class ErrorClass : uint8_t { kRetryable, kOutcomeUnknown, kPermanent };
