@@ -27,7 +27,8 @@ void Cleaner::CleanZone(uint32_t zone) {
   FAIRFS_CHECK(!is_running());
   victim_ = zone;
   victim_pin_ = zones_.GetPin(zone);
-  last_scanned_object_.reset();
+  scan_object_ = {};
+  scan_offset_ = 0;
   next_move_index_ = cleaned_bytes_ = 0;
   is_copying_ = true;
   ScheduleStep(&Cleaner::ScanDirectory);
@@ -56,13 +57,15 @@ bool Cleaner::OccupiesVictim(const DirectoryEntry& entry) const {
 
 void Cleaner::ScanDirectory() {
   const auto& rows = index_.objects().directory().rows();
-  auto row = last_scanned_object_ ? rows.upper_bound(*last_scanned_object_) : rows.begin();
+  auto row = rows.lower_bound(scan_object_);
   for (size_t row_count = 0; row != rows.end() && moves_.size() < kMaxMoveCount; ++row) {
     if (++row_count > kScanRowCount) return ScheduleStep(&Cleaner::ScanDirectory);
-    last_scanned_object_ = row->first;
-    if (!OccupiesVictim(row->second)) continue;
-    return index_.objects().LoadPage(row->first, [this, object = row->first] {
-      CollectMoves(object);
+    const uint64_t offset = row->first == scan_object_ ? scan_offset_ : 0;
+    scan_object_ = row->first;
+    scan_offset_ = kMaxFileSize;
+    if (offset == kMaxFileSize || !OccupiesVictim(row->second)) continue;
+    return index_.objects().LoadPage(row->first, [this, offset] {
+      scan_offset_ = CollectMoves(scan_object_, offset);
       controller_.NotifyCleanerProgress();
       ScheduleStep(&Cleaner::ScanDirectory);
     });
@@ -71,17 +74,18 @@ void Cleaner::ScanDirectory() {
   StartBatch();
 }
 
-void Cleaner::CollectMoves(const ObjectId& object) {
+uint64_t Cleaner::CollectMoves(const ObjectId& object, uint64_t offset) {
   ObjectIndex& objects = index_.objects();
   const ExtentMap* extents = objects.FindExtents(object);
-  if (extents == nullptr) return;
+  if (extents == nullptr) return kMaxFileSize;
   std::vector<Move> moves;
-  extents->VisitExtents(0, kMaxFileSize, SIZE_MAX, [&](const StoredExtent& extent) {
-    if (!extent.has_blocks() || context_.geometry.GetZone(extent.address) != victim_) return;
-    const DiskRange blocks = extent.GetBlocks();
-    moves.push_back(
-        {extent.offset - extent.head_length, blocks.address, static_cast<uint32_t>(blocks.length)});
-  });
+  const uint64_t end =
+      extents->VisitExtents(offset, kMaxFileSize, kMaxExtentsPerTask, [&](const StoredExtent& extent) {
+        if (!extent.has_blocks() || context_.geometry.GetZone(extent.address) != victim_) return;
+        const DiskRange blocks = extent.GetBlocks();
+        moves.push_back(
+            {extent.offset - extent.head_length, blocks.address, static_cast<uint32_t>(blocks.length)});
+      });
   std::ranges::sort(moves, {}, &Move::source_address);
   // Extents that share a block are copied together, so that the block is not duplicated.
   const size_t first_index = moves_.size();
@@ -95,6 +99,7 @@ void Cleaner::CollectMoves(const ObjectId& object) {
     }
   }
   objects.MovePage(object, victim_);
+  return end;
 }
 
 void Cleaner::StartBatch() {
@@ -117,7 +122,7 @@ void Cleaner::StartBatch() {
     const Move& move = moves_[next_move_index_].move;
     const bool fits =
         batch_bytes_ + move.length <= max_bytes && move.source_address < first.source_address + kMaxBatchSpan;
-    if (!batch_.empty() && !fits) break;
+    if (!batch_.empty() && (!fits || batch_.size() == kMaxExtentsPerTask)) break;
     batch_.push_back(moves_[next_move_index_]);
     batch_bytes_ += move.length;
   }

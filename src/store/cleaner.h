@@ -52,7 +52,8 @@ class Cleaner {
   void ScheduleStep(void (Cleaner::*step)());
   void ScanDirectory();
   bool OccupiesVictim(const DirectoryEntry& entry) const;
-  void CollectMoves(const ObjectId& object);
+  // Scans a bounded part of `object` from `offset` on, and returns where that ends.
+  uint64_t CollectMoves(const ObjectId& object, uint64_t offset);
   // Takes the next moves into `batch_`, chooses their destination and reads them.
   void StartBatch();
   // Reads `moves`, which are in order of source address, with one request.
@@ -74,7 +75,8 @@ class Cleaner {
 
   uint32_t victim_ = 0;
   std::shared_ptr<void> victim_pin_;
-  std::optional<ObjectId> last_scanned_object_;
+  ObjectId scan_object_;
+  uint64_t scan_offset_ = 0;       // The scan has passed `scan_object_` up to here.
   std::vector<ObjectMove> moves_;  // In order of source address after the scan.
   size_t next_move_index_ = 0;
   std::vector<ObjectMove> batch_;

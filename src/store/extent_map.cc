@@ -129,9 +129,10 @@ uint64_t ExtentMap::VisitExtents(uint64_t begin, uint64_t end, size_t max_count,
 }
 
 uint64_t ExtentMap::GetDataEnd() const {
-  const auto last = std::find_if(extents_.rbegin(), extents_.rend(),
-                                 [](const auto& element) { return !element.second.is_hole(); });
-  return last == extents_.rend() ? 0 : last->first;
+  const auto last =
+      std::find_if(std::make_reverse_iterator(extents_.upper_bound(data_end_bound_)), extents_.rend(),
+                   [](const auto& element) { return !element.second.is_hole(); });
+  return data_end_bound_ = last == extents_.rend() ? 0 : last->first;
 }
 
 uint64_t ExtentMap::GetMemoryBytes() const {
@@ -163,7 +164,9 @@ void ExtentMap::EncodeRange(uint64_t begin, uint64_t end, std::string& output) c
   const size_t range_offset = output.size();
   output.resize(range_offset + sizeof(range));
   VisitExtents(begin, end, SIZE_MAX, [&](const StoredExtent& stored) {
-    const StoredExtent extent = stored.Slice(begin, end);
+    std::optional<StoredExtent> part;
+    const bool is_inside = stored.offset >= begin && stored.end() <= end;
+    const StoredExtent& extent = is_inside ? stored : part.emplace(stored.Slice(begin, end));
     const ExtentHeader header{extent.offset,
                               extent.length,
                               extent.address,
@@ -179,41 +182,61 @@ void ExtentMap::EncodeRange(uint64_t begin, uint64_t end, std::string& output) c
   std::memcpy(&output[range_offset], &range, sizeof(range));
 }
 
-Result<ExtentMap> ExtentMap::DecodePage(std::string_view base, std::string_view delta,
-                                        const Geometry& geometry, UsageObserver observer) {
-  ExtentMap map;
-  bool is_valid = map.DecodeRange(base, geometry, observer) && base.empty();
-  map.has_base_ = true;
-  while (is_valid && !delta.empty()) is_valid = map.DecodeRange(delta, geometry, observer);
-  if (is_valid) return map;
-  return MakeError(ErrorCode::kCorrupt, "invalid encoding with {} bytes of the page left",
-                   base.size() + delta.size());
+bool ExtentMap::DestroySomeExtents() {
+  extents_.erase(extents_.begin(),
+                 std::next(extents_.begin(), std::min(extents_.size(), kMaxExtentsPerTask)));
+  return extents_.empty();
 }
 
-bool ExtentMap::DecodeRange(std::string_view& input, const Geometry& geometry, UsageObserver observer) {
-  RangeHeader range;
-  if (!ConsumeEncoded(input, range) || range.begin >= range.end) return false;
-  MarkChanged(range.begin, range.end);
-  auto position = extents_.upper_bound(range.begin);
-  while (position != extents_.end() && position->second.offset < range.end) {
-    RemovePart(position, range.begin, range.end, observer);
-  }
-  for (uint64_t previous_end = range.begin; range.extent_count != 0; --range.extent_count) {
-    ExtentHeader header;
-    if (!ConsumeEncoded(input, header)) return false;
-    StoredExtent extent{header.offset,      header.length,
-                        header.address,     {Epoch{header.epoch}, header.sequence},
-                        header.head_length, header.tail_length};
-    if (!IsValidExtent(extent, geometry) || extent.offset < previous_end || extent.end() > range.end)
-      return false;
-    if (extent.has_blocks())
-      extent.checksums.resize(DivideRoundingUp(extent.GetBlocks().length, kChecksumBlockSize));
-    for (uint32_t& checksum : extent.checksums) {
-      if (!ConsumeEncoded(input, checksum)) return false;
+Result<bool> ExtentMap::PageDecoder::DecodeSomeExtents(UsageObserver observer) {
+  bool is_valid = std::exchange(is_started_, true) || StartRange();
+  for (size_t count = 0; is_valid && count < kMaxExtentsPerTask; ++count) {
+    auto position = map_.has_base_ ? map_.extents_.upper_bound(range_begin_) : map_.extents_.end();
+    if (position != map_.extents_.end() && position->second.offset < range_end_ &&
+        range_begin_ < range_end_) {
+      map_.RemovePart(position, range_begin_, range_end_, observer);
+    } else if (extent_count_ != 0) {
+      is_valid = DecodeExtent(observer);
+    } else if (!map_.has_base_) {
+      is_valid = std::exchange(input_, delta_).empty();
+      map_.has_base_ = true;
+      range_begin_ = range_end_;
+    } else if (input_.empty()) {
+      return true;
+    } else {
+      is_valid = StartRange();
     }
-    previous_end = extent.end();
-    Insert(position, std::move(extent), observer);
   }
+  if (is_valid) return false;
+  return MakeError(ErrorCode::kCorrupt, "invalid encoding after {} extents of the page", map_.size());
+}
+
+bool ExtentMap::PageDecoder::StartRange() {
+  RangeHeader range;
+  if (!ConsumeEncoded(input_, range) || range.begin >= range.end) return false;
+  map_.MarkChanged(range.begin, range.end);
+  range_begin_ = range.begin;
+  range_end_ = range.end;
+  extent_count_ = range.extent_count;
+  return true;
+}
+
+bool ExtentMap::PageDecoder::DecodeExtent(UsageObserver observer) {
+  ExtentHeader header;
+  if (!ConsumeEncoded(input_, header)) return false;
+  StoredExtent extent{header.offset,      header.length,
+                      header.address,     {Epoch{header.epoch}, header.sequence},
+                      header.head_length, header.tail_length};
+  if (!IsValidExtent(extent, geometry_) || extent.offset < range_begin_ || extent.end() > range_end_)
+    return false;
+  if (extent.has_blocks())
+    extent.checksums.resize(DivideRoundingUp(extent.GetBlocks().length, kChecksumBlockSize));
+  for (uint32_t& checksum : extent.checksums) {
+    if (!ConsumeEncoded(input_, checksum)) return false;
+  }
+  range_begin_ = extent.end();
+  --extent_count_;
+  map_.Insert(map_.extents_.end(), std::move(extent), observer);
   return true;
 }
 
@@ -230,6 +253,7 @@ void ExtentMap::MarkChanged(uint64_t begin, uint64_t end) {
 void ExtentMap::Insert(Map::const_iterator next, StoredExtent extent, UsageObserver observer) {
   UpdateTotals(extent, 1, observer);
   const uint64_t end = extent.end();
+  if (!extent.is_hole()) data_end_bound_ = std::max(data_end_bound_, end);
   extents_.emplace_hint(next, end, std::move(extent));
 }
 

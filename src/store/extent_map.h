@@ -35,8 +35,13 @@ struct StoredExtent {
 // Receives the address and the signed size of each change in the disk space that a map refers to.
 using UsageObserver = absl::FunctionRef<void(uint64_t, int64_t)>;
 
+// Work on a larger part of one object is split into several tasks, so that heartbeats and other jobs run.
+inline constexpr size_t kMaxExtentsPerTask = 8192;
+
 class ExtentMap {
  public:
+  class PageDecoder;
+
   // Stores the bytes of `extent` that have no higher version in the map.
   void Write(StoredExtent extent, UsageObserver observer);
   // Removes the bytes of `extent` that have its version.
@@ -49,6 +54,7 @@ class ExtentMap {
   uint64_t VisitExtents(uint64_t begin, uint64_t end, size_t max_count,
                         absl::FunctionRef<void(const StoredExtent&)> visit) const;
 
+  size_t size() const { return extents_.size(); }
   uint64_t GetDataEnd() const;
   uint64_t data_bytes() const { return data_bytes_; }
   bool has_lost_pieces() const { return lost_extent_count_ != 0; }
@@ -61,9 +67,8 @@ class ExtentMap {
   std::string EncodeBase();
   // Encodes the ranges that have changed since the base, with their present extents.
   std::string EncodeDelta() const;
-  // `delta` is empty if there is none.
-  static Result<ExtentMap> DecodePage(std::string_view base, std::string_view delta, const Geometry& geometry,
-                                      UsageObserver observer);
+  // Frees up to kMaxExtentsPerTask extents of a map that is no longer used. Returns true if none remain.
+  bool DestroySomeExtents();
 
  private:
   // Keyed by the end, so that upper_bound finds the first extent that overlaps a range.
@@ -71,8 +76,6 @@ class ExtentMap {
 
   // Appends the extents in [begin, end), clipped to it.
   void EncodeRange(uint64_t begin, uint64_t end, std::string& output) const;
-  // Replaces the extents of one range with those at the front of `input`. Returns false if it is invalid.
-  bool DecodeRange(std::string_view& input, const Geometry& geometry, UsageObserver observer);
   void MarkChanged(uint64_t begin, uint64_t end);
 
   void Insert(Map::const_iterator next, StoredExtent extent, UsageObserver observer);
@@ -86,10 +89,38 @@ class ExtentMap {
   Map extents_;
   bool has_base_ = false;
   absl::btree_map<uint64_t, uint64_t> changed_ranges_;  // Disjoint; maps the end to the beginning.
+  mutable uint64_t data_end_bound_ = 0;  // Spares GetDataEnd the holes that it has passed before.
   uint64_t data_bytes_ = 0;
   uint64_t digest_ = 0;
   uint64_t checksum_count_ = 0;
   uint64_t lost_extent_count_ = 0;
+};
+
+// Rebuilds a map from its page in steps.
+class ExtentMap::PageDecoder {
+ public:
+  // `delta` is empty if there is none. The arguments must outlive this object.
+  PageDecoder(std::string_view base, std::string_view delta, const Geometry& geometry)
+      : input_(base), delta_(delta), geometry_(geometry) {}
+
+  // Adds or removes up to kMaxExtentsPerTask extents. Returns true once `map` is complete, or kCorrupt.
+  Result<bool> DecodeSomeExtents(UsageObserver observer);
+  ExtentMap& map() { return map_; }
+
+ private:
+  // These return false if the input is invalid.
+  bool StartRange();
+  bool DecodeExtent(UsageObserver observer);
+
+  std::string_view input_;
+  std::string_view delta_;
+  const Geometry& geometry_;
+  ExtentMap map_;
+  bool is_started_ = false;
+  // What remains of the current range. The decoded extents replace the map's.
+  uint64_t range_begin_ = 0;
+  uint64_t range_end_ = 0;
+  uint64_t extent_count_ = 0;
 };
 
 }  // namespace fairfs::store

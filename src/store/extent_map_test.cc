@@ -75,6 +75,14 @@ TEST(ExtentMapTest, RelocationSkipsOverwrittenAndDiscardedBytes) {
   EXPECT_EQ(addresses, (std::map<uint64_t, uint64_t>{{0, 200'000}, {100, 300'100}, {8192, 308'192}}));
 }
 
+Result<ExtentMap> DecodePage(std::string_view base, std::string_view delta) {
+  ExtentMap::PageDecoder decoder(base, delta, kGeometry);
+  Result<bool> is_complete = false;
+  while (is_complete && !*is_complete) is_complete = decoder.DecodeSomeExtents(IgnoreUsage);
+  FAIRFS_RETURN_IF_ERROR(is_complete);
+  return std::move(decoder.map());
+}
+
 TEST(ExtentMapTest, PageRoundTripsAndRejectsTruncation) {
   ExtentMap map;
   map.Write(MakeExtent(5, 20'000, 1, 100'000), IgnoreUsage);
@@ -86,14 +94,13 @@ TEST(ExtentMapTest, PageRoundTripsAndRejectsTruncation) {
   map.Relocate({.offset = 4101, .source_address = 104'096, .length = 4096}, 300'000, IgnoreUsage);
   const std::string delta = map.EncodeDelta();
 
-  Result<ExtentMap> decoded = ExtentMap::DecodePage(base, delta, kGeometry, IgnoreUsage);
+  Result<ExtentMap> decoded = DecodePage(base, delta);
   ASSERT_OK(decoded);
   EXPECT_EQ(decoded->GetDataEnd(), 8000);
   EXPECT_EQ(decoded->EncodeDelta(), delta);
   EXPECT_EQ(decoded->EncodeBase(), map.EncodeBase());
   for (size_t length = 0; length < base.size(); ++length) {
-    EXPECT_ERROR(ExtentMap::DecodePage(base.substr(0, length), {}, kGeometry, IgnoreUsage),
-                 ErrorCode::kCorrupt);
+    EXPECT_ERROR(DecodePage(base.substr(0, length), {}), ErrorCode::kCorrupt);
   }
 }
 

@@ -50,15 +50,23 @@ void Index::EnqueueFrame(Frame frame, Callback<void> done) {
 
 void Index::ApplyFrames(uint64_t durable_sequence) {
   durable_sequence_ = durable_sequence;
-  while (!is_loading_ && !pending_frames_.empty() &&
+  while (!is_waiting_ && !pending_frames_.empty() &&
          pending_frames_.front().frame.end.sequence <= durable_sequence_) {
     const ObjectId* object = FindModifiedObject(pending_frames_.front().frame.entry);
+    const auto resume = [this] {
+      is_waiting_ = false;
+      ApplyFrames(durable_sequence_);
+    };
     if (object != nullptr && objects_.NeedsLoad(*object)) {
-      is_loading_ = true;
-      objects_.LoadPage(*object, [this] {
-        is_loading_ = false;
-        ApplyFrames(durable_sequence_);
-      });
+      is_waiting_ = true;
+      objects_.LoadPage(*object, resume);
+      break;
+    }
+    // Nothing reads the partial result: the truncation is not committed yet, and a replay completes it.
+    const auto* write = std::get_if<WriteRecord>(std::get_if<Record>(&pending_frames_.front().frame.entry));
+    if (write != nullptr && objects_.ApplyPartOfHole(*write, pending_frames_.front().hole_offset)) {
+      is_waiting_ = true;
+      context_.executor.Post(context_.lifetime.Guard(resume));
       break;
     }
     PendingFrame pending = std::move(pending_frames_.front());

@@ -78,6 +78,7 @@ class Index {
   struct PendingFrame {
     Frame frame;
     Callback<void> done;
+    uint64_t hole_offset = 0;  // See ObjectIndex::ApplyPartOfHole.
   };
 
   Result<void> ApplyFrame(const Frame& frame);
@@ -99,7 +100,7 @@ class Index {
   std::deque<PendingFrame> pending_frames_;
   LogCursor applied_cursor_;
   uint64_t durable_sequence_ = 0;
-  bool is_loading_ = false;
+  bool is_waiting_ = false;
   Task on_progress_;
 };
 

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <functional>
 
 #include "common/checksum.h"
 #include "store/blob_reader.h"
@@ -19,6 +18,8 @@ constexpr double kMaxDirtyCacheFraction = 0.75;
 // With a lower limit, the fixed cost of the checkpoints would exceed what the cleaner frees.
 constexpr double kMinDirtyLimit = 256 * kKiB;
 constexpr uint64_t kMinBaseToDeltaRatio = 4;
+constexpr size_t kMaxLargePageCount = 2;
+constexpr Duration kLargePageTimeout = 10s;
 
 // Returns the change that was made. It differs from `delta` only if a page with a valid checksum has
 // extents whose blocks overlap, which must not abort the process.
@@ -43,32 +44,34 @@ void ObjectIndex::LoadPage(const ObjectId& object, Task done) {
   std::vector<Task>& waiters = load_waiters_[object];
   waiters.push_back(std::move(done));
   if (waiters.size() == 1)
-    context_.executor.Post(context_.lifetime.Guard([this, object] { StartLoad(object); }));
+    context_.executor.Post(context_.lifetime.Guard([this, object] { RunLoad(object); }));
 }
 
-void ObjectIndex::StartLoad(const ObjectId& object) {
-  if (!NeedsLoad(object)) return FinishLoad(object);
-  const DirectoryEntry& entry = directory_.rows().at(object);
-  std::vector<std::shared_ptr<void>> pins;
-  for (const BlobAddress* blob : {&entry.base, &entry.delta}) {
-    for (const DiskRange& range : blob->ranges)
-      pins.push_back(zones_.GetPin(context_.geometry.GetZone(range.address)));
-  }
-  auto on_read = [this, object, base_address = entry.base, delta_address = entry.delta,
-                  pins = std::move(pins)](const Result<std::string>& base, const Result<std::string>& delta) {
-    // The object may have been dropped, and even created again, during the reads.
-    if (NeedsLoad(object)) {
-      DirectoryEntry& current = directory_.rows().at(object);
-      if (current.base == base_address && current.delta == delta_address) {
-        InstallPage(object, current, DecodePage(current, base, delta));
-      }
+auto ObjectIndex::Yield() {
+  return AwaitCallback<void>([this](Callback<void> resume) {
+    context_.executor.Post(context_.lifetime.Guard([resume = std::move(resume)]() mutable { resume({}); }));
+  });
+}
+
+Coroutine ObjectIndex::RunLoad(ObjectId object) {
+  while (NeedsLoad(object)) {
+    const DirectoryEntry entry = directory_.rows().at(object);
+    std::vector<std::shared_ptr<void>> pins;
+    for (const BlobAddress* blob : {&entry.base, &entry.delta}) {
+      for (const DiskRange& range : blob->ranges)
+        pins.push_back(zones_.GetPin(context_.geometry.GetZone(range.address)));
     }
-    StartLoad(object);
-  };
-  ReadBlob(context_, entry.base,
-           [this, address = entry.delta, on_read = std::move(on_read)](Result<std::string> base) mutable {
-             ReadBlob(context_, std::move(address), std::bind_front(std::move(on_read), std::move(base)));
-           });
+    Result<ExtentMap> extents =
+        co_await AwaitCallback<ExtentMap>([&](auto resume) { ReadPage(entry, std::move(resume)); });
+    // The object may have been dropped, and even created again, during the reads.
+    DirectoryEntry* current = NeedsLoad(object) ? &directory_.rows().at(object) : nullptr;
+    if (current != nullptr && current->base == entry.base && current->delta == entry.delta) {
+      InstallPage(object, *current, std::move(extents));
+    } else if (extents) {
+      DestroyExtents(std::move(*extents));
+    }
+  }
+  FinishLoad(object);
 }
 
 void ObjectIndex::FinishLoad(const ObjectId& object) {
@@ -94,19 +97,35 @@ void ObjectIndex::InstallPage(const ObjectId& object, DirectoryEntry& entry, Res
   entry.damage = ObjectDamage::kLostPage;
 }
 
-Result<ExtentMap> ObjectIndex::DecodePage(const DirectoryEntry& entry, const Result<std::string>& base,
-                                          const Result<std::string>& delta) const {
-  FAIRFS_RETURN_IF_ERROR(base);
-  FAIRFS_RETURN_IF_ERROR(delta);
+Coroutine ObjectIndex::ReadPage(DirectoryEntry entry, Callback<ExtentMap> done) {
+  const Result<std::string> base = co_await AwaitCallback<std::string>(
+      [&](auto resume) { ReadBlob(context_, entry.base, std::move(resume)); });
+  if (!base) co_return done(ForwardError(base));
+  const Result<std::string> delta = co_await AwaitCallback<std::string>(
+      [&](auto resume) { ReadBlob(context_, entry.delta, std::move(resume)); });
+  if (!delta) co_return done(ForwardError(delta));
   std::vector<ZoneUsage> zones;
-  Result<ExtentMap> extents =
-      ExtentMap::DecodePage(*base, *delta, context_.geometry, [&](uint64_t address, int64_t delta) {
-        AddZoneUsage(zones, context_.geometry.GetZone(address), delta);
-      });
-  if (extents && (extents->digest() != entry.digest || zones != entry.zones)) {
-    return MakeError(ErrorCode::kCorrupt, "the digest or the zone usage differs from the directory entry");
+  const auto add_usage = [&](uint64_t address, int64_t bytes) {
+    AddZoneUsage(zones, context_.geometry.GetZone(address), bytes);
+  };
+  ExtentMap::PageDecoder decoder(*base, *delta, context_.geometry);
+  while (true) {
+    const Result<bool> is_complete = decoder.DecodeSomeExtents(add_usage);
+    if (!is_complete) co_return done(ForwardError(is_complete));
+    if (*is_complete) break;
+    co_await Yield();
   }
-  return extents;
+  if (decoder.map().digest() != entry.digest || zones != entry.zones) {
+    co_return done(
+        MakeError(ErrorCode::kCorrupt, "the digest or the zone usage differs from the directory entry"));
+  }
+  done(std::move(decoder.map()));
+}
+
+void ObjectIndex::DestroyExtents(ExtentMap extents) {
+  if (extents.DestroySomeExtents()) return;
+  context_.executor.Post(context_.lifetime.Guard(
+      [this, extents = std::move(extents)]() mutable { DestroyExtents(std::move(extents)); }));
 }
 
 Result<void> ObjectIndex::CheckIntact(const ObjectId& object) const {
@@ -122,6 +141,11 @@ const ExtentMap* ObjectIndex::FindExtents(const ObjectId& object) {
   Page& page = found->second;
   if (page.state == PageState::kClean)
     clean_pages_.splice(clean_pages_.end(), clean_pages_, page.lru_position);
+  if (page.extents.size() > kMaxExtentsPerTask && page.extents.GetMemoryBytes() > cache_bytes_ / 2) {
+    std::erase_if(large_pages_, [&](const auto& entry) { return entry.first == object; });
+    if (large_pages_.size() == kMaxLargePageCount) large_pages_.erase(large_pages_.begin());
+    large_pages_.emplace_back(object, context_.executor.GetTime());
+  }
   return &page.extents;
 }
 
@@ -170,6 +194,25 @@ Result<void> ObjectIndex::ApplyWrite(const WriteRecord& record, std::span<const 
       }
     }
   });
+}
+
+bool ObjectIndex::ApplyPartOfHole(const WriteRecord& record, uint64_t& offset) {
+  for (const Piece& piece : record.pieces) {
+    const Extent& hole = piece.extent;
+    if (!hole.is_hole) continue;
+    const ExtentMap* extents = FindExtents(record.object);
+    if (extents == nullptr || extents->size() <= kMaxExtentsPerTask) return false;
+    const uint64_t begin = std::max(offset, hole.offset);
+    const uint64_t end =
+        extents->VisitExtents(begin, hole.end(), kMaxExtentsPerTask, [](const StoredExtent&) {});
+    if (end == hole.end()) continue;
+    FAIRFS_CHECK(ModifyObject(record.object, 0, [&](ExtentMap& map, UsageObserver observer) {
+      map.Write({.offset = begin, .length = end - begin, .version = hole.version}, observer);
+    }));
+    offset = end;
+    return true;
+  }
+  return false;
 }
 
 Result<void> ObjectIndex::ApplyDiscard(const DiscardRecord& record) {
@@ -280,6 +323,7 @@ void ObjectIndex::ReleaseObject(const ObjectId& object, DirectoryEntry& entry) {
   UpdateCacheTotals(page->second, -1);
   if (page->second.state == PageState::kClean) clean_pages_.erase(page->second.lru_position);
   dirty_pages_.erase(object);
+  DestroyExtents(std::move(page->second.extents));
   pages_.erase(page);
 }
 
@@ -291,12 +335,24 @@ void ObjectIndex::DropObjects(const ObjectId& first, const ObjectId& last) {
 }
 
 void ObjectIndex::EvictPages() {
+  if (is_notifying_waiters_ || memory_bytes_ <= cache_bytes_ || clean_pages_.empty()) return;
+  std::erase_if(large_pages_, [&](const auto& entry) {
+    return context_.executor.GetTime() - entry.second > kLargePageTimeout || !pages_.contains(entry.first);
+  });
+  uint64_t max_bytes = cache_bytes_;
+  for (const auto& [object, use_time] : large_pages_) max_bytes += pages_.at(object).extents.GetMemoryBytes();
   // The most recent page stays, so that an object larger than the cache is not read for each access.
-  while (!is_notifying_waiters_ && memory_bytes_ > cache_bytes_ && clean_pages_.size() > 1) {
-    const auto page = pages_.find(clean_pages_.front());
+  for (auto object = clean_pages_.begin();
+       memory_bytes_ > max_bytes && std::next(object) != clean_pages_.end();) {
+    if (std::ranges::any_of(large_pages_, [&](const auto& entry) { return entry.first == *object; })) {
+      ++object;
+      continue;
+    }
+    const auto page = pages_.find(*object);
     UpdateCacheTotals(page->second, -1);
+    DestroyExtents(std::move(page->second.extents));
     pages_.erase(page);
-    clean_pages_.pop_front();
+    object = clean_pages_.erase(object);
   }
 }
 

@@ -5,6 +5,7 @@
 
 #include <list>
 
+#include "common/coroutine.h"
 #include "store/checkpointed_table.h"
 #include "store/context.h"
 #include "store/extent_map.h"
@@ -62,6 +63,9 @@ class ObjectIndex {
 
   // These require that NeedsLoad is false. `ranges` are those of the frame's payload.
   Result<void> ApplyWrite(const WriteRecord& record, std::span<const DiskRange> ranges);
+  // Applies part of a hole of `record` that covers very many extents, from `offset` on, and advances
+  // `offset`. Returns false once ApplyWrite has little left to remove.
+  bool ApplyPartOfHole(const WriteRecord& record, uint64_t& offset);
   Result<void> ApplyDiscard(const DiscardRecord& record);
   void ApplyRelocation(const ObjectId& object, std::span<const Move> moves,
                        std::span<const DiskRange> ranges);
@@ -112,11 +116,13 @@ class ObjectIndex {
   void UpdateCacheTotals(const Page& page, int64_t sign);
   // Frees the object's data and page.
   void ReleaseObject(const ObjectId& object, DirectoryEntry& entry);
-  void StartLoad(const ObjectId& object);
+  Coroutine RunLoad(ObjectId object);
   void FinishLoad(const ObjectId& object);
   void InstallPage(const ObjectId& object, DirectoryEntry& entry, Result<ExtentMap> extents);
-  Result<ExtentMap> DecodePage(const DirectoryEntry& entry, const Result<std::string>& base,
-                               const Result<std::string>& delta) const;
+  Coroutine ReadPage(DirectoryEntry entry, Callback<ExtentMap> done);
+  // Frees the memory of `extents` in several tasks.
+  void DestroyExtents(ExtentMap extents);
+  auto Yield();
 
   Context& context_;
   ZoneTable& zones_;
@@ -124,6 +130,9 @@ class ObjectIndex {
   Directory directory_;
   absl::flat_hash_map<ObjectId, Page> pages_;
   std::list<ObjectId> clean_pages_;  // Least recently used first.
+  // The pages larger than half the cache that were used last, and when. A copy or scrub visits such a page
+  // many times, so while it is in use it neither counts against the cache nor is evicted.
+  std::vector<std::pair<ObjectId, TimePoint>> large_pages_;
   absl::btree_set<ObjectId> dirty_pages_;
   absl::flat_hash_map<ObjectId, std::vector<Task>> load_waiters_;
   bool is_notifying_waiters_ = false;

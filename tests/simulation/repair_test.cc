@@ -151,6 +151,23 @@ TEST_F(RepairTest, DamagedIndexPageOfTheOnlyCopyCostsOnlyThatObject) {
   ExpectIntactReplicas();
 }
 
+TEST_F(RepairTest, WriteThatFindsADamagedIndexPageDoesNotStopTheBackfill) {
+  StartCluster();
+  EmptyCaches();
+  CorruptPattern(*primary_, Encode(uint64_t{0}) + Encode(kMaxFileSize) + Encode(uint64_t{1}));
+  cluster_->network().AddDeliveryFilter(
+      [end = cluster_->scheduler().GetTime() + 5s, this](const Envelope& envelope, Delivery& delivery) {
+        delivery.is_dropped |=
+            envelope.type == ListObjectsRequest::kType && cluster_->scheduler().GetTime() < end;
+      });
+  WipeDisks(*secondary_);
+  secondary_->Start();
+  RunFor(3s);
+  const OperationId write = Submit(0, MakeWrite(0, kBlock));
+  ExpectRange(0, kBlock, ExpectSuccess(write).id);
+  ExpectUnreadable(kBlock, kBlock);
+}
+
 TEST_F(RepairTest, OneScrubRepairsAFullDisk) {
   StartCluster({.storage_host_count = 2, .disk = {.size = 32 * kMiB}});
   std::vector<OperationId> writes;
