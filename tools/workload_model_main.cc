@@ -6,6 +6,7 @@
 // servers' timers as a busy machine does.
 #include <absl/strings/numbers.h>
 #include <absl/strings/strip.h>
+#include <spdlog/cfg/env.h>
 #include <spdlog/spdlog.h>
 
 #include <filesystem>
@@ -247,6 +248,7 @@ int main(int argc, char** argv) {
     return 2;
   }
   spdlog::set_level(spdlog::level::warn);
+  spdlog::cfg::load_env_levels();
   const fairfs::Result<void> result =
       fairfs::RunModel(argv[1], argv[2], std::vector<std::string>(argv + 3, argv + argc));
   if (!result) fmt::print(stderr, "{}\n", result.error().message);

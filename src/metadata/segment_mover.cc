@@ -288,14 +288,15 @@ void SegmentMover::LogMove(SegmentKey key) {
     next_review_times_[key] = executor_.GetTime() + kReviewIntervalIfComplete;
     return;
   }
-  spdlog::debug("segment {} of file {} moves from {} groups to {}", key.second, key.first,
-                move.sealed_groups.size(), move.plan.pairs.size());
   std::ranges::sort(move.sealed_groups);
-  const uint64_t byte_count = (range.end - range.begin) / layout->targets.size() * move.sealed_groups.size();
+  const uint64_t moved_bytes = (range.end - range.begin) / layout->targets.size() * move.sealed_groups.size();
   layout->moves.push_back({move.generation, std::move(move.sealed_groups), std::move(kept_ranges),
-                           move.is_exact, cluster_.SelectGroups(move.plan.pairs, byte_count)});
+                           move.is_exact, cluster_.SelectGroups(move.plan.pairs, moved_bytes)});
   StoreSegment(transaction, *inode, *layout);
-  transaction.Submit();
+  const size_t byte_count = transaction.Submit();
+  spdlog::debug("segment {} of file {} moves from {} groups to {}; its layout has {} moves and {} bytes",
+                key.second, key.first, layout->moves.back().sealed_groups.size(), move.plan.pairs.size(),
+                layout->moves.size(), byte_count);
 }
 
 void SegmentMover::FinishMove(SegmentKey key) {

@@ -123,7 +123,11 @@ Result<std::vector<WeightedPair>> PairAllowedDisks(const ClusterMap& map,
     free_bytes.push_back(status.free_bytes.value_or(0));
   }
   const std::vector<uint32_t> weights = ComputeDiskWeights(std::move(preferences), std::move(free_bytes));
-  for (size_t index = 0; index < disks.size(); ++index) disks[index].weight = weights[index];
+  for (size_t index = 0; index < disks.size(); ++index) {
+    // A slow disk would add little bandwidth, and the longest waits.
+    const bool is_avoided = !request.disk_preferences.empty() && map.disks[disks[index].id.value].is_slow;
+    disks[index].weight = is_avoided ? 0 : weights[index];
+  }
   if (request.job && !request.disk_preferences.empty())
     ReduceStalledWeights(disk_statuses, *request.job, disks);
 
@@ -131,7 +135,7 @@ Result<std::vector<WeightedPair>> PairAllowedDisks(const ClusterMap& map,
   const uint64_t seed = stripe_count == 0 ? request.file_seed : request.file_seed / kNarrowFilesPerMatching;
   std::vector<WeightedPair> pairs = PairDisks(disks, seed);
   if (pairs.empty()) {
-    // The only disks of a second domain are overloaded or nearly full, but the data needs them.
+    // The only disks of a second domain are slow, overloaded or nearly full, but the data needs them.
     for (PairingDisk& disk : disks) disk.weight = kNominalDiskWeight;
     pairs = PairDisks(disks, seed);
   }

@@ -15,6 +15,12 @@ constexpr uint64_t kMinSliceLength = 64 * kKiB;
 constexpr uint64_t kMaxSliceLength = kMiB;
 // Slice sizes, commit sizes and placement follow the averages, so their noise costs bandwidth.
 constexpr double kSampleWeight = 1.0 / 128;
+// This many consecutive transfers beyond these multiples of their predicted time replace the average.
+// Otherwise a disk that has become slow admits seconds of writes before they can move. See
+// journal/movable-writes.md.
+constexpr uint32_t kDeviationRunLength = 8;
+constexpr double kSlowerTimeRatio = 2.5;
+constexpr double kFasterTimeRatio = 0.5;
 // A gap of at least this size is taken to cost a whole seek.
 constexpr uint64_t kSeekDistance = 2 * kMiB;
 
@@ -98,11 +104,27 @@ void DevicePipeline::LearnFromOperation(const Operation& operation, double secon
   if (operation.kind == Kind::kFlush) {
     AddSample(seconds, flush_seconds_, flush_sample_count_);
   } else if (operation.gap == 0) {
-    transfer_seconds_ += (seconds - transfer_seconds_) * kSampleWeight;
-    transfer_bytes_ += (length - transfer_bytes_) * kSampleWeight;
+    LearnFromTransfer(length, seconds);
   } else if (operation.gap >= kSeekDistance) {
     AddSample(seconds - length * GetSecondsPerByte(), seek_seconds_, seek_sample_count_);
   }
+}
+
+void DevicePipeline::LearnFromTransfer(double length, double seconds) {
+  const double time_ratio = seconds / (length * GetSecondsPerByte());
+  transfer_seconds_ += (seconds - transfer_seconds_) * kSampleWeight;
+  transfer_bytes_ += (length - transfer_bytes_) * kSampleWeight;
+  if (length < kMinSliceLength) return;
+  DeviationRun& run = deviation_run_;
+  const bool is_usual = time_ratio > kFasterTimeRatio && time_ratio < kSlowerTimeRatio;
+  if (is_usual || run.is_slower != (time_ratio > 1)) run = {.is_slower = time_ratio > 1};
+  if (is_usual) return;
+  run.seconds += seconds;
+  run.bytes += length;
+  if (++run.count < kDeviationRunLength) return;
+  transfer_seconds_ = run.seconds / run.count;
+  transfer_bytes_ = run.bytes / run.count;
+  run = {};
 }
 
 Duration DevicePipeline::GetStallTime() const {

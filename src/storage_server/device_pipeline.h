@@ -59,8 +59,17 @@ class DevicePipeline {
     Duration predicted_time{};
   };
 
+  // Consecutive transfers that were all much slower, or all much faster, than predicted.
+  struct DeviationRun {
+    bool is_slower = false;
+    uint32_t count = 0;
+    double seconds = 0;
+    double bytes = 0;
+  };
+
   double GetSecondsPerByte() const { return transfer_seconds_ / transfer_bytes_; }
   void LearnFromOperation(const Operation& operation, double seconds);
+  void LearnFromTransfer(double length, double seconds);
 
   Executor& executor_;
   absl::btree_map<OperationId, Operation> operations_;
@@ -79,6 +88,7 @@ class DevicePipeline {
   double flush_seconds_ = 100e-6;
   uint64_t seek_sample_count_ = 0;
   uint64_t flush_sample_count_ = 0;
+  DeviationRun deviation_run_;
 };
 
 }  // namespace fairfs

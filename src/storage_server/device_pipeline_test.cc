@@ -45,5 +45,23 @@ TEST_F(DevicePipelineTest, LateTimersLengthenTheLeadMoreWithoutPreemption) {
   EXPECT_LT(pipeline_.GetSubmitTime(false), pipeline_.GetSubmitTime(true) - 2ms);
 }
 
+TEST_F(DevicePipelineTest, RateFollowsALastingChangeAtOnceAndIgnoresPauses) {
+  uint64_t address = 0;
+  const auto transfer = [&](int count, Duration service_time) {
+    for (; count > 0; --count, address += 256 * kKiB) {
+      const DevicePipeline::OperationId id = pipeline_.GetNextId();
+      pipeline_.BeginOperation(DevicePipeline::Kind::kWrite, {address, 256 * kKiB});
+      executor_.RunFor(service_time);
+      pipeline_.EndOperation(id);
+    }
+    return static_cast<double>(pipeline_.GetTransferBytes(2ms)) / (256 * kKiB);
+  };
+  EXPECT_NEAR(transfer(1000, 2ms), 1, 0.01);
+  EXPECT_GT(transfer(2, 100ms), 0.85);
+  transfer(1000, 2ms);
+  EXPECT_NEAR(transfer(8, 12ms), 1.0 / 6, 0.01);
+  EXPECT_NEAR(transfer(8, 2ms), 1, 0.01);
+}
+
 }  // namespace
 }  // namespace fairfs
