@@ -213,20 +213,21 @@ void ClusterState::RecordWriter(JobId job, const LayoutPolicy& policy) {
   planner_.RecordAllocation(job, policy, state_.executor().GetTime());
 }
 
-PlacementRequest ClusterState::BuildPlacementRequest(const LayoutPolicy& policy, uint32_t index,
+PlacementRequest ClusterState::BuildPlacementRequest(JobId job, const LayoutPolicy& policy, uint32_t index,
                                                      uint64_t seed) {
-  PlacementRequest request{.policy = policy, .segment_index = index, .file_seed = seed};
+  PlacementRequest request{.policy = policy, .segment_index = index, .file_seed = seed, .job = job};
   if (is_placement_load_aware_) {
     request.disk_preferences = planner_.GetPreferences(map_, disk_statuses_, state_.executor().GetTime());
   }
   return request;
 }
 
-Result<DesiredPlacement> ClusterState::ComputeDesiredPlacement(const LayoutPolicy& policy, FileId file,
-                                                               uint32_t index) {
+Result<DesiredPlacement> ClusterState::ComputeDesiredPlacement(JobId job, const LayoutPolicy& policy,
+                                                               FileId file, uint32_t index) {
   if (is_awaiting_attachment_) return MakeAttachmentError();
-  Result<std::vector<WeightedPair>> pairs = PairAllowedDisks(
-      map_, disk_statuses_, BuildPlacementRequest({.servers = policy.servers}, index, file.value));
+  PlacementRequest request = BuildPlacementRequest(job, {.servers = policy.servers}, index, file.value);
+  request.is_for_move = true;
+  Result<std::vector<WeightedPair>> pairs = PairAllowedDisks(map_, disk_statuses_, request);
   if (!pairs) return ForwardError(pairs);
   return DesiredPlacement(std::move(*pairs));
 }
@@ -234,9 +235,8 @@ Result<DesiredPlacement> ClusterState::ComputeDesiredPlacement(const LayoutPolic
 Result<std::vector<StripeTarget>> ClusterState::ChooseTargets(JobId job, const LayoutPolicy& policy,
                                                               uint32_t index, uint64_t seed,
                                                               uint64_t byte_count) {
-  PlacementRequest request = BuildPlacementRequest(policy, index, seed);
-  request.job = job;
-  const Result<std::vector<WeightedPair>> pairs = PlaceSegment(map_, disk_statuses_, request);
+  const Result<std::vector<WeightedPair>> pairs =
+      PlaceSegment(map_, disk_statuses_, BuildPlacementRequest(job, policy, index, seed));
   if (!pairs) return ForwardError(pairs);
   return SelectGroups(*pairs, byte_count);
 }

@@ -34,8 +34,9 @@ class ClusterState {
   std::span<const PlacementDisk> disk_statuses() const { return disk_statuses_; }
   // Tells the load planner that the writes of `job` can be placed under `policy`.
   void RecordWriter(JobId job, const LayoutPolicy& policy);
-  // Ignores the stripe count of `policy`, and backlogs, which come and go faster than a move is worth.
-  Result<DesiredPlacement> ComputeDesiredPlacement(const LayoutPolicy& policy, FileId file, uint32_t index);
+  // Ignores the stripe count of `policy`.
+  Result<DesiredPlacement> ComputeDesiredPlacement(JobId job, const LayoutPolicy& policy, FileId file,
+                                                   uint32_t index);
   // Finds or creates a group for each of `pairs`, which get `byte_count` bytes together.
   std::vector<StripeTarget> SelectGroups(const std::vector<WeightedPair>& pairs, uint64_t byte_count);
 
@@ -52,7 +53,8 @@ class ClusterState {
   void RunController();
   void SubmitChanges(ClusterMapUpdate changes);
   void IndexMap();
-  PlacementRequest BuildPlacementRequest(const LayoutPolicy& policy, uint32_t index, uint64_t seed);
+  PlacementRequest BuildPlacementRequest(JobId job, const LayoutPolicy& policy, uint32_t index,
+                                         uint64_t seed);
   Result<std::vector<StripeTarget>> ChooseTargets(JobId job, const LayoutPolicy& policy, uint32_t index,
                                                   uint64_t seed, uint64_t byte_count);
   Result<std::vector<StripeTarget>> ChooseFirstTarget(JobId job, FileId file);

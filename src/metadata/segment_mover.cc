@@ -16,9 +16,11 @@ constexpr size_t kMaxDisksPerPoll = 4;
 // Any disk with writes is polled this rarely, which finds segments that avoid disks that have recovered.
 constexpr uint64_t kPollsPerRandomDisk = 5;
 
-constexpr Duration kReviewInterval = 200ms;
+constexpr Duration kReviewInterval = kPollInterval / 2;
 constexpr Duration kReviewIntervalAfterMove = 500ms;
 constexpr Duration kReviewIntervalIfComplete = 3s;
+constexpr Duration kReviewStateLifetime = 1s;
+constexpr Duration kMildOverloadTime = 600ms;
 constexpr size_t kMaxQueuedReviewCount = 16384;
 constexpr size_t kReviewsPerSlice = 8;
 constexpr Duration kSlicePause = 1ms;
@@ -82,30 +84,32 @@ void SegmentMover::HideUnfinishedMove(FileId file, SegmentLayout& layout) const 
 const Result<DesiredPlacement>& SegmentMover::GetDesiredPlacement(const LayoutPolicy& policy) {
   auto entry = desired_placements_.find(policy.servers);
   if (entry == desired_placements_.end()) {
-    entry = desired_placements_.emplace(policy.servers, cluster_.ComputeDesiredPlacement(policy, FileId{}, 1))
+    entry = desired_placements_
+                .emplace(policy.servers, cluster_.ComputeDesiredPlacement(JobId{}, policy, FileId{}, 1))
                 .first;
   }
   return entry->second;
 }
 
-Result<std::optional<MovePlan>> SegmentMover::PlanSegmentMove(JobId job, const Inode& inode,
-                                                              const SegmentLayout& layout) {
-  const Result<DesiredPlacement>& desired = GetDesiredPlacement(inode.policy);
-  if (!desired) return ForwardError(desired);
-  const std::map<GroupId, double> shares = ComputeGroupShares(layout);
-  const bool is_narrow =
-      GetMaxPairCount(inode.policy, layout.index) < desired->pairs().size() || layout.index == 0;
-  const auto build_problem = [&](const DesiredPlacement& placement) {
-    return MoveProblem{cluster_.map(), cluster_.disk_statuses(),       placement, shares, job,
-                       is_narrow,      layout.seed + layout.generation};
-  };
-  if (is_narrow) return PlanMove(build_problem(*desired));
-  if (!NeedsMove(build_problem(*desired))) return std::nullopt;
+MoveProblem SegmentMover::BuildProblem(JobId job, const Inode& inode, const SegmentLayout& layout,
+                                       const DesiredPlacement& desired) const {
+  return {
+      .map = cluster_.map(),
+      .statuses = cluster_.disk_statuses(),
+      .desired = desired,
+      .group_shares = ComputeGroupShares(layout),
+      .job = job,
+      .is_narrow = layout.index == 0 || GetMaxPairCount(inode.policy, layout.index) < desired.pairs().size(),
+      .seed = layout.seed + layout.generation};
+}
+
+std::optional<MovePlan> SegmentMover::PlanSegmentMove(const MoveProblem& problem, const Inode& inode,
+                                                      const SegmentLayout& layout) {
+  if (problem.is_narrow) return PlanMove(problem);
   // The file's own pairs are costly to compute, but most of them need no seal.
   const Result<DesiredPlacement> own =
-      cluster_.ComputeDesiredPlacement(inode.policy, inode.GetId(), layout.index);
-  if (!own) return ForwardError(own);
-  return PlanMove(build_problem(*own));
+      cluster_.ComputeDesiredPlacement(problem.job, inode.policy, inode.GetId(), layout.index);
+  return own ? PlanMove(BuildProblem(problem.job, inode, layout, *own)) : std::nullopt;
 }
 
 Result<void> SegmentMover::MoveRefusedWrite(JobId job, const Inode& inode, const SegmentLayout& layout,
@@ -126,14 +130,14 @@ Result<void> SegmentMover::MoveRefusedWrite(JobId job, const Inode& inode, const
     return {};
   }
   desired_placements_.clear();  // They may predate that report.
-  Result<std::optional<MovePlan>> planned = PlanSegmentMove(job, inode, layout);
-  if (!planned) return ForwardError(planned);
-  std::optional<MovePlan>& plan = *planned;
-  if (is_kept || !plan || !std::ranges::binary_search(plan->sealed_groups, group)) {
-    const std::map<GroupId, double> shares{{group, 1}};
-    plan =
-        PlanMove({cluster_.map(), cluster_.disk_statuses(), *GetDesiredPlacement(inode.policy), shares, job,
-                  /*is_narrow=*/true, layout.seed + layout.generation});
+  const Result<DesiredPlacement>& desired = GetDesiredPlacement(inode.policy);
+  if (!desired) return ForwardError(desired);
+  MoveProblem problem = BuildProblem(job, inode, layout, *desired);
+  std::optional<MovePlan> plan = is_kept ? std::nullopt : PlanSegmentMove(problem, inode, layout);
+  if (!plan || !std::ranges::binary_search(plan->sealed_groups, group)) {
+    problem.group_shares = {{group, 1}};
+    problem.is_narrow = true;
+    plan = PlanMove(problem);
   }
   if (!plan)
     return MakeError(ErrorCode::kUnavailable, "group {} has a full disk and cannot be sealed now", group);
@@ -149,7 +153,8 @@ Result<void> SegmentMover::MoveRefusedWrite(JobId job, const Inode& inode, const
 void SegmentMover::PollDisks() {
   const TimePoint now = executor_.GetTime();
   desired_placements_.clear();
-  std::erase_if(next_review_times_, [now](const auto& entry) { return entry.second <= now; });
+  std::erase_if(review_states_,
+                [now](const auto& entry) { return entry.second.next_time < now - kReviewStateLifetime; });
   const ClusterMap& map = cluster_.committed_map();
   const std::span<const PlacementDisk> statuses = cluster_.disk_statuses();
   std::vector<DiskId> written_disks;
@@ -186,11 +191,11 @@ void SegmentMover::PollDisks() {
 void SegmentMover::QueueReviews(const std::vector<GrowingObject>& objects) {
   const bool was_idle = reviews_.empty();
   for (const GrowingObject& growing : objects) {
-    if (reviews_.size() < kMaxQueuedReviewCount &&
-        next_review_times_.try_emplace({growing.object.file, growing.object.segment}, TimePoint::max())
-            .second) {
-      reviews_.push_back(growing);
-    }
+    if (reviews_.size() >= kMaxQueuedReviewCount) break;
+    ReviewState& state = review_states_[{growing.object.file, growing.object.segment}];
+    if (state.next_time > executor_.GetTime()) continue;
+    state.next_time = TimePoint::max();
+    reviews_.push_back(growing);
   }
   if (was_idle) RunReviews();
 }
@@ -206,15 +211,23 @@ void SegmentMover::RunReviews() {
 
 void SegmentMover::ReviewSegment(const GrowingObject& growing) {
   const SegmentKey key{growing.object.file, growing.object.segment};
-  next_review_times_[key] = executor_.GetTime() + kReviewInterval;
+  const TimePoint now = executor_.GetTime();
+  ReviewState& state = review_states_[key];
+  state.next_time = now + kReviewInterval;
   if (moves_.contains(key)) return;
   Transaction transaction(state_);
   const Result<Inode> inode = LoadInode(transaction, key.first);
   const std::optional<SegmentLayout> layout = LoadSegment(transaction, inode, key.second);
   if (!layout || IsNearlyComplete(growing, *inode, *layout)) return;
   cluster_.RecordWriter(growing.job, inode->policy);
-  Result<std::optional<MovePlan>> plan = PlanSegmentMove(growing.job, *inode, *layout);
-  if (plan && *plan && HasRoomForMove(*layout, **plan)) StartMove(key, std::move(**plan), /*is_exact=*/false);
+  const Result<DesiredPlacement>& desired = GetDesiredPlacement(inode->policy);
+  if (!desired) return;
+  const MoveProblem problem = BuildProblem(growing.job, *inode, *layout, *desired);
+  const Overload overload = RateOverload(problem);
+  state.overload_time = overload == Overload::kNone ? TimePoint::max() : std::min(state.overload_time, now);
+  if (overload != Overload::kSevere && state.overload_time > now - kMildOverloadTime) return;
+  std::optional<MovePlan> plan = PlanSegmentMove(problem, *inode, *layout);
+  if (plan && HasRoomForMove(*layout, *plan)) StartMove(key, std::move(*plan), /*is_exact=*/false);
 }
 
 void SegmentMover::StartMove(SegmentKey key, MovePlan plan, bool is_exact) {
@@ -273,7 +286,7 @@ void SegmentMover::SealObjects(SegmentKey key, uint32_t stripe_unit) {
 
 void SegmentMover::LogMove(SegmentKey key) {
   Move& move = moves_.at(key);
-  next_review_times_[key] = executor_.GetTime() + kReviewIntervalAfterMove;
+  review_states_[key] = {executor_.GetTime() + kReviewIntervalAfterMove};
   Transaction transaction(state_);
   Result<Inode> inode = LoadInode(transaction, key.first);
   std::optional<SegmentLayout> layout = LoadSegment(transaction, inode, key.second);
@@ -285,7 +298,7 @@ void SegmentMover::LogMove(SegmentKey key) {
   const ByteRange range = GetSegmentRange(key.second, inode->segment_size);
   if (!move.plan.has_full_disk && kept_ranges.size() == 1 &&
       kept_ranges.front().end - kept_ranges.front().begin + 2 * move.max_gap >= range.end - range.begin) {
-    next_review_times_[key] = executor_.GetTime() + kReviewIntervalIfComplete;
+    review_states_[key] = {executor_.GetTime() + kReviewIntervalIfComplete};
     return;
   }
   std::ranges::sort(move.sealed_groups);

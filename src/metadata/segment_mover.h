@@ -35,6 +35,11 @@ class SegmentMover {
  private:
   using SegmentKey = std::pair<FileId, uint32_t>;
 
+  struct ReviewState {
+    TimePoint next_time;
+    TimePoint overload_time = TimePoint::max();  // Each review since then has found an overload.
+  };
+
   struct Move {
     MovePlan plan;
     bool is_exact = false;
@@ -47,7 +52,11 @@ class SegmentMover {
 
   // Returns the placement for any file with `policy`, cached until the next poll.
   const Result<DesiredPlacement>& GetDesiredPlacement(const LayoutPolicy& policy);
-  Result<std::optional<MovePlan>> PlanSegmentMove(JobId job, const Inode& inode, const SegmentLayout& layout);
+  MoveProblem BuildProblem(JobId job, const Inode& inode, const SegmentLayout& layout,
+                           const DesiredPlacement& desired) const;
+  // `problem` is for the result of GetDesiredPlacement.
+  std::optional<MovePlan> PlanSegmentMove(const MoveProblem& problem, const Inode& inode,
+                                          const SegmentLayout& layout);
 
   void PollDisks();
   void QueueReviews(const std::vector<GrowingObject>& objects);
@@ -68,7 +77,7 @@ class SegmentMover {
   std::map<std::vector<ServerId>, Result<DesiredPlacement>> desired_placements_;
   uint64_t poll_count_ = 0;
   std::deque<GrowingObject> reviews_;
-  std::map<SegmentKey, TimePoint> next_review_times_;
+  std::map<SegmentKey, ReviewState> review_states_;
   std::map<SegmentKey, Move> moves_;
   size_t seal_count_ = 0;  // Planned by `moves_`.
   Lifetime lifetime_;

@@ -11,10 +11,10 @@ namespace {
 
 // A disk with this multiple of its desired share costs a striped writer a sixth of its bandwidth.
 constexpr double kMaxShareRatio = 1.2;
+constexpr double kSevereShareRatio = 2.5;
 // A pair within this multiple of its desired share is not sealed.
 constexpr double kMaxUnsealedRatio = 1.05;
-// A narrow segment leaves a disk with less than the first relative share, for disks with at least the second.
-constexpr double kMinRelativeShareToStay = 0.4;
+constexpr double kNarrowToleranceFactor = 2;
 constexpr double kMinRelativeShareToReceive = 0.75;
 constexpr double kMinBacklogFraction = 0.5;
 // The moved share is spread over this many distant pairs for each sealed group, which adds about 3% to each.
@@ -58,7 +58,7 @@ bool IsBacklogged(const PlacementDisk& status, JobId job) {
          std::max(load->backlog_fraction, load->write_fraction) >= kMinBacklogFraction;
 }
 
-DiskSet FindOverloadedDisks(const MoveProblem& problem) {
+DiskSet FindOverloadedDisks(const MoveProblem& problem, double max_share_ratio = kMaxShareRatio) {
   std::vector<double> shares(problem.map.disks.size());
   for (const auto& [group, share] : problem.group_shares) {
     if (!CanSeal(problem, group)) continue;
@@ -69,9 +69,11 @@ DiskSet FindOverloadedDisks(const MoveProblem& problem) {
     const double share = shares[disk.id.value];
     if (share == 0) continue;
     const PlacementDisk& status = GetStatus(problem, disk.id);
-    const bool has_excess = problem.is_narrow
-                                ? problem.desired.GetRelativeShare(disk.id) < kMinRelativeShareToStay
-                                : share > kMaxShareRatio * problem.desired.GetShare(disk.id);
+    // A narrow segment has no desired share of any disk, so it leaves only the much weaker ones.
+    const bool has_excess =
+        problem.is_narrow
+            ? kNarrowToleranceFactor * max_share_ratio * problem.desired.GetRelativeShare(disk.id) < 1
+            : share > max_share_ratio * problem.desired.GetShare(disk.id);
     if (has_excess && (status.IsFull() || !disk.IsPlaceable() || IsBacklogged(status, problem.job)))
       disks.insert(disk.id);
   }
@@ -207,7 +209,10 @@ bool HasLowShare(const DesiredPlacement& desired, DiskId disk) {
   return kMaxShareRatio * desired.GetRelativeShare(disk) < 1;
 }
 
-bool NeedsMove(const MoveProblem& problem) { return !FindOverloadedDisks(problem).empty(); }
+Overload RateOverload(const MoveProblem& problem) {
+  if (FindOverloadedDisks(problem).empty()) return Overload::kNone;
+  return FindOverloadedDisks(problem, kSevereShareRatio).empty() ? Overload::kMild : Overload::kSevere;
+}
 
 std::optional<MovePlan> PlanMove(const MoveProblem& problem) {
   const DiskSet overloaded = FindOverloadedDisks(problem);

@@ -33,7 +33,7 @@ struct MoveProblem {
   const ClusterMap& map;
   std::span<const PlacementDisk> statuses;  // As in PlaceSegment.
   const DesiredPlacement& desired;
-  const std::map<GroupId, double>& group_shares;  // From ComputeGroupShares.
+  std::map<GroupId, double> group_shares;  // From ComputeGroupShares.
   JobId job;
   bool is_narrow = false;  // The segment is meant to use only some of the desired pairs.
   uint64_t seed = 0;       // Differs among segments.
@@ -49,10 +49,12 @@ bool HasWrites(const PlacementDisk& status);
 // True if a segment that gives all disks the same share would overload `disk`.
 bool HasLowShare(const DesiredPlacement& desired, DiskId disk);
 
-// True if the segment uses a disk that is full or draining, or one on which the job's writes queue and which
-// has clearly more than its desired share.
-bool NeedsMove(const MoveProblem& problem);
-// Seals only groups near those disks. Returns std::nullopt if no move is needed or possible.
+enum class Overload : uint8_t { kNone, kMild, kSevere };
+
+// A segment overloads a disk that is full or draining, and one on which the job's writes queue and which has
+// clearly more than its desired share. A mild overload may be noise in the load reports.
+Overload RateOverload(const MoveProblem& problem);
+// Seals only groups near the overloaded disks. Returns std::nullopt if no move is needed or possible.
 std::optional<MovePlan> PlanMove(const MoveProblem& problem);
 
 }  // namespace fairfs

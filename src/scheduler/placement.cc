@@ -64,19 +64,20 @@ double GetWriteBacklogSeconds(const PlacementDisk& status, JobId job) {
 
 // The plan gives each disk as much new data as it can write, so a backlog that a stall has caused would never
 // drain. `statuses` is parallel to `disks`.
-void ReduceStalledWeights(std::span<const PlacementDisk* const> statuses, JobId job,
+void ReduceStalledWeights(std::span<const PlacementDisk* const> statuses, const PlacementRequest& request,
                           std::vector<PairingDisk>& disks) {
   std::vector<double> backlogs_s;
   double weight_sum = 0;
   double weighted_backlog_s = 0;
   for (size_t index = 0; index < disks.size(); ++index) {
-    backlogs_s.push_back(GetWriteBacklogSeconds(*statuses[index], job));
+    backlogs_s.push_back(GetWriteBacklogSeconds(*statuses[index], request.job));
     weight_sum += disks[index].weight;
     weighted_backlog_s += disks[index].weight * backlogs_s.back();
   }
   const double tolerated_s = std::max(
       kMinToleratedBacklogSeconds, kToleratedBacklogRatio * weighted_backlog_s / std::max(weight_sum, 1.0));
   for (size_t index = 0; index < disks.size(); ++index) {
+    if (request.is_for_move && disks[index].weight > kNominalDiskWeight / 2) continue;
     const double factor =
         statuses[index]->is_report_overdue ? 0 : std::clamp(2 - backlogs_s[index] / tolerated_s, 0.0, 1.0);
     disks[index].weight = std::lround(disks[index].weight * factor);
@@ -128,8 +129,7 @@ Result<std::vector<WeightedPair>> PairAllowedDisks(const ClusterMap& map,
     const bool is_avoided = !request.disk_preferences.empty() && map.disks[disks[index].id.value].is_slow;
     disks[index].weight = is_avoided ? 0 : weights[index];
   }
-  if (request.job && !request.disk_preferences.empty())
-    ReduceStalledWeights(disk_statuses, *request.job, disks);
+  if (!request.disk_preferences.empty()) ReduceStalledWeights(disk_statuses, request, disks);
 
   const size_t stripe_count = request.segment_index == 0 ? 1 : request.policy.stripe_count;
   const uint64_t seed = stripe_count == 0 ? request.file_seed : request.file_seed / kNarrowFilesPerMatching;

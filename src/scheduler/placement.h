@@ -25,7 +25,9 @@ struct PlacementRequest {
   // The same for all segments of a file, such as its id. Consecutive values spread files evenly.
   uint64_t file_seed = 0;
   std::span<const double> disk_preferences;  // From LoadPlanner, by disk id. If empty, load is ignored.
-  std::optional<JobId> job;                  // If present, disks on which its writes have stalled get less.
+  JobId job;                                 // Disks on which its writes have stalled get less.
+  // The result must stay right for long, so a stall counts only on a disk whose weight is low anyway.
+  bool is_for_move = false;
 };
 
 // The caller finds or creates a group with these two members.
