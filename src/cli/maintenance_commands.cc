@@ -53,7 +53,7 @@ Result<ClusterMap> WaitForMap(AdminClient& client, Condition condition) {
   while (true) {
     Result<ClusterStatus> status = client.CallLeader(GetClusterStatusRequest{});
     FAIRFS_RETURN_IF_ERROR(status);
-    if (condition(status->map)) return std::move(status->map);
+    if (condition(*status)) return std::move(status->map);
     std::this_thread::sleep_for(kPollInterval);
   }
 }
@@ -77,9 +77,9 @@ Result<void> Rebalance(AdminClient& client, const MaintenanceArguments& argument
   // Measured once: with sizes that follow the applications' writes, the moves might never end.
   std::vector<uint64_t> group_bytes;
   while (true) {
-    const Result<ClusterMap> map = WaitForMap(client, [](const ClusterMap& current) {
-      return std::ranges::none_of(current.groups, [&](const GroupInfo& group) {
-        return GetGroupState(current, group) == GroupState::kMoving;
+    const Result<ClusterMap> map = WaitForMap(client, [](const ClusterStatus& current) {
+      return std::ranges::none_of(current.map.groups, [&](const GroupInfo& group) {
+        return GetGroupState(current.map, group) == GroupState::kMoving;
       });
     });
     FAIRFS_RETURN_IF_ERROR(map);
@@ -145,9 +145,13 @@ Result<void> SetMode(AdminClient& client, const MaintenanceArguments& arguments)
   if (Mode == DiskMode::kDraining) FAIRFS_RETURN_IF_ERROR(CheckSpaceToDrain(*status, *disks));
   for (const DiskId disk : *disks)
     FAIRFS_RETURN_IF_ERROR(client.CallLeader(SetDiskModeRequest{.disk = disk, .mode = Mode}));
-  const Result<ClusterMap> map = WaitForMap(client, [&](const ClusterMap& current) {
-    return std::ranges::none_of(
-        *disks, [&](DiskId disk) { return current.disks[disk.value].mode == DiskMode::kDraining; });
+  const Result<ClusterMap> map = WaitForMap(client, [&](const ClusterStatus& current) {
+    return std::ranges::none_of(*disks, [&](DiskId id) {
+      const DiskInfo& disk = current.map.disks[id.value];
+      // A running disk also records its removal itself, in case an older backup is restored.
+      return disk.mode == DiskMode::kDraining ||
+             (disk.mode == DiskMode::kRemoved && disk.is_up && !current.disks[id.value].is_retired);
+    });
   });
   FAIRFS_RETURN_IF_ERROR(map);
   for (const DiskId disk : *disks) {

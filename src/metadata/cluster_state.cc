@@ -282,6 +282,7 @@ std::vector<DiskHealth> ClusterState::GetDiskHealth() const {
       continue;
     health.load = report->load;
     health.failure = report->failure;
+    health.is_retired = report->is_retired;
     health.heartbeat_age = state_.executor().GetTime() - contact->second.time;
     health.job_table_version = contact->second.job_table_version;
   }

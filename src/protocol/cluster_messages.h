@@ -49,6 +49,7 @@ struct DiskReport {
   std::vector<GroupId> retained_groups;       // This disk is not a member of these but has an old copy.
   std::vector<SilentPeer> silent_peers;       // Members of this disk's groups that do not answer it.
   std::vector<StoredGroup> stored_groups;     // In order of id.
+  bool is_retired = false;                    // It has seen a cluster map in which it was DiskMode::kRemoved.
 };
 
 struct HeartbeatReply {

@@ -145,6 +145,12 @@ class MapPlanner {
       disk.is_up = is_up;
       RecordReport(disk);
     }
+    if (const DiskReport* report = monitor_.FindReport(disk);
+        disk.mode == DiskMode::kActive && report != nullptr && report->is_retired) {
+      spdlog::info("disk {} was removed after the restored backup was made, so it is drained again", disk.id);
+      disk.mode = DiskMode::kDraining;
+      changed_disks_.insert(disk.id);
+    }
     if (disk.mode == DiskMode::kRemoved || counts_[disk.id.value].total != 0) return;
     const auto is_successor = [&](const DiskInfo& other) {
       return other.is_up && other.id > disk.id && other.server == disk.server && other.slot == disk.slot;

@@ -79,7 +79,11 @@ std::optional<DiskReport> ServedDisk::BuildReport() {
   for (JobLoad& load : report.load.jobs) {
     load.write_backlog_s = static_cast<float>(ConvertToSeconds(engine_->GetWriteBacklog(load.job)));
   }
-  if (replicas() != nullptr) replicas_->FillReport(report);
+  if (replicas() != nullptr) {
+    replicas_->FillReport(report);
+    if (map_.disks[replicas_->context().disk.value].mode == DiskMode::kRemoved) store_->Retire();
+  }
+  report.is_retired = store_->IsRetired();
   if (!failure_) report.stored_groups = inventory_.ListStoredGroups(*store_);
   if (!replicas_ && !failure_) report.retained_groups = store_->ListGroups();
   return report;

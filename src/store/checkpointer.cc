@@ -200,6 +200,15 @@ void Checkpointer::ExtendLogIfNeeded() {
   }
 }
 
+void Checkpointer::Retire() {
+  if (superblock_.is_retired || is_writing_superblock_ || log_.failure()) return;
+  superblock_.is_retired = is_retiring_ = true;
+  WriteSuperblock([this] {
+    is_retiring_ = false;
+    CommitSnapshotIfDurable();
+  });
+}
+
 void Checkpointer::WriteSuperblock(Task done) {
   // Enough zones to last until the next checkpoint, if they are free.
   uint64_t length = interval_bytes_ * 3 / 2 + context_.geometry.zone_size;

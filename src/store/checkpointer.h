@@ -25,7 +25,10 @@ class Checkpointer {
   void ExtendLogIfNeeded();
   // While the cleaner runs, the log leaves it most of the free zones.
   void SetCleaning(bool is_cleaning) { is_cleaning_ = is_cleaning; }
+  // Does nothing while a superblock is being written, so the caller repeats it until `is_retired`.
+  void Retire();
 
+  bool is_retired() const { return superblock_.is_retired && !is_retiring_; }
   bool is_running() const { return snapshot_.has_value(); }
   bool is_writing_superblock() const { return is_writing_superblock_; }
   const Superblock& superblock() const { return superblock_; }
@@ -84,6 +87,7 @@ class Checkpointer {
   std::deque<QueuedBlob> queued_blobs_;
   uint64_t queued_bytes_ = 0;
   bool is_cleaning_ = false;
+  bool is_retiring_ = false;
   bool is_writing_superblock_ = false;
 };
 

@@ -70,6 +70,7 @@ struct Superblock {
   uint64_t durable_sequence = 0;
   MirroredBlob manifest;            // Has no ranges before the first checkpoint.
   std::vector<uint32_t> log_zones;  // The zones of the log in order, from the one with `replay_start`.
+  bool is_retired = false;          // See Store::Retire.
 };
 
 Buffer EncodeSuperblock(const Superblock& superblock);

@@ -18,6 +18,8 @@ class LogStore final : public Store {
   uint64_t GetDurableSequence() const override { return log_.durable_sequence(); }
   uint64_t GetRecordSequence() const override { return index_.record_sequence(); }
   bool HasLostRecords() const override { return index_.has_lost_records(); }
+  void Retire() override { checkpointer_.Retire(); }
+  bool IsRetired() const override { return checkpointer_.is_retired(); }
   const std::optional<Error>& GetFailure() const override { return log_.failure(); }
   StoreUsage GetUsage() const override { return space_manager_.GetUsage(); }
 

@@ -113,6 +113,11 @@ class Store {
   virtual uint64_t GetRecordSequence() const = 0;
   // True if recovery found damage before the end of the log. Persists until an AcknowledgeLossRecord.
   virtual bool HasLostRecords() const = 0;
+  // Records for good that the cluster has removed this disk, which a restored cluster map may not know. May
+  // do nothing while the store is busy, so the caller repeats it until IsRetired.
+  virtual void Retire() = 0;
+  // True once that is durable.
+  virtual bool IsRetired() const = 0;
   // Present after a failed write or flush. All later appends fail.
   virtual const std::optional<Error>& GetFailure() const = 0;
   virtual StoreUsage GetUsage() const = 0;

@@ -118,6 +118,8 @@ def test_restore_returns_to_the_backup(start_cluster, tmp_path, later_change):
         data = os.urandom(20 * MIB) + data[20 * MIB :]
         file.write(data[: 20 * MIB])
     restore_backup(cluster, tmp_path / "backup")
+    if later_change == "drain":
+        wait_until(lambda: [disk["id"] for disk in list_disks(cluster)] == [2, 3])
     assert cluster.run("ls", "/").stdout.split() == ["stored"]
     for _ in range(5):
         assert read_stored_file(cluster, tmp_path) == data
