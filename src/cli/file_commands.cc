@@ -1,11 +1,11 @@
 // The commands put, get, ls, stat, mkdir, mv and rm.
-#include <fmt/chrono.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 
+#include "cli/attribute_text.h"
 #include "cli/copy_session.h"
 #include "cli/tree_remover.h"
-#include "client/file_mode.h"
 #include "client/threaded_client.h"
 
 namespace fairfs {
@@ -21,23 +21,10 @@ struct PathArguments {
 
 using PathAction = Result<void> (*)(Client&, const PathArguments&, const std::string& path);
 
-std::string FormatTime(FileTime time) {
-  return fmt::format("{:%Y-%m-%d %H:%M:%S}", fmt::localtime(std::chrono::system_clock::to_time_t(time)));
-}
-
 const char* GetTypeName(FileType type) {
   constexpr std::array kNames{"file",   "directory",    "symlink",         "fifo",
                               "socket", "block device", "character device"};
   return static_cast<size_t>(type) < kNames.size() ? kNames[static_cast<size_t>(type)] : "unknown";
-}
-
-std::string FormatMode(const FileAttributes& attributes) {
-  std::string text(1, "?pc?d?b?-?l?s???"[(GetPosixMode(attributes) & S_IFMT) >> 12]);
-  for (int bit = 8; bit >= 0; --bit) text += (attributes.mode >> bit & 1) != 0 ? "xwr"[bit % 3] : '-';
-  if ((attributes.mode & S_ISUID) != 0) text[3] = text[3] == 'x' ? 's' : 'S';
-  if ((attributes.mode & S_ISGID) != 0) text[6] = text[6] == 'x' ? 's' : 'S';
-  if ((attributes.mode & S_ISVTX) != 0) text[9] = text[9] == 'x' ? 't' : 'T';
-  return text;
 }
 
 Result<void> PrintLongEntry(Client& client, const std::string& path, DirectoryEntry entry) {
@@ -48,8 +35,7 @@ Result<void> PrintLongEntry(Client& client, const std::string& path, DirectoryEn
     attributes = *exact;
   }
   if (attributes.type == FileType::kSymlink) entry.name += " -> " + client.ReadLink(path).value_or("?");
-  fmt::print("{} {:>5} {:>5} {:>14} {} {}\n", FormatMode(attributes), attributes.uid, attributes.gid,
-             attributes.size, FormatTime(attributes.modification_time), EscapeText(entry.name));
+  fmt::print("{} {}\n", FormatLongAttributes(attributes), EscapeText(entry.name));
   return {};
 }
 

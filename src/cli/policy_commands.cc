@@ -1,17 +1,13 @@
-// The commands layout, job, account and quota.
+// The commands layout, job and account.
 #include <absl/strings/ascii.h>
-#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
-#include <pwd.h>
 
 #include "cli/client_connection.h"
+#include "cli/option_values.h"
 #include "common/parse.h"
-#include "common/user_name.h"
 
 namespace fairfs {
 namespace {
-
-using OptionalText = std::optional<std::string>;
 
 struct LayoutArguments {
   std::string path;
@@ -28,36 +24,6 @@ struct JobArguments {
   OptionalText account;
   OptionalText owner;
 };
-
-struct QuotaArguments {
-  std::string user;
-  OptionalText byte_limit;
-  OptionalText file_limit;
-};
-
-// Stores the value of the option `name` in `value`, if the option was given.
-template <typename T, typename Parse>
-Result<void> ParseOption(std::string_view name, const OptionalText& text, Parse parse, T& value) {
-  if (!text) return {};
-  auto parsed = parse(*text);
-  if (!parsed) return MakeError(parsed.error().code, "{}: {}", name, parsed.error().message);
-  value = std::move(*parsed);
-  return {};
-}
-
-template <typename Integer>
-Result<Integer> ParseInteger(std::string_view text) {
-  Integer value = 0;
-  if (absl::SimpleAtoi(std::string(text), &value)) return value;
-  return MakeError(ErrorCode::kInvalidArgument, "\"{}\" is not an integer in [0, {}]", text,
-                   std::numeric_limits<Integer>::max());
-}
-
-Result<uint32_t> ParseUser(const std::string& text) {
-  if (Result<uint32_t> uid = ParseInteger<uint32_t>(text)) return uid;
-  if (const passwd* user = getpwnam(text.c_str())) return user->pw_uid;
-  return MakeError(ErrorCode::kNotFound, "\"{}\" is neither a user name nor a uid", text);
-}
 
 Result<uint32_t> ParseOwner(const std::string& text) { return text == "any" ? kAnyUid : ParseUser(text); }
 
@@ -127,30 +93,6 @@ Result<void> PrintJobs(Client& client) {
   return {};
 }
 
-Result<void> SetQuota(Client& client, const QuotaArguments& arguments) {
-  const Result<uint32_t> uid = ParseUser(arguments.user);
-  if (!uid) return ForwardError(uid);
-  std::optional<uint64_t> byte_limit;
-  std::optional<uint64_t> file_limit;
-  FAIRFS_RETURN_IF_ERROR(ParseOption("--bytes", arguments.byte_limit, ParseSize, byte_limit));
-  FAIRFS_RETURN_IF_ERROR(ParseOption("--files", arguments.file_limit, ParseInteger<uint64_t>, file_limit));
-  return client.SetQuota(*uid, byte_limit, file_limit);
-}
-
-Result<void> PrintQuotas(Client& client) {
-  const Result<std::vector<QuotaDescription>> quotas = client.ListQuotas();
-  if (!quotas) return ForwardError(quotas);
-  constexpr std::string_view kRow = "{:>7} {:>12} {:>12} {:>12} {:>12}  {}\n";
-  fmt::print(kRow, "UID", "BYTES", "BYTE_LIMIT", "FILES", "FILE_LIMIT", "USER");
-  for (const QuotaDescription& quota : *quotas) {
-    fmt::print(kRow, quota.uid, FormatSize(quota.used_bytes),
-               quota.byte_limit == 0 ? "-" : FormatSize(quota.byte_limit), quota.file_count,
-               quota.file_limit == 0 ? "-" : std::to_string(quota.file_limit),
-               EscapeText(GetUserName(quota.uid)));
-  }
-  return {};
-}
-
 void RegisterLayoutCommands(Command root) {
   const auto arguments = std::make_shared<LayoutArguments>();
   const Command layout = root.AddSubcommand("layout", "Show or constrain the placement of data");
@@ -197,14 +139,6 @@ void RegisterJobCommands(Command root) {
 void RegisterCommands(Command root) {
   RegisterLayoutCommands(root);
   RegisterJobCommands(root);
-  const auto arguments = std::make_shared<QuotaArguments>();
-  const Command quota = root.AddSubcommand("quota", "Manage the space and file limits of users");
-  quota.AddSubcommand("set", "Change the given limits of a user")
-      .AddRequiredOption("USER", arguments->user, "A user name or uid")
-      .AddOption("--bytes", arguments->byte_limit, "A size such as 10TiB; 0 is unlimited")
-      .AddOption("--files", arguments->file_limit, "A number of files; 0 is unlimited")
-      .SetAction(MakeClientAction([arguments](Client& client) { return SetQuota(client, *arguments); }));
-  quota.AddSubcommand("list", "Show usage and limits").SetAction(MakeClientAction(PrintQuotas));
 }
 
 const CommandRegistrar kRegistrar(RegisterCommands);

@@ -77,11 +77,13 @@ void ProcessInspector::Inspect(uint32_t thread_id, absl::AnyInvocable<void(Proce
   });
 }
 
-std::string ProcessInspector::GetRecentJob(uint32_t thread_id) const {
-  for (const auto* jobs : {&recent_jobs_, &older_jobs_}) {
-    if (const auto entry = jobs->find(thread_id); entry != jobs->end()) return entry->second;
-  }
-  return "";
+std::string ProcessInspector::GetRecentJob(uint32_t thread_id) {
+  const auto [entry, is_new] = recent_jobs_.try_emplace(thread_id);
+  if (!is_new || thread_id == 0) return entry->second;
+  if (const auto older = older_jobs_.find(thread_id); older != older_jobs_.end())
+    entry->second = older->second;
+  Inspect(thread_id, [](const ProcessSettings&) {});
+  return entry->second;
 }
 
 }  // namespace fairfs

@@ -35,8 +35,9 @@ class ProcessInspector {
 
   // Invokes `done` on the loop, once.
   void Inspect(uint32_t thread_id, absl::AnyInvocable<void(ProcessSettings)> done);
-  // Returns the job that a recent Inspect found for the thread, or "".
-  std::string GetRecentJob(uint32_t thread_id) const;
+  // Returns the job that a recent Inspect found for the thread, or "". Starts one if none is recent, so that
+  // a process that opens no file is charged for its later requests.
+  std::string GetRecentJob(uint32_t thread_id);
 
  private:
   EventLoop& loop_;

@@ -53,6 +53,13 @@ Result<Inode> LoadInode(Transaction& transaction, FileId file) {
   return std::move(*inode);
 }
 
+void RequireInodes(Transaction& transaction, const std::vector<FileId>& files) {
+  std::vector<std::string> keys;
+  keys.reserve(files.size());
+  for (const FileId file : files) keys.push_back(MakeKey(Table::kInode, file));
+  transaction.Require(std::move(keys));
+}
+
 void StoreInode(Transaction& transaction, const Inode& inode) {
   transaction.Put(MakeKey(Table::kInode, inode.GetId()), inode);
 }

@@ -9,6 +9,8 @@ Counters LoadCounters(Transaction& transaction);
 
 // Returns kStaleHandle if the file has been deleted.
 Result<Inode> LoadInode(Transaction& transaction, FileId file);
+// Calls Transaction::Require for the inodes of `files`.
+void RequireInodes(Transaction& transaction, const std::vector<FileId>& files);
 void StoreInode(Transaction& transaction, const Inode& inode);
 // Stores `inode`, or deletes it and schedules the deletion of its objects if it has no name and no handle.
 void StoreOrDeleteInode(Transaction& transaction, const Inode& inode);

@@ -168,12 +168,12 @@ void Leader::ExecuteRequest(std::unique_ptr<ClientRequest> request) {
   Result<std::string> body = route.is_mutation ? ExecuteMutation(operation, route, request->message)
                                                : route.execute(*this, operation, request->message.body);
   if (transaction.IsAborted()) {
-    if (!transaction.missing_key().empty())
-      return PrefetchAndRetry(std::move(request), transaction.missing_key());
+    if (!transaction.missing_keys().empty())
+      return PrefetchAndRetry(std::move(request), transaction.missing_keys());
     return request->done(MakeError(ErrorCode::kOutcomeUnknown, "the metadata store is damaged"));
   }
   if (!body && !route.is_mutation) transaction.DiscardWrites();
-  queue_.ChargeBatchBytes(request->job, transaction.Submit());
+  queue_.Charge(request->job, transaction.access_count(), transaction.Submit());
 
   if (operation.blocking_file && executor_.GetTime() - request->arrival_time < kMaxBlockedTime &&
       blocked_requests_.size() < kMaxBlockedRequestCount) {
@@ -218,13 +218,18 @@ Result<std::string> Leader::ExecuteMutation(Operation& operation, const Route& r
   return ReleaseReply(operation, std::move(record));
 }
 
-void Leader::PrefetchAndRetry(std::unique_ptr<ClientRequest> request, std::string key) {
+void Leader::PrefetchAndRetry(std::unique_ptr<ClientRequest> request, const std::vector<std::string>& keys) {
   ++request->prefetch_count;
+  request->missing_key_count = keys.size();
   prefetching_requests_.emplace_hint(prefetching_requests_.end(), ++last_prefetch_id_, std::move(request));
-  state_.Prefetch(std::move(key), [this, id = last_prefetch_id_] {
-    queue_.PushFront(std::move(prefetching_requests_.extract(id).mapped()));
-    ScheduleExecution();
-  });
+  for (const std::string& key : keys) {
+    state_.Prefetch(key, [this, id = last_prefetch_id_] {
+      const auto entry = prefetching_requests_.find(id);
+      if (entry == prefetching_requests_.end() || --entry->second->missing_key_count != 0) return;
+      queue_.PushFront(std::move(prefetching_requests_.extract(entry).mapped()));
+      ScheduleExecution();
+    });
+  }
 }
 
 void Leader::ResumeBlockedRequests(FileId file) {
@@ -247,6 +252,7 @@ void Leader::HandleCommit(const WriteSet& writes) {
   cluster_.HandleCommit(writes);
   jobs_.HandleCommit(writes);
   reclaimer_.HandleCommit(writes);
+  queue_.SetJobTable(jobs_.GetTable());
   queue_.StartNextBatch();
   ScheduleExecution();
 }

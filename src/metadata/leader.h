@@ -55,7 +55,7 @@ class Leader {
   void ExecuteRequests();
   void ExecuteRequest(std::unique_ptr<ClientRequest> request);
   Result<std::string> ExecuteMutation(Operation& operation, const Route& route, const Message& message);
-  void PrefetchAndRetry(std::unique_ptr<ClientRequest> request, std::string key);
+  void PrefetchAndRetry(std::unique_ptr<ClientRequest> request, const std::vector<std::string>& keys);
   void ResumeBlockedRequests(FileId file);
   void ExpireBlockedRequests();
   void HandleCommit(const WriteSet& writes);

@@ -34,7 +34,8 @@ const Leader::Route* Leader::FindRoute(MessageType type) {
                   SetJobRequest, RemoveJobRequest, SetAccountRequest, ListJobsRequest, GetUsageRequest,
                   GetClusterStatusRequest, SetDiskModeRequest, ChangeGroupRequest, AttachGroupsRequest,
                   SetQuotaRequest, ListQuotasRequest, RemoveQuotaRequest, GetPathUsageRequest,
-                  RecordAccessRequest, FindDataRangesRequest, JobActivityRequest>();
+                  RecordAccessRequest, FindDataRangesRequest, PreviewScanRequest, ApplyScanRequest,
+                  JobActivityRequest>();
   const auto route = routes.find(type);
   return route == routes.end() ? nullptr : &route->second;
 }

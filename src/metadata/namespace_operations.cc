@@ -241,23 +241,16 @@ Result<ListReply> Execute(Operation& operation, const ListRequest& request) {
   const bool may_search = CheckAccess(operation.credentials(), *directory, X_OK).has_value();
 
   Transaction& transaction = operation.transaction;
-  KeyRange range = MakePrefixRange(MakeKey(Table::kEntry, directory->GetId()));
-  range.begin = MakePrefixRange(MakeKey(Table::kEntry, directory->GetId(), request.cookie)).end;
-  const size_t page_size = std::min(request.max_entry_count, kMaxListPageSize);
-  std::vector<Row<FileId>> rows = transaction.Scan<FileId>(std::move(range), page_size + 1);
-  ListReply reply{
-      .directory = directory->GetId(), .parent = directory->parent, .is_last_page = rows.size() <= page_size};
-  if (!reply.is_last_page) {
-    // Names with equal cookies must be on the same page.
-    const uint64_t next_cookie = GetKeyInteger(rows.back().key, 1);
-    while (!rows.empty() && GetKeyInteger(rows.back().key, 1) == next_cookie) rows.pop_back();
-    if (rows.empty()) {
-      rows = transaction.Scan<FileId>(MakePrefixRange(MakeKey(Table::kEntry, reply.directory, next_cookie)),
-                                      kMaxListPageSize);
-    }
-  }
-  transaction.AllowBlocking();  // One prefetch for each entry would repeat the scan each time.
-  for (const auto& [key, file] : rows) {
+  const EntryPage page =
+      ReadEntryPage(transaction, directory->GetId(), std::min(request.cookie, kEndCookie) + 1, kEndCookie,
+                    std::min(request.max_entry_count, kMaxListPageSize));
+  ListReply reply{.directory = directory->GetId(),
+                  .parent = directory->parent,
+                  .is_last_page = page.next_cookie == kEndCookie};
+  std::vector<FileId> files;
+  for (const Row<FileId>& row : page.rows) files.push_back(row.record);
+  RequireInodes(transaction, files);
+  for (const auto& [key, file] : page.rows) {
     const Result<Inode> inode = LoadInode(transaction, file);
     if (!inode) return ForwardError(inode);
     const FileAttributes identity{.inode = file.value, .type = inode->attributes.type};

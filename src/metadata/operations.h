@@ -26,6 +26,10 @@ Result<EmptyReply> Execute(Operation& operation, const RecordAccessRequest& requ
 // not have set it.
 void ClearSetIdBits(const Credentials& credentials, Inode& inode);
 
+// scan_operations.cc
+Result<ScanReply> Execute(Operation& operation, const PreviewScanRequest& request);
+Result<ScanReply> Execute(Operation& operation, const ApplyScanRequest& request);
+
 // data_ranges.cc
 Result<DataRangesReply> Execute(Operation& operation, const FindDataRangesRequest& request);
 

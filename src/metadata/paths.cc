@@ -170,6 +170,20 @@ Result<void> CheckEntryWritable(const Credentials& credentials, const Inode& dir
   return CheckOwner(credentials, *child);
 }
 
+EntryPage ReadEntryPage(Transaction& transaction, FileId directory, uint64_t first_cookie,
+                        uint64_t end_cookie, size_t max_count) {
+  const auto scan_cookies = [&](uint64_t first, uint64_t end, size_t count) {
+    return transaction.Scan<FileId>(
+        {MakeKey(Table::kEntry, directory, first), MakeKey(Table::kEntry, directory, end)}, count);
+  };
+  std::vector<Row<FileId>> rows = scan_cookies(first_cookie, end_cookie, max_count + 1);
+  if (rows.size() <= max_count) return {std::move(rows), end_cookie};
+  const uint64_t next_cookie = GetKeyInteger(rows.back().key, 1);
+  while (!rows.empty() && GetKeyInteger(rows.back().key, 1) == next_cookie) rows.pop_back();
+  if (!rows.empty()) return {std::move(rows), next_cookie};
+  return {scan_cookies(next_cookie, next_cookie + 1, kMaxListPageSize), next_cookie + 1};
+}
+
 void AddEntry(Transaction& transaction, Inode& directory, std::string_view name, const Inode& child) {
   transaction.Put(MakeEntryKey(directory.GetId(), name), child.GetId());
   ++directory.attributes.size;

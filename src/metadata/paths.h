@@ -51,6 +51,16 @@ void TouchSymlink(Transaction& transaction, Inode& symlink);
 // Returns an error unless the caller may add, remove or replace an entry of `directory` for `child`, if any.
 Result<void> CheckEntryWritable(const Credentials& credentials, const Inode& directory, const Inode* child);
 
+struct EntryPage {
+  std::vector<Row<FileId>> rows;
+  uint64_t next_cookie = 0;  // `end_cookie` if no entry is left.
+};
+
+// Returns the first entries of `directory` with cookies in [first_cookie, end_cookie). Names with equal
+// cookies are on the same page, which only they can make longer than `max_count`.
+EntryPage ReadEntryPage(Transaction& transaction, FileId directory, uint64_t first_cookie,
+                        uint64_t end_cookie, size_t max_count);
+
 // Add or remove an entry for `child`, and update and store `directory`. The caller updates `child`.
 void AddEntry(Transaction& transaction, Inode& directory, std::string_view name, const Inode& child);
 void RemoveEntry(Transaction& transaction, Inode& directory, std::string_view name, const Inode& child);

@@ -1,12 +1,15 @@
-// Queues client requests on the leader, and shares execution and log space equally between jobs.
+// Queues client requests on the leader, and shares execution and log space between jobs by their weights.
 #pragma once
 
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/node_hash_map.h>
 
 #include <deque>
 #include <memory>
 
 #include "protocol/metadata_context.h"
+#include "scheduler/job_weights.h"
 
 namespace fairfs {
 
@@ -17,14 +20,19 @@ struct ClientRequest {
   JobId job;
   TimePoint arrival_time;
   uint32_t prefetch_count = 0;
+  size_t missing_key_count = 0;  // Of the current prefetch.
   Callback<Message> done;
 };
 
-// Serves jobs in round-robin order. A job that has filled its part of the open batch waits for the next
-// batch, so batches stay short and another job's request is in the next one.
+// Start-time fair queuing: serves the job with the lowest tag, which advances by cost divided by weight. A
+// job that has filled its part of the open batch waits for the next batch, so batches stay short and another
+// job's request is in the next one.
 class RequestQueue {
  public:
   static constexpr size_t kMaxBatchBytesPerJob = 320 * kKiB;
+
+  // Does nothing unless the table's version has changed.
+  void SetJobTable(const JobTable& table);
 
   // Returns kUnavailable if the queue has no room for a new request of this job and size.
   Result<void> CheckCapacity(JobId job, size_t size) const;
@@ -34,22 +42,35 @@ class RequestQueue {
   std::unique_ptr<ClientRequest> Pop();
   bool HasReadyJob() const { return !ready_jobs_.empty(); }
 
-  void ChargeBatchBytes(JobId job, size_t byte_count);
+  // Charges the request that has just been popped for the records it has accessed and the bytes it has
+  // logged.
+  void Charge(JobId job, size_t access_count, size_t logged_bytes);
   void StartNextBatch();
 
  private:
   struct JobQueue {
     std::deque<std::unique_ptr<ClientRequest>> requests;
-    size_t byte_count = 0;
+    size_t queued_bytes = 0;
+    size_t batch_bytes = 0;
+    double weight = 1;
+    double tag = 0;
   };
 
   JobQueue& ChargeQueuedBytes(const ClientRequest& request);
+  void MarkReady(JobId job, JobQueue& queue);
+  void AdvanceTag(JobId job, JobQueue& queue, size_t cost);
+  bool HasFilledBatch(const JobQueue& queue);
+  void UpdateAccountShares();
 
-  // A job with requests is in exactly one of `ready_jobs_` and `blocked_jobs_`.
+  JobWeights weights_;
+  uint64_t job_table_version_ = 0;
+  // Has the jobs with requests, and those that have been served recently.
   absl::node_hash_map<JobId, JobQueue> queues_;
-  std::deque<JobId> ready_jobs_;
-  std::vector<JobId> blocked_jobs_;
-  absl::flat_hash_map<JobId, size_t> batch_bytes_;
+  absl::btree_set<std::pair<double, JobId>> ready_jobs_;
+  double virtual_time_ = 0;
+  double max_blocked_weight_ = 0;  // Of the jobs that have logged kMaxBatchBytesPerJob in the open batch.
+  absl::btree_map<JobId, size_t> recent_costs_;
+  size_t recent_total_cost_ = 0;
   size_t byte_count_ = 0;
 };
 

@@ -6,6 +6,7 @@ namespace fairfs {
 
 std::optional<std::string_view> Transaction::GetValue(std::string_view key) {
   if (is_aborted_) return std::nullopt;
+  ++access_count_;
   const auto change =
       std::find_if(writes_.rbegin(), writes_.rend(), [&](const auto& write) { return write.first == key; });
   if (change != writes_.rend()) return change->second;
@@ -19,24 +20,38 @@ std::optional<std::string_view> Transaction::GetValue(std::string_view key) {
   const std::optional<ValueView>& view = *found;
   if (!view) {
     is_aborted_ = true;
-    missing_key_ = key;
+    missing_keys_.emplace_back(key);
     return std::nullopt;
   }
   required_batch_ = std::max(required_batch_, view->batch);
   return view->value;
 }
 
+void Transaction::Require(std::vector<std::string> keys) {
+  if (may_block_ || is_aborted_) return;
+  std::erase_if(
+      keys, [&](const std::string& key) { return state_.Get(key, /*may_block=*/false).value().has_value(); });
+  is_aborted_ = !keys.empty();
+  missing_keys_ = std::move(keys);
+}
+
 std::vector<KeyValue> Transaction::ScanValues(KeyRange range, size_t max_count, ScanOrder order) {
   if (is_aborted_) return {};
   Result<std::vector<KeyValue>> entries =
       state_.Scan(std::move(range), max_count, order, writes_, required_batch_);
+  access_count_ += 1 + (entries ? entries->size() : 0);
   if (entries) return std::move(*entries);
   AbortOnDamage(entries.error());
   return {};
 }
 
 void Transaction::AddWrite(std::string key, std::optional<std::string> value) {
+  ++access_count_;
   if (writes_.empty()) writes_.reserve(kUsualWriteCount);
+  // A transaction on many files writes the same directory, quotas and counters for each.
+  const auto recent = writes_.end() - static_cast<ptrdiff_t>(std::min(writes_.size(), kUsualWriteCount));
+  const auto earlier = std::ranges::find(recent, writes_.end(), key, &WriteSet::value_type::first);
+  if (earlier != writes_.end()) writes_.erase(earlier);
   writes_.emplace_back(std::move(key), std::move(value));
 }
 

@@ -23,12 +23,16 @@ class Transaction {
 
   WallTime time() const { return time_; }
   bool IsAborted() const { return is_aborted_; }
-  // The key to prefetch before the next attempt. Empty if the transaction was aborted by damage.
-  const std::string& missing_key() const { return missing_key_; }
+  // The keys to prefetch before the next attempt. Empty if the transaction was aborted by damage.
+  const std::vector<std::string>& missing_keys() const { return missing_keys_; }
+  // The number of records that have been read or written.
+  size_t access_count() const { return access_count_; }
   // The last batch that this transaction depends on.
   uint64_t required_batch() const { return required_batch_; }
   void DependOnOpenBatch() { required_batch_ = state_.GetOpenBatch(); }
   void AllowBlocking() { may_block_ = true; }
+  // Aborts unless all `keys` are in memory or blocking is allowed, so that they are prefetched in parallel.
+  void Require(std::vector<std::string> keys);
 
   template <typename Record>
   std::optional<Record> Get(std::string_view key) {
@@ -87,7 +91,8 @@ class Transaction {
   std::map<std::string, std::string, std::less<>> unknown_fields_;
   uint64_t required_batch_ = 0;
   bool is_aborted_ = false;
-  std::string missing_key_;
+  std::vector<std::string> missing_keys_;
+  size_t access_count_ = 0;
 };
 
 // Calls `visit(key, optional<Record>)` for each change of `table` among a batch's observed writes.

@@ -5,3 +5,4 @@
 #include "protocol/admin_messages.h"
 #include "protocol/file_messages.h"
 #include "protocol/namespace_messages.h"
+#include "protocol/scan_messages.h"

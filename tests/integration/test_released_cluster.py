@@ -8,6 +8,7 @@ import pytest
 from conftest import REPOSITORY, Cluster, wait_until
 from mount_support import mount_cluster
 from released_cluster import MIB, describe_tree
+from test_quotas import get_usage
 from test_restore import restore_backup
 
 ARCHIVES = sorted(REPOSITORY.glob("tests/formats/released/cluster-*"))
@@ -45,6 +46,8 @@ def test_released_cluster_opens_whole_and_completes_its_pending_work(released_cl
         assert (root / "truncating").read_bytes() == b"x" * 100
         wait_until(lambda: json.loads(cluster.run("status", "--json").stdout)["pending_deletion_count"] == 0)
         cluster.run("fsck")
+        wait_until(lambda: "being counted" not in cluster.run("quota", "list").stderr)
+        assert get_usage(cluster, 4321, "--groups") == get_usage(cluster, 1234) == ("2.9 KiB", 1)
         data = os.urandom(3 * MIB)
         with open(root / "truncating", "r+b") as file:
             file.write(data)
@@ -56,6 +59,7 @@ def test_released_cluster_opens_whole_and_completes_its_pending_work(released_cl
         subprocess.run(["rm", "-r", root / "tree"], check=True)
     quota = next(line for line in cluster.run("quota", "list").stdout.splitlines() if "1234" in line)
     assert "EiB" not in quota and "PiB" not in quota  # A refund of more than was charged would wrap around.
+    wait_until(lambda: get_usage(cluster, 0) == get_usage(cluster, 0, "--groups") == ("3.0 MiB", 2))
 
 
 def test_backup_of_a_released_cluster_is_restored(released_cluster, tmp_path):
