@@ -15,8 +15,7 @@ bool HasValidWeights(const std::vector<StripeTarget>& targets) {
 }
 
 bool IsValidLayout(const SegmentLayout& layout) {
-  return std::has_single_bit(layout.stripe_unit) && layout.stripe_unit >= kMinStripeUnit &&
-         layout.stripe_unit <= kMaxStripeUnit && HasValidWeights(layout.targets) &&
+  return ValidateStripeUnit(layout.stripe_unit) && HasValidWeights(layout.targets) &&
          std::ranges::all_of(layout.moves, HasValidWeights, &LayoutMove::targets);
 }
 

@@ -112,6 +112,16 @@ TEST_F(MoveTest, StaleClientReadsOldDataWithoutMetadataServers) {
   EXPECT_TRUE(Read(*stale_file, 0, data.size()) == data);
 }
 
+TEST_F(MoveTest, NewStripeUnitsLeaveTheReserveToPartlyWrittenOnes) {
+  constexpr uint64_t kRegionCount = 6;
+  const std::string data = GenerateBytes(kMiB);
+  const auto file = Create("file", {.stripe_unit = kMinStripeUnit, .servers = {ServerId{0}, ServerId{1}}});
+  for (uint64_t region = 1; region <= kRegionCount; ++region) ASSERT_OK(Write(*file, region * kMiB, "a"));
+  ASSERT_OK(Call(first, SetLayoutPolicyRequest{.path = {.path = "file"}}));
+  FillSmallServers();
+  for (uint64_t region = 1; region <= kRegionCount; ++region) ASSERT_OK(Write(*file, region * kMiB, data));
+}
+
 TEST_F(MoveTest, CheckpointFillsUnevenDisksBesideNarrowFiles) {
   constexpr uint64_t kRankCount = 24;
   constexpr uint64_t kRegionSize = 24 * kMiB;

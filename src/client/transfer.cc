@@ -184,7 +184,8 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
     tag_.stripe_width = map->layout().targets.size();
     SendPiece(piece, {.target = {.object = {map->GetGroup(offset), handle.file(), index},
                                  .generation = layouts_.GetTargetGeneration(*map),
-                                 .capability = handle.capability()},
+                                 .capability = handle.capability(),
+                                 .stripe_unit = unit},
                       .tag = tag_,
                       .offset = offset,
                       .length = static_cast<uint32_t>(std::min(piece.length, unit - offset % unit)),

@@ -162,11 +162,7 @@ Result<void> ClusterState::AttachGroups() {
 }
 
 Result<void> ClusterState::ValidatePolicy(const LayoutPolicy& policy) const {
-  const uint32_t unit = policy.stripe_unit;
-  if (unit != 0 && (unit < kMinStripeUnit || unit > kMaxStripeUnit || !std::has_single_bit(unit))) {
-    return MakeError(ErrorCode::kInvalidArgument, "stripe_unit {} is not a power of two in [{}, {}]", unit,
-                     kMinStripeUnit, kMaxStripeUnit);
-  }
+  if (policy.stripe_unit != 0) FAIRFS_RETURN_IF_ERROR(ValidateStripeUnit(policy.stripe_unit));
   if (policy.servers.size() > kMaxPolicyServerCount) {
     return MakeError(ErrorCode::kLimitExceeded, "the policy names {} servers; the limit is {}",
                      policy.servers.size(), kMaxPolicyServerCount);

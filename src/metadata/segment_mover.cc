@@ -223,9 +223,14 @@ void SegmentMover::ReviewSegment(const GrowingObject& growing) {
   const Result<DesiredPlacement>& desired = GetDesiredPlacement(inode->policy);
   if (!desired) return;
   const MoveProblem problem = BuildProblem(growing.job, *inode, *layout, *desired);
-  const Overload overload = RateOverload(problem);
-  state.overload_time = overload == Overload::kNone ? TimePoint::max() : std::min(state.overload_time, now);
-  if (overload != Overload::kSevere && state.overload_time > now - kMildOverloadTime) return;
+  std::map<DiskId, TimePoint> earlier_times = std::exchange(state.overload_times, {});
+  bool is_due = false;
+  for (const Overload& overload : FindOverloads(problem)) {
+    const TimePoint time = earlier_times.try_emplace(overload.disk, now).first->second;
+    state.overload_times[overload.disk] = time;
+    is_due |= overload.is_severe || now - time >= kMildOverloadTime;
+  }
+  if (!is_due) return;
   std::optional<MovePlan> plan = PlanSegmentMove(problem, *inode, *layout);
   if (plan && HasRoomForMove(*layout, *plan)) StartMove(key, std::move(*plan), /*is_exact=*/false);
 }
@@ -268,8 +273,8 @@ void SegmentMover::SealObjects(SegmentKey key, uint32_t stripe_unit) {
     const SealObjectRequest request{.target = {.object = {id, key.first, key.second},
                                                .disk = primary.id,
                                                .epoch = group.epoch,
-                                               .generation = move.generation},
-                                    .stripe_unit = stripe_unit,
+                                               .generation = move.generation,
+                                               .stripe_unit = stripe_unit},
                                     .max_gap = move.max_gap};
     SendRequest(transport_, primary.address, request, kSealTimeout,
                 lifetime_.Guard([this, key, id, &move](const Result<SealObjectReply>& reply) {

@@ -37,7 +37,7 @@ class SegmentMover {
 
   struct ReviewState {
     TimePoint next_time;
-    TimePoint overload_time = TimePoint::max();  // Each review since then has found an overload.
+    std::map<DiskId, TimePoint> overload_times;  // Each review since that time has found the disk overloaded.
   };
 
   struct Move {

@@ -5,8 +5,6 @@
 #include <algorithm>
 #include <bit>
 
-#include "common/result.h"
-
 namespace fairfs {
 namespace {
 
@@ -28,6 +26,13 @@ uint64_t PermuteIndex(uint64_t index, uint64_t count, uint64_t key) {
 }
 
 }  // namespace
+
+Result<void> ValidateStripeUnit(uint32_t stripe_unit) {
+  if (stripe_unit >= kMinStripeUnit && stripe_unit <= kMaxStripeUnit && std::has_single_bit(stripe_unit))
+    return {};
+  return MakeError(ErrorCode::kInvalidArgument, "stripe_unit {} is not a power of two in [{}, {}]",
+                   stripe_unit, kMinStripeUnit, kMaxStripeUnit);
+}
 
 std::vector<ByteRange> MergeRanges(std::vector<ByteRange> ranges, uint64_t max_gap, size_t max_count) {
   std::ranges::sort(ranges, {}, &ByteRange::begin);

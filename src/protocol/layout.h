@@ -4,6 +4,7 @@
 #include <map>
 #include <vector>
 
+#include "common/result.h"
 #include "protocol/object.h"
 
 namespace fairfs {
@@ -17,6 +18,9 @@ struct LayoutPolicy {
   uint32_t stripe_count = 0;      // The number of groups; 0: the file system's choice.
   std::vector<ServerId> servers;  // If not empty, both replicas lie on these servers.
 };
+
+// Returns kInvalidArgument unless `stripe_unit` is a power of two in [kMinStripeUnit, kMaxStripeUnit].
+Result<void> ValidateStripeUnit(uint32_t stripe_unit);
 
 struct ByteRange {
   uint64_t begin = 0;

@@ -19,6 +19,7 @@ struct ObjectTarget {
   // with a higher generation refuses the request with kStaleGeneration, except a read of stored data.
   uint64_t generation = 0;
   Capability capability;
+  uint32_t stripe_unit = kMinStripeUnit;  // Of the segment. Only writes and seals need it.
 };
 
 struct WriteReply {
@@ -109,7 +110,6 @@ struct SealObjectRequest {
   using Reply = SealObjectReply;
 
   ObjectTarget target;
-  uint32_t stripe_unit = 0;
   uint64_t max_gap = 0;  // Shorter gaps between held units are reported as held.
 };
 

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <bit>
 
 #include "common/checksum.h"
 #include "replication/activation.h"
@@ -120,6 +119,7 @@ void GroupReplica::Write(WriteRequest request, Buffer payload, Callback<WriteRep
   }
   Result<void> checked = CheckActivePrimary();
   if (checked) checked = ValidateRange(request.offset, payload.size());
+  if (checked) checked = ValidateStripeUnit(request.target.stripe_unit);
   if (checked) checked = VerifyPayload({{{request.offset, payload.size()}, request.checksums}}, payload);
   if (!checked) return done(ForwardError(checked));
   pipeline_->Write(std::move(request), std::move(payload), std::move(done));
@@ -132,13 +132,13 @@ void GroupReplica::Truncate(const TruncateObjectRequest& request, Callback<Empty
 }
 
 void GroupReplica::Seal(const SealObjectRequest& request, Callback<SealObjectReply> done) {
-  if (const Result<void> checked = CheckActivePrimary(); !checked) return done(ForwardError(checked));
-  if (!std::has_single_bit(request.stripe_unit) || request.target.generation == 0 ||
-      request.max_gap > kMaxFileSize) {
-    return done(MakeError(ErrorCode::kInvalidArgument,
-                          "cannot seal with stripe_unit {}, generation {} and max_gap {}",
-                          request.stripe_unit, request.target.generation, request.max_gap));
+  Result<void> checked = CheckActivePrimary();
+  if (checked) checked = ValidateStripeUnit(request.target.stripe_unit);
+  if (checked && (request.target.generation == 0 || request.max_gap > kMaxFileSize)) {
+    checked = MakeError(ErrorCode::kInvalidArgument, "cannot seal with generation {} and max_gap {}",
+                        request.target.generation, request.max_gap);
   }
+  if (!checked) return done(ForwardError(checked));
   pipeline_->Seal(request, std::move(done));
 }
 

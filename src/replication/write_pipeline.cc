@@ -31,7 +31,8 @@ void ListHeldRanges(const std::shared_ptr<GroupContext>& group, const SealObject
       if (!planned.extent.is_hole) ranges.push_back({planned.extent.offset, planned.extent.end()});
     }
     for (ByteRange& range : ranges) {
-      range = {AlignDown(range.begin, request.stripe_unit), AlignUp(range.end, request.stripe_unit)};
+      range = {AlignDown(range.begin, request.target.stripe_unit),
+               AlignUp(range.end, request.target.stripe_unit)};
     }
     ranges = MergeRanges(std::move(ranges), request.max_gap, kMaxHeldRangeCount);
     const uint64_t end = plan->offset + plan->length;
@@ -227,9 +228,9 @@ Result<void> WritePipeline::CheckRedundancy() const {
 
 void WritePipeline::WriteWhenReserved(WriteRequest request, Buffer payload, Callback<WriteReply> done) {
   const uint64_t size = payload.size();
-  // The stripe unit is unknown here, but it lies inside this window.
-  const uint64_t window = AlignDown(request.offset, kMaxStripeUnit);
-  const bool is_immovable = MayHoldData(request.target.object, {window, window + kMaxStripeUnit});
+  const uint64_t unit_begin = AlignDown(request.offset, request.target.stripe_unit);
+  const bool is_immovable =
+      MayHoldData(request.target.object, {unit_begin, unit_begin + request.target.stripe_unit});
   space_->WaitForCredit(size, is_immovable,
                         [this, request = std::move(request), payload = std::move(payload),
                          done = std::move(done)](Result<void> reserved) mutable {

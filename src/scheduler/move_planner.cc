@@ -11,12 +11,12 @@ namespace {
 
 // A disk with this multiple of its desired share costs a striped writer a sixth of its bandwidth.
 constexpr double kMaxShareRatio = 1.2;
-constexpr double kSevereShareRatio = 2.5;
+constexpr double kSevereShareRatio = 3;
 // A pair within this multiple of its desired share is not sealed.
 constexpr double kMaxUnsealedRatio = 1.05;
 constexpr double kNarrowToleranceFactor = 2;
 constexpr double kMinRelativeShareToReceive = 0.75;
-constexpr double kMinBacklogFraction = 0.5;
+constexpr double kMinBacklogFraction = 0.8;
 // The moved share is spread over this many distant pairs for each sealed group, which adds about 3% to each.
 constexpr size_t kDistantPairsPerSealedGroup = 16;
 constexpr double kMaxPairWeight = 1000;
@@ -56,28 +56,6 @@ bool IsBacklogged(const PlacementDisk& status, JobId job) {
   const auto load = std::ranges::find(status.load.jobs, job, &JobLoad::job);
   return load != status.load.jobs.end() &&
          std::max(load->backlog_fraction, load->write_fraction) >= kMinBacklogFraction;
-}
-
-DiskSet FindOverloadedDisks(const MoveProblem& problem, double max_share_ratio = kMaxShareRatio) {
-  std::vector<double> shares(problem.map.disks.size());
-  for (const auto& [group, share] : problem.group_shares) {
-    if (!CanSeal(problem, group)) continue;
-    for (const GroupMember& member : GetMembers(problem, group)) shares[member.disk.value] += share;
-  }
-  DiskSet disks;
-  for (const DiskInfo& disk : problem.map.disks) {
-    const double share = shares[disk.id.value];
-    if (share == 0) continue;
-    const PlacementDisk& status = GetStatus(problem, disk.id);
-    // A narrow segment has no desired share of any disk, so it leaves only the much weaker ones.
-    const bool has_excess =
-        problem.is_narrow
-            ? kNarrowToleranceFactor * max_share_ratio * problem.desired.GetRelativeShare(disk.id) < 1
-            : share > max_share_ratio * problem.desired.GetShare(disk.id);
-    if (has_excess && (status.IsFull() || !disk.IsPlaceable() || IsBacklogged(status, problem.job)))
-      disks.insert(disk.id);
-  }
-  return disks;
 }
 
 // Replaces each group on `overloaded` disks by one pair, preferably on disks that the segment does not use.
@@ -209,13 +187,30 @@ bool HasLowShare(const DesiredPlacement& desired, DiskId disk) {
   return kMaxShareRatio * desired.GetRelativeShare(disk) < 1;
 }
 
-Overload RateOverload(const MoveProblem& problem) {
-  if (FindOverloadedDisks(problem).empty()) return Overload::kNone;
-  return FindOverloadedDisks(problem, kSevereShareRatio).empty() ? Overload::kMild : Overload::kSevere;
+std::vector<Overload> FindOverloads(const MoveProblem& problem) {
+  std::vector<double> shares(problem.map.disks.size());
+  for (const auto& [group, share] : problem.group_shares) {
+    if (!CanSeal(problem, group)) continue;
+    for (const GroupMember& member : GetMembers(problem, group)) shares[member.disk.value] += share;
+  }
+  std::vector<Overload> overloads;
+  for (const DiskInfo& disk : problem.map.disks) {
+    const double share = shares[disk.id.value];
+    // A narrow segment has no desired share of any disk, so it leaves only the much weaker ones.
+    const double desired_share =
+        problem.is_narrow ? kNarrowToleranceFactor * share * problem.desired.GetRelativeShare(disk.id)
+                          : problem.desired.GetShare(disk.id);
+    if (share <= kMaxShareRatio * desired_share) continue;
+    const PlacementDisk& status = GetStatus(problem, disk.id);
+    if (status.IsFull() || !disk.IsPlaceable() || disk.is_slow || IsBacklogged(status, problem.job))
+      overloads.push_back({disk.id, share > kSevereShareRatio * desired_share});
+  }
+  return overloads;
 }
 
 std::optional<MovePlan> PlanMove(const MoveProblem& problem) {
-  const DiskSet overloaded = FindOverloadedDisks(problem);
+  DiskSet overloaded;
+  for (const Overload& overload : FindOverloads(problem)) overloaded.insert(overload.disk);
   if (overloaded.empty()) return std::nullopt;
   MovePlan plan = problem.is_narrow ? PlanNarrowMove(problem, overloaded) : PlanWideMove(problem, overloaded);
   if (plan.sealed_groups.empty() || plan.pairs.empty()) return std::nullopt;

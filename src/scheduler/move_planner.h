@@ -49,11 +49,14 @@ bool HasWrites(const PlacementDisk& status);
 // True if a segment that gives all disks the same share would overload `disk`.
 bool HasLowShare(const DesiredPlacement& desired, DiskId disk);
 
-enum class Overload : uint8_t { kNone, kMild, kSevere };
+struct Overload {
+  DiskId disk;
+  bool is_severe = false;  // Otherwise it may be noise in the load reports.
+};
 
-// A segment overloads a disk that is full or draining, and one on which the job's writes queue and which has
-// clearly more than its desired share. A mild overload may be noise in the load reports.
-Overload RateOverload(const MoveProblem& problem);
+// A segment overloads a disk that is full, draining or slow, and one on which the job's writes queue and
+// which has clearly more than its desired share. The result is in order of disk.
+std::vector<Overload> FindOverloads(const MoveProblem& problem);
 // Seals only groups near the overloaded disks. Returns std::nullopt if no move is needed or possible.
 std::optional<MovePlan> PlanMove(const MoveProblem& problem);
 
