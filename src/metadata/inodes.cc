@@ -20,6 +20,7 @@ void ScheduleObjectDeletion(Transaction& transaction, const Inode& inode) {
     transaction.Put(MakeKey(Table::kDeletion, file), DeletionRecord{groups, inode.has_later_segments});
 }
 
+// Locks on the file remain until their holders release them or their sessions end.
 void DeleteInode(Transaction& transaction, const Inode& inode) {
   const FileId file = inode.GetId();
   transaction.Erase(MakeKey(Table::kInode, file));
@@ -28,10 +29,6 @@ void DeleteInode(Transaction& transaction, const Inode& inode) {
          transaction.ScanValues(MakePrefixRange(MakeKey(Table::kExtendedAttribute, file)))) {
       transaction.Erase(std::move(entry.key));
     }
-  }
-  if (const auto locks = transaction.Get<std::vector<HeldLock>>(MakeKey(Table::kLocks, file))) {
-    for (const HeldLock& held : *locks) transaction.Erase(MakeKey(Table::kLockHolder, held.client, file));
-    transaction.Erase(MakeKey(Table::kLocks, file));
   }
   ScheduleObjectDeletion(transaction, inode);
   std::ignore = ReplaceCharge(transaction, ComputeCharge(transaction, inode), {}, QuotaLimits::kIgnore);

@@ -3,13 +3,22 @@
 #include <algorithm>
 
 namespace fairfs {
+namespace {
+
+ptrdiff_t CountRecentWrites(const WriteSet& writes) {
+  return static_cast<ptrdiff_t>(std::min(writes.size(), kUsualWriteCount));
+}
+
+}  // namespace
 
 std::optional<std::string_view> Transaction::GetValue(std::string_view key) {
   if (is_aborted_) return std::nullopt;
   ++access_count_;
+  const bool may_be_older = !older_key_hashes_.empty() && older_key_hashes_.contains(HashKey(key).hash);
+  const auto end = may_be_older ? writes_.rend() : writes_.rbegin() + CountRecentWrites(writes_);
   const auto change =
-      std::find_if(writes_.rbegin(), writes_.rend(), [&](const auto& write) { return write.first == key; });
-  if (change != writes_.rend()) return change->second;
+      std::find_if(writes_.rbegin(), end, [&](const auto& write) { return write.first == key; });
+  if (change != end) return change->second;
   const Table table = GetTable(key);
   const Result<std::optional<ValueView>> found =
       state_.Get(key, may_block_ || (table != Table::kInode && table != Table::kEntry));
@@ -49,9 +58,13 @@ void Transaction::AddWrite(std::string key, std::optional<std::string> value) {
   ++access_count_;
   if (writes_.empty()) writes_.reserve(kUsualWriteCount);
   // A transaction on many files writes the same directory, quotas and counters for each.
-  const auto recent = writes_.end() - static_cast<ptrdiff_t>(std::min(writes_.size(), kUsualWriteCount));
+  const auto recent = writes_.end() - CountRecentWrites(writes_);
   const auto earlier = std::ranges::find(recent, writes_.end(), key, &WriteSet::value_type::first);
-  if (earlier != writes_.end()) writes_.erase(earlier);
+  if (earlier != writes_.end()) {
+    writes_.erase(earlier);
+  } else if (writes_.size() >= kUsualWriteCount) {
+    older_key_hashes_.insert(HashKey(recent->first).hash);
+  }
   writes_.emplace_back(std::move(key), std::move(value));
 }
 

@@ -1,6 +1,8 @@
 // Typed reads and buffered writes on the leader's state.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <map>
 
 #include "metadata/speculative_state.h"
@@ -87,6 +89,9 @@ class Transaction {
   bool may_block_;
   const WallTime time_;
   WriteSet writes_;
+  // Has the hashes of the keys of all but the last few writes, so that a read seldom searches a long
+  // `writes_`.
+  absl::flat_hash_set<uint64_t> older_key_hashes_;
   // By key: the fields that a leader of a later release appended. Put preserves them.
   std::map<std::string, std::string, std::less<>> unknown_fields_;
   uint64_t required_batch_ = 0;
