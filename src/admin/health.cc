@@ -27,13 +27,11 @@ std::string GetDiskPath(const ClusterConfig& config, SlotKey key) {
   return is_listed ? servers[key.first.value].disks[key.second].path : fmt::format("slot {}", key.second);
 }
 
-Json DescribeMetadataServers(const ClusterStatus& status, Problems& problems) {
+Json DescribeMetadataServers(const ClusterStatus& status) {
   Json servers = Json::array();
   for (const MetadataServerStatus& server : status.metadata_servers) {
     servers.push_back(
         {{"address", server.address}, {"is_up", server.is_up}, {"is_leader", server.is_leader}});
-    if (!server.is_up)
-      problems.push_back(fmt::format("metadata server {} does not answer the leader", server.address));
   }
   return servers;
 }
@@ -211,8 +209,7 @@ GroupState GetGroupState(const ClusterMap& map, const GroupInfo& group) {
 }
 
 Json DescribeHealth(const ClusterConfig& config, const Result<ClusterStatus>& status,
-                    const std::vector<ShardObservation>& shards,
-                    const std::vector<uint32_t>& unreachable_etcd_members) {
+                    const std::vector<ShardObservation>& shards) {
   Problems problems;
   Json document = {{"cluster", config.name},
                    {"health", "unavailable"},
@@ -224,13 +221,9 @@ Json DescribeHealth(const ClusterConfig& config, const Result<ClusterStatus>& st
         "no metadata leader answers; it needs a metadata server and a majority of the etcd members: " +
         status.error().message);
   }
-  for (const uint32_t index : unreachable_etcd_members) {
-    problems.push_back(fmt::format("etcd member {} accepts no connection at {}", index,
-                                   config.etcd_members[index].client_address));
-  }
   const std::map<SlotKey, SlotStatistics> slots = InspectShards(config, status, shards, problems);
   if (status) {
-    document["metadata_servers"] = DescribeMetadataServers(*status, problems);
+    document["metadata_servers"] = DescribeMetadataServers(*status);
     document["groups"] = DescribeGroups(status->map, problems);
     document["usage"] = {{"capacity_bytes", status->usage.capacity_bytes},
                          {"free_bytes", status->usage.free_bytes},

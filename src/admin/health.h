@@ -31,7 +31,6 @@ GroupState GetGroupState(const ClusterMap& map, const GroupInfo& group);
 
 // Returns the document of `fairfs status --json`; docs/monitoring.md lists its fields.
 Json DescribeHealth(const ClusterConfig& config, const Result<ClusterStatus>& status,
-                    const std::vector<ShardObservation>& shards,
-                    const std::vector<uint32_t>& unreachable_etcd_members = {});
+                    const std::vector<ShardObservation>& shards);
 
 }  // namespace fairfs

@@ -1,5 +1,7 @@
 #include "admin/sampler.h"
 
+#include "admin/consensus_health.h"
+
 namespace fairfs {
 namespace {
 
@@ -47,9 +49,8 @@ void Sampler::QueryJobActivity(Interval& interval) {
 
 Json Sampler::DescribeCluster(const Result<ClusterStatus>& status,
                               const std::vector<ShardObservation>& shards) {
-  const ClusterConfig& config = client_.config();
-  Json health =
-      DescribeHealth(config, status, shards, etcd_probe_.ListUnreachableMembers(config.etcd_members));
+  Json health = DescribeHealth(client_.config(), status, shards);
+  AddConsensusHealth(ObserveConsensus(client_), health);
   health["time"] = GetUnixTime();
   return health;
 }

@@ -1,7 +1,6 @@
 // Polls the leader, the shards and etcd.
 #pragma once
 
-#include "admin/etcd_probe.h"
 #include "admin/job_counters.h"
 #include "cluster/admin_client.h"
 
@@ -28,7 +27,6 @@ class Sampler {
   void QueryJobActivity(Interval& interval);
 
   AdminClient& client_;
-  EtcdProbe etcd_probe_;
   JobCounters counters_;
   std::optional<TimePoint> sample_time_;
   std::optional<TimePoint> activity_time_;

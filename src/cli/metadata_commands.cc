@@ -4,6 +4,7 @@
 
 #include "cli/commands.h"
 #include "cluster/admin_client.h"
+#include "cluster/consensus_state.h"
 #include "common/escape_text.h"
 #include "common/parse.h"
 #include "metadata/backup.h"
@@ -99,6 +100,16 @@ void RegisterCommands(Command root) {
   metadata.AddSubcommand("attach", "Finish a restore: find the disks that hold each replica group")
       .AddOption("--force", arguments->is_forced, "Give up any data that only offline disks hold")
       .SetAction([arguments](const GlobalOptions& options) { return Attach(options, arguments->is_forced); });
+
+  metadata.AddSubcommand("accept-loss", "Give up the metadata changes that only absent servers hold")
+      .SetAction([](const GlobalOptions& options) -> Result<void> {
+        const auto client = AdminClient::Connect(options.config_path);
+        if (!client) return ForwardError(client);
+        FAIRFS_RETURN_IF_ERROR(RestartMetadataLog(**client));
+        fmt::print(
+            "The metadata has a leader. Waiting for the disks, as `fairfs metadata attach --force` does.\n");
+        return Attach(options, /*is_forced=*/true);
+      });
 }
 
 const CommandRegistrar kRegistrar(RegisterCommands);

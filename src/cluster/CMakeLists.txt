@@ -1,1 +1,1 @@
-fairfs_add_component(cluster DEPENDS fairfs_client fairfs_disk absl::random_random)
+fairfs_add_component(cluster DEPENDS fairfs_client fairfs_disk fairfs_metadata absl::random_random)

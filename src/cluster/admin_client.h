@@ -50,6 +50,14 @@ class AdminClient {
     return results;
   }
 
+  // Makes one attempt at each metadata server, and returns the results in the order of the cluster file.
+  template <typename Request>
+  std::vector<Result<typename Request::Reply>> CallMetadataServers(const Request& request, Duration timeout) {
+    std::vector<std::pair<Address, Request>> calls;
+    for (const Address& address : config_.ListMetadataAddresses()) calls.emplace_back(address, request);
+    return CallShards(calls, timeout);
+  }
+
  private:
   static constexpr Duration kDefaultTimeout = 6s;
   static constexpr size_t kMaxCallCount = 1024;

@@ -1,249 +1,303 @@
 #include "cluster/etcd_member.h"
 
-#include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <filesystem>
-#include <span>
+#include <csignal>
 #include <thread>
 
+#include "cluster/admin_client.h"
+#include "cluster/etcd_directory.h"
+#include "cluster/etcd_programs.h"
+#include "cluster/etcd_start_policy.h"
 #include "cluster/ports.h"
 #include "cluster/process.h"
 #include "common/file_io.h"
-#include "common/parse.h"
-#include "security/etcd_certificates.h"
+#include "metadata/etcd_log.h"
+#include "metadata/etcd_wal.h"
 #include "security/process_identity.h"
 
 namespace fairfs {
 namespace {
 
-constexpr Duration kPollInterval = 100ms;
-constexpr Duration kElectionWait = 10s;  // For reachable members to elect a leader among themselves.
-constexpr Duration kRejoinTimeout = 60s;
+using Clock = std::chrono::steady_clock;
 
-// A copy or a restore cannot preserve the inode number and the change time of the anchor file.
-std::string DescribeAnchor(const std::string& directory) {
-  struct stat status {};
-  if (stat((directory + "/anchor").c_str(), &status) != 0) return {};
-  return fmt::format("{} {}.{:09}\n", status.st_ino, status.st_ctim.tv_sec, status.st_ctim.tv_nsec);
-}
+constexpr Duration kPollInterval = 50ms;
+constexpr Duration kDoubtPollInterval = 250ms;
+constexpr Duration kReportTimeout = 500ms;
+constexpr Duration kPortReleaseTimeout = 1s;  // The trial of a killed launcher may still be exiting.
+constexpr Duration kElectionWait = 3s;        // For running members to elect a leader among themselves.
+constexpr Duration kMinLeaderlessTrialTime = 3s;
+constexpr Duration kMaxLeaderlessTrialTime = 24s;  // Below the election timeout of a voter.
+constexpr Duration kCatchUpTimeout = 30s;
+constexpr int kMaxMismatchCount = 3;
 
-Result<void> MarkDirectoryTrusted(const std::string& directory) {
-  FAIRFS_RETURN_IF_ERROR(ReplaceFile(directory + "/anchor", ""));
-  return ReplaceFile(directory + "/identity", DescribeAnchor(directory));
-}
-
-struct ListedMember {
-  std::string id;
-  std::string name;  // Empty until the member has started.
-  std::string peer_url;
+// The other members that have answered a linearizable read.
+struct Quorum {
+  std::vector<Address> endpoints;
+  LogHead head;
 };
 
 class EtcdLauncher {
  public:
-  EtcdLauncher(const ClusterConfig& config, uint32_t index)
-      : config_(config), index_(index), member_(config.etcd_members[index]) {
-    peer_addresses_ = config.ListEtcdAddresses();
-    peer_addresses_.erase(peer_addresses_.begin() + index);
-  }
+  EtcdLauncher(const ClusterConfig& config, uint32_t index, const ServerIdentity& identity,
+               EtcdPrograms programs)
+      : config_(config),
+        member_(config.etcd_members[index]),
+        key_(identity.key),
+        programs_(std::move(programs)),
+        client_(config, identity.transport_options),
+        report_{.index = index} {}
 
   Result<void> Run(bool is_bootstrap) {
-    if (IsListening(member_.client_address) || IsListening(member_.peer_address)) {
-      return MakeError(ErrorCode::kAlreadyExists, "{} or {} is in use; is etcd member {} already running?",
-                       member_.client_address, member_.peer_address, index_);
-    }
-    FAIRFS_RETURN_IF_ERROR(CreateDirectories(member_.directory));
-    FAIRFS_RETURN_IF_ERROR(PrepareTls());
-    const bool is_trusted = IsEtcdDirectoryTrusted(member_.directory);
-    bool may_start_alone = ConsumeBootstrapFile() || is_bootstrap || is_trusted || peer_addresses_.empty();
-    if (!may_start_alone) {
-      spdlog::warn(
-          "{} is empty or a copy: waiting for a quorum of the other members. At the first start of a new "
-          "cluster, pass --bootstrap or create {}.",
-          member_.directory, GetBootstrapPath());
-    }
-    while (!WaitForQuorum()) {
-      if (!may_start_alone) {
-        std::this_thread::sleep_for(kPollInterval);
-        may_start_alone = ConsumeBootstrapFile();
+    FAIRFS_RETURN_IF_ERROR(InspectDirectory());
+    const TimePoint start_time = Clock::now();
+    for (;; std::this_thread::sleep_for(report_.is_in_doubt ? kDoubtPollInterval : kPollInterval)) {
+      // The file stands for --bootstrap under a service manager, whose command line must not keep that
+      // option.
+      is_bootstrap |= unlink((member_.directory + ".bootstrap").c_str()) == 0;
+      const std::vector<Address> running_peers = ListRunningPeers();
+      if (const std::optional<Quorum> quorum = FindQuorum(running_peers)) {
+        const Result<void> joined = JoinQuorum(*quorum);
+        if (!joined && joined.error().code != ErrorCode::kUnavailable) return joined;
+        if (!joined) Report(joined.error().message);
+      } else if (2 * running_peers.size() > config_.etcd_members.size() &&
+                 Clock::now() < start_time + kElectionWait) {
         continue;
+      } else if (is_bootstrap || (config_.etcd_members.size() == 1 && report_.has_log)) {
+        return Bootstrap();
+      } else {
+        FAIRFS_RETURN_IF_ERROR(StartWithoutQuorum());
       }
-      if (!is_trusted) FAIRFS_RETURN_IF_ERROR(MarkDirectoryTrusted(member_.directory));
-      return ExecuteEtcd("new", ListConfiguredMembers());  // etcd ignores both if it finds a log.
     }
-    const auto deadline = std::chrono::steady_clock::now() + kRejoinTimeout;
-    Result<std::vector<ListedMember>> members = ReplaceMember();
-    while (!members && members.error().code == ErrorCode::kUnavailable &&
-           std::chrono::steady_clock::now() < deadline) {
-      std::this_thread::sleep_for(kPollInterval);
-      members = ReplaceMember();
-    }
-    if (!members) return ForwardError(members);
-    FAIRFS_RETURN_IF_ERROR(MarkDirectoryTrusted(member_.directory));
-    return ExecuteEtcd("existing", *members);
   }
 
  private:
-  std::string GetName(size_t index) const { return fmt::format("{}-{}", config_.name, index); }
-  std::string GetPeerUrl(size_t index) const { return FormatUrl(config_.etcd_members[index].peer_address); }
-
-  std::string GetBootstrapPath() const { return member_.directory + ".bootstrap"; }
-
-  // The file stands for --bootstrap under a service manager, whose command line must not keep that option.
-  bool ConsumeBootstrapFile() const { return unlink(GetBootstrapPath().c_str()) == 0; }
-
-  std::string FormatUrl(const std::string& address) const {
-    return (config_.security.is_enabled() ? "https://" : "http://") + address;
+  Result<void> InspectDirectory() {
+    const Result<EtcdWalSummary> wal = ReadEtcdWal(member_.directory, config_.name);
+    if (!wal && wal.error().code != ErrorCode::kNotFound) spdlog::warn("{}", wal.error().message);
+    report_.has_log = wal.has_value();
+    report_.is_original = wal && IsEtcdDirectoryOriginal(member_.directory);
+    report_.position = wal ? wal->position : LogMark();
+    member_id_ = wal ? wal->member_id : 0;
+    if (!wal) {
+      spdlog::warn(
+          "{0} has no log. At the first start of a new cluster, pass --bootstrap or create {0}.bootstrap.",
+          member_.directory);
+    }
+    // The writes of a trial would make a copy look original.
+    return report_.is_original ? Result<void>() : MarkEtcdDirectoryCopied(member_.directory);
   }
 
-  Result<void> PrepareTls() {
-    const Result<ServerIdentity> identity = LoadServerIdentity(config_.security, ServerKind::kMetadata);
-    if (!identity) return ForwardError(identity);
-    const std::optional<ClusterKey>& key = identity->key;
-    if (!key) return {};
-    const Result<HostPort> client = ParseAddress(member_.client_address);
-    const Result<HostPort> peer = ParseAddress(member_.peer_address);
-    if (!client || !peer) return ForwardError(client ? peer : client);
-    Result<EtcdTlsArguments> tls =
-        PrepareEtcdTls(*key, {client->host, peer->host}, member_.directory + "/tls");
-    if (!tls) return ForwardError(tls);
-    tls_ = std::move(*tls);
+  Result<LogHead> ReadHead(const Address& endpoint, EtcdRead read = EtcdRead::kLinearizable) const {
+    return ReadEtcdHead(endpoint, config_.name, key_, read);
+  }
+
+  std::vector<Address> ListRunningPeers() const {
+    std::vector<Address> peers = config_.ListEtcdAddresses();
+    std::erase_if(peers,
+                  [&](const Address& peer) { return peer == member_.client_address || !IsListening(peer); });
+    return peers;
+  }
+
+  std::optional<Quorum> FindQuorum(const std::vector<Address>& peers) const {
+    Quorum quorum;
+    for (const Address& peer : peers) {
+      Result<LogHead> head = ReadHead(peer);
+      if (!head) continue;
+      quorum.endpoints.push_back(peer);
+      quorum.head = std::move(*head);
+    }
+    return quorum.endpoints.empty() ? std::nullopt : std::optional(std::move(quorum));
+  }
+
+  // Tells the metadata servers why this member waits, and returns what they know.
+  EtcdObservation Report(const std::string& reason, bool is_in_doubt = false) {
+    if (std::exchange(report_.reason, reason) != reason)
+      spdlog::warn("etcd member {} waits: {}", report_.index, reason);
+    report_.is_in_doubt = is_in_doubt;
+    EtcdObservation observation{.members = std::vector<EtcdMemberObservation>(config_.etcd_members.size()),
+                                .metadata_server_count = config_.metadata_servers.size()};
+    for (const Result<ConsensusStatus>& status :
+         client_.CallMetadataServers(ReportEtcdMemberRequest{report_}, kReportTimeout)) {
+      if (!status) continue;
+      observation.witnessed_marks.push_back(status->replica.witnessed);
+      observation.is_loss_accepted |= status->is_loss_accepted;
+      for (const EtcdMemberReport& report : status->waiting_members) {
+        if (report.index < observation.members.size()) observation.members[report.index].report = report;
+      }
+    }
+    observation.members[report_.index].report = report_;
+    return observation;
+  }
+
+  // Like the other methods that start etcd, returns success if the launcher must observe the cluster again.
+  Result<void> JoinQuorum(const Quorum& quorum) {
+    const LogMark position = report_.position;
+    // Its last entry may be uncommitted.
+    if (position.index > quorum.head.index + 1 &&
+        (quorum.head.index == 0 || quorum.head.log_id == position.log_id)) {
+      Report(fmt::format("its log has entry {}, but the other members were rolled back", position.index),
+             /*is_in_doubt=*/true);
+      return {};
+    }
+    const Result<std::vector<ListedEtcdMember>> members = programs_.ListMembers(quorum.endpoints.front());
+    if (!members) return ForwardError(members);
+    const auto listed = std::ranges::find(*members, member_id_, &ListedEtcdMember::id);
+    if (!report_.has_log || listed == members->end() ||
+        listed->peer_url != programs_.DescribeMember(report_.index).peer_url) {
+      return ReplaceMember(quorum, *members);
+    }
+    return 2 * quorum.endpoints.size() > members->size() ? RunTrial(/*may_campaign=*/true)
+                                                         : StartWithoutQuorum();
+  }
+
+  Result<void> StartWithoutQuorum() {
+    EtcdObservation observation = Report(std::string(report_.reason), report_.is_in_doubt);
+    for (size_t index = 0; index < observation.members.size(); ++index) {
+      const Address& endpoint = config_.etcd_members[index].client_address;
+      EtcdMemberObservation& member = observation.members[index];
+      member.is_running = index != report_.index && IsListening(endpoint);
+      if (!member.is_running) continue;
+      if (const Result<LogHead> head = ReadHead(endpoint, EtcdRead::kLocal)) member.applied = head->GetMark();
+    }
+    const auto [action, reason] = DecideEtcdStart(observation, report_.index);
+    if (action != EtcdStartAction::kWaitForLate)
+      late_member_deadline_ = Clock::now() + kLateEtcdMemberTimeout;
+    if (action == EtcdStartAction::kStart || Clock::now() > late_member_deadline_)
+      return ExecuteEtcd(programs_.BuildCommand(member_.client_address));
+    if (action == EtcdStartAction::kStartAlone) return StartAlone();
+    Report(reason, action == EtcdStartAction::kWaitInDoubt);
+    return action == EtcdStartAction::kStartAsVoter ? RunTrial(/*may_campaign=*/false) : Result<void>();
+  }
+
+  Result<void> Bootstrap() const {
+    std::vector<ListedEtcdMember> members(config_.etcd_members.size());
+    for (size_t index = 0; index < members.size(); ++index) members[index] = programs_.DescribeMember(index);
+    return ExecuteEtcd(
+        programs_.BuildInitialCommand("new", members));  // etcd ignores both if it finds a log.
+  }
+
+  Result<void> StartAlone() const {
+    spdlog::warn("etcd member {} forms a new cluster, because a loss was accepted", report_.index);
+    std::vector<std::string> command =
+        programs_.BuildInitialCommand("new", {programs_.DescribeMember(report_.index)});
+    if (!report_.has_log) FAIRFS_RETURN_IF_ERROR(RetireEtcdLog(member_.directory));
+    if (report_.has_log) command.emplace_back("--force-new-cluster");
+    return ExecuteEtcd(command);
+  }
+
+  Result<void> RunTrial(bool may_campaign) {
+    const Result<Address> endpoint = FindFreeAddress(member_.client_address);
+    if (!endpoint) return ForwardError(endpoint);
+    const Result<Process> process = Process::StartChild(programs_.BuildCommand(*endpoint, may_campaign));
+    if (!process) return ForwardError(process);
+    const Result<void> outcome = WaitUntilCaughtUp(*process, *endpoint);
+    process->SendSignal(SIGKILL);
+    while (!process->WaitForExit(1s)) continue;
+    if (outcome) {
+      spdlog::info("etcd member {} has caught up from its own log", report_.index);
+      return ExecuteEtcd(programs_.BuildCommand(member_.client_address));
+    }
+    spdlog::warn("the trial of etcd member {} has ended: {}", report_.index, outcome.error().message);
+    FAIRFS_RETURN_IF_ERROR(InspectDirectory());
+    if (outcome.error().code == ErrorCode::kCorrupt) report_.has_log = false;
+    leaderless_trial_time_ = std::min(2 * leaderless_trial_time_, kMaxLeaderlessTrialTime);
     return {};
   }
 
-  std::vector<ListedMember> ListConfiguredMembers() const {
-    std::vector<ListedMember> members(config_.etcd_members.size());
-    for (size_t index = 0; index < members.size(); ++index) {
-      members[index] = {.name = GetName(index), .peer_url = GetPeerUrl(index)};
+  // Returns kCorrupt if the directory is unusable, and kUnavailable if there is no quorum to catch up with.
+  Result<void> WaitUntilCaughtUp(const Process& process, const Address& endpoint) {
+    const TimePoint start_time = Clock::now();
+    TimePoint quorum_time = start_time;
+    int mismatch_count = 0;
+    // etcd exits if it cannot open the directory, or if the leader remembers entries that it has forgotten.
+    while (!process.WaitForExit(kPollInterval)) {
+      Report("it is catching up");
+      const std::optional<Quorum> quorum = FindQuorum(ListRunningPeers());
+      if (!quorum && Clock::now() - quorum_time > leaderless_trial_time_)
+        return MakeError(ErrorCode::kUnavailable, "no other member has a leader");
+      if (!quorum) continue;
+      quorum_time = Clock::now();
+      if (quorum_time - start_time > kCatchUpTimeout)
+        return MakeError(ErrorCode::kCorrupt, "it has not caught up in {} s", kCatchUpTimeout / 1s);
+      if (!IsListening(endpoint)) continue;
+      const Result<LogHead> own_head = ReadHead(endpoint);
+      const Result<LogHead> later_head = own_head ? ReadHead(quorum->endpoints.back()) : own_head;
+      if (!later_head) continue;
+      // Appends compare the head, so a member with a forked log keeps its old one.
+      if (quorum->head.index <= own_head->index && own_head->index <= later_head->index &&
+          (own_head->term == quorum->head.term || own_head->term == later_head->term)) {
+        return {};
+      }
+      if (++mismatch_count == kMaxMismatchCount)
+        return MakeError(ErrorCode::kCorrupt, "its log has diverged");
     }
-    return members;
+    return MakeError(ErrorCode::kCorrupt, "etcd has exited");
   }
 
-  Result<std::string> RunEtcdctl(std::vector<std::string> arguments,
-                                 std::span<const std::string> endpoints = {}) const {
-    arguments.insert(
-        arguments.begin(),
-        {"etcdctl", "--dial-timeout=1s", "--command-timeout=2s",
-         fmt::format("--endpoints={}", fmt::join(endpoints.empty() ? peer_addresses_ : endpoints, ","))});
-    arguments.insert(arguments.end(), tls_.etcdctl.begin(), tls_.etcdctl.end());
-    return RunProgram(arguments);
-  }
-
-  // Returns whether the other members serve a linearizable read without this one.
-  bool WaitForQuorum() const {
-    const auto deadline = std::chrono::steady_clock::now() + kElectionWait;
-    while (std::chrono::steady_clock::now() < deadline) {
-      const size_t reachable_count = std::ranges::count_if(peer_addresses_, IsListening);
-      if (2 * reachable_count <= config_.etcd_members.size()) return false;
-      if (RunEtcdctl({"get", "quorum-probe"})) return true;
-      std::this_thread::sleep_for(kPollInterval);
-    }
-    return false;
-  }
-
-  Result<std::vector<ListedMember>> ListMembers() const {
-    const Result<std::string> output = RunEtcdctl({"member", "list"});
-    if (!output) return ForwardError(output);
-    std::vector<ListedMember> members;
-    for (const absl::string_view line : absl::StrSplit(*output, '\n')) {
-      const std::vector<std::string> fields = absl::StrSplit(line, ", ");
-      if (fields.size() >= 5 && fields[1].ends_with("started"))
-        members.push_back({fields[0], fields[2], fields[3]});
-    }
-    const auto is_ours = [&](const ListedMember& member) {
-      return member.name.starts_with(config_.name + "-");
-    };
-    if (std::ranges::none_of(members, is_ours)) {
-      return MakeError(ErrorCode::kInvalidArgument, "the etcd members at {} do not belong to cluster '{}'",
-                       fmt::join(peer_addresses_, ", "), config_.name);
-    }
-    return members;
-  }
-
-  // Gives this member a new id and no log, and returns the new membership. May be repeated after a failure.
-  Result<std::vector<ListedMember>> ReplaceMember() const {
-    Result<std::vector<ListedMember>> members = ListMembers();
-    if (!members) return members;
-    // A crash from here on leaves an untrusted directory, so a removed id is never started.
-    FAIRFS_RETURN_IF_ERROR(ReplaceFile(member_.directory + "/identity", ""));
-    // The name identifies a member that has moved to another address, and the URL one that never started.
-    const auto is_predecessor = [&](const ListedMember& member) {
-      return member.name == GetName(index_) || member.peer_url == GetPeerUrl(index_);
-    };
-    for (const ListedMember& member : *members) {
-      if (is_predecessor(member)) FAIRFS_RETURN_IF_ERROR(RunEtcdctl({"member", "remove", member.id}));
-    }
-    std::erase_if(*members, is_predecessor);
-    std::error_code error;
-    std::filesystem::remove_all(member_.directory + "/member", error);
-    if (error) return MakeSystemError(error.value(), "cannot empty " + member_.directory);
+  // Gives this member a new id and no log. May be repeated after a failure.
+  Result<void> ReplaceMember(const Quorum& quorum, std::vector<ListedEtcdMember> members) {
+    const ListedEtcdMember own = programs_.DescribeMember(report_.index);
+    report_.has_log = false;
     FAIRFS_RETURN_IF_ERROR(
-        RunEtcdctl({"member", "add", GetName(index_), "--peer-urls=" + GetPeerUrl(index_)}));
-    // etcd refuses to join if the peer that it asks has not applied the addition. A linearizable read
-    // through each peer ensures that it has.
-    for (const std::string& address : peer_addresses_) {
-      std::ignore = RunEtcdctl({"get", "quorum-probe"}, {&address, 1});
+        RetireEtcdLog(member_.directory));  // First, so that a removed id is never started.
+    // The name identifies a member that has moved to another address, and the URL one that never started.
+    const auto is_predecessor = [&](const ListedEtcdMember& member) {
+      return member.name == own.name || member.peer_url == own.peer_url;
+    };
+    for (const ListedEtcdMember& member : members) {
+      if (is_predecessor(member))
+        FAIRFS_RETURN_IF_ERROR(programs_.RemoveMember(quorum.endpoints.front(), member.id));
     }
-    spdlog::info("etcd member {} rejoins with a new id and an empty directory", index_);
-    members->push_back({.name = GetName(index_), .peer_url = GetPeerUrl(index_)});
-    return members;
+    FAIRFS_RETURN_IF_ERROR(programs_.AddOwnMember(quorum.endpoints.front()));
+    // etcd refuses to join if the peer that it asks has another list of members. After a linearizable read a
+    // peer has applied the addition. A single peer cannot serve one, but has applied it before replying.
+    if (members.size() > 1) std::ignore = FindQuorum(quorum.endpoints);
+    const Result<std::vector<ListedEtcdMember>> listed = programs_.ListMembers(quorum.endpoints.front());
+    if (listed) members = *listed;
+    std::erase_if(members, is_predecessor);
+    members.push_back(own);
+    spdlog::info("etcd member {} rejoins with a new id and an empty directory", report_.index);
+    return ExecuteEtcd(programs_.BuildInitialCommand("existing", members));
   }
 
-  Result<void> ExecuteEtcd(const std::string& state, const std::vector<ListedMember>& members) const {
-    std::vector<std::string> entries(members.size());
-    std::ranges::transform(members, entries.begin(), [](const ListedMember& member) {
-      return (member.name.empty() ? member.id : member.name) + "=" + member.peer_url;
-    });
-    chmod(member_.directory.c_str(), 0700);  // etcd expects this mode.
-    std::vector<std::string> arguments = {
-        "etcd",
-        "--name=" + GetName(index_),
-        "--data-dir=" + member_.directory,
-        "--listen-client-urls=" + FormatUrl(ResolveListenAddress(member_.client_address)),
-        "--advertise-client-urls=" + FormatUrl(member_.client_address),
-        "--listen-peer-urls=" + FormatUrl(ResolveListenAddress(member_.peer_address)),
-        "--initial-advertise-peer-urls=" + GetPeerUrl(index_),
-        fmt::format("--initial-cluster={}", fmt::join(entries, ",")),
-        "--initial-cluster-state=" + state,
-        "--initial-cluster-token=" + config_.name,
-        "--heartbeat-interval=50",
-        "--election-timeout=400",
-        "--pre-vote",
-        // The check refuses changes for five seconds after any peer connects; WaitForQuorum replaces it.
-        "--strict-reconfig-check=false",
-        "--auto-compaction-mode=periodic",
-        "--auto-compaction-retention=1m",
-        "--snapshot-count=10000",
-        fmt::format("--quota-backend-bytes={}", 8 * kGiB),
-        "--logger=zap",
-        "--log-level=warn",
-    };
-    arguments.insert(arguments.end(), tls_.etcd.begin(), tls_.etcd.end());
-    return ExecuteProgram(arguments);
+  Result<void> ExecuteEtcd(const std::vector<std::string>& command) const {
+    FAIRFS_RETURN_IF_ERROR(MarkEtcdDirectoryOriginal(member_.directory));
+    return ExecuteProgram(command);
   }
 
   const ClusterConfig& config_;
-  const uint32_t index_;
   const EtcdMemberConfig& member_;
-  std::vector<std::string> peer_addresses_;  // The client addresses of the other members.
-  EtcdTlsArguments tls_;
+  const std::optional<ClusterKey> key_;
+  const EtcdPrograms programs_;
+  AdminClient client_;
+  EtcdMemberReport report_;
+  uint64_t member_id_ = 0;
+  TimePoint late_member_deadline_ = Clock::now() + kLateEtcdMemberTimeout;
+  Duration leaderless_trial_time_ = kMinLeaderlessTrialTime;
 };
 
 }  // namespace
 
-bool IsEtcdDirectoryTrusted(const std::string& directory) {
-  const Result<std::string> identity = ReadSmallFile(directory + "/identity", kKiB);
-  std::error_code error;
-  return identity && !identity->empty() && *identity == DescribeAnchor(directory) &&
-         !std::filesystem::is_empty(directory + "/member/wal", error) && !error;
-}
-
 Result<void> RunEtcdMember(const ClusterConfig& config, uint32_t index, bool is_bootstrap) {
-  FAIRFS_CHECK(index < config.etcd_members.size());
-  return EtcdLauncher(config, index).Run(is_bootstrap);
+  const EtcdMemberConfig& member = config.etcd_members.at(index);
+  const TimePoint deadline = Clock::now() + kPortReleaseTimeout;
+  for (; IsListening(member.client_address) || IsListening(member.peer_address);
+       std::this_thread::sleep_for(kPollInterval)) {
+    if (Clock::now() < deadline) continue;
+    return MakeError(ErrorCode::kAlreadyExists, "{} or {} is in use; is etcd member {} already running?",
+                     member.client_address, member.peer_address, index);
+  }
+  FAIRFS_RETURN_IF_ERROR(CreateDirectories(member.directory));
+  chmod(member.directory.c_str(), 0700);  // etcd expects this mode.
+  const Result<ServerIdentity> identity = LoadServerIdentity(config.security, ServerKind::kMetadata);
+  if (!identity) return ForwardError(identity);
+  Result<EtcdPrograms> programs = EtcdPrograms::Create(config, index, identity->key);
+  if (!programs) return ForwardError(programs);
+  return EtcdLauncher(config, index, *identity, std::move(*programs)).Run(is_bootstrap);
 }
 
 }  // namespace fairfs

@@ -4,6 +4,7 @@
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/file.h>
 
 #include <algorithm>
@@ -15,12 +16,13 @@
 #include <thread>
 
 #include "cluster/admin_client.h"
-#include "cluster/etcd_member.h"
+#include "cluster/consensus_state.h"
 #include "cluster/ports.h"
 #include "cluster/readiness.h"
 #include "common/file_io.h"
 #include "common/parse.h"
 #include "disk/controlled_device.h"
+#include "metadata/etcd_wal.h"
 #include "security/process_identity.h"
 
 namespace fairfs {
@@ -32,6 +34,7 @@ using Clock = std::chrono::steady_clock;
 constexpr std::array kKindsInStopOrder = {DaemonKind::kMetadata, DaemonKind::kStorage, DaemonKind::kEtcd};
 constexpr Duration kStartTimeout = 120s;
 constexpr Duration kStatusTimeout = 1s;
+constexpr Duration kDoubtTimeout = 5s;  // Daemons that start together resolve their doubts sooner.
 constexpr Duration kTerminationTimeout = 5s;
 constexpr Duration kKillTimeout = 60s;
 constexpr Duration kPollInterval = 25ms;
@@ -44,6 +47,12 @@ std::string GetDaemonName(DaemonId daemon) {
 size_t CountDaemons(const ClusterConfig& config, DaemonKind kind) {
   if (kind == DaemonKind::kEtcd) return config.etcd_members.size();
   return kind == DaemonKind::kMetadata ? config.metadata_servers.size() : config.storage_servers.size();
+}
+
+bool IsEtcdEmpty(const ClusterConfig& config) {
+  return std::ranges::all_of(config.etcd_members, [](const EtcdMemberConfig& member) {
+    return ListEtcdWalFiles(member.directory).empty();
+  });
 }
 
 std::string NormalizeDirectory(const std::string& directory) {
@@ -90,6 +99,15 @@ Result<void> KillProcesses(const std::vector<Process>& processes) {
     if (process.WaitForExit(kKillTimeout)) continue;
     return MakeError(ErrorCode::kDeadlineExceeded, "process {} has not exited {} s after SIGKILL",
                      process.pid(), kKillTimeout / 1s);
+  }
+  return {};
+}
+
+Result<void> CheckCaughtUp(const ConsensusState& consensus, std::span<const DaemonId> daemons) {
+  for (const auto [kind, index] : daemons) {
+    const auto& failures = kind == DaemonKind::kEtcd ? consensus.etcd_failures : consensus.metadata_failures;
+    if (kind == DaemonKind::kStorage || (index < failures.size() && failures[index].empty())) continue;
+    return MakeError(ErrorCode::kUnavailable, "{}", absl::StrJoin(consensus.ListProblems(), "; "));
   }
   return {};
 }
@@ -223,9 +241,7 @@ Result<std::vector<DaemonId>> LocalCluster::Launch(std::span<const DaemonId> dae
   FAIRFS_RETURN_IF_ERROR(CreateDirectories(directory_ + "/run"));
   std::error_code error;
   const std::string program = fs::canonical(program_, error);
-  // No member can have a better log than another if the cluster is new or was copied as a whole.
-  const bool is_bootstrap =
-      std::ranges::none_of(config_.etcd_members, IsEtcdDirectoryTrusted, &EtcdMemberConfig::directory);
+  const bool is_bootstrap = IsEtcdEmpty(config_);
   std::vector<DaemonId> launched;
   for (auto daemon = daemons.rbegin(); daemon != daemons.rend(); ++daemon) {  // etcd is slowest, so first.
     if (FindProcess(*daemon)) continue;
@@ -245,25 +261,29 @@ Result<std::vector<DaemonId>> LocalCluster::Launch(std::span<const DaemonId> dae
 }
 
 Result<void> LocalCluster::Start(std::span<const DaemonId> daemons) const {
+  const bool is_bootstrap = IsEtcdEmpty(config_);
   const Result<std::vector<DaemonId>> launched = Launch(daemons);
   if (!launched) return ForwardError(launched);
-  Result<void> ready = WaitUntilReady(daemons);
-  if (!ready) std::ignore = Kill(*launched);
+  Result<void> ready = WaitUntilReady(daemons, is_bootstrap);
+  // Daemons that are in doubt stay up, because `fairfs metadata accept-loss` needs them.
+  if (!ready && ready.error().code != ErrorCode::kWouldBlock) std::ignore = Kill(*launched);
   return ready;
 }
 
-Result<void> LocalCluster::WaitUntilReady(std::span<const DaemonId> daemons) const {
+Result<void> LocalCluster::WaitUntilReady(std::span<const DaemonId> daemons, bool is_bootstrap) const {
   const TimePoint start_time = Clock::now();
   std::vector<ServerId> servers;
-  std::vector<uint32_t> metadata_indexes;
   for (const DaemonId daemon : daemons) {
     if (daemon.kind == DaemonKind::kStorage) servers.push_back(ServerId{daemon.index});
-    if (daemon.kind == DaemonKind::kMetadata) metadata_indexes.push_back(daemon.index);
   }
   const Result<TransportOptions> transport_options = LoadClientTransportOptions(config_.security);
   if (!transport_options) return ForwardError(transport_options);
   AdminClient client(config_, *transport_options);
   std::vector<DaemonId> silent_daemons(daemons.begin(), daemons.end());
+  // An etcd member of an existing cluster opens its port only once the other daemons let it start.
+  if (!is_bootstrap)
+    std::erase_if(silent_daemons, [](DaemonId daemon) { return daemon.kind == DaemonKind::kEtcd; });
+  TimePoint doubt_start_time = start_time;
   for (;; std::this_thread::sleep_for(kPollInterval)) {
     for (const DaemonId daemon : daemons) FAIRFS_RETURN_IF_ERROR(CheckRunning(daemon));
     std::erase_if(silent_daemons, [&](DaemonId daemon) { return IsListening(GetAddress(daemon)); });
@@ -273,16 +293,31 @@ Result<void> LocalCluster::WaitUntilReady(std::span<const DaemonId> daemons) con
                         GetDaemonName(silent_daemons[0]), GetLogPath(silent_daemons[0]));
     } else if (CountRunning(DaemonKind::kMetadata) != 0 &&
                2 * CountRunning(DaemonKind::kEtcd) > config_.etcd_members.size()) {
-      const Duration max_heartbeat_age = Clock::now() - start_time;
-      const Result<ClusterStatus> status = client.CallLeader(GetClusterStatusRequest{}, kStatusTimeout);
-      ready = status ? CheckDisksUp(config_, *status, servers, max_heartbeat_age) : ForwardError(status);
-      if (ready) ready = CheckMetadataServersUp(*status, metadata_indexes);
+      const ConsensusState consensus = ObserveConsensus(client);
+      if (!consensus.is_in_doubt) doubt_start_time = Clock::now();
+      if (Clock::now() - doubt_start_time > kDoubtTimeout) return ReportDoubt(consensus.ListProblems());
+      ready = CheckCaughtUp(consensus, daemons);
+      if (ready) {
+        const Duration max_heartbeat_age = Clock::now() - start_time;
+        const Result<ClusterStatus> status = client.CallLeader(GetClusterStatusRequest{}, kStatusTimeout);
+        ready = status ? CheckDisksUp(config_, *status, servers, max_heartbeat_age) : ForwardError(status);
+      }
     }
     if (ready) return {};
     if (Clock::now() - start_time < kStartTimeout) continue;
     return MakeError(ErrorCode::kDeadlineExceeded, "the cluster in {} is not ready after {} s: {}",
                      directory_, kStartTimeout / 1s, ready.error().message);
   }
+}
+
+Result<void> LocalCluster::ReportDoubt(const std::vector<std::string>& problems) const {
+  const std::string message = "the metadata has no leader: " + absl::StrJoin(problems, "; ");
+  if (CountRunning(DaemonKind::kEtcd) + CountRunning(DaemonKind::kMetadata) ==
+      config_.etcd_members.size() + config_.metadata_servers.size()) {
+    return MakeError(ErrorCode::kWouldBlock, "{}", message);
+  }
+  spdlog::warn("{}", message);  // A daemon that is started later may resolve it.
+  return {};
 }
 
 Result<void> LocalCluster::CheckRunning(DaemonId daemon) const {

@@ -68,6 +68,7 @@ class LocalCluster {
   // Sends SIGKILL and waits for the exits.
   Result<void> Kill(std::span<const DaemonId> daemons) const;
   // Returns an error with the end of the daemon's log if it is not running.
+  Result<void> ReportDoubt(const std::vector<std::string>& problems) const;
   Result<void> CheckRunning(DaemonId daemon) const;
   // Removes the cluster file and all data of a stopped cluster, and keeps the logs.
   void RemoveData() const;
@@ -80,7 +81,7 @@ class LocalCluster {
   std::string GetPidPath(DaemonId daemon) const;
   std::string GetAddress(DaemonId daemon) const;
   size_t CountRunning(DaemonKind kind) const;
-  Result<void> WaitUntilReady(std::span<const DaemonId> daemons) const;
+  Result<void> WaitUntilReady(std::span<const DaemonId> daemons, bool is_bootstrap) const;
 
   std::string directory_;
   ClusterConfig config_;

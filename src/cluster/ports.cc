@@ -57,6 +57,17 @@ std::string ResolveListenAddress(const std::string& address) {
   return FormatAddress(host.data(), parsed->port);
 }
 
+Result<std::string> FindFreeAddress(const std::string& address) {
+  const Result<HostPort> parsed = ParseAddress(address);
+  if (!parsed) return ForwardError(parsed);
+  absl::BitGen random;
+  for (int attempt = 0; attempt < 100; ++attempt) {
+    const uint16_t port = absl::Uniform<uint32_t>(random, kFirstPort, kFirstEphemeralPort);
+    if (TrySocketOperation(parsed->host, port, bind)) return FormatAddress(parsed->host, port);
+  }
+  return MakeError(ErrorCode::kInvalidArgument, "cannot bind a port on {}", parsed->host);
+}
+
 LoopbackPortAllocator::LoopbackPortAllocator() : next_port_(kFirstPort) {
   absl::BitGen random;
   host_ = fmt::format("127.{}.{}.{}", absl::Uniform(random, 1, 255), absl::Uniform(random, 0, 256),

@@ -5,6 +5,7 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <spawn.h>
+#include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
@@ -82,6 +83,17 @@ Result<Process> Process::StartDaemon(const std::vector<std::string>& arguments, 
     return MakeSystemError(error, "cannot record a new process in " + pid_path);
   }
   return process;
+}
+
+Result<Process> Process::StartChild(const std::vector<std::string>& arguments) {
+  std::vector<char*> argument_vector = BuildArgumentVector(arguments);
+  const pid_t parent = getpid();
+  const pid_t pid = fork();
+  if (pid < 0) return MakeSystemError(errno, "cannot run " + arguments[0]);
+  if (pid != 0) return Process(pid);
+  if (prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == parent)
+    execvp(argument_vector[0], argument_vector.data());
+  _exit(EXIT_FAILURE);
 }
 
 std::optional<Process> Process::Find(const std::string& pid_path) {

@@ -22,6 +22,8 @@ class Process {
   static Result<Process> StartDaemon(const std::vector<std::string>& arguments, const std::string& log_path,
                                      const std::string& pid_path,
                                      DaemonSession session = DaemonSession::kNew);
+  // Starts a program from PATH that shares this process's output and is killed when the calling thread ends.
+  static Result<Process> StartChild(const std::vector<std::string>& arguments);
   // Returns the process that `pid_path` records, if it is still running. The file holds the pid, the start
   // time and the boot id, so a reused pid does not match.
   static std::optional<Process> Find(const std::string& pid_path);

@@ -6,14 +6,6 @@
 
 namespace fairfs {
 
-Result<void> CheckMetadataServersUp(const ClusterStatus& status, std::span<const uint32_t> indexes) {
-  for (const uint32_t index : indexes) {
-    if (index < status.metadata_servers.size() && !status.metadata_servers[index].is_up)
-      return MakeError(ErrorCode::kUnavailable, "metadata server {} does not answer the leader", index);
-  }
-  return {};
-}
-
 Result<void> CheckDisksUp(const ClusterConfig& config, const ClusterStatus& status,
                           std::span<const ServerId> servers, Duration max_heartbeat_age) {
   std::map<std::pair<ServerId, uint32_t>, std::string> failures;  // Of the disks that have reported.

@@ -13,7 +13,4 @@ namespace fairfs {
 Result<void> CheckDisksUp(const ClusterConfig& config, const ClusterStatus& status,
                           std::span<const ServerId> servers, Duration max_heartbeat_age);
 
-// Succeeds if the leader has had a reply from each of these metadata servers.
-Result<void> CheckMetadataServersUp(const ClusterStatus& status, std::span<const uint32_t> indexes);
-
 }  // namespace fairfs

@@ -1,6 +1,8 @@
 find_package(Protobuf REQUIRED)
 find_program(GRPC_CPP_PLUGIN grpc_cpp_plugin REQUIRED)
 pkg_check_modules(grpc REQUIRED IMPORTED_TARGET GLOBAL grpc++ protobuf)
+pkg_check_modules(httplib REQUIRED IMPORTED_TARGET GLOBAL cpp-httplib)
+pkg_check_modules(openssl REQUIRED IMPORTED_TARGET GLOBAL openssl)
 pkg_check_modules(lz4 REQUIRED IMPORTED_TARGET GLOBAL liblz4)
 pkg_check_modules(rocksdb REQUIRED IMPORTED_TARGET GLOBAL rocksdb)
 
@@ -26,4 +28,5 @@ if(NOT FAIRFS_SANITIZE)
 endif()
 
 fairfs_add_component(metadata DEPENDS fairfs_replication fairfs_scheduler fairfs_security fairfs_rpc)
-target_link_libraries(fairfs_metadata PRIVATE fairfs_etcd_protocol PkgConfig::lz4 PkgConfig::rocksdb)
+target_link_libraries(fairfs_metadata PRIVATE fairfs_etcd_protocol PkgConfig::httplib PkgConfig::lz4
+                                              PkgConfig::openssl PkgConfig::rocksdb)

@@ -1,6 +1,6 @@
 #include "metadata/etcd_log.h"
 
-#include <grpcpp/grpcpp.h>
+#include <absl/strings/numbers.h>
 #include <lz4.h>
 #include <spdlog/spdlog.h>
 
@@ -8,41 +8,44 @@
 
 #include "common/checksum.h"
 #include "common/codec.h"
-#include "etcd.grpc.pb.h"
-#include "metadata/worker_pool.h"
-#include "security/etcd_certificates.h"
+#include "metadata/etcd_maintenance.h"
+#include "metadata/log_witness.h"
 
 namespace fairfs {
 namespace {
 
+using etcdserverpb::KV;
+using etcdserverpb::RangeRequest;
+using etcdserverpb::RangeResponse;
 using etcdserverpb::TxnRequest;
-using etcdserverpb::TxnResponse;
 
 // A request that a failed etcd leader has dropped is retried soon. The timeout doubles while requests
 // keep timing out, so that a slow etcd still makes progress.
 constexpr Duration kMinCallTimeout = 400ms;
 constexpr int kMaxTimeoutDoublingCount = 3;
-constexpr Duration kConnectionWait = 50ms;
 constexpr Duration kTrimTimeout = 10s;
-constexpr uint64_t kPageEntryCount = 32;
 constexpr uint64_t kTrimStepEntryCount = 256;  // etcd delays appends while it deletes a range.
 
 struct StoredEntry {
+  static constexpr size_t kRequiredFieldCount = 3;
+
   uint32_t size = 0;
   uint32_t checksum = 0;  // Of the uncompressed entry.
   std::string compressed;
+  uint64_t term = 0;
+  uint64_t previous_term = 0;
 };
 
-std::string CompressEntry(std::string_view entry) {
+std::string CompressEntry(std::string_view entry, uint64_t term, uint64_t previous_term) {
   const auto size = static_cast<int>(entry.size());
   StoredEntry stored{static_cast<uint32_t>(size), ComputeChecksum(entry),
-                     std::string(LZ4_compressBound(size), 0)};
+                     std::string(LZ4_compressBound(size), 0), term, previous_term};
   stored.compressed.resize(
       LZ4_compress_default(entry.data(), stored.compressed.data(), size, LZ4_compressBound(size)));
   return Encode(stored);
 }
 
-Result<std::string> DecompressEntry(const etcdserverpb::KeyValue& pair) {
+Result<LogEntry> DecompressEntry(const etcdserverpb::KeyValue& pair) {
   const Result<StoredEntry> stored = Decode<StoredEntry>(pair.value());
   if (stored && stored->size <= kMaxLogEntrySize) {
     std::string entry(stored->size, 0);
@@ -50,7 +53,7 @@ Result<std::string> DecompressEntry(const etcdserverpb::KeyValue& pair) {
     if (LZ4_decompress_safe(stored->compressed.data(), entry.data(),
                             static_cast<int>(stored->compressed.size()), size) == size &&
         ComputeChecksum(entry) == stored->checksum) {
-      return entry;
+      return LogEntry{std::move(entry), stored->term, stored->previous_term};
     }
   }
   return MakeError(ErrorCode::kCorrupt, "the value of etcd key {} is damaged", pair.key());
@@ -71,48 +74,25 @@ void AddPut(TxnRequest& request, const std::string& key, std::string value) {
   put.set_value(std::move(value));
 }
 
-// Decodes the result of the single-key read number `index`; a missing key gives the default value.
-template <typename T>
-Result<T> DecodeRead(const TxnResponse& response, int index) {
-  if (index >= response.responses_size()) {
-    return MakeError(ErrorCode::kUnavailable, "etcd sent no result for operation {}", index);
-  }
-  const auto& pairs = response.responses(index).response_range().kvs();
-  if (pairs.empty()) return T();
-  Result<T> value = Decode<T>(pairs[0].value());
-  if (!value) return MakeError(ErrorCode::kCorrupt, "the value of etcd key {} is damaged", pairs[0].key());
-  return value;
+std::deque<EtcdConnection> ConnectToMembers(const std::vector<Address>& endpoints,
+                                            const std::optional<ClusterKey>& key) {
+  FAIRFS_CHECK(!endpoints.empty());
+  std::deque<EtcdConnection> connections;
+  for (const Address& endpoint : endpoints) connections.emplace_back(endpoint, key);
+  return connections;
 }
 
-std::shared_ptr<grpc::ChannelCredentials> CreateCredentials(const std::optional<ClusterKey>& key) {
-  if (!key) return grpc::InsecureChannelCredentials();
-  const Result<TlsCredentials> tls = IssueEtcdCertificate(*key, /*hosts=*/{});
-  FAIRFS_CHECK(tls.has_value());
-  return grpc::SslCredentials({tls->authority_certificate, tls->private_key, tls->certificate});
-}
-
+// Only appends use transactions, because etcd refuses even a read-only one when it is above its quota.
 class EtcdLog final : public ConsensusLog {
  public:
   EtcdLog(EventLoop& loop, const std::vector<Address>& endpoints, std::string_view cluster_name,
-          const std::optional<ClusterKey>& key)
-      : endpoints_(endpoints),
-        prefix_(fmt::format("/fairfs/{}/", cluster_name)),
-        head_key_(prefix_ + "head"),
-        trimmed_key_(prefix_ + "trimmed"),
+          const std::optional<ClusterKey>& key, LogWitness* witness)
+      : keys_(cluster_name),
+        connections_(ConnectToMembers(endpoints, key)),
+        witness_(witness),
+        maintenance_(loop, connections_, keys_),
         call_thread_(loop, 1),
-        trim_thread_(loop, 1) {
-    FAIRFS_CHECK(!endpoints.empty());
-    grpc::ChannelArguments arguments;
-    arguments.SetMaxReceiveMessageSize(static_cast<int>(2 * kPageEntryCount * kMaxLogEntrySize));
-    arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 100);
-    arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 200);
-    arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
-    arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
-    for (const Address& endpoint : endpoints) {
-      channels_.push_back(grpc::CreateCustomChannel(endpoint, CreateCredentials(key), arguments));
-      stubs_.push_back(etcdserverpb::KV::NewStub(channels_.back()));
-    }
-  }
+        trim_thread_(loop, 1) {}
 
   void Append(const LogHead& expected, const LogHead& next, std::string entry, Callback<bool> done) override {
     call_thread_.Run<bool>([=, this, entry = std::move(entry)] { return AppendNow(expected, next, entry); },
@@ -124,116 +104,145 @@ class EtcdLog final : public ConsensusLog {
   void Trim(uint64_t index, Callback<void> done) override {
     trim_thread_.Run<void>([=, this] { return TrimNow(index); }, std::move(done));
   }
+  void Inspect(Callback<LogHealth> done) override { maintenance_.Inspect(std::move(done)); }
+  void ReclaimSpace(Callback<void> done) override {
+    trim_thread_.Run<void>([this] { return maintenance_.ReclaimSpace(); }, std::move(done));
+  }
+  LogMark GetWitnessedMark() const override { return witness_ == nullptr ? LogMark() : witness_->GetMark(); }
 
  private:
-  std::string GetEntryKey(uint64_t index) const { return fmt::format("{}log/{:020}", prefix_, index); }
-
-  Result<TxnResponse> RunTransaction(const TxnRequest& request, Duration min_timeout = kMinCallTimeout) {
+  // Calls the current member, and moves to the next one after a failure.
+  template <typename Request, typename Response>
+  Result<Response> Call(EtcdConnection::Method<KV::Stub, Request, Response> method, const Request& request,
+                        Duration min_timeout = kMinCallTimeout) {
     size_t attempt = failure_count_;
-    const size_t index = attempt % stubs_.size();
-    const int doubling_count = std::min<int>(timeout_count_ / (2 * stubs_.size()), kMaxTimeoutDoublingCount);
-    // A call on a failed channel returns at once, and gRPC advances a handshake only while a thread waits on
-    // the channel, or else every 5 s. At that rate TLS never completes within gRPC's connection timeout.
-    channels_[index]->WaitForConnected(std::chrono::system_clock::now() + kConnectionWait);
-    grpc::ClientContext context;
-    context.set_deadline(std::chrono::system_clock::now() + min_timeout * (1 << doubling_count));
-    context.AddMetadata("hasleader", "true");  // A member without a leader refuses at once.
-    TxnResponse response;
-    const grpc::Status status = stubs_[index]->Txn(&context, request, &response);
-    if (status.ok()) {
+    const int doubling_count =
+        std::min<int>(timeout_count_ / (2 * connections_.size()), kMaxTimeoutDoublingCount);
+    Result<Response> response = connections_[attempt % connections_.size()].Call(
+        method, request, min_timeout * (1 << doubling_count));
+    if (response) {
       timeout_count_ = 0;
       is_failing_ = false;
       return response;
     }
     failure_count_.compare_exchange_strong(attempt, attempt + 1);
-    if (status.error_code() == grpc::StatusCode::DEADLINE_EXCEEDED) ++timeout_count_;
-    const auto error =
-        MakeError(ErrorCode::kOutcomeUnknown, "etcd at {}: {}", endpoints_[index], status.error_message());
-    if (!is_failing_.exchange(true)) spdlog::warn("{}", error.value().message);
-    return error;
+    if (response.error().code == ErrorCode::kDeadlineExceeded) ++timeout_count_;
+    if (!is_failing_.exchange(true)) spdlog::warn("{}", response.error().message);
+    return MakeError(ErrorCode::kOutcomeUnknown, "{}", response.error().message);
+  }
+
+  // Selects the entries from `first_index` to `last_index`, both inclusive.
+  template <typename Request>
+  Request SelectEntries(uint64_t first_index, uint64_t last_index) const {
+    Request request;
+    request.set_key(keys_.GetEntryKey(first_index));
+    request.set_range_end(keys_.GetEntryKey(last_index + 1));
+    return request;
+  }
+
+  Result<RangeResponse> ReadHeadKey() {
+    RangeRequest request;
+    request.set_key(keys_.GetHeadKey());
+    return Call(&KV::Stub::Range, request);
+  }
+
+  void RecordHead(const LogHead& head) {
+    if (witness_ != nullptr) witness_->RecordMark(head.GetMark());
   }
 
   Result<bool> AppendNow(const LogHead& expected, const LogHead& next, std::string_view entry) {
     TxnRequest request;
-    RequireValue(request, head_key_, expected.index == 0 ? "" : Encode(expected));
-    AddPut(request, head_key_, Encode(next));
-    AddPut(request, GetEntryKey(next.index), CompressEntry(entry));
-    request.add_failure()->mutable_request_range()->set_key(head_key_);
-    const Result<TxnResponse> response = RunTransaction(request);
+    RequireValue(request, keys_.GetHeadKey(), expected.index == 0 ? "" : Encode(expected));
+    AddPut(request, keys_.GetHeadKey(), Encode(next));
+    if (next.index == expected.index + 1) {
+      AddPut(request, keys_.GetEntryKey(next.index), CompressEntry(entry, next.term, expected.term));
+    } else {
+      *request.add_success()->mutable_request_delete_range() =
+          SelectEntries<etcdserverpb::DeleteRangeRequest>(0, next.index);
+    }
+    request.add_failure()->mutable_request_range()->set_key(keys_.GetHeadKey());
+    const Result<etcdserverpb::TxnResponse> response = Call(&KV::Stub::Txn, request);
     if (!response) return ForwardError(response);
-    if (response->succeeded()) return true;
-    const Result<LogHead> head = DecodeRead<LogHead>(*response, 0);
+    if (response->responses().empty()) return MakeError(ErrorCode::kOutcomeUnknown, "etcd sent no result");
+    const Result<LogHead> head =
+        response->succeeded() ? next : DecodeHead(response->responses(0).response_range());
     if (!head) return ForwardError(head);
+    RecordHead(*head);
     return *head == next;
   }
 
-  Result<LogPage> ReadNow(uint64_t first_index) {
-    TxnRequest request;
-    request.add_success()->mutable_request_range()->set_key(head_key_);
-    request.add_success()->mutable_request_range()->set_key(trimmed_key_);
-    // etcd walks a whole range even with a limit, so the range itself is short.
-    etcdserverpb::RangeRequest& range = *request.add_success()->mutable_request_range();
-    range.set_key(GetEntryKey(first_index));
-    range.set_range_end(GetEntryKey(first_index + kPageEntryCount));
-    const Result<TxnResponse> response = RunTransaction(request);
+  // Returns the lowest index in [first_index, last_index] that has an entry, or else `last_index + 1`.
+  Result<uint64_t> FindFirstEntry(uint64_t first_index, uint64_t last_index) {
+    auto request = SelectEntries<RangeRequest>(first_index, last_index);
+    request.set_limit(1);
+    request.set_keys_only(true);
+    const Result<RangeResponse> response = Call(&KV::Stub::Range, request, kTrimTimeout);
     if (!response) return ForwardError(response);
-    const Result<LogHead> head = DecodeRead<LogHead>(*response, 0);
+    if (response->kvs().empty()) return last_index + 1;
+    const std::string& key = response->kvs(0).key();
+    uint64_t index = 0;
+    if (absl::SimpleAtoi(key.substr(key.rfind('/') + 1), &index)) return index;
+    return MakeError(ErrorCode::kCorrupt, "etcd key {} is not a log entry", key);
+  }
+
+  Result<LogPage> ReadNow(uint64_t first_index) {
+    const Result<LogHead> head = DecodeHead(ReadHeadKey());
     if (!head) return ForwardError(head);
-    const Result<uint64_t> trimmed_index = DecodeRead<uint64_t>(*response, 1);
-    if (!trimmed_index) return ForwardError(trimmed_index);
-    LogPage page{.head = *head, .trimmed_index = *trimmed_index};
-    if (first_index <= page.trimmed_index || response->responses_size() < 3) return page;
-    for (const etcdserverpb::KeyValue& pair : response->responses(2).response_range().kvs()) {
-      const std::string expected_key = GetEntryKey(first_index + page.entries.size());
+    RecordHead(*head);
+    LogPage page{.head = *head};
+    if (first_index > head->index) return page;
+    // etcd walks a whole range even with a limit, so the range itself is short.
+    const uint64_t last_index = std::min(head->index, first_index + kEtcdPageEntryCount - 1);
+    const Result<RangeResponse> response =
+        Call(&KV::Stub::Range, SelectEntries<RangeRequest>(first_index, last_index));
+    if (!response) return ForwardError(response);
+    if (response->kvs().empty() || response->kvs(0).key() != keys_.GetEntryKey(first_index)) {
+      const Result<uint64_t> retained_index = FindFirstEntry(first_index, head->index);
+      if (!retained_index) return ForwardError(retained_index);
+      page.trimmed_index = *retained_index - 1;
+      return page;
+    }
+    for (const etcdserverpb::KeyValue& pair : response->kvs()) {
+      const std::string expected_key = keys_.GetEntryKey(first_index + page.entries.size());
       if (pair.key() != expected_key)
         return MakeError(ErrorCode::kCorrupt, "etcd key {} is missing", expected_key);
-      Result<std::string> entry = DecompressEntry(pair);
+      Result<LogEntry> entry = DecompressEntry(pair);
       if (!entry) return ForwardError(entry);
       page.entries.push_back(std::move(*entry));
     }
     return page;
   }
 
-  // Each step compares the trimmed index, so a delayed request cannot lower it.
+  // Every step removes a prefix of the log, so steps may be delayed or repeated.
   Result<void> TrimNow(uint64_t index) {
-    TxnRequest read;
-    read.add_success()->mutable_request_range()->set_key(trimmed_key_);
-    Result<TxnResponse> response = RunTransaction(read, kTrimTimeout);
-    if (!response) return ForwardError(response);
-    const Result<uint64_t> old_index = DecodeRead<uint64_t>(*response, 0);
-    if (!old_index) return ForwardError(old_index);
-    for (uint64_t trimmed_index = *old_index; trimmed_index < index;) {
-      TxnRequest request;
-      RequireValue(request, trimmed_key_, trimmed_index == 0 ? "" : Encode(trimmed_index));
-      etcdserverpb::DeleteRangeRequest& range = *request.add_success()->mutable_request_delete_range();
-      range.set_key(GetEntryKey(trimmed_index + 1));
+    const Result<uint64_t> first_index = FindFirstEntry(0, index);
+    if (!first_index) return ForwardError(first_index);
+    if (*first_index > index) return {};
+    for (uint64_t trimmed_index = *first_index - 1; trimmed_index < index;) {
+      const uint64_t step_index = trimmed_index + 1;
       trimmed_index = std::min(index, trimmed_index + kTrimStepEntryCount);
-      range.set_range_end(GetEntryKey(trimmed_index + 1));
-      AddPut(request, trimmed_key_, Encode(trimmed_index));
-      response = RunTransaction(request, kTrimTimeout);
-      if (!response) return ForwardError(response);
-      if (!response->succeeded())
-        return MakeError(ErrorCode::kUnavailable, "another server is trimming the log");
+      FAIRFS_RETURN_IF_ERROR(Call(&KV::Stub::DeleteRange,
+                                  SelectEntries<etcdserverpb::DeleteRangeRequest>(step_index, trimmed_index),
+                                  kTrimTimeout));
     }
     // etcd reuses the space only after a compaction. If this one fails, the next one covers it.
+    const Result<RangeResponse> response = ReadHeadKey();
+    if (!response) return {};
     etcdserverpb::CompactionRequest compaction;
     compaction.set_revision(response->header().revision());
-    etcdserverpb::CompactionResponse ignored;
-    grpc::ClientContext context;
-    context.set_deadline(std::chrono::system_clock::now() + kTrimTimeout);
-    std::ignore = stubs_[failure_count_ % stubs_.size()]->Compact(&context, compaction, &ignored);
+    compaction.set_physical(true);
+    std::ignore =
+        connections_[failure_count_ % connections_.size()].Call(&KV::Stub::Compact, compaction, kTrimTimeout);
     return {};
   }
 
-  const std::vector<Address> endpoints_;
-  const std::string prefix_;
-  const std::string head_key_;
-  const std::string trimmed_key_;
-  std::vector<std::shared_ptr<grpc::Channel>> channels_;
-  std::vector<std::unique_ptr<etcdserverpb::KV::Stub>> stubs_;
+  const EtcdKeys keys_;
+  const std::deque<EtcdConnection> connections_;
+  LogWitness* const witness_;
   std::atomic<size_t> failure_count_ = 0;  // Selects the member.
   std::atomic<size_t> timeout_count_ = 0;  // Since the last success.
   std::atomic<bool> is_failing_ = false;
+  EtcdMaintenance maintenance_;
   WorkerPool call_thread_;
   WorkerPool trim_thread_;
 };
@@ -242,8 +251,18 @@ class EtcdLog final : public ConsensusLog {
 
 std::unique_ptr<ConsensusLog> CreateEtcdLog(EventLoop& loop, const std::vector<Address>& endpoints,
                                             std::string_view cluster_name,
-                                            const std::optional<ClusterKey>& key) {
-  return std::make_unique<EtcdLog>(loop, endpoints, cluster_name, key);
+                                            const std::optional<ClusterKey>& key, LogWitness* witness) {
+  return std::make_unique<EtcdLog>(loop, endpoints, cluster_name, key, witness);
+}
+
+Result<LogHead> ReadEtcdHead(const Address& endpoint, std::string_view cluster_name,
+                             const std::optional<ClusterKey>& key, EtcdRead read) {
+  const EtcdConnection connection(endpoint, key);
+  connection.WaitUntilConnected(500ms);
+  RangeRequest request;
+  request.set_key(EtcdKeys(cluster_name).GetHeadKey());
+  request.set_serializable(read == EtcdRead::kLocal);
+  return DecodeHead(connection.Call(&KV::Stub::Range, request, 1s, read == EtcdRead::kLinearizable));
 }
 
 }  // namespace fairfs

@@ -91,4 +91,37 @@ Result<std::string> SkipIssuedNumbers(std::string_view key, std::string_view val
   }
 }
 
+namespace {
+
+void RewritePages(KeyValueStore& store, const std::shared_ptr<StoreSnapshot>& snapshot, std::string first_key,
+                  WallTime now, Callback<void> done) {
+  snapshot->ReadPage(
+      std::move(first_key), kMiB,
+      [&store, snapshot, now, done = std::move(done)](Result<std::vector<KeyValue>> page) mutable {
+        if (!page) return done(ForwardError(page));
+        if (page->empty()) return done({});
+        std::string changes;
+        for (const auto& [key, value] : *page) {
+          const Result<std::string> raised = SkipIssuedNumbers(key, value, now);
+          if (!raised) return done(ForwardError(raised));
+          if (*raised != value) AppendChange(key, *raised, changes);
+        }
+        store.Write(std::move(changes), [&store, snapshot, now, next_key = page->back().key + '\0',
+                                         done = std::move(done)](Result<void> written) mutable {
+          if (!written) return done(std::move(written));
+          RewritePages(store, snapshot, std::move(next_key), now, std::move(done));
+        });
+      });
+}
+
+}  // namespace
+
+void SkipIssuedNumbersInStore(KeyValueStore& store, WallTime now, Callback<void> done) {
+  // The empty write waits for earlier ones.
+  store.Write({}, [&store, now, done = std::move(done)](Result<void> written) mutable {
+    if (!written) return done(std::move(written));
+    RewritePages(store, store.CreateSnapshot(), "", now, std::move(done));
+  });
+}
+
 }  // namespace fairfs

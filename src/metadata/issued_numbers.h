@@ -8,7 +8,7 @@
 #include <string_view>
 
 #include "common/executor.h"
-#include "common/result.h"
+#include "metadata/key_value_store.h"
 
 namespace fairfs {
 
@@ -20,5 +20,8 @@ void SkipIssuedFileIds(Transaction& transaction, Executor& executor);
 // Returns the record `value` of `key` with its other numbers raised. A replica group is also detached from
 // its disks. Fails if `now` is too early to yield a higher number.
 Result<std::string> SkipIssuedNumbers(std::string_view key, std::string_view value, WallTime now);
+
+// Applies SkipIssuedNumbers to every record of `store`, which nothing else may write meanwhile.
+void SkipIssuedNumbersInStore(KeyValueStore& store, WallTime now, Callback<void> done);
 
 }  // namespace fairfs

@@ -52,8 +52,8 @@ Result<std::string> ReleaseReply(Operation& operation, ReplyRecord record) {
 
 }  // namespace
 
-Leader::Leader(Executor& executor, Transport& transport, ConsensusLog& log, KeyValueStore& store,
-               LogReplica& replica, const MetadataOptions& options)
+Leader::Leader(Executor& executor, Transport& transport, KeyValueStore& store, LogReplica& replica,
+               const ReplicaPoller& poller, const LogTrimmer& trimmer, const MetadataOptions& options)
     : executor_(executor),
       options_(options),
       state_(executor, replica, store, options.cache_bytes,
@@ -64,7 +64,8 @@ Leader::Leader(Executor& executor, Transport& transport, ConsensusLog& log, KeyV
       reclaimer_(state_, transport, cluster_.committed_map(),
                  [this](FileId file) { ResumeBlockedRequests(file); }),
       mover_(state_, transport, cluster_, [this](FileId file) { ResumeBlockedRequests(file); }),
-      trimmer_(executor, transport, log, replica, options.addresses, options.index) {
+      poller_(poller),
+      trimmer_(trimmer) {
   Transaction transaction(state_);
   CreateRootIfMissing(transaction);
   SkipIssuedFileIds(transaction, executor);
@@ -125,6 +126,10 @@ Result<void> Leader::Admit(ClientRequest& request) {
   }
   FAIRFS_RETURN_IF_ERROR(RestrictCredentials(request.peer, context.credentials));
   FAIRFS_RETURN_IF_ERROR(sessions_.Renew(context.id.client, request.peer));
+  if (trimmer_.IsLogFull() && FindRoute(request.message.type)->is_mutation) {
+    return MakeError(ErrorCode::kUnavailable,
+                     "the metadata log is full until a majority of the metadata servers has stored it");
+  }
   // A key holder that acts for another uid is a mount, and that user has chosen the job name.
   const uint32_t uid = context.credentials.uid;
   const bool is_administrator =

@@ -16,8 +16,8 @@ namespace fairfs {
 
 class Leader {
  public:
-  Leader(Executor& executor, Transport& transport, ConsensusLog& log, KeyValueStore& store,
-         LogReplica& replica, const MetadataOptions& options);
+  Leader(Executor& executor, Transport& transport, KeyValueStore& store, LogReplica& replica,
+         const ReplicaPoller& poller, const LogTrimmer& trimmer, const MetadataOptions& options);
 
   // Returns whether requests of `type` begin with a RequestContext.
   static bool IsClientRequest(MessageType type);
@@ -26,7 +26,6 @@ class Leader {
   // These answer from committed state in memory, without queuing.
   HeartbeatReply HandleHeartbeat(const HeartbeatRequest& request);
   const ClusterMap& GetClusterMap() const { return cluster_.committed_map(); }
-  std::vector<MetadataServerStatus> GetServerStatuses() const { return trimmer_.GetServerStatuses(); }
 
   void FindDeletedFiles(const FindDeletedFilesRequest& request, Callback<FindDeletedFilesReply> done);
 
@@ -70,7 +69,8 @@ class Leader {
   ObjectReclaimer reclaimer_;
   SegmentMover mover_;
   QuotaRecounter quota_recounter_{state_};
-  LogTrimmer trimmer_;
+  const ReplicaPoller& poller_;
+  const LogTrimmer& trimmer_;
 
   RequestQueue queue_;
   bool is_execution_scheduled_ = false;

@@ -64,7 +64,7 @@ Result<JobActivityReply> Leader::Serve(Operation& /*operation*/, const JobActivi
 Result<ClusterStatus> Leader::Serve(Operation& operation, const GetClusterStatusRequest& /*request*/) {
   return ClusterStatus{.map = cluster_.committed_map(),
                        .disks = cluster_.GetDiskHealth(),
-                       .metadata_servers = trimmer_.GetServerStatuses(),
+                       .metadata_servers = poller_.GetServerStatuses(),
                        .usage = Execute(operation, GetUsageRequest()).value(),
                        .job_table_version = jobs_.GetVersion(),
                        .session_count = sessions_.CountActiveSessions(),

@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
+#include "metadata/issued_numbers.h"
 #include "metadata/snapshot_transfer.h"
 
 namespace fairfs {
@@ -14,6 +17,12 @@ constexpr Duration kFlushInterval = 5s;
 constexpr uint64_t kIdleFlushEntryCount = 256;
 constexpr size_t kMaxUnappliedBytes = 64 * kMiB;
 constexpr size_t kMaxPartSize = kMiB;
+constexpr Duration kMaxPageAge = 2s;
+constexpr Duration kAcceptanceDuration = 10s;
+
+bool IsAheadOfHead(const LogMark& mark, const LogHead& head) {
+  return mark.index > head.index && (head.index == 0 || mark.log_id == head.log_id);
+}
 
 }  // namespace
 
@@ -35,6 +44,7 @@ Result<void> LogReplica::Start() {
     if (!position) return ForwardError(position);
     position_ = *position;
     read_index_ = durable_index_ = position_.index;
+    read_term_ = position_.term;
     ReadLog();
   } else {
     store_.Clear(RequireSuccess([this] { ReadLog(); }));  // Removes an interrupted snapshot transfer.
@@ -68,45 +78,146 @@ void LogReplica::ScheduleRead(Duration delay) {
 void LogReplica::ReadLog() {
   if (is_stopped_) return;
   if (unapplied_bytes_ > kMaxUnappliedBytes) return ScheduleRead(kPollInterval);
-  log_.Read(read_index_ + 1, [this](Result<LogPage> page) {
+  PeerEvidence evidence = evidence_;
+  evidence.marks.push_back(GetWitnessedMark());
+  log_.Read(read_index_ + 1, [this, evidence = std::move(evidence)](Result<LogPage> page) {
     if (is_stopped_) return;
-    if (page) return HandlePage(std::move(*page));
+    if (page) return HandlePage(std::move(*page), evidence);
     if (page.error().code == ErrorCode::kCorrupt) return Stop(page.error());
     ScheduleRead(kPollInterval);
   });
 }
 
-void LogReplica::HandlePage(LogPage page) {
-  if (position_.index != 0 && (page.head.log_id != position_.log_id || page.head.index < read_index_)) {
+LogMark LogReplica::GetWitnessedMark() const {
+  const LogMark mark = log_.GetWitnessedMark();
+  const bool is_mark_later =
+      read_index_ == 0 || (mark.log_id == position_.log_id && mark.index > read_index_);
+  return is_mark_later ? mark : LogMark{position_.log_id, read_index_};
+}
+
+ReplicaStatus LogReplica::GetStatus() const {
+  ReplicaState state = HasLease() ? ReplicaState::kCurrent : state_;
+  if (!HasLease() && !is_copying_ && executor_.GetTime() - page_time_ > kMaxPageAge)
+    state = ReplicaState::kNoLog;
+  const bool is_usable = state == ReplicaState::kCurrent || state == ReplicaState::kReplaying;
+  if (state == ReplicaState::kCurrent && durable_index_ < snapshot_index_) state = ReplicaState::kReplaying;
+  return {.state = state,
+          .applied_index = position_.index,
+          .durable_index = is_usable ? durable_index_ : 0,
+          .witnessed = GetWitnessedMark()};
+}
+
+void LogReplica::SetPeerEvidence(PeerEvidence evidence) {
+  evidence_ = std::move(evidence);
+  LogHead pending_head = head_;
+  ++pending_head.index;
+  const auto is_ahead = [&](const LogMark& mark) { return IsAheadOfHead(mark, pending_head); };
+  if (is_leader_ && std::ranges::any_of(evidence_.marks, is_ahead)) Resign();
+}
+
+void LogReplica::AcceptLoss(uint64_t restart_index) {
+  restart_index_ = restart_index;
+  acceptance_expiry_time_ = executor_.GetTime() + kAcceptanceDuration;
+  if (is_leader_ && IsLossAccepted()) Resign();
+}
+
+bool LogReplica::IsLossAccepted() const {
+  return head_.index + 1 < restart_index_ && executor_.GetTime() < acceptance_expiry_time_;
+}
+
+bool LogReplica::HasDiverged(const LogPage& page) const {
+  uint64_t log_term = page.head.index == read_index_ ? page.head.term : 0;
+  if (!page.entries.empty()) log_term = page.entries.front().previous_term;
+  return read_term_ != 0 && log_term != 0 && read_term_ != log_term;
+}
+
+bool LogReplica::IsHeadAbandoned() const {
+  return head_.leader.empty() || head_.leader == address_ ||
+         executor_.GetTime() - head_time_ >= kElectionTimeout;
+}
+
+void LogReplica::HandlePage(LogPage page, const PeerEvidence& evidence) {
+  if (position_.index != 0 && page.head.index != 0 && page.head.log_id != position_.log_id) {
     return Stop({ErrorCode::kCorrupt,
                  fmt::format("the metadata directory is at entry {} of log {:x}, but etcd is at entry {} of "
-                             "log {:x}: one of them was replaced or has lost data",
+                             "log {:x}: one of them belongs to another file system or precedes a restore",
                              position_.index, position_.log_id, page.head.index, page.head.log_id)});
   }
+  page_time_ = executor_.GetTime();
   if (page.head != head_) {
-    head_ = std::move(page.head);
-    head_time_ = executor_.GetTime();
+    head_ = page.head;
+    head_time_ = page_time_;
   }
-  position_.log_id = head_.log_id;
-  if (read_index_ < page.trimmed_index) return InstallSnapshot(page.trimmed_index);
+  if (head_.index != 0) position_.log_id = head_.log_id;
+  const bool needs_snapshot = read_index_ < page.trimmed_index || HasDiverged(page);
+  if (needs_snapshot) page.entries.clear();
 
-  for (const std::string& entry : page.entries) {
+  for (const auto& [entry, term, previous_term] : page.entries) {
     ++read_index_;
+    read_term_ = term;
     const auto kind = static_cast<LogEntryKind>(entry.empty() ? '\0' : entry[0]);
     if (kind != LogEntryKind::kNewTerm && kind != LogEntryKind::kPartial && kind != LogEntryKind::kFinal) {
       return Stop({ErrorCode::kCorrupt, fmt::format("log entry {} has an unknown kind", read_index_)});
     }
     if (kind == LogEntryKind::kNewTerm) partial_changes_.clear();
     partial_changes_.append(entry, 1);
-    if (kind != LogEntryKind::kPartial) Apply(std::exchange(partial_changes_, {}), read_index_, nullptr);
+    if (kind != LogEntryKind::kPartial) Apply(std::exchange(partial_changes_, {}), nullptr);
   }
-  if (read_index_ < head_.index) return ScheduleRead(page.entries.empty() ? kPollInterval : 0s);
-  const bool has_other_leader = !head_.leader.empty() && head_.leader != address_;
-  const TimePoint now = executor_.GetTime();
-  if ((has_other_leader && now - head_time_ < kElectionTimeout) || now < earliest_candidacy_time_) {
+
+  const bool is_replaying = !needs_snapshot && read_index_ < head_.index;
+  const auto lost_mark =
+      std::ranges::find_if(evidence.marks, [&](const LogMark& mark) { return IsAheadOfHead(mark, head_); });
+  if (lost_mark != evidence.marks.end()) {
+    if (std::exchange(state_, ReplicaState::kLogRolledBack) != ReplicaState::kLogRolledBack) {
+      spdlog::error("etcd is at log entry {}, but a metadata server has seen entry {}; see `fairfs status`",
+                    head_.index, lost_mark->index);
+    }
+  } else if (needs_snapshot) {
+    state_ = ReplicaState::kNeedsSnapshot;
+  } else {
+    // Under load, a server that keeps up is often more than one page behind.
+    if (!is_replaying) current_until_ = page_time_ + kMaxPageAge;
+    state_ = page_time_ < current_until_ ? ReplicaState::kCurrent : ReplicaState::kReplaying;
+  }
+
+  if (is_replaying) return ScheduleRead(page.entries.empty() ? kPollInterval : 0s);
+  if (IsLossAccepted()) {
+    const bool has_latest_state = position_.index != 0 && position_.index >= evidence.max_applied_index;
+    if (!evidence.is_complete || !has_latest_state || !IsHeadAbandoned()) return ScheduleRead(kPollInterval);
+    return RestartLog(
+        {.log_id = position_.log_id, .index = restart_index_, .term = executor_.GenerateRandom()});
+  }
+  if (state_ == ReplicaState::kNeedsSnapshot) return InstallSnapshot(page.trimmed_index);
+  // Servers with empty directories must not start a new file system while those with the old one are down.
+  const bool has_evidence = evidence.is_complete && (head_.index != 0 || evidence.has_majority);
+  if (state_ != ReplicaState::kCurrent || !has_evidence || !IsHeadAbandoned() ||
+      page_time_ < earliest_candidacy_time_) {
     return ScheduleRead(kPollInterval);
   }
   RunForElection();
+}
+
+void LogReplica::RestartLog(const LogHead& next) {
+  log_.Append(head_, next, "", [this, next](Result<bool> is_appended) {
+    if (is_stopped_) return;
+    if (!is_appended) {
+      executor_.ScheduleAfter(kPollInterval, [this, next] { RestartLog(next); });
+      return;
+    }
+    if (!*is_appended) return ScheduleRead(kPollInterval);
+    spdlog::warn("the log restarts at entry {} from this server's state at entry {}", next.index,
+                 position_.index);
+    state_ = ReplicaState::kReplaying;
+    is_copying_ = true;
+    // No server can use the store before its position changes, so a crash in between is harmless.
+    SkipIssuedNumbersInStore(store_, executor_.GetWallTime(), RequireSuccess([this, next] {
+                               is_copying_ = false;
+                               partial_changes_.clear();
+                               snapshot_index_ = read_index_ = next.index;
+                               read_term_ = next.term;
+                               Apply({}, [this] { ReadLog(); });
+                             }));
+  });
 }
 
 void LogReplica::RunForElection() {
@@ -120,8 +231,9 @@ void LogReplica::RunForElection() {
                 head_ = next;
                 position_.log_id = next.log_id;
                 read_index_ = next.index;
+                read_term_ = next.term;
                 partial_changes_.clear();
-                Apply({}, next.index, [this, send_time] {
+                Apply({}, [this, send_time] {
                   spdlog::info("metadata server {} is the leader from log entry {}", address_, head_.index);
                   is_leader_ = true;
                   lease_expiry_time_ = send_time + kLeaderLeaseDuration;
@@ -165,7 +277,7 @@ void LogReplica::SendPart(PendingAppend append) {
         append.first_send_time.reset();
         if (!is_final) return SendPart(std::move(append));
         read_index_ = head_.index;
-        Apply(std::move(append.changes), head_.index, std::move(append.on_applied));
+        Apply(std::move(append.changes), std::move(append.on_applied));
         append.on_committed();
       });
 }
@@ -179,30 +291,35 @@ void LogReplica::StepDown() {
   ScheduleRead(0s);
 }
 
-void LogReplica::Apply(std::string changes, uint64_t index, Task on_applied) {
+void LogReplica::Apply(std::string changes, Task on_applied) {
   unflushed_bytes_ += changes.size();
-  position_.index = index;
+  position_.index = read_index_;
+  position_.term = read_term_;
   AppendChange(kAppliedPositionKey, Encode(position_), changes);
   const size_t size = changes.size();
   unapplied_bytes_ += size;
   store_.Write(std::move(changes), RequireSuccess([this, size, on_applied = std::move(on_applied)]() mutable {
                  unapplied_bytes_ -= size;
+                 if (durable_index_ < snapshot_index_) FlushIfDue();
                  if (on_applied) on_applied();
                }));
 }
 
 void LogReplica::FlushIfDue() {
-  if (is_flushing_ || (unflushed_bytes_ == 0 && position_.index < durable_index_ + kIdleFlushEntryCount))
-    return;
+  const bool is_due = unflushed_bytes_ != 0 || position_.index >= durable_index_ + kIdleFlushEntryCount ||
+                      (durable_index_ < snapshot_index_ && snapshot_index_ <= position_.index);
+  if (is_flushing_ || !is_due) return;
   is_flushing_ = true;
   unflushed_bytes_ = 0;
-  store_.Flush(RequireSuccess([this, index = position_.index] {
+  store_.Flush(RequireSuccess([this, index = position_.index, clear_count = clear_count_] {
     is_flushing_ = false;
-    durable_index_ = std::min(index, position_.index);  // A snapshot transfer may have reset the position.
+    if (clear_count == clear_count_) durable_index_ = index;
   }));
 }
 
 void LogReplica::InstallSnapshot(uint64_t min_index) {
+  if (peers_.empty() && position_.index != 0)
+    return ScheduleRead(kPollInterval);  // Until a loss is accepted.
   if (peers_.empty()) {
     return Stop({ErrorCode::kCorrupt,
                  fmt::format("the metadata directory is at log entry {}, the log is trimmed to entry {}, and "
@@ -212,30 +329,32 @@ void LogReplica::InstallSnapshot(uint64_t min_index) {
   const Address source = peers_[snapshot_attempt_count_++ % peers_.size()];
   auto consume = [this, min_index, is_first_page = true](const AppliedPosition& position, std::string changes,
                                                          Callback<void> done) mutable {
-    if (position.log_id != head_.log_id || position.index < min_index) {
+    if (position.log_id != head_.log_id || position.index < min_index ||
+        (position.index == position_.index && position.term == position_.term)) {
       return done(MakeError(ErrorCode::kUnavailable, "its state is at entry {} of log {:x}", position.index,
                             position.log_id));
     }
     // The old state is kept until a usable source exists.
     if (std::exchange(is_first_page, false)) {
-      position_.index = read_index_ = durable_index_ = 0;
+      position_.index = read_index_ = read_term_ = durable_index_ = 0;
+      ++clear_count_;
       partial_changes_.clear();
       store_.Clear(RequireSuccess(nullptr));
     }
     store_.Write(std::move(changes), RequireSuccess([done = std::move(done)]() mutable { done({}); }));
   };
+  is_copying_ = true;
   DownloadSnapshot(transport_, source, std::move(consume), [this, source](Result<AppliedPosition> position) {
+    is_copying_ = false;
+    page_time_ = executor_.GetTime();
     if (!position) {
       spdlog::warn("cannot copy the metadata from {}: {}", source, position.error().message);
       return ScheduleRead(200ms);
     }
     spdlog::info("copied the metadata at log entry {} from {}", position->index, source);
-    read_index_ = position->index;
-    ++unflushed_bytes_;
-    Apply({}, read_index_, [this] {
-      FlushIfDue();
-      ReadLog();
-    });
+    snapshot_index_ = read_index_ = position->index;
+    read_term_ = position->term;
+    Apply({}, [this] { ReadLog(); });
   });
 }
 

@@ -3,6 +3,9 @@
 // The leader appends at least every kLeaderLeaseRenewalInterval, and holds a lease for kLeaderLeaseDuration
 // from the moment when it sent its last successful append. A follower that has seen the same head for longer
 // than that becomes leader by appending to exactly that head, which proves that the lease was not renewed.
+//
+// No server becomes leader of a log that lacks an entry which it or a peer has seen, until an administrator
+// accepts the loss.
 #pragma once
 
 #include "common/executor.h"
@@ -19,6 +22,14 @@ enum class LogEntryKind : char {
   kNewTerm = 'T',  // Discards preceding kPartial entries.
   kPartial = 'P',
   kFinal = 'F',
+};
+
+// What the metadata servers have last reported.
+struct PeerEvidence {
+  bool is_complete = false;   // Each has been polled.
+  bool has_majority = false;  // Of servers that are up.
+  std::vector<LogMark> marks;
+  uint64_t max_applied_index = 0;  // Of those that are up.
 };
 
 class LogReplica {
@@ -50,9 +61,13 @@ class LogReplica {
   bool HasLease() const { return is_leader_ && executor_.GetTime() < lease_expiry_time_; }
   // Returns the address of another server that appears to be the leader, or an empty string.
   Address GetLeaderHint() const;
-  ReplicaStatus GetStatus() const {
-    return {.applied_index = position_.index, .durable_index = durable_index_};
-  }
+  ReplicaStatus GetStatus() const;
+
+  void SetPeerEvidence(PeerEvidence evidence);
+  // For a few seconds, suspends elections, and lets the server with the latest state restart the log at
+  // `restart_index`. The others then copy its state.
+  void AcceptLoss(uint64_t restart_index);
+  bool IsLossAccepted() const;
 
  private:
   struct PendingAppend {
@@ -65,11 +80,17 @@ class LogReplica {
 
   void ReadLog();
   void ScheduleRead(Duration delay);
-  void HandlePage(LogPage page);
+  LogMark GetWitnessedMark() const;
+  // `evidence` must be older than the read of `page`.
+  void HandlePage(LogPage page, const PeerEvidence& evidence);
+  bool HasDiverged(const LogPage& page) const;
+  bool IsHeadAbandoned() const;
+  void RestartLog(const LogHead& next);
   void RunForElection();
   void SendPart(PendingAppend append);
   void StepDown();
-  void Apply(std::string changes, uint64_t index, Task on_applied);
+  // Applies the entries up to `read_index_`.
+  void Apply(std::string changes, Task on_applied);
   void FlushIfDue();
   void InstallSnapshot(uint64_t min_index);
   Callback<void> RequireSuccess(Task next);
@@ -85,11 +106,22 @@ class LogReplica {
   AppliedPosition position_;  // Includes writes that the store has not completed.
   uint64_t durable_index_ = 0;
   uint64_t read_index_ = 0;  // Above `position_.index` while `partial_changes_` is incomplete.
+  uint64_t read_term_ = 0;   // Of entry `read_index_`; zero if unknown.
   std::string partial_changes_;
   size_t unapplied_bytes_ = 0;
   size_t unflushed_bytes_ = 0;
   bool is_flushing_ = false;
   size_t snapshot_attempt_count_ = 0;
+  uint64_t snapshot_index_ = 0;  // The state is only in memory until this index is durable.
+  uint64_t clear_count_ = 0;
+  bool is_copying_ = false;
+
+  ReplicaState state_ = ReplicaState::kNoLog;  // As of `page_time_`.
+  TimePoint page_time_;
+  TimePoint current_until_;
+  PeerEvidence evidence_;
+  uint64_t restart_index_ = 0;
+  TimePoint acceptance_expiry_time_;
 
   LogHead head_;
   TimePoint head_time_;  // When this server first saw `head_`.

@@ -1,40 +1,39 @@
-// Polls the metadata servers and removes the log entries that they no longer need. Runs on the leader.
+// Keeps the log within its space. Runs on every metadata server.
 #pragma once
 
-#include "common/lifetime.h"
-#include "metadata/log_replica.h"
-#include "protocol/admin_messages.h"
+#include "metadata/replica_poller.h"
 
 namespace fairfs {
 
-// An entry is removed once it is durable on a majority and on every server that answers.
+// An entry is never removed before it is durable on a majority of the metadata servers.
+//
+//   space in use       | action
+//   below a quarter    | the leader also keeps the entries that a server which is catching up needs
+//   above a quarter    | the leader keeps nothing for such a server, which then copies a snapshot
+//   above half         | the leader also refuses changes from clients
+//   all, and no leader | one server trims the log and reclaims the space
 class LogTrimmer {
  public:
-  // `addresses` are those of all metadata servers.
-  LogTrimmer(Executor& executor, Transport& transport, ConsensusLog& log, const LogReplica& replica,
-             const std::vector<Address>& addresses, size_t own_index);
+  LogTrimmer(Executor& executor, ConsensusLog& log, const LogReplica& replica, const ReplicaPoller& poller)
+      : executor_(executor), log_(log), replica_(replica), poller_(poller) {}
 
-  std::vector<MetadataServerStatus> GetServerStatuses() const;
+  void Start();
+
+  bool IsLogFull() const;
 
  private:
-  struct Server {
-    Address address;
-    ReplicaStatus status;
-    std::optional<TimePoint> reply_time;
-  };
-
-  void PollServers();
+  void InspectLog();
   void TrimLog();
-  bool HasRepliedWithin(const Server& server, Duration duration) const;
+  uint64_t ChooseTrimIndex() const;
 
   Executor& executor_;
-  Transport& transport_;
   ConsensusLog& log_;
   const LogReplica& replica_;
-  const size_t own_index_;
-  std::vector<Server> servers_;
+  const ReplicaPoller& poller_;
+  LogHealth health_;
   uint64_t trimmed_index_ = 0;
-  Lifetime lifetime_;
+  bool is_inspecting_ = false;
+  bool is_trimming_ = false;
 };
 
 }  // namespace fairfs

@@ -12,7 +12,10 @@ namespace fairfs {
 struct MemoryLogState {
   LogHead head;
   uint64_t trimmed_index = 0;
-  std::deque<std::string> entries;
+  std::deque<LogEntry> entries;
+  size_t byte_count = 0;  // Of `entries`.
+  size_t quota_bytes = SIZE_MAX;
+  bool is_out_of_space = false;
 };
 
 // One server's connection. The fields may be changed at any time to inject faults.
@@ -31,15 +34,21 @@ class MemoryLog final : public ConsensusLog {
   void Append(const LogHead& expected, const LogHead& next, std::string entry, Callback<bool> done) override;
   void Read(uint64_t first_index, Callback<LogPage> done) override;
   void Trim(uint64_t index, Callback<void> done) override;
+  void Inspect(Callback<LogHealth> done) override;
+  void ReclaimSpace(Callback<void> done) override;
+  // Unlike a real server, forgets the mark when it restarts.
+  LogMark GetWitnessedMark() const override { return witnessed_; }
 
  private:
   template <typename T>
   void Call(absl::AnyInvocable<Result<T>()> operation, Callback<T> done);
   bool IsLost();
+  void RecordHead();
 
   Executor& executor_;
   MemoryLogState& state_;
   MemoryLogOptions options_;
+  LogMark witnessed_;
 };
 
 }  // namespace fairfs

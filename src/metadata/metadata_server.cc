@@ -1,6 +1,7 @@
 #include "metadata/metadata_server.h"
 
 #include "metadata/etcd_log.h"
+#include "metadata/log_witness.h"
 #include "metadata/metadata_service.h"
 #include "metadata/rocksdb_store.h"
 #include "metadata/threaded_transport.h"
@@ -35,8 +36,10 @@ Result<void> RunMetadataServer(const ClusterConfig& config, uint32_t index) {
   FAIRFS_RETURN_IF_ERROR(StopOnTerminationSignal(*loop));
   const auto store = OpenRocksDbStore(*loop, config.metadata_servers[index].directory);
   if (!store) return ForwardError(store);
+  const auto witness = LogWitness::Open(*loop, config.metadata_servers[index].directory + "/witness");
+  if (!witness) return ForwardError(witness);
   const std::unique_ptr<ConsensusLog> log =
-      CreateEtcdLog(*loop, config.ListEtcdAddresses(), config.name, identity->key);
+      CreateEtcdLog(*loop, config.ListEtcdAddresses(), config.name, identity->key, witness->get());
   const std::unique_ptr<Transport> transport = CreateThreadedTransport(*loop, identity->transport_options);
 
   Result<void> outcome;

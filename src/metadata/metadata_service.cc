@@ -21,11 +21,13 @@ MetadataService::MetadataService(Executor& executor, Transport& transport, Conse
                                  KeyValueStore& store, MetadataOptions options)
     : executor_(executor),
       transport_(transport),
-      log_(log),
       store_(store),
       options_(std::move(options)),
       replica_(executor, transport, log, store, options_.addresses.at(options_.index), ListPeers(options_),
                *this),
+      poller_(executor, transport, replica_, options_.addresses, options_.index),
+      trimmer_(executor, log, replica_, poller_),
+      reporter_(executor, log, replica_, trimmer_),
       snapshot_source_(executor, store),
       relay_(transport, options_.addresses[options_.index],
              std::bind_front(&MetadataService::HandleRequest, this)) {
@@ -38,7 +40,10 @@ Result<void> MetadataService::Start() {
   FAIRFS_RETURN_IF_ERROR(transport_.Listen(options_.addresses[options_.index],
                                            std::bind_front(&MetadataService::HandleRequest, this)));
   executor_.SchedulePeriodically(kIsolationCheckInterval, [this] { ResignIfIsolated(); });
-  return replica_.Start();
+  FAIRFS_RETURN_IF_ERROR(replica_.Start());
+  poller_.Start();
+  trimmer_.Start();
+  return {};
 }
 
 void MetadataService::HandleRequest(const Peer& peer, Message message, Callback<Message> done) {
@@ -55,7 +60,7 @@ ReplicaStatus MetadataService::GetStatus() const {
 }
 
 void MetadataService::ResignIfIsolated() {
-  const auto servers = leader_ ? leader_->GetServerStatuses() : std::vector<MetadataServerStatus>();
+  const auto servers = leader_ ? poller_.GetServerStatuses() : std::vector<MetadataServerStatus>();
   if (!isolation_detector_.DetectIsolation(servers, executor_.GetTime())) return;
   spdlog::warn("metadata server {} resigns: only {} storage servers reach it",
                options_.addresses[options_.index], GetStatus().reporting_server_count);
@@ -68,9 +73,11 @@ tl::unexpected<Error> MetadataService::MakeNotLeaderError() const {
 
 void MetadataService::RegisterHandlers() {
   relay_.RegisterHandlers(dispatcher_);
+  reporter_.RegisterHandlers(dispatcher_);
   dispatcher_.Register<HeartbeatRequest>(
       [this](const Peer&, const HeartbeatRequest& request, Callback<HeartbeatReply> done) {
         isolation_detector_.RecordHeartbeat(request.server, executor_.GetTime());
+        reporter_.RecordHeartbeat(request);
         if (!leader_) return done(MakeNotLeaderError());
         HeartbeatReply reply = leader_->HandleHeartbeat(request);
         // Without a lease there may be another leader, which the sender must look for.
@@ -96,7 +103,7 @@ void MetadataService::RegisterHandlers() {
 }
 
 void MetadataService::HandleElection() {
-  leader_ = std::make_unique<Leader>(executor_, transport_, log_, store_, replica_, options_);
+  leader_ = std::make_unique<Leader>(executor_, transport_, store_, replica_, poller_, trimmer_, options_);
 }
 
 void MetadataService::HandleDeposition() { std::exchange(leader_, nullptr)->FailRequests(); }

@@ -6,6 +6,7 @@
 
 #include <memory>
 
+#include "metadata/consensus_reporter.h"
 #include "metadata/isolation_detector.h"
 #include "metadata/log_replica.h"
 #include "metadata/metadata_options.h"
@@ -40,10 +41,12 @@ class MetadataService final : private LogReplica::Observer {
 
   Executor& executor_;
   Transport& transport_;
-  ConsensusLog& log_;
   KeyValueStore& store_;
   const MetadataOptions options_;
   LogReplica replica_;
+  ReplicaPoller poller_;
+  LogTrimmer trimmer_;
+  ConsensusReporter reporter_;
   SnapshotSource snapshot_source_;
   RequestRelay relay_;
   IsolationDetector isolation_detector_;

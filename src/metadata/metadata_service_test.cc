@@ -135,16 +135,6 @@ TEST_F(MetadataServiceTest, OldAndEmptyDirectoriesCatchUpFromASnapshot) {
   }
 }
 
-TEST_F(MetadataServiceTest, RefusesADirectoryThatIsAheadOfTheLog) {
-  cluster.executor.RunFor(10s);
-  for (size_t index = 0; index < 3; ++index) cluster.Kill(index);
-  cluster.log_state = {};
-  cluster.Start(0);
-  cluster.executor.RunFor(5s);
-  EXPECT_EQ(cluster.servers[0]->failure.value_or(Error()).code, ErrorCode::kCorrupt);
-  EXPECT_EQ(cluster.log_state.head.index, 0);
-}
-
 TEST_F(MetadataServiceTest, BatchLargerThanOneEntryReachesFollowers) {
   MakeFiles("f", 1);
   const std::string value(kMaxExtendedAttributeSize, 'v');
@@ -156,8 +146,8 @@ TEST_F(MetadataServiceTest, BatchLargerThanOneEntryReachesFollowers) {
                 [&](Result<EmptyReply> reply) { done_count += reply.has_value(); });
   }
   ASSERT_TRUE(cluster.executor.RunUntil([&] { return done_count == 60; }));
-  EXPECT_TRUE(std::ranges::any_of(cluster.log_state.entries, [](const std::string& entry) {
-    return entry[0] == static_cast<char>(LogEntryKind::kPartial);
+  EXPECT_TRUE(std::ranges::any_of(cluster.log_state.entries, [](const LogEntry& entry) {
+    return entry.bytes[0] == static_cast<char>(LogEntryKind::kPartial);
   }));
   cluster.Kill(cluster.WaitForLeader());
   EXPECT_EQ(client.Call(ListExtendedAttributesRequest{.path = {.path = "f0"}})->names.size(), 60);

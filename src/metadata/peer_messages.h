@@ -20,6 +20,7 @@ struct AppliedPosition {
   uint32_t format_version = kMetadataFormatVersion;
   uint64_t log_id = 0;
   uint64_t index = 0;
+  uint64_t term = 0;  // Of entry `index`; zero if unknown.
 };
 
 struct GetReplicaStatusRequest {

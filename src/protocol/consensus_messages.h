@@ -50,7 +50,8 @@ struct ConsensusStatus {
   std::vector<EtcdMemberReport> waiting_members;
   // For each etcd member, why it has failed a linearizable read, or an empty string.
   std::vector<std::string> member_failures;
-  bool is_log_full = false;  // Changes are refused until the log is trimmed.
+  bool is_log_full = false;           // Changes are refused until the log is trimmed.
+  std::vector<uint32_t> map_holders;  // The running storage servers that have received a cluster map.
 };
 
 // The reply describes probes of the etcd members that began after the request arrived.

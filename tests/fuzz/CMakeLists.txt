@@ -28,5 +28,6 @@ endforeach()
 
 target_sources(message_fuzzer PRIVATE request_list.h)
 target_include_directories(message_fuzzer PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
+target_link_libraries(etcd_wal_fuzzer fairfs_metadata)
 target_link_libraries(store_recovery_fuzzer fairfs_store GTest::gtest)
 target_link_libraries(acl_fuzzer fairfs_metadata)

@@ -68,7 +68,7 @@ def test_each_daemon_restarts_alone(start_cluster):
             assert cluster.get_pid(f"{kind}-{index}") != old_pid
             assert count_daemons(cluster) == DAEMON_COUNT
     assert get_file(cluster, "file") == data
-    assert all("rejoins with a new id" in read_log(cluster, f"etcd-{index}") for index in range(3))
+    assert all("has caught up from its own log" in read_log(cluster, f"etcd-{index}") for index in range(3))
 
 
 @pytest.mark.parametrize("is_restored", [True, False], ids=["old", "empty"])
@@ -93,11 +93,11 @@ def test_etcd_member_without_its_log_waits_for_a_quorum(start_cluster, tmp_path,
             [BINARY, "daemon", "etcd", "--index", "0"], env=cluster.environment, stderr=log
         )
     try:
-        wait_until(lambda: "waiting for a quorum" in log_path.read_text())
+        wait_until(lambda: "etcd member 0 waits" in log_path.read_text())
         cluster.control("restart", "--etcd", 2)
-        wait_until(lambda: "rejoins with a new id" in log_path.read_text())
         cluster.control("restart", "--metadata", "all", "--server", 0, "--server", 1)
         assert get_file(cluster, "file") == data
+        cluster.run("status", "--wait", 120)
     finally:
         member.kill()
         member.wait()

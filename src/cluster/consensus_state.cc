@@ -1,0 +1,134 @@
+#include "cluster/consensus_state.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <array>
+#include <set>
+#include <thread>
+
+namespace fairfs {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr Duration kStatusTimeout = 2s;
+constexpr Duration kPollInterval = 200ms;
+constexpr Duration kDoubtConfirmationTime = 4s;  // A daemon that is starting resolves a doubt sooner.
+constexpr Duration kRestartTimeout = 2min;       // Until the log has restarted.
+constexpr int kRestartIndexShift = 32;           // Leaves room for lost entries that no server has seen.
+
+constexpr std::array<std::string_view, 5> kStateFailures = {
+    "reaches no etcd quorum", "", "is catching up", "needs a copy of another server's metadata",
+    "has found that etcd lacks entries which a metadata server has seen"};
+
+// A member that one metadata server cannot read from fails that server if another member is lost.
+void DescribeEtcdMembers(const std::vector<Result<ConsensusStatus>>& statuses, size_t member_count,
+                         ConsensusState& state) {
+  for (const Result<ConsensusStatus>& status : statuses) {
+    if (!status || status->member_failures.size() != member_count) continue;
+    state.etcd_failures.resize(member_count);
+    for (size_t index = 0; index < member_count; ++index) {
+      if (status->member_failures[index].empty()) continue;
+      const auto report = std::ranges::find(status->waiting_members, index, &EtcdMemberReport::index);
+      if (report != status->waiting_members.end()) {
+        state.etcd_failures[index] = fmt::format("etcd member {} waits: {}", index, report->reason);
+        state.is_in_doubt |= report->is_in_doubt;
+      } else if (state.etcd_failures[index].empty()) {
+        state.etcd_failures[index] =
+            fmt::format("etcd member {} accepts no connection or is not in the quorum: {}", index,
+                        status->member_failures[index]);
+      }
+    }
+  }
+}
+
+}  // namespace
+
+std::vector<std::string> ConsensusState::ListProblems() const {
+  std::vector<std::string> problems = etcd_failures;
+  problems.insert(problems.end(), metadata_failures.begin(), metadata_failures.end());
+  std::erase(problems, "");
+  if (is_log_full)
+    problems.emplace_back(
+        "the metadata log is full; changes wait for a majority of the metadata servers to store it");
+  if (is_in_doubt) {
+    problems.emplace_back(has_metadata || witnessed_index != 0
+                              ? "recent metadata changes may exist only on a server that is down; start it, "
+                                "or give them up with `fairfs metadata accept-loss`"
+                              : "no metadata server that answers has any metadata; start the others, restore "
+                                "a backup, or bootstrap a new cluster");
+  }
+  return problems;
+}
+
+ConsensusState ObserveConsensus(AdminClient& client) {
+  const std::vector<Result<ConsensusStatus>> statuses =
+      client.CallMetadataServers(GetConsensusStatusRequest(), kStatusTimeout);
+  ConsensusState state;
+  DescribeEtcdMembers(statuses, client.config().etcd_members.size(), state);
+  std::set<ReplicaState> replica_states;
+  std::set<uint32_t> map_holders;
+  for (size_t index = 0; index < statuses.size(); ++index) {
+    const Result<ConsensusStatus>& status = statuses[index];
+    std::string failure = status ? "" : "does not answer: " + status.error().message;
+    if (status) {
+      failure =
+          kStateFailures[std::min(static_cast<size_t>(status->replica.state), kStateFailures.size() - 1)];
+      replica_states.insert(status->replica.state);
+      map_holders.insert(status->map_holders.begin(), status->map_holders.end());
+      state.is_log_full |= status->is_log_full;
+      state.has_metadata |= status->replica.applied_index != 0;
+      state.witnessed_index = std::max(state.witnessed_index, status->replica.witnessed.index);
+    }
+    const Address& address = client.config().metadata_servers[index].address;
+    state.metadata_failures.push_back(
+        failure.empty() ? "" : fmt::format("metadata server {} {}", address, failure));
+  }
+  state.map_holders.assign(map_holders.begin(), map_holders.end());
+  const bool can_elect =
+      replica_states.contains(ReplicaState::kCurrent) || replica_states.contains(ReplicaState::kReplaying);
+  replica_states.erase(ReplicaState::kNoLog);
+  state.is_in_doubt = !can_elect && (state.is_in_doubt || !replica_states.empty());
+  return state;
+}
+
+Result<void> RestartMetadataLog(AdminClient& client) {
+  ConsensusState state;
+  for (const TimePoint end_time = Clock::now() + kDoubtConfirmationTime; Clock::now() < end_time;
+       std::this_thread::sleep_for(kPollInterval)) {
+    state = ObserveConsensus(client);
+    if (state.is_in_doubt) continue;
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "no metadata change is in doubt; if etcd has lost its quorum for good, first restart "
+                     "the remaining member");
+  }
+  if (!state.map_holders.empty()) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "first restart storage servers {}, whose cluster map may be newer than the metadata",
+                     fmt::join(state.map_holders, ", "));
+  }
+  const AcceptMetadataLossRequest request{((state.witnessed_index >> kRestartIndexShift) + 1)
+                                          << kRestartIndexShift};
+  const TimePoint deadline = Clock::now() + kRestartTimeout;
+  while (state.witnessed_index < request.restart_index || state.is_in_doubt ||
+         !client.CallLeader(GetUsageRequest(), kStatusTimeout)) {
+    for (const Result<EmptyReply>& accepted : client.CallMetadataServers(request, kStatusTimeout)) {
+      if (!accepted && accepted.error().code == ErrorCode::kNotPermitted) return ForwardError(accepted);
+    }
+    std::this_thread::sleep_for(kPollInterval);
+    state = ObserveConsensus(client);
+    const bool has_restarted = state.witnessed_index >= request.restart_index;
+    if (!has_restarted && !state.has_metadata && std::ranges::count(state.etcd_failures, "") != 0 &&
+        state.is_in_doubt)
+      return MakeError(ErrorCode::kNotFound,
+                       "no metadata server that answers has any metadata; restore a backup");
+    if (Clock::now() > deadline && (!has_restarted || state.is_in_doubt)) {
+      return MakeError(ErrorCode::kDeadlineExceeded, "the metadata log has not restarted in {} s: {}",
+                       kRestartTimeout / 1s, fmt::join(state.ListProblems(), "; "));
+    }
+  }
+  return {};
+}
+
+}  // namespace fairfs

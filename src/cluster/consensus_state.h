@@ -1,0 +1,33 @@
+// What the metadata servers report about themselves and about etcd, with or without a leader.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cluster/admin_client.h"
+#include "protocol/consensus_messages.h"
+
+namespace fairfs {
+
+// Each failure is a sentence, and is empty if the daemon has caught up and could replace a lost one.
+struct ConsensusState {
+  std::vector<std::string> metadata_failures;
+  std::vector<std::string> etcd_failures;  // Has no elements if no metadata server answers.
+  bool is_log_full = false;
+  // No leader can be elected until an absent daemon returns or RestartMetadataLog accepts a loss.
+  bool is_in_doubt = false;
+  bool has_metadata = false;  // A server that answers holds some state.
+  uint64_t witnessed_index = 0;
+  std::vector<uint32_t> map_holders;  // As in ConsensusStatus.
+
+  std::vector<std::string> ListProblems() const;
+};
+
+// Asks every metadata server, so the result is no older than the call.
+ConsensusState ObserveConsensus(AdminClient& client);
+
+// Continues from the best etcd log and the best metadata directory that are present. Afterwards the replica
+// groups are detached, as after a restore. Refuses if nothing is in doubt.
+Result<void> RestartMetadataLog(AdminClient& client);
+
+}  // namespace fairfs

@@ -1,0 +1,122 @@
+#include "cluster/etcd_start_policy.h"
+
+#include <algorithm>
+#include <map>
+
+namespace fairfs {
+namespace {
+
+using enum EtcdStartAction;
+
+LogMark GetKnownMark(const EtcdMemberObservation& member) {
+  if (member.is_running) return member.applied.value_or(LogMark());
+  return member.report && member.report->has_log ? member.report->position : LogMark();
+}
+
+// A directory from before a restore has another log id, and its index means nothing.
+uint64_t FindPrevailingLogId(const EtcdObservation& observation) {
+  std::vector<LogMark> marks = observation.witnessed_marks;
+  for (const EtcdMemberObservation& member : observation.members) marks.push_back(GetKnownMark(member));
+  std::map<uint64_t, size_t> counts;
+  for (const LogMark& mark : marks) counts[mark.log_id] += mark.index == 0 ? 0 : 1;
+  return std::ranges::max_element(counts, {}, [](const auto& entry) { return entry.second; })->first;
+}
+
+class StartPolicy {
+ public:
+  StartPolicy(const EtcdObservation& observation, size_t own_index)
+      : observation_(observation),
+        members_(observation.members),
+        own_index_(own_index),
+        own_(members_.at(own_index).report.value_or(EtcdMemberReport())),
+        log_id_(FindPrevailingLogId(observation)) {
+    for (const EtcdMemberObservation& member : members_)
+      required_index_ = std::max(required_index_, GetIndex(GetKnownMark(member)));
+    if (observation.is_loss_accepted) return;
+    for (const LogMark& mark : observation.witnessed_marks)
+      required_index_ = std::max(required_index_, GetIndex(mark));
+  }
+
+  EtcdStartDecision Decide() const {
+    if (observation_.witnessed_marks.empty()) return {kWaitInDoubt, "no metadata server answers"};
+    const bool is_any_running = std::ranges::any_of(members_, &EtcdMemberObservation::is_running);
+    if (!IsMajority([](const EtcdMemberReport& report) { return report.has_log; })) {
+      if (observation_.is_loss_accepted && !is_any_running && FindBestMember() == own_index_)
+        return {kStartAlone};
+      return {kWaitInDoubt, own_.has_log ? "no majority of the members is up with a log"
+                                         : "its directory has no usable log"};
+    }
+    if (!own_.has_log)
+      return {kWait, "its directory has no usable log, so it joins once the others have a quorum"};
+
+    const bool are_all_present =
+        std::ranges::all_of(members_, [](const auto& member) { return member.is_running || member.report; });
+    const bool has_all_evidence = are_all_present || observation_.is_loss_accepted;
+    if (!has_all_evidence) {
+      if (std::string doubt = FindDoubt(); !doubt.empty()) return {kWaitInDoubt, std::move(doubt)};
+    }
+    // A member that does not answer has passed this policy, and its position is unknown.
+    const auto is_silent = [](const auto& member) { return member.is_running && !member.applied; };
+    if (GetIndex(own_.position) >= required_index_ &&
+        (own_.is_original || std::ranges::none_of(members_, is_silent))) {
+      if (has_all_evidence || is_any_running) return {kStart};
+      return {kWaitForLate, "it gives the other members a few seconds to start"};
+    }
+    // One append is in flight at a time, so a member that holds an entry has applied the one before it.
+    const auto is_running_behind = [&](const EtcdMemberObservation& member) {
+      return member.is_running && member.applied && GetIndex(*member.applied) + 1 < required_index_;
+    };
+    if (is_any_running && std::ranges::none_of(members_, is_running_behind))
+      return {kStartAsVoter, "it is catching up"};
+    const bool has_candidate = GetIndex(GetKnownMark(members_[FindBestMember()])) >= required_index_;
+    return {has_candidate ? kWait : kWaitInDoubt, fmt::format("its log ends at entry {}, but entry {} exists",
+                                                              GetIndex(own_.position), required_index_)};
+  }
+
+ private:
+  uint64_t GetIndex(const LogMark& mark) const { return mark.log_id == log_id_ ? mark.index : 0; }
+
+  // Counts the running members and those whose report satisfies `predicate`.
+  template <typename Predicate>
+  bool IsMajority(Predicate predicate) const {
+    const size_t count = std::ranges::count_if(members_, [&](const EtcdMemberObservation& member) {
+      return member.is_running || (member.report && predicate(*member.report));
+    });
+    return 2 * count > members_.size();
+  }
+
+  size_t FindBestMember() const {
+    const auto rank = [&](const EtcdMemberObservation& member) {
+      return std::tuple(GetIndex(GetKnownMark(member)), member.report && member.report->has_log,
+                        member.report.has_value());
+    };
+    return std::ranges::max_element(members_, {}, rank) - members_.begin();
+  }
+
+  // Returns why an absent member may hold the only copy of an acknowledged entry, or an empty string.
+  std::string FindDoubt() const {
+    if (!own_.is_original) return "its directory is a copy, which may be old";
+    if (!IsMajority([](const EtcdMemberReport& report) { return report.has_log && report.is_original; }))
+      return "no majority of the members is up with its original directory";
+    const size_t witness_count = std::ranges::count_if(
+        observation_.witnessed_marks, [&](const LogMark& mark) { return GetIndex(mark) != 0; });
+    if (2 * witness_count <= observation_.metadata_server_count)
+      return "no majority of the metadata servers is up to confirm that its log is complete";
+    return {};
+  }
+
+  const EtcdObservation& observation_;
+  const std::vector<EtcdMemberObservation>& members_;
+  const size_t own_index_;
+  const EtcdMemberReport own_;
+  const uint64_t log_id_;
+  uint64_t required_index_ = 0;
+};
+
+}  // namespace
+
+EtcdStartDecision DecideEtcdStart(const EtcdObservation& observation, size_t own_index) {
+  return StartPolicy(observation, own_index).Decide();
+}
+
+}  // namespace fairfs

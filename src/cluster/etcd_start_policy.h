@@ -1,0 +1,49 @@
+// Decides how an etcd member starts when the others have no quorum. Performs no I/O.
+//
+// Raft assumes that a member remembers its log. Two members cannot tell a power loss from a rollback of one
+// of them, so the metadata servers, which record every log position that they see, serve as witnesses.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/consensus_messages.h"
+
+namespace fairfs {
+
+// A rollback of an etcd member and of all witnesses that are up is detected if the last member is this late.
+inline constexpr Duration kLateEtcdMemberTimeout = 10s;
+
+struct EtcdMemberObservation {
+  bool is_running = false;
+  // What a running member has applied. It answers only if it has been in a quorum since it started.
+  std::optional<LogMark> applied;
+  std::optional<EtcdMemberReport> report;  // Of a member that has not started.
+};
+
+struct EtcdObservation {
+  std::vector<EtcdMemberObservation> members;
+  size_t metadata_server_count = 0;
+  std::vector<LogMark> witnessed_marks;  // Of the metadata servers that answer.
+  bool is_loss_accepted = false;
+};
+
+enum class EtcdStartAction : uint8_t {
+  kWait,
+  kWaitInDoubt,   // As EtcdMemberReport::is_in_doubt.
+  kWaitForLate,   // Becomes kStart after kLateEtcdMemberTimeout.
+  kStart,         // Its log has every entry that is known to exist.
+  kStartAsVoter,  // It votes for a running member, and does not run for election until it has caught up.
+  kStartAlone,    // It forms a new cluster from its log, which the others join.
+};
+
+struct EtcdStartDecision {
+  EtcdStartAction action = EtcdStartAction::kWait;
+  std::string reason;
+};
+
+// `observation.members[own_index]` must have a report.
+EtcdStartDecision DecideEtcdStart(const EtcdObservation& observation, size_t own_index);
+
+}  // namespace fairfs

@@ -1,0 +1,68 @@
+#include "cluster/etcd_start_policy.h"
+
+#include <gtest/gtest.h>
+
+namespace fairfs {
+namespace {
+
+using enum EtcdStartAction;
+using Member = EtcdMemberObservation;
+
+constexpr uint64_t kLogId = 7;
+
+Member MakeOriginal(uint64_t index, uint64_t log_id = kLogId) {
+  return {.report = EtcdMemberReport{.has_log = true, .is_original = true, .position = {log_id, index}}};
+}
+Member MakeCopy(uint64_t index) {
+  return {.report = EtcdMemberReport{.has_log = true, .position = {kLogId, index}}};
+}
+Member MakeEmpty() { return {.report = EtcdMemberReport()}; }
+Member MakeRunning(uint64_t index) { return {.is_running = true, .applied = LogMark{kLogId, index}}; }
+Member MakeStarted() { return {.is_running = true}; }
+
+// Returns the action of member 0.
+EtcdStartAction Decide(std::vector<Member> members, const std::vector<uint64_t>& witnessed_indexes,
+                       bool is_loss_accepted = false) {
+  EtcdObservation observation{
+      .members = std::move(members), .metadata_server_count = 3, .is_loss_accepted = is_loss_accepted};
+  for (const uint64_t index : witnessed_indexes) observation.witnessed_marks.push_back({kLogId, index});
+  return DecideEtcdStart(observation, 0).action;
+}
+
+TEST(EtcdStartPolicyTest, PowerLossWithOneDeadServerNeedsNoOperator) {
+  EXPECT_EQ(Decide({MakeOriginal(50), MakeOriginal(20), {}}, {50, 49}), kWaitForLate);
+  EXPECT_EQ(Decide({MakeOriginal(20), MakeOriginal(50), {}}, {50, 49}), kWait);
+  EXPECT_EQ(Decide({MakeOriginal(20), MakeStarted(), {}}, {50, 49}), kStartAsVoter);
+  EXPECT_EQ(Decide({MakeOriginal(50), MakeStarted(), {}}, {50, 49}), kStart);
+}
+
+TEST(EtcdStartPolicyTest, AbsentMemberMayHoldTheOnlyCopy) {
+  EXPECT_EQ(Decide({MakeOriginal(30), MakeOriginal(20), {}}, {30, 50}), kWaitInDoubt);
+  EXPECT_EQ(Decide({MakeCopy(30), MakeOriginal(20), {}}, {30, 20}), kWaitInDoubt);
+  EXPECT_EQ(Decide({MakeOriginal(30), MakeCopy(20), {}}, {30, 20}), kWaitInDoubt);
+  EXPECT_EQ(Decide({MakeOriginal(30), MakeOriginal(30), {}}, {30, 0}), kWaitInDoubt);
+  EXPECT_EQ(Decide({MakeOriginal(30), MakeEmpty(), {}}, {30, 30}), kWaitInDoubt);
+  EXPECT_EQ(Decide({MakeOriginal(30), MakeRunning(20), {}}, {50, 50}), kWaitInDoubt);
+}
+
+TEST(EtcdStartPolicyTest, RunningMemberMayNotHaveAppliedItsLastEntry) {
+  EXPECT_EQ(Decide({MakeOriginal(30), MakeRunning(49), {}}, {50, 50}), kStartAsVoter);
+}
+
+TEST(EtcdStartPolicyTest, OnlyTheLatestOfAllMembersRunsForElection) {
+  EXPECT_EQ(Decide({MakeCopy(50), MakeCopy(30), MakeEmpty()}, {0}), kStart);
+  EXPECT_EQ(Decide({MakeOriginal(30), MakeOriginal(30), MakeCopy(50)}, {30}), kWait);
+  EXPECT_EQ(Decide({MakeOriginal(900, kLogId + 1), MakeOriginal(5), MakeOriginal(5)}, {5}), kWait);
+  EXPECT_EQ(Decide({MakeCopy(30), MakeCopy(30), MakeCopy(30)}, {50}), kWaitInDoubt);
+}
+
+TEST(EtcdStartPolicyTest, AcceptedLossStartsTheBestLogThatIsPresent) {
+  EXPECT_EQ(Decide({MakeCopy(30), MakeOriginal(20), {}}, {50}, true), kStart);
+  EXPECT_EQ(Decide({MakeOriginal(20), MakeCopy(30), {}}, {50}, true), kWait);
+  EXPECT_EQ(Decide({MakeOriginal(20), MakeEmpty(), {}}, {50}, true), kStartAlone);
+  EXPECT_EQ(Decide({MakeEmpty(), MakeOriginal(20), {}}, {50}, true), kWaitInDoubt);
+  EXPECT_EQ(Decide({MakeEmpty(), MakeEmpty(), MakeEmpty()}, {50}, true), kStartAlone);
+}
+
+}  // namespace
+}  // namespace fairfs

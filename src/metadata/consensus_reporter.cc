@@ -1,0 +1,50 @@
+#include "metadata/consensus_reporter.h"
+
+namespace fairfs {
+namespace {
+
+constexpr Duration kMaxReportAge = 3s;
+
+}  // namespace
+
+void ConsensusReporter::RegisterHandlers(Dispatcher& dispatcher) {
+  dispatcher.Register<GetConsensusStatusRequest>(
+      [this](const Peer&, const GetConsensusStatusRequest&, Callback<ConsensusStatus> done) {
+        log_.Inspect([this, done = std::move(done)](Result<LogHealth> health) mutable {
+          if (!health) return done(ForwardError(health));
+          ConsensusStatus status = BuildStatus();
+          status.member_failures = std::move(health->member_failures);
+          done(std::move(status));
+        });
+      });
+  dispatcher.Register<ReportEtcdMemberRequest>(
+      [this](const Peer&, const ReportEtcdMemberRequest& request, Callback<ConsensusStatus> done) {
+        waiting_members_[request.report.index] = {request.report, executor_.GetTime()};
+        done(BuildStatus());
+      });
+  dispatcher.Register<AcceptMetadataLossRequest>(
+      [this](const Peer&, const AcceptMetadataLossRequest& request, Callback<EmptyReply> done) {
+        replica_.AcceptLoss(request.restart_index);
+        done(EmptyReply());
+      });
+}
+
+void ConsensusReporter::RecordHeartbeat(const HeartbeatRequest& heartbeat) {
+  if (heartbeat.map_version != 0) map_holder_times_[heartbeat.server] = executor_.GetTime();
+}
+
+ConsensusStatus ConsensusReporter::BuildStatus() const {
+  ConsensusStatus status{.replica = replica_.GetStatus(),
+                         .is_loss_accepted = replica_.IsLossAccepted(),
+                         .is_log_full = trimmer_.IsLogFull()};
+  const TimePoint now = executor_.GetTime();
+  for (const auto& [index, member] : waiting_members_) {
+    if (now - member.report_time < kMaxReportAge) status.waiting_members.push_back(member.report);
+  }
+  for (const auto& [server, time] : map_holder_times_) {
+    if (now - time < kMaxReportAge) status.map_holders.push_back(server.value);
+  }
+  return status;
+}
+
+}  // namespace fairfs

@@ -1,0 +1,35 @@
+// Answers for the state of the log when there may be no leader: to etcd launchers and to administrators.
+#pragma once
+
+#include <map>
+
+#include "metadata/log_trimmer.h"
+#include "protocol/cluster_messages.h"
+
+namespace fairfs {
+
+class ConsensusReporter {
+ public:
+  ConsensusReporter(Executor& executor, ConsensusLog& log, LogReplica& replica, const LogTrimmer& trimmer)
+      : executor_(executor), log_(log), replica_(replica), trimmer_(trimmer) {}
+
+  void RegisterHandlers(Dispatcher& dispatcher);
+  void RecordHeartbeat(const HeartbeatRequest& heartbeat);
+
+ private:
+  struct WaitingMember {
+    EtcdMemberReport report;
+    TimePoint report_time;
+  };
+
+  ConsensusStatus BuildStatus() const;
+
+  Executor& executor_;
+  ConsensusLog& log_;
+  LogReplica& replica_;
+  const LogTrimmer& trimmer_;
+  std::map<uint32_t, WaitingMember> waiting_members_;
+  std::map<ServerId, TimePoint> map_holder_times_;  // When each last reported that it holds a cluster map.
+};
+
+}  // namespace fairfs

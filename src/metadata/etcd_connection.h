@@ -1,0 +1,75 @@
+// Blocking calls to one etcd member, and the keys of the log.
+#pragma once
+
+#include <grpcpp/grpcpp.h>
+
+#include <optional>
+
+#include "etcd.grpc.pb.h"
+#include "metadata/consensus_log.h"
+#include "security/etcd_certificates.h"
+
+namespace fairfs {
+
+inline constexpr uint64_t kEtcdPageEntryCount = 32;
+
+class EtcdKeys {
+ public:
+  explicit EtcdKeys(std::string_view cluster_name) : prefix_(fmt::format("/fairfs/{}/", cluster_name)) {}
+
+  std::string GetHeadKey() const { return prefix_ + "head"; }
+  std::string GetEntryKey(uint64_t index) const { return fmt::format("{}log/{:020}", prefix_, index); }
+
+ private:
+  std::string prefix_;
+};
+
+// Decodes the result of a read of the head key. A missing key is an empty log.
+Result<LogHead> DecodeHead(const Result<etcdserverpb::RangeResponse>& response);
+
+// Thread-safe.
+class EtcdConnection {
+ public:
+  template <typename Stub, typename Request, typename Response>
+  using Method = grpc::Status (Stub::*)(grpc::ClientContext*, const Request&, Response*);
+
+  // With `key`, uses mutual TLS.
+  EtcdConnection(Address address, const std::optional<ClusterKey>& key);
+
+  // A call on a failed channel returns at once, and gRPC advances a handshake only while a thread waits on
+  // the channel, or else every 5 s. At that rate TLS never completes within gRPC's connection timeout.
+  void WaitUntilConnected(Duration timeout) const {
+    channel_->WaitForConnected(std::chrono::system_clock::now() + timeout);
+  }
+
+  // Fails with kDeadlineExceeded after `timeout`, and otherwise with kOutcomeUnknown.
+  template <typename Stub, typename Request, typename Response>
+  Result<Response> Call(Method<Stub, Request, Response> method, const Request& request, Duration timeout,
+                        bool needs_leader = true) const {
+    WaitUntilConnected(kConnectionWait);
+    grpc::ClientContext context;
+    context.set_deadline(std::chrono::system_clock::now() + timeout);
+    if (needs_leader) context.AddMetadata("hasleader", "true");  // A member without a leader refuses at once.
+    Response response;
+    const grpc::Status status =
+        (*std::get<std::unique_ptr<Stub>>(stubs_).*method)(&context, request, &response);
+    if (status.ok()) return response;
+    const bool has_timed_out = status.error_code() == grpc::StatusCode::DEADLINE_EXCEEDED;
+    return MakeError(has_timed_out ? ErrorCode::kDeadlineExceeded : ErrorCode::kOutcomeUnknown,
+                     "etcd at {}: {}", address_, status.error_message());
+  }
+
+  // Returns the member's --quota-backend-bytes, which only its metrics reveal. Blocks SIGPIPE in this thread.
+  Result<double> FetchQuotaBytes(Duration timeout) const;
+
+ private:
+  static constexpr Duration kConnectionWait = 50ms;
+
+  const Address address_;
+  std::optional<TlsCredentials> tls_;
+  std::shared_ptr<grpc::Channel> channel_;
+  std::tuple<std::unique_ptr<etcdserverpb::KV::Stub>, std::unique_ptr<etcdserverpb::Maintenance::Stub>>
+      stubs_;
+};
+
+}  // namespace fairfs

@@ -1,0 +1,40 @@
+// Probes the etcd members, and recovers their space.
+#pragma once
+
+#include <deque>
+
+#include "metadata/etcd_connection.h"
+#include "metadata/worker_pool.h"
+
+namespace fairfs {
+
+class EtcdMaintenance {
+ public:
+  EtcdMaintenance(EventLoop& loop, const std::deque<EtcdConnection>& connections, EtcdKeys keys);
+
+  // Probes all members in parallel. Calls that arrive during a round share the next one.
+  void Inspect(Callback<LogHealth> done);
+  // Blocks. Compacts the history, defragments each member and clears the NOSPACE alarms.
+  Result<void> ReclaimSpace() const;
+
+ private:
+  struct MemberUsage {
+    double used_fraction = 0;
+    bool is_out_of_space = false;
+  };
+
+  void StartRound();
+  Result<MemberUsage> ProbeMember(size_t index);
+  Result<etcdserverpb::RangeResponse> ReadHeadKey(const EtcdConnection& connection) const;
+
+  const std::deque<EtcdConnection>& connections_;
+  const EtcdKeys keys_;
+  std::vector<double> quota_bytes_;  // Zero if unknown. Each element is used by one probe at a time.
+  std::vector<Callback<LogHealth>> round_callbacks_;
+  std::vector<Callback<LogHealth>> next_round_callbacks_;
+  LogHealth round_health_;
+  size_t running_probe_count_ = 0;
+  WorkerPool probe_threads_;
+};
+
+}  // namespace fairfs

@@ -1,0 +1,107 @@
+// A file is a sequence of frames. A frame is a little-endian 64-bit size, a WalRecord and up to 7 bytes of
+// padding, whose count is in the top byte of the size. Zeros follow the last frame.
+#include "metadata/etcd_wal.h"
+
+#include <algorithm>
+#include <filesystem>
+#include <fstream>
+#include <map>
+
+#include "common/checksum.h"
+#include "metadata/etcd_connection.h"
+
+namespace fairfs {
+namespace {
+
+using etcdserverpb::WalRecord;
+
+constexpr uint64_t kMaxRecordSize = 10 * kMiB;  // etcd's own limit.
+constexpr uint64_t kSectorSize = 512;
+
+// An interrupted write leaves whole sectors of the preallocated file unwritten.
+bool HasUnwrittenSector(std::string_view frame, uint64_t offset) {
+  while (!frame.empty()) {
+    const std::string_view sector = frame.substr(0, kSectorSize - offset % kSectorSize);
+    if (sector.find_first_not_of('\0') == std::string_view::npos) return true;
+    frame.remove_prefix(sector.size());
+    offset += sector.size();
+  }
+  return false;
+}
+
+// A server proposes a head only after it has seen the preceding one. So even an append that fails its
+// comparison proves that the entries before it reach its index.
+LogMark FindAppendedHead(const etcdserverpb::RaftEntry& entry, const std::string& head_key) {
+  etcdserverpb::InternalRaftRequest request;
+  if (entry.type() != 0 || !request.ParseFromString(entry.data())) return {};
+  for (const etcdserverpb::RequestOp& operation : request.txn().success()) {
+    if (operation.request_put().key() == head_key)
+      return Decode<LogHead>(operation.request_put().value()).value_or(LogHead()).GetMark();
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<EtcdWalSummary> ParseEtcdWalFile(std::istream& input, std::string_view cluster_name) {
+  const std::string head_key = EtcdKeys(cluster_name).GetHeadKey();
+  EtcdWalSummary summary;
+  std::map<uint64_t, LogMark> heads;  // By Raft index.
+  uint32_t checksum = 0;
+  uint64_t offset = 0;
+  std::string frame;
+  for (uint64_t header = 0; input.read(reinterpret_cast<char*>(&header), sizeof(header)) && header != 0;
+       offset += frame.size()) {
+    offset += sizeof(header);
+    const uint64_t size = header << 8 >> 8;
+    if (size > kMaxRecordSize)
+      return MakeError(ErrorCode::kCorrupt, "the record at offset {} has size {}", offset, size);
+    frame.resize(size + (header >> 63 == 0 ? 0 : header >> 56 & 7));
+    if (!input.read(frame.data(), static_cast<std::streamsize>(frame.size()))) break;
+    WalRecord record;
+    const bool is_parsed = record.ParseFromArray(frame.data(), static_cast<int>(size));
+    checksum = record.type() == WalRecord::CRC ? record.crc() : ComputeChecksum(record.data(), checksum);
+    if (!is_parsed || checksum != record.crc()) {
+      if (HasUnwrittenSector(frame, offset)) break;
+      return MakeError(ErrorCode::kCorrupt, "the record at offset {} is damaged", offset);
+    }
+    etcdserverpb::WalMetadata metadata;
+    etcdserverpb::RaftEntry entry;
+    if (record.type() == WalRecord::METADATA && metadata.ParseFromString(record.data())) {
+      summary.member_id = metadata.member_id();
+    } else if (record.type() == WalRecord::ENTRY && entry.ParseFromString(record.data())) {
+      heads.erase(heads.lower_bound(entry.index()), heads.end());  // A new Raft leader has replaced them.
+      heads[entry.index()] = FindAppendedHead(entry, head_key);
+    }
+  }
+  if (summary.member_id == 0) return MakeError(ErrorCode::kCorrupt, "the file names no member");
+  for (const auto& [raft_index, head] : heads) {
+    if (head.index > summary.position.index) summary.position = head;
+  }
+  return summary;
+}
+
+std::vector<std::string> ListEtcdWalFiles(const std::string& directory) {
+  std::vector<std::string> paths;
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator(directory + "/member/wal", error)) {
+    if (entry.path().extension() == ".wal") paths.push_back(entry.path());
+  }
+  std::ranges::sort(paths);
+  return paths;
+}
+
+Result<EtcdWalSummary> ReadEtcdWal(const std::string& directory, std::string_view cluster_name) {
+  Result<EtcdWalSummary> summary = MakeError(ErrorCode::kNotFound, "{} holds no log", directory);
+  const std::vector<std::string> paths = ListEtcdWalFiles(directory);
+  for (auto path = paths.rbegin(); path != paths.rend(); ++path) {
+    std::ifstream input(*path, std::ios::binary);
+    if (!input) return MakeSystemError(errno, "cannot open " + *path);
+    summary = ParseEtcdWalFile(input, cluster_name);
+    if (!summary) return MakeError(ErrorCode::kCorrupt, "{}: {}", *path, summary.error().message);
+    if (summary->position.index != 0) break;
+  }
+  return summary;
+}
+
+}  // namespace fairfs

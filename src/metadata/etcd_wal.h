@@ -1,0 +1,26 @@
+// Reads the write-ahead log of a stopped etcd member, which etcd has no command for.
+#pragma once
+
+#include <istream>
+#include <string>
+#include <string_view>
+
+#include "protocol/consensus_messages.h"
+
+namespace fairfs {
+
+struct EtcdWalSummary {
+  uint64_t member_id = 0;
+  LogMark position;  // The latest head that an entry appends, whether or not it is committed.
+};
+
+// Summarizes one file of the log. Like etcd, ignores a torn tail. Returns kCorrupt for other damage.
+Result<EtcdWalSummary> ParseEtcdWalFile(std::istream& input, std::string_view cluster_name);
+
+// Returns the files of the log in the member's `directory`, oldest first.
+std::vector<std::string> ListEtcdWalFiles(const std::string& directory);
+
+// Summarizes the whole log in `directory`. Returns kNotFound if there is none.
+Result<EtcdWalSummary> ReadEtcdWal(const std::string& directory, std::string_view cluster_name);
+
+}  // namespace fairfs

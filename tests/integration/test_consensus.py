@@ -1,0 +1,295 @@
+"""etcd members and metadata servers that return old, empty, damaged or late, and an etcd that fills."""
+import json
+import os
+import shutil
+import subprocess
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+
+from conftest import BINARY, Cluster, wait_until
+
+StartCluster = Callable[..., Cluster]
+ACCEPT_COMMAND = "`fairfs metadata accept-loss`"
+MIB = 1 << 20
+
+
+def put_file(cluster: Cluster, name: str) -> bytes:
+    data = os.urandom(100_000)
+    (cluster.directory / "input").write_bytes(data)
+    cluster.run("put", cluster.directory / "input", f"/{name}")
+    return data
+
+
+def get_file(cluster: Cluster, name: str) -> bytes:
+    cluster.run("get", f"/{name}", cluster.directory / "output")
+    return (cluster.directory / "output").read_bytes()
+
+
+def list_problems(cluster: Cluster) -> str:
+    return "\n".join(json.loads(cluster.run("status", "--json", check=False).stdout)["problems"])
+
+
+def control_daemons(cluster: Cluster, action: str, **indexes_by_kind: list[int]) -> str:
+    """Kill or restart the daemons of each kind (etcd, metadata or server), and return the warnings."""
+    options = [f"--{kind}={index}" for kind, indexes in indexes_by_kind.items() for index in indexes]
+    return cluster.control(action, *options).stderr
+
+
+def synchronize_directory(source: Path, destination: Path) -> None:
+    command = ["rsync", "-aS", "--delete", "--modify-window=-1", f"{source}/", str(destination)]
+    assert subprocess.run(command).returncode in (0, 24)  # 24: a running daemon has removed a file.
+
+
+def run_etcdctl(cluster: Cluster, index: int, *arguments: str) -> str:
+    address = cluster.load_config()["etcd"][index]["client_address"]
+    tls = cluster.directory / f"etcd-{index}" / "tls"
+    options = [f"--cacert={tls}/authority.pem", f"--cert={tls}/certificate.pem", f"--key={tls}/key.pem"]
+    command = ["etcdctl", f"--endpoints=https://{address}", *options, *arguments]
+    return subprocess.run(command, capture_output=True, text=True, check=True).stdout
+
+
+def list_member_ids(cluster: Cluster, index: int) -> set[str]:
+    return {line.split(",")[0] for line in run_etcdctl(cluster, index, "member", "list").splitlines()}
+
+
+def list_log_indexes(cluster: Cluster) -> list[int]:
+    prefix = f"/fairfs/{cluster.load_config()['name']}/log/"
+    keys = run_etcdctl(cluster, 0, "get", "--keys-only", "--prefix", prefix).split()
+    return [int(key.removeprefix(prefix)) for key in keys]
+
+
+def get_database_size(cluster: Cluster) -> int:
+    status = json.loads(run_etcdctl(cluster, 0, "endpoint", "status", "--write-out=json"))
+    return int(status[0]["Status"]["dbSize"])
+
+
+def wrap_etcd(directory: Path, monkeypatch: pytest.MonkeyPatch, command: str) -> None:
+    """Make the launcher run a shell command in place of etcd, whose program is $ETCD."""
+    program = shutil.which("etcd", path=os.defpath + os.pathsep + os.environ["PATH"])
+    (directory / "etcd").write_text(f"#!/bin/sh\nETCD={program}\n{command}\n")
+    (directory / "etcd").chmod(0o755)
+    monkeypatch.setenv("PATH", f"{directory}{os.pathsep}{os.environ['PATH']}")
+
+
+def start_log_writer(cluster: Cluster, tmp_path: Path, file_count: int) -> subprocess.Popen[bytes]:
+    """Start to create files whose names add about 300 incompressible bytes each to the log."""
+    tree = tmp_path / os.urandom(4).hex()
+    tree.mkdir()
+    for _ in range(file_count):
+        (tree / os.urandom(120).hex()).touch()
+    return subprocess.Popen([BINARY, "put", "-r", tree, f"/{tree.name}"], env=cluster.environment)
+
+
+def roll_back_member(cluster: Cluster, tmp_path: Path, is_whole_host: bool) -> tuple[bytes, bytes]:
+    """Stop everything. Only etcd member 0 then holds /new; return the contents of /old and /new."""
+    old_data = put_file(cluster, "old")
+    control_daemons(cluster, "kill", etcd=[2], metadata=[2] if is_whole_host else [])
+    names = ["etcd-1", "metadata-1"] if is_whole_host else ["etcd-1"]
+    if is_whole_host:
+        control_daemons(cluster, "kill", metadata=[1])
+    for name in names:
+        synchronize_directory(cluster.directory / name, tmp_path / name)
+    new_data = put_file(cluster, "new")
+    cluster.control("kill", "--server", "all")
+    for name in names:
+        synchronize_directory(tmp_path / name, cluster.directory / name)
+    return old_data, new_data
+
+
+@pytest.mark.parametrize("is_whole_host", [False, True], ids=["member", "host"])
+def test_restored_member_waits_for_the_late_one(
+    start_cluster: StartCluster, tmp_path: Path, is_whole_host: bool
+) -> None:
+    cluster = start_cluster("--servers", 2)
+    _, new_data = roll_back_member(cluster, tmp_path, is_whole_host)
+    warnings = control_daemons(cluster, "restart", etcd=[1, 2], metadata=[1, 2], server=[0, 1])
+    assert ACCEPT_COMMAND in warnings
+    cluster.control("up")
+    assert get_file(cluster, "new") == new_data
+    cluster.run("status", "--wait", 120)
+
+
+def test_rollback_that_leaves_no_trace_in_the_directory_is_detected(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    cluster = start_cluster("--servers", 2)
+    _, new_data = roll_back_member(cluster, tmp_path, is_whole_host=False)
+    # Equal modification and change times, as a snapshot of the block device has.
+    for path in (cluster.directory / "etcd-1/member/wal").glob("*.wal"):
+        path.touch()
+    warnings = control_daemons(cluster, "restart", etcd=[1, 2], metadata=[0, 1, 2], server=[0, 1])
+    assert "its log ends at entry" in warnings and "copy" not in warnings
+    cluster.control("up")
+    assert get_file(cluster, "new") == new_data
+
+
+def test_accepted_loss_reuses_no_file_id_and_late_servers_rejoin(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    cluster = start_cluster("--servers", 2)
+    assert "no metadata change is in doubt" in cluster.run("metadata", "accept-loss", check=False).stderr
+    old_data, _ = roll_back_member(cluster, tmp_path, is_whole_host=True)
+    control_daemons(cluster, "restart", etcd=[1, 2], metadata=[1, 2], server=[0, 1])
+    assert ACCEPT_COMMAND in list_problems(cluster)
+    cluster.run("metadata", "accept-loss")
+    assert cluster.run("ls", "/").stdout.split() == ["old"]
+    later_data = put_file(cluster, "later")
+
+    cluster.control("up")
+    cluster.run("status", "--wait", 120)
+    control_daemons(cluster, "kill", etcd=[1], metadata=[1, 2])
+    assert cluster.run("ls", "/").stdout.split() == ["later", "old"]
+    assert (get_file(cluster, "old"), get_file(cluster, "later")) == (old_data, later_data)
+
+
+@pytest.mark.parametrize("empty_members", [[0, 1], [0, 1, 2]], ids=["two", "all"])
+def test_accepted_loss_replaces_a_majority_of_empty_members(
+    start_cluster: StartCluster, empty_members: list[int]
+) -> None:
+    cluster = start_cluster("--servers", 2)
+    data = put_file(cluster, "file")
+    cluster.control("down")
+    for index in empty_members:
+        shutil.rmtree(cluster.directory / f"etcd-{index}")
+    assert ACCEPT_COMMAND in cluster.control("up", check=False).stderr
+    cluster.run("metadata", "accept-loss")
+    assert get_file(cluster, "file") == data
+    cluster.run("status", "--wait", 120)
+
+
+def test_diverged_metadata_server_copies_the_state(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster = start_cluster("--servers", 2)
+    put_file(cluster, "old")
+    cluster.control("down")
+    names = ["etcd-0", "etcd-1", "etcd-2", "metadata-1"]
+    for name in names:
+        synchronize_directory(cluster.directory / name, tmp_path / name)
+    cluster.control("up")
+    cluster.run("mkdir", "/lost")
+    lost_index = max(list_log_indexes(cluster))
+    cluster.control("down")
+    for name in names:
+        synchronize_directory(tmp_path / name, cluster.directory / name)
+    # One metadata server cannot know of the rollback, and does not trim the log.
+    control_daemons(cluster, "restart", etcd=[0, 1, 2], metadata=[1])
+    cluster.run("mkdir", "/new")
+    wait_until(lambda: max(list_log_indexes(cluster)) > lost_index + 20)
+    control_daemons(cluster, "restart", metadata=[0])
+    control_daemons(cluster, "kill", metadata=[1])
+    assert cluster.run("ls", "/").stdout.split() == ["new", "old"]
+
+
+def test_power_loss_with_a_stale_and_a_dead_host_needs_no_operator(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--servers", 2)
+    control_daemons(cluster, "kill", etcd=[2], metadata=[2])
+    data = put_file(cluster, "file")
+    cluster.control("kill", "--server", "all")
+    control_daemons(cluster, "restart", etcd=[2], metadata=[2], server=[0, 1])
+    assert control_daemons(cluster, "restart", etcd=[1], metadata=[1]) == ""
+    assert get_file(cluster, "file") == data
+
+
+def test_restart_keeps_the_log_and_survives_the_loss_of_another_member(
+    start_cluster: StartCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    cluster = start_cluster("--servers", 2)
+    member_ids = list_member_ids(cluster, 2)
+    # Member 1 fails at the moment when the launcher of member 0 first starts etcd.
+    marker = tmp_path / "killed"
+    kill_command = f"[ -e {marker} ] || kill -9 {cluster.get_pid('etcd-1')}; touch {marker}"
+    wrap_etcd(tmp_path, monkeypatch, f'{kill_command}; exec $ETCD "$@"')
+    control_daemons(cluster, "restart", etcd=[0])
+    assert marker.exists()
+    put_file(cluster, "file")
+    assert list_member_ids(cluster, 2) == member_ids
+
+
+@pytest.mark.parametrize("fault", ["old", "damaged_log", "damaged_database"])
+def test_unusable_member_rejoins_a_running_cluster(
+    start_cluster: StartCluster, tmp_path: Path, fault: str
+) -> None:
+    cluster = start_cluster("--servers", 2)
+    directory = cluster.directory / "etcd-0"
+    synchronize_directory(directory, tmp_path / "image")
+    data = put_file(cluster, "file")
+    control_daemons(cluster, "kill", etcd=[0])
+    if fault == "old":
+        synchronize_directory(tmp_path / "image", directory)
+    else:
+        with next(directory.glob("member/wal/*.wal" if fault == "damaged_log" else "member/snap/db")).open("r+b") as file:
+            file.write(b"\xff" * 16384)
+    control_daemons(cluster, "restart", etcd=[0])
+    cluster.run("status", "--wait", 120)
+    control_daemons(cluster, "kill", etcd=[1])
+    assert get_file(cluster, "file") == data
+
+
+def test_metadata_server_that_answers_without_catching_up_is_not_healthy(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    cluster = start_cluster("--servers", 2)
+    control_daemons(cluster, "kill", metadata=[2])
+    shutil.rmtree(cluster.directory / "metadata-2")
+    config_text = cluster.config_path.read_text()
+    for member in cluster.load_config()["etcd"]:
+        host, port = member["client_address"].split(":")
+        config_text = config_text.replace(member["client_address"], f"{host}:{int(port) + 1000}")
+    config_path = cluster.directory / "without_etcd.toml"
+    config_path.write_text(config_text)
+    with subprocess.Popen([BINARY, "daemon", "metadata", "--index", "2", "--config", config_path]) as server:
+        try:
+            wait_until(lambda: "does not answer" not in list_problems(cluster))
+            assert "reaches no etcd quorum" in list_problems(cluster)
+        finally:
+            server.kill()
+
+
+def test_replaced_metadata_server_is_healthy_only_with_a_durable_copy(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    cluster = start_cluster("--servers", 2)
+    data = put_file(cluster, "file")
+    wait_until(lambda: 1 not in list_log_indexes(cluster))
+    for index in range(3):
+        control_daemons(cluster, "kill", metadata=[index])
+        shutil.rmtree(cluster.directory / f"metadata-{index}")
+        control_daemons(cluster, "restart", metadata=[index])
+        cluster.run("status", "--wait", 120)
+    control_daemons(cluster, "kill", metadata=[0, 1, 2])
+    control_daemons(cluster, "restart", metadata=[2])
+    assert get_file(cluster, "file") == data
+
+
+def test_lone_metadata_server_cannot_fill_etcd(
+    start_cluster: StartCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    wrap_etcd(tmp_path, monkeypatch, f'exec $ETCD "$@" --quota-backend-bytes={16 * MIB}')
+    cluster = start_cluster("--servers", 2)
+    control_daemons(cluster, "kill", metadata=[1, 2])
+    with start_log_writer(cluster, tmp_path, 30_000) as writer:
+        try:
+            wait_until(lambda: "the metadata log is full" in list_problems(cluster), 120)
+            cluster.run("stat", "/")
+            control_daemons(cluster, "restart", metadata=[1, 2])
+            assert writer.wait(240) == 0
+        finally:
+            writer.kill()
+    cluster.run("status", "--wait", 120)
+
+
+def test_cluster_recovers_from_an_etcd_that_has_reached_its_quota(
+    start_cluster: StartCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    cluster = start_cluster("--servers", 2)
+    data = put_file(cluster, "file")
+    control_daemons(cluster, "kill", metadata=[1, 2])
+    while get_database_size(cluster) < 2 * MIB:
+        assert start_log_writer(cluster, tmp_path, 2000).wait() == 0
+    cluster.control("kill", "--server", "all")
+    wrap_etcd(tmp_path, monkeypatch, f'exec $ETCD "$@" --quota-backend-bytes={MIB}')
+    cluster.control("up")
+    assert get_file(cluster, "file") == data
+    assert "NOSPACE" in "".join(path.read_text() for path in cluster.directory.glob("logs/etcd-*"))
+    cluster.run("status", "--wait", 120)
