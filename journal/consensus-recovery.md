@@ -49,6 +49,16 @@ acknowledged, so it is used only after a loss is accepted and fewer than two log
 With one metadata server left, trimming would make its directory the only copy, so changes stop at half the quota instead.
 The quota is read from etcd's metrics. The `trimmed` key is gone, since writing it needed the space that trimming was to free.
 
+## Measurements
+
+Single runs on a heavily loaded machine.
+
+- 72 rounds on real processes, in four clusters that c1e1159 had created, lost nothing and needed no operator. Each drew an
+  old, empty or intact directory, a stale member, a late member, and whether whole hosts and the whole cluster stopped.
+- With 400,000 files, `status --wait` returned 3.6 to 4.2 s after each metadata server was replaced, and the last one then
+  served all files alone.
+- A member with a forked log neither exits nor catches up, so its trial takes the whole timeout of 30 s.
+
 ## Mistakes
 
 - Our first rollback test passed without a rollback: `rsync` compares modification times in whole seconds, and the log

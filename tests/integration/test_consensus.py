@@ -218,7 +218,8 @@ def test_unusable_member_rejoins_a_running_cluster(
     if fault == "old":
         synchronize_directory(tmp_path / "image", directory)
     else:
-        with next(directory.glob("member/wal/*.wal" if fault == "damaged_log" else "member/snap/db")).open("r+b") as file:
+        pattern = "member/wal/*.wal" if fault == "damaged_log" else "member/snap/db"
+        with next(directory.glob(pattern)).open("r+b") as file:
             file.write(b"\xff" * 16384)
     control_daemons(cluster, "restart", etcd=[0])
     cluster.run("status", "--wait", 120)
