@@ -53,7 +53,7 @@ std::vector<std::string> ConsensusState::ListProblems() const {
     problems.emplace_back(
         "the metadata log is full; changes wait for a majority of the metadata servers to store it");
   if (is_in_doubt) {
-    problems.emplace_back(has_metadata || witnessed_index != 0
+    problems.emplace_back(has_metadata
                               ? "recent metadata changes may exist only on a server that is down; start it, "
                                 "or give them up with `fairfs metadata accept-loss`"
                               : "no metadata server that answers has any metadata; start the others, restore "

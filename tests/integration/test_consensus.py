@@ -159,6 +159,31 @@ def test_accepted_loss_replaces_a_majority_of_empty_members(
     cluster.run("status", "--wait", 120)
 
 
+def test_old_metadata_directories_wait_for_the_only_current_one(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    cluster = start_cluster("--servers", 3)
+    data = put_file(cluster, "old")
+    cluster.control("down")
+    synchronize_directory(cluster.directory / "metadata-1", tmp_path / "image")
+    cluster.control("up")
+    put_file(cluster, "new")
+    last_index = max(list_log_indexes(cluster))
+    wait_until(lambda: last_index not in list_log_indexes(cluster))
+    control_daemons(cluster, "kill", metadata=[0, 1, 2])
+    synchronize_directory(tmp_path / "image", cluster.directory / "metadata-1")
+    shutil.rmtree(cluster.directory / "metadata-2")
+    assert ACCEPT_COMMAND in control_daemons(cluster, "restart", metadata=[1, 2])
+    assert "first restart storage servers" in cluster.run("metadata", "accept-loss", check=False).stderr
+
+    control_daemons(cluster, "restart", server=[0, 1, 2])
+    cluster.run("metadata", "accept-loss")
+    cluster.control("up")
+    assert cluster.run("ls", "/").stdout.split() == ["old"]
+    assert get_file(cluster, "old") == data
+    cluster.run("status", "--wait", 120)
+
+
 def test_diverged_metadata_server_copies_the_state(start_cluster: StartCluster, tmp_path: Path) -> None:
     cluster = start_cluster("--servers", 2)
     put_file(cluster, "old")
