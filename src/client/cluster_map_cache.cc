@@ -41,9 +41,10 @@ void ClusterMapCache::Poll(GroupId group, Duration min_interval) {
   const GroupInfo* info = map_.FindGroup(group);
   if (info == nullptr || executor_.GetTime() - member_poll_time_ < min_interval) return;
   member_poll_time_ = executor_.GetTime();
-  const DiskId disk = info->members[++member_poll_count_ % info->members.size()].disk;
-  SendRequest(transport_, map_.disks[disk.value].address, GetClusterMapRequest{map_.version}, kPollTimeout,
-              [this](const Result<ClusterMapUpdate>& update) { ApplyUpdate(update); });
+  for (const GroupMember& member : info->members) {
+    SendRequest(transport_, map_.disks[member.disk.value].address, GetClusterMapRequest{map_.version},
+                kPollTimeout, [this](const Result<ClusterMapUpdate>& update) { ApplyUpdate(update); });
+  }
 }
 
 void ClusterMapCache::PollLeader(Duration min_interval) {

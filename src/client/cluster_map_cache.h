@@ -39,7 +39,6 @@ class ClusterMapCache {
   bool is_polling_ = false;
   TimePoint poll_time_;
   TimePoint member_poll_time_;
-  uint32_t member_poll_count_ = 0;
   uint64_t required_group_count_ = 0;
   uint32_t failure_count_ = 0;  // Consecutive polls that left a required group missing.
 };

@@ -11,8 +11,8 @@ constexpr Duration kAttemptTimeout = 4s;
 constexpr Duration kSlowRequestAge = 300ms;
 constexpr Duration kMapPollInterval = 120ms;
 constexpr Duration kMismatchPollInterval = 20ms;
-// A read moves to the other replica if its disk answers none of this client's requests for this long.
-constexpr Duration kReadSilenceTimeout = 1s;
+// A range with very many extents can take longer than one attempt to read, so its timeout doubles.
+constexpr uint32_t kMaxTimeoutExponent = 5;
 constexpr Duration kMaxRetryDelay = 2s;
 constexpr Duration kChannelLifetime = 10s;
 constexpr uint64_t kInitialCreditBytes = 16 * kMiB;
@@ -23,6 +23,10 @@ constexpr uint32_t kMaxCorruptionCount = 4;
 bool IsTransient(ErrorCode code) {
   if (code == ErrorCode::kStaleGeneration || code == ErrorCode::kCapabilityExpired) return false;
   return code == ErrorCode::kIoError || ClassifyError(code) != ErrorClass::kPermanent;
+}
+
+bool IsSmallRead(const StorageRequest& request) {
+  return request.streaming_unit == 0 && request.length <= kMinStripeUnit;
 }
 
 }  // namespace
@@ -61,13 +65,15 @@ void StorageClient::RouteRequest(PendingRequest& pending) {
   const TimePoint now = executor_.GetTime();
   request.target.epoch = group->epoch;
   request.target.disk = group->members.front().disk;
-  if (request.kind == RequestKind::kDataEnd) return SendAttempt(pending, nullptr);
-  pending.may_redirect = request.streaming_unit != 0 && !pending.needs_primary && !pending.avoided_disk &&
-                         selector_.CanRedirect(*group, now);
+  pending.may_redirect =
+      !pending.needs_primary && !pending.avoided_disk && selector_.CanRedirect(*group, now);
   if (request.kind == RequestKind::kRead && !pending.needs_primary) {
     const ReadLocation location{request.target.object, request.offset, request.streaming_unit != 0};
     request.target.disk = selector_.SelectReplica(*group, location, pending.avoided_disk, now);
   }
+  pending.next_hop = ChooseNextHop(*group, request.target.disk);
+  request.target.is_relayed = pending.next_hop != request.target.disk;
+  if (request.kind == RequestKind::kDataEnd) return SendAttempt(pending, nullptr);
 
   const auto [entry, is_new] = channels_.try_emplace({request.tag.job, request.target.disk});
   Channel& channel = entry->second;
@@ -77,6 +83,19 @@ void StorageClient::RouteRequest(PendingRequest& pending) {
   pending.state = State::kQueued;
   pending.channel = &channel;
   DrainChannel(channel);
+}
+
+DiskId StorageClient::ChooseNextHop(const GroupInfo& group, DiskId target) {
+  const auto is_reachable = [&](DiskId disk) {
+    if (!prober_.IsUnreachable(GetAddress(disk))) return true;
+    prober_.ProbeShard(GetAddress(disk));  // Detects the end of the partition.
+    return false;
+  };
+  if (is_reachable(target)) return target;
+  for (const GroupMember& member : group.members) {
+    if (is_reachable(member.disk)) return member.disk;
+  }
+  return target;
 }
 
 void StorageClient::WithdrawRequest(PendingRequest& pending) {
@@ -106,8 +125,9 @@ void StorageClient::SendAttempt(PendingRequest& pending, Channel* channel) {
   if (!pending.MayHaveTakenEffect()) request.write.start_time = pending.send_time;
   ++pending.unanswered_count;
   const DiskId disk = request.target.disk;
-  const Attempt attempt{pending.id, ++pending.attempt_count, request.length, request.kind, disk, channel};
-  const Address& address = map_cache_.map().disks[disk.value].address;
+  const Attempt attempt{pending.id, ++pending.attempt_count, request.length, request.kind, disk,
+                        channel,    pending.send_time};
+  const Address& address = GetAddress(pending.next_hop);
   if (request.kind == RequestKind::kDataEnd) {
     return SendRequest(transport_, address, DataEndRequest{request.target}, kAttemptTimeout,
                        [this, attempt](Result<DataEndReply> reply) {
@@ -129,10 +149,14 @@ void StorageClient::SendRead(const Address& address, const PendingRequest& pendi
   const ReadRequest message{request.target,         request.tag,         request.offset, request.length,
                             request.streaming_unit, pending.may_redirect};
   const Lane lane = request.length < kMinStripeUnit ? Lane::kControl : Lane::kData;
-  SendRequest(transport_, address, lane, message, Buffer(), kAttemptTimeout,
-              [this, attempt](Result<WithPayload<ReadReply>> reply) {
+  SendRequest(transport_, address, lane, message, Buffer(), kAttemptTimeout * (1 << pending.timeout_exponent),
+              [this, attempt, is_small = IsSmallRead(request)](Result<WithPayload<ReadReply>> reply) {
                 selector_.RecordReadEnd(attempt.disk);
                 if (!reply) return HandleAttemptResult(attempt, ForwardError(reply));
+                if (!reply->payload.empty()) {
+                  (is_small ? small_read_hedging_ : bulk_read_hedging_)
+                      .RecordLatency(executor_.GetTime() - attempt.send_time);
+                }
                 StorageReply data{.valid_length = reply->body.valid_length,
                                   .payload = std::move(reply->payload)};
                 HandleAttemptResult(attempt, AttemptReply{reply->body.receipt, std::move(data),
@@ -199,7 +223,7 @@ void StorageClient::HandleDeferral(PendingRequest& pending, Channel& channel, Du
 
 void StorageClient::HandleRedirect(PendingRequest& pending) {
   const ObjectTarget& target = pending.request.target;
-  selector_.RecordRedirect(target.object, target.disk);
+  if (pending.request.streaming_unit != 0) selector_.RecordRedirect(target.object, target.disk);
   pending.avoided_disk = target.disk;
   ++pending.redirect_count;
   RouteRequest(pending);
@@ -245,6 +269,10 @@ void StorageClient::HandleFailure(PendingRequest& pending, Error error) {
 
   if (code == ErrorCode::kOutcomeUnknown) {
     selector_.RecordFailure(pending.request.target.disk, executor_.GetTime());
+    if (executor_.GetTime() - pending.send_time >= kAttemptTimeout &&
+        !prober_.HasFailedProbe(GetAddress(pending.next_hop))) {
+      pending.timeout_exponent = std::min(pending.timeout_exponent + 1, kMaxTimeoutExponent);
+    }
   }
   map_cache_.Poll(pending.request.target.object.group,
                   code == ErrorCode::kEpochMismatch && pending.failure_count < 4 ? kMismatchPollInterval
@@ -310,9 +338,11 @@ void StorageClient::CheckRequests() {
   for (const auto& [id, pending] : requests_) {
     if (HasExpired(*pending, now)) {
       expired_ids.push_back(id);
-    } else if (pending->state == State::kInFlight && pending->request.kind == RequestKind::kRead) {
-      RerouteIfSilent(*pending, now);
+      continue;
     }
+    if (pending->state == State::kInFlight && pending->request.kind == RequestKind::kRead)
+      HedgeIfLate(*pending, now);
+    if (now - pending->submit_time >= kSlowRequestAge) RelayIfUnreachable(*pending, now);
   }
   for (const uint64_t id : expired_ids) {
     PendingRequest& pending = *requests_.at(id);
@@ -334,16 +364,28 @@ void StorageClient::CheckRequests() {
   ScheduleCheck();
 }
 
-void StorageClient::RerouteIfSilent(PendingRequest& pending, TimePoint now) {
+void StorageClient::HedgeIfLate(PendingRequest& pending, TimePoint now) {
   const DiskId disk = pending.request.target.disk;
   if (pending.needs_primary || pending.unanswered_count > 1 ||
-      now - std::max(pending.send_time, selector_.GetReplyTime(disk)) < kReadSilenceTimeout) {
+      map_cache_.map().FindGroup(pending.request.target.object.group)->CountSyncedMembers() < 2) {
     return;
   }
-  if (map_cache_.map().FindGroup(pending.request.target.object.group)->CountSyncedMembers() < 2) return;
+  // While a disk answers other requests, a read may be waiting for its job's share, as it would on the other.
+  const Duration silence = now - std::max(pending.send_time, selector_.GetReplyTime(disk));
+  if (!(IsSmallRead(pending.request) ? small_read_hedging_ : bulk_read_hedging_).TryHedge(silence)) return;
   selector_.RecordFailure(disk, now);
   pending.avoided_disk = disk;
+  ++pending.redirect_count;
   RouteRequest(pending);
+}
+
+void StorageClient::RelayIfUnreachable(PendingRequest& pending, TimePoint now) {
+  const DiskId disk = pending.request.target.disk;
+  const GroupInfo* group = map_cache_.map().FindGroup(pending.request.target.object.group);
+  if (group == nullptr || now - selector_.GetReplyTime(disk) < kSlowRequestAge) return;
+  prober_.ProbeShard(GetAddress(pending.next_hop));
+  if (pending.state != State::kBackingOff && ChooseNextHop(*group, disk) != pending.next_hop)
+    RouteRequest(pending);
 }
 
 }  // namespace fairfs

@@ -6,7 +6,9 @@
 #include <absl/container/node_hash_map.h>
 
 #include "client/cluster_map_cache.h"
+#include "client/hedging_policy.h"
 #include "client/replica_selector.h"
+#include "client/shard_prober.h"
 #include "scheduler/note_tracker.h"
 
 namespace fairfs {
@@ -85,12 +87,14 @@ class StorageClient {
     TimePoint send_time;
     uint32_t attempt_count = 0;
     uint32_t unanswered_count = 0;  // Attempts in flight, abandoned ones included.
-    uint32_t redirect_count = 0;
+    uint32_t redirect_count = 0;    // Includes hedged reads.
+    uint32_t timeout_exponent = 0;
     uint32_t failure_count = 0;
     uint32_t corruption_count = 0;
     bool needs_primary = false;
     bool may_redirect = false;
     std::optional<DiskId> avoided_disk;
+    DiskId next_hop;  // The target, or the member that relays to it.
     std::string last_failure;
 
     bool MayHaveTakenEffect() const {
@@ -106,6 +110,7 @@ class StorageClient {
     RequestKind kind = RequestKind::kRead;
     DiskId disk;
     Channel* channel = nullptr;
+    TimePoint send_time;
   };
 
   struct AttemptReply {
@@ -134,14 +139,21 @@ class StorageClient {
   void HandleMapChange();
   void ScheduleCheck();
   void CheckRequests();
-  // The first attempt stays in flight, and whichever succeeds first completes the read.
-  void RerouteIfSilent(PendingRequest& pending, TimePoint now);
+  // Returns the member that relays requests to `target` if this client cannot reach it, and else `target`.
+  DiskId ChooseNextHop(const GroupInfo& group, DiskId target);
+  const Address& GetAddress(DiskId disk) const { return map_cache_.map().disks[disk.value].address; }
+  // In both, the first attempt stays in flight, and whichever succeeds first completes the request.
+  void HedgeIfLate(PendingRequest& pending, TimePoint now);
+  void RelayIfUnreachable(PendingRequest& pending, TimePoint now);
 
   Executor& executor_;
   Transport& transport_;
   ClusterMapCache& map_cache_;
   const ClientId client_id_;
   ReplicaSelector selector_;
+  ShardProber prober_{executor_, transport_};
+  HedgingPolicy small_read_hedging_{/*min_delay=*/10ms, /*initial_delay=*/100ms};
+  HedgingPolicy bulk_read_hedging_{/*min_delay=*/250ms, /*initial_delay=*/HedgingPolicy::kMaxDelay};
   SequenceWindow write_sequences_;
   uint64_t last_request_id_ = 0;
   absl::btree_map<uint64_t, std::unique_ptr<PendingRequest>> requests_;

@@ -27,6 +27,7 @@ struct StoredGroup {
 struct SilentPeer {
   DiskId disk;
   Duration silence{};
+  bool is_refused = false;  // The last request failed at once, as it does when a process has died.
 };
 
 struct DiskReport {
@@ -48,6 +49,8 @@ struct DiskReport {
   std::vector<GroupEpoch> damaged_groups;     // This disk has lost index entries of these groups.
   std::vector<GroupId> retained_groups;       // This disk is not a member of these but has an old copy.
   std::vector<SilentPeer> silent_peers;       // Members of this disk's groups that do not answer it.
+  Duration seek_time{};                       // Learned from completions; zero until there have been enough.
+  Duration stall_time{};                      // The age of the oldest device operation in progress.
   std::vector<StoredGroup> stored_groups;     // In order of id.
   bool is_retired = false;                    // It has seen a cluster map in which it was DiskMode::kRemoved.
 };

@@ -20,6 +20,8 @@ struct ObjectTarget {
   uint64_t generation = 0;
   Capability capability;
   uint32_t stripe_unit = kMinStripeUnit;  // Of the segment. Only writes and seals need it.
+  // The client cannot reach `disk`, and sends the request to another member's shard, which forwards it.
+  bool is_relayed = false;
 };
 
 struct WriteReply {
@@ -51,7 +53,7 @@ struct ReadReply {
   // over its first `valid_length` bytes. The rest is a hole or lies past the end of the file.
   uint32_t valid_length = 0;
   uint32_t checksum = 0;  // ComputeChecksum of the payload.
-  // The other synced member streams this stripe unit, and the rest of the reply is empty.
+  // The other synced member streams this stripe unit, or this disk is slow. The rest of the reply is empty.
   bool is_redirected = false;
 };
 

@@ -11,6 +11,8 @@ namespace {
 // Longer than a lease grant, so a failover does not wait for the lease as well. Heartbeats never queue
 // behind disk work, so an overload does not delay them.
 constexpr Duration kFailureTimeout = 1400ms;
+// Applies if a peer's requests to the disk are refused too. An overloaded server is late but refuses nothing.
+constexpr Duration kRefusedFailureTimeout = 2 * kHeartbeatInterval + 50ms;
 constexpr Duration kLeaderDiscoveryTime = 3s;  // For the shards to find a new leader.
 constexpr Duration kRecentReportAge = 3 * kHeartbeatInterval;
 constexpr Duration kMaxClockStep = 250ms;
@@ -45,9 +47,18 @@ void DiskMonitor::HandleHeartbeat(const ClusterMap& map, const HeartbeatRequest&
       }
       observation.report = report;
       observation.report_time = clock_;
+      RecordRefusals(map, report);
     } else if (report.replaced_incarnation == incarnation && report.failure.empty()) {
       registrations_[report.uuid] = {heartbeat.server, heartbeat.failure_domain, heartbeat.address, report};
     }
+  }
+}
+
+void DiskMonitor::RecordRefusals(const ClusterMap& map, const DiskReport& report) {
+  for (const SilentPeer& peer : report.silent_peers) {
+    const DiskInfo* disk = peer.is_refused ? map.FindDisk(peer.disk) : nullptr;
+    const auto observation = disk == nullptr ? observations_.end() : observations_.find(disk->uuid);
+    if (observation != observations_.end()) observation->second.refusal_time = clock_;
   }
 }
 
@@ -139,7 +150,9 @@ uint64_t DiskMonitor::GetFreeBytes(const DiskInfo& disk) const {
 bool DiskMonitor::IsUp(const DiskInfo& disk) const {
   const Observation* observation = FindObservation(disk);
   if (observation == nullptr) return disk.is_up && clock_ < kLeaderDiscoveryTime;
-  return observation->report.failure.empty() && clock_ - observation->report_time < kFailureTimeout &&
+  const Duration timeout =
+      observation->refusal_time > observation->report_time ? kRefusedFailureTimeout : kFailureTimeout;
+  return observation->report.failure.empty() && clock_ - observation->report_time < timeout &&
          clock_ >= observation->suspension_end;
 }
 

@@ -60,8 +60,10 @@ class DiskMonitor {
     Duration registration_time{};
     Duration damage_time{};
     Duration suspension_end{};
+    Duration refusal_time{};  // When a peer last reported that the disk refuses its requests.
   };
 
+  void RecordRefusals(const ClusterMap& map, const DiskReport& report);
   const Observation* FindObservation(const DiskInfo& disk) const;
 
   TimePoint last_time_;

@@ -61,12 +61,21 @@ void GroupReplica::ReleaseEarlyWrites() {
 
 void GroupReplica::UpdateInfo(const GroupInfo& info) {
   group_->info = info;
+  const auto is_slow = [&](const GroupMember& member) {
+    return group_->disk.map.disks[member.disk.value].is_slow;
+  };
+  const auto is_fast_replica = [&](const GroupMember& member) {
+    return member.is_synced && !is_slow(member);
+  };
+  is_slower_replica_ =
+      is_slow(*info.FindMember(group_->disk.disk)) && std::ranges::any_of(info.members, is_fast_replica);
   uint32_t synced_index = 0;
   for (const GroupMember& member : info.members) {
     if (member.disk == group_->disk.disk) break;
     synced_index += member.is_synced ? 1 : 0;
   }
   replica_index_ = info.CountSyncedMembers() > 1 ? std::optional(synced_index) : std::nullopt;
+  if (std::ranges::count_if(info.members, is_fast_replica) == 1) replica_index_.reset();
   group_->disk.storage.SetReplicaIndex(info.id, replica_index_);
   RecordCompleteEpoch();
 }
@@ -154,6 +163,7 @@ Result<DataEndReply> GroupReplica::GetDataEnd(const ObjectTarget& target) const 
 }
 
 bool GroupReplica::ShouldRedirect(const ReadRequest& request) const {
+  if (request.may_redirect && is_slower_replica_) return true;
   if (!request.may_redirect || request.streaming_unit == 0 || !replica_index_) return false;
   Store& store = group_->disk.GetStore();
   const std::optional<ReadPlan> plan = store.PlanRead(request.target.object, request.offset, 1);

@@ -35,7 +35,7 @@ class GroupReplica : public std::enable_shared_from_this<GroupReplica> {
   void Write(WriteRequest request, Buffer payload, Callback<WriteReply> done);
   void Seal(const SealObjectRequest& request, Callback<SealObjectReply> done);
   void Truncate(const TruncateObjectRequest& request, Callback<EmptyReply> done);
-  // Returns true if the other member streams the requested unit, and false if the index page is not loaded.
+  // Returns true if the other member is faster or streams the requested unit. Loads no index page.
   bool ShouldRedirect(const ReadRequest& request) const;
   void Read(const ReadRequest& request, ReplyCallback<ReadRequest> done);
   Result<DataEndReply> GetDataEnd(const ObjectTarget& target) const;
@@ -66,6 +66,7 @@ class GroupReplica : public std::enable_shared_from_this<GroupReplica> {
   Task on_active_;
   std::optional<std::vector<Task>> early_writes_;  // Set while writes wait for the activation.
   bool is_fenced_ = false;
+  bool is_slower_replica_ = false;           // This disk is slow, and another synced member is not.
   std::optional<uint32_t> replica_index_;    // Among the synced members, if there are several.
   std::shared_ptr<WritePipeline> pipeline_;  // Present on an active primary.
 

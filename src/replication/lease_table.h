@@ -8,7 +8,8 @@
 
 namespace fairfs {
 
-inline constexpr Duration kLeaseDuration = 1200ms;
+// Writes wait for the lease of a dead member, so this bounds the stall when a process dies.
+inline constexpr Duration kLeaseDuration = 800ms;
 inline constexpr Duration kLeaseRenewalInterval = 200ms;
 // A grant is honoured for longer than its holder uses it, which tolerates clock rates 10% apart.
 inline constexpr Duration kGrantDuration = kLeaseDuration * 11 / 10;

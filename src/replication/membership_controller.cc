@@ -362,7 +362,10 @@ ClusterMapUpdate MembershipController::PlanChanges(const ClusterMap& map, TimePo
       std::max<Duration>(kMinSequenceRecordInterval, map.disks.size() * kSequenceRecordTimePerDisk);
   const bool records_sequences = now >= sequence_record_time_ + record_interval;
   if (records_sequences) sequence_record_time_ = now;
-  return MapPlanner(map, monitor_).Plan(records_sequences);
+  ClusterMapUpdate update = MapPlanner(map, monitor_).Plan(records_sequences);
+  slow_disks_.PlanChanges(
+      map, [this](const DiskInfo& disk) { return monitor_.FindReport(disk); }, now, update);
+  return update;
 }
 
 Result<GroupInfo> MembershipController::AcceptLoss(const ClusterMap& map, const GroupInfo& group) const {

@@ -3,6 +3,7 @@
 
 #include "protocol/cluster_messages.h"
 #include "replication/disk_monitor.h"
+#include "replication/slow_disk_detector.h"
 
 namespace fairfs {
 
@@ -31,6 +32,7 @@ class MembershipController {
 
  private:
   DiskMonitor monitor_;
+  SlowDiskDetector slow_disks_;
   TimePoint sequence_record_time_;
 };
 

@@ -85,7 +85,9 @@ void ReplicaSet::FillReport(DiskReport& report) const {
       report.retained_groups.push_back(group);
   }
   for (const auto& [peer, count] : unanswered_renewal_counts_) {
-    if (count > 1) report.silent_peers.push_back({peer, (count - 1) * kLeaseRenewalInterval});
+    const bool is_refused = refusing_peers_.contains(peer);
+    if (count > 1 || is_refused)
+      report.silent_peers.push_back({peer, (count - 1) * kLeaseRenewalInterval, is_refused});
   }
 }
 
@@ -106,13 +108,17 @@ void ReplicaSet::RenewLeases(bool is_periodic) {
   }
   std::erase_if(unanswered_renewal_counts_,
                 [&](const auto& entry) { return !entries_by_peer.contains(entry.first); });
+  std::erase_if(refusing_peers_, [&](DiskId peer) { return !entries_by_peer.contains(peer); });
   const TimePoint send_time = disk_.executor.GetTime();
   for (auto& [peer, entries] : entries_by_peer) {
     if (is_periodic) ++unanswered_renewal_counts_[peer];
     SendRequest(disk_.transport, disk_.map.disks[peer.value].address,
                 LeaseRequest{peer, disk_.disk, std::move(entries)}, kLeaseDuration,
                 [this, grantor = peer, send_time](Result<LeaseReply> reply) {
-                  if (reply) HandleLeaseReply(grantor, send_time, *reply);
+                  refusing_peers_.erase(grantor);
+                  if (reply) return HandleLeaseReply(grantor, send_time, *reply);
+                  if (disk_.executor.GetTime() - send_time < kLeaseRenewalInterval)
+                    refusing_peers_.insert(grantor);
                 });
   }
 }

@@ -48,6 +48,7 @@ class ReplicaSet {
   std::map<GroupId, std::shared_ptr<GroupReplica>> replicas_;
   // Counted in renewals, not in time, so that a pause of this process does not look like a silent peer.
   std::map<DiskId, uint32_t> unanswered_renewal_counts_;
+  std::set<DiskId> refusing_peers_;
   std::set<GroupId> dropping_groups_;
   bool is_renewal_scheduled_ = false;
   bool is_shut_down_ = false;

@@ -40,6 +40,8 @@ class DevicePipeline {
   uint64_t GetHeadAddress() const { return head_address_; }
   Duration GetFlushTime() const { return ConvertFromSeconds(flush_seconds_); }
   Duration GetSeekTime() const { return ConvertFromSeconds(seek_seconds_); }
+  // Returns zero until the average is reliable.
+  Duration GetMeasuredSeekTime() const { return seek_sample_count_ < 32 ? Duration() : GetSeekTime(); }
   Duration GetTransferTime(uint64_t length) const {
     return ConvertFromSeconds(static_cast<double>(length) * GetSecondsPerByte());
   }

@@ -26,6 +26,7 @@ class DiskEngine final : public ReplicaStorage, public StoreScheduler {
   DiskCounters GetDiskCounters() const;
   // Returns the age of the oldest device operation in flight, or zero.
   Duration GetStallTime() const;
+  Duration GetMeasuredSeekTime() const { return pipeline_.GetMeasuredSeekTime(); }
   // Returns the transfer time of the queued writes of a job.
   Duration GetWriteBacklog(JobId job_id) const;
   uint64_t GetPendingWriteCount() const { return writer_.GetPendingCount(); }

@@ -14,16 +14,19 @@ constexpr Duration kFirstScrubDelay = 5min;
 constexpr Duration kIdleScrubDelay = 10s;
 constexpr Duration kOrphanScanInterval = 30s;
 constexpr size_t kOrphanScanObjectCount = 1024;
+constexpr Duration kProbeInterval = 500ms;
+constexpr uint64_t kProbeLength = kMiB;
 
 }  // namespace
 
-DiskMaintenance::DiskMaintenance(ReplicaSet& replicas, LeaderClient& leader)
-    : replicas_(replicas), disk_(replicas.context()), leader_(leader) {
+DiskMaintenance::DiskMaintenance(ReplicaSet& replicas, LeaderClient& leader, StoreScheduler& scheduler)
+    : replicas_(replicas), disk_(replicas.context()), leader_(leader), scheduler_(scheduler) {
   // A random start lets a disk that restarts often cover all of its groups.
   const std::vector<GroupId> groups = disk_.GetStore().ListGroups();
   if (!groups.empty()) scrub_cursor_.group = groups[disk_.executor.GenerateRandom() % groups.size()];
   disk_.executor.ScheduleAfter(kFirstScrubDelay, [this] { ScrubNextObject(); });
   disk_.executor.SchedulePeriodically(kOrphanScanInterval, [this] { CollectOrphans(); });
+  ProbeIfSlow();
 }
 
 std::vector<ObjectSummary> DiskMaintenance::TakeObjects(ObjectId& cursor, size_t max_count) const {
@@ -65,6 +68,16 @@ void DiskMaintenance::ScrubNextObject() {
                 const uint64_t cost = std::max<uint64_t>(reply ? reply->verified_bytes : 0, kMinStripeUnit);
                 continue_after(ConvertFromSeconds(cost / bytes_per_second));
               });
+}
+
+void DiskMaintenance::ProbeIfSlow() {
+  disk_.executor.ScheduleAfter(kProbeInterval, [this] {
+    if (!disk_.map.disks[disk_.disk.value].is_slow) return ProbeIfSlow();
+    const uint64_t probe_count = disk_.GetStore().GetUsage().capacity_bytes / kProbeLength;
+    const uint64_t index = disk_.executor.GenerateRandom() % std::max<uint64_t>(probe_count, 1);
+    scheduler_.ScheduleRead(kScrubJob, {index * kProbeLength, kProbeLength},
+                            [this](const Result<Buffer>&) { ProbeIfSlow(); });
+  });
 }
 
 void DiskMaintenance::CollectOrphans() {

@@ -10,17 +10,20 @@ namespace fairfs {
 // orphans come from a write that arrives after its file's tombstone has expired.
 class DiskMaintenance {
  public:
-  DiskMaintenance(ReplicaSet& replicas, LeaderClient& leader);
+  DiskMaintenance(ReplicaSet& replicas, LeaderClient& leader, StoreScheduler& scheduler);
 
  private:
   // Returns the next objects after `cursor`, wrapping around at the end of the disk, and advances it.
   std::vector<ObjectSummary> TakeObjects(ObjectId& cursor, size_t max_count) const;
   void ScrubNextObject();
   void CollectOrphans();
+  // Clients avoid a slow disk, so without these reads it could not learn that it has recovered.
+  void ProbeIfSlow();
 
   ReplicaSet& replicas_;
   DiskContext& disk_;
   LeaderClient& leader_;
+  StoreScheduler& scheduler_;
   ObjectId scrub_cursor_;
   uint64_t scrub_offset_ = 0;  // In the object at `scrub_cursor_`.
   ObjectId orphan_cursor_;

@@ -52,7 +52,7 @@ void ServedDisk::HandleMapChange() {
   spdlog::info("slot {} is registered as disk {}", disk_.slot, info->id);
   replicas_ = std::make_unique<ReplicaSet>(DiskContext{executor_, transport_, *engine_, map_, info->id},
                                            incarnation_, start_time_);
-  maintenance_ = std::make_unique<DiskMaintenance>(*replicas_, leader_);
+  maintenance_ = std::make_unique<DiskMaintenance>(*replicas_, leader_, *engine_);
   if (store_->HasLostRecords()) {
     engine_->SubmitWrite({.job = kUrgentJob}, /*is_replica=*/false, AcknowledgeLossRecord{}, Buffer(),
                          [](const Result<ServiceReceipt>&) {});
@@ -84,6 +84,8 @@ std::optional<DiskReport> ServedDisk::BuildReport() {
     if (map_.disks[replicas_->context().disk.value].mode == DiskMode::kRemoved) store_->Retire();
   }
   report.is_retired = store_->IsRetired();
+  report.seek_time = engine_->GetMeasuredSeekTime();
+  report.stall_time = engine_->GetStallTime();
   if (!failure_) report.stored_groups = inventory_.ListStoredGroups(*store_);
   if (!replicas_ && !failure_) report.retained_groups = store_->ListGroups();
   return report;

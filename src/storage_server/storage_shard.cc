@@ -41,6 +41,19 @@ Callback<Reply> OmitPayload(Callback<WithPayload<Reply>> done) {
   };
 }
 
+// Forwards a request whose capability has been checked.
+template <typename Request>
+void RelayRequest(Transport& transport, const ClusterMap& map, const Request& request, Buffer payload,
+                  ReplyCallback<Request> done) {
+  constexpr Duration kRelayTimeout = 30s;
+  const DiskInfo* disk = map.FindDisk(request.target.disk);
+  if (disk == nullptr) {
+    return done(MakeError(ErrorCode::kUnavailable, "disk {} is not in the cluster map", request.target.disk));
+  }
+  SendRequest(transport, disk->address, Lane::kData, request, std::move(payload), kRelayTimeout,
+              std::move(done));
+}
+
 // Returns the callback for an admitted request, or replies that it is deferred and returns null.
 template <typename Reply>
 Callback<WithPayload<Reply>> AdmitRequest(ServedDisk& disk, RequestRecorder& recorder, const RequestTag& tag,
@@ -121,6 +134,9 @@ void StorageShard::RegisterGroupHandler(Handler handler) {
       const Result<void> allowed = options_.capability_key.CheckAccess(
           peer, request.target.capability, GetAccessRequest(request), executor_.GetWallTime());
       if (!allowed) return done(ForwardError(allowed));
+      if (std::exchange(request.target.is_relayed, false)) {
+        return RelayRequest(transport_, map(), request, std::move(payload), std::move(done));
+      }
     }
     RouteToReplica(handler, /*may_refresh=*/true, std::move(request), std::move(payload), std::move(done));
   });

@@ -22,6 +22,8 @@ class FailoverTest : public Scenario, public testing::WithParamInterface<Failure
     }
   }
 
+  static Duration GetMaxStall() { return GetParam() == Failure::kKill ? 1s : 2s; }
+
   void ExpectServiceWithin(Duration timeout) {
     const TimePoint deadline = cluster_->scheduler().GetTime() + timeout;
     const std::array ids = {Submit(0, MakeWrite()), Submit(1, MakeRead()), Submit(2, MakeWrite(kGiB)),
@@ -34,15 +36,20 @@ class FailoverTest : public Scenario, public testing::WithParamInterface<Failure
 };
 
 TEST_P(FailoverTest, Primary) {
-  StartCluster();
-  InjectFailure(*primary_);
-  ExpectServiceWithin(3s);
+  // The failure falls in each phase of the heartbeats and lease renewals.
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    StartCluster({.storage_host_count = 4}, PlantedBug::kNone, seed);
+    RunFor(seed * kHeartbeatInterval / 10);
+    InjectFailure(*primary_);
+    ExpectServiceWithin(GetMaxStall());
+    EXPECT_THAT(cluster_->ListViolations(), testing::IsEmpty());
+  }
 }
 
 TEST_P(FailoverTest, Secondary) {
   StartCluster();
   InjectFailure(*secondary_);
-  ExpectServiceWithin(3s);
+  ExpectServiceWithin(GetMaxStall());
 }
 
 TEST_P(FailoverTest, MetadataLeader) {
@@ -56,6 +63,20 @@ TEST_P(FailoverTest, OpenFilesNeedNoMetadataServer) {
   for (MetadataHost& host : cluster_->metadata_hosts()) InjectFailure(host);
   RunFor(10s);
   ExpectData(1, Run(0, MakeWrite(), /*timeout=*/100ms).id);
+}
+
+TEST_F(Scenario, ServerThatIsASecondLateKeepsItsGroups) {
+  StartCluster();
+  const Epoch epoch = cluster_->GetStatus().value().map.FindGroup(group_)->epoch;
+  for (StorageHost* host : {primary_, secondary_, primary_, secondary_}) {
+    host->SetPaused(true);
+    const OperationId write = Submit(0, MakeWrite());
+    RunFor(1s);
+    host->SetPaused(false);
+    ExpectData(1, ExpectSuccess(write).id);
+    RunFor(430ms);
+  }
+  EXPECT_EQ(cluster_->GetStatus().value().map.FindGroup(group_)->epoch, epoch);
 }
 
 INSTANTIATE_TEST_SUITE_P(EachFailure, FailoverTest,

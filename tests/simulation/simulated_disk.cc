@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cstring>
 
-#include "disk/modelled_device.h"
 #include "store/format.h"
 
 namespace fairfs {
@@ -62,7 +61,9 @@ std::shared_ptr<BlockDevice> SimulatedDisk::OpenDevice(Executor& executor,
   if (std::exchange(has_failed_, false)) LosePower(executor.GenerateRandom(), PowerLossMode::kRandom);
   auto device = std::make_shared<ObservedDevice>(*this, executor, std::move(get_true_time));
   if (!options_.is_modelled) return device;
-  return std::make_shared<ModelledDevice>(executor, std::move(device));
+  const auto model = std::make_shared<ModelledDevice>(executor, std::move(device));
+  model_ = model;
+  return model;
 }
 
 void SimulatedDisk::LosePower(uint64_t seed, PowerLossMode mode) {

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "disk/memory_device.h"
+#include "disk/modelled_device.h"
 
 namespace fairfs {
 
@@ -27,6 +28,8 @@ class SimulatedDisk {
 
   // Fails the next operation of this kind. Opening a device cancels a failure that has not happened.
   void FailNext(DiskOperation operation) { failing_operation_ = operation; }
+  // Multiplies the service times of the open device, which must be modelled.
+  void SetSlowFactor(double factor) { model_.lock()->SetSlowFactor(factor); }
   // Loses, keeps or tears each unflushed write. No device may be open.
   void LosePower(uint64_t seed, PowerLossMode mode);
   // No device may be open.
@@ -50,6 +53,7 @@ class SimulatedDisk {
 
   const SimulatedDiskOptions options_;
   const std::shared_ptr<MemoryImage> image_;
+  std::weak_ptr<ModelledDevice> model_;
   std::optional<DiskOperation> failing_operation_;
   bool has_failed_ = false;
   std::vector<LoggedWrite> writes_;

@@ -1,0 +1,45 @@
+// Decides when an unanswered read is also sent to the other replica.
+#pragma once
+
+#include <algorithm>
+
+#include "common/units.h"
+
+namespace fairfs {
+
+// Learns the usual latency of one class of reads. A budget limits the extra reads, so that they cannot add
+// much to an overload. Performs no I/O.
+class HedgingPolicy {
+ public:
+  static constexpr Duration kMaxDelay = 1s;
+
+  HedgingPolicy(Duration min_delay, Duration initial_delay)
+      : min_delay_(min_delay), mean_latency_(initial_delay / kLatencyMultiple) {}
+
+  void RecordLatency(Duration latency) {
+    // The bound keeps the late replies of one paused server from hiding the usual latency.
+    mean_latency_ += (std::min(latency, GetDelay()) - mean_latency_) / 8;
+    budget_ = std::min(budget_ + kMaxHedgedFraction, kMaxBudget);
+  }
+
+  // Returns true, and counts an extra read, if one is due after `wait_time`.
+  bool TryHedge(Duration wait_time) {
+    if (wait_time >= kMaxDelay) return true;
+    if (wait_time < GetDelay() || budget_ < 1) return false;
+    --budget_;
+    return true;
+  }
+
+ private:
+  static constexpr int kLatencyMultiple = 4;
+  static constexpr double kMaxHedgedFraction = 0.05;
+  static constexpr double kMaxBudget = 32;
+
+  Duration GetDelay() const { return std::clamp(kLatencyMultiple * mean_latency_, min_delay_, kMaxDelay); }
+
+  const Duration min_delay_;
+  Duration mean_latency_;
+  double budget_ = kMaxBudget;
+};
+
+}  // namespace fairfs
