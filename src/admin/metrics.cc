@@ -42,6 +42,7 @@ constexpr auto kJobMetrics = std::to_array<MetricField>({
 
 constexpr auto kDiskMetrics = std::to_array<MetricField>({
     {"disk_up", "is_up", "Whether the disk is online."},
+    {"disk_slow", "is_slow", "Whether the disk is much slower than its peers."},
     {"disk_capacity_bytes", "capacity_bytes", "The disk's space for file data."},
     {"disk_free_bytes", "free_bytes", "The unused part of that space."},
     {"disk_utilization_ratio", "utilization", "The fraction of the time for which the disk is busy."},
