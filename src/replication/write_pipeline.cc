@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/checksum.h"
 #include "replication/streaming_replica.h"
 
 namespace fairfs {
@@ -105,17 +106,47 @@ void WritePipeline::Write(WriteRequest request, Buffer payload, Callback<WriteRe
   WriteRecord record{.object = object, .requests = {{request.id, version}}};
   record.pieces.push_back({{request.offset, payload.size(), version}, std::move(request.checksums)});
   sequence_by_request_[RequestKey(request.id.client, request.id.sequence)] = next_sequence_;
+  defragmenter_.RecordWrite(object, record.pieces.front().extent);
   StartWrite(request.tag, std::move(record), std::move(payload), std::move(done));
+}
+
+void WritePipeline::ReserveVersion(const ObjectId& object, ByteRange range, Callback<Version> done) {
+  if (group_->is_retired) return done(group_->MakeRetiredError());
+  if (IsBeingFenced(object)) return done(MakeFencingError(object, ErrorCode::kUnavailable));
+  const auto busy = busy_objects_.find(object);
+  if (busy == busy_objects_.end() || busy->second.FindOverlappingWrites(range).empty()) {
+    return done(Version{group_->info.epoch, next_sequence_++});
+  }
+  WaitForWrites(object, range, [this, object, range, done = std::move(done)]() mutable {
+    ReserveVersion(object, range, std::move(done));
+  });
+}
+
+void WritePipeline::Rewrite(const ObjectId& object, uint64_t offset, Version version, Buffer data,
+                            Callback<WriteReply> done) {
+  if (group_->is_retired) return done(group_->MakeRetiredError());
+  if (IsBeingFenced(object)) return done(MakeFencingError(object, ErrorCode::kUnavailable));
+  if (!space_->HasCredit(data.size())) {
+    return done(
+        MakeError(ErrorCode::kNoSpace, "group {} has no credit for {} bytes", group_->info.id, data.size()));
+  }
+  WriteRecord record{.object = object,
+                     .pieces = {{{offset, data.size(), version}, ComputeBlockChecksums(data.view())}}};
+  // Later writes to the range commit after this one, so it must not wait for a share.
+  StartWrite(group_->MakeTag(kUrgentJob), std::move(record), std::move(data), std::move(done));
 }
 
 bool WritePipeline::MayHoldData(const ObjectId& object, ByteRange range) const {
   const auto busy = busy_objects_.find(object);
   if (busy != busy_objects_.end() && !busy->second.FindOverlappingWrites(range).empty()) return true;
   if (GetCommittedDataEnd(object) <= range.begin) return false;
-  const std::optional<ReadPlan> plan =
-      group_->disk.GetStore().PlanRead(object, range.begin, range.end - range.begin);
-  return !plan || std::ranges::any_of(plan->extents,
-                                      [](const PlannedExtent& planned) { return !planned.extent.is_hole; });
+  while (range.begin < range.end) {
+    const std::optional<ReadPlan> plan = group_->disk.GetStore().PlanRead(
+        object, range.begin, range.end - range.begin, /*max_extent_count=*/1);
+    if (!plan || (!plan->extents.empty() && !plan->extents.front().extent.is_hole)) return true;
+    range.begin += plan->length;
+  }
+  return false;
 }
 
 void WritePipeline::WriteIfEmpty(WriteRequest request, Buffer payload, Callback<WriteReply> done) {

@@ -10,6 +10,7 @@
 #include <memory>
 
 #include "protocol/layout.h"
+#include "replication/defragmenter.h"
 #include "replication/group_context.h"
 #include "replication/space_credit.h"
 
@@ -32,6 +33,12 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
   // Runs `resume` when no write to `range` is in progress, or when the epoch ends. Later writes to `range`
   // wait until then, so a stream of writes cannot starve a read. Requires a write to `range` in progress.
   void WaitForWrites(const ObjectId& object, ByteRange range, Task resume);
+
+  // Returns a new version at a moment when the index shows only committed writes in `range`, and all of them.
+  void ReserveVersion(const ObjectId& object, ByteRange range, Callback<Version> done);
+  // Writes `data`, which the range held when `version` was reserved. Fails instead of waiting for space.
+  void Rewrite(const ObjectId& object, uint64_t offset, Version version, Buffer data,
+               Callback<WriteReply> done);
 
   uint64_t GetNextSequence() const { return next_sequence_; }
   uint64_t GetCommittedBelow() const { return writes_.empty() ? next_sequence_ : writes_.begin()->first; }
@@ -93,6 +100,7 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
   absl::flat_hash_map<RequestKey, uint64_t> sequence_by_request_;
   std::map<ObjectId, BusyObject> busy_objects_;
   const std::shared_ptr<SpaceCredit> space_ = std::make_shared<SpaceCredit>(group_);
+  Defragmenter defragmenter_{group_, *this};
 };
 
 }  // namespace fairfs

@@ -2,6 +2,8 @@
 
 #include <cstring>
 
+#include "scheduler/job_weights.h"
+
 namespace fairfs {
 namespace {
 
@@ -47,8 +49,7 @@ void DiskReader::SubmitRead(JobState& job, const RequestTag& tag, ReadPlan plan,
   const bool is_scrub = job.id == kScrubJob;
   const bool is_new = StartRequest(request, is_scrub);
   // Copying and scrubbing go through one object at a time, and not through a file.
-  const bool is_copy = job.id == kRepairJob || job.id == kUrgentJob;
-  if (options_.is_read_ahead_enabled && !is_scrub && !is_copy && !request.chunks.empty()) {
+  if (options_.is_read_ahead_enabled && !IsSystemJob(job.id) && !request.chunks.empty()) {
     submitting_job_ = &job;
     read_ahead_.HandleRead(job.id, request.plan, streaming_unit, is_new, is_throttled);
   }

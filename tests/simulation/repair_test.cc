@@ -89,12 +89,59 @@ TEST_F(RepairTest, MessagesDoNotGrowWithTheExtentCount) {
       done(std::move(reply));
     };
   });
-  const std::vector<DataRun> runs = WriteWords(kLength, 10'000, kWordSize);
+  const std::vector<DataRun> runs = WriteWords(kLength, 10'000, 2 * kWordSize);
   ReplaceDisk(*primary_);
   ReplaceDisk(*secondary_);
-  EXPECT_EQ(Run(1, MakeRead(kLength, runs.size() * kWordSize)).runs, runs);
+  std::vector<DataRun> read_runs = Run(1, MakeRead(kLength, runs.back().end - kLength)).runs;
+  std::erase_if(read_runs, [](const DataRun& run) { return run.source == kNoWrite; });
+  EXPECT_EQ(read_runs, runs);
   ExpectIntactReplicas();
   EXPECT_LT(max_reply_size, 160 * kKiB);
+}
+
+TEST_F(RepairTest, AdjacentTinyWritesAreMerged) {
+  StartCluster({.storage_host_count = 3, .disk = {.size = 64 * kMiB}});
+  const std::vector<DataRun> runs = WriteWords(kLength, 5000, kWordSize);
+  size_t piece_count = 0;
+  cluster_->network().InterceptOutgoing([&](const InterceptedCall& call) {
+    if (call.request.type != FetchRequest::kType) return;
+    piece_count += Decode<FetchRequest>(call.request.body).value().ranges.size();
+  });
+  ReplaceDisk(*primary_);
+  EXPECT_LT(piece_count, runs.size() / 5);
+  EXPECT_EQ(Run(1, MakeRead(kLength, runs.size() * kWordSize)).runs, runs);
+  ExpectIntactReplicas();
+}
+
+TEST_F(RepairTest, MergingRacesWithWritesReadsTruncationsAndFailovers) {
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    StartCluster({.storage_host_count = 3, .disk = {.size = 64 * kMiB}}, PlantedBug::kNone, seed);
+    Random& random = cluster_->random();
+    int rewrite_count = 0;
+    cluster_->network().InterceptOutgoing([&](const InterceptedCall& call) {
+      if (call.request.type != ReplicateRequest::kType || call.request.payload.empty()) return;
+      rewrite_count += Decode<ReplicateRequest>(call.request.body).value().record.requests.empty() ? 1 : 0;
+    });
+    for (int round = 0; round < 100; ++round) {
+      std::vector<OperationId> ids;
+      for (uint32_t count = 0; count < 30; ++count) {
+        const uint64_t offset = random.DrawBelow(kLength / 2 / kWordSize) * kWordSize;
+        ids.push_back(Submit(count % 3, count == 20 ? MakeRead() : MakeWrite(offset, kWordSize)));
+        RunFor(random.DrawDuration(1us, 300us));
+      }
+      if (round % 25 == 24) ids.push_back(Submit(0, MakeTruncation(kLength * 3 / 8)));
+      if (round % 30 == 29) {
+        primary_->CutPower();
+        primary_->Start();
+      }
+      for (const OperationId id : ids) ExpectSuccess(id);
+      if (round % 30 == 29) primary_ = &GetMemberHost(cluster_->WaitUntilSettled().value().map, 0);
+    }
+    RunFor(1s);
+    ExpectIntactReplicas();
+    EXPECT_GT(rewrite_count, 2);
+    EXPECT_THAT(cluster_->ListViolations(), testing::IsEmpty());
+  }
 }
 
 TEST_F(RepairTest, DamagedBlockOfTheOnlyCopyCostsOnlyThatBlock) {
