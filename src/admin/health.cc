@@ -175,7 +175,7 @@ Json DescribeGroups(const ClusterMap& map, Problems& problems) {
 }
 
 // Returns the consequences of one more failure that only more hardware can prevent.
-Problems ListWarnings(const ClusterStatus& status) {
+Problems ListRedundancyWarnings(const ClusterStatus& status) {
   std::map<std::string_view, uint64_t> capacity_by_domain;
   uint64_t free_bytes = 0;
   for (size_t index = 0; index < std::min(status.map.disks.size(), status.disks.size()); ++index) {
@@ -190,6 +190,16 @@ Problems ListWarnings(const ClusterStatus& status) {
       return {fmt::format("the other disks lack the space to restore the copies on {} if it fails", domain)};
   }
   return {};
+}
+
+Problems ListWarnings(const ClusterConfig& config, const ClusterStatus& status) {
+  Problems warnings = ListRedundancyWarnings(status);
+  for (const DiskInfo& disk : status.map.disks) {
+    if (!disk.is_up || !disk.is_slow) continue;
+    warnings.push_back(fmt::format("disk {} ({} on storage server {}) is much slower than its peers", disk.id,
+                                   GetDiskPath(config, {disk.server, disk.slot}), disk.server));
+  }
+  return warnings;
 }
 
 }  // namespace
@@ -215,7 +225,7 @@ Json DescribeHealth(const ClusterConfig& config, const Result<ClusterStatus>& st
   Json document = {{"cluster", config.name},
                    {"health", "unavailable"},
                    {"problems", nullptr},
-                   {"warnings", status ? ListWarnings(*status) : Problems()},
+                   {"warnings", status ? ListWarnings(config, *status) : Problems()},
                    {"has_leader", status.has_value()}};
   if (!status) {
     problems.push_back(

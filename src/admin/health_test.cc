@@ -56,6 +56,12 @@ TEST_F(HealthTest, WaitingGroupNamesTheDiskAndTheCommand) {
   EXPECT_THAT(DescribeField("problems"), HasSubstr("`fairfs disk accept-loss 0`"));
 }
 
+TEST_F(HealthTest, WarnsOfASlowDisk) {
+  status_.map.disks[1].is_slow = true;
+  EXPECT_THAT(DescribeField("warnings"), AllOf(HasSubstr("disk 1 "), HasSubstr("much slower")));
+  EXPECT_EQ(DescribeField("problems"), "[]");
+}
+
 TEST_F(HealthTest, WarnsIfOneMoreFailureWouldStopWritesOrRepair) {
   EXPECT_EQ(DescribeField("warnings"), "[]");
   for (DiskHealth& disk : status_.disks) disk.free_bytes = kGiB / 4;

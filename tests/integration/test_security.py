@@ -103,6 +103,13 @@ def test_only_administrator_sets_weights(site: SharedCluster) -> None:
     assert_refused(site.run_as(USER_ID, "job", "set", "mine", "--weight", 100), "cluster key")
 
 
+def test_only_administrator_runs_fsck(site: SharedCluster) -> None:
+    site.run("put", site.create_local_file("checked", 1000), "/checked")
+    result = site.run_as(USER_ID, "fsck")
+    assert_refused(result, "cluster key")
+    assert "problem" not in result.stdout + result.stderr
+
+
 def test_user_charges_only_own_or_shared_jobs(site: SharedCluster) -> None:
     site.run("job", "set", "ocean", "--weight", 8, "--owner", OTHER_USER_ID)
     site.run("job", "set", "shared", "--owner", "any")

@@ -126,7 +126,8 @@ TEST_F(RepairTest, MergingRacesWithWritesReadsTruncationsAndFailovers) {
       std::vector<OperationId> ids;
       for (uint32_t count = 0; count < 30; ++count) {
         const uint64_t offset = random.DrawBelow(kLength / 2 / kWordSize) * kWordSize;
-        ids.push_back(Submit(count % 3, count == 20 ? MakeRead() : MakeWrite(offset, kWordSize)));
+        ids.push_back(
+            Submit(count % 3, count == 20 ? MakeRead(offset, 4 * kWordSize) : MakeWrite(offset, kWordSize)));
         RunFor(random.DrawDuration(1us, 300us));
       }
       if (round % 25 == 24) ids.push_back(Submit(0, MakeTruncation(kLength * 3 / 8)));
