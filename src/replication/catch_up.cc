@@ -8,6 +8,7 @@
 #include "replication/copy_source.h"
 #include "replication/extent_diff.h"
 #include "replication/fetch.h"
+#include "replication/lost_page.h"
 #include "replication/plan_reader.h"
 
 namespace fairfs {
@@ -170,6 +171,7 @@ class CatchUp {
   // Compares and copies one page of extents at a time.
   Coroutine CopyObject(ObjectId object, Callback<void> done) {
     uint64_t generation = 0;
+    bool has_offered = false;
     std::vector<Extent> missing;
     for (uint64_t offset = 0; offset < kMaxFileSize;) {
       Result<ListExtentsReply> source = co_await AwaitCallback<ListExtentsReply>([&](auto resume) {
@@ -180,10 +182,16 @@ class CatchUp {
       if (source->is_page_lost && !is_backfill_) co_return done({});
       // The first page's generation is the oldest, so the extents include its truncation.
       if (offset == 0) generation = source->generation;
-      if (!source->extents.empty() && source->extents.back().end() == kMaxFileSize &&
-          source->extents.back().version.epoch < first_epoch_) {
-        generation = 0;  // That truncation is ignored.
+      if (CanRestore(object, source->lost_extents) && !source->is_page_lost &&
+          !std::exchange(has_offered, true)) {
+        // Copying the lost piece first would destroy the only good copy.
+        const Result<EmptyReply> offered = co_await AwaitCallback<EmptyReply>([&](auto resume) {
+          CallSource(OfferCopyRequest{group_->MakeTarget(source_), group_->disk.disk}, std::move(resume));
+        });
+        if (!offered) co_return done(ForwardError(offered));
+        continue;
       }
+      const Extent last = source->extents.empty() ? Extent{} : source->extents.back();
       for (std::vector<Extent>* extents : {&source->extents, &source->lost_extents})
         std::erase_if(*extents, [this](const Extent& extent) { return extent.version.epoch < first_epoch_; });
       Result<ReadPlan> plan = co_await AwaitCallback<ReadPlan>([&](auto resume) {
@@ -197,6 +205,12 @@ class CatchUp {
 
       const uint64_t end = offset + plan->length;
       const std::vector<Extent> local = GetExtents(*plan);
+      // A truncation that the merge ignores must not raise the generation. If this disk has the same
+      // truncation, a higher generation is that of a later seal.
+      if (end == kMaxFileSize && last.end() == kMaxFileSize && last.version.epoch < first_epoch_ &&
+          (local.empty() || local.back().end() != kMaxFileSize || local.back().version < last.version)) {
+        generation = 0;
+      }
       std::vector<Extent> uncommitted;
       if (is_backfill_) uncommitted = FindNewerExtents(local, source->extents);
       std::erase_if(uncommitted, [this](const Extent& extent) { return IsLive(extent); });
@@ -223,6 +237,12 @@ class CatchUp {
       if (!result) co_return done(std::move(result));
     }
     done({});
+  }
+
+  bool CanRestore(const ObjectId& object, const std::vector<Extent>& lost_extents) const {
+    const std::optional<ObjectSummary> local = GetStore().FindObject(object);
+    return std::ranges::any_of(lost_extents,
+                               [&](const Extent& lost) { return CanRestoreLostPage(local, lost.version); });
   }
 
   uint64_t GetGeneration(const ObjectId& object) const {

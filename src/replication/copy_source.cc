@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "common/checksum.h"
+#include "replication/extent_diff.h"
+#include "replication/lost_page.h"
 #include "replication/plan_reader.h"
 
 namespace fairfs {
@@ -20,6 +22,22 @@ Result<void> ValidateRanges(const std::vector<ByteRange>& ranges) {
     previous_end = end;
   }
   return {};
+}
+
+// Gives the pieces of `reply` the version of `request`, and fills the rest of its ranges with holes.
+void ReplaceVersions(const FetchRequest& request, FetchReply& reply) {
+  std::vector<Extent> ranges;
+  for (const auto& [begin, end] : request.ranges) {
+    if (begin < reply.end)
+      ranges.push_back({begin, std::min(end, reply.end) - begin, request.version, /*is_hole=*/true});
+  }
+  std::vector<Extent> stored;
+  for (Piece& piece : reply.pieces) {
+    piece.extent.version = request.version;
+    stored.push_back(piece.extent);
+  }
+  for (const Extent& gap : FindNewerExtents(ranges, stored)) reply.pieces.push_back({gap});
+  std::ranges::sort(reply.pieces, {}, [](const Piece& piece) { return piece.extent.offset; });
 }
 
 }  // namespace
@@ -44,10 +62,11 @@ void ListExtentPage(DiskContext& disk, const ListExtentsRequest& request, Callba
                                    plan->offset + plan->length});
     }
     if (summary.damage != ObjectDamage::kLostPage) return done(ForwardError(plan));
-    // This version replaces every write of earlier epochs. The receiver has those of this epoch.
+    // This replaces every write of earlier epochs. The receiver has those of this epoch.
     std::vector<Extent> lost;
     if (request.offset < summary.data_end) {
-      lost.push_back({request.offset, summary.data_end - request.offset, {request.target.epoch, 0}});
+      lost.push_back({request.offset, summary.data_end - request.offset,
+                      MakeLostPageVersion(request.target.epoch, summary.digest)});
     }
     done(ListExtentsReply{summary.generation, lost, lost, kMaxFileSize, /*is_page_lost=*/true});
   };
@@ -80,6 +99,7 @@ Coroutine ReadPieces(DiskContext& disk, FetchRequest request, ReplyCallback<Fetc
       extents.push_back(std::move(planned));
     }
   }
+  const bool restores_page = CanRestoreLostPage(disk.GetStore().FindObject(request.object), request.version);
   const Result<std::vector<ExtentData>> parts = co_await AwaitCallback<std::vector<ExtentData>>(
       [&](auto resume) { ReadExtents(disk, request.job, request.object, extents, std::move(resume)); });
   if (!parts) co_return done(ForwardError(parts));
@@ -88,6 +108,7 @@ Coroutine ReadPieces(DiskContext& disk, FetchRequest request, ReplyCallback<Fetc
     reply.pieces.push_back({part.extent, ComputeBlockChecksums(part.data.view())});
     buffers.push_back(part.data);
   }
+  if (restores_page) ReplaceVersions(request, reply);
   done(WithPayload<FetchReply>{std::move(reply), JoinBuffers(buffers)});
 }
 

@@ -17,6 +17,7 @@ Coroutine FetchExtents(std::shared_ptr<GroupContext> group, DiskId source, JobId
                        std::vector<Extent> extents, PieceConsumer consume, Callback<void> done) {
   FetchRequest request{group->MakeTarget(source), job, object};
   for (const Extent& extent : extents) request.ranges.push_back({extent.offset, extent.end()});
+  if (!extents.empty()) request.version = extents.front().version;
   Duration timeout = kFirstFetchTimeout;
   while (!request.ranges.empty()) {
     if (group->is_retired) co_return done(group->MakeRetiredError());

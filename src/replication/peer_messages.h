@@ -108,6 +108,9 @@ struct FetchRequest {
   JobId job;
   ObjectId object;
   std::vector<ByteRange> ranges;  // In order of offset.
+  // The version of the first range at the sender. If the receiver has what was lost under it (see
+  // lost_page.h), every piece gets this version and holes fill the gaps.
+  Version version;
 };
 
 // Sent by `source`, which has left the group, before it deletes its old copy. Answered once the member has

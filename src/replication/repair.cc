@@ -33,7 +33,7 @@ Coroutine RestoreFromDisk(std::shared_ptr<GroupContext> group, DiskId source, Ob
       const auto local = std::ranges::upper_bound(damaged, piece.extent.offset, {}, &Extent::end);
       if (local == damaged.end() || local->version != piece.extent.version) continue;
       matching.push_back(piece.extent);
-      if (data.empty()) continue;
+      if (piece.is_lost()) continue;
       restored.push_back(piece.extent);
       parts.push_back(data);
       record.pieces.push_back(std::move(piece));

@@ -14,9 +14,10 @@ class RepairTest : public Scenario {
   // The history checker reports each read that ExpectUnreadable makes.
   void TearDown() override {
     std::vector<std::string> violations = cluster_->ListViolations();
-    std::erase_if(violations, [](const std::string& text) {
-      return text.starts_with("the error is not retryable") && text.ends_with("lost to disk damage");
-    });
+    for (const std::string& read : unreadable_reads_) {
+      std::erase_if(violations,
+                    [&](const std::string& text) { return text == "the error is not retryable\n  " + read; });
+    }
     EXPECT_THAT(violations, testing::IsEmpty());
   }
 
@@ -56,6 +57,7 @@ class RepairTest : public Scenario {
     const Operation read = cluster_->WaitForOperation(GetClient(1).Submit(MakeRead(offset, length), 30s));
     ASSERT_TRUE(read.error) << DescribeOperation(read);
     EXPECT_EQ(read.error->code, ErrorCode::kCorrupt) << read.error->message;
+    unreadable_reads_.push_back(DescribeOperation(read));
   }
 
   void ExpectRange(uint64_t offset, uint64_t length, OperationId source) {
@@ -78,6 +80,14 @@ class RepairTest : public Scenario {
     RunFor(1s);
     return runs;
   }
+
+  // Damages the header of each index page with `extent_count` extents.
+  static void CorruptIndexPage(StorageHost& host, uint64_t extent_count = 1) {
+    CorruptPattern(host, Encode(uint64_t{0}) + Encode(kMaxFileSize) + Encode(extent_count));
+  }
+
+ private:
+  std::vector<std::string> unreadable_reads_;
 };
 
 TEST_F(RepairTest, MessagesDoNotGrowWithTheExtentCount) {
@@ -191,18 +201,39 @@ TEST_F(RepairTest, FormerMemberRestoresALostBlockBeforeItDeletesItsCopy) {
 TEST_F(RepairTest, DamagedIndexPageOfTheOnlyCopyCostsOnlyThatObject) {
   StartCluster();
   EmptyCaches();
-  // The header of a page with one extent.
-  CorruptPattern(*primary_, Encode(uint64_t{0}) + Encode(kMaxFileSize) + Encode(uint64_t{1}));
+  CorruptIndexPage(*primary_);
   ReplaceDisk(*secondary_);
   ExpectUnreadable(0, kLength);
   ExpectData(1, Run(0, MakeWrite()).id);
   ExpectIntactReplicas();
 }
 
+TEST_F(RepairTest, ReturningDiskRestoresAnObjectWhoseIndexPageWasLost) {
+  // The disk returns at each stage of the replacement.
+  for (const uint32_t host_count : {3, 4}) {
+    for (const Duration outage : {600ms, 800ms, 1000ms, 1200ms, 1500ms, 2000ms, 3000ms, 300'000ms}) {
+      SCOPED_TRACE(fmt::format("{} hosts, outage of {} s", host_count, ConvertToSeconds(outage)));
+      StartCluster({.storage_host_count = host_count});
+      const OperationId write = Run(0, MakeWrite(2 * kLength)).id;
+      EmptyCaches();
+      CorruptIndexPage(*primary_, 2);
+      secondary_->Kill();
+      RunFor(outage);
+      secondary_->Start();
+      RunFor(10s);
+      EXPECT_THAT(Run(1, MakeRead(0, 3 * kLength)).runs,
+                  ElementsAre(DataRun{0, kLength, first_write_}, DataRun{kLength, 2 * kLength},
+                              DataRun{2 * kLength, 3 * kLength, write}));
+      ExpectIntactReplicas();
+      EXPECT_THAT(cluster_->ListViolations(), testing::IsEmpty());
+    }
+  }
+}
+
 TEST_F(RepairTest, WriteThatFindsADamagedIndexPageDoesNotStopTheBackfill) {
   StartCluster();
   EmptyCaches();
-  CorruptPattern(*primary_, Encode(uint64_t{0}) + Encode(kMaxFileSize) + Encode(uint64_t{1}));
+  CorruptIndexPage(*primary_);
   cluster_->network().AddDeliveryFilter(
       [end = cluster_->scheduler().GetTime() + 5s, this](const Envelope& envelope, Delivery& delivery) {
         delivery.is_dropped |=
