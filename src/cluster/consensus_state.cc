@@ -53,7 +53,7 @@ std::vector<std::string> ConsensusState::ListProblems() const {
     problems.emplace_back(
         "the metadata log is full; changes wait for a majority of the metadata servers to store it");
   if (is_in_doubt) {
-    problems.emplace_back(has_metadata
+    problems.emplace_back(may_have_metadata
                               ? "recent metadata changes may exist only on a server that is down; start it, "
                                 "or give them up with `fairfs metadata accept-loss`"
                               : "no metadata server that answers has any metadata; start the others, restore "
@@ -78,7 +78,11 @@ ConsensusState ObserveConsensus(AdminClient& client) {
       replica_states.insert(status->replica.state);
       map_holders.insert(status->map_holders.begin(), status->map_holders.end());
       state.is_log_full |= status->is_log_full;
-      state.has_metadata |= status->replica.applied_index != 0;
+      // A server that has seen the log may find all of its state there once etcd starts.
+      state.may_have_metadata |=
+          status->replica.applied_index != 0 ||
+          (status->replica.witnessed.index != 0 && status->replica.state != ReplicaState::kNeedsSnapshot &&
+           status->replica.state != ReplicaState::kLogRolledBack);
       state.witnessed_index = std::max(state.witnessed_index, status->replica.witnessed.index);
     }
     const Address& address = client.config().metadata_servers[index].address;
@@ -119,7 +123,7 @@ Result<void> RestartMetadataLog(AdminClient& client) {
     std::this_thread::sleep_for(kPollInterval);
     state = ObserveConsensus(client);
     const bool has_restarted = state.witnessed_index >= request.restart_index;
-    if (!has_restarted && !state.has_metadata && std::ranges::count(state.etcd_failures, "") != 0 &&
+    if (!has_restarted && !state.may_have_metadata && std::ranges::count(state.etcd_failures, "") != 0 &&
         state.is_in_doubt)
       return MakeError(ErrorCode::kNotFound,
                        "no metadata server that answers has any metadata; restore a backup");

@@ -16,7 +16,7 @@ struct ConsensusState {
   bool is_log_full = false;
   // No leader can be elected until an absent daemon returns or RestartMetadataLog accepts a loss.
   bool is_in_doubt = false;
-  bool has_metadata = false;  // A server that answers holds some state.
+  bool may_have_metadata = false;  // A server that answers holds some state, or may replay it.
   uint64_t witnessed_index = 0;
   std::vector<uint32_t> map_holders;  // As in ConsensusStatus.
 

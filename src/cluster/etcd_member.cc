@@ -60,7 +60,7 @@ class EtcdLauncher {
       is_bootstrap |= unlink((member_.directory + ".bootstrap").c_str()) == 0;
       const std::vector<Address> running_peers = ListRunningPeers();
       if (const std::optional<Quorum> quorum = FindQuorum(running_peers)) {
-        const Result<void> joined = JoinQuorum(*quorum);
+        Result<void> joined = JoinQuorum(*quorum);
         if (!joined && joined.error().code != ErrorCode::kUnavailable) return joined;
         if (!joined) Report(joined.error().message);
       } else if (2 * running_peers.size() > config_.etcd_members.size() &&
