@@ -65,6 +65,9 @@ struct GroupInfo {
   // Locates the second copies of all writes while the group is merging or has fewer than two synced members.
   std::vector<PastMembership> past_memberships;
   std::vector<DiskId> incomplete_disks;  // Present or past members that opened an old or damaged image.
+  // Replacements that take new writes but copy no old data yet, because the failed member may return.
+  std::vector<DiskId> deferred_disks;
+  bool is_pinned = false;  // Holds the segments of files whose layout policy names their servers.
 
   const GroupMember* FindMember(DiskId disk) const;
   size_t CountSyncedMembers() const;

@@ -307,6 +307,7 @@ void GroupReplica::HandleCommitNotice(uint64_t committed_below) {
     RecordCompleteEpoch();
     if (!group_->IsSynced()) backfill_barrier_ = 0;
   }
+  if (std::ranges::count(group_->info.deferred_disks, group_->disk.disk) != 0) return;
   if (needs_backfill_pass_ && backfill_barrier_ && committed_below_ >= *backfill_barrier_) RunBackfillPass();
 }
 

@@ -318,12 +318,13 @@ Result<void> FaultSchedule::LoseCopyDuringRepair(const ClusterMap& map) {
   StorageHost& host = get_host(1 - stopped_index);
   // A write in progress at the failover may be read while only `host` has it. It is never acknowledged, so a
   // loss of everything since the failover may take it back; that variant begins with no write in progress.
-  const bool loses_failover = random_.DrawChance(0.5);
+  bool loses_failover = random_.DrawChance(0.5);
   std::vector<decltype(lost_types_)::iterator> lost_mutations;
   if (loses_failover) {
     for (const MessageType type : {WriteRequest::kType, TruncateObjectRequest::kType})
       lost_mutations.push_back(lost_types_.emplace(type, false));
     RunUntil([] { return false; }, 1s);
+    loses_failover = cluster_.CheckReplicasAreEqual(map).has_value();
   }
   const auto lost_fetches = lost_types_.emplace(FetchRequest::kType, false);
   stopped_host.CutPower();

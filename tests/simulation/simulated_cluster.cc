@@ -105,13 +105,17 @@ Result<void> SimulatedCluster::AcceptLoss(const GroupInfo& group) {
   return {};
 }
 
-void SimulatedCluster::AcceptLossOfDestroyedDisks(const ClusterMap& map) {
+void SimulatedCluster::AcceptLossOfDestroyedDisks(const ClusterStatus& status) {
+  const ClusterMap& map = status.map;
   std::set<DiskId> existing_disks;
   for (StorageHost& host : storage_hosts_) {
     if (host.reports().size() != host.disks().size()) return;
     for (const DiskReport& report : host.reports()) {
       const auto disk = std::ranges::find(map.disks, report.uuid, &DiskInfo::uuid);
-      if (disk == map.disks.end() || disk->incarnation != report.incarnation || !disk->is_up) return;
+      if (disk == map.disks.end() || disk->incarnation != report.incarnation || !disk->is_up ||
+          status.disks[disk->id.value].heartbeat_age.value_or(1h) > kStableTime) {
+        return;
+      }
       existing_disks.insert(disk->id);
     }
   }
@@ -143,7 +147,7 @@ Result<ClusterStatus> SimulatedCluster::WaitUntilSettled() {
     Result<ClusterStatus> status = GetStatus();
     FAIRFS_RETURN_IF_ERROR(status);
     if (accepts_loss_of_destroyed_disks_ && status->map.version == stable_version)
-      AcceptLossOfDestroyedDisks(status->map);
+      AcceptLossOfDestroyedDisks(*status);
     Result<void> settled = CheckSettled(*status);
     const bool is_due =
         status->map.version == stable_version && scheduler_.GetTime() - stable_since >= kStableTime;

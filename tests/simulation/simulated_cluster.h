@@ -77,7 +77,7 @@ class SimulatedCluster {
   template <typename Request>
   Result<typename Request::Reply> CallLeader(const Request& request);
   RequestContext MakeMutationContext();
-  void AcceptLossOfDestroyedDisks(const ClusterMap& map);
+  void AcceptLossOfDestroyedDisks(const ClusterStatus& status);
   Result<void> CheckSettled(const ClusterStatus& status);
   Result<void> CheckGroupsAreActive(const ClusterMap& map);
   void ObserveHeartbeat(const InterceptedCall& call);
