@@ -18,3 +18,6 @@ target_link_libraries(scale_model fairfs_client fairfs_metadata fairfs_storage_s
 
 add_executable(connection_storm connection_storm_main.cc)
 target_link_libraries(connection_storm fairfs_client)
+
+add_executable(repair_model repair_model_main.cc)
+target_link_libraries(repair_model fairfs_client fairfs_metadata fairfs_storage_server fairfs_allocator)

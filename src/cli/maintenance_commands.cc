@@ -5,12 +5,12 @@
 #include "admin/checker.h"
 #include "admin/group_contents.h"
 #include "admin/health.h"
-#include "admin/rebalancer.h"
 #include "cli/commands.h"
 #include "common/escape_text.h"
 #include "common/parse.h"
 #include "replication/attachment.h"
 #include "replication/group_recovery.h"
+#include "replication/rebalancer.h"
 
 namespace fairfs {
 namespace {

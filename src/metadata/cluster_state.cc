@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "replication/attachment.h"
+#include "replication/rebalancer.h"
 
 namespace fairfs {
 namespace {
@@ -142,14 +143,12 @@ Result<void> ClusterState::ChangeGroup(const ChangeGroupRequest& request) {
   }
   GroupInfo group = *current;
   const DiskInfo* disk = map_.FindDisk(*request.replacement);
-  if (!IsGroupHealthy(map_, group) || group.is_merging || disk == nullptr || !disk->IsPlaceable() ||
+  if (!IsMovable(map_, group) || disk == nullptr || !disk->IsPlaceable() ||
       group.FindMember(disk->id) != nullptr) {
     return MakeError(ErrorCode::kInvalidArgument, "disk {} cannot join group {} now", *request.replacement,
                      group.id);
   }
-  std::ranges::find(group.members, request.member, &GroupMember::disk)->is_leaving = true;
-  group.members.push_back({disk->id, disk->incarnation});
-  ++group.epoch.value;
+  StartMove(group, request.member, *disk);
   SubmitChanges({.groups = {group}});
   return {};
 }
@@ -234,22 +233,25 @@ Result<std::vector<StripeTarget>> ClusterState::ChooseTargets(JobId job, const L
   const Result<std::vector<WeightedPair>> pairs =
       PlaceSegment(map_, disk_statuses_, BuildPlacementRequest(job, policy, index, seed));
   if (!pairs) return ForwardError(pairs);
-  return SelectGroups(*pairs, byte_count);
+  return SelectGroups(*pairs, policy, byte_count);
 }
 
 std::vector<StripeTarget> ClusterState::SelectGroups(const std::vector<WeightedPair>& pairs,
-                                                     uint64_t byte_count) {
+                                                     const LayoutPolicy& policy, uint64_t byte_count) {
   std::vector<StripeTarget> targets;
   ClusterMapUpdate changes;
+  group_selector_.AgeAllocations(state_.executor().GetTime());
+  const bool is_pinned = !policy.servers.empty();
   for (const WeightedPair& pair : pairs) {
-    const std::optional<GroupId> existing = group_selector_.SelectGroup(
-        map_.disks[pair.primary.value], map_.disks[pair.secondary.value], byte_count / pairs.size());
-    GroupId group{static_cast<uint32_t>(map_.groups.size() + changes.groups.size())};
-    if (!existing) {
+    const GroupId new_group{static_cast<uint32_t>(map_.groups.size() + changes.groups.size())};
+    const DiskInfo& primary = map_.disks[pair.primary.value];
+    const GroupId group = group_selector_.SelectGroup(
+        {primary, map_.disks[pair.secondary.value], is_pinned, byte_count / pairs.size(), new_group},
+        [&](GroupId id) { return controller_.monitor().GetStoredGroup(primary, id).byte_count; });
+    if (group == new_group) {
       changes.groups.push_back(map_.BuildGroup(group, pair.primary, pair.secondary));
       changes.groups.back().epoch = first_epoch_;
-    } else {
-      group = *existing;
+      changes.groups.back().is_pinned = is_pinned;
     }
     targets.push_back({group, pair.weight});
   }

@@ -38,7 +38,8 @@ class ClusterState {
   Result<DesiredPlacement> ComputeDesiredPlacement(JobId job, const LayoutPolicy& policy, FileId file,
                                                    uint32_t index);
   // Finds or creates a group for each of `pairs`, which get `byte_count` bytes together.
-  std::vector<StripeTarget> SelectGroups(const std::vector<WeightedPair>& pairs, uint64_t byte_count);
+  std::vector<StripeTarget> SelectGroups(const std::vector<WeightedPair>& pairs, const LayoutPolicy& policy,
+                                         uint64_t byte_count);
 
   FileSystemUsage GetUsage() const;  // Without the file count.
   std::vector<DiskHealth> GetDiskHealth() const;

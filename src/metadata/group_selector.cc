@@ -2,44 +2,58 @@
 
 #include <algorithm>
 
+#include "replication/rebalancer.h"
+
 namespace fairfs {
 namespace {
 
-constexpr size_t kMaxGroupsPerPair = 8;
-constexpr size_t kLargeClusterDiskCount = 32;
-// Groups move to other pairs after each failure, and are never deleted.
-constexpr size_t kLargeMapGroupCount = 128;
-constexpr uint64_t kRotationsPerDiskCapacity = 16;
+constexpr uint64_t kGroupsPerDiskCapacity = 16;
+// Groups are never deleted. On a disk with this many, allocations that may stay unwritten create no more.
+constexpr uint32_t kLargeGroupCount = 48;
+constexpr Duration kAllocationHalfLife = 5min;
 
 }  // namespace
 
-bool IsGroupHealthy(const ClusterMap& map, const GroupInfo& group) {
-  return group.members.size() == 2 && std::ranges::all_of(group.members, [&](const GroupMember& member) {
-           return member.is_synced && !member.is_leaving &&
-                  member.incarnation == map.disks[member.disk.value].incarnation;
-         });
+GroupSelector::PairKey GroupSelector::MakePairKey(DiskId first, DiskId second, bool is_pinned) {
+  return {std::min(first.value, second.value), std::max(first.value, second.value), is_pinned};
 }
 
 void GroupSelector::IndexGroups(const ClusterMap& map) {
-  groups_per_pair_ = std::clamp<size_t>(kLargeClusterDiskCount / std::max<size_t>(map.disks.size(), 1), 1,
-                                        kMaxGroupsPerPair);
-  is_map_large_ = map.groups.size() >= kLargeMapGroupCount;
-  for (auto& [disks, pair] : pairs_) pair.groups.clear();
+  for (auto& [key, groups] : pairs_) groups.clear();
+  group_counts_.assign(map.disks.size(), 0);
+  expected_bytes_.resize(map.groups.size());
   for (const GroupInfo& group : map.groups) {
-    if (group.is_sealed || !IsGroupHealthy(map, group)) continue;
-    pairs_[std::minmax(group.members[0].disk, group.members[1].disk)].groups.push_back(group.id);
+    for (const GroupMember& member : group.members) ++group_counts_[member.disk.value];
+    if (group.is_sealed || !IsMovable(map, group)) continue;
+    pairs_[MakePairKey(group.members[0].disk, group.members[1].disk, group.is_pinned)].push_back(group.id);
   }
 }
 
-std::optional<GroupId> GroupSelector::SelectGroup(const DiskInfo& first, const DiskInfo& second,
-                                                  uint64_t byte_count) {
-  PairState& pair = pairs_[std::minmax(first.id, second.id)];
-  const uint64_t rotation_bytes = std::max<uint64_t>(
-      std::min(first.capacity_bytes, second.capacity_bytes) / kRotationsPerDiskCapacity, 1);
-  const size_t index = pair.allocated_bytes / rotation_bytes % groups_per_pair_;
-  pair.allocated_bytes += byte_count;
-  if (pair.groups.empty() || (index >= pair.groups.size() && !is_map_large_)) return std::nullopt;
-  return pair.groups[index % pair.groups.size()];
+void GroupSelector::AgeAllocations(TimePoint now) {
+  if (now < aging_time_ + kAllocationHalfLife) return;
+  const int64_t half_life_count = (now - std::exchange(aging_time_, now)) / kAllocationHalfLife;
+  for (uint64_t& byte_count : expected_bytes_) byte_count >>= std::min<int64_t>(half_life_count, 63);
+}
+
+GroupId GroupSelector::SelectGroup(const Allocation& allocation,
+                                   absl::FunctionRef<uint64_t(GroupId)> get_stored_bytes) {
+  const auto& [first, second, is_pinned, byte_count, new_group] = allocation;
+  const uint64_t max_bytes = std::min(first.capacity_bytes, second.capacity_bytes) / kGroupsPerDiskCapacity;
+  std::optional<GroupId> smallest;
+  for (const GroupId group : pairs_[MakePairKey(first.id, second.id, is_pinned)]) {
+    expected_bytes_[group.value] = std::max(expected_bytes_[group.value], get_stored_bytes(group));
+    if (!smallest || expected_bytes_[group.value] < expected_bytes_[smallest->value]) smallest = group;
+  }
+  GroupId selected = new_group;
+  if (smallest) {
+    const bool has_many_groups =
+        std::max(group_counts_[first.id.value], group_counts_[second.id.value]) >= kLargeGroupCount;
+    const uint64_t size = has_many_groups ? get_stored_bytes(*smallest) : expected_bytes_[smallest->value];
+    if (size + std::min(byte_count, max_bytes / 2) <= max_bytes) selected = *smallest;
+  }
+  expected_bytes_.resize(std::max<size_t>(expected_bytes_.size(), selected.value + 1));
+  expected_bytes_[selected.value] += byte_count;
+  return selected;
 }
 
 }  // namespace fairfs

@@ -1,33 +1,41 @@
 // Chooses the replica group in which a pair of disks stores a new segment.
 #pragma once
 
-#include <map>
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
+#include "common/executor.h"
 #include "protocol/cluster_map.h"
 
 namespace fairfs {
 
-// Rebalancing moves whole groups. In a small cluster a disk has few partners, and one file can fill it. So
-// there each pair rotates among several groups, which keeps each group a small part of its disks' data.
+// Repair and rebalancing move whole groups, so each must be a small part of a disk. A pair gets another group
+// when those that it has are large.
 class GroupSelector {
  public:
-  void IndexGroups(const ClusterMap& map);
-  // Records the allocation of `byte_count` bytes. Returns std::nullopt if the pair needs a new group for
-  // them.
-  std::optional<GroupId> SelectGroup(const DiskInfo& first, const DiskInfo& second, uint64_t byte_count);
-
- private:
-  struct PairState {
-    std::vector<GroupId> groups;  // Those that accept new segments.
-    uint64_t allocated_bytes = 0;
+  struct Allocation {
+    const DiskInfo& first;
+    const DiskInfo& second;
+    bool is_pinned = false;
+    uint64_t byte_count = 0;
+    GroupId new_group;  // The id of the next group that is created.
   };
 
-  std::map<std::pair<DiskId, DiskId>, PairState> pairs_;  // The lower id is first.
-  size_t groups_per_pair_ = 1;
-  bool is_map_large_ = false;  // A pair then gets a new group only if it has none.
-};
+  void IndexGroups(const ClusterMap& map);
+  // Lets earlier allocations fade, because they have been written and reported by now, or never will be.
+  void AgeAllocations(TimePoint now);
+  // Records `allocation` and returns its group. The caller creates the group if that is `new_group`.
+  GroupId SelectGroup(const Allocation& allocation, absl::FunctionRef<uint64_t(GroupId)> get_stored_bytes);
 
-// True if `group` has exactly two members, which are synced, have not restarted and are not leaving.
-bool IsGroupHealthy(const ClusterMap& map, const GroupInfo& group);
+ private:
+  using PairKey = std::tuple<uint32_t, uint32_t, bool>;  // The lower disk id, the higher, and `is_pinned`.
+
+  static PairKey MakePairKey(DiskId first, DiskId second, bool is_pinned);
+
+  absl::flat_hash_map<PairKey, std::vector<GroupId>> pairs_;  // The groups that accept new segments.
+  std::vector<uint32_t> group_counts_;                        // By disk id.
+  std::vector<uint64_t> expected_bytes_;                      // By group id; includes recent allocations.
+  TimePoint aging_time_;
+};
 
 }  // namespace fairfs

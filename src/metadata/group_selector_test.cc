@@ -5,29 +5,58 @@
 namespace fairfs {
 namespace {
 
-// Allocates the capacity of one pair of disks twice, and returns the number of groups that this creates.
-size_t CountCreatedGroups(uint32_t disk_count, uint32_t sealed_group_count) {
-  ClusterMap map;
-  for (uint32_t index = 0; index < disk_count; ++index)
-    map.disks.push_back({.id = DiskId{index}, .capacity_bytes = 64 * kGiB});
-  const auto add_group = [&](bool is_sealed) {
-    map.groups.push_back(
-        map.BuildGroup(GroupId{static_cast<uint32_t>(map.groups.size())}, DiskId{0}, DiskId{1}));
-    map.groups.back().is_sealed = is_sealed;
-  };
-  while (map.groups.size() < sealed_group_count) add_group(true);
-  GroupSelector selector;
-  for (int index = 0; index < 128; ++index) {
-    selector.IndexGroups(map);
-    if (!selector.SelectGroup(map.disks[0], map.disks[1], kGiB)) add_group(false);
+class GroupSelectorTest : public testing::Test {
+ protected:
+  GroupSelectorTest() {
+    for (uint32_t index = 0; index < 2; ++index)
+      map_.disks.push_back({.id = DiskId{index}, .capacity_bytes = 64 * kGiB, .is_up = true});
   }
-  return map.groups.size() - sealed_group_count;
+
+  // Allocates 1 GiB at a time on the one pair of disks.
+  void Allocate(uint32_t count, bool is_written, bool is_pinned = false) {
+    for (uint32_t index = 0; index < count; ++index) {
+      selector_.IndexGroups(map_);
+      const GroupId new_group{static_cast<uint32_t>(map_.groups.size())};
+      const GroupId group = selector_.SelectGroup({map_.disks[0], map_.disks[1], is_pinned, kGiB, new_group},
+                                                  [&](GroupId id) { return stored_bytes_[id.value]; });
+      if (group == new_group) {
+        map_.groups.push_back(map_.BuildGroup(group, DiskId{0}, DiskId{1}));
+        map_.groups.back().is_pinned = is_pinned;
+        stored_bytes_.push_back(0);
+      }
+      ASSERT_EQ(map_.groups[group.value].is_pinned, is_pinned);
+      if (is_written) stored_bytes_[group.value] += kGiB;
+    }
+  }
+
+  ClusterMap map_;
+  GroupSelector selector_;
+  std::vector<uint64_t> stored_bytes_;
+};
+
+TEST_F(GroupSelectorTest, AllocationsThatFillADiskMakeSixteenGroups) {
+  Allocate(64, /*is_written=*/false);
+  EXPECT_EQ(map_.groups.size(), 16);
 }
 
-TEST(GroupSelectorTest, PairRotatesOnlyInASmallMap) {
-  EXPECT_EQ(CountCreatedGroups(/*disk_count=*/4, /*sealed_group_count=*/3), 8);
-  EXPECT_EQ(CountCreatedGroups(/*disk_count=*/64, /*sealed_group_count=*/0), 1);
-  EXPECT_EQ(CountCreatedGroups(/*disk_count=*/4, /*sealed_group_count=*/200), 1);
+TEST_F(GroupSelectorTest, UnwrittenAllocationsMakeABoundedNumberOfGroups) {
+  Allocate(1000, /*is_written=*/false);
+  EXPECT_EQ(map_.groups.size(), 48);
+}
+
+TEST_F(GroupSelectorTest, GroupsAreReusedAfterTheirFilesAreDeleted) {
+  for (int round = 1; round <= 10; ++round) {
+    Allocate(64, /*is_written=*/true);
+    EXPECT_EQ(std::ranges::max(stored_bytes_), 4 * kGiB);
+    std::ranges::fill(stored_bytes_, 0);
+    selector_.AgeAllocations(TimePoint() + round * 24h);
+  }
+  EXPECT_EQ(map_.groups.size(), 16);
+}
+
+TEST_F(GroupSelectorTest, PinnedSegmentsHaveTheirOwnGroups) {
+  for (const bool is_pinned : {false, true, false, true}) Allocate(1, /*is_written=*/true, is_pinned);
+  EXPECT_EQ(map_.groups.size(), 2);
 }
 
 }  // namespace

@@ -20,6 +20,7 @@ constexpr Duration kMaxClockStep = 250ms;
 constexpr Duration kSuspectSilence = 800ms;
 constexpr Duration kBrokenSilence = 1600ms;
 constexpr Duration kSuspensionTime = 10s;
+constexpr Duration kSuspensionMemory = 2min;
 
 }  // namespace
 
@@ -154,6 +155,12 @@ bool DiskMonitor::IsUp(const DiskInfo& disk) const {
       observation->refusal_time > observation->report_time ? kRefusedFailureTimeout : kFailureTimeout;
   return observation->report.failure.empty() && clock_ - observation->report_time < timeout &&
          clock_ >= observation->suspension_end;
+}
+
+bool DiskMonitor::WasSuspended(const DiskInfo& disk) const {
+  const Observation* observation = FindObservation(disk);
+  return observation != nullptr && observation->suspension_end != Duration() &&
+         clock_ < observation->suspension_end + kSuspensionMemory;
 }
 
 bool DiskMonitor::IsConfirmedAfter(const DiskInfo& disk, Duration time) const {

@@ -13,7 +13,9 @@ std::vector<StoredGroup> GroupInventory::ListStoredGroups(const Store& store) {
   const std::vector<GroupId> groups = store.ListGroups();
   std::erase_if(byte_counts_,
                 [&](const auto& entry) { return !std::ranges::binary_search(groups, entry.first); });
-  AdvancePass(store, groups);
+  do {
+    AdvancePass(store, groups);
+  } while (is_first_pass_);
   std::vector<StoredGroup> stored_groups;
   stored_groups.reserve(groups.size());
   for (const GroupId group : groups)
@@ -37,6 +39,7 @@ void GroupInventory::AdvancePass(const Store& store, const std::vector<GroupId>&
     }
     byte_counts_[*group] = counted_bytes_;
   }
+  is_first_pass_ = false;
   cursor_ = {};
   counted_bytes_ = 0;
 }

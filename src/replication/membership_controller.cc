@@ -7,12 +7,18 @@
 
 #include "replication/attachment.h"
 #include "replication/group_recovery.h"
+#include "replication/rebalancer.h"
+#include "replication/repair_placement.h"
 
 namespace fairfs {
 namespace {
 
 constexpr size_t kReplicaCount = 2;
 constexpr size_t kMaxMemberCount = 2 * kReplicaCount;  // Both replicas may be moving at once.
+// A replacement copies no old data for this long, which covers the restart of a process with large disks.
+constexpr Duration kBackfillDeferralTime = 15s;
+// Lets the reports show one choice of a disk before it is revised.
+constexpr Duration kMinChoiceInterval = 1s;
 // The map records each disk's log sequence this often, so that a later leader recognizes an older image.
 // Every shard fetches each change, so a larger cluster records less often.
 constexpr Duration kMinSequenceRecordInterval = 5s;
@@ -34,24 +40,26 @@ bool ContainsEpoch(const std::vector<GroupEpoch>& entries, const GroupInfo& grou
 // | A member restarted or is damaged, and the same holds    | It is no longer synced                       |
 // | Every synced member restarted or is down                | The group waits until PlanMerge succeeds     |
 // | Fewer than two members can stay                         | A replacement joins, not synced              |
-// | A former member is back before two members are synced   | It joins too, because it has less to copy    |
+// | A former member is back before two members are synced   | It joins, because it has less to copy        |
+// | The disk of a backfill is about to fill up              | Another replaces it                          |
+// | A former member is back later, with its old copy        | The group moves back to it                   |
 // | Two members that can stay are synced                    | Any others are removed                       |
 class MapPlanner {
  public:
-  MapPlanner(const ClusterMap& map, DiskMonitor& monitor) : map_(map), monitor_(monitor), disks_(map.disks) {}
+  MapPlanner(const ClusterMap& map, DiskMonitor& monitor, std::map<GroupId, RepairTimes>& repair_times)
+      : map_(map), monitor_(monitor), repair_times_(repair_times), disks_(map.disks) {}
 
   ClusterMapUpdate Plan(bool records_sequences) {
     for (const DiskMonitor::Registration& registration : monitor_.TakeRegistrations())
       RegisterDisk(registration);
-    CountMemberships();
+    FindUsedDisks();
     for (DiskInfo& disk : disks_) {
       UpdateDisk(disk);
       if (records_sequences && disk.sequence_floor != monitor_.GetHighestSequence(disk)) RecordReport(disk);
     }
     ClusterMapUpdate update;
     for (const GroupInfo& group : map_.groups) {
-      if (IsSettled(group)) continue;
-      std::optional<GroupInfo> changed = PlanGroup(group);
+      std::optional<GroupInfo> changed = IsSettled(group) ? PlanSettledGroup(group) : PlanGroup(group);
       if (changed) update.groups.push_back(std::move(*changed));
     }
     for (const DiskId id : changed_disks_) update.disks.push_back(disks_[id.value]);
@@ -61,10 +69,10 @@ class MapPlanner {
  private:
   enum class Survivor : uint8_t { kUnconfirmed, kDamaged, kIntact };
 
-  struct MembershipCount {
-    uint32_t total = 0;
-    uint32_t backfilling = 0;
-  };
+  RepairPlacement& GetPlacement() {
+    if (!placement_) placement_.emplace(disks_, map_.groups, monitor_);
+    return *placement_;
+  }
 
   const DiskInfo& GetDisk(const GroupMember& member) const { return disks_[member.disk.value]; }
   bool HasRestarted(const GroupMember& member) const {
@@ -116,18 +124,24 @@ class MapPlanner {
     disk->sequence_floor = report.opened_sequence;
     disk->recorded_free_bytes = report.free_bytes;
     monitor_.RecordRegistration(report);
+    RecordOldCopies(*disk);
     changed_disks_.insert(disk->id);
   }
 
-  void CountMemberships() {
-    counts_.resize(disks_.size());
+  // The disk drops these copies as soon as it sees a version of the map in which it is no member.
+  void RecordOldCopies(const DiskInfo& disk) {
+    if (monitor_.WasSuspended(disk)) return;
+    for (const StoredGroup& stored : monitor_.FindReport(disk)->stored_groups) {
+      if (stored.byte_count != 0) old_copies_[stored.group] = disk.id;
+    }
+  }
+
+  void FindUsedDisks() {
+    is_disk_used_.resize(disks_.size());
     for (const GroupInfo& group : map_.groups) {
+      for (const GroupMember& member : group.members) is_disk_used_[member.disk.value] = true;
       for (const PastMembership& membership : group.past_memberships) {
-        for (const GroupMember& member : membership.members) ++counts_[member.disk.value].total;
-      }
-      for (const GroupMember& member : group.members) {
-        ++counts_[member.disk.value].total;
-        counts_[member.disk.value].backfilling += member.is_synced ? 0 : 1;
+        for (const GroupMember& member : membership.members) is_disk_used_[member.disk.value] = true;
       }
     }
   }
@@ -144,6 +158,7 @@ class MapPlanner {
                    is_up ? "up" : "down");
       disk.is_up = is_up;
       RecordReport(disk);
+      if (is_up) RecordOldCopies(disk);
     }
     if (const DiskReport* report = monitor_.FindReport(disk);
         disk.mode == DiskMode::kActive && report != nullptr && report->is_retired) {
@@ -151,7 +166,7 @@ class MapPlanner {
       disk.mode = DiskMode::kDraining;
       changed_disks_.insert(disk.id);
     }
-    if (disk.mode == DiskMode::kRemoved || counts_[disk.id.value].total != 0) return;
+    if (disk.mode == DiskMode::kRemoved || is_disk_used_[disk.id.value]) return;
     const auto is_successor = [&](const DiskInfo& other) {
       return other.is_up && other.id > disk.id && other.server == disk.server && other.slot == disk.slot;
     };
@@ -161,11 +176,30 @@ class MapPlanner {
     }
   }
 
+  std::optional<GroupInfo> PlanSettledGroup(const GroupInfo& group) {
+    repair_times_.erase(group.id);
+    const auto old_copy = old_copies_.find(group.id);
+    if (old_copy == old_copies_.end() || group.FindMember(old_copy->second) != nullptr) return std::nullopt;
+    const DiskInfo& disk = disks_[old_copy->second.value];
+    // The member that joined last has taken the disk's role.
+    const GroupMember& leaving =
+        IsInNewDomain(disk, {group.members.front()}) ? group.members.back() : group.members.front();
+    if (!GetPlacement().ReserveCopy(group, disk.id)) return std::nullopt;
+    GroupInfo next = group;
+    StartMove(next, leaving.disk, disk);
+    return next;
+  }
+
   std::optional<GroupInfo> PlanGroup(GroupInfo group) {
+    repair_times_.try_emplace(group.id, RepairTimes{.start_time = monitor_.GetClock()});
     bool is_changed = RecordIncompleteDisks(group);
     if (!IsDetached(group)) {
       is_changed |= RecordProgress(group);
       if (std::optional<GroupInfo> next = PlanNextEpoch(group)) return next;
+      if (!group.deferred_disks.empty() && !ShouldDeferBackfill(group)) {
+        group.deferred_disks.clear();
+        is_changed = true;
+      }
     }
     return is_changed ? std::optional(group) : std::nullopt;
   }
@@ -226,9 +260,10 @@ class MapPlanner {
         return PlanRecovery(group);
       is_changed = HandleFailedMembers(next, survivor == Survivor::kIntact);
     }
-    is_changed |= AdjustMemberCount(next);
-    if (!is_changed) return std::nullopt;
     if (next.CountSyncedMembers() < kReplicaCount) RecordPastMembership(group, next);
+    is_changed |= AdjustMembers(next);
+    if (!is_changed) return std::nullopt;
+    std::erase_if(next.deferred_disks, [&](DiskId disk) { return next.FindMember(disk) == nullptr; });
     std::stable_partition(next.members.begin(), next.members.end(), std::mem_fn(&GroupMember::is_synced));
     ++next.epoch.value;
     return next;
@@ -298,51 +333,62 @@ class MapPlanner {
     });
   }
 
-  bool AdjustMemberCount(GroupInfo& group) {
+  bool AdjustMembers(GroupInfo& group) {
     std::vector<GroupMember> kept = SelectKeptMembers(group);
-    const bool is_short = kept.size() < kReplicaCount;
-    if (!is_short && kept.back().is_synced) {
-      const auto is_confirmed = [&](const GroupMember& member) {
-        return monitor_.IsConfirmedAfter(GetDisk(member), {});
-      };
-      if (group.members.size() == kReplicaCount || !std::ranges::all_of(kept, is_confirmed)) return false;
-      group.members = std::move(kept);
+    if (kept.size() < kReplicaCount) {
+      if (group.members.size() >= kMaxMemberCount) return false;
+      const std::optional<DiskId> target = GetPlacement().ChooseTarget(group, kept);
+      if (!target) return false;
+      AddMember(group, *target);
+      if (ShouldDeferBackfill(group)) group.deferred_disks.push_back(*target);
       return true;
     }
-    if (group.members.size() >= (is_short ? kMaxMemberCount : kReplicaCount + 1)) return false;
-    if (!is_short) kept.pop_back();
-    const DiskInfo* replacement = ChooseReplacement(group, kept, /*needs_old_copy=*/!is_short);
-    if (replacement == nullptr) return false;
-    group.members.push_back({replacement->id, replacement->incarnation});
-    ++counts_[replacement->id.value].backfilling;
+    if (!kept.back().is_synced) return ReviseTarget(group, std::move(kept));
+    const auto is_confirmed = [&](const GroupMember& member) {
+      return monitor_.IsConfirmedAfter(GetDisk(member), {});
+    };
+    if (group.members.size() == kReplicaCount || !std::ranges::all_of(kept, is_confirmed)) return false;
+    group.members = std::move(kept);
     return true;
   }
 
-  // Prefers a disk with an old copy, then spreads backfills evenly, then prefers free space.
-  const DiskInfo* ChooseReplacement(const GroupInfo& group, const std::vector<GroupMember>& kept,
-                                    bool needs_old_copy) const {
-    const DiskInfo* best = nullptr;
-    std::tuple<bool, bool, int64_t, uint64_t> best_score;
-    for (const DiskInfo& disk : disks_) {
-      const DiskReport* report = monitor_.FindReport(disk);
-      if (report == nullptr || !disk.IsPlaceable()) continue;
-      const bool has_old_copy = std::ranges::count(report->retained_groups, group.id) != 0;
-      if ((needs_old_copy && !has_old_copy) || !monitor_.IsConfirmedAfter(disk, {}) ||
-          group.FindMember(disk.id) != nullptr || !IsInNewDomain(disk, kept)) {
-        continue;
-      }
-      const bool has_space = report->free_bytes > report->capacity_bytes / 20;
-      const std::tuple score(has_old_copy, has_space, -int64_t{counts_[disk.id.value].backfilling},
-                             report->free_bytes);
-      if (best == nullptr || score > best_score) std::tie(best, best_score) = std::pair(&disk, score);
+  // The last of `kept` is being backfilled.
+  bool ReviseTarget(GroupInfo& group, std::vector<GroupMember> kept) {
+    const DiskId target = kept.back().disk;
+    kept.pop_back();
+    std::optional<DiskId> disk;
+    if (group.members.size() == kReplicaCount) disk = GetPlacement().ChooseReturnedDisk(group, kept, target);
+    // A target that has begun to copy stays beside the returned disk, and may finish first.
+    bool keeps_target = std::ranges::count(group.deferred_disks, target) == 0;
+    if (!disk && monitor_.GetClock() >= repair_times_.at(group.id).choice_time + kMinChoiceInterval) {
+      disk = GetPlacement().ChooseEmptierDisk(group, kept, target);
+      if (disk && !keeps_target) group.deferred_disks.push_back(*disk);
+      keeps_target = false;
     }
-    return best;
+    if (!disk) return false;
+    if (!keeps_target)
+      std::erase_if(group.members, [&](const GroupMember& member) { return member.disk == target; });
+    AddMember(group, *disk);
+    return true;
+  }
+
+  void AddMember(GroupInfo& group, DiskId disk) {
+    group.members.push_back({disk, disks_[disk.value].incarnation});
+    repair_times_.at(group.id).choice_time = monitor_.GetClock();
+  }
+
+  bool ShouldDeferBackfill(const GroupInfo& group) {
+    return monitor_.GetClock() < repair_times_.at(group.id).start_time + kBackfillDeferralTime &&
+           GetPlacement().MayMemberReturn(group);
   }
 
   const ClusterMap& map_;
   DiskMonitor& monitor_;
+  std::map<GroupId, RepairTimes>& repair_times_;
   std::vector<DiskInfo> disks_;
-  std::vector<MembershipCount> counts_;
+  std::vector<bool> is_disk_used_;
+  std::map<GroupId, DiskId> old_copies_;      // On disks that have just returned.
+  std::optional<RepairPlacement> placement_;  // Built on demand, once `disks_` is final.
   std::set<DiskId> changed_disks_;
   std::set<DiskId> incomplete_disks_;
 };
@@ -362,7 +408,8 @@ ClusterMapUpdate MembershipController::PlanChanges(const ClusterMap& map, TimePo
       std::max<Duration>(kMinSequenceRecordInterval, map.disks.size() * kSequenceRecordTimePerDisk);
   const bool records_sequences = now >= sequence_record_time_ + record_interval;
   if (records_sequences) sequence_record_time_ = now;
-  ClusterMapUpdate update = MapPlanner(map, monitor_).Plan(records_sequences);
+  ClusterMapUpdate update = MapPlanner(map, monitor_, repair_times_).Plan(records_sequences);
+  if (update.empty()) update.groups = rebalancer_.PlanChanges(map, monitor_);
   slow_disks_.PlanChanges(
       map, [this](const DiskInfo& disk) { return monitor_.FindReport(disk); }, now, update);
   return update;

@@ -2,10 +2,17 @@
 #pragma once
 
 #include "protocol/cluster_messages.h"
+#include "replication/background_rebalancer.h"
 #include "replication/disk_monitor.h"
 #include "replication/slow_disk_detector.h"
 
 namespace fairfs {
+
+// For each group that is not settled. Times are on the clock of the DiskMonitor.
+struct RepairTimes {
+  Duration start_time{};
+  Duration choice_time{};  // When a disk last joined.
+};
 
 // Holds only soft state: a new leader constructs a new controller. Performs no I/O.
 class MembershipController {
@@ -34,6 +41,8 @@ class MembershipController {
   DiskMonitor monitor_;
   SlowDiskDetector slow_disks_;
   TimePoint sequence_record_time_;
+  std::map<GroupId, RepairTimes> repair_times_;
+  BackgroundRebalancer rebalancer_;
 };
 
 }  // namespace fairfs

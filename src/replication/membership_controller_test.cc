@@ -41,6 +41,15 @@ class MembershipControllerTest : public testing::Test {
     silent_servers_.erase(index);
   }
 
+  // Makes `servers` report `byte_count` bytes for each group.
+  void StoreGroups(std::initializer_list<uint32_t> servers, uint64_t byte_count) {
+    for (const uint32_t index : servers) {
+      for (const GroupInfo& group : map_.groups)
+        reports_[index].stored_groups.push_back({group.id, group.epoch, byte_count});
+    }
+    RunFor(200ms);
+  }
+
   void FinishBackfill(uint32_t index) {
     reports_[index].backfilled_groups = {{GroupId{0}, map_.groups[0].epoch}};
     RunFor(200ms);
@@ -159,9 +168,82 @@ TEST_F(MembershipControllerTest, DelayedReportOfDeadIncarnationIsIgnored) {
   EXPECT_TRUE(controller_.PlanChanges(map_, now_).empty());
 }
 
+TEST_F(MembershipControllerTest, ShortRestartCopiesNothingToTheReplacement) {
+  silent_servers_ = {1};
+  RunFor(10s);
+  EXPECT_EQ(DescribeMembers(), "0 2?");
+  EXPECT_THAT(map_.groups[0].deferred_disks, testing::ElementsAre(DiskId{2}));
+  Restart(1);
+  RunFor(300ms);
+  EXPECT_EQ(DescribeMembers(), "0 1?");
+  EXPECT_THAT(map_.groups[0].deferred_disks, testing::IsEmpty());
+}
+
+TEST_F(MembershipControllerTest, GroupMovesBackToAMemberThatReturnsLate) {
+  StoreGroups({0, 1}, 100 * kMiB);
+  silent_servers_ = {1};
+  RunFor(20s);
+  FinishBackfill(2);
+  Restart(1);
+  RunFor(300ms);
+  FinishBackfill(1);
+  EXPECT_EQ(DescribeMembers(), "0 1");
+}
+
+TEST_F(MembershipControllerTest, BlankSuccessorReplacesTheDeferredReplacement) {
+  silent_servers_ = {1};
+  RunFor(3s);
+  reports_[1] = {.uuid = 200, .incarnation = 1, .capacity_bytes = kGiB, .free_bytes = kGiB};
+  silent_servers_.clear();
+  RunFor(300ms);
+  EXPECT_EQ(DescribeMembers(), "0 4?");
+  EXPECT_THAT(map_.groups[0].deferred_disks, testing::IsEmpty());
+}
+
+TEST_F(MembershipControllerTest, TargetsCountTheSizesOfTheGroups) {
+  for (uint32_t id = 1; id < 4; ++id)
+    map_.CommitChanges({.groups = {map_.BuildGroup(GroupId{id}, DiskId{0}, DiskId{1})}});
+  StoreGroups({0, 1}, 100 * kMiB);
+  reports_[2].free_bytes = 200 * kMiB;
+  RunFor(300ms);
+  reports_[1].failure = "flush failed";
+  RunFor(300ms);
+  const auto is_on_disk2 = [](const GroupInfo& group) { return group.FindMember(DiskId{2}) != nullptr; };
+  EXPECT_EQ(std::ranges::count_if(map_.groups, is_on_disk2), 1);
+}
+
+TEST_F(MembershipControllerTest, TargetThatFillsUpIsReplaced) {
+  StoreGroups({0, 1}, 100 * kMiB);
+  reports_[1].failure = "flush failed";
+  RunFor(2s);
+  EXPECT_EQ(DescribeMembers(), "0 2?");
+  reports_[2].free_bytes = 90 * kMiB;
+  RunFor(300ms);
+  EXPECT_EQ(DescribeMembers(), "0 3?");
+  const Epoch epoch = map_.groups[0].epoch;
+  reports_[3].free_bytes = 80 * kMiB;
+  RunFor(5s);
+  EXPECT_EQ(map_.groups[0].epoch, epoch);
+}
+
+TEST_F(MembershipControllerTest, UnevenDisksStartMovesAfterAMinuteUnlessBusyOrPinned) {
+  map_.CommitChanges({.groups = {map_.BuildGroup(GroupId{1}, DiskId{0}, DiskId{1})}});
+  map_.groups[1].is_pinned = true;
+  StoreGroups({0, 1}, 100 * kMiB);
+  RunFor(50s);
+  reports_[0].load.utilization = 1;
+  RunFor(1min);
+  EXPECT_EQ(DescribeMembers(), "0 1");
+  reports_[0].load.utilization = 0;
+  RunFor(3s);
+  EXPECT_EQ(DescribeMembers(), "0 1 2?");
+  EXPECT_EQ(map_.groups[1].members.size(), 2);
+}
+
 TEST_F(MembershipControllerTest, ReturningMemberRejoinsBesideItsReplacement) {
   silent_servers_ = {1};
-  RunFor(2s);
+  RunFor(20s);
+  EXPECT_THAT(map_.groups[0].deferred_disks, testing::IsEmpty());
   reports_[1].retained_groups = {GroupId{0}};
   silent_servers_.clear();
   RunFor(300ms);

@@ -1,6 +1,7 @@
 #include "scheduler/disk_pairing.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <algorithm>
 #include <numeric>
@@ -8,7 +9,7 @@
 namespace fairfs {
 namespace {
 
-constexpr size_t kBlockSize = 8;
+constexpr size_t kBlockSize = 32;
 // Two disks whose weights differ by at most this fraction become each other's only partner.
 constexpr double kMatchingTolerance = 0.05;
 
@@ -32,13 +33,48 @@ uint32_t SumWeights(const Block& block, std::optional<uint32_t> domain_index = s
 
 // Returns the weight that cannot be paired, because its domain outweighs all others.
 uint32_t ComputeUnpairedWeight(const Block& block) {
+  absl::InlinedVector<std::pair<uint32_t, uint32_t>, 2 * kBlockSize> weights;
+  for (const PairingDisk& disk : block) weights.emplace_back(disk.domain_index, disk.weight);
+  std::ranges::sort(weights);
   uint32_t heaviest = 0;
-  for (const PairingDisk& disk : block) heaviest = std::max(heaviest, SumWeights(block, disk.domain_index));
+  uint32_t domain_weight = 0;
+  for (size_t index = 0; index < weights.size(); ++index) {
+    if (index != 0 && weights[index].first != weights[index - 1].first) domain_weight = 0;
+    heaviest = std::max(heaviest, domain_weight += weights[index].second);
+  }
   return 2 * heaviest - std::min(2 * heaviest, SumWeights(block));
+}
+
+// Returns the index of the disk's partner in one round of a round-robin tournament (the circle method).
+uint32_t GetScheduledPartner(const PairingDisk& disk, uint64_t seed) {
+  const uint32_t round_count = (disk.block_size - 1) | 1;
+  const auto round = static_cast<uint32_t>(seed % round_count);
+  if (disk.index_in_block == round_count) return round;
+  if (disk.index_in_block == round) return round_count;
+  return (2 * round + round_count - disk.index_in_block) % round_count;
+}
+
+// Sorts by decreasing weight. Scheduled partners of equal weight become neighbours and precede the other
+// disks, so one missing disk changes few pairs.
+void SortForMatching(Block& block, uint64_t seed) {
+  std::vector<std::pair<std::tuple<uint32_t, bool, uint64_t, DiskId>, PairingDisk>> entries;
+  for (const PairingDisk& disk : block) {
+    const uint32_t partner_index = GetScheduledPartner(disk, seed);
+    const auto partner = std::ranges::find_if(block, [&](const PairingDisk& other) {
+      return other.index_in_block == partner_index && other.block_index == disk.block_index &&
+             other.weight == disk.weight && other.domain_index != disk.domain_index;
+    });
+    const bool has_partner = partner != block.end();
+    const DiskId first_id = has_partner ? std::min(disk.id, partner->id) : disk.id;
+    entries.push_back({{disk.weight, has_partner, MixBits(MixBits(seed) + first_id.value), disk.id}, disk});
+  }
+  std::ranges::sort(entries, std::greater<>(), [](const auto& entry) { return entry.first; });
+  for (size_t index = 0; index < block.size(); ++index) block[index] = entries[index].second;
 }
 
 // Moves pairs of nearly equal disks from `block` to `pairs`, unless that makes the rest harder to pair.
 void MatchEqualDisks(Block& block, std::vector<WeightedPair>& pairs) {
+  uint32_t unpaired_weight = ComputeUnpairedWeight(block);
   for (size_t left = 0; left < block.size();) {
     bool is_matched = false;
     for (size_t right = left + 1; right < block.size() && !is_matched; ++right) {
@@ -50,7 +86,9 @@ void MatchEqualDisks(Block& block, std::vector<WeightedPair>& pairs) {
       std::erase_if(rest,
                     [&](const PairingDisk& disk) { return disk.id == first.id || disk.id == second.id; });
       const double tolerance = rest.size() < 2 ? 0 : kMatchingTolerance * rest.front().weight;
-      if (ComputeUnpairedWeight(rest) > ComputeUnpairedWeight(block) + tolerance) continue;
+      const uint32_t rest_unpaired_weight = ComputeUnpairedWeight(rest);
+      if (rest_unpaired_weight > unpaired_weight + tolerance) continue;
+      unpaired_weight = rest_unpaired_weight;
       pairs.push_back(BuildPair(first.id, second.id, first.weight + second.weight));
       block = std::move(rest);
       is_matched = true;
@@ -122,13 +160,18 @@ std::vector<PairingDisk> ListDisksByBlock(const ClusterMap& map) {
     entries.emplace_back(Key{disk.slot, position, disk.server, disk.id}, index);
   }
   std::ranges::sort(entries);
+  // A remainder of less than half a block joins the last one.
+  const size_t block_count = std::max<size_t>((entries.size() + kBlockSize / 2) / kBlockSize, 1);
   std::vector<PairingDisk> disks;
   for (const auto& [key, domain_index] : entries) {
-    // A remainder of less than half a block joins the last one.
-    const size_t index = std::min(disks.size(), entries.size() - std::min(entries.size(), kBlockSize / 2));
+    const size_t block_index = std::min(disks.size() / kBlockSize, block_count - 1);
+    const size_t first_index = block_index * kBlockSize;
     disks.push_back({.id = std::get<DiskId>(key),
                      .domain_index = domain_index,
-                     .block_index = static_cast<uint32_t>(index / kBlockSize)});
+                     .block_index = static_cast<uint32_t>(block_index),
+                     .index_in_block = static_cast<uint32_t>(disks.size() - first_index),
+                     .block_size = static_cast<uint32_t>(
+                         block_index + 1 == block_count ? entries.size() - first_index : kBlockSize)});
   }
   return disks;
 }
@@ -150,9 +193,7 @@ std::vector<WeightedPair> PairDisks(std::vector<PairingDisk> disks, uint64_t see
   }
   std::vector<WeightedPair> pairs;
   for (Block& block : blocks) {
-    std::ranges::sort(block, std::greater<>(), [seed](const PairingDisk& disk) {
-      return std::pair(disk.weight, MixBits(MixBits(seed) + disk.id.value));
-    });
+    SortForMatching(block, seed);
     std::vector<WeightedPair> block_pairs;
     MatchEqualDisks(block, block_pairs);
     WrapDisks(std::move(block), block_pairs);

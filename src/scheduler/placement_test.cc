@@ -83,8 +83,14 @@ TEST_F(PlacementTest, EqualDisksFormPerfectMatchingsFromBoundedGroups) {
       }
       ASSERT_EQ(pair_count_, map_.disks.size() / 2);
     }
-    EXPECT_LE(groups_.size(), map_.disks.size() * 7 / 2);
+    EXPECT_LE(groups_.size(), map_.disks.size() * 31 / 2);
   }
+}
+
+TEST_F(PlacementTest, SegmentsOfOneFileGiveEachDiskEachPartnerInTurn) {
+  BuildCluster(64);
+  for (uint64_t index = 1; index <= 31; ++index) PlaceAndSum({.segment_index = index, .file_seed = 5});
+  EXPECT_EQ(groups_.size(), 64 * 31 / 2);
 }
 
 TEST_F(PlacementTest, AvoidsDisksWithAnOverdueReportOrAnExcessBacklogOfTheSameJob) {

@@ -143,7 +143,7 @@ TEST_F(FileTrapTest, Trap14EachServerHasSeveralPartnersButNotAll) {
   EXPECT_EQ(partners.size(), kHostCount);
   for (const auto& [server, server_partners] : partners) {
     EXPECT_GE(server_partners.size(), 2) << "server " << server.value;
-    EXPECT_LE(server_partners.size(), kHostCount / 4) << "server " << server.value;
+    EXPECT_LE(server_partners.size(), kHostCount / 2 - 1) << "server " << server.value;
   }
 }
 

@@ -1,9 +1,9 @@
-#include "admin/rebalancer.h"
+#include "replication/rebalancer.h"
 
 #include <algorithm>
 #include <set>
 
-#include "admin/health.h"
+#include "replication/group_recovery.h"
 
 namespace fairfs {
 namespace {
@@ -26,7 +26,7 @@ const GroupInfo* ChooseGroup(const ClusterMap& map, const std::vector<uint64_t>&
   const GroupInfo* best = nullptr;
   double best_gain = kMinGainPerGap * gap;
   for (const GroupInfo* group : source.groups) {
-    if (GetGroupState(map, *group) != GroupState::kHealthy || moving_groups.contains(group->id)) continue;
+    if (!IsMovable(map, *group) || moving_groups.contains(group->id)) continue;
     const DiskId partner = group->members[group->members[0].disk == source.disk->id ? 1 : 0].disk;
     const double bytes = group_bytes[group->id.value];
     const double shift = bytes / source.disk->capacity_bytes + bytes / destination.disk->capacity_bytes;
@@ -42,15 +42,28 @@ const GroupInfo* ChooseGroup(const ClusterMap& map, const std::vector<uint64_t>&
 
 }  // namespace
 
+bool IsMovable(const ClusterMap& map, const GroupInfo& group) {
+  return !group.is_merging && group.members.size() == 2 &&
+         std::ranges::all_of(group.members, [&](const GroupMember& member) {
+           return member.is_synced && !member.is_leaving && IsRunning(map.disks, member);
+         });
+}
+
+void StartMove(GroupInfo& group, DiskId member, const DiskInfo& replacement) {
+  std::ranges::find(group.members, member, &GroupMember::disk)->is_leaving = true;
+  group.members.push_back({replacement.id, replacement.incarnation});
+  ++group.epoch.value;
+}
+
 std::vector<ChangeGroupRequest> PlanMoves(const ClusterMap& map, const std::vector<uint64_t>& group_bytes,
-                                          double tolerance) {
+                                          double tolerance, PinnedGroups pinned_groups) {
   std::vector<DiskFill> fills;
   for (const DiskInfo& disk : map.disks) fills.push_back({&disk});
   for (const GroupInfo& group : map.groups) {
     for (const GroupMember& member : group.members) {
       DiskFill& fill = fills[member.disk.value];
       fill.fraction += static_cast<double>(group_bytes[group.id.value]) / fill.disk->capacity_bytes;
-      fill.groups.push_back(&group);
+      if (!group.is_pinned || pinned_groups == PinnedGroups::kMove) fill.groups.push_back(&group);
     }
   }
   std::erase_if(fills, [](const DiskFill& fill) { return !fill.disk->IsPlaceable(); });
@@ -63,6 +76,7 @@ std::vector<ChangeGroupRequest> PlanMoves(const ClusterMap& map, const std::vect
     fills.pop_back();
     for (auto destination = fills.begin();
          destination != fills.end() && source.fraction - destination->fraction > tolerance; ++destination) {
+      if (destination->disk->is_slow) continue;
       const GroupInfo* group = ChooseGroup(map, group_bytes, source, *destination, moving_groups);
       if (group == nullptr) continue;
       moves.push_back({.group = group->id,

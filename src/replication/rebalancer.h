@@ -7,9 +7,17 @@
 
 namespace fairfs {
 
+enum class PinnedGroups : uint8_t { kMove, kStay };
+
+// True if `group` has exactly two members, which are synced and running, and neither of which is leaving.
+bool IsMovable(const ClusterMap& map, const GroupInfo& group);
+
+// Starts the next epoch, in which `replacement` joins. `member` leaves once that is synced.
+void StartMove(GroupInfo& group, DiskId member, const DiskInfo& replacement);
+
 // Returns moves that each bring two disks closer together, with no disk in more than one. Disks whose used
 // fractions differ by less than `tolerance` are left alone. `group_bytes` is indexed by group id.
 std::vector<ChangeGroupRequest> PlanMoves(const ClusterMap& map, const std::vector<uint64_t>& group_bytes,
-                                          double tolerance);
+                                          double tolerance, PinnedGroups pinned_groups = PinnedGroups::kMove);
 
 }  // namespace fairfs

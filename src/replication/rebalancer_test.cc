@@ -1,4 +1,4 @@
-#include "admin/rebalancer.h"
+#include "replication/rebalancer.h"
 
 #include "common/test_support.h"
 
