@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <random>
 #include <set>
 
 #include "metadata/inodes.h"
@@ -16,7 +17,11 @@ constexpr size_t kMaxDisksPerPoll = 4;
 // Any disk with writes is polled this rarely, which finds segments that avoid disks that have recovered.
 constexpr uint64_t kPollsPerRandomDisk = 5;
 
-constexpr Duration kReviewInterval = kPollInterval / 2;
+constexpr size_t kSampleSize = 16;
+constexpr Duration kSearchTime = 1s;
+// A review takes time in proportion to the segment's width.
+constexpr Duration kMinReviewInterval = kPollInterval / 2;
+constexpr Duration kReviewIntervalPerGroup = 500us;
 constexpr Duration kReviewIntervalAfterMove = 500ms;
 constexpr Duration kReviewIntervalIfComplete = 3s;
 constexpr Duration kReviewStateLifetime = 1s;
@@ -56,11 +61,12 @@ uint64_t ComputeMaxGap(const SegmentLayout& layout) {
   return static_cast<uint64_t>(2 / max_share) * layout.stripe_unit;
 }
 
-bool IsNearlyComplete(const GrowingObject& growing, const Inode& inode, const SegmentLayout& layout) {
-  if (!layout.moves.empty()) return false;
+bool IsNearlyComplete(const GrowingObject& growing, const Inode& inode, const SegmentLayout& layout,
+                      const std::map<GroupId, double>& group_shares) {
+  const auto share = group_shares.find(growing.object.group);
+  if (!layout.moves.empty() || share == group_shares.end()) return false;
   const ByteRange range = GetSegmentRange(layout.index, inode.segment_size);
-  const double share = ComputeGroupShares(layout)[growing.object.group];
-  return growing.data_bytes >= kMaxFilledFraction * share * (range.end - range.begin);
+  return growing.data_bytes >= kMaxFilledFraction * share->second * (range.end - range.begin);
 }
 
 }  // namespace
@@ -150,45 +156,56 @@ Result<void> SegmentMover::MoveRefusedWrite(JobId job, const Inode& inode, const
   return {};
 }
 
-void SegmentMover::PollDisks() {
-  const TimePoint now = executor_.GetTime();
-  desired_placements_.clear();
-  std::erase_if(review_states_,
-                [now](const auto& entry) { return entry.second.next_time < now - kReviewStateLifetime; });
+std::vector<DiskId> SegmentMover::ChooseDisksToPoll() {
   const ClusterMap& map = cluster_.committed_map();
   const std::span<const PlacementDisk> statuses = cluster_.disk_statuses();
-  std::vector<DiskId> written_disks;
-  for (const DiskInfo& disk : map.disks) {
-    if (disk.is_up && disk.id.value < statuses.size() && HasWrites(statuses[disk.id.value]))
-      written_disks.push_back(disk.id);
-  }
-  if (written_disks.empty() || !GetDesiredPlacement({})) return;
+  const auto has_writes = [&](DiskId disk) {
+    return map.disks[disk.value].is_up && disk.value < statuses.size() && HasWrites(statuses[disk.value]);
+  };
+  if (std::ranges::none_of(map.disks, has_writes, &DiskInfo::id)) return {};
+  const Result<DesiredPlacement>& desired = GetDesiredPlacement({});
+  if (!desired) return {};
 
-  std::vector<bool> is_suspect(map.disks.size());
-  for (const DiskId disk : written_disks)
-    is_suspect[disk.value] = HasLowShare(*GetDesiredPlacement({}), disk);
-  if (++poll_count_ % kPollsPerRandomDisk == 0)
-    is_suspect[written_disks[MixBits(poll_count_) % written_disks.size()].value] = true;
   // Only primaries see the writes that admission control defers.
-  std::set<std::pair<uint64_t, DiskId>> primaries;  // In an order that differs from poll to poll.
+  std::set<DiskId> suspect_primaries;
+  std::set<DiskId> other_primaries;
   for (const GroupInfo& group : map.groups) {
     const DiskId primary = group.members.front().disk;
-    if (std::ranges::any_of(group.members,
-                            [&](const GroupMember& member) { return is_suspect[member.disk.value]; }) &&
-        std::ranges::binary_search(written_disks, primary)) {
-      primaries.emplace(MixBits(MixBits(poll_count_) + primary.value), primary);
-    }
+    if (!has_writes(primary)) continue;
+    const bool is_suspect = std::ranges::any_of(group.members, [&](const GroupMember& member) {
+      return HasLowShare(*desired, member.disk) && has_writes(member.disk);
+    });
+    (is_suspect ? suspect_primaries : other_primaries).insert(primary);
   }
-  while (primaries.size() > kMaxDisksPerPoll) primaries.erase(primaries.begin());
-  for (const auto& [order, disk] : primaries) {
-    SendRequest(transport_, map.disks[disk.value].address, ListGrowingObjectsRequest{disk}, kPollTimeout,
-                lifetime_.Guard([this](const Result<ListGrowingObjectsReply>& reply) {
-                  if (reply) QueueReviews(reply->objects);
+  std::minstd_rand random(MixBits(++poll_count_));
+  std::vector<DiskId> disks;
+  std::ranges::sample(suspect_primaries, std::back_inserter(disks), kMaxDisksPerPoll, random);
+  // In a large cluster, a writer reaches each disk only every few seconds, so no one disk lists all segments.
+  const size_t other_count = IsSearching()                            ? kMaxDisksPerPoll
+                             : poll_count_ % kPollsPerRandomDisk == 0 ? 1
+                                                                      : 0;
+  std::ranges::sample(other_primaries, std::back_inserter(disks), other_count, random);
+  return disks;
+}
+
+void SegmentMover::PollDisks() {
+  desired_placements_.clear();
+  std::erase_if(review_states_, [oldest_time = executor_.GetTime() - kReviewStateLifetime](
+                                    const auto& entry) { return entry.second.next_time < oldest_time; });
+  for (const DiskId disk : ChooseDisksToPoll()) {
+    SendRequest(transport_, cluster_.committed_map().disks[disk.value].address,
+                ListGrowingObjectsRequest{disk}, kPollTimeout,
+                lifetime_.Guard([this](Result<ListGrowingObjectsReply> reply) {
+                  if (reply) QueueReviews(std::move(reply->objects));
                 }));
   }
 }
 
-void SegmentMover::QueueReviews(const std::vector<GrowingObject>& objects) {
+void SegmentMover::QueueReviews(std::vector<GrowingObject> objects) {
+  if (!IsSearching() && objects.size() > kSampleSize) {
+    std::ranges::shuffle(objects, std::minstd_rand(MixBits(poll_count_)));
+    objects.resize(kSampleSize);
+  }
   const bool was_idle = reviews_.empty();
   for (const GrowingObject& growing : objects) {
     if (reviews_.size() >= kMaxQueuedReviewCount) break;
@@ -213,21 +230,24 @@ void SegmentMover::ReviewSegment(const GrowingObject& growing) {
   const SegmentKey key{growing.object.file, growing.object.segment};
   const TimePoint now = executor_.GetTime();
   ReviewState& state = review_states_[key];
-  state.next_time = now + kReviewInterval;
+  state.next_time = now + kMinReviewInterval;
   if (moves_.contains(key)) return;
   Transaction transaction(state_);
   const Result<Inode> inode = LoadInode(transaction, key.first);
   const std::optional<SegmentLayout> layout = LoadSegment(transaction, inode, key.second);
-  if (!layout || IsNearlyComplete(growing, *inode, *layout)) return;
-  cluster_.RecordWriter(growing.job, inode->policy);
+  if (!layout || inode->writer_count == 0) return;
+  state.next_time += layout->targets.size() * kReviewIntervalPerGroup;
   const Result<DesiredPlacement>& desired = GetDesiredPlacement(inode->policy);
   if (!desired) return;
   const MoveProblem problem = BuildProblem(growing.job, *inode, *layout, *desired);
+  if (IsNearlyComplete(growing, *inode, *layout, problem.group_shares)) return;
+  cluster_.RecordWriter(growing.job, inode->policy);
   std::map<DiskId, TimePoint> earlier_times = std::exchange(state.overload_times, {});
   bool is_due = false;
   for (const Overload& overload : FindOverloads(problem)) {
     const TimePoint time = earlier_times.try_emplace(overload.disk, now).first->second;
     state.overload_times[overload.disk] = time;
+    search_end_time_ = now + kSearchTime;
     is_due |= overload.is_severe || now - time >= kMildOverloadTime;
   }
   if (!is_due) return;

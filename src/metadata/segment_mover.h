@@ -58,8 +58,11 @@ class SegmentMover {
   std::optional<MovePlan> PlanSegmentMove(const MoveProblem& problem, const Inode& inode,
                                           const SegmentLayout& layout);
 
+  // True while reviews find overloads. Otherwise only a sample of the growing segments is reviewed.
+  bool IsSearching() const { return executor_.GetTime() < search_end_time_; }
+  std::vector<DiskId> ChooseDisksToPoll();
   void PollDisks();
-  void QueueReviews(const std::vector<GrowingObject>& objects);
+  void QueueReviews(std::vector<GrowingObject> objects);
   void RunReviews();
   void ReviewSegment(const GrowingObject& growing);
 
@@ -76,6 +79,7 @@ class SegmentMover {
   MoveObserver on_finished_;
   std::map<std::vector<ServerId>, Result<DesiredPlacement>> desired_placements_;
   uint64_t poll_count_ = 0;
+  TimePoint search_end_time_ = TimePoint::min();
   std::deque<GrowingObject> reviews_;
   std::map<SegmentKey, ReviewState> review_states_;
   std::map<SegmentKey, Move> moves_;

@@ -6,7 +6,7 @@ namespace {
 constexpr Duration kSampleInterval = 100ms;
 // Writers that all wait for this disk send nothing for as long as an admitted request can queue.
 constexpr Duration kRetentionTime = 2s;
-constexpr size_t kMaxEntryCount = 16384;
+constexpr size_t kMaxEntryCount = 4096;
 
 // False also if the object's index page is not resident, which means that it has not been written lately.
 bool HasUnwrittenBytes(Store& store, const ObjectId& object, uint64_t offset, uint64_t length) {
@@ -23,6 +23,7 @@ void GrowthTracker::RecordWrite(Store& store, const WriteRequest& request, uint6
                    [now](const auto& entry) { return now - entry.second.sample_time >= kRetentionTime; });
   }
   const ObjectId& object = request.target.object;
+  if (object.segment == 0) return;
   auto position = entries_.find(object);
   if (position == entries_.end()) {
     if (entries_.size() >= kMaxEntryCount) return;
@@ -35,13 +36,12 @@ void GrowthTracker::RecordWrite(Store& store, const WriteRequest& request, uint6
   if (!HasUnwrittenBytes(store, object, request.offset, length)) return;
   entry.job = request.tag.job;
   entry.growth_time = now;
-  ++entry.growth_count;
 }
 
 std::vector<GrowingObject> GrowthTracker::ListObjects(const Store& store, TimePoint now) const {
   std::vector<GrowingObject> objects;
   for (const auto& [object, entry] : entries_) {
-    if (entry.growth_count < 2 || now - entry.growth_time >= kRetentionTime) continue;
+    if (entry.growth_time <= now - kRetentionTime) continue;
     const std::optional<ObjectSummary> summary = store.FindObject(object);
     objects.push_back({object, entry.job, summary ? summary->data_bytes : 0});
   }

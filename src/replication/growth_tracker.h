@@ -7,20 +7,19 @@
 
 namespace fairfs {
 
-// Samples each object's writes a few times a second. Overwrites do not count, because they cannot move.
+// Samples each object's writes a few times a second. Overwrites do not count, because they cannot move. Nor
+// does the first segment of a file, which is complete before a move could help.
 class GrowthTracker {
  public:
   // Call when a write of `length` bytes arrives, before admission control can defer it.
   void RecordWrite(Store& store, const WriteRequest& request, uint64_t length, TimePoint now);
-  // Omits objects with only one sample, such as small files: they are complete before a move could help.
   std::vector<GrowingObject> ListObjects(const Store& store, TimePoint now) const;
 
  private:
   struct Entry {
     JobId job;
     TimePoint sample_time;
-    TimePoint growth_time;
-    uint32_t growth_count = 0;
+    TimePoint growth_time = TimePoint::min();
   };
 
   absl::btree_map<ObjectId, Entry> entries_;
