@@ -241,6 +241,7 @@ Json DescribeHealth(const ClusterConfig& config, const Result<ClusterStatus>& st
                          {"file_count", status->usage.file_count}};
     document["session_count"] = status->session_count;
     document["pending_deletion_count"] = status->pending_deletion_count;
+    document["segment_move_count"] = status->segment_move_count;
     document["disks"] = DescribeDisks(config, *status, slots, problems);
     if (document["groups"]["unavailable"] == 0)
       document["health"] = problems.empty() ? "healthy" : "degraded";

@@ -69,7 +69,8 @@ Result<ClusterStatus> Leader::Serve(Operation& operation, const GetClusterStatus
                        .job_table_version = jobs_.GetVersion(),
                        .session_count = sessions_.CountActiveSessions(),
                        .pending_truncation_count = reclaimer_.CountTruncations(),
-                       .pending_deletion_count = reclaimer_.CountDeletions()};
+                       .pending_deletion_count = reclaimer_.CountDeletions(),
+                       .segment_move_count = mover_.move_count()};
 }
 
 }  // namespace fairfs

@@ -333,6 +333,7 @@ void SegmentMover::LogMove(SegmentKey key) {
                            cluster_.SelectGroups(move.plan.pairs, inode->policy, moved_bytes)});
   StoreSegment(transaction, *inode, *layout);
   const size_t byte_count = transaction.Submit();
+  ++move_count_;
   spdlog::debug("segment {} of file {} moves from {} groups to {}; its layout has {} moves and {} bytes",
                 key.second, key.first, layout->moves.back().sealed_groups.size(), move.plan.pairs.size(),
                 layout->moves.size(), byte_count);

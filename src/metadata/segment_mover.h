@@ -25,6 +25,8 @@ class SegmentMover {
   SegmentMover(SpeculativeState& state, Transport& transport, ClusterState& cluster,
                MoveObserver on_finished);
 
+  uint64_t move_count() const { return move_count_; }
+
   // Must be applied to each layout that a client gets.
   void HideUnfinishedMove(FileId file, SegmentLayout& layout) const;
   bool IsMoving(FileId file, uint32_t index) const { return moves_.contains({file, index}); }
@@ -83,7 +85,8 @@ class SegmentMover {
   std::deque<GrowingObject> reviews_;
   std::map<SegmentKey, ReviewState> review_states_;
   std::map<SegmentKey, Move> moves_;
-  size_t seal_count_ = 0;  // Planned by `moves_`.
+  uint64_t move_count_ = 0;  // Of logged moves.
+  size_t seal_count_ = 0;    // Planned by `moves_`.
   Lifetime lifetime_;
 };
 

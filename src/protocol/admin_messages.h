@@ -103,6 +103,7 @@ struct ClusterStatus {
   uint64_t session_count = 0;
   uint64_t pending_truncation_count = 0;
   uint64_t pending_deletion_count = 0;  // Deleted files whose objects may still occupy disks.
+  uint64_t segment_move_count = 0;      // Since this leader was elected.
 };
 
 struct GetClusterStatusRequest {

@@ -64,5 +64,41 @@ TEST(LayoutTest, StrideEqualToWidthReachesEveryGroup) {
   EXPECT_EQ(CountUnits(BuildStripeMap(std::vector<uint16_t>(8, 1)), 3, 200, /*stride=*/8).size(), 8);
 }
 
+TEST(LayoutTest, MergeRangesClosesTheShortestGaps) {
+  using Ranges = std::vector<ByteRange>;
+  const Ranges ranges = {{50, 60}, {0, 10}, {5, 8}, {10, 20}, {22, 30}, {100, 110}};
+  EXPECT_EQ(MergeRanges(ranges, /*max_gap=*/0, 4), Ranges({{0, 20}, {22, 30}, {50, 60}, {100, 110}}));
+  EXPECT_EQ(MergeRanges(ranges, /*max_gap=*/2, 4), Ranges({{0, 30}, {50, 60}, {100, 110}}));
+  EXPECT_EQ(MergeRanges(ranges, /*max_gap=*/0, 2), Ranges({{0, 60}, {100, 110}}));
+  EXPECT_EQ(MergeRanges(ranges, /*max_gap=*/0, 1), Ranges({{0, 110}}));
+}
+
+// Stored layouts depend on this mapping.
+TEST(LayoutTest, MovesChangeOnlyUnkeptUnitsOfSealedGroups) {
+  const StripeMap original = BuildStripeMap({1, 1, 1, 1});
+  SegmentLayout layout = original.layout();
+  const ByteRange kept_range{100 * uint64_t{kMinStripeUnit}, 200 * uint64_t{kMinStripeUnit}};
+  layout.moves = {
+      {.generation = 3, .sealed_groups = {{0}}, .kept_ranges = {kept_range}, .targets = {{{1}, 1}, {{4}, 3}}},
+      {.generation = 4, .sealed_groups = {{4}}, .targets = {{{4}, 1}, {{5}, 2}}}};
+  const StripeMap moved(layout);
+  constexpr uint64_t kUnitCount = 40000;
+  uint64_t digest = 0;
+  for (uint64_t offset = 0; offset < kUnitCount * kMinStripeUnit; offset += kMinStripeUnit) {
+    const bool stays = original.GetGroup(offset) != GroupId{0} || ContainsOffset({kept_range}, offset);
+    ASSERT_EQ(moved.GetGroup(offset) == original.GetGroup(offset), stays) << offset;
+    digest = MixBits(digest + moved.GetGroup(offset).value);
+  }
+  EXPECT_EQ(digest, 1997205866293899413U);
+
+  const std::map<GroupId, double> shares = ComputeGroupShares(layout);
+  EXPECT_EQ(shares, (std::map<GroupId, double>{
+                        {{1}, 0.3125}, {{2}, 0.25}, {{3}, 0.25}, {{4}, 0.0625}, {{5}, 0.125}}));
+  auto counts = CountUnits(moved, 200, kUnitCount, 1);
+  for (const auto& [group, share] : shares)
+    EXPECT_NEAR(counts[group.value], share * kUnitCount, 0.005 * kUnitCount);
+  EXPECT_EQ(ListLayoutGroups(layout).size(), 6);
+}
+
 }  // namespace
 }  // namespace fairfs

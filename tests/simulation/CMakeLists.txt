@@ -1,4 +1,5 @@
 fairfs_add_component(simulation DEPENDS fairfs_history fairfs_client fairfs_metadata fairfs_storage_server)
+target_include_directories(simulation_test PRIVATE ${PROJECT_SOURCE_DIR}/tools)
 
 find_package(CLI11 REQUIRED)
 add_executable(fairfs_simulate simulate_main.cc)
