@@ -20,7 +20,7 @@ WEIGHTS = {"light": 1, "heavy": 4}
 
 
 def run_fairfs(*arguments: object) -> str:
-    return subprocess.run([PROGRAM, *map(str, arguments)], check=True, stdout=subprocess.PIPE, text=True).stdout
+    return subprocess.check_output([PROGRAM, *map(str, arguments)], text=True)
 
 
 def create_files(directory: Path, copy_count: int, files_per_directory: int) -> None:
@@ -68,7 +68,7 @@ def measure_shares() -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--files", type=int, default=300_000, help=f"rounded down to a multiple of {FILES_PER_COPY}")
+    parser.add_argument("--files", type=int, default=300_000, help=f"a multiple of {FILES_PER_COPY}")
     parser.add_argument("--files-per-directory", type=int, default=100)
     parser.add_argument("--directory", default="/var/tmp", help="where the cluster keeps its data")
     options = parser.parse_args()

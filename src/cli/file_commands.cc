@@ -83,11 +83,17 @@ bool IsDirectory(Client& client, const std::string& path) {
 Result<void> MakeDirectory(Client& client, const PathArguments& arguments, const std::string& path) {
   const mode_t mask = umask(0);
   umask(mask);
-  if (!arguments.creates_parents) return client.MakeDirectory(path, ACCESSPERMS & ~mask);
+  // The leader applies the umask, unless the parent has a default ACL.
+  const auto make_directory = [&](const std::string& new_path) -> Result<void> {
+    FAIRFS_RETURN_IF_ERROR(GetRuntime(client).CallMetadata(
+        MakeNodeRequest{.path = {.path = new_path}, .mode = ACCESSPERMS, .umask = mask}));
+    return {};
+  };
+  if (!arguments.creates_parents) return make_directory(path);
   for (size_t end = 0; end != std::string::npos;) {
     end = path.find('/', end + 1);
     const std::string prefix = path.substr(0, end);
-    Result<void> made = client.MakeDirectory(prefix, ACCESSPERMS & ~mask);
+    Result<void> made = make_directory(prefix);
     if (!made && !IsDirectory(client, prefix)) return made;
   }
   return {};

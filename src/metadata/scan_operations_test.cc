@@ -41,7 +41,10 @@ TEST(ScanTest, UnusedAgeCountsReadsChangesAndHandles) {
   for (const char* name : {"old", "changed", "open"}) ASSERT_OK(client.MakeFile(name));
   const FileId read_file{client.MakeFile("read")->inode};
   ASSERT_OK(client.Call(OpenRequest{.path = {.path = "open"}}));
+  TestClient writer(cluster);
+  ASSERT_OK(writer.OpenForWriting("abandoned"));
   cluster.executor.RunFor(10s);
+  ASSERT_OK(writer.Call(CloseSessionRequest()));
   ASSERT_OK(client.Call(RecordAccessRequest{.file = read_file}));
   ASSERT_OK(client.Call(SetAttributesRequest{.path = {.path = "changed"}, .mode = 0600}));
   const Result<ScanReply> reply = client.Call(PreviewScanRequest{

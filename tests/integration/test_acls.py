@@ -31,10 +31,12 @@ def test_change_of_an_acl_applies_at_once_on_another_mount(mounts):
     assert "not permitted" in run_as(USER, f"! setfacl -m u:{USER}:r f 2>&1", mounts[1])
 
 
-def test_default_acl_replaces_the_umask_and_is_inherited(mounts):
+def test_default_acl_replaces_the_umask_and_is_inherited(cluster, mounts):
     run_shell(f"setfacl -d -m g:{GROUP}:rwx,o::- .; umask 077; mkdir d; echo data > d/f", mounts[0])
     assert stat.S_IMODE((mounts[1] / "d/f").stat().st_mode) == 0o660
     assert run_as(USER, "echo more >> d/f; touch d/g; cat d/f", mounts[1], (GROUP,)) == "data\nmore\n"
+    cluster.run("mkdir", f"/{mounts[0].name}/by-command", umask=0o077)
+    assert stat.S_IMODE((mounts[1] / "by-command").stat().st_mode) == 0o770
     run_shell("setfacl -k .; umask 027; mkdir plain; mkfifo plain/fifo; touch plain/f", mounts[0])
     assert run_shell("stat -c %a plain plain/f plain/fifo", mounts[1]).split() == ["750", "640", "640"]
 

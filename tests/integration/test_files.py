@@ -148,7 +148,8 @@ def test_backup_replaces_only_an_earlier_backup(cluster: Cluster, tmp_path: Path
     cluster.run("metadata", "backup", tmp_path / "backup")
     assert b"after-first-backup" in (tmp_path / "backup").read_bytes()
     (tmp_path / "notes").write_text("notes")
-    assert "not a metadata backup" in cluster.run("metadata", "backup", tmp_path / "notes", check=False).stderr
+    refused = cluster.run("metadata", "backup", tmp_path / "notes", check=False)
+    assert "not a metadata backup" in refused.stderr
     assert sorted(os.listdir(tmp_path)) == ["backup", "notes"] and (tmp_path / "notes").read_text() == "notes"
 
 

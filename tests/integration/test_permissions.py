@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 from conftest import BINARY, REPOSITORY, Cluster, wait_until
-from mount_support import run_shell
+from mount_support import run_shell, start_python
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="changing the uid requires root")
 
@@ -139,6 +139,15 @@ def test_job_without_an_owner_can_be_charged_by_users(cluster, mounts):
     cluster.run("job", "set", "system.scrub", "--weight", 0.1)
     for job in ("ocean", "system.scrub"):
         assert "not permitted" in run_as(4010, "! tee g 2>&1 <<< data", mounts[0], FAIRFS_JOB=job)
+
+
+def test_process_that_opens_no_file_is_charged_to_its_job(cluster, mounts):
+    source = "while not os.path.exists(sys.argv[1]): os.listdir(sys.argv[2]); os.utime(sys.argv[2])"
+    with start_python(source, mounts[0] / "stop", mounts[0], env={"FAIRFS_JOB": "lister"}):
+        try:
+            wait_until(lambda: "lister" in list_job_names(cluster))
+        finally:
+            (mounts[0] / "stop").touch()
 
 
 def test_slurm_job_of_another_user_does_not_block_a_user(cluster, mounts):

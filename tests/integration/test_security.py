@@ -124,9 +124,11 @@ def test_user_charges_only_own_or_shared_jobs(site: SharedCluster) -> None:
 
 @pytest.mark.parametrize(
     "uid, registered_job, given_job",
-    [(6001, "atmosphere", "atmosphere"), (6002, "slurm.5.east", "slurm.5"), (6003, "slurm.6", "slurm.6.east")],
+    [(6001, "land", "land"), (6002, "slurm.5.east", "slurm.5"), (6003, "slurm.6", "slurm.6.east")],
 )
-def test_registered_job_is_charged(site: SharedCluster, uid: int, registered_job: str, given_job: str) -> None:
+def test_registered_job_is_charged(
+    site: SharedCluster, uid: int, registered_job: str, given_job: str
+) -> None:
     site.run("job", "set", "slurm.5.central", "--owner", OTHER_USER_ID)
     site.run("job", "set", registered_job, *(["--owner", uid] if given_job.startswith("slurm") else []))
     assert_succeeded(site.run_as(uid, "ls", "/", "--job", given_job))
