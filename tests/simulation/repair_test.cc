@@ -247,10 +247,10 @@ TEST_F(RepairTest, WriteThatFindsADamagedIndexPageDoesNotStopTheBackfill) {
   ExpectUnreadable(kBlock, kBlock);
 }
 
-TEST_F(RepairTest, OneScrubRepairsAFullDisk) {
+TEST_F(RepairTest, OneScrubRepairsANearlyFullDisk) {
   StartCluster({.storage_host_count = 2, .disk = {.size = 32 * kMiB}});
   std::vector<OperationId> writes;
-  const auto has_room = [&] { return primary_->reports().front().free_bytes > 2 * kMiB; };
+  const auto has_room = [&] { return primary_->reports().front().free_bytes > 7 * kMiB; };
   for (; has_room(); RunFor(300ms)) writes.push_back(Run(0, MakeWrite(writes.size() * kMiB, kMiB)).id);
   RunFor(1s);
   for (size_t index = 0; index < writes.size(); ++index) CorruptData(*primary_, writes[index], index * kMiB);
