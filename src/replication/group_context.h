@@ -1,6 +1,7 @@
 // What the parts of one disk's replica of a group share during one epoch.
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "common/executor.h"
@@ -21,6 +22,7 @@ struct DiskContext {
   DiskId disk;
   std::set<ObjectId> damaged_objects;  // Their index pages are unreadable; a backfill replaces them.
   SpaceLedger space;
+  std::map<JobId, std::weak_ptr<void>> large_plans;  // See PlanClientRead.
   uint32_t catch_up_count = 0;  // In progress; they share the bytes that the disk may have in flight.
   GrowthTracker growth;
 

@@ -180,23 +180,26 @@ void GroupReplica::Read(const ReadRequest& request, ReplyCallback<ReadRequest> d
 }
 
 void GroupReplica::StartRead(const ReadRequest& request, bool is_repaired, ReplyCallback<ReadRequest> done) {
-  PlanRange(group_->disk, request.target.object, request.offset, request.length,
-            [this, self = shared_from_this(), request, is_repaired,
-             done = std::move(done)](Result<ReadPlan> plan) mutable {
-              // The snapshot is the linearization point, so the lease is checked after it is taken.
-              const Result<void> checked = CheckReadable(request.target);
-              // Stored data is current in every generation; only the meaning of a hole depends on the layout.
-              if (!checked && !(checked.error().code == ErrorCode::kStaleGeneration && plan &&
-                                CountDataBytes(*plan) == request.length)) {
-                return done(ForwardError(checked));
-              }
-              if (ShouldRedirect(request)) return done(WithPayload<ReadReply>{{.is_redirected = true}});
-              if (plan) return ServePlan(request, std::move(*plan), is_repaired, std::move(done));
-              // If another member is synced, the controller demotes this one and the client retries there.
-              const ErrorCode code =
-                  group_->info.CountSyncedMembers() > 1 ? ErrorCode::kUnavailable : plan.error().code;
-              done(MakeError(code, "{}", plan.error().message));
-            });
+  PlanClientRead(group_->disk, request.tag.job, request.target.object,
+                 {request.offset, request.offset + request.length},
+                 [this, self = shared_from_this(), request, is_repaired,
+                  done = std::move(done)](Result<ReadPlan> plan) mutable {
+                   // The snapshot is the linearization point, so the lease is checked after it is taken.
+                   const Result<void> checked = CheckReadable(request.target);
+                   // Stored data is current in every generation; only the meaning of a hole depends on the
+                   // layout.
+                   if (!checked && !(checked.error().code == ErrorCode::kStaleGeneration && plan &&
+                                     CountDataBytes(*plan) == request.length)) {
+                     return done(ForwardError(checked));
+                   }
+                   if (ShouldRedirect(request)) return done(WithPayload<ReadReply>{{.is_redirected = true}});
+                   if (plan) return ServePlan(request, std::move(*plan), is_repaired, std::move(done));
+                   // If another member is synced, the controller demotes this one and the client retries
+                   // there.
+                   const ErrorCode code =
+                       group_->info.CountSyncedMembers() > 1 ? ErrorCode::kUnavailable : plan.error().code;
+                   done(MakeError(code, "{}", plan.error().message));
+                 });
 }
 
 void GroupReplica::ServePlan(const ReadRequest& request, ReadPlan plan, bool is_repaired,
@@ -223,22 +226,24 @@ void GroupReplica::ServePlan(const ReadRequest& request, ReadPlan plan, bool is_
       data_length == request.length
           ? end
           : std::clamp(pipeline_->GetCommittedDataEnd(plan.object), request.offset, end);
-  ReadInBatches(group_->disk.storage, request.tag, std::move(plan), request.streaming_unit,
-                [self = shared_from_this(), request, is_repaired, valid_end,
-                 done = std::move(done)](Result<ServedRead> read) mutable {
-                  if (read) {
-                    const ReadReply reply{read->receipt, static_cast<uint32_t>(valid_end - request.offset),
-                                          ComputeChecksum(read->data.view())};
-                    return done(WithPayload<ReadReply>{reply, std::move(read->data)});
-                  }
-                  if (read.error().code == ErrorCode::kCorrupt && !is_repaired)
-                    return self->RepairAndRead(request, std::move(done));
-                  // The other member may have a good copy, even if this disk has failed or cannot keep a
-                  // repair.
-                  done(MakeError(read.error().code == ErrorCode::kCorrupt ? ErrorCode::kCorrupt
-                                                                          : ErrorCode::kUnavailable,
-                                 "{}", read.error().message));
-                });
+  ReadInBatches(
+      group_->disk.storage, request.tag, std::move(plan), request.streaming_unit,
+      [self = shared_from_this(), request, is_repaired, valid_end,
+       done = std::move(done)](Result<ServedRead> read) mutable {
+        if (read) {
+          const ReadReply reply{read->receipt, static_cast<uint32_t>(valid_end - request.offset),
+                                ComputeChecksum(read->data.view())};
+          return done(WithPayload<ReadReply>{reply, std::move(read->data)});
+        }
+        if (read.error().code == ErrorCode::kCorrupt && !is_repaired)
+          return self->RepairAndRead(request, std::move(done));
+        // The other member may have a good copy, even if this disk has failed or cannot keep a repair.
+        if (read.error().code != ErrorCode::kCorrupt)
+          return done(MakeError(ErrorCode::kUnavailable, "{}", read.error().message));
+        done(MakeError(ErrorCode::kCorrupt, "the {} bytes at offset {} of file {} are damaged on disk {}: {}",
+                       request.length, request.offset, request.target.object.file, request.target.disk,
+                       read.error().message));
+      });
 }
 
 void GroupReplica::RepairAndRead(const ReadRequest& request, ReplyCallback<ReadRequest> done) {

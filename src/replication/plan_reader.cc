@@ -9,6 +9,33 @@ namespace {
 
 // A device read also fails for a transient error, or for a bad sector in a read that was merged with it.
 constexpr int kBlockReadAttemptCount = 2;
+constexpr Duration kLargePlanPollInterval = 10ms;
+
+Coroutine PlanLargeRead(DiskContext& disk, JobId job, ObjectId object, ByteRange range,
+                        Callback<ReadPlan> done) {
+  const uint64_t length = range.end - range.begin;
+  Result<ReadPlan> plan = co_await AwaitCallback<ReadPlan>([&](auto resume) {
+    PlanRange(disk, object, range.begin, length, std::move(resume), kMaxPageExtentCount);
+  });
+  if (!plan || plan->length == length) co_return done(std::move(plan));
+  *plan = ReadPlan();
+  while (!disk.large_plans[job].expired()) {
+    co_await AwaitCallback<void>([&](auto resume) {
+      disk.executor.ScheduleAfter(kLargePlanPollInterval,
+                                  [resume = std::move(resume)]() mutable { resume({}); });
+    });
+  }
+  std::erase_if(disk.large_plans, [](const auto& entry) { return entry.second.expired(); });
+  auto pin = std::make_shared<std::shared_ptr<void>>();
+  disk.large_plans[job] = pin;
+  plan = co_await AwaitCallback<ReadPlan>(
+      [&](auto resume) { PlanRange(disk, object, range.begin, length, std::move(resume)); });
+  if (plan) {
+    *pin = std::move(plan->pin);
+    plan->pin = std::move(pin);
+  }
+  done(std::move(plan));
+}
 
 Coroutine ReadLargePlan(ReplicaStorage& storage, RequestTag tag, ReadPlan plan, Callback<ServedRead> done) {
   ServedRead whole{Buffer::Allocate(plan.length)};
@@ -74,6 +101,14 @@ std::vector<Extent> GetLostExtents(const ReadPlan& plan) {
     if (planned.is_lost()) extents.push_back(planned.extent);
   }
   return extents;
+}
+
+void PlanClientRead(DiskContext& disk, JobId job, const ObjectId& object, ByteRange range,
+                    Callback<ReadPlan> done) {
+  const uint64_t length = range.end - range.begin;
+  std::optional<ReadPlan> plan = disk.GetStore().PlanRead(object, range.begin, length, kMaxPageExtentCount);
+  if (plan && plan->length == length) return done(std::move(*plan));
+  PlanLargeRead(disk, job, object, range, std::move(done));
 }
 
 void ReadInBatches(ReplicaStorage& storage, const RequestTag& tag, ReadPlan plan, uint32_t streaming_unit,

@@ -15,6 +15,11 @@ inline constexpr size_t kMaxBatchExtentCount = 1024;
 std::vector<Extent> GetExtents(const ReadPlan& plan);
 std::vector<Extent> GetLostExtents(const ReadPlan& plan);
 
+// Like PlanRange. A snapshot cannot be taken in pages, so to bound their time and memory, `job` holds only
+// one plan with over kMaxPageExtentCount extents at a time.
+void PlanClientRead(DiskContext& disk, JobId job, const ObjectId& object, ByteRange range,
+                    Callback<ReadPlan> done);
+
 // Like ReplicaStorage::SubmitRead, but submits at most kMaxBatchExtentCount extents at a time.
 void ReadInBatches(ReplicaStorage& storage, const RequestTag& tag, ReadPlan plan, uint32_t streaming_unit,
                    Callback<ServedRead> done);

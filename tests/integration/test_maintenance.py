@@ -140,6 +140,17 @@ def test_fsck_repairs_one_damaged_copy_and_reports_two(start_cluster, tmp_path):
     assert "damaged" in cluster.run("get", "/stored", tmp_path / "stored", check=False).stderr
 
 
+def test_one_fsck_repairs_a_nearly_full_disk(start_cluster, tmp_path):
+    cluster = start_cluster("--servers", 2, "--disk-size", "128MiB")
+    data = put_random_file(cluster, tmp_path, list_disks(cluster)[0]["capacity_bytes"] - 8 * MIB)
+    with open(get_disk_path(cluster, 0), "r+b") as disk:
+        contents = disk.read()
+        for offset in range(0, len(data), MIB):
+            os.pwrite(disk.fileno(), bytes(64), contents.index(data[offset : offset + 64]))
+    assert json.loads(cluster.run("fsck", "--json").stdout)["repaired_count"] > 0
+    assert json.loads(cluster.run("fsck", "--json").stdout)["repaired_count"] == 0
+
+
 def test_fsck_reads_both_copies_of_many_small_files(start_cluster, tmp_path):
     cluster = start_cluster("--servers", 2, "--disk-size", "256MiB")
     sizes = range(1, 300)

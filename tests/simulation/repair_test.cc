@@ -1,4 +1,4 @@
-// Every repair ends: with tiny extents, damaged blocks, damaged index pages and full disks.
+// Every repair ends: with tiny extents, damaged blocks and damaged index pages.
 #include "replication/peer_messages.h"
 #include "simulation/scenario.h"
 
@@ -105,6 +105,10 @@ TEST_F(RepairTest, MessagesDoNotGrowWithTheExtentCount) {
   std::vector<DataRun> read_runs = Run(1, MakeRead(kLength, runs.back().end - kLength)).runs;
   std::erase_if(read_runs, [](const DataRun& run) { return run.source == kNoWrite; });
   EXPECT_EQ(read_runs, runs);
+  // Two large plans of one job take turns.
+  const OperationId concurrent_read = Submit(1, MakeRead(0, runs.back().end));
+  Run(1, MakeRead(0, runs.back().end));
+  ExpectSuccess(concurrent_read);
   ExpectIntactReplicas();
   EXPECT_LT(max_reply_size, 160 * kKiB);
 }
@@ -245,16 +249,6 @@ TEST_F(RepairTest, WriteThatFindsADamagedIndexPageDoesNotStopTheBackfill) {
   const OperationId write = Submit(0, MakeWrite(0, kBlock));
   ExpectRange(0, kBlock, ExpectSuccess(write).id);
   ExpectUnreadable(kBlock, kBlock);
-}
-
-TEST_F(RepairTest, OneScrubRepairsANearlyFullDisk) {
-  StartCluster({.storage_host_count = 2, .disk = {.size = 32 * kMiB}});
-  std::vector<OperationId> writes;
-  const auto has_room = [&] { return primary_->reports().front().free_bytes > 7 * kMiB; };
-  for (; has_room(); RunFor(300ms)) writes.push_back(Run(0, MakeWrite(writes.size() * kMiB, kMiB)).id);
-  RunFor(1s);
-  for (size_t index = 0; index < writes.size(); ++index) CorruptData(*primary_, writes[index], index * kMiB);
-  ExpectIntactReplicas();
 }
 
 TEST_F(RepairTest, BackfillKeepsTheDisksStreaming) {
