@@ -218,9 +218,9 @@ PlacementRequest ClusterState::BuildPlacementRequest(JobId job, const LayoutPoli
 }
 
 Result<DesiredPlacement> ClusterState::ComputeDesiredPlacement(JobId job, const LayoutPolicy& policy,
-                                                               FileId file, uint32_t index) {
+                                                               FileId file) {
   if (is_awaiting_attachment_) return MakeAttachmentError();
-  PlacementRequest request = BuildPlacementRequest(job, {.servers = policy.servers}, index, file.value);
+  PlacementRequest request = BuildPlacementRequest(job, {.servers = policy.servers}, /*index=*/1, file.value);
   request.is_for_move = true;
   Result<std::vector<WeightedPair>> pairs = PairAllowedDisks(map_, disk_statuses_, request);
   if (!pairs) return ForwardError(pairs);

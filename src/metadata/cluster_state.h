@@ -35,8 +35,7 @@ class ClusterState {
   // Tells the load planner that the writes of `job` can be placed under `policy`.
   void RecordWriter(JobId job, const LayoutPolicy& policy);
   // Ignores the stripe count of `policy`.
-  Result<DesiredPlacement> ComputeDesiredPlacement(JobId job, const LayoutPolicy& policy, FileId file,
-                                                   uint32_t index);
+  Result<DesiredPlacement> ComputeDesiredPlacement(JobId job, const LayoutPolicy& policy, FileId file);
   // Finds or creates a group for each of `pairs`, which get `byte_count` bytes together.
   std::vector<StripeTarget> SelectGroups(const std::vector<WeightedPair>& pairs, const LayoutPolicy& policy,
                                          uint64_t byte_count);

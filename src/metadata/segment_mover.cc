@@ -87,14 +87,12 @@ void SegmentMover::HideUnfinishedMove(FileId file, SegmentLayout& layout) const 
   if (move != moves_.end() && move->second.generation == layout.generation) --layout.generation;
 }
 
-const Result<DesiredPlacement>& SegmentMover::GetDesiredPlacement(const LayoutPolicy& policy) {
-  auto entry = desired_placements_.find(policy.servers);
-  if (entry == desired_placements_.end()) {
-    entry = desired_placements_
-                .emplace(policy.servers, cluster_.ComputeDesiredPlacement(JobId{}, policy, FileId{}, 1))
-                .first;
-  }
-  return entry->second;
+const Result<DesiredPlacement>& SegmentMover::GetDesiredPlacement(const LayoutPolicy& policy, JobId job,
+                                                                  FileId file) {
+  const std::tuple key(policy.servers, job, file);
+  if (const auto entry = desired_placements_.find(key); entry != desired_placements_.end())
+    return entry->second;
+  return desired_placements_.emplace(key, cluster_.ComputeDesiredPlacement(job, policy, file)).first->second;
 }
 
 MoveProblem SegmentMover::BuildProblem(JobId job, const Inode& inode, const SegmentLayout& layout,
@@ -113,8 +111,7 @@ std::optional<MovePlan> SegmentMover::PlanSegmentMove(const MoveProblem& problem
                                                       const SegmentLayout& layout) {
   if (problem.is_narrow) return PlanMove(problem);
   // The file's own pairs are costly to compute, but most of them need no seal.
-  const Result<DesiredPlacement> own =
-      cluster_.ComputeDesiredPlacement(problem.job, inode.policy, inode.GetId(), layout.index);
+  const Result<DesiredPlacement>& own = GetDesiredPlacement(inode.policy, problem.job, inode.GetId());
   return own ? PlanMove(BuildProblem(problem.job, inode, layout, *own)) : std::nullopt;
 }
 
@@ -130,12 +127,15 @@ Result<void> SegmentMover::MoveRefusedWrite(JobId job, const Inode& inode, const
                      offset, inode.GetId(), group);
   }
   const std::span<const PlacementDisk> statuses = cluster_.disk_statuses();
-  if (std::ranges::none_of(cluster_.map().groups[group.value].members, [&](const GroupMember& member) {
-        return member.disk.value < statuses.size() && statuses[member.disk.value].IsFull();
-      })) {
-    return {};
+  const std::vector<GroupMember>& members = cluster_.map().groups[group.value].members;
+  const auto full_member = std::ranges::find_if(members, [&](const GroupMember& member) {
+    return member.disk.value < statuses.size() && statuses[member.disk.value].IsFull();
+  });
+  if (full_member == members.end()) return {};
+  if (const auto& cached = GetDesiredPlacement(inode.policy);
+      cached && cached->GetShare(full_member->disk) > 0) {
+    desired_placements_.clear();  // They predate that report.
   }
-  desired_placements_.clear();  // They may predate that report.
   const Result<DesiredPlacement>& desired = GetDesiredPlacement(inode.policy);
   if (!desired) return ForwardError(desired);
   MoveProblem problem = BuildProblem(job, inode, layout, *desired);

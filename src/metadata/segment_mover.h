@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <map>
+#include <tuple>
 
 #include "metadata/cluster_state.h"
 #include "protocol/storage_messages.h"
@@ -52,8 +53,9 @@ class SegmentMover {
     std::vector<ByteRange> held_ranges;
   };
 
-  // Returns the placement for any file with `policy`, cached until the next poll.
-  const Result<DesiredPlacement>& GetDesiredPlacement(const LayoutPolicy& policy);
+  // Cached until the next poll. The default arguments give the shares of the disks for any job and file.
+  const Result<DesiredPlacement>& GetDesiredPlacement(const LayoutPolicy& policy, JobId job = {},
+                                                      FileId file = {});
   MoveProblem BuildProblem(JobId job, const Inode& inode, const SegmentLayout& layout,
                            const DesiredPlacement& desired) const;
   // `problem` is for the result of GetDesiredPlacement.
@@ -79,7 +81,7 @@ class SegmentMover {
   Transport& transport_;
   ClusterState& cluster_;
   MoveObserver on_finished_;
-  std::map<std::vector<ServerId>, Result<DesiredPlacement>> desired_placements_;
+  std::map<std::tuple<std::vector<ServerId>, JobId, FileId>, Result<DesiredPlacement>> desired_placements_;
   uint64_t poll_count_ = 0;
   TimePoint search_end_time_ = TimePoint::min();
   std::deque<GrowingObject> reviews_;
