@@ -6,6 +6,7 @@
 
 #include "client/client_core.h"
 #include "client/deadline_monitor.h"
+#include "client/lease_client.h"
 #include "client/session.h"
 #include "client/storage_client.h"
 
@@ -21,7 +22,12 @@ struct ClientContext {
         metadata(executor, transport, options.metadata_addresses, options.timeout),
         map_cache(executor, transport, metadata),
         storage(executor, transport, map_cache, metadata.client_id()),
-        session(executor, metadata) {}
+        session(executor, metadata),
+        leases(executor, metadata, [this](const LeaseNotice& notice, NoticeCallback done) {
+          HandleWriteNotice(notice, std::move(done));
+        }) {}
+
+  void HandleWriteNotice(const LeaseNotice& notice, NoticeCallback done);
 
   // The deadline of one round of work that several operations may wait for.
   Deadline MakeSharedDeadline() const { return {executor.GetTime() + 10s}; }
@@ -39,6 +45,7 @@ struct ClientContext {
   ClusterMapCache map_cache;
   StorageClient storage;
   Session session;
+  LeaseClient leases;
   std::map<FileId, std::shared_ptr<SharedFile>> open_files;
 };
 

@@ -51,14 +51,17 @@ void WaitForAllBufferedWrites(ClientContext& context, FileId first, const Deadli
                         });
 }
 
-void SendOpenRequest(ClientContext& context, const OpenRequest& request, uint64_t write_behind_bytes,
-                     const Deadline& deadline, Callback<std::shared_ptr<FileHandle>> done) {
+void CallOpen(ClientContext& context, OpenRequest request, uint64_t write_behind_bytes,
+              const Deadline& deadline, Callback<std::shared_ptr<FileHandle>> done) {
+  const LeaseTicket ticket = context.leases.CreateTicket();
+  request.lease_epoch = ticket.epoch;
   context.metadata.Call(
       request, deadline,
-      [&context, request, write_behind_bytes, handle = context.metadata.GetNextSequence(),
+      [&context, request, ticket, write_behind_bytes, handle = context.metadata.GetNextSequence(),
        done = std::move(done)](Result<OpenReply> reply) mutable {
         const Result<void> checked = reply ? ValidateFileView(reply->file) : ForwardError(reply);
-        if (checked) return done(CreateFileHandle(context, request, std::move(*reply), write_behind_bytes));
+        if (checked)
+          return done(CreateFileHandle(context, request, std::move(*reply), ticket, write_behind_bytes));
         if (reply || checked.error().code == ErrorCode::kOutcomeUnknown) {
           context.metadata.Call(CloseRequest{.context = request.context, .handle = handle}, {},
                                 [](Result<EmptyReply>) {});
@@ -67,7 +70,36 @@ void SendOpenRequest(ClientContext& context, const OpenRequest& request, uint64_
       });
 }
 
+// A writer registers as a lease holder first, so that the open grants its lease.
+void SendOpenRequest(ClientContext& context, const OpenRequest& request, uint64_t write_behind_bytes,
+                     const Deadline& deadline, Callback<std::shared_ptr<FileHandle>> done) {
+  if (!request.is_writable) return CallOpen(context, request, write_behind_bytes, deadline, std::move(done));
+  context.leases.AddUser();
+  done = [&context, done = std::move(done)](Result<std::shared_ptr<FileHandle>> file) mutable {
+    context.leases.RemoveUser();
+    done(std::move(file));
+  };
+  Callback<void> open = [&context, request, write_behind_bytes, deadline,
+                         done = std::move(done)](Result<void> registered) mutable {
+    if (!registered) return done(ForwardError(registered));
+    CallOpen(context, request, write_behind_bytes, deadline, std::move(done));
+  };
+  if (context.leases.IsValid()) return open({});
+  open = context.deadlines.Guard(deadline, false, "metadata servers: no reply", std::move(open));
+  context.leases.WaitForRegistration([open = std::move(open)]() mutable { open({}); });
+}
+
 }  // namespace
+
+void ClientContext::HandleWriteNotice(const LeaseNotice& notice, NoticeCallback done) {
+  const auto entry = open_files.find(notice.file);
+  if (entry == open_files.end()) return done(false);
+  WriteLease& lease = *entry->second->write_lease;
+  if (notice.kind == NoticeKind::kDrainWrites)
+    return lease.WaitForWrites([done = std::move(done)]() mutable { done(false); });
+  lease.Revoke();
+  done(false);
+}
 
 ClientCore::ClientCore(Executor& executor, Transport& transport, ClientCoreOptions options)
     : context_(std::make_unique<ClientContext>(executor, transport, std::move(options))) {}
@@ -77,12 +109,16 @@ ClientCore::~ClientCore() {
   for (const auto& [id, file] : context_->open_files) {
     file->layouts->DiscardWaiters();
     file->sizes->DiscardWaiters();
+    file->settled_size->DiscardWaiters();
+    file->write_lease->DiscardWaiters();
     file->write_behind = {};
     file->append_queue.clear();
   }
 }
 
 MetadataClient& ClientCore::GetMetadataClient() { return context_->metadata; }
+
+LeaseClient& ClientCore::GetLeaseClient() { return context_->leases; }
 
 void ClientCore::Open(OpenRequest request, uint64_t write_behind_bytes, const CallOptions& options,
                       Callback<std::shared_ptr<FileHandle>> done) {
@@ -126,7 +162,7 @@ void ClientCore::Truncate(TruncateRequest request, const CallOptions& options,
 }
 
 void ClientCore::CloseSession(const CallOptions& options, Callback<void> done) {
-  context_->session.Close(context_->metadata.MakeDeadline(options), std::move(done));
+  context_->session.Close(context_->leases.Stop(), context_->metadata.MakeDeadline(options), std::move(done));
 }
 
 }  // namespace fairfs

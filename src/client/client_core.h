@@ -8,6 +8,7 @@
 #include <span>
 #include <vector>
 
+#include "client/lease_client.h"
 #include "client/metadata_client.h"
 #include "fairfs/client.h"
 #include "protocol/metadata_messages.h"
@@ -46,6 +47,16 @@ class FileHandle {
                          Callback<void> done) = 0;
   // Writes at the end of the file under a LockKind::kAppend lock, and returns the offset.
   virtual void Append(std::span<const char> data, const CallOptions& options, Callback<uint64_t> done) = 0;
+
+  // For the write-back of a cache: completes once the data is durable, without waiting for the caches of
+  // other clients, which may be waiting for this one. WaitForAnnouncement or Sync completes the write.
+  virtual void WriteBack(std::span<const WriteExtent> extents, const CallOptions& options,
+                         Callback<void> done) = 0;
+  virtual void WaitForAnnouncement(const CallOptions& options, Callback<void> done) = 0;
+  // The grant number of the kContents lease that came with the open, or zero. Valid in the open's callback.
+  virtual uint64_t GetContentsGrantNumber() const = 0;
+  virtual void AcquireContentsLease(LeaseEpoch epoch, const CallOptions& options,
+                                    Callback<LeaseGrant> done) = 0;
 
   // Returns the attributes with an exact size.
   virtual void Stat(const CallOptions& options, Callback<FileAttributes> done) = 0;
@@ -89,6 +100,8 @@ class ClientCore {
   void ResolveSize(const RequestContext& caller, const FileAttributes& attributes, const CallOptions& options,
                    Callback<FileAttributes> done);
   void Truncate(TruncateRequest request, const CallOptions& options, Callback<FileAttributes> done);
+
+  LeaseClient& GetLeaseClient();
 
   // Ends the session, which releases all handles and locks. No operation may be started afterwards.
   void CloseSession(const CallOptions& options, Callback<void> done);

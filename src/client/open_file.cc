@@ -18,11 +18,12 @@ constexpr size_t kMaxExtentCount = 1 << 20;
 class OpenFile final : public FileHandle, public std::enable_shared_from_this<OpenFile> {
  public:
   OpenFile(HandleAccess access, const OpenRequest& request, const OpenReply& reply,
-           uint64_t write_behind_bytes)
+           uint64_t contents_grant_number, uint64_t write_behind_bytes)
       : access_(std::move(access)),
         context_(access_.file->context),
         attributes_(reply.file.attributes),
         is_created_(reply.is_created),
+        contents_grant_number_(contents_grant_number),
         write_behind_bytes_(write_behind_bytes),
         session_key_(context_.session.AddHandle(access_.handle)),
         access_recorder_(context_, request, attributes_) {}
@@ -71,6 +72,31 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
 
   void WriteList(std::span<const WriteExtent> extents, const CallOptions& options,
                  Callback<void> done) override {
+    SubmitWrite(extents, /*is_write_back=*/false, options, std::move(done));
+  }
+
+  void WriteBack(std::span<const WriteExtent> extents, const CallOptions& options,
+                 Callback<void> done) override {
+    SubmitWrite(extents, /*is_write_back=*/true, options, std::move(done));
+  }
+
+  void WaitForAnnouncement(const CallOptions& options, Callback<void> done) override {
+    access_.file->write_lease->WaitForAnnouncement(
+        MakeDeadline(options), [&context = context_, done = std::move(done)](Result<void> announced) mutable {
+          context.PostResult(std::move(done), std::move(announced));
+        });
+  }
+
+  uint64_t GetContentsGrantNumber() const override { return contents_grant_number_; }
+
+  void AcquireContentsLease(LeaseEpoch epoch, const CallOptions& options,
+                            Callback<LeaseGrant> done) override {
+    access_.handle->CallWithHandle(AcquireLeaseRequest{.file = access_.handle->file(), .epoch = epoch},
+                                   MakeDeadline(options), std::move(done));
+  }
+
+  void SubmitWrite(std::span<const WriteExtent> extents, bool is_write_back, const CallOptions& options,
+                   Callback<void> done) {
     Result<void> checked = CheckAccess(access_.handle->is_writable(), "writing", extents.size());
     uint64_t byte_count = 0;
     for (const WriteExtent& extent : extents) {
@@ -79,24 +105,28 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
     }
     if (!checked) return context_.PostResult(std::move(done), checked);
     if (byte_count != 0 && access_recorder_.MustClearSetIdBits()) {
-      return RunWithoutSetIdBits(
-          options, std::move(done),
-          [this, copy = std::vector(extents.begin(), extents.end())](const Deadline& deadline, auto tracked) {
-            StartWrite(access_, copy, deadline, std::move(tracked));
-          });
+      return RunWithoutSetIdBits(options, std::move(done),
+                                 [this, is_write_back, copy = std::vector(extents.begin(), extents.end())](
+                                     const Deadline& deadline, auto tracked) {
+                                   StartWrite(access_, copy, deadline,
+                                              TrackWrite(is_write_back, deadline, std::move(tracked)));
+                                 });
     }
     WriteBehindBuffer& buffer = access_.file->write_behind;
-    if (byte_count != 0 && byte_count <= write_behind_bytes_) {
+    if (byte_count != 0 && byte_count <= write_behind_bytes_ && !is_write_back) {
       buffer.Write(access_.file, access_.handle, extents, write_behind_bytes_, MakeDeadline(options),
                    TrackOperation(std::move(done)));
     } else if (buffer.IsEmpty()) {
-      StartWrite(access_, extents, MakeDeadline(options), TrackOperation(std::move(done)));
+      const Deadline deadline = MakeDeadline(options);
+      StartWrite(access_, extents, deadline,
+                 TrackWrite(is_write_back, deadline, TrackOperation(std::move(done))));
     } else {
-      RunAfterBufferedWrites(
-          options, std::move(done),
-          [this, copy = std::vector(extents.begin(), extents.end())](const Deadline& deadline, auto tracked) {
-            StartWrite(access_, copy, deadline, std::move(tracked));
-          });
+      RunAfterBufferedWrites(options, std::move(done),
+                             [this, is_write_back, copy = std::vector(extents.begin(), extents.end())](
+                                 const Deadline& deadline, auto tracked) {
+                               StartWrite(access_, copy, deadline,
+                                          TrackWrite(is_write_back, deadline, std::move(tracked)));
+                             });
     }
     if (byte_count == 0) return;
     const uint64_t length = extents.back().data.size();
@@ -110,7 +140,7 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
     RunWithoutSetIdBits(options, std::move(done), [this, data](const Deadline& deadline, auto tracked) {
       // The append may outlast its callback, and a Close must still wait for it.
       const uint64_t sequence = operations_.Allocate();
-      StartAppend(access_, data, deadline, std::move(tracked),
+      StartAppend(access_, data, deadline, TrackWrite(/*is_write_back=*/false, deadline, std::move(tracked)),
                   [self = shared_from_this(), sequence] { self->EndOperation(sequence); });
     });
   }
@@ -170,7 +200,12 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
         access_.file, deadline,
         [access = access_, lock, wait, deadline, done = std::move(done)](Result<void> flushed) mutable {
           if (!flushed) return done(std::move(flushed));
-          SetFileLock(access, lock, wait, deadline, std::move(done));
+          access.file->write_lease->WaitForAnnouncement(
+              deadline,
+              [access, lock, wait, deadline, done = std::move(done)](Result<void> announced) mutable {
+                if (!announced) return done(std::move(announced));
+                SetFileLock(access, lock, wait, deadline, std::move(done));
+              });
         });
   }
 
@@ -195,6 +230,7 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
     RunWhenDrained([this, self = shared_from_this(), done = std::move(done)]() mutable {
       HandleState& handle = *access_.handle;
       context_.session.RemoveHandle(session_key_);
+      if (handle.is_writable()) access_.file->write_lease->RemoveHandle(handle);
       if (--access_.file->handle_count == 0) context_.open_files.erase(handle.file());
       if (!handle.is_writable()) {
         handle.Close([](Result<void>) {});
@@ -231,6 +267,20 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
     };
   }
 
+  // Returns the callback of a write that starts now. It acknowledges once other clients' caches are current.
+  template <typename T>
+  Callback<T> TrackWrite(bool is_write_back, const Deadline& deadline, Callback<T> done) {
+    WriteLease& lease = *access_.file->write_lease;
+    return [&lease, is_write_back, deadline, sequence = lease.BeginWrite(),
+            done = std::move(done)](Result<T> result) mutable {
+      lease.EndWrite(sequence);
+      if (!result || is_write_back || lease.IsAnnounced()) return done(std::move(result));
+      lease.WaitForAnnouncement(deadline, [result, done = std::move(done)](Result<void> announced) mutable {
+        done(announced ? std::move(result) : ForwardError(announced));
+      });
+    };
+  }
+
   void EndOperation(uint64_t sequence) {
     operations_.Complete(sequence);
     while (!barriers_.empty() && barriers_.front().first <= operations_.completed_below()) {
@@ -240,9 +290,14 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
     }
   }
 
-  // Runs `task` once the operations that have been started, and their buffered writes, have ended.
+  // Runs `task` once the operations that have been started, and their buffered writes, have ended and are
+  // announced.
   void RunWhenDrained(Task task) {
-    barriers_.emplace_back(operations_.next_sequence(), std::move(task));
+    barriers_.emplace_back(operations_.next_sequence(), [access = access_, task = std::move(task)]() mutable {
+      if (!access.handle->is_writable()) return task();
+      access.file->write_lease->WaitForAnnouncement(
+          {}, [task = std::move(task)](Result<void>) mutable { task(); });
+    });
     EndOperation(operations_.Allocate());
   }
 
@@ -278,7 +333,7 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
     const ReadExtent last = extents.empty() ? ReadExtent{} : extents.back();
     const uint64_t stride = read_pattern_.RecordAccess(last.offset, last.data.size());
     const bool is_streaming = stride != 0 || last.data.size() >= kMinStripeUnit;
-    StartRead(access_, extents, is_streaming, std::move(deadline), std::move(done));
+    StartPrefixRead(access_, extents, is_streaming, std::move(deadline), std::move(done));
     if (!last.data.empty()) PrefetchLayouts(last.offset, stride, /*write_size=*/0);
   }
 
@@ -301,6 +356,7 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
   ClientContext& context_;
   const FileAttributes attributes_;
   const bool is_created_;
+  const uint64_t contents_grant_number_;
   const uint64_t write_behind_bytes_;
   const uint64_t session_key_;
   AccessRecorder access_recorder_;
@@ -315,7 +371,8 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
 }  // namespace
 
 std::shared_ptr<FileHandle> CreateFileHandle(ClientContext& context, const OpenRequest& request,
-                                             OpenReply reply, uint64_t write_behind_bytes) {
+                                             OpenReply reply, const LeaseTicket& ticket,
+                                             uint64_t write_behind_bytes) {
   const auto handle = std::make_shared<HandleState>(context, request, reply);
   std::shared_ptr<SharedFile>& file = context.open_files[handle->file()];
   if (!file) file = std::make_shared<SharedFile>(context, handle->file(), reply.file.segment_size);
@@ -329,7 +386,14 @@ std::shared_ptr<FileHandle> CreateFileHandle(ClientContext& context, const OpenR
   });
   if (handle->is_readable() && (is_parallel || has_full_stripe))
     context.map_cache.ConnectToShards(Lane::kControl);
-  auto open_file = std::make_shared<OpenFile>(HandleAccess{file, handle}, request, reply, write_behind_bytes);
+  if (handle->is_writable()) file->write_lease->AddHandle(handle, ticket, reply.lease);
+  file->settled_size->Record(reply.file.generation, reply.file.attributes.size);
+  const bool has_contents_lease =
+      reply.lease.has_contents &&
+      context.leases.IsGrantCurrent(ticket, handle->file(), NoticeKind::kContentsChanged);
+  auto open_file =
+      std::make_shared<OpenFile>(HandleAccess{file, handle}, request, reply,
+                                 has_contents_lease ? reply.lease.number : 0, write_behind_bytes);
 
   // Caching the remaining layouts now lets the handle work through an outage of the metadata servers.
   const uint64_t size = reply.file.attributes.size;

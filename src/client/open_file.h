@@ -7,6 +7,7 @@ namespace fairfs {
 
 // `reply.file` must have passed ValidateFileView.
 std::shared_ptr<FileHandle> CreateFileHandle(ClientContext& context, const OpenRequest& request,
-                                             OpenReply reply, uint64_t write_behind_bytes);
+                                             OpenReply reply, const LeaseTicket& ticket,
+                                             uint64_t write_behind_bytes);
 
 }  // namespace fairfs

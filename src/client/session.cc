@@ -13,9 +13,10 @@ uint64_t Session::AddHandle(std::shared_ptr<HandleState> handle) {
   return last_key_;
 }
 
-void Session::Close(const Deadline& deadline, Callback<void> done) {
+void Session::Close(bool has_leases, const Deadline& deadline, Callback<void> done) {
   handles_.clear();
-  if (!metadata_.HasSession()) return executor_.Post([done = std::move(done)]() mutable { done({}); });
+  if (!metadata_.HasSession() && !has_leases)
+    return executor_.Post([done = std::move(done)]() mutable { done({}); });
   metadata_.Call(CloseSessionRequest{{.credentials = metadata_.last_credentials()}}, deadline,
                  DiscardValue<EmptyReply>(std::move(done)));
 }

@@ -18,7 +18,8 @@ class Session {
   // Returns the key for RemoveHandle.
   uint64_t AddHandle(std::shared_ptr<HandleState> handle);
   void RemoveHandle(uint64_t key) { handles_.erase(key); }
-  void Close(const Deadline& deadline, Callback<void> done);
+  // With `has_leases`, tells the leader also if no session has started.
+  void Close(bool has_leases, const Deadline& deadline, Callback<void> done);
 
  private:
   void ScheduleKeepAlive();

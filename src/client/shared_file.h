@@ -5,8 +5,10 @@
 #include <memory>
 
 #include "client/layout_cache.h"
+#include "client/prefix_read.h"
 #include "client/size_query.h"
 #include "client/write_behind.h"
+#include "client/write_lease.h"
 
 namespace fairfs {
 
@@ -14,11 +16,15 @@ struct SharedFile {
   SharedFile(ClientContext& context, FileId file, uint64_t segment_size)
       : context(context),
         layouts(std::make_shared<LayoutCache>(context, segment_size)),
-        sizes(std::make_shared<SizeQueryBatcher>(context, file)) {}
+        sizes(std::make_shared<SizeQueryBatcher>(context, file)),
+        settled_size(std::make_shared<SettledSize>(context)),
+        write_lease(std::make_shared<WriteLease>(context, file)) {}
 
   ClientContext& context;
   const std::shared_ptr<LayoutCache> layouts;
   const std::shared_ptr<SizeQueryBatcher> sizes;
+  const std::shared_ptr<SettledSize> settled_size;
+  const std::shared_ptr<WriteLease> write_lease;
   WriteBehindBuffer write_behind;
   std::deque<Task> append_queue;  // Starts each waiting append.
   bool is_appending = false;

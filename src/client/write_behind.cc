@@ -65,7 +65,9 @@ void WriteBehindBuffer::SendEntries(const std::shared_ptr<SharedFile>& file) {
     const WriteExtent extent{entry.offset, entry.data};
     HandleAccess access{file, entry.handle};
     StartWrite(std::move(access), {&extent, 1}, file->context.metadata.MakeDeadline({}),
-               [this, file, entry = std::move(entry)](Result<void> result) {
+               [this, file, entry = std::move(entry),
+                sequence = file->write_lease->BeginWrite()](Result<void> result) {
+                 file->write_lease->EndWrite(sequence);
                  HandleResult(file, entry, std::move(result));
                });
   }

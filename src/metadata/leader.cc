@@ -50,6 +50,16 @@ Result<std::string> ReleaseReply(Operation& operation, ReplyRecord record) {
   return std::move(record.body);
 }
 
+// Makes `done` pass its reply on only once `barrier` has no pending notice.
+void DelayReply(std::shared_ptr<NoticeBarrier> barrier, Callback<Message>& done) {
+  if (!barrier || !barrier->IsPending()) return;
+  done = [barrier = std::move(barrier), done = std::move(done)](Result<Message> reply) mutable {
+    barrier->Wait([reply = std::move(reply), done = std::move(done)](Result<void> notified) mutable {
+      notified ? done(std::move(reply)) : done(ForwardError(notified));
+    });
+  };
+}
+
 }  // namespace
 
 Leader::Leader(Executor& executor, Transport& transport, KeyValueStore& store, LogReplica& replica,
@@ -170,15 +180,18 @@ void Leader::ExecuteRequest(std::unique_ptr<ClientRequest> request) {
   Transaction transaction(state_, /*may_block=*/request->prefetch_count >= kMaxPrefetchesPerRequest);
   Operation operation{transaction, request->peer, request->context,
                       cluster_,    mover_,        options_.sign_capability};
+  leases_.BeginRequest(request->context.id);
   Result<std::string> body = route.is_mutation ? ExecuteMutation(operation, route, request->message)
                                                : route.execute(*this, operation, request->message.body);
   if (transaction.IsAborted()) {
+    leases_.EndRequest();
     if (!transaction.missing_keys().empty())
       return PrefetchAndRetry(std::move(request), transaction.missing_keys());
     return request->done(MakeError(ErrorCode::kOutcomeUnknown, "the metadata store is damaged"));
   }
   if (!body && !route.is_mutation) transaction.DiscardWrites();
   queue_.Charge(request->job, transaction.access_count(), transaction.Submit());
+  const std::shared_ptr<NoticeBarrier> barrier = leases_.EndRequest();
 
   if (operation.blocking_file && executor_.GetTime() - request->arrival_time < kMaxBlockedTime &&
       blocked_requests_.size() < kMaxBlockedRequestCount) {
@@ -187,6 +200,9 @@ void Leader::ExecuteRequest(std::unique_ptr<ClientRequest> request) {
   }
   Result<Message> reply =
       body ? Result<Message>(Message{request->message.type, std::move(*body)}) : ForwardError(body);
+  DelayReply(barrier, request->done);
+  if (route.is_mutation || request->message.type == AcquireLeaseRequest::kType)
+    DelayReply(leases_.holders().previous_term_barrier(), request->done);
   if (state_.IsConfirmed(transaction.required_batch())) return request->done(std::move(reply));
   state_.WaitUntilConfirmed(
       transaction.required_batch(),
@@ -270,6 +286,8 @@ void Leader::FailRequests() {
     request->done(MakeError(ErrorCode::kOutcomeUnknown, "the metadata leader changed during the request"));
   }
   state_.FailWaiters();
+  leases_.holders().FailRequests(
+      {ErrorCode::kOutcomeUnknown, "the metadata leader changed during the request"});
 }
 
 }  // namespace fairfs

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "metadata/cluster_state.h"
+#include "metadata/file_lease_table.h"
 #include "metadata/job_activity.h"
 #include "metadata/job_registry.h"
 #include "metadata/log_trimmer.h"
@@ -28,6 +29,10 @@ class Leader {
   const ClusterMap& GetClusterMap() const { return cluster_.committed_map(); }
 
   void FindDeletedFiles(const FindDeletedFilesRequest& request, Callback<FindDeletedFilesReply> done);
+
+  void PollLeases(const Peer& peer, const PollLeasesRequest& request, Callback<PollLeasesReply> done) {
+    leases_.holders().HandlePoll(peer, request, std::move(done));
+  }
 
   // Answers every waiting request with an error. Called before destruction at the end of the term.
   void FailRequests();
@@ -66,6 +71,7 @@ class Leader {
   JobRegistry jobs_;
   JobActivityTable job_activity_{executor_};
   SessionTable sessions_;
+  FileLeaseTable leases_{state_, /*has_previous_sessions=*/sessions_.CountActiveSessions() != 0};
   ObjectReclaimer reclaimer_;
   SegmentMover mover_;
   QuotaRecounter quota_recounter_{state_};

@@ -12,7 +12,9 @@ absl::flat_hash_map<MessageType, Leader::Route> Leader::BuildRoutes() {
                    const Result<Request> request = DecodeMessage<Request>(body);
                    if (!request) return ForwardError(request);
                    Result<typename Request::Reply> reply;
-                   if constexpr (requires { Execute(operation, *request); }) {
+                   if constexpr (requires { leader.leases_.Execute(operation, *request); }) {
+                     reply = leader.leases_.Execute(operation, *request);
+                   } else if constexpr (requires { Execute(operation, *request); }) {
                      reply = Execute(operation, *request);
                    } else {
                      reply = leader.Serve(operation, *request);
@@ -26,7 +28,8 @@ absl::flat_hash_map<MessageType, Leader::Route> Leader::BuildRoutes() {
 
 const Leader::Route* Leader::FindRoute(MessageType type) {
   static const auto routes =
-      BuildRoutes<StatRequest, MakeNodeRequest, RemoveRequest, RenameRequest, LinkRequest, ReadLinkRequest,
+      BuildRoutes<AcquireLeaseRequest, DrainWritesRequest, LookUpRequest, LeasedListRequest, StatRequest,
+                  MakeNodeRequest, RemoveRequest, RenameRequest, LinkRequest, ReadLinkRequest,
                   SetAttributesRequest, ListRequest, GetExtendedAttributeRequest, SetExtendedAttributeRequest,
                   ListExtendedAttributesRequest, GetLayoutPolicyRequest, SetLayoutPolicyRequest, OpenRequest,
                   CloseRequest, TruncateRequest, GetSegmentsRequest, GetLastSegmentsRequest,
@@ -49,6 +52,7 @@ Result<KeepAliveReply> Leader::Serve(Operation& operation, const KeepAliveReques
 }
 
 Result<EmptyReply> Leader::Serve(Operation& operation, const CloseSessionRequest& /*request*/) {
+  leases_.holders().Close(operation.peer, operation.context.id.client);
   if (sessions_.Close(operation.context.id.client)) operation.transaction.DependOnOpenBatch();
   return EmptyReply();
 }

@@ -89,6 +89,11 @@ void MetadataService::RegisterHandlers() {
         if (!IsLeader()) return done(MakeNotLeaderError());
         done(leader_->GetClusterMap().GetChangesSince(request.known_version));
       });
+  dispatcher_.Register<PollLeasesRequest>(
+      [this](const Peer& peer, const PollLeasesRequest& request, Callback<PollLeasesReply> done) {
+        if (!leader_) return done(MakeNotLeaderError());
+        leader_->PollLeases(peer, request, std::move(done));
+      });
   dispatcher_.Register<FindDeletedFilesRequest>(
       [this](const Peer&, const FindDeletedFilesRequest& request, Callback<FindDeletedFilesReply> done) {
         if (!leader_) return done(MakeNotLeaderError());

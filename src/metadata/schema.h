@@ -12,6 +12,7 @@ enum class Table : char {
   kDisk = 'D',               // disk: DiskInfo
   kGroup = 'G',              // group: GroupInfo
   kJob = 'J',                // name: JobRecord
+  kLeaseHolder = 'L',        // client: LeaseHolderRecord
   kJobTableHeader = 'V',     // JobTableHeader
   kCounters = 'c',           // Counters
   kDeletion = 'd',           // file: DeletionRecord
@@ -155,6 +156,14 @@ struct SessionRecord {
   uint32_t peer_uid = 0;
   uint32_t expiry_count = 0;
   uint64_t completed_below = 0;
+};
+
+// A client that may serve from its caches. A new leader waits for it.
+struct LeaseHolderRecord {
+  static constexpr size_t kRequiredFieldCount = 2;
+
+  uint32_t peer_uid = 0;
+  uint64_t incarnation = 0;
 };
 
 struct Truncation {

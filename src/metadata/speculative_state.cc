@@ -104,6 +104,7 @@ Result<std::vector<KeyValue>> SpeculativeState::Scan(KeyRange range, size_t max_
 
 size_t SpeculativeState::Merge(WriteSet& writes) {
   if (is_damaged_) return 0;
+  if (merge_observer_) merge_observer_(writes);
   Batch& batch = batches_.back();
   size_t byte_count = 0;
   absl::InlinedVector<HashedKey, kUsualWriteCount> keys;

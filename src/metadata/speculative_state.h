@@ -26,6 +26,9 @@ class SpeculativeState {
   SpeculativeState(Executor& executor, LogReplica& replica, KeyValueStore& store, size_t cache_bytes,
                    CommitObserver observer);
 
+  // `observer` receives the writes of each transaction when they become visible, before they commit.
+  void SetMergeObserver(CommitObserver observer) { merge_observer_ = std::move(observer); }
+
   Executor& executor() { return executor_; }
   uint64_t GetOpenBatch() const { return batches_.back().number; }
   // The bytes of the batches that have not reached the store.
@@ -78,6 +81,7 @@ class SpeculativeState {
   LogReplica& replica_;
   KeyValueStore& store_;
   CommitObserver observer_;
+  CommitObserver merge_observer_;
   PendingWrites pending_writes_;                // Has the same batches as `batches_`.
   ValueCache cache_;                            // Out of date for the keys in `pending_writes_`.
   std::optional<std::string> last_read_value_;  // Backs the result of a blocking Get.

@@ -9,6 +9,7 @@
 
 #include "protocol/capability.h"
 #include "protocol/layout.h"
+#include "protocol/lease_messages.h"
 #include "protocol/metadata_context.h"
 
 namespace fairfs {
@@ -32,6 +33,7 @@ struct OpenReply {
   HandleId handle = 0;
   bool is_created = false;
   FileView file;  // With the first few allocated segments. Segment 0 is absent if no disk was available.
+  LeaseGrant lease;
 };
 
 // Opens a regular file (kIsDirectory for a directory). The handle keeps an unlinked file alive. While a
@@ -52,6 +54,7 @@ struct OpenRequest {
   std::optional<LayoutPolicy> policy;  // For a new file, in place of its directory's.
   uint32_t umask = 0;                  // Ignored in a directory with a default ACL.
   bool keeps_access_time = false;      // As O_NOATIME.
+  LeaseEpoch lease_epoch = 0;          // Asks for the kContents and kWrite leases that conflict with none.
 };
 
 inline constexpr Duration kAccessTimeResolution = 24h;

@@ -4,5 +4,6 @@
 
 #include "protocol/admin_messages.h"
 #include "protocol/file_messages.h"
+#include "protocol/lease_messages.h"
 #include "protocol/namespace_messages.h"
 #include "protocol/scan_messages.h"

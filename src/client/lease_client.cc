@@ -1,0 +1,206 @@
+#include "client/lease_client.h"
+
+#include <spdlog/spdlog.h>
+
+namespace fairfs {
+namespace {
+
+constexpr Duration kTicketLifetime = 10s;
+constexpr Duration kTickInterval = 500ms;
+// After a longer gap between two ticks, a notice may have gone unanswered for kLeaseExpiryTime.
+constexpr Duration kMaxTickGap = 2s;
+
+template <typename T>
+std::vector<T> TakePollItems(std::vector<T>& items) {
+  const auto first = items.end() - static_cast<ptrdiff_t>(std::min(items.size(), kMaxPollItemCount));
+  std::vector<T> taken(first, items.end());
+  items.erase(first, items.end());
+  return taken;
+}
+
+}  // namespace
+
+LeaseClient::LeaseClient(Executor& executor, MetadataClient& metadata, NoticeHandler handle_write_notice)
+    : executor_(executor), metadata_(metadata), handle_write_notice_(std::move(handle_write_notice)) {}
+
+void LeaseClient::StartCaching(LeaseCache& cache) {
+  cache_ = &cache;
+  AddUser();
+}
+
+void LeaseClient::AddUser() {
+  ++user_count_;
+  if (std::exchange(is_polling_, true)) return;
+  tick_time_ = executor_.GetTime();
+  failure_count_ = 0;
+  ScheduleTick();
+  SendPoll();
+}
+
+bool LeaseClient::Stop() {
+  is_stopped_ = true;
+  return std::exchange(epoch_, 0) != 0;
+}
+
+bool LeaseClient::IsPaused() const { return executor_.GetTime() - tick_time_ > kMaxTickGap; }
+
+bool LeaseClient::IsLeaderUnreachable() const {
+  return is_stopped_ || (failure_count_ != 0 && !IsPaused() &&
+                         executor_.GetTime() - first_failure_time_ >= kLeaderUnreachableTime);
+}
+
+bool LeaseClient::IsWriteGenerationCurrent(uint64_t generation) const {
+  return generation == write_generation_ && !IsPaused();
+}
+
+void LeaseClient::WaitForRegistration(Task done) {
+  if (IsValid() || IsLeaderUnreachable()) return done();
+  registration_waiters_.push_back(std::move(done));
+}
+
+void LeaseClient::RunRegistrationWaiters() {
+  for (Task& waiter : std::exchange(registration_waiters_, {})) WaitForRegistration(std::move(waiter));
+}
+
+LeaseTicket LeaseClient::CreateTicket() const {
+  return {IsValid() ? epoch_ : 0, write_generation_, received_sequence_, executor_.GetTime()};
+}
+
+bool LeaseClient::IsGrantCurrent(const LeaseTicket& ticket, FileId file, NoticeKind kind) const {
+  return IsValid() && ticket.epoch == epoch_ && executor_.GetTime() - ticket.time < kTicketLifetime &&
+         std::ranges::none_of(recent_notices_, [&](const auto& notices) {
+           const auto notice = notices.find(std::pair(file, kind));
+           return notice != notices.end() && notice->second > ticket.received_sequence;
+         });
+}
+
+void LeaseClient::Release(const LeaseRelease& release) {
+  if (epoch_ == 0 || release.grant_number == 0) return;
+  releases_.push_back(release);
+  if (releases_.size() >= kMaxPollItemCount) SchedulePoll();
+}
+
+void LeaseClient::ScheduleTick() {
+  if (!is_polling_ || is_stopped_ || std::exchange(is_tick_scheduled_, true)) return;
+  executor_.ScheduleAfter(kTickInterval, [this] {
+    if (IsPaused()) {
+      ++write_generation_;
+      first_failure_time_ = executor_.GetTime();
+    }
+    tick_time_ = executor_.GetTime();
+    is_tick_scheduled_ = false;
+    ScheduleTick();
+    RunRegistrationWaiters();
+  });
+}
+
+void LeaseClient::SchedulePoll() {
+  if (std::exchange(is_poll_scheduled_, true)) return;
+  executor_.Post([this] {
+    is_poll_scheduled_ = false;
+    SendPoll();
+  });
+}
+
+void LeaseClient::SendPoll() {
+  if (is_stopped_ || (epoch_ == 0 && is_emptying_cache_)) return;
+  if (epoch_ == 0) ++incarnation_;
+  PollLeasesRequest request{.context = {.id = {metadata_.client_id()}},
+                            .epoch = epoch_,
+                            .incarnation = incarnation_,
+                            .is_caching = cache_ != nullptr,
+                            .received_sequence = received_sequence_,
+                            .acknowledgements = TakePollItems(acknowledgements_),
+                            .releases = TakePollItems(releases_)};
+  if (!acknowledgements_.empty() || !releases_.empty()) SchedulePoll();
+  const Duration poll_time = epoch_ == 0 ? 0s : cache_ != nullptr ? kCachingPollTime : kWriterPollTime;
+  auto handle_reply = [this, request, number = ++poll_number_,
+                       send_time = executor_.GetTime()](Result<PollLeasesReply> reply) {
+    if (is_stopped_ || request.incarnation != incarnation_ || request.epoch != epoch_) return;
+    if (reply) {
+      failure_count_ = 0;
+      HandlePollReply(request, send_time, std::move(*reply));
+    } else {
+      if (failure_count_++ == 0) first_failure_time_ = executor_.GetTime();
+      std::ranges::copy(request.acknowledgements, std::back_inserter(acknowledgements_));
+      std::ranges::copy(request.releases, std::back_inserter(releases_));
+    }
+    if (number != poll_number_ && reply && epoch_ == request.epoch) return;
+    if (user_count_ == 0 && acknowledgements_.empty() && (releases_.empty() || !reply)) {
+      is_polling_ = false;
+      return EndEpoch();
+    }
+    if (reply) return SchedulePoll();
+    executor_.ScheduleAfter(ComputeBackoff(executor_, failure_count_), [this, latest = poll_number_] {
+      if (latest == poll_number_ && is_polling_) SendPoll();
+    });
+  };
+  metadata_.SendOnce(request, poll_time + kPollReplyTimeout, std::move(handle_reply));
+}
+
+void LeaseClient::HandlePollReply(const PollLeasesRequest& request, TimePoint send_time,
+                                  PollLeasesReply reply) {
+  if (request.epoch == 0) {
+    epoch_ = reply.epoch;
+    has_expired_ = false;
+    expiry_time_ = TimePoint::max();
+  }
+  if (reply.epoch != 0 && cache_ != nullptr) Renew(send_time + reply.duration);
+  if (reply.epoch == 0 || !IsValid()) return EndEpoch();
+  for (const LeaseNotice& notice : reply.notices) {
+    if (notice.sequence > received_sequence_) HandleNotice(notice);
+  }
+  RunRegistrationWaiters();
+}
+
+void LeaseClient::Renew(TimePoint expiry_time) {
+  if (!IsValid() || (expiry_time <= expiry_time_ && expiry_time_ != TimePoint::max())) return;
+  cache_->HandleRenewal(expiry_time);
+  if (!IsValid()) return;  // The cache may have heard of the renewal too late.
+  expiry_time_ = expiry_time;
+  executor_.CancelTimer(expiry_timer_);
+  expiry_timer_ = executor_.ScheduleAt(expiry_time, [this] { ExpireCache(); });
+}
+
+void LeaseClient::HandleNotice(const LeaseNotice& notice) {
+  received_sequence_ = notice.sequence;
+  if (executor_.GetTime() - period_start_time_ >= kTicketLifetime) {
+    period_start_time_ = executor_.GetTime();
+    recent_notices_[1] = std::exchange(recent_notices_[0], {});
+  }
+  recent_notices_[0][{notice.file, notice.kind}] = notice.sequence;
+  NoticeCallback done = [this, epoch = epoch_, sequence = notice.sequence](bool is_retained) {
+    if (epoch != epoch_) return;
+    acknowledgements_.push_back({sequence, is_retained});
+    SchedulePoll();
+  };
+  if (notice.kind == NoticeKind::kRevokeWrite || notice.kind == NoticeKind::kDrainWrites)
+    return handle_write_notice_(notice, std::move(done));
+  cache_ != nullptr ? cache_->HandleNotice(notice, std::move(done)) : done(false);
+}
+
+void LeaseClient::ExpireCache() {
+  executor_.CancelTimer(expiry_timer_);
+  if (cache_ == nullptr || epoch_ == 0 || std::exchange(has_expired_, true)) return;
+  spdlog::debug("the leases of epoch {} have ended", epoch_);
+  is_emptying_cache_ = true;
+  // After kLeaseExpiryTime nobody waits for this holder any more.
+  const auto finish = [this, incarnation = incarnation_] {
+    if (incarnation == incarnation_ && std::exchange(is_emptying_cache_, false) && epoch_ == 0)
+      SchedulePoll();
+  };
+  executor_.ScheduleAfter(kLeaseExpiryTime, finish);
+  cache_->HandleExpiry(finish);
+}
+
+void LeaseClient::EndEpoch() {
+  ExpireCache();
+  epoch_ = 0;
+  ++write_generation_;
+  received_sequence_ = 0;
+  acknowledgements_.clear();
+  releases_.clear();
+  recent_notices_ = {};
+}
+
+}  // namespace fairfs

@@ -1,0 +1,118 @@
+// The client's end of the lease protocol (docs/caching.md): registration, polls and notices.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+#include <deque>
+
+#include "client/metadata_client.h"
+#include "protocol/lease_messages.h"
+
+namespace fairfs {
+
+// A client stops waiting for a lease once no leader has answered for this long. If the metadata servers are
+// down, every lease has expired by then.
+inline constexpr Duration kLeaderUnreachableTime = 5s;
+
+// The argument says whether the holder retains a kContents lease.
+using NoticeCallback = absl::AnyInvocable<void(bool is_retained)>;
+using NoticeHandler = absl::AnyInvocable<void(const LeaseNotice&, NoticeCallback)>;
+
+// The owner of the kInode and kContents leases.
+class LeaseCache {
+ public:
+  virtual void HandleNotice(const LeaseNotice& notice, NoticeCallback done) = 0;
+  // Precedes each extension of the leases.
+  virtual void HandleRenewal(TimePoint expiry_time) = 0;
+  // All leases have ended. `done` must run once nothing is served from the cache.
+  virtual void HandleExpiry(Task done) = 0;
+
+ protected:
+  ~LeaseCache() = default;
+};
+
+// Taken before a request that may grant a lease, because a notice can overtake the reply.
+struct LeaseTicket {
+  LeaseEpoch epoch = 0;
+  uint64_t write_generation = 0;
+  uint64_t received_sequence = 0;
+  TimePoint time;
+};
+
+class LeaseClient {
+ public:
+  // `handle_write_notice` gets kRevokeWrite and kDrainWrites.
+  LeaseClient(Executor& executor, MetadataClient& metadata, NoticeHandler handle_write_notice);
+
+  // Registers as a caching holder. Must precede all other calls.
+  void StartCaching(LeaseCache& cache);
+  // A client without a cache polls only while it has users.
+  void AddUser();
+  void RemoveUser() { --user_count_; }
+  // Stops polling. Returns whether the leader may know this holder.
+  bool Stop();
+
+  // Whether the kInode and kContents leases of the current epoch may be used now.
+  bool IsValid() const { return epoch_ != 0 && !has_expired_ && executor_.GetTime() < expiry_time_; }
+  Duration GetRemainingTime() const { return IsValid() ? expiry_time_ - executor_.GetTime() : 0s; }
+  bool IsLeaderUnreachable() const;
+  // Runs `done` once IsValid or IsLeaderUnreachable holds; at once if it does now.
+  void WaitForRegistration(Task done);
+
+  LeaseTicket CreateTicket() const;
+  // Whether a grant in the reply to the request of `ticket` is still in force. `kind` is the notice that
+  // would have ended it.
+  bool IsGrantCurrent(const LeaseTicket& ticket, FileId file, NoticeKind kind) const;
+  // A kWrite lease does not expire, so that writes continue while the metadata servers are down. It ends
+  // when the leader may have stopped waiting for this client.
+  bool IsWriteGenerationCurrent(uint64_t generation) const;
+
+  // Sent with the next poll.
+  void Release(const LeaseRelease& release);
+
+ private:
+  void SendPoll();
+  void SchedulePoll();
+  void HandlePollReply(const PollLeasesRequest& request, TimePoint send_time, PollLeasesReply reply);
+  void HandleNotice(const LeaseNotice& notice);
+  void Renew(TimePoint expiry_time);
+  void ExpireCache();
+  void EndEpoch();
+  void RunRegistrationWaiters();
+  void ScheduleTick();
+  bool IsPaused() const;
+
+  Executor& executor_;
+  MetadataClient& metadata_;
+  NoticeHandler handle_write_notice_;
+  LeaseCache* cache_ = nullptr;
+  size_t user_count_ = 0;
+  bool is_polling_ = false;
+  bool is_stopped_ = false;
+
+  LeaseEpoch epoch_ = 0;
+  uint64_t incarnation_ = 0;
+  uint64_t write_generation_ = 1;
+  TimePoint expiry_time_;
+  TimerId expiry_timer_{};
+  bool has_expired_ = false;
+  bool is_emptying_cache_ = false;
+  std::vector<Task> registration_waiters_;
+
+  uint64_t poll_number_ = 0;
+  bool is_poll_scheduled_ = false;
+  uint32_t failure_count_ = 0;
+  TimePoint first_failure_time_;
+  TimePoint tick_time_;
+  bool is_tick_scheduled_ = false;
+
+  uint64_t received_sequence_ = 0;
+  std::vector<NoticeAcknowledgement> acknowledgements_;
+  std::vector<LeaseRelease> releases_;
+  // The sequence of the last notice of each file and kind, in this period and in the previous one.
+  std::array<absl::flat_hash_map<std::pair<FileId, NoticeKind>, uint64_t>, 2> recent_notices_;
+  TimePoint period_start_time_;
+};
+
+}  // namespace fairfs

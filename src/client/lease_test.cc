@@ -1,0 +1,205 @@
+#include "client/test_fixture.h"
+
+namespace fairfs {
+namespace {
+
+// Records the notices of one client, and acknowledges them unless told to hold them back.
+class RecordingCache final : public LeaseCache {
+ public:
+  void HandleNotice(const LeaseNotice& notice, NoticeCallback done) override {
+    notices.push_back(notice.kind);
+    is_acknowledging ? done(is_retaining) : held_callbacks.push_back(std::move(done));
+  }
+  void HandleRenewal(TimePoint) override {}
+  void HandleExpiry(Task done) override {
+    ++expiry_count;
+    done();
+  }
+
+  bool is_acknowledging = true;
+  bool is_retaining = false;
+  std::vector<NoticeKind> notices;
+  std::vector<NoticeCallback> held_callbacks;
+  size_t expiry_count = 0;
+};
+
+class LeaseTest : public ClientTest {
+ protected:
+  void SetUp() override {
+    ClientTest::SetUp();
+    ASSERT_OK(Close(*Open(first)));
+    leases.StartCaching(cache);
+    executor.RunFor(100ms);
+    ASSERT_TRUE(leases.IsValid());
+  }
+
+  size_t CountGrantedInodeLeases(TestClient& client, const std::string& name = "file") {
+    const LeaseEpoch epoch = client.core.GetLeaseClient().CreateTicket().epoch;
+    return Call(client, LookUpRequest{.epoch = epoch, .base = kRootDirectory, .name = name})
+        .value()
+        .leases.files.size();
+  }
+
+  Duration MeasureModeChange() {
+    const TimePoint start_time = executor.GetTime();
+    EXPECT_OK(Call(first, SetAttributesRequest{.path = {.path = "file"}, .mode = 0600}));
+    return executor.GetTime() - start_time;
+  }
+
+  std::shared_ptr<FileHandle> OpenForReading(TestClient& client) {
+    return Wait<std::shared_ptr<FileHandle>>(
+               [&](auto done) { client.core.Open({.path = {.path = "file"}}, 0, {}, std::move(done)); })
+        .value();
+  }
+
+  bool AcquireContentsLease(FileHandle& file) {
+    return Wait<LeaseGrant>([&](auto done) {
+             file.AcquireContentsLease(leases.CreateTicket().epoch, {}, std::move(done));
+           })
+        .value()
+        .has_contents;
+  }
+
+  RecordingCache cache;
+  LeaseClient& leases = second.core.GetLeaseClient();
+};
+
+TEST_F(LeaseTest, ChangeRevokesInodeLeaseOnceButReadingDoesNot) {
+  ASSERT_EQ(CountGrantedInodeLeases(second), 2);
+  ASSERT_OK(Close(*OpenForReading(first)));
+  executor.RunFor(10s);
+  EXPECT_TRUE(cache.notices.empty());
+  EXPECT_LT(MeasureModeChange(), 100ms);
+  MeasureModeChange();
+  EXPECT_EQ(cache.notices, std::vector{NoticeKind::kRevokeInode});
+  EXPECT_EQ(cache.expiry_count, 0);
+}
+
+TEST_F(LeaseTest, MissingNameIsCoveredByLeaseOnDirectory) {
+  ASSERT_EQ(CountGrantedInodeLeases(second, "new"), 1);
+  ASSERT_OK(Call(first, MakeNodeRequest{.path = {.path = "new"}}));
+  EXPECT_EQ(cache.notices, std::vector{NoticeKind::kRevokeInode});
+}
+
+TEST_F(LeaseTest, ContendedInodeIsNotLeasedUntilChangesStop) {
+  CountGrantedInodeLeases(second);
+  MeasureModeChange();
+  EXPECT_EQ(CountGrantedInodeLeases(second), 1);
+  executor.RunFor(2s);
+  EXPECT_EQ(CountGrantedInodeLeases(second), 2);
+}
+
+TEST_F(LeaseTest, IsolatedHolderExpiresBeforeChangeIsAcknowledged) {
+  CountGrantedInodeLeases(second);
+  isolated_hosts.insert("second");
+  EXPECT_LT(MeasureModeChange(), 3s);
+  EXPECT_FALSE(leases.IsValid());
+  EXPECT_EQ(cache.expiry_count, 1);
+  isolated_hosts.clear();
+  executor.RunFor(3s);
+  EXPECT_TRUE(leases.IsValid());
+}
+
+TEST_F(LeaseTest, HolderThatPollsWithoutAcknowledgingExpires) {
+  CountGrantedInodeLeases(second);
+  const LeaseEpoch epoch = leases.CreateTicket().epoch;
+  cache.is_acknowledging = false;
+  EXPECT_LT(MeasureModeChange(), 3s);
+  EXPECT_NE(leases.CreateTicket().epoch, epoch);
+  EXPECT_EQ(cache.expiry_count, 1);
+}
+
+TEST_F(LeaseTest, NoticeThatOvertakesGrantVoidsIt) {
+  const LeaseTicket ticket = leases.CreateTicket();
+  CountGrantedInodeLeases(second, "new");
+  EXPECT_TRUE(leases.IsGrantCurrent(ticket, kRootDirectory, NoticeKind::kRevokeInode));
+  ASSERT_OK(Call(first, MakeNodeRequest{.path = {.path = "new"}}));
+  EXPECT_FALSE(leases.IsGrantCurrent(ticket, kRootDirectory, NoticeKind::kRevokeInode));
+}
+
+TEST_F(LeaseTest, ParallelWritersSendNoLeaseRequests) {
+  const std::vector files = {Open(first), Open(second), Open(first)};
+  for (uint64_t index = 0; index < 30; ++index) ASSERT_OK(Write(*files[index % 3], index * 1000, "data"));
+  EXPECT_EQ(first.transport.call_counts[AcquireLeaseRequest::kType], 0);
+  EXPECT_EQ(second.transport.call_counts[AcquireLeaseRequest::kType], 0);
+}
+
+TEST_F(LeaseTest, WriteIsAnnouncedToHolderOfContentsUntilItReleases) {
+  const auto writer = Open(first);
+  const auto reader = OpenForReading(second);
+  EXPECT_EQ(reader->GetContentsGrantNumber(), 0);
+  ASSERT_TRUE(AcquireContentsLease(*reader));
+  cache.is_retaining = true;
+  for (size_t count = 1; count <= 3; ++count) {
+    ASSERT_OK(Write(*writer, 0, "data"));
+    EXPECT_EQ(cache.notices.size(), count);
+  }
+  cache.is_retaining = false;
+  for (int count = 0; count < 5; ++count) ASSERT_OK(Write(*writer, 0, "data"));
+  EXPECT_EQ(cache.notices.size(), 4);
+  EXPECT_EQ(first.transport.call_counts[AcquireLeaseRequest::kType], 5);
+}
+
+TEST_F(LeaseTest, SyncAnnouncesWriteBehindData) {
+  const auto writer = Open(first, "file", kMiB);
+  const auto reader = OpenForReading(second);
+  ASSERT_TRUE(AcquireContentsLease(*reader));
+  ASSERT_OK(Write(*writer, 0, "data"));
+  ASSERT_OK(Sync(*writer));
+  EXPECT_EQ(cache.notices, std::vector{NoticeKind::kContentsChanged});
+}
+
+TEST_F(LeaseTest, TruncationIsAnnounced) {
+  const auto reader = OpenForReading(second);
+  ASSERT_NE(reader->GetContentsGrantNumber(), 0);
+  ASSERT_OK(Wait<FileAttributes>(
+      [&](auto done) { first.core.Truncate({.path = {.path = "file"}, .size = 5}, {}, std::move(done)); }));
+  EXPECT_EQ(cache.notices, std::vector{NoticeKind::kContentsChanged});
+}
+
+TEST_F(LeaseTest, IsolatedWriterDelaysContentsLeaseByUnderThreeSeconds) {
+  const auto writer = Open(first);
+  const auto reader = OpenForReading(second);
+  isolated_hosts.insert("first");
+  const TimePoint start_time = executor.GetTime();
+  EXPECT_TRUE(AcquireContentsLease(*reader));
+  EXPECT_LT(executor.GetTime() - start_time, 3s);
+}
+
+TEST_F(LeaseTest, ReaderOfSequentialWriterSeesNoGap) {
+  const auto writer = Open(first);
+  const auto reader = OpenForReading(second);
+  // The first write reaches the server a second after the one that follows it.
+  bool is_delayed = false;
+  drop_message = [&](const Envelope& envelope) {
+    return is_delayed && envelope.source == "first" && envelope.destination.starts_with("storage");
+  };
+  const std::string data(2000, 'x');
+  is_delayed = true;
+  writer->Write(0, std::span(data).first(1000), {}, [](const Result<void>&) {});
+  executor.RunFor(10ms);
+  is_delayed = false;
+  ASSERT_OK(Write(*writer, 1000, std::string_view(data).substr(1000)));
+  EXPECT_EQ(Read(*reader, 0, 3000), data);
+}
+
+TEST_F(LeaseTest, OneChangeRevokesLeasesOfFourThousandHolders) {
+  std::deque<RecordingCache> caches(4000);
+  std::deque<TestClient> clients;
+  for (RecordingCache& other : caches)
+    clients.emplace_back(*this, fmt::format("node{}", clients.size()))
+        .core.GetLeaseClient()
+        .StartCaching(other);
+  executor.RunFor(100ms);
+  for (TestClient& client : clients) {
+    const LeaseEpoch epoch = client.core.GetLeaseClient().CreateTicket().epoch;
+    client.core.CallMetadata(LookUpRequest{.epoch = epoch, .base = kRootDirectory, .name = "file"}, {},
+                             [](const Result<LookUpReply>&) {});
+  }
+  executor.RunFor(100ms);
+  EXPECT_LT(MeasureModeChange(), 100ms);
+  for (const RecordingCache& other : caches) ASSERT_EQ(other.notices.size(), 1);
+}
+
+}  // namespace
+}  // namespace fairfs

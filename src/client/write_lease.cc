@@ -1,0 +1,100 @@
+#include "client/write_lease.h"
+
+#include "client/handle_state.h"
+
+namespace fairfs {
+namespace {
+
+constexpr Duration kReachabilityCheckInterval = 250ms;
+
+}  // namespace
+
+void WriteLease::AddHandle(std::shared_ptr<HandleState> handle, const LeaseTicket& ticket,
+                           const LeaseGrant& grant) {
+  handles_.push_back(std::move(handle));
+  context_.leases.AddUser();
+  RecordGrant(ticket, grant);
+}
+
+void WriteLease::RemoveHandle(const HandleState& handle) {
+  std::erase_if(handles_, [&](const auto& other) { return other.get() == &handle; });
+  context_.leases.RemoveUser();
+  if (!handles_.empty()) return;
+  Revoke();
+  if (grant_epoch_ == context_.leases.CreateTicket().epoch)
+    context_.leases.Release({file_, LeaseKind::kWrite, std::exchange(grant_number_, 0)});
+}
+
+void WriteLease::RecordGrant(const LeaseTicket& ticket, const LeaseGrant& grant) {
+  if (grant.number == 0) return;
+  grant_number_ = std::exchange(grant_epoch_, ticket.epoch) == ticket.epoch
+                      ? std::max(grant_number_, grant.number)
+                      : grant.number;
+  if (grant.has_write && !handles_.empty() &&
+      context_.leases.IsGrantCurrent(ticket, file_, NoticeKind::kRevokeWrite)) {
+    generation_ = ticket.write_generation;
+  }
+}
+
+void WriteLease::EndWrite(uint64_t sequence) {
+  if (!IsHeld()) {
+    ++ended_count_;
+    Announce();
+  }
+  writes_.Complete(sequence);
+  while (!write_waiters_.empty() && write_waiters_.front().first <= writes_.completed_below()) {
+    Task done = std::move(write_waiters_.front().second);
+    write_waiters_.pop_front();
+    done();
+  }
+}
+
+void WriteLease::WaitForWrites(Task done) {
+  if (writes_.completed_below() == writes_.next_sequence()) return done();
+  write_waiters_.emplace_back(writes_.next_sequence(), std::move(done));
+}
+
+void WriteLease::WaitForAnnouncement(const Deadline& deadline, Callback<void> done) {
+  if (IsAnnounced()) return done({});
+  announcement_waiters_.emplace_back(
+      ended_count_, context_.deadlines.Guard(deadline, true, "waiting for other clients to drop their caches",
+                                             std::move(done)));
+  RunAnnouncementWaiters();
+}
+
+void WriteLease::Announce() {
+  if (IsAnnounced() || handles_.empty() || std::exchange(is_announcing_, true)) return;
+  const LeaseTicket ticket = context_.leases.CreateTicket();
+  const std::shared_ptr<HandleState> handle = handles_.back();
+  handle->CallWithHandle(
+      AcquireLeaseRequest{.file = file_, .epoch = ticket.epoch, .kind = LeaseKind::kWrite}, {},
+      [this, self = shared_from_this(), handle, ticket, count = ended_count_](Result<LeaseGrant> grant) {
+        is_announcing_ = false;
+        if (grant) RecordGrant(ticket, *grant);
+        // Any other failure is permanent: the file is gone, or this client may no longer open it.
+        if (grant || !handle->is_closed()) announced_count_ = IsHeld() ? ended_count_ : count;
+        Announce();
+        RunAnnouncementWaiters();
+      });
+}
+
+void WriteLease::RunAnnouncementWaiters() {
+  while (!announcement_waiters_.empty() && (announcement_waiters_.front().first <= announced_count_ ||
+                                            context_.leases.IsLeaderUnreachable() || handles_.empty())) {
+    Callback<void> done = std::move(announcement_waiters_.front().second);
+    announcement_waiters_.pop_front();
+    done({});
+  }
+  if (announcement_waiters_.empty() || std::exchange(is_check_scheduled_, true)) return;
+  context_.executor.ScheduleAfter(kReachabilityCheckInterval, [this, self = shared_from_this()] {
+    is_check_scheduled_ = false;
+    RunAnnouncementWaiters();
+  });
+}
+
+void WriteLease::DiscardWaiters() {
+  write_waiters_.clear();
+  announcement_waiters_.clear();
+}
+
+}  // namespace fairfs

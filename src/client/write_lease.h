@@ -1,0 +1,58 @@
+// A client's kWrite lease on one file, and the notices that its writes need while it has none.
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "client/client_context.h"
+
+namespace fairfs {
+
+// A write is announced after it has ended, so a holder that refreshes its cache for the notice sees it.
+class WriteLease : public std::enable_shared_from_this<WriteLease> {
+ public:
+  WriteLease(ClientContext& context, FileId file) : context_(context), file_(file) {}
+
+  // Each writable handle is added, with the grant of its open, and removed.
+  void AddHandle(std::shared_ptr<HandleState> handle, const LeaseTicket& ticket, const LeaseGrant& grant);
+  void RemoveHandle(const HandleState& handle);
+  size_t GetHandleCount() const { return handles_.size(); }
+  void Revoke() { generation_ = 0; }
+
+  // Returns the sequence for EndWrite.
+  uint64_t BeginWrite() { return writes_.Allocate(); }
+  // Starts the announcement, unless the lease is held.
+  void EndWrite(uint64_t sequence);
+  // Runs `done` once the writes that have begun have ended.
+  void WaitForWrites(Task done);
+
+  bool IsAnnounced() const { return announced_count_ == ended_count_; }
+  // Invokes `done` once the writes that have ended are announced, or no leader can be reached.
+  void WaitForAnnouncement(const Deadline& deadline, Callback<void> done);
+
+  void DiscardWaiters();
+
+ private:
+  void RecordGrant(const LeaseTicket& ticket, const LeaseGrant& grant);
+  bool IsHeld() const { return context_.leases.IsWriteGenerationCurrent(generation_); }
+  void Announce();
+  void RunAnnouncementWaiters();
+
+  ClientContext& context_;
+  const FileId file_;
+  std::vector<std::shared_ptr<HandleState>> handles_;
+  uint64_t generation_ = 0;  // The LeaseClient's write generation at the grant, or zero.
+  LeaseEpoch grant_epoch_ = 0;
+  uint64_t grant_number_ = 0;
+
+  SequenceWindow writes_;
+  std::deque<std::pair<uint64_t, Task>> write_waiters_;  // Each waits for the writes below its sequence.
+
+  uint64_t ended_count_ = 0;  // Of writes that ended without the lease.
+  uint64_t announced_count_ = 0;
+  bool is_announcing_ = false;
+  bool is_check_scheduled_ = false;
+  std::deque<std::pair<uint64_t, Callback<void>>> announcement_waiters_;
+};
+
+}  // namespace fairfs

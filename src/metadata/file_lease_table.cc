@@ -1,0 +1,298 @@
+#include "metadata/file_lease_table.h"
+
+#include <absl/hash/hash.h>
+
+#include "metadata/operations.h"
+#include "metadata/paths.h"
+
+namespace fairfs {
+namespace {
+
+constexpr size_t kMaxLeaseCount = 32'000'000;
+// A writer and its reader, which may have a writable handle too. More writers write in no order.
+constexpr size_t kMaxDrainedWriterCount = 2;
+constexpr Duration kContentionPeriod = 500ms;
+// By then each writer has noticed the new leader, also if the old one was paused during its poll.
+constexpr Duration kWriterGraceTime = kWriterPollTime + kPollReplyTimeout + 500ms;
+
+// Opening a file for reading changes only `handle_count`, which no holder caches.
+size_t ComputeInodeDigest(Inode inode) {
+  inode.handle_count = 0;
+  return absl::HashOf(Encode(inode));
+}
+
+// A lost writer may have made a write durable without sending its notice.
+size_t ComputeContentsDigest(const Inode& inode) {
+  return absl::HashOf(inode.generation, inode.attributes.size, inode.has_lost_writer);
+}
+
+constexpr LeaseKind GetLeaseKind(NoticeKind kind) { return static_cast<LeaseKind>(kind); }
+static_assert(GetLeaseKind(NoticeKind::kRevokeInode) == LeaseKind::kInode &&
+              GetLeaseKind(NoticeKind::kContentsChanged) == LeaseKind::kContents &&
+              GetLeaseKind(NoticeKind::kRevokeWrite) == LeaseKind::kWrite);
+
+}  // namespace
+
+FileLeaseTable::FileLeaseTable(SpeculativeState& state, bool has_previous_sessions)
+    : executor_(state.executor()),
+      writer_grace_end_time_(executor_.GetTime() + (has_previous_sessions ? kWriterGraceTime : 0s)),
+      holders_(state, *this) {
+  state.SetMergeObserver(lifetime_.Guard([this](const WriteSet& writes) { HandleWrites(writes); }));
+  lifetime_.SchedulePeriodically(executor_, kContentionPeriod, [this] {
+    contended_files_[1] = std::exchange(contended_files_[0], {});
+    absl::erase_if(mutation_barriers_, [](const auto& entry) { return !entry.second->IsPending(); });
+  });
+}
+
+void FileLeaseTable::BeginRequest(const RequestId& id) {
+  request_ = id;
+  const auto earlier = mutation_barriers_.find(std::pair(id.client, id.sequence));
+  if (earlier != mutation_barriers_.end()) request_barrier_ = earlier->second;
+}
+
+std::shared_ptr<NoticeBarrier> FileLeaseTable::EndRequest() {
+  const RequestId id = std::exchange(request_, std::nullopt).value_or(RequestId());
+  if (request_barrier_ && id.sequence != 0) mutation_barriers_[{id.client, id.sequence}] = request_barrier_;
+  return std::move(request_barrier_);
+}
+
+Result<OpenReply> FileLeaseTable::Execute(Operation& operation, const OpenRequest& request) {
+  Result<OpenReply> reply = fairfs::Execute(operation, request);
+  if (!reply || request.lease_epoch == 0) return reply;
+  const Result<Inode> inode = LoadInode(operation.transaction, FileId{reply->file.attributes.inode});
+  LeaseHolder* holder = FindHolder(operation, request.lease_epoch);
+  if (!inode || holder == nullptr) return reply;
+  // A holder with an exact size could otherwise take an append at that size for an ordinary write.
+  if (request.is_writable) NotifyOthers(inode->GetId(), LeaseKind::kContents);
+  // An open takes only the leases that conflict with none.
+  LeaseGrant& grant = reply->lease;
+  grant = {.number = ++last_grant_number_,
+           .has_contents = holder->is_caching && !HasOtherHolder(inode->GetId(), LeaseKind::kWrite) &&
+                           (reply->is_created || !MayHaveUnknownWriter(*inode)),
+           .has_write = request.is_writable && !HasOtherHolder(inode->GetId(), LeaseKind::kContents)};
+  if (grant.has_contents) AddLease(*holder, *inode, LeaseKind::kContents, {grant.number});
+  if (request.is_writable)
+    AddLease(*holder, *inode, LeaseKind::kWrite,
+             {.grant_number = grant.number, .is_revoked = !grant.has_write});
+  return reply;
+}
+
+Result<LeaseGrant> FileLeaseTable::Execute(Operation& operation, const AcquireLeaseRequest& request) {
+  const Result<HandleRecord> handle = LoadHandle(operation, request.file, request.handle);
+  if (!handle) return ForwardError(handle);
+  const bool is_write = request.kind == LeaseKind::kWrite;
+  if (is_write ? !handle->is_writable : request.kind != LeaseKind::kContents) {
+    return MakeError(ErrorCode::kInvalidArgument, "handle {} cannot acquire a lease of kind {}",
+                     request.handle, static_cast<int>(request.kind));
+  }
+  const Result<Inode> inode = LoadInode(operation.transaction, request.file);
+  if (!inode) return ForwardError(inode);
+  LeaseHolder* holder = FindHolder(operation, request.epoch);
+  if (is_write) {
+    const bool has_readers = NotifyOthers(request.file, LeaseKind::kContents);
+    if (holder == nullptr) return LeaseGrant();
+    AddLease(*holder, *inode, request.kind,
+             {.grant_number = ++last_grant_number_, .is_revoked = has_readers});
+    return LeaseGrant{.number = last_grant_number_, .has_write = !has_readers};
+  }
+  FAIRFS_RETURN_IF_ERROR(operation.WaitForTruncation(*inode));
+  if (holder == nullptr || !holder->is_caching || MayHaveUnknownWriter(*inode)) return LeaseGrant();
+  NotifyOthers(request.file, LeaseKind::kWrite);
+  AddLease(*holder, *inode, request.kind, {++last_grant_number_});
+  return LeaseGrant{.number = last_grant_number_, .has_contents = true};
+}
+
+Result<EmptyReply> FileLeaseTable::Execute(Operation& operation, const DrainWritesRequest& request) {
+  FAIRFS_RETURN_IF_ERROR(LoadHandle(operation, request.file, request.handle));
+  const auto file = files_.find(request.file);
+  if (file == files_.end() || file->second[LeaseKind::kWrite].size() > kMaxDrainedWriterCount)
+    return EmptyReply();
+  for (const auto& [writer, lease] : file->second[LeaseKind::kWrite])
+    WaitForNotice(*writer, holders_.SendNotice(*writer, request.file, NoticeKind::kDrainWrites));
+  return EmptyReply();
+}
+
+Result<LookUpReply> FileLeaseTable::Execute(Operation& operation, const LookUpRequest& request) {
+  if (request.name.find('/') != std::string::npos || request.name == "." || request.name == "..")
+    return MakeError(ErrorCode::kInvalidArgument, "'{}' is not the name of a directory entry", request.name);
+  const Result<ResolvedPath> path =
+      ResolvePath(operation, {request.base, request.name}, LastComponent::kNoFollow);
+  if (!path) return ForwardError(path);
+  const std::optional<Inode>& inode = path->inode;
+  if (inode) FAIRFS_RETURN_IF_ERROR(operation.WaitForTruncation(*inode));
+  const bool has_entry = inode && !request.name.empty();
+  const Inode& base = inode && !has_entry ? *inode : path->directory;
+  LookUpReply reply{.base = base.GetAttributes()};
+  LeaseHolder* holder = FindHolder(operation, request.epoch);
+  GrantInodeLease(holder, base, reply.leases);
+  if (has_entry) {
+    reply.entry = inode->GetAttributes();
+    GrantInodeLease(holder, *inode, reply.leases);
+  }
+  return reply;
+}
+
+Result<LeasedListReply> FileLeaseTable::Execute(Operation& operation, const LeasedListRequest& request) {
+  Result<ListReply> page =
+      fairfs::Execute(operation, ListRequest{.path = {request.directory},
+                                             .cookie = request.cookie,
+                                             .max_entry_count = request.max_entry_count});
+  if (!page) return ForwardError(page);
+  LeasedListReply reply{std::move(*page)};
+  LeaseHolder* holder = FindHolder(operation, request.epoch);
+  for (const DirectoryEntry& entry : reply.page.entries) {
+    // A caller without search permission gets no attributes.
+    if (holder == nullptr || entry.attributes.link_count == 0) break;
+    const Result<Inode> inode = LoadInode(operation.transaction, FileId{entry.attributes.inode});
+    if (inode) GrantInodeLease(holder, *inode, reply.leases);
+  }
+  return reply;
+}
+
+LeaseHolder* FileLeaseTable::FindHolder(Operation& operation, LeaseEpoch epoch) {
+  if (operation.transaction.IsAborted()) return nullptr;
+  return holders_.Find(operation.peer, operation.context.id.client, epoch);
+}
+
+FileLeaseTable::Lease* FileLeaseTable::FindLease(LeaseHolder& holder, FileId id, LeaseKind kind) {
+  const auto file = files_.find(id);
+  if (file == files_.end()) return nullptr;
+  const auto lease = file->second[kind].find(&holder);
+  return lease == file->second[kind].end() ? nullptr : &lease->second;
+}
+
+bool FileLeaseTable::HasOtherHolder(FileId id, LeaseKind kind) {
+  const auto file = files_.find(id);
+  return file != files_.end() && std::ranges::any_of(file->second[kind], [&](const auto& entry) {
+           return !request_ || entry.first->client != request_->client;
+         });
+}
+
+bool FileLeaseTable::MayHaveUnknownWriter(const Inode& inode) const {
+  return inode.writer_count != 0 && executor_.GetTime() < writer_grace_end_time_;
+}
+
+void FileLeaseTable::AddLease(LeaseHolder& holder, const Inode& inode, LeaseKind kind, const Lease& lease) {
+  const auto [file, is_new] = files_.try_emplace(inode.GetId());
+  // Existing digests stay, so that the writes of this request are still compared with them.
+  if (is_new) {
+    file->second.inode_digest = ComputeInodeDigest(inode);
+    file->second.contents_digest = ComputeContentsDigest(inode);
+  }
+  if (file->second[kind].insert_or_assign(&holder, lease).second) ++lease_count_;
+  holder.files.insert(inode.GetId());
+}
+
+void FileLeaseTable::GrantInodeLease(LeaseHolder* holder, const Inode& inode, InodeLeases& leases) {
+  const FileId id = inode.GetId();
+  if (holder == nullptr || !holder->is_caching || inode.is_truncating || contended_files_[0].contains(id) ||
+      contended_files_[1].contains(id) || holder->files.size() >= kMaxLeaseCountPerHolder ||
+      lease_count_ >= kMaxLeaseCount) {
+    return;
+  }
+  if (leases.files.empty()) leases.grant_number = ++last_grant_number_;
+  AddLease(*holder, inode, LeaseKind::kInode, {leases.grant_number});
+  leases.files.push_back(
+      {id, inode.writer_count,
+       inode.extended_attribute_count != 0 || !inode.access_acl.empty() || !inode.default_acl.empty()});
+}
+
+void FileLeaseTable::RemoveLease(LeaseHolder& holder, FileId id, LeaseKind kind) {
+  const auto file = files_.find(id);
+  if (file == files_.end()) return;
+  lease_count_ -= file->second[kind].erase(&holder);
+  const auto& leases = file->second.leases;
+  if (std::ranges::none_of(leases, [&](const auto& map) { return map.contains(&holder); }))
+    holder.files.erase(id);
+  if (std::ranges::all_of(leases, [](const auto& map) { return map.empty(); })) files_.erase(file);
+}
+
+void FileLeaseTable::HandleAcknowledgement(LeaseHolder& holder, const LeaseNotice& notice, bool is_retained) {
+  if (notice.kind == NoticeKind::kDrainWrites) return;
+  const LeaseKind kind = GetLeaseKind(notice.kind);
+  Lease* lease = FindLease(holder, notice.file, kind);
+  if (lease == nullptr || lease->notice_sequence != notice.sequence) return;
+  lease->notice_sequence = 0;
+  lease->is_revoked = kind == LeaseKind::kWrite;
+  if (kind == LeaseKind::kInode || (kind == LeaseKind::kContents && !is_retained))
+    RemoveLease(holder, notice.file, kind);
+}
+
+void FileLeaseTable::HandleRelease(LeaseHolder& holder, const LeaseRelease& release) {
+  if (release.kind > LeaseKind::kWrite) return;
+  const Lease* lease = FindLease(holder, release.file, release.kind);
+  if (lease != nullptr && lease->grant_number == release.grant_number)
+    RemoveLease(holder, release.file, release.kind);
+}
+
+void FileLeaseTable::HandleRemoval(LeaseHolder& holder) {
+  for (const FileId id : std::exchange(holder.files, {})) {
+    for (const LeaseKind kind : {LeaseKind::kInode, LeaseKind::kContents, LeaseKind::kWrite})
+      RemoveLease(holder, id, kind);
+  }
+}
+
+void FileLeaseTable::HandleWrites(const WriteSet& writes) {
+  for (const auto& [key, value] : writes) {
+    const Table table = GetTable(key);
+    if (table == Table::kInode) {
+      HandleInodeWrite(FileId{GetKeyInteger(key, 0)}, value);
+    } else if (table == Table::kEntry || table == Table::kExtendedAttribute) {
+      RevokeInodeLeases(FileId{GetKeyInteger(key, 0)});
+    }
+  }
+}
+
+void FileLeaseTable::HandleInodeWrite(FileId id, const std::optional<std::string>& value) {
+  const auto entry = files_.find(id);
+  if (entry == files_.end()) return;
+  LeasedFile& file = entry->second;
+  const Inode inode = value ? Decode<Inode>(*value).value() : Inode();
+  const size_t inode_digest = ComputeInodeDigest(inode);
+  const size_t contents_digest = ComputeContentsDigest(inode);
+  if (std::exchange(file.inode_digest, inode_digest) != inode_digest) RevokeInodeLeases(id);
+  const bool have_contents_changed = std::exchange(file.contents_digest, contents_digest) != contents_digest;
+  if (have_contents_changed && inode.handle_count != 0) NotifyOthers(id, LeaseKind::kContents);
+
+  // These leases need handles, so they end without waiting for the releases.
+  std::vector<std::pair<LeaseHolder*, LeaseKind>> ended_leases;
+  for (const LeaseKind kind : {LeaseKind::kContents, LeaseKind::kWrite}) {
+    if ((kind == LeaseKind::kWrite ? inode.writer_count : inode.handle_count) != 0) continue;
+    for (const auto& [holder, lease] : file[kind]) ended_leases.emplace_back(holder, kind);
+  }
+  for (const auto& [holder, kind] : ended_leases) RemoveLease(*holder, id, kind);
+}
+
+void FileLeaseTable::RevokeInodeLeases(FileId id) {
+  if (contended_files_[1].contains(id) || HasOtherHolder(id, LeaseKind::kInode))
+    contended_files_[0].insert(id);
+  const auto file = files_.find(id);
+  if (file == files_.end()) return;
+  for (auto& [holder, lease] : file->second[LeaseKind::kInode]) Notify(*holder, id, LeaseKind::kInode, lease);
+}
+
+bool FileLeaseTable::NotifyOthers(FileId id, LeaseKind kind) {
+  if (!HasOtherHolder(id, kind)) return false;
+  for (auto& [holder, lease] : files_.at(id)[kind]) {
+    if (!lease.is_revoked && (!request_ || holder->client != request_->client))
+      Notify(*holder, id, kind, lease);
+  }
+  return true;
+}
+
+void FileLeaseTable::Notify(LeaseHolder& holder, FileId id, LeaseKind kind, Lease& lease) {
+  // A holder of kContents may have refreshed its cache for the pending notice before this change.
+  if (lease.notice_sequence == 0 || kind == LeaseKind::kContents)
+    lease.notice_sequence = holders_.SendNotice(holder, id, static_cast<NoticeKind>(kind));
+  // A write-back may need a new segment, and its holder acknowledges only after the write-back.
+  if (request_ && request_->client == holder.client && request_->sequence == 0) return;
+  WaitForNotice(holder, lease.notice_sequence);
+}
+
+void FileLeaseTable::WaitForNotice(LeaseHolder& holder, uint64_t sequence) {
+  if (!request_) return;
+  if (!request_barrier_) request_barrier_ = std::make_shared<NoticeBarrier>();
+  LeaseHolders::AddBarrier(holder, sequence, request_barrier_);
+}
+
+}  // namespace fairfs

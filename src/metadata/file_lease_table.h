@@ -1,0 +1,89 @@
+// Which holders have leases on which files, and which replies wait for their notices. Exists for one term.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+
+#include "metadata/lease_holders.h"
+#include "metadata/operation.h"
+
+namespace fairfs {
+
+class FileLeaseTable final : private LeaseHolders::Observer {
+ public:
+  // `has_previous_sessions`: clients may hold kWrite leases of an earlier leader.
+  FileLeaseTable(SpeculativeState& state, bool has_previous_sessions);
+
+  LeaseHolders& holders() { return holders_; }
+
+  // These two bracket one execution of a client request. EndRequest returns the barrier that the reply must
+  // wait for, or null. A retry of the mutation `id` gets the barrier of its first execution.
+  void BeginRequest(const RequestId& id);
+  std::shared_ptr<NoticeBarrier> EndRequest();
+
+  Result<OpenReply> Execute(Operation& operation, const OpenRequest& request);
+  Result<LeaseGrant> Execute(Operation& operation, const AcquireLeaseRequest& request);
+  Result<EmptyReply> Execute(Operation& operation, const DrainWritesRequest& request);
+  Result<LookUpReply> Execute(Operation& operation, const LookUpRequest& request);
+  Result<LeasedListReply> Execute(Operation& operation, const LeasedListRequest& request);
+
+ private:
+  struct Lease {
+    uint64_t grant_number = 0;
+    uint64_t notice_sequence = 0;  // The last unacknowledged notice since the grant, or zero.
+    bool is_revoked = false;       // A writer stays listed without its kWrite lease, for kDrainWrites.
+  };
+
+  // Addresses would make the order of notices differ between runs of one simulation.
+  struct HolderOrder {
+    bool operator()(const LeaseHolder* left, const LeaseHolder* right) const {
+      return left->client < right->client;
+    }
+  };
+
+  struct LeasedFile {
+    size_t inode_digest = 0;
+    size_t contents_digest = 0;
+    std::array<absl::btree_map<LeaseHolder*, Lease, HolderOrder>, kLeaseKindCount> leases;
+
+    auto& operator[](LeaseKind kind) { return leases[static_cast<size_t>(kind)]; }
+  };
+
+  void HandleAcknowledgement(LeaseHolder& holder, const LeaseNotice& notice, bool is_retained) override;
+  void HandleRelease(LeaseHolder& holder, const LeaseRelease& release) override;
+  void HandleRemoval(LeaseHolder& holder) override;
+
+  // Sends the notices that the writes of a transaction require.
+  void HandleWrites(const WriteSet& writes);
+  void HandleInodeWrite(FileId id, const std::optional<std::string>& value);
+  void RevokeInodeLeases(FileId id);
+  // Notifies the holders of `kind` other than the requester. Returns false if there are none.
+  bool NotifyOthers(FileId id, LeaseKind kind);
+  void Notify(LeaseHolder& holder, FileId id, LeaseKind kind, Lease& lease);
+  void WaitForNotice(LeaseHolder& holder, uint64_t sequence);
+
+  LeaseHolder* FindHolder(Operation& operation, LeaseEpoch epoch);
+  Lease* FindLease(LeaseHolder& holder, FileId id, LeaseKind kind);
+  bool HasOtherHolder(FileId id, LeaseKind kind);
+  bool MayHaveUnknownWriter(const Inode& inode) const;
+  void AddLease(LeaseHolder& holder, const Inode& inode, LeaseKind kind, const Lease& lease);
+  void GrantInodeLease(LeaseHolder* holder, const Inode& inode, InodeLeases& leases);
+  void RemoveLease(LeaseHolder& holder, FileId id, LeaseKind kind);
+
+  Executor& executor_;
+  const TimePoint writer_grace_end_time_;
+  absl::flat_hash_map<FileId, LeasedFile> files_;
+  size_t lease_count_ = 0;
+  uint64_t last_grant_number_ = 0;
+  // Inodes that one client changed under the lease of another, in this period and in the previous one.
+  std::array<absl::flat_hash_set<FileId>, 2> contended_files_;
+
+  std::optional<RequestId> request_;
+  std::shared_ptr<NoticeBarrier> request_barrier_;
+  absl::flat_hash_map<std::pair<ClientId, uint64_t>, std::shared_ptr<NoticeBarrier>> mutation_barriers_;
+  LeaseHolders holders_;
+  Lifetime lifetime_;
+};
+
+}  // namespace fairfs

@@ -1,0 +1,193 @@
+#include "metadata/lease_holders.h"
+
+namespace fairfs {
+namespace {
+
+constexpr size_t kMaxHolderCount = 2'000'000;
+// A holder without caches delays nobody by being silent, so it is kept through a missed poll.
+constexpr Duration kWriterIdleTimeout = 3 * kWriterPollTime;
+
+bool MayActFor(const Peer& peer, const LeaseHolder& holder) {
+  return peer.is_server || peer.uid == holder.record.peer_uid;
+}
+
+// A holder that polls but does not acknowledge a notice is not renewed past that notice.
+TimePoint GetRenewalTime(const LeaseHolder& holder) {
+  if (holder.notices.empty()) return holder.poll_time;
+  return std::min(holder.poll_time, holder.notices.begin()->second.creation_time);
+}
+
+TimePoint GetExpiryTime(const LeaseHolder& holder) {
+  if (holder.is_caching) return GetRenewalTime(holder) + kLeaseExpiryTime;
+  if (holder.notices.empty()) return holder.poll_time + kWriterIdleTimeout;
+  return holder.notices.begin()->second.creation_time + kLeaseExpiryTime;
+}
+
+}  // namespace
+
+void NoticeBarrier::CompleteNotice() {
+  if (--pending_count_ != 0) return;
+  for (Callback<void>& waiter : std::exchange(waiters_, {})) waiter({});
+}
+
+void NoticeBarrier::Wait(Callback<void> done) {
+  if (!IsPending()) return done({});
+  waiters_.push_back(std::move(done));
+}
+
+void NoticeBarrier::Fail(const Error& error) {
+  for (Callback<void>& waiter : std::exchange(waiters_, {})) waiter(tl::unexpected(error));
+}
+
+LeaseHolders::LeaseHolders(SpeculativeState& state, Observer& observer)
+    : state_(state), executor_(state.executor()), observer_(observer) {
+  Transaction transaction(state_);
+  for (const auto& [key, record] :
+       transaction.Scan<LeaseHolderRecord>(MakePrefixRange(MakeKey(Table::kLeaseHolder)))) {
+    const ClientId client{GetKeyInteger(key, 0)};
+    LeaseHolder& holder = holders_[client];
+    holder = {.client = client, .record = record, .is_caching = true, .poll_time = executor_.GetTime()};
+    // The holder cannot poll in epoch zero, so this notice ends only with its removal.
+    AddBarrier(holder, SendNotice(holder, FileId{}, NoticeKind::kRevokeInode), previous_term_barrier_);
+  }
+}
+
+LeaseHolder* LeaseHolders::Find(const Peer& peer, ClientId client, LeaseEpoch epoch) {
+  const auto entry = epoch == 0 ? holders_.end() : holders_.find(client);
+  if (entry == holders_.end() || entry->second.epoch != epoch || !MayActFor(peer, entry->second))
+    return nullptr;
+  return &entry->second;
+}
+
+void LeaseHolders::Close(const Peer& peer, ClientId client) {
+  const auto entry = holders_.find(client);
+  if (entry != holders_.end() && MayActFor(peer, entry->second)) Remove(entry->second);
+}
+
+void LeaseHolders::HandlePoll(const Peer& peer, const PollLeasesRequest& request,
+                              Callback<PollLeasesReply> done) {
+  if (std::max(request.acknowledgements.size(), request.releases.size()) > kMaxPollItemCount) {
+    return done(MakeError(ErrorCode::kLimitExceeded, "{} acknowledgements or {} releases exceed {}",
+                          request.acknowledgements.size(), request.releases.size(), kMaxPollItemCount));
+  }
+  if (request.epoch == 0) return Register(peer, request, std::move(done));
+  LeaseHolder* holder = Find(peer, request.context.id.client, request.epoch);
+  if (holder == nullptr) return SendReply(0, {}, std::move(done));
+  holder->received_sequence =
+      std::clamp(request.received_sequence, holder->received_sequence, holder->last_sequence);
+  for (const NoticeAcknowledgement& acknowledgement : request.acknowledgements)
+    Acknowledge(*holder, acknowledgement);
+  for (const LeaseRelease& release : request.releases) observer_.HandleRelease(*holder, release);
+  AnswerPoll(*holder);
+  holder->poll_time = executor_.GetTime();
+  holder->poll = std::move(done);
+  ScheduleTimer(*holder);
+}
+
+void LeaseHolders::Register(const Peer& peer, const PollLeasesRequest& request,
+                            Callback<PollLeasesReply> done) {
+  const ClientId client = request.context.id.client;
+  if (const auto entry = holders_.find(client); entry != holders_.end()) {
+    if (!MayActFor(peer, entry->second)) {
+      return done(
+          MakeError(ErrorCode::kNotPermitted, "client id {} does not belong to uid {}", client, peer.uid));
+    }
+    // A delayed duplicate says nothing about the holder's present caches.
+    if (request.incarnation <= entry->second.record.incarnation) return SendReply(0, {}, std::move(done));
+    Remove(entry->second);
+  }
+  if (holders_.size() >= kMaxHolderCount)
+    return done(MakeError(ErrorCode::kUnavailable, "there are {} lease holders", kMaxHolderCount));
+  LeaseHolder& holder = holders_[client];
+  holder = {.client = client,
+            .record = {.peer_uid = peer.uid, .incarnation = request.incarnation},
+            .epoch = executor_.GenerateRandom() | 1,
+            .is_caching = request.is_caching,
+            .poll_time = executor_.GetTime()};
+  ScheduleTimer(holder);
+  Transaction transaction(state_);
+  if (holder.is_caching) transaction.Put(MakeKey(Table::kLeaseHolder, client), holder.record);
+  transaction.Submit();
+  SendReply(transaction.required_batch(), {holder.epoch, kFileLeaseDuration}, std::move(done));
+}
+
+void LeaseHolders::Acknowledge(LeaseHolder& holder, const NoticeAcknowledgement& acknowledgement) {
+  const auto node = holder.notices.extract(acknowledgement.sequence);
+  if (node.empty()) return;
+  observer_.HandleAcknowledgement(holder, node.mapped().notice, acknowledgement.is_retained);
+  for (const auto& barrier : node.mapped().barriers) barrier->CompleteNotice();
+}
+
+uint64_t LeaseHolders::SendNotice(LeaseHolder& holder, FileId file, NoticeKind kind) {
+  const uint64_t sequence = ++holder.last_sequence;
+  holder.notices.emplace_hint(holder.notices.end(), sequence,
+                              PendingNotice{{sequence, file, kind}, executor_.GetTime()});
+  if (sequence == holder.received_sequence + 1) ScheduleTimer(holder);
+  return sequence;
+}
+
+void LeaseHolders::AddBarrier(LeaseHolder& holder, uint64_t sequence,
+                              const std::shared_ptr<NoticeBarrier>& barrier) {
+  holder.notices.at(sequence).barriers.push_back(barrier);
+  barrier->AddNotice();
+}
+
+void LeaseHolders::AnswerPoll(LeaseHolder& holder) {
+  if (!holder.poll) return;
+  PollLeasesReply reply{holder.epoch, kFileLeaseDuration - (holder.poll_time - GetRenewalTime(holder))};
+  for (auto entry = holder.notices.upper_bound(holder.received_sequence);
+       entry != holder.notices.end() && reply.notices.size() < kMaxPollItemCount; ++entry) {
+    reply.notices.push_back(entry->second.notice);
+  }
+  SendReply(0, std::move(reply), std::exchange(holder.poll, nullptr));
+}
+
+// Only a server that is still the leader may renew leases.
+void LeaseHolders::SendReply(uint64_t required_batch, PollLeasesReply reply, Callback<PollLeasesReply> done) {
+  state_.WaitUntilConfirmed(
+      required_batch, [reply = std::move(reply), done = std::move(done)](Result<void> confirmed) mutable {
+        if (!confirmed) return done(ForwardError(confirmed));
+        done(std::move(reply));
+      });
+}
+
+void LeaseHolders::Remove(LeaseHolder& holder) {
+  executor_.CancelTimer(holder.timer);
+  observer_.HandleRemoval(holder);
+  if (holder.poll) SendReply(0, {}, std::move(holder.poll));
+  if (holder.is_caching) {
+    Transaction transaction(state_);
+    transaction.Erase(MakeKey(Table::kLeaseHolder, holder.client));
+    transaction.Submit();
+  }
+  const auto node = holders_.extract(holder.client);
+  for (const auto& [sequence, notice] : node.mapped().notices) {
+    for (const auto& barrier : notice.barriers) barrier->CompleteNotice();
+  }
+}
+
+void LeaseHolders::ScheduleTimer(LeaseHolder& holder) {
+  TimePoint time = GetExpiryTime(holder);
+  if (holder.poll) {
+    const Duration poll_time = holder.is_caching ? kCachingPollTime : kWriterPollTime;
+    const bool has_new_notice = holder.last_sequence > holder.received_sequence;
+    time = std::min(time, has_new_notice ? executor_.GetTime() : holder.poll_time + poll_time);
+  }
+  executor_.CancelTimer(holder.timer);
+  holder.timer = executor_.ScheduleAt(time, lifetime_.Guard([this, &holder] {
+    if (executor_.GetTime() >= GetExpiryTime(holder)) return Remove(holder);
+    AnswerPoll(holder);
+    ScheduleTimer(holder);
+  }));
+}
+
+void LeaseHolders::FailRequests(const Error& error) {
+  for (auto& [client, holder] : holders_) {
+    if (holder.poll) std::exchange(holder.poll, nullptr)(tl::unexpected(error));
+    for (const auto& [sequence, notice] : holder.notices) {
+      for (const auto& barrier : notice.barriers) barrier->Fail(error);
+    }
+  }
+}
+
+}  // namespace fairfs

@@ -1,0 +1,96 @@
+// The leader's channel to each lease holder: registration, polls, notices and expiry.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <map>
+
+#include "metadata/transaction.h"
+
+namespace fairfs {
+
+// Counts the notices that a reply waits for.
+class NoticeBarrier {
+ public:
+  bool IsPending() const { return pending_count_ != 0; }
+  void AddNotice() { ++pending_count_; }
+  void CompleteNotice();
+  // Invokes `done` once no notice is pending, or with the error of Fail.
+  void Wait(Callback<void> done);
+  void Fail(const Error& error);
+
+ private:
+  size_t pending_count_ = 0;
+  std::vector<Callback<void>> waiters_;
+};
+
+struct PendingNotice {
+  LeaseNotice notice;
+  TimePoint creation_time;
+  std::vector<std::shared_ptr<NoticeBarrier>> barriers;
+};
+
+struct LeaseHolder {
+  ClientId client;
+  LeaseHolderRecord record;
+  LeaseEpoch epoch = 0;  // Zero if it registered with an earlier leader.
+  bool is_caching = false;
+  absl::flat_hash_set<FileId> files;  // Those on which it has any lease.
+
+  absl::btree_map<uint64_t, PendingNotice> notices;  // Unacknowledged, by sequence.
+  uint64_t last_sequence = 0;
+  uint64_t received_sequence = 0;
+  TimePoint poll_time;
+  Callback<PollLeasesReply> poll;
+  TimerId timer{};
+};
+
+class LeaseHolders {
+ public:
+  class Observer {
+   public:
+    virtual void HandleAcknowledgement(LeaseHolder& holder, const LeaseNotice& notice, bool is_retained) = 0;
+    virtual void HandleRelease(LeaseHolder& holder, const LeaseRelease& release) = 0;
+    virtual void HandleRemoval(LeaseHolder& holder) = 0;
+
+   protected:
+    ~Observer() = default;
+  };
+
+  LeaseHolders(SpeculativeState& state, Observer& observer);
+
+  void HandlePoll(const Peer& peer, const PollLeasesRequest& request, Callback<PollLeasesReply> done);
+  // Returns null unless the client is registered in `epoch`, and `peer` may act for it.
+  LeaseHolder* Find(const Peer& peer, ClientId client, LeaseEpoch epoch);
+  // Removes the client's registration, if `peer` may act for it.
+  void Close(const Peer& peer, ClientId client);
+
+  // Queues a notice and returns its sequence.
+  uint64_t SendNotice(LeaseHolder& holder, FileId file, NoticeKind kind);
+  // Makes `barrier` wait for the unacknowledged notice `sequence`.
+  static void AddBarrier(LeaseHolder& holder, uint64_t sequence,
+                         const std::shared_ptr<NoticeBarrier>& barrier);
+  // Pending until each caching holder of an earlier leader has registered again or has expired.
+  const std::shared_ptr<NoticeBarrier>& previous_term_barrier() const { return previous_term_barrier_; }
+
+  // Answers every poll and barrier with `error`.
+  void FailRequests(const Error& error);
+
+ private:
+  void Register(const Peer& peer, const PollLeasesRequest& request, Callback<PollLeasesReply> done);
+  void Acknowledge(LeaseHolder& holder, const NoticeAcknowledgement& acknowledgement);
+  void AnswerPoll(LeaseHolder& holder);
+  void SendReply(uint64_t required_batch, PollLeasesReply reply, Callback<PollLeasesReply> done);
+  void Remove(LeaseHolder& holder);
+  void ScheduleTimer(LeaseHolder& holder);
+
+  SpeculativeState& state_;
+  Executor& executor_;
+  Observer& observer_;
+  std::map<ClientId, LeaseHolder> holders_;
+  const std::shared_ptr<NoticeBarrier> previous_term_barrier_ = std::make_shared<NoticeBarrier>();
+  Lifetime lifetime_;
+};
+
+}  // namespace fairfs

@@ -1,0 +1,151 @@
+// Leases on files and directories. Types 580 to 589. docs/caching.md describes the protocol.
+//
+// A client registers as a holder and then keeps one PollLeasesRequest pending at the leader. The replies
+// carry its notices and renew all of its leases at once.
+#pragma once
+
+#include "protocol/namespace_messages.h"
+
+namespace fairfs {
+
+// From the time at which a caching holder sends a poll, on its own clock.
+inline constexpr Duration kFileLeaseDuration = 2200ms;
+// The longest wait of the leader for a holder. Allows for clock rates that differ by 20%.
+inline constexpr Duration kLeaseExpiryTime = kFileLeaseDuration * 6 / 5;
+// The leader answers a poll without notices after this time.
+inline constexpr Duration kCachingPollTime = 500ms;
+inline constexpr Duration kWriterPollTime = 4s;
+inline constexpr Duration kPollReplyTimeout = 1500ms;  // In addition to the poll time.
+inline constexpr size_t kMaxLeaseCountPerHolder = 1 << 18;
+inline constexpr size_t kMaxPollItemCount = 2048;  // Of each list in a poll or its reply.
+
+enum class LeaseKind : uint8_t {
+  // The inode, its extended attributes and its directory entries do not change. If its size is exact, it
+  // has no writer, so its data does not change either.
+  kInode,
+  // No other client acknowledges a write or a truncation before this holder has handled a notice.
+  kContents,
+  // No other client holds kContents, so a write is acknowledged without a notice.
+  kWrite,
+};
+inline constexpr size_t kLeaseKindCount = 3;
+
+// Identifies one registration of a holder with one leader. Zero is none.
+using LeaseEpoch = uint64_t;
+
+struct LeaseGrant {
+  uint64_t number = 0;  // A release names it, so that a delayed release does not end a later lease.
+  bool has_contents = false;
+  bool has_write = false;
+};
+
+enum class NoticeKind : uint8_t {
+  kRevokeInode,
+  kContentsChanged,  // The holder may bring its cache up to date and retain the lease.
+  kRevokeWrite,
+  kDrainWrites,  // The holder acknowledges once the writes that it has in flight have ended.
+};
+
+struct LeaseNotice {
+  uint64_t sequence = 0;  // From 1 in each epoch.
+  FileId file;
+  NoticeKind kind = NoticeKind::kRevokeInode;
+};
+
+struct NoticeAcknowledgement {
+  uint64_t sequence = 0;
+  bool is_retained = false;
+};
+
+struct LeaseRelease {
+  FileId file;
+  LeaseKind kind = LeaseKind::kInode;
+  uint64_t grant_number = 0;
+};
+
+struct PollLeasesReply {
+  // Zero if the leader does not know the holder, which must empty its caches and register again.
+  LeaseEpoch epoch = 0;
+  Duration duration{};  // Less than kFileLeaseDuration while a notice is unacknowledged.
+  std::vector<LeaseNotice> notices;
+};
+
+// Idempotent. A poll makes the leader answer the holder's previous one.
+struct PollLeasesRequest {
+  FAIRFS_METADATA_REQUEST(580, PollLeasesReply, false);
+
+  RequestContext context;
+  LeaseEpoch epoch = 0;      // Zero registers the holder, and states that it caches nothing.
+  uint64_t incarnation = 0;  // Increases with each registration.
+  bool is_caching = false;   // False for a client that holds only kWrite leases.
+  uint64_t received_sequence = 0;
+  std::vector<NoticeAcknowledgement> acknowledgements;
+  std::vector<LeaseRelease> releases;
+};
+
+// kContents is granted once the other clients have given up kWrite. For kWrite, the reply is sent once the
+// other holders of kContents have handled a notice, and it grants the lease only if there were none.
+struct AcquireLeaseRequest {
+  FAIRFS_METADATA_REQUEST(581, LeaseGrant, false);
+
+  RequestContext context;
+  FileId file;
+  HandleId handle = 0;
+  LeaseEpoch epoch = 0;  // With an unknown epoch nothing is granted, but notices are still sent.
+  LeaseKind kind = LeaseKind::kContents;
+};
+
+// Unless many clients write the file, the reply is sent once their writes in flight have ended.
+struct DrainWritesRequest {
+  FAIRFS_METADATA_REQUEST(582, EmptyReply, false);
+
+  RequestContext context;
+  FileId file;
+  HandleId handle = 0;
+};
+
+struct InodeLease {
+  FileId file;
+  uint32_t writer_count = 0;             // Writable handles of all clients.
+  bool has_extended_attributes = false;  // ACLs count.
+};
+
+// The kInode leases that come with a reply. An inode that other clients keep changing gets none.
+struct InodeLeases {
+  uint64_t grant_number = 0;
+  std::vector<InodeLease> files;
+};
+
+struct LookUpReply {
+  FileAttributes base;
+  std::optional<FileAttributes> entry;  // Absent if the name does not exist or is empty.
+  InodeLeases leases;
+};
+
+// Returns the inode `base` and its entry `name`, with leases on both.
+struct LookUpRequest {
+  FAIRFS_METADATA_REQUEST(583, LookUpReply, false);
+
+  RequestContext context;
+  LeaseEpoch epoch = 0;
+  FileId base;
+  std::string name;
+};
+
+struct LeasedListReply {
+  ListReply page;
+  InodeLeases leases;
+};
+
+// A ListRequest that also asks for leases on the entries.
+struct LeasedListRequest {
+  FAIRFS_METADATA_REQUEST(584, LeasedListReply, false);
+
+  RequestContext context;
+  LeaseEpoch epoch = 0;
+  FileId directory;
+  uint64_t cookie = 0;
+  uint32_t max_entry_count = kMaxListPageSize;
+};
+
+}  // namespace fairfs
