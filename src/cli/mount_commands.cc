@@ -13,6 +13,7 @@
 #include "cluster/process.h"
 #include "common/file_descriptor.h"
 #include "common/log_formatter.h"
+#include "fuse/kernel_agent.h"
 #include "fuse/mount.h"
 
 namespace fairfs {
@@ -79,6 +80,8 @@ void RegisterCommands(Command root) {
       .AddOption("-o,--options", arguments->mount.fuse_options, "Mount options, such as ro,noexec")
       .AddOption("-f,--foreground", arguments->is_foreground, "Serve the mount from this process")
       .SetAction([arguments](const GlobalOptions& options) { return Mount(*arguments, options); });
+  root.AddSubcommand("mount-agent", "The second process of a mount; started by fairfs mount")
+      .SetAction([](const GlobalOptions&) { return RunKernelAgent(); });
   root.AddSubcommand("umount", "Remove a mount")
       .AddRequiredOption("DIRECTORY", arguments->mount.directory, "The mount point")
       .AddOption("--force", arguments->is_forced, "Fail the calls of processes that still use it")

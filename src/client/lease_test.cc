@@ -100,6 +100,16 @@ TEST_F(LeaseTest, IsolatedHolderExpiresBeforeChangeIsAcknowledged) {
   EXPECT_TRUE(leases.IsValid());
 }
 
+TEST_F(LeaseTest, ChangeIsNotVisibleWhileHolderMayServeOldState) {
+  CountGrantedInodeLeases(second);
+  isolated_hosts.insert("second");
+  first.core.CallMetadata(SetAttributesRequest{.path = {.path = "file"}, .mode = 0600}, {},
+                          [](const Result<FileAttributes>&) {});
+  executor.RunFor(100ms);
+  EXPECT_EQ(Call(first, StatRequest{.path = {.path = "file"}}).value().mode, 0600);
+  EXPECT_FALSE(leases.IsValid());
+}
+
 TEST_F(LeaseTest, HolderThatPollsWithoutAcknowledgingExpires) {
   CountGrantedInodeLeases(second);
   const LeaseEpoch epoch = leases.CreateTicket().epoch;
@@ -169,7 +179,7 @@ TEST_F(LeaseTest, IsolatedWriterDelaysContentsLeaseByUnderThreeSeconds) {
 TEST_F(LeaseTest, ReaderOfSequentialWriterSeesNoGap) {
   const auto writer = Open(first);
   const auto reader = OpenForReading(second);
-  // The first write reaches the server a second after the one that follows it.
+  // The first write is lost, and its retry arrives seconds after the one that follows it.
   bool is_delayed = false;
   drop_message = [&](const Envelope& envelope) {
     return is_delayed && envelope.source == "first" && envelope.destination.starts_with("storage");

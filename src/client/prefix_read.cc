@@ -26,7 +26,11 @@ void SettledSize::Record(uint64_t generation, uint64_t size) {
 
 void SettledSize::Advance(const HandleAccess& access, Callback<void> done) {
   waiters_.push_back(std::move(done));
-  if (std::exchange(is_running_, true)) return;
+  if (!std::exchange(is_running_, true)) StartRound(access);
+}
+
+void SettledSize::StartRound(const HandleAccess& access) {
+  context_.executor.CancelTimer(overdue_timer_);
   overdue_timer_ = context_.executor.ScheduleAfter(kLeaderUnreachableTime, [this, self = shared_from_this()] {
     is_overdue_ = true;
     for (Callback<void>& waiter : std::exchange(waiters_, {})) waiter({});
@@ -34,13 +38,13 @@ void SettledSize::Advance(const HandleAccess& access, Callback<void> done) {
   access.file->sizes->Query(access.handle->caller(), {}, [this, access](Result<SizeSnapshot> size) {
     if (!size) return FinishRound(ForwardError(size));
     access.file->layouts->ObserveGeneration(size->generation);
-    access.handle->CallWithHandle(DrainWritesRequest{.file = access.handle->file()}, {},
-                                  [this, access, size = *size](Result<EmptyReply> drained) {
-                                    // A handle that cannot be reopened keeps its capability to read.
-                                    if (drained || !access.handle->is_closed())
-                                      Record(size.generation, size.attributes.size);
-                                    FinishRound({});
-                                  });
+    auto record = [this, access, size = *size](Result<EmptyReply> drained) {
+      if (!drained && drained.error().code == ErrorCode::kWouldBlock) return StartRound(access);
+      // A handle that cannot be reopened keeps its capability to read.
+      if (drained || !access.handle->is_closed()) Record(size.generation, size.attributes.size);
+      FinishRound({});
+    };
+    access.handle->CallWithHandle(DrainWritesRequest{.file = access.handle->file()}, {}, std::move(record));
   });
 }
 

@@ -28,6 +28,7 @@ class SettledSize : public std::enable_shared_from_this<SettledSize> {
   void DiscardWaiters() { waiters_.clear(); }
 
  private:
+  void StartRound(const HandleAccess& access);
   void FinishRound(const Result<void>& result);
 
   ClientContext& context_;

@@ -1,6 +1,7 @@
 // Attributes, permissions, extended attributes and statfs.
 #include <sys/xattr.h>
 
+#include "common/parse.h"
 #include "fuse/kernel_request.h"
 
 namespace fairfs {
@@ -9,29 +10,67 @@ namespace {
 constexpr uint64_t kFragmentSize = 4096;
 constexpr uint64_t kAdvertisedFileCapacity = uint64_t{1} << 40;  // There is no inode table to fill.
 
-// Replies with `fallback`, if given, when the file has been deleted.
-void ReplyAttributes(const KernelRequest& request, FileId file,
-                     const std::optional<FileAttributes>& fallback = {}) {
-  auto reply = request.MakeContinuation<FileAttributes>(
-      [](const KernelRequest& self, const FileAttributes& attributes) {
-        self.mount().files.RecordSize(attributes);
-        const struct stat converted = BuildEntry(0, attributes).attr;
-        fuse_reply_attr(self.get(), &converted, /*attr_timeout=*/0);
-      });
-  request.mount().client.Stat(
-      {request.BuildContext(), {file}}, request.options(),
-      [fallback, reply = std::move(reply)](Result<FileAttributes> attributes) mutable {
-        if (fallback && !attributes && attributes.error().code == ErrorCode::kStaleHandle)
-          attributes = *fallback;
-        reply(std::move(attributes));
+void SendAttributes(const KernelRequest& request, const FileAttributes& attributes) {
+  struct stat converted = BuildEntry(0, attributes).attr;
+  // Programs size their buffers by this. A large one suits writes, and would inflate small random reads.
+  const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(FileId{attributes.inode});
+  if (kernel && std::ranges::none_of(kernel->handles(), &MountHandle::is_readable))
+    converted.st_blksize = kMaxStripeUnit;
+  fuse_reply_attr(request.get(), &converted, /*attr_timeout=*/0);
+}
+
+// Returns the attributes with a size that includes every acknowledged write.
+void LoadAttributes(const KernelRequest& request, FileId file, Callback<FileAttributes> done) {
+  MountState& mount = request.mount();
+  mount.metadata.LookUp(
+      request.GetCaller(), file, "",
+      [&mount, request, file, done = std::move(done)](Result<FileAttributes> attributes) mutable {
+        if (!attributes || attributes->is_size_exact) return done(std::move(attributes));
+        const std::shared_ptr<KernelFile> kernel = mount.files.FindKernelFile(file);
+        if (!kernel)
+          return mount.client.ResolveSize(request.BuildContext(), *attributes, request.options(),
+                                          std::move(done));
+        if (!kernel->IsExact() || kernel->IsShared() || !mount.files.IsOnlyWriter(file))
+          return kernel->handles().back()->file->Stat(request.options(), std::move(done));
+        attributes->size = kernel->size();
+        done(std::move(attributes));
       });
 }
 
-void GetAttributes(fuse_req_t raw_request, fuse_ino_t node, fuse_file_info*) {
+void ReplyAttributes(const KernelRequest& request, NodeId node, bool is_seek,
+                     const FileAttributes& attributes) {
+  if (attributes.type == FileType::kDirectory) request.walk().RecordPermissionCheck();
+  const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(FileId{node});
+  if (!kernel) {
+    request.walk().RecordReportedSize(node, attributes.size);
+    return SendAttributes(request, attributes);
+  }
+  request.walk().TakeReportedSize(node);
+  kernel->PrepareAttributeReply(request.GetThreadId(), request.options(), attributes.size, is_seek,
+                                [request, attributes] { SendAttributes(request, attributes); });
+}
+
+// The kernel passes a handle only for lseek.
+void GetAttributes(fuse_req_t raw_request, fuse_ino_t node, fuse_file_info* info) {
   const KernelRequest request(raw_request);
-  SyncWriters(request, GetFileId(node), nullptr, [request, node] {
-    ReplyAttributes(request, GetFileId(node), request.walk().FindLookupAttributes(node));
+  SyncLastWriter(request, GetFileId(node), [request, node, is_seek = info != nullptr] {
+    LoadAttributes(request, GetFileId(node), [request, node, is_seek](Result<FileAttributes> attributes) {
+      // The file may have been deleted since its lookup.
+      const std::optional<FileAttributes> fallback = request.walk().FindLookupAttributes(node);
+      if (!attributes && attributes.error().code == ErrorCode::kStaleHandle && fallback &&
+          fallback->is_size_exact)
+        attributes = *fallback;
+      if (!attributes) return request.ReplyError(ConvertToErrno(attributes.error().code));
+      ReplyAttributes(request, node, is_seek, *attributes);
+    });
   });
+}
+
+// The kernel applies this reply whatever has happened since the request, and no caller sees it.
+void ReplyChangedAttributes(const KernelRequest& request, const FileAttributes& attributes) {
+  const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(FileId{attributes.inode});
+  if (kernel) kernel->RecordSizeAccess(request.GetThreadId());
+  SendAttributes(request, kernel ? kernel->AdjustAttributes(attributes) : attributes);
 }
 
 // Times outside the years 1678 to 2262 are clamped, as on other file systems.
@@ -41,7 +80,8 @@ TimeUpdate ConvertTime(const timespec& time, bool is_now) {
                            Duration(time.tv_nsec))};
 }
 
-void ChangeAttributes(const KernelRequest& request, FileId file, const struct stat& values, int fields) {
+void ChangeAttributes(const KernelRequest& request, FileId file, const struct stat& values, int fields,
+                      const std::optional<FileAttributes>& truncated) {
   // A truncation sets the modification time itself, and needs no ownership for it.
   if ((fields & FUSE_SET_ATTR_SIZE) != 0) fields &= ~(FUSE_SET_ATTR_MTIME | FUSE_SET_ATTR_MTIME_NOW);
   SetAttributesRequest change{.path = {file}};
@@ -52,31 +92,43 @@ void ChangeAttributes(const KernelRequest& request, FileId file, const struct st
     change.access_time = ConvertTime(values.st_atim, (fields & FUSE_SET_ATTR_ATIME_NOW) != 0);
   if ((fields & FUSE_SET_ATTR_MTIME) != 0)
     change.modification_time = ConvertTime(values.st_mtim, (fields & FUSE_SET_ATTR_MTIME_NOW) != 0);
-  if (!change.mode && !change.uid && !change.gid && !change.access_time && !change.modification_time)
-    return ReplyAttributes(request, file);
-  request.CallMetadata(std::move(change), [file](const KernelRequest& self, const FileAttributes&) {
-    ReplyAttributes(self, file);
-  });
+  if (truncated && !change.mode && !change.uid && !change.gid && !change.access_time &&
+      !change.modification_time)
+    return ReplyChangedAttributes(request, *truncated);
+  request.CallMetadata(std::move(change), ReplyChangedAttributes);
+}
+
+// Returns the writable handle of an ftruncate or of an open with O_TRUNC, or null.
+std::shared_ptr<MountHandle> FindTruncatingHandle(const KernelRequest& request, FileId file,
+                                                  const fuse_file_info* info) {
+  if (info != nullptr) return GetHandle(info).shared_from_this();
+  const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(file);
+  if (!kernel) return nullptr;
+  const std::shared_ptr<MountHandle>& handle = kernel->handles().back();
+  const bool is_own = handle->opener == std::pair(request.GetThreadId(), fuse_req_ctx(request.get())->uid);
+  return is_own && handle->is_writable ? handle : nullptr;
 }
 
 void SetAttributes(fuse_req_t raw_request, fuse_ino_t node, struct stat* values, int fields,
                    fuse_file_info* info) {
   const KernelRequest request(raw_request);
   const FileId file = GetFileId(node);
-  const bool is_truncation = (fields & FUSE_SET_ATTR_SIZE) != 0;
-  const MountHandle* handle = is_truncation && info != nullptr ? &GetHandle(info) : nullptr;
-  SyncWriters(request, file, nullptr, [request, file, is_truncation, handle, values = *values, fields] {
-    if (!is_truncation) return ChangeAttributes(request, file, values, fields);
-    auto done = request.MakeContinuation<FileAttributes>(
-        [file, values, fields](const KernelRequest& self, const FileAttributes&) {
-          ChangeAttributes(self, file, values, fields);
-        });
-    const uint64_t size = values.st_size;
-    if (handle != nullptr)
-      return handle->file->Truncate(size, /*grow_only=*/false, request.options(), std::move(done));
-    request.mount().client.Truncate({.context = request.BuildContext(), .path = {file}, .size = size},
-                                    request.options(), std::move(done));
-  });
+  if ((fields & FUSE_SET_ATTR_SIZE) == 0) {
+    return SyncLastWriter(request, file, [request, file, values = *values, fields] {
+      ChangeAttributes(request, file, values, fields, std::nullopt);
+    });
+  }
+  const uint64_t size = values->st_size;
+  auto done = request.MakeContinuation<FileAttributes>(
+      [file, size, values = *values, fields](const KernelRequest& self, const FileAttributes& attributes) {
+        if (const auto kernel = self.mount().files.FindKernelFile(file))
+          kernel->RecordTruncation(size, /*grow_only=*/false);
+        ChangeAttributes(self, file, values, fields, attributes);
+      });
+  if (const std::shared_ptr<MountHandle> handle = FindTruncatingHandle(request, file, info))
+    return handle->file->Truncate(size, /*grow_only=*/false, request.options(), std::move(done));
+  request.mount().client.Truncate({.context = request.BuildContext(), .path = {file}, .size = size},
+                                  request.options(), std::move(done));
 }
 
 void GetUsage(fuse_req_t request, fuse_ino_t node) {
@@ -111,10 +163,12 @@ void GetExtendedAttribute(fuse_req_t raw_request, fuse_ino_t node, const char* n
   // The kernel and ls ask for security labels all the time.
   if (!std::string_view(name).starts_with("user.") && !IsAclAttribute(name))
     return request.ReplyError(EOPNOTSUPP);
-  request.CallMetadata(GetExtendedAttributeRequest{.path = {GetFileId(node)}, .name = name},
-                       [size](const KernelRequest& self, const ExtendedAttributeReply& reply) {
-                         ReplyExtendedAttribute(self, reply.value, size);
-                       });
+  if (name == kAccessAclAttribute) request.walk().RecordPermissionCheck();
+  request.mount().metadata.GetExtendedAttribute(
+      request.GetCaller(), GetFileId(node), name,
+      request.MakeContinuation<std::string>([size](const KernelRequest& self, const std::string& value) {
+        ReplyExtendedAttribute(self, value, size);
+      }));
 }
 
 void ListExtendedAttributes(fuse_req_t request, fuse_ino_t node, size_t size) {
@@ -128,6 +182,8 @@ void ListExtendedAttributes(fuse_req_t request, fuse_ino_t node, size_t size) {
 
 void SetExtendedAttribute(fuse_req_t request, fuse_ino_t node, const char* name, const char* value,
                           size_t size, int flags) {
+  if (name == kWriteBehindAttribute && !ParseSize({value, size}))
+    return KernelRequest(request).ReplyError(EINVAL);
   SetExtendedAttributeRequest change{
       .path = {GetFileId(node)}, .name = name, .value = std::string(value, size)};
   if ((flags & XATTR_CREATE) != 0) change.mode = ExtendedAttributeMode::kCreate;
@@ -146,10 +202,6 @@ void AddAttributeOperations(fuse_lowlevel_ops& operations) {
   operations.setxattr = SetExtendedAttribute;
   operations.removexattr = [](fuse_req_t request, fuse_ino_t node, const char* name) {
     KernelRequest(request).CallMetadata(SetExtendedAttributeRequest{.path = {GetFileId(node)}, .name = name});
-  };
-  operations.access = [](fuse_req_t request, fuse_ino_t node, int mask) {
-    KernelRequest(request).CallMetadata(
-        StatRequest{.path = {GetFileId(node)}, .access_mask = static_cast<uint32_t>(mask)});
   };
 }
 

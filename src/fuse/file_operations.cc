@@ -1,4 +1,4 @@
-// Opening, reading, writing and closing files.
+// Opening, syncing and closing files.
 #include <fcntl.h>
 #include <linux/fuse.h>
 #include <spdlog/spdlog.h>
@@ -10,7 +10,6 @@ namespace fairfs {
 namespace {
 
 constexpr int kExecutionFlag = 040;  // The kernel's __FMODE_EXEC.
-constexpr const char* kWriteBehindAttribute = "user.fairfs.write_behind";
 constexpr Duration kExitPollInterval = 1s;
 constexpr uint64_t kMaxWriteBehindBytes = kGiB;
 
@@ -22,6 +21,8 @@ fuse_open_out BuildOpenReply(const MountHandle& handle) {
 
 void CloseHandle(MountState& mount, const MountHandle& handle) {
   const std::shared_ptr<FileHandle> file = handle.file;
+  MountFile& state = *mount.files.Find(handle.id);
+  if (state.last_writer.lock().get() == &handle) state.last_writer.reset();
   mount.files.RemoveHandle(handle);
   file->Close({kNoTimeout}, [](const Result<void>&) {});
 }
@@ -50,89 +51,80 @@ OpenRequest BuildOpenRequest(const KernelRequest& request, PathReference path, i
   return open;
 }
 
-uint64_t GetWriteBehindBytes(int flags, const ProcessSettings& settings) {
-  const bool is_synchronous = (flags & O_ACCMODE) == O_RDONLY || (flags & (O_DSYNC | O_APPEND)) != 0;
-  return is_synchronous ? 0 : std::min(settings.write_behind_bytes, kMaxWriteBehindBytes);
+// Returns the limit for an open with `flags`, or an error if it would use an invalid one.
+Result<uint64_t> GetWriteBehindBytes(const KernelRequest& request, int flags,
+                                     const Result<uint64_t>& setting) {
+  if ((flags & O_ACCMODE) == O_RDONLY) return 0;
+  if (!setting) {
+    spdlog::error("process {}: FAIRFS_WRITE_BEHIND: {}", request.GetThreadId(), setting.error().message);
+    return MakeError(ErrorCode::kInvalidArgument, "FAIRFS_WRITE_BEHIND is invalid");
+  }
+  return (flags & (O_DSYNC | O_APPEND)) != 0 ? 0 : std::min(*setting, kMaxWriteBehindBytes);
 }
 
-void FinishOpen(const KernelRequest& request, const std::shared_ptr<MountHandle>& handle, int flags,
-                const ProcessSettings& settings) {
-  const uint64_t write_behind_bytes = GetWriteBehindBytes(flags, settings);
-  handle->has_write_behind = write_behind_bytes != 0;
-  request.mount().client.Open(BuildOpenRequest(request, {GetFileId(handle->node)}, flags & ~O_EXCL, settings),
-                              write_behind_bytes, request.options(),
-                              [request, handle](Result<std::shared_ptr<FileHandle>> file) {
-                                if (!file) {
-                                  request.mount().files.RemoveHandle(*handle);
-                                  return request.ReplyError(ConvertToErrno(file.error().code));
-                                }
-                                handle->file = std::move(*file);
-                                SendOpenReply(request, *handle, BuildOpenReply(*handle));
-                              });
+// Calls `on_success` as (const KernelRequest&, std::shared_ptr<MountHandle>).
+template <typename OnSuccess>
+void OpenHandle(const KernelRequest& request, OpenRequest open, int flags, const ProcessSettings& settings,
+                OnSuccess on_success) {
+  const Result<uint64_t> write_behind_bytes =
+      GetWriteBehindBytes(request, flags, settings.write_behind_bytes);
+  if (!write_behind_bytes) return request.ReplyError(ConvertToErrno(write_behind_bytes.error().code));
+  const auto handle = std::make_shared<MountHandle>();
+  handle->opener = {request.GetThreadId(), fuse_req_ctx(request.get())->uid};
+  handle->is_readable = open.is_readable;
+  handle->is_writable = open.is_writable;
+  handle->is_appending = open.is_writable && (flags & O_APPEND) != 0;
+  handle->has_write_behind = *write_behind_bytes != 0;
+  request.mount().client.Open(
+      std::move(open), *write_behind_bytes, request.options(),
+      request.MakeContinuation<std::shared_ptr<FileHandle>>(
+          [handle, on_success](const KernelRequest& self, std::shared_ptr<FileHandle> file) {
+            handle->id = FileId{file->GetAttributes().inode};
+            handle->file = std::move(file);
+            on_success(self, handle);
+          }));
 }
 
-void OpenNode(const KernelRequest& request, NodeId node, uint32_t process_id, int flags) {
-  const auto handle = request.mount().files.AddHandle({node, process_id, (flags & O_ACCMODE) != O_RDONLY});
-  request.mount().inspector.Inspect(request.GetThreadId(), [request, handle,
-                                                            flags](ProcessSettings settings) {
-    if (!handle->is_writable || settings.write_behind_bytes != 0)
-      return FinishOpen(request, handle, flags, settings);
-    request.mount().client.CallMetadata(
-        GetExtendedAttributeRequest{request.BuildContext(), {GetFileId(handle->node)}, kWriteBehindAttribute},
-        request.options(),
-        [request, handle, flags,
-         settings = std::move(settings)](Result<ExtendedAttributeReply> attribute) mutable {
-          if (attribute) settings.write_behind_bytes = ParseSize(attribute->value).value_or(0);
-          FinishOpen(request, handle, flags, settings);
-        });
-  });
-}
-
-// An alias does not share mapped pages. So a handle that can be mapped gets one only if the file is being
-// written from empty or keeps growing; a file that is to be mapped has its size set first.
-bool NeedsAlias(OpenFileTable& files, FileId file, uint32_t process_id, int flags, uint64_t recorded_size) {
-  return files.IsContended(file, process_id) &&
-         ((flags & O_ACCMODE) == O_WRONLY || (flags & O_TRUNC) != 0 || recorded_size == 0 ||
-          files.Find(file)->extending_write_count > 1);
+void OpenExisting(const KernelRequest& request, FileId file, int flags, const ProcessSettings& settings) {
+  OpenHandle(request, BuildOpenRequest(request, {file}, flags & ~O_EXCL, settings), flags, settings,
+             [](const KernelRequest& self, const std::shared_ptr<MountHandle>& handle) {
+               self.mount().files.AddHandle(
+                   handle, handle->file->GetAttributes(), self.walk().TakeReportedSize(handle->id.value),
+                   [self, handle] { SendOpenReply(self, *handle, BuildOpenReply(*handle)); });
+             });
 }
 
 void Open(fuse_req_t raw_request, fuse_ino_t node, fuse_file_info* info) {
   const KernelRequest request(raw_request);
-  const int flags = info->flags;
-  if ((flags & O_ACCMODE) == O_RDONLY) return OpenNode(request, node, 0, flags);
-  const uint32_t process_id = ReadProcessStatus(request.GetThreadId()).process_id;
-  const bool is_alias = node != GetFileId(node).value;
-  if (is_alias || request.walk().is_retry() ||
-      !request.mount().files.IsContended(GetFileId(node), process_id)) {
-    return OpenNode(request, node, process_id, flags);
-  }
-  request.CallMetadata(
-      StatRequest{.path = {GetFileId(node)}},
-      [node, process_id, flags](const KernelRequest& self, const FileAttributes& attributes) {
-        if (!NeedsAlias(self.mount().files, GetFileId(node), process_id, flags, attributes.size))
-          return OpenNode(self, node, process_id, flags);
-        // The kernel looks the path up once more, gets the alias, and opens that.
-        self.mount().files.AssignAlias(GetFileId(node), process_id);
-        self.ReplyError(ESTALE);
+  const FileId file = GetFileId(node);
+  if (node != file.value) return request.ReplyError(ESTALE);
+  request.mount().inspector.Inspect(
+      request.GetThreadId(), [request, file, flags = info->flags](ProcessSettings settings) {
+        if ((flags & O_ACCMODE) == O_RDONLY || settings.write_behind_bytes != uint64_t{0})
+          return OpenExisting(request, file, flags, settings);
+        request.mount().metadata.GetExtendedAttribute(
+            request.GetCaller(), file, std::string(kWriteBehindAttribute),
+            [request, file, flags, settings = std::move(settings)](Result<std::string> value) mutable {
+              if (value) settings.write_behind_bytes = ParseSize(*value).value_or(0);
+              OpenExisting(request, file, flags, settings);
+            });
       });
 }
 
-void ReplyCreated(const KernelRequest& request, std::shared_ptr<FileHandle> file, int flags,
-                  bool has_write_behind) {
+// The reply sets the kernel's size, so it need not wait for that. It holds a directory lock, so it must not.
+void ReplyCreated(const KernelRequest& request, const std::shared_ptr<MountHandle>& handle, bool is_empty) {
   OpenFileTable& files = request.mount().files;
-  const FileAttributes attributes = file->GetAttributes();
-  const FileId id{attributes.inode};
-  const bool is_writable = (flags & O_ACCMODE) != O_RDONLY;
-  const uint32_t process_id = ReadProcessStatus(request.GetThreadId()).process_id;
-  if (is_writable && NeedsAlias(files, id, process_id, flags, attributes.size))
-    files.AssignAlias(id, process_id);
-  const auto handle = files.AddHandle(
-      {files.GetNodeId(id, process_id), process_id, is_writable, has_write_behind, std::move(file)});
+  FileAttributes attributes = handle->file->GetAttributes();
+  files.AddHandle(handle, attributes, is_empty ? std::optional(uint64_t{0}) : std::nullopt, [] {});
+  KernelFile& kernel = *files.FindKernelFile(handle->id);
+  if (is_empty) kernel.RecordTruncation(0, /*grow_only=*/false);
+  kernel.RecordSizeAccess(request.GetThreadId());
+  attributes = kernel.AdjustAttributes(attributes);
 
   struct {
     fuse_entry_out entry;
     fuse_open_out open;
-  } reply{.entry = {.nodeid = handle->node}, .open = BuildOpenReply(*handle)};
+  } reply{.entry = {.nodeid = attributes.inode}, .open = BuildOpenReply(*handle)};
   // The attributes expire at once, so only those that the kernel uses without asking again are needed.
   reply.entry.attr = {.ino = attributes.inode,
                       .size = attributes.size,
@@ -140,7 +132,7 @@ void ReplyCreated(const KernelRequest& request, std::shared_ptr<FileHandle> file
                       .nlink = attributes.link_count,
                       .uid = attributes.uid,
                       .gid = attributes.gid,
-                      .blksize = kMaxStripeUnit};
+                      .blksize = kMinStripeUnit};
   SendOpenReply(request, *handle, reply);
 }
 
@@ -152,48 +144,12 @@ void Create(fuse_req_t raw_request, fuse_ino_t parent, const char* name, mode_t 
         OpenRequest open = BuildOpenRequest(request, path, flags, settings);
         open.create = true;
         open.mode = mode & ALLPERMS;
-        const uint64_t write_behind_bytes = GetWriteBehindBytes(flags, settings);
-        request.mount().client.Open(
-            std::move(open), write_behind_bytes, request.options(),
-            request.MakeContinuation<std::shared_ptr<FileHandle>>(
-                [flags, write_behind_bytes](const KernelRequest& self, std::shared_ptr<FileHandle> file) {
-                  ReplyCreated(self, std::move(file), flags, write_behind_bytes != 0);
-                }));
+        request.mount().metadata.Erase(path.base);
+        OpenHandle(request, std::move(open), flags, settings,
+                   [flags](const KernelRequest& self, const std::shared_ptr<MountHandle>& handle) {
+                     ReplyCreated(self, handle, handle->file->IsCreated() || (flags & O_TRUNC) != 0);
+                   });
       });
-}
-
-void Read(fuse_req_t raw_request, fuse_ino_t node, size_t size, off_t offset, fuse_file_info* info) {
-  const KernelRequest request(raw_request);
-  const MountHandle& handle = GetHandle(info);
-  // Only a read that fills the page cache has no owner.
-  if (info->lock_owner == 0 && !request.mount().files.RecordMapping(handle)) {
-    spdlog::error("inode {} was opened by several processes while it was growing, so only one can map it",
-                  GetFileId(node));
-    return request.ReplyError(EIO);
-  }
-  SyncWriters(request, GetFileId(node), &handle, [request, &handle, size, offset] {
-    const Buffer data = Buffer::Allocate(size);
-    handle.file->Read(offset, {data.data(), size}, request.options(),
-                      request.MakeContinuation<size_t>([data](const KernelRequest& self, size_t length) {
-                        fuse_reply_buf(self.get(), data.data(), length);
-                      }));
-  });
-}
-
-void Write(fuse_req_t raw_request, fuse_ino_t, const char* bytes, size_t size, off_t offset,
-           fuse_file_info* info) {
-  const KernelRequest request(raw_request);
-  MountHandle& handle = GetHandle(info);
-  const Buffer data = Buffer::CopyFrom({bytes, size});
-  const auto reply = [data, &handle, offset](const KernelRequest& self, auto...) {
-    self.mount().files.RecordWrite(handle, offset + data.size());
-    fuse_reply_write(self.get(), data.size());
-  };
-  // The kernel's offset for an append comes from a size that another mount may have changed.
-  if ((info->flags & O_APPEND) != 0 && info->writepage == 0) {
-    return handle.file->Append(data.view(), request.options(), request.MakeContinuation<uint64_t>(reply));
-  }
-  handle.file->Write(offset, data.view(), request.options(), request.MakeContinuation<void>(reply));
 }
 
 // Invokes `done` with the errno of the handle's writes.
@@ -223,7 +179,7 @@ void ReplyIfExiting(const std::shared_ptr<std::optional<KernelRequest>>& pending
 void Flush(fuse_req_t raw_request, fuse_ino_t, fuse_file_info* info) {
   const auto pending = std::make_shared<std::optional<KernelRequest>>(raw_request);
   MountState& mount = (*pending)->mount();
-  const std::shared_ptr<MountHandle> handle = mount.files.ShareHandle(GetHandle(info));
+  const std::shared_ptr<MountHandle> handle = GetHandle(info).shared_from_this();
   SyncHandle(handle, {kNoTimeout}, [&mount, pending, handle, owner = info->lock_owner](int error_number) {
     if (!*pending) return;  // The release of the handle releases its locks.
     ReleaseLocks(mount, *handle, owner, [pending, error_number] {
@@ -237,11 +193,23 @@ void Flush(fuse_req_t raw_request, fuse_ino_t, fuse_file_info* info) {
 // Nobody waits for this reply. The next holder of a lock must see the write-behind data, so that goes first.
 void Release(fuse_req_t request, fuse_ino_t, fuse_file_info* info) {
   MountState& mount = *static_cast<MountState*>(fuse_req_userdata(request));
-  const std::shared_ptr<MountHandle> handle = mount.files.ShareHandle(GetHandle(info));
+  const std::shared_ptr<MountHandle> handle = GetHandle(info).shared_from_this();
   fuse_reply_err(request, 0);
   handle->is_dirty = handle->has_write_behind;
   SyncHandle(handle, {kNoTimeout}, [&mount, handle](int) {
     ReleaseLocks(mount, *handle, std::nullopt, [&mount, handle] { CloseHandle(mount, *handle); });
+  });
+}
+
+// The kernel writes mapped pages back through any handle of the file.
+void Sync(fuse_req_t raw_request, fuse_ino_t, int, fuse_file_info* info) {
+  const KernelRequest request(raw_request);
+  const std::shared_ptr<MountHandle> handle = GetHandle(info).shared_from_this();
+  SyncHandle(handle, request.options(), [request, handle](int error_number) {
+    if (error_number != 0) return request.ReplyError(error_number);
+    handle->file->WaitForAnnouncement(
+        request.options(),
+        request.MakeContinuation<void>([](const KernelRequest& self) { self.ReplyError(0); }));
   });
 }
 
@@ -250,24 +218,9 @@ void Release(fuse_req_t request, fuse_ino_t, fuse_file_info* info) {
 void AddFileOperations(fuse_lowlevel_ops& operations) {
   operations.open = Open;
   operations.create = Create;
-  operations.read = Read;
-  operations.write = Write;
   operations.flush = Flush;
   operations.release = Release;
-  operations.fsync = [](fuse_req_t raw_request, fuse_ino_t, int, fuse_file_info* info) {
-    const KernelRequest request(raw_request);
-    SyncHandle(request.mount().files.ShareHandle(GetHandle(info)), request.options(),
-               [request](int error_number) { request.ReplyError(error_number); });
-  };
-  operations.fallocate = [](fuse_req_t raw_request, fuse_ino_t, int mode, off_t offset, off_t length,
-                            fuse_file_info* info) {
-    const KernelRequest request(raw_request);
-    if (mode != 0) return request.ReplyError(EOPNOTSUPP);
-    GetHandle(info).file->Truncate(
-        offset + length, /*grow_only=*/true, request.options(),
-        request.MakeContinuation<FileAttributes>(
-            [](const KernelRequest& self, const FileAttributes&) { self.ReplyError(0); }));
-  };
+  operations.fsync = Sync;
 }
 
 }  // namespace fairfs

@@ -1,7 +1,6 @@
 #include "fuse/kernel_request.h"
 
 #include "client/file_mode.h"
-#include "common/concurrent_loop.h"
 
 namespace fairfs {
 namespace {
@@ -69,7 +68,7 @@ fuse_entry_param BuildEntry(NodeId node, const FileAttributes& attributes) {
   } else {
     entry.attr.st_size = attributes.size;
   }
-  entry.attr.st_blksize = kMaxStripeUnit;
+  entry.attr.st_blksize = kMinStripeUnit;
   entry.attr.st_blocks = DivideRoundingUp(entry.attr.st_size, kStatBlockSize);
   entry.attr.st_atim = ConvertToTimespec(attributes.access_time);
   entry.attr.st_mtim = ConvertToTimespec(attributes.modification_time);
@@ -77,33 +76,23 @@ fuse_entry_param BuildEntry(NodeId node, const FileAttributes& attributes) {
   return entry;
 }
 
-void SyncWriters(const KernelRequest& request, FileId file, const MountHandle* reader, Task done) {
+// A Sync also waits for the write-behind data of the other handles, and their times are earlier.
+void SyncLastWriter(const KernelRequest& request, FileId file, Task done) {
   const MountFile* state = request.mount().files.Find(file);
-  if (state == nullptr) return done();
-  std::vector<std::shared_ptr<MountHandle>> writers;
-  std::ranges::copy_if(state->handles, std::back_inserter(writers), [&](const auto& handle) {
-    return (handle->is_dirty || handle->running_sync_count != 0) &&
-           (reader == nullptr || (handle->has_write_behind && handle.get() != reader));
+  const std::shared_ptr<MountHandle> handle = state == nullptr ? nullptr : state->last_writer.lock();
+  if (!handle || (!handle->is_dirty && handle->running_sync_count == 0)) return done();
+  handle->is_dirty = false;
+  ++handle->running_sync_count;
+  handle->file->Sync(request.options(), [handle, options = request.options(),
+                                         done = std::move(done)](Result<void> result) mutable {
+    --handle->running_sync_count;
+    if (options.cancellation->IsCancelled()) {
+      handle->is_dirty = true;
+    } else if (!result) {
+      handle->sync_error = result.error();
+    }
+    done();
   });
-  if (writers.empty()) return done();
-  RunConcurrentLoop(
-      writers.size(), writers.size(),
-      [writers, options = request.options()](size_t index, Callback<void> synced) {
-        const std::shared_ptr<MountHandle>& handle = writers[index];
-        handle->is_dirty = false;
-        ++handle->running_sync_count;
-        handle->file->Sync(options,
-                           [handle, options, synced = std::move(synced)](Result<void> result) mutable {
-                             --handle->running_sync_count;
-                             if (options.cancellation->IsCancelled()) {
-                               handle->is_dirty = true;
-                             } else if (!result) {
-                               handle->sync_error = result.error();
-                             }
-                             synced({});
-                           });
-      },
-      [done = std::move(done)](const Result<void>&) mutable { done(); });
 }
 
 }  // namespace fairfs

@@ -4,17 +4,23 @@
 #include <fuse_lowlevel.h>
 
 #include "client/client_core.h"
+#include "fuse/directory_tracker.h"
 #include "fuse/open_file_table.h"
 #include "fuse/path_walk.h"
 #include "fuse/process_inspector.h"
 
 namespace fairfs {
 
+inline constexpr std::string_view kWriteBehindAttribute = "user.fairfs.write_behind";
+
 // The state of a mount. Everything runs on `loop`.
 struct MountState {
   EventLoop& loop;
   ClientCore& client;
-  OpenFileTable files;
+  KernelAgent agent{loop};
+  MetadataCache metadata{loop, client};
+  OpenFileTable files{loop, client, agent, metadata};
+  DirectoryTracker directories{loop, client, agent};
   ProcessInspector inspector{loop};
   PathWalkTable walks{loop};
   bool is_initialized = false;  // FUSE_INIT has been answered.
@@ -33,6 +39,10 @@ class KernelRequest {
   const CallOptions& options() const { return options_; }
   uint32_t GetThreadId() const { return fuse_req_ctx(request_)->pid; }
   RequestContext BuildContext() const;
+  // The result refers to this object.
+  MetadataCaller GetCaller() const {
+    return {[this] { return BuildContext(); }, options_};
+  }
 
   void ReplyError(int error_number) const {
     fuse_reply_err(request_, error_number == ESTALE ? walk_->HandleStaleInode() : error_number);
@@ -72,12 +82,11 @@ class KernelRequest {
   CallOptions options_;
 };
 
-// Nothing is cached in the kernel, because another mount may change it at any time.
+// The kernel caches neither the name nor the attributes, because it cannot check a lease.
 fuse_entry_param BuildEntry(NodeId node, const FileAttributes& attributes);
 
 // Runs `done` once the file's size and modification time include the earlier writes through this mount.
-// With `reader`, waits only for the write-behind data of other handles.
-void SyncWriters(const KernelRequest& request, FileId file, const MountHandle* reader, Task done);
+void SyncLastWriter(const KernelRequest& request, FileId file, Task done);
 
 inline MountHandle& GetHandle(const fuse_file_info* info) {
   return *reinterpret_cast<MountHandle*>(info->fh);
@@ -87,6 +96,7 @@ inline MountHandle& GetHandle(const fuse_file_info* info) {
 void AddNamespaceOperations(fuse_lowlevel_ops& operations);
 void AddAttributeOperations(fuse_lowlevel_ops& operations);
 void AddFileOperations(fuse_lowlevel_ops& operations);
+void AddDataOperations(fuse_lowlevel_ops& operations);
 void AddLockOperations(fuse_lowlevel_ops& operations);
 
 // Releases the range locks of `range_owner`, or else all locks that were set through `handle`.

@@ -21,15 +21,10 @@ FileLock ConvertRangeLock(const struct flock& lock, uint64_t owner) {
 void SetLock(fuse_req_t raw_request, const MountHandle& handle, const FileLock& lock, bool wait) {
   const bool is_unlock = lock.mode == LockMode::kUnlocked;
   const KernelRequest request(raw_request, /*is_interruptible=*/wait && !is_unlock);
-  const FileId file = GetFileId(handle.node);
-  if (!is_unlock) request.mount().files.Find(file)->lock_owners[{lock.kind, lock.owner}] = &handle;
-  // The next holder must see this one's write-behind data.
-  const MountHandle no_reader;
-  SyncWriters(request, file, &no_reader, [request, &handle, lock, wait] {
-    handle.file->SetLock(lock, wait, request.options(), [request](Result<void> result) {
-      const bool is_interrupted = !result && request.options().cancellation->IsCancelled();
-      request.ReplyError(result ? 0 : is_interrupted ? EINTR : ConvertToErrno(result.error().code));
-    });
+  if (!is_unlock) request.mount().files.Find(handle.id)->lock_owners[{lock.kind, lock.owner}] = &handle;
+  handle.file->SetLock(lock, wait, request.options(), [request](Result<void> result) {
+    const bool is_interrupted = !result && request.options().cancellation->IsCancelled();
+    request.ReplyError(result ? 0 : is_interrupted ? EINTR : ConvertToErrno(result.error().code));
   });
 }
 
@@ -56,7 +51,7 @@ void TestRangeLock(fuse_req_t raw_request, fuse_ino_t, fuse_file_info* info, str
 void ReleaseLocks(MountState& mount, const MountHandle& handle, std::optional<uint64_t> range_owner,
                   Task done) {
   std::vector<FileLock> unlocks;
-  std::erase_if(mount.files.Find(GetFileId(handle.node))->lock_owners, [&](const auto& entry) {
+  std::erase_if(mount.files.Find(handle.id)->lock_owners, [&](const auto& entry) {
     const bool is_released =
         range_owner ? entry.first == std::pair(LockKind::kRange, *range_owner) : entry.second == &handle;
     if (is_released) unlocks.push_back({.kind = entry.first.first, .owner = entry.first.second});

@@ -25,8 +25,8 @@ ssize_t WriteReply(int descriptor, iovec* parts, int part_count, void* state) {
   const bool is_first = !std::exchange(static_cast<MountState*>(state)->is_initialized, true);
   if (is_first && part_count == 2 && parts[1].iov_len == sizeof(fuse_init_out)) {
     auto* reply = static_cast<fuse_init_out*>(parts[1].iov_base);
-    // The metadata leader clears set-id bits. libfuse 3.14 ignores FUSE_CAP_HANDLE_KILLPRIV.
-    reply->flags |= FUSE_INIT_EXT | FUSE_HANDLE_KILLPRIV;
+    // The metadata leader clears set-id bits. libfuse 3.14 ignores the FUSE_CAP_ forms of these two flags.
+    reply->flags |= FUSE_INIT_EXT | FUSE_HANDLE_KILLPRIV | FUSE_PARALLEL_DIROPS;
     reply->flags2 |= kAllowMmapFlag2;
   }
   return writev(descriptor, parts, part_count);
@@ -35,7 +35,9 @@ ssize_t WriteReply(int descriptor, iovec* parts, int part_count, void* state) {
 fuse_lowlevel_ops BuildOperations() {
   fuse_lowlevel_ops operations{};
   operations.init = [](void*, fuse_conn_info* connection) {
-    connection->want &= ~FUSE_CAP_SPLICE_READ;
+    // With O_TRUNC in the open, the kernel would set its size to zero whatever another client has written.
+    connection->want &= ~(FUSE_CAP_SPLICE_READ | FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_AUTO_INVAL_DATA);
+    connection->want |= connection->capable & (FUSE_CAP_POSIX_ACL | FUSE_CAP_EXPLICIT_INVAL_DATA);
     // The metadata leader applies the umask unless there is a default ACL.
     connection->want |= FUSE_CAP_DONT_MASK;
     connection->max_write = kMaxStripeUnit;
@@ -44,26 +46,23 @@ fuse_lowlevel_ops BuildOperations() {
   AddNamespaceOperations(operations);
   AddAttributeOperations(operations);
   AddFileOperations(operations);
+  AddDataOperations(operations);
   AddLockOperations(operations);
   return operations;
-}
-
-bool HasNoAliasOption(const MountOptions& options) {
-  return std::ranges::any_of(options.fuse_options, [](const std::string& list) {
-    return ("," + list + ",").find(",noalias,") != std::string::npos;
-  });
 }
 
 using Session = std::unique_ptr<fuse_session, decltype(&fuse_session_destroy)>;
 
 Result<Session> MountSession(const MountOptions& options, const std::string& cluster_name,
                              MountState& state) {
-  std::vector<std::string> words = {"fairfs", "-osubtype=fairfs", "-ofsname=" + cluster_name};
-  // The metadata servers check each caller's permissions. Only root may speak for other users.
+  std::vector<std::string> words = {"fairfs", "-osubtype=fairfs", "-odefault_permissions",
+                                    "-ofsname=" + cluster_name};
+  // The kernel and the metadata servers check each caller's permissions. Only root may speak for other users.
   if (geteuid() == 0) words.emplace_back("-oallow_other");
   for (const std::string& option : options.fuse_options) words.push_back("-o" + option);
   fuse_args arguments = FUSE_ARGS_INIT(0, nullptr);
   for (const std::string& word : words) fuse_opt_add_arg(&arguments, word.c_str());
+  // The option noalias asks for what is now the only behaviour.
   const std::array<fuse_opt, 2> own_options = {{FUSE_OPT_KEY("noalias", FUSE_OPT_KEY_DISCARD), FUSE_OPT_END}};
   fuse_opt_parse(&arguments, nullptr, own_options.data(), nullptr);
   const fuse_lowlevel_ops operations = BuildOperations();
@@ -101,10 +100,16 @@ Result<void> RunMount(const MountOptions& options, Task on_ready) {
     client.Stat({.context = {{geteuid(), getegid()}}}, {kConnectTimeout}, std::move(done));
   }));
 
-  MountState state{*loop, client, OpenFileTable(/*has_aliases=*/!HasNoAliasOption(options))};
+  MountState state{*loop, client};
   const Result<Session> mounted = MountSession(options, config->name, state);
   FAIRFS_RETURN_IF_ERROR(mounted);
   fuse_session* session = mounted->get();
+  if (const Result<void> started = state.agent.Start(fuse_session_fd(session), options.directory); !started) {
+    fuse_session_unmount(session);
+    return started;
+  }
+  LeaseClient& leases = client.GetLeaseClient();
+  leases.StartCaching(state.files);
   fuse_buf buffer{};
   bool is_serving = true;
   loop->WatchDescriptor(fuse_session_fd(session), [&] {
@@ -114,7 +119,7 @@ Result<void> RunMount(const MountOptions& options, Task on_ready) {
     }
     if (is_serving && fuse_session_exited(session) != 0) loop->Stop();
   });
-  on_ready();
+  leases.WaitForRegistration(std::move(on_ready));
   loop->Run();
 
   is_serving = false;

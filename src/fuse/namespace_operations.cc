@@ -8,44 +8,45 @@ namespace {
 
 constexpr size_t kMinDirectoryEntrySize = 32;
 
-NodeId RecordEntry(const KernelRequest& request, const FileAttributes& attributes) {
-  OpenFileTable& files = request.mount().files;
-  const FileId file{attributes.inode};
-  const MountFile* state = files.Find(file);
-  files.RecordSize(attributes);
-  const bool has_aliases = state != nullptr && !state->aliased_processes.empty();
-  return files.GetNodeId(file, has_aliases ? ReadProcessStatus(request.GetThreadId()).process_id : 0);
-}
-
+// No caller sees an entry's size, and the kernel's size matters only while the file is open.
 void ReplyNode(const KernelRequest& request, NodeId node, const FileAttributes& attributes) {
-  const fuse_entry_param entry = BuildEntry(node, attributes);
+  const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(FileId{node});
+  const fuse_entry_param entry = BuildEntry(node, kernel ? kernel->AdjustAttributes(attributes) : attributes);
   fuse_reply_entry(request.get(), &entry);
 }
 
-void ReplyEntry(const KernelRequest& request, const FileAttributes& attributes) {
-  ReplyNode(request, RecordEntry(request, attributes), attributes);
+// Sends a request that makes the entry `name`, and replies with its inode.
+template <typename Request>
+void MakeEntry(fuse_req_t raw_request, const PathReference& name, Request change) {
+  const KernelRequest request(raw_request);
+  // If the name exists, the caller's next lookup must not find it cached as missing.
+  request.mount().metadata.Erase(name.base);
+  request.CallMetadata(std::move(change),
+                       [name](const KernelRequest& self, const FileAttributes& attributes) {
+                         if (attributes.type == FileType::kDirectory)
+                           self.mount().directories.RecordName(name, FileId{attributes.inode});
+                         ReplyNode(self, attributes.inode, attributes);
+                       });
 }
 
-// The kernel takes the size from every entry, and would cut off a mapping at a size that is too small.
-void ReplyEntryWithExactSize(const KernelRequest& request, const FileAttributes& attributes) {
-  if (attributes.is_size_exact) return ReplyEntry(request, attributes);
-  request.mount().client.ResolveSize(request.BuildContext(), attributes, request.options(),
-                                     request.MakeContinuation<FileAttributes>(ReplyEntry));
-}
-
-// Finds the inode of a name, pins it if the kernel is retrying, and resolves its size. Starts again if the
-// inode is deleted meanwhile.
+// Finds the inode of a name, and pins it if the kernel is retrying. Starts again if the inode is deleted
+// meanwhile.
 class Lookup : public std::enable_shared_from_this<Lookup> {
  public:
   Lookup(KernelRequest request, PathReference name) : request_(std::move(request)), name_(std::move(name)) {}
 
   void FindInode() {
-    request_.CallMetadata(
-        StatRequest{.path = name_},
-        [self = shared_from_this()](const KernelRequest&, const FileAttributes& attributes) {
-          self->attributes_ = attributes;
-          self->PinInode();
-        });
+    MetadataCache& cache = request_.mount().metadata;
+    if (request_.walk().is_retry()) cache.Erase(name_.base);
+    cache.LookUp(request_.GetCaller(), name_.base, name_.path,
+                 [this, self = shared_from_this()](Result<FileAttributes> attributes) {
+                   if (attributes) {
+                     attributes_ = *attributes;
+                     return PinInode();
+                   }
+                   if (attributes.error().code == ErrorCode::kNotFound) RecordDirectory({});
+                   request_.ReplyError(ConvertToErrno(attributes.error().code));
+                 });
   }
 
  private:
@@ -59,7 +60,7 @@ class Lookup : public std::enable_shared_from_this<Lookup> {
   }
 
   void PinInode() {
-    if (!request_.walk().is_retry()) return ResolveSize();
+    if (!request_.walk().is_retry()) return SendReply();
     ClientCore& client = request_.mount().client;
     const RequestContext context{{geteuid(), getegid()}};  // The caller may lack read permission.
     const FileId file{attributes_.inode};
@@ -67,36 +68,25 @@ class Lookup : public std::enable_shared_from_this<Lookup> {
       return client.CallMetadata(ReadLinkRequest{context, {file}}, request_.options(),
                                  MakeContinuation<ReadLinkReply>([this, file](ReadLinkReply reply) {
                                    request_.walk().PinSymlink(file, std::move(reply.target));
-                                   ResolveSize();
+                                   SendReply();
                                  }));
     }
-    if (attributes_.type != FileType::kRegular) return ResolveSize();
+    if (attributes_.type != FileType::kRegular) return SendReply();
     client.Open({context, {file}}, /*write_behind_bytes=*/0, request_.options(),
                 [self = shared_from_this()](Result<std::shared_ptr<FileHandle>> handle) {
                   if (!handle && handle.error().code == ErrorCode::kStaleHandle) return self->FindInode();
                   if (handle) self->request_.walk().PinFile(std::move(*handle));
-                  self->ResolveSize();
+                  self->SendReply();
                 });
   }
 
-  // A size query takes two more round trips, which hundreds of ranks that open one file would make in turn.
-  // They need none: reads ignore the kernel's size, and stat asks for the exact one.
-  void ResolveSize() {
-    if (attributes_.is_size_exact) return SendReply(attributes_);
-    const MountFile* state = request_.mount().files.Find(FileId{attributes_.inode});
-    if (state != nullptr && state->IsGrowingInParallel() && state->reported_size) {
-      attributes_.size = std::max(attributes_.size, *state->reported_size);
-      return SendReply(attributes_);
-    }
-    request_.mount().client.ResolveSize(
-        request_.BuildContext(), attributes_, request_.options(),
-        MakeContinuation<FileAttributes>(
-            [this](const FileAttributes& attributes) { SendReply(attributes); }));
+  void RecordDirectory(FileId directory) {
+    request_.walk().RecordMovedDirectory(request_.mount().directories.RecordName(name_, directory));
   }
 
-  void SendReply(const FileAttributes& attributes) {
-    const NodeId node = request_.walk().FinishLookup(name_, RecordEntry(request_, attributes), attributes);
-    ReplyNode(request_, node, attributes);
+  void SendReply() {
+    RecordDirectory(FileId{attributes_.type == FileType::kDirectory ? attributes_.inode : 0});
+    ReplyNode(request_, request_.walk().FinishLookup(name_, attributes_.inode, attributes_), attributes_);
   }
 
   const KernelRequest request_;
@@ -104,32 +94,59 @@ class Lookup : public std::enable_shared_from_this<Lookup> {
   FileAttributes attributes_;
 };
 
+// The kernel keeps it, so that it never asks about its attributes.
+void ReplyProbeDirectory(const KernelRequest& request) {
+  constexpr double kTimeoutSeconds = 1e9;
+  fuse_entry_param entry = BuildEntry(kProbeDirectoryNode, {.inode = kProbeDirectoryNode,
+                                                            .type = FileType::kDirectory,
+                                                            .mode = S_IXUSR,
+                                                            .link_count = 2,
+                                                            .uid = geteuid(),
+                                                            .gid = getegid()});
+  entry.attr_timeout = entry.entry_timeout = kTimeoutSeconds;
+  fuse_reply_entry(request.get(), &entry);
+}
+
+void ReplyProbedFile(const KernelRequest& request, const char* name) {
+  const FileId file{std::strtoull(name, nullptr, 10)};
+  const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(file);
+  kernel ? ReplyNode(request, file.value, kernel->attributes()) : request.ReplyError(ENOENT);
+}
+
 void LookUp(fuse_req_t raw_request, fuse_ino_t parent, const char* name) {
   const KernelRequest request(raw_request);
+  if (parent == kProbeDirectoryNode) return ReplyProbedFile(request, name);
+  if (parent == FUSE_ROOT_ID && name == request.mount().files.probe_directory())
+    return ReplyProbeDirectory(request);
+  const FileId moved_directory = request.walk().TakeMovedDirectory();
   request.walk().BeginLookup();
-  std::make_shared<Lookup>(request, PathReference{GetFileId(parent), name})->FindInode();
+  const auto lookup = std::make_shared<Lookup>(request, PathReference{GetFileId(parent), name});
+  if (moved_directory == FileId{}) return lookup->FindInode();
+  request.mount().directories.Relocate(moved_directory, [lookup] { lookup->FindInode(); });
 }
 
 void ReadLink(fuse_req_t raw_request, fuse_ino_t node) {
   const KernelRequest request(raw_request);
   request.walk().BeginReadLink();
-  const auto reply = [](const KernelRequest& self, const ReadLinkReply& link) {
-    fuse_reply_readlink(self.get(), link.target.c_str());
+  const auto reply = [](const KernelRequest& self, const std::string& target) {
+    fuse_reply_readlink(self.get(), target.c_str());
   };
   if (const std::string* target = request.walk().FindSymlinkTarget(GetFileId(node)))
-    return reply(request, {*target});
-  request.CallMetadata(ReadLinkRequest{.path = {GetFileId(node)}}, reply);
+    return reply(request, *target);
+  request.mount().metadata.ReadLink(request.GetCaller(), GetFileId(node),
+                                    request.MakeContinuation<std::string>(reply));
 }
 
 void MakeNode(fuse_req_t request, fuse_ino_t parent, const char* name, FileType type, mode_t mode,
               const char* target = "", dev_t device_number = 0) {
-  KernelRequest(request).CallMetadata(MakeNodeRequest{.path = {GetFileId(parent), name},
-                                                      .type = type,
-                                                      .mode = mode & ALLPERMS,
-                                                      .symlink_target = target,
-                                                      .device_number = device_number,
-                                                      .umask = fuse_req_ctx(request)->umask},
-                                      ReplyEntry);
+  const PathReference path{GetFileId(parent), name};
+  MakeEntry(request, path,
+            MakeNodeRequest{.path = path,
+                            .type = type,
+                            .mode = mode & ALLPERMS,
+                            .symlink_target = target,
+                            .device_number = device_number,
+                            .umask = fuse_req_ctx(request)->umask});
 }
 
 void MakeSpecialNode(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,
@@ -152,37 +169,38 @@ void Rename(fuse_req_t request, fuse_ino_t parent, const char* name, fuse_ino_t 
     fuse_reply_err(request, EINVAL);
     return;
   }
-  KernelRequest(request).CallMetadata(std::move(rename));
+  // The kernel moves its own entries.
+  KernelRequest(request).CallMetadata(rename, [rename](const KernelRequest& self, const EmptyReply&) {
+    DirectoryTracker& directories = self.mount().directories;
+    const FileId replaced =
+        directories.RecordName(rename.destination, directories.RecordName(rename.source, {}));
+    if (rename.mode == RenameMode::kExchange) directories.RecordName(rename.source, replaced);
+    self.ReplyError(0);
+  });
 }
 
-// The offsets of "." and ".." are 1 and 2, and each entry's is its cookie.
-void ReplyDirectoryPage(const KernelRequest& request, ListReply page, size_t size, uint64_t offset) {
-  const auto build_dot = [](const char* name, uint64_t cookie, FileId directory) {
-    return DirectoryEntry{name, cookie, {.inode = directory.value, .type = FileType::kDirectory}};
-  };
-  page.entries.insert(page.entries.begin(),
-                      {build_dot(".", 1, page.directory), build_dot("..", 2, page.parent)});
+// The offset of an entry is its cookie.
+void ReplyDirectoryPage(const KernelRequest& request, std::span<const ListedName> names, size_t size) {
   std::vector<char> buffer(size);
   size_t used_size = 0;
-  for (const DirectoryEntry& entry : page.entries) {
-    if (entry.cookie <= offset) continue;
-    const struct stat attributes = BuildEntry(0, entry.attributes).attr;
+  for (const ListedName& name : names) {
+    const struct stat attributes = BuildEntry(0, {.inode = name.file.value, .type = name.type}).attr;
     const size_t entry_size = fuse_add_direntry(request.get(), buffer.data() + used_size, size - used_size,
-                                                entry.name.c_str(), &attributes, entry.cookie);
+                                                name.name.c_str(), &attributes, name.cookie);
     if (entry_size > size - used_size) break;
     used_size += entry_size;
   }
   fuse_reply_buf(request.get(), buffer.data(), used_size);
 }
 
-void ReadDirectory(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset, fuse_file_info*) {
-  const uint32_t entry_count = std::clamp<size_t>(size / kMinDirectoryEntrySize, 1, kMaxListPageSize);
-  KernelRequest(request).CallMetadata(
-      ListRequest{
-          .path = {GetFileId(node)}, .cookie = static_cast<uint64_t>(offset), .max_entry_count = entry_count},
-      [size, offset](const KernelRequest& self, ListReply page) {
-        ReplyDirectoryPage(self, std::move(page), size, offset);
-      });
+void ReadDirectory(fuse_req_t raw_request, fuse_ino_t node, size_t size, off_t offset, fuse_file_info*) {
+  const KernelRequest request(raw_request);
+  request.mount().metadata.List(request.GetCaller(), GetFileId(node), offset,
+                                std::max<size_t>(size / kMinDirectoryEntrySize, 1),
+                                request.MakeContinuation<std::span<const ListedName>>(
+                                    [size](const KernelRequest& self, std::span<const ListedName> names) {
+                                      ReplyDirectoryPage(self, names, size);
+                                    }));
 }
 
 }  // namespace
@@ -206,16 +224,13 @@ void AddNamespaceOperations(fuse_lowlevel_ops& operations) {
         RemoveRequest{.path = {GetFileId(parent), name}, .is_directory = true});
   };
   operations.link = [](fuse_req_t request, fuse_ino_t node, fuse_ino_t parent, const char* name) {
-    KernelRequest(request).CallMetadata(
-        LinkRequest{.source = {GetFileId(node)}, .destination = {GetFileId(parent), name}},
-        ReplyEntryWithExactSize);
+    const PathReference path{GetFileId(parent), name};
+    MakeEntry(request, path, LinkRequest{.source = {GetFileId(node)}, .destination = path});
   };
   operations.readlink = ReadLink;
-  operations.opendir = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* info) {
-    KernelRequest(request).CallMetadata(StatRequest{.path = {GetFileId(node)}, .access_mask = R_OK},
-                                        [info = *info](const KernelRequest& self, const FileAttributes&) {
-                                          fuse_reply_open(self.get(), &info);
-                                        });
+  operations.forget = [](fuse_req_t request, fuse_ino_t node, uint64_t) {
+    static_cast<MountState*>(fuse_req_userdata(request))->directories.Forget(FileId{node});
+    fuse_reply_none(request);
   };
 }
 

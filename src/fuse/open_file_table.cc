@@ -2,68 +2,111 @@
 
 #include <algorithm>
 
+#include "common/concurrent_loop.h"
+
 namespace fairfs {
+namespace {
+
+constexpr uint64_t kPageCheckIntervalBytes = 16 * kMiB;
+
+uint64_t GetOriginalPageLimit() { return static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * getpagesize() / 8; }
+
+}  // namespace
+
+OpenFileTable::OpenFileTable(Executor& executor, ClientCore& client, KernelAgent& agent,
+                             MetadataCache& metadata)
+    : context_{executor, client, agent, fmt::format(".fairfs-{:016x}", executor.GenerateRandom())},
+      metadata_(metadata) {
+  executor.SchedulePeriodically(1s, [this] {
+    unbounded_files_[1] = std::exchange(unbounded_files_[0], {});
+    std::erase_if(delayed_acknowledgements_, [](const auto& entry) { return entry.second.expired(); });
+  });
+}
 
 MountFile* OpenFileTable::Find(FileId file) {
   const auto entry = files_.find(file);
   return entry == files_.end() ? nullptr : &entry->second;
 }
 
-NodeId OpenFileTable::GetNodeId(FileId file, uint32_t process_id) {
+std::shared_ptr<KernelFile> OpenFileTable::FindKernelFile(FileId file) {
   const MountFile* state = Find(file);
-  if (state == nullptr) return file.value;
-  if (!state->IsGrowingInParallel() && !state->aliased_processes.contains(process_id)) {
-    return state->mapped_node.value_or(file.value);
-  }
-  // Two processes that get the same alias only share a lock.
-  return file.value | uint64_t{1 + process_id % UINT16_MAX} << kAliasShift;
+  return state == nullptr ? nullptr : state->kernel;
 }
 
-bool OpenFileTable::IsContended(FileId file, uint32_t process_id) {
-  const MountFile* state = Find(file);
-  if (!has_aliases_ || state == nullptr || process_id == 0 || state->mapped_node ||
-      state->aliased_processes.contains(process_id)) {
-    return false;
-  }
-  return std::ranges::any_of(state->handles, [&](const auto& handle) {
-    return handle->is_writable && handle->process_id != process_id;
-  });
-}
-
-std::shared_ptr<MountHandle> OpenFileTable::AddHandle(MountHandle handle) {
-  MountFile& state = files_[GetFileId(handle.node)];
-  return state.handles.emplace_back(std::make_shared<MountHandle>(std::move(handle)));
-}
-
-std::shared_ptr<MountHandle> OpenFileTable::ShareHandle(const MountHandle& handle) {
-  return *std::ranges::find(files_.at(GetFileId(handle.node)).handles, &handle,
-                            &std::shared_ptr<MountHandle>::get);
+void OpenFileTable::AddHandle(std::shared_ptr<MountHandle> handle, const FileAttributes& attributes,
+                              std::optional<uint64_t> reported_size, Task done) {
+  const FileId file = handle->id;
+  if (unbounded_files_[0].contains(file) || unbounded_files_[1].contains(file))
+    reported_size = kUnboundedSize;
+  std::shared_ptr<KernelFile>& kernel = files_[file].kernel;
+  if (!kernel) kernel = std::make_shared<KernelFile>(context_, attributes, reported_size);
+  kernel->AddHandle(std::move(handle), std::move(done));
 }
 
 void OpenFileTable::RemoveHandle(const MountHandle& handle) {
-  const auto entry = files_.find(GetFileId(handle.node));
-  std::erase_if(entry->second.handles, [&](const auto& other) { return other.get() == &handle; });
-  if (entry->second.handles.empty()) files_.erase(entry);
+  const auto entry = files_.find(handle.id);
+  KernelFile& kernel = *entry->second.kernel;
+  kernel.RemoveHandle(handle);
+  if (!kernel.handles().empty()) return;
+  if (kernel.IsUnbounded()) unbounded_files_[0].insert(entry->first);
+  files_.erase(entry);
 }
 
-void OpenFileTable::RecordSize(const FileAttributes& attributes) {
-  if (MountFile* state = Find(FileId{attributes.inode})) state->reported_size = attributes.size;
+bool OpenFileTable::IsOnlyWriter(FileId file) {
+  const std::shared_ptr<CachedInode> inode = metadata_.Find(file);
+  const MountFile* state = Find(file);
+  return inode && state != nullptr && inode->lease.writer_count == state->kernel->CountWritableHandles();
 }
 
-void OpenFileTable::RecordWrite(MountHandle& handle, uint64_t end) {
-  handle.is_dirty = true;
-  MountFile& state = files_.at(GetFileId(handle.node));
-  if (state.reported_size) state.reported_size = std::max(*state.reported_size, end);
-  if (end <= std::max(state.write_end, handle.file->GetAttributes().size)) return;
-  state.write_end = end;
-  ++state.extending_write_count;
+std::shared_ptr<void> OpenFileTable::DelayOtherWriters(FileId file) {
+  std::weak_ptr<DelayedAcknowledgements>& entry = delayed_acknowledgements_[file];
+  std::shared_ptr<DelayedAcknowledgements> delayed = entry.lock();
+  if (!delayed) entry = delayed = std::make_shared<DelayedAcknowledgements>();
+  return delayed;
 }
 
-bool OpenFileTable::RecordMapping(const MountHandle& handle) {
-  if (!handle.is_writable) return true;
-  MountFile& state = files_.at(GetFileId(handle.node));
-  if (!state.mapped_node) state.mapped_node = handle.node;
-  return state.mapped_node == handle.node;
+void OpenFileTable::RecordPageRead(size_t byte_count) {
+  if ((unchecked_page_bytes_ += byte_count) < kPageCheckIntervalBytes || files_.empty()) return;
+  unchecked_page_bytes_ = 0;
+  const auto get_bytes = [](const auto& entry) {
+    return entry.second.kernel->original_pages().GetByteCount();
+  };
+  uint64_t total_bytes = 0;
+  for (const auto& entry : files_) total_bytes += get_bytes(entry);
+  if (total_bytes <= GetOriginalPageLimit()) return;
+  KernelFile& largest = *std::ranges::max_element(files_, {}, get_bytes)->second.kernel;
+  if (!largest.IsInvalidating()) largest.InvalidatePages(nullptr);
+}
+
+void OpenFileTable::HandleNotice(const LeaseNotice& notice, NoticeCallback done) {
+  if (notice.kind == NoticeKind::kContentsChanged) {
+    const std::shared_ptr<KernelFile> kernel = FindKernelFile(notice.file);
+    return kernel ? kernel->HandleNotice(std::move(done)) : done(false);
+  }
+  metadata_.Erase(notice.file);
+  const auto entry = delayed_acknowledgements_.find(notice.file);
+  const auto delayed = entry == delayed_acknowledgements_.end() ? nullptr : entry->second.lock();
+  delayed ? delayed->callbacks.push_back(std::move(done)) : done(false);
+}
+
+void OpenFileTable::HandleRenewal(TimePoint expiry_time) {
+  context_.agent.Send({.kind = AgentCommand::Kind::kRenew, .expiry_time = expiry_time});
+}
+
+void OpenFileTable::HandleExpiry(Task done) {
+  metadata_.Clear();
+  std::vector<std::shared_ptr<KernelFile>> files;
+  files.reserve(files_.size());
+  for (const auto& [id, file] : files_) files.push_back(file.kernel);
+  RunConcurrentLoop(
+      files.size(), files.size(),
+      [files](size_t index, Callback<void> expired) {
+        files[index]->HandleExpiry([expired = std::move(expired)]() mutable { expired({}); });
+      },
+      [this, done = std::move(done)](const Result<void>&) mutable {
+        context_.agent.Send({.kind = AgentCommand::Kind::kExpire},
+                            [done = std::move(done)](int64_t) mutable { done(); });
+      });
 }
 
 }  // namespace fairfs

@@ -4,12 +4,13 @@ namespace fairfs {
 namespace {
 
 constexpr Duration kExpiryInterval = 2s;
-constexpr NodeId kRenameAliasBit = NodeId{1} << 63;
 
 }  // namespace
 
 void PathWalk::BeginLookup() {
   if (request_count_ > 1) Reset();
+  // The kernel checks a directory's permissions before each lookup, except between the two of a rename.
+  if (std::exchange(has_permission_check_, false)) preceding_node_ = last_node_ = 0;
   request_count_ = 0;
   has_lookup_ = true;
 }
@@ -25,6 +26,11 @@ NodeId PathWalk::FinishLookup(const PathReference& name, NodeId node, const File
 
 std::optional<FileAttributes> PathWalk::FindLookupAttributes(NodeId node) const {
   return request_count_ == 1 && node == last_node_ ? std::optional(last_attributes_) : std::nullopt;
+}
+
+std::optional<uint64_t> PathWalk::TakeReportedSize(NodeId node) {
+  const auto [reported_node, size] = std::exchange(reported_size_, {});
+  return reported_node == node ? std::optional(size) : std::nullopt;
 }
 
 int PathWalk::HandleStaleInode() {

@@ -17,6 +17,18 @@ class PathWalk {
   // Each of these follows the RecordRequest of its request.
   void BeginLookup();
   void BeginReadLink() { --request_count_; }
+  // For a request that may be a permission check within a walk.
+  void RecordPermissionCheck() {
+    request_count_ -= request_count_ != 0 ? 1 : 0;
+    has_permission_check_ = true;
+  }
+
+  // The permission check of an open gives the kernel the size of the file.
+  void RecordReportedSize(NodeId node, uint64_t size) { reported_size_ = {node, size}; }
+  std::optional<uint64_t> TakeReportedSize(NodeId node);
+  // A directory that the last lookup has detached. The kernel then repeats that lookup.
+  void RecordMovedDirectory(FileId directory) { moved_directory_ = directory; }
+  FileId TakeMovedDirectory() { return std::exchange(moved_directory_, {}); }
 
   // Returns the node id for the reply: `node`, or an alias if the preceding name had the same node id. The
   // kernel reports success for a rename between two names of one node, and sends no request.
@@ -42,7 +54,10 @@ class PathWalk {
 
   uint64_t request_count_ = 0;  // Since the last lookup.
   bool has_lookup_ = false;
+  bool has_permission_check_ = false;
   bool is_retry_ = false;
+  std::pair<NodeId, uint64_t> reported_size_;
+  FileId moved_directory_;
   PathReference last_name_;
   NodeId last_node_ = 0;
   NodeId preceding_node_ = 0;

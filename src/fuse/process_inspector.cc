@@ -1,7 +1,8 @@
 #include "fuse/process_inspector.h"
 
-#include <spdlog/spdlog.h>
+#include <sys/syscall.h>
 
+#include <array>
 #include <csignal>
 #include <sstream>
 
@@ -24,10 +25,7 @@ std::istringstream GetField(std::string_view status, std::string_view label) {
 ProcessSettings BuildSettings(uint32_t thread_id, std::string_view environment) {
   ProcessSettings settings{IdentifyJob(ReadProcessFile(std::to_string(thread_id), "cgroup"), environment)};
   const std::string_view write_behind = FindEnvironmentValue(environment, "FAIRFS_WRITE_BEHIND");
-  if (write_behind.empty()) return settings;
-  const Result<uint64_t> size = ParseSize(write_behind);
-  if (!size) spdlog::warn("process {}: ignoring FAIRFS_WRITE_BEHIND: {}", thread_id, size.error().message);
-  settings.write_behind_bytes = size.value_or(0);
+  if (!write_behind.empty()) settings.write_behind_bytes = ParseSize(write_behind);
   return settings;
 }
 
@@ -47,6 +45,32 @@ ProcessStatus ReadProcessStatus(uint32_t thread_id) {
   status.is_being_killed = ((pending_signals | shared_signals) >> (SIGKILL - 1) & 1) != 0;
   status.is_exiting = text.find("\nVmSize:") == std::string::npos;
   return status;
+}
+
+std::optional<Duration> ReadCpuTimeUnlessSleeping(uint32_t thread_id) {
+  const std::string thread = std::to_string(thread_id);
+  char state = 0;
+  GetField(ReadProcessFile(thread, "status"), "\nState:") >> state;
+  if (state != 'R' && state != 'D') return std::nullopt;
+  Duration::rep nanoseconds = 0;
+  std::istringstream(ReadProcessFile(thread, "schedstat")) >> nanoseconds;
+  return Duration(nanoseconds);
+}
+
+int ReadWriteFlags(uint32_t thread_id) {
+  // The thread may not yet have gone to sleep after it has queued its request.
+  constexpr int kMaxAttemptCount = 1000;
+  std::string text = "running";
+  for (int count = 0; count < kMaxAttemptCount && text.starts_with("running"); ++count) {
+    if (count != 0) std::this_thread::yield();
+    text = ReadProcessFile(std::to_string(thread_id), "syscall");
+  }
+  std::istringstream fields(text);
+  int64_t number = 0;
+  std::array<uint64_t, 6> arguments{};
+  fields >> number >> std::hex;
+  for (uint64_t& argument : arguments) fields >> argument;
+  return fields && number == SYS_pwritev2 ? static_cast<int>(arguments.back()) : 0;
 }
 
 ProcessInspector::ProcessInspector(EventLoop& loop)

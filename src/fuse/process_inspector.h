@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <optional>
 #include <string>
 #include <thread>
 #include <vector>
@@ -21,9 +22,14 @@ struct ProcessStatus {
 // Does not block on the process.
 ProcessStatus ReadProcessStatus(uint32_t thread_id);
 
+// Returns the thread's CPU time, unless it sleeps interruptibly, is stopped or is gone.
+std::optional<Duration> ReadCpuTimeUnlessSleeping(uint32_t thread_id);
+// Returns the flags of the pwritev2 call in which the thread waits, or 0 for any other call.
+int ReadWriteFlags(uint32_t thread_id);
+
 struct ProcessSettings {
   std::string job;
-  uint64_t write_behind_bytes = 0;  // From FAIRFS_WRITE_BEHIND.
+  Result<uint64_t> write_behind_bytes = 0;  // From FAIRFS_WRITE_BEHIND.
 };
 
 // Reading a process's environment waits for its memory map, which the process may hold while it waits for

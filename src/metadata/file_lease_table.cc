@@ -38,14 +38,20 @@ FileLeaseTable::FileLeaseTable(SpeculativeState& state, bool has_previous_sessio
       writer_grace_end_time_(executor_.GetTime() + (has_previous_sessions ? kWriterGraceTime : 0s)),
       holders_(state, *this) {
   state.SetMergeObserver(lifetime_.Guard([this](const WriteSet& writes) { HandleWrites(writes); }));
+  state.SetReadObserver(lifetime_.Guard([this](std::string_view key) { HandleRead(key); }));
   lifetime_.SchedulePeriodically(executor_, kContentionPeriod, [this] {
     contended_files_[1] = std::exchange(contended_files_[0], {});
-    absl::erase_if(mutation_barriers_, [](const auto& entry) { return !entry.second->IsPending(); });
+    const auto is_complete = [](const auto& entry) { return !entry.second->IsPending(); };
+    absl::erase_if(mutation_barriers_, is_complete);
+    absl::erase_if(revocation_barriers_, is_complete);
   });
 }
 
-void FileLeaseTable::BeginRequest(const RequestId& id) {
+void FileLeaseTable::BeginRequest(MessageType type, const RequestId& id) {
   request_ = id;
+  // The other requests belong to the data path, which a holder may need before it can acknowledge.
+  is_namespace_request_ =
+      type <= OpenRequest::kType || type == LookUpRequest::kType || type == LeasedListRequest::kType;
   const auto earlier = mutation_barriers_.find(std::pair(id.client, id.sequence));
   if (earlier != mutation_barriers_.end()) request_barrier_ = earlier->second;
 }
@@ -97,9 +103,10 @@ Result<LeaseGrant> FileLeaseTable::Execute(Operation& operation, const AcquireLe
   }
   FAIRFS_RETURN_IF_ERROR(operation.WaitForTruncation(*inode));
   if (holder == nullptr || !holder->is_caching || MayHaveUnknownWriter(*inode)) return LeaseGrant();
-  NotifyOthers(request.file, LeaseKind::kWrite);
+  const bool has_other_writers = NotifyOthers(request.file, LeaseKind::kWrite);
   AddLease(*holder, *inode, request.kind, {++last_grant_number_});
-  return LeaseGrant{.number = last_grant_number_, .has_contents = true};
+  return LeaseGrant{
+      .number = last_grant_number_, .has_contents = true, .has_other_writers = has_other_writers};
 }
 
 Result<EmptyReply> FileLeaseTable::Execute(Operation& operation, const DrainWritesRequest& request) {
@@ -268,7 +275,26 @@ void FileLeaseTable::RevokeInodeLeases(FileId id) {
     contended_files_[0].insert(id);
   const auto file = files_.find(id);
   if (file == files_.end()) return;
-  for (auto& [holder, lease] : file->second[LeaseKind::kInode]) Notify(*holder, id, LeaseKind::kInode, lease);
+  for (auto& [holder, lease] : file->second[LeaseKind::kInode]) {
+    const bool is_new_notice = lease.notice_sequence == 0;
+    Notify(*holder, id, LeaseKind::kInode, lease);
+    if (!is_new_notice) continue;
+    std::shared_ptr<NoticeBarrier>& barrier = revocation_barriers_[id];
+    if (!barrier) barrier = std::make_shared<NoticeBarrier>();
+    LeaseHolders::AddBarrier(*holder, lease.notice_sequence, barrier);
+  }
+}
+
+void FileLeaseTable::HandleRead(std::string_view key) {
+  if (revocation_barriers_.empty() || !request_ || !is_namespace_request_ || GetTable(key) != Table::kInode)
+    return;
+  const auto entry = revocation_barriers_.find(FileId{GetKeyInteger(key, 0)});
+  if (entry == revocation_barriers_.end() || !entry->second->IsPending()) return;
+  if (!request_barrier_) request_barrier_ = std::make_shared<NoticeBarrier>();
+  request_barrier_->AddNotice();
+  entry->second->Wait([barrier = request_barrier_](Result<void> revoked) {
+    revoked ? barrier->CompleteNotice() : barrier->Fail(revoked.error());
+  });
 }
 
 bool FileLeaseTable::NotifyOthers(FileId id, LeaseKind kind) {

@@ -19,7 +19,7 @@ class FileLeaseTable final : private LeaseHolders::Observer {
 
   // These two bracket one execution of a client request. EndRequest returns the barrier that the reply must
   // wait for, or null. A retry of the mutation `id` gets the barrier of its first execution.
-  void BeginRequest(const RequestId& id);
+  void BeginRequest(MessageType type, const RequestId& id);
   std::shared_ptr<NoticeBarrier> EndRequest();
 
   Result<OpenReply> Execute(Operation& operation, const OpenRequest& request);
@@ -57,6 +57,8 @@ class FileLeaseTable final : private LeaseHolders::Observer {
   // Sends the notices that the writes of a transaction require.
   void HandleWrites(const WriteSet& writes);
   void HandleInodeWrite(FileId id, const std::optional<std::string>& value);
+  // Delays a request that reads a changed inode while a holder may still serve the old one.
+  void HandleRead(std::string_view key);
   void RevokeInodeLeases(FileId id);
   // Notifies the holders of `kind` other than the requester. Returns false if there are none.
   bool NotifyOthers(FileId id, LeaseKind kind);
@@ -79,7 +81,11 @@ class FileLeaseTable final : private LeaseHolders::Observer {
   // Inodes that one client changed under the lease of another, in this period and in the previous one.
   std::array<absl::flat_hash_set<FileId>, 2> contended_files_;
 
+  // Pending while a notice for the kInode leases of the file is unacknowledged.
+  absl::flat_hash_map<FileId, std::shared_ptr<NoticeBarrier>> revocation_barriers_;
+
   std::optional<RequestId> request_;
+  bool is_namespace_request_ = false;
   std::shared_ptr<NoticeBarrier> request_barrier_;
   absl::flat_hash_map<std::pair<ClientId, uint64_t>, std::shared_ptr<NoticeBarrier>> mutation_barriers_;
   LeaseHolders holders_;

@@ -180,7 +180,7 @@ void Leader::ExecuteRequest(std::unique_ptr<ClientRequest> request) {
   Transaction transaction(state_, /*may_block=*/request->prefetch_count >= kMaxPrefetchesPerRequest);
   Operation operation{transaction, request->peer, request->context,
                       cluster_,    mover_,        options_.sign_capability};
-  leases_.BeginRequest(request->context.id);
+  leases_.BeginRequest(request->message.type, request->context.id);
   Result<std::string> body = route.is_mutation ? ExecuteMutation(operation, route, request->message)
                                                : route.execute(*this, operation, request->message.body);
   if (transaction.IsAborted()) {

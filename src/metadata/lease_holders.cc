@@ -115,7 +115,11 @@ void LeaseHolders::Acknowledge(LeaseHolder& holder, const NoticeAcknowledgement&
   const auto node = holder.notices.extract(acknowledgement.sequence);
   if (node.empty()) return;
   observer_.HandleAcknowledgement(holder, node.mapped().notice, acknowledgement.is_retained);
-  for (const auto& barrier : node.mapped().barriers) barrier->CompleteNotice();
+  for (const auto& barrier : node.mapped().barriers) {
+    if (node.mapped().notice.kind == NoticeKind::kDrainWrites && acknowledgement.is_retained)
+      barrier->Fail({ErrorCode::kWouldBlock, "a write is still in flight"});
+    barrier->CompleteNotice();
+  }
 }
 
 uint64_t LeaseHolders::SendNotice(LeaseHolder& holder, FileId file, NoticeKind kind) {

@@ -30,6 +30,7 @@ SpeculativeState::SpeculativeState(Executor& executor, LogReplica& replica, KeyV
 }
 
 Result<std::optional<ValueView>> SpeculativeState::Get(std::string_view key, bool may_block) {
+  if (read_observer_) read_observer_(key);
   const HashedKey hashed_key = HashKey(key);
   if (const PendingWrite* write = pending_writes_.Find(hashed_key))
     return ValueView{write->value, write->batch};

@@ -28,6 +28,10 @@ class SpeculativeState {
 
   // `observer` receives the writes of each transaction when they become visible, before they commit.
   void SetMergeObserver(CommitObserver observer) { merge_observer_ = std::move(observer); }
+  // `observer` receives the key of each Get.
+  void SetReadObserver(absl::AnyInvocable<void(std::string_view)> observer) {
+    read_observer_ = std::move(observer);
+  }
 
   Executor& executor() { return executor_; }
   uint64_t GetOpenBatch() const { return batches_.back().number; }
@@ -82,6 +86,7 @@ class SpeculativeState {
   KeyValueStore& store_;
   CommitObserver observer_;
   CommitObserver merge_observer_;
+  absl::AnyInvocable<void(std::string_view)> read_observer_;
   PendingWrites pending_writes_;                // Has the same batches as `batches_`.
   ValueCache cache_;                            // Out of date for the keys in `pending_writes_`.
   std::optional<std::string> last_read_value_;  // Backs the result of a blocking Get.

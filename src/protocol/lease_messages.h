@@ -1,4 +1,4 @@
-// Leases on files and directories. Types 580 to 589. docs/caching.md describes the protocol.
+// Leases on files and directories. Types 570 to 579. docs/caching.md describes the protocol.
 //
 // A client registers as a holder and then keeps one PollLeasesRequest pending at the leader. The replies
 // carry its notices and renew all of its leases at once.
@@ -37,13 +37,16 @@ struct LeaseGrant {
   uint64_t number = 0;  // A release names it, so that a delayed release does not end a later lease.
   bool has_contents = false;
   bool has_write = false;
+  bool has_other_writers = false;  // With kContents: their writes will bring notices.
 };
 
 enum class NoticeKind : uint8_t {
   kRevokeInode,
   kContentsChanged,  // The holder may bring its cache up to date and retain the lease.
   kRevokeWrite,
-  kDrainWrites,  // The holder acknowledges once the writes that it has in flight have ended.
+  // The holder acknowledges once the writes that it has in flight have ended, or as retained if they are
+  // slow.
+  kDrainWrites,
 };
 
 struct LeaseNotice {
@@ -72,7 +75,7 @@ struct PollLeasesReply {
 
 // Idempotent. A poll makes the leader answer the holder's previous one.
 struct PollLeasesRequest {
-  FAIRFS_METADATA_REQUEST(580, PollLeasesReply, false);
+  FAIRFS_METADATA_REQUEST(570, PollLeasesReply, false);
 
   RequestContext context;
   LeaseEpoch epoch = 0;      // Zero registers the holder, and states that it caches nothing.
@@ -86,7 +89,7 @@ struct PollLeasesRequest {
 // kContents is granted once the other clients have given up kWrite. For kWrite, the reply is sent once the
 // other holders of kContents have handled a notice, and it grants the lease only if there were none.
 struct AcquireLeaseRequest {
-  FAIRFS_METADATA_REQUEST(581, LeaseGrant, false);
+  FAIRFS_METADATA_REQUEST(571, LeaseGrant, false);
 
   RequestContext context;
   FileId file;
@@ -96,8 +99,9 @@ struct AcquireLeaseRequest {
 };
 
 // Unless many clients write the file, the reply is sent once their writes in flight have ended.
+// Returns kWouldBlock if they take long.
 struct DrainWritesRequest {
-  FAIRFS_METADATA_REQUEST(582, EmptyReply, false);
+  FAIRFS_METADATA_REQUEST(572, EmptyReply, false);
 
   RequestContext context;
   FileId file;
@@ -124,7 +128,7 @@ struct LookUpReply {
 
 // Returns the inode `base` and its entry `name`, with leases on both.
 struct LookUpRequest {
-  FAIRFS_METADATA_REQUEST(583, LookUpReply, false);
+  FAIRFS_METADATA_REQUEST(573, LookUpReply, false);
 
   RequestContext context;
   LeaseEpoch epoch = 0;
@@ -139,7 +143,7 @@ struct LeasedListReply {
 
 // A ListRequest that also asks for leases on the entries.
 struct LeasedListRequest {
-  FAIRFS_METADATA_REQUEST(584, LeasedListReply, false);
+  FAIRFS_METADATA_REQUEST(574, LeasedListReply, false);
 
   RequestContext context;
   LeaseEpoch epoch = 0;

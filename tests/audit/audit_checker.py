@@ -138,6 +138,18 @@ def check_sequential(calls):
                     yield f"wrong bytes, expected {expected}: {call}"
 
 
+def check_follow(calls):
+    """A read shows the last acknowledged count or a later one, and the blocks from it on without a gap."""
+    for file_calls in group_calls(calls, "file").values():
+        groups = group_calls(file_calls, "operation")
+        write_ends = [write["end"] for write in groups["write"]]
+        for read in groups["read"]:
+            acknowledged_count = bisect.bisect(write_ends, read["start"])
+            expected_ids = list(range(read["count"], read["count"] + max(len(read["ids"]), 1)))
+            if read["count"] < acknowledged_count or read["ids"] != expected_ids:
+                yield f"expected a count of at least {acknowledged_count} and the blocks from it on: {read}"
+
+
 def check_append(calls):
     groups = group_calls(calls, "operation")
     appends = {call["id"]: call for call in groups["append"]}
@@ -227,6 +239,7 @@ _CHECKS = {
     "extend": check_extend,
     "sequential": check_sequential,
     "bulk": check_sequential,
+    "follow": check_follow,
     "append": check_append,
     "names": check_names,
     "fcntl": check_locks,

@@ -12,6 +12,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from audit_interfaces import INTERFACE_NAMES, open_interface
+from read_paths import find_mount_process
 
 SERVER_COUNT = 5
 _OPTIONS_BY_KIND = {"storage": "--server", "metadata": "--metadata", "etcd": "--etcd"}
@@ -113,6 +114,14 @@ class FaultInjector:
             self._wait_for_outage()
             time.sleep(1)
 
+    def pause_mount(self, kind, index, call):
+        pid = find_mount_process(self._cluster.directory / self._random.choice(INTERFACE_NAMES[1:]))
+        os.kill(pid, signal.SIGSTOP)
+        try:
+            time.sleep(self._random.choice([1, 2.5, 4]))  # Around the lease of 2.2 s.
+        finally:
+            os.kill(pid, signal.SIGCONT)
+
     def kill_with_leader(self, kind, index, call):
         with self._cluster.pause_daemon("metadata", self._leader_index):
             self.kill_daemon(kind, index, call)
@@ -194,6 +203,7 @@ FAULTS = {
         (FaultInjector.pause_daemon, _OPTIONS_BY_KIND),
         (FaultInjector.wipe_directory, _OPTIONS_BY_KIND),
         (FaultInjector.restore_old_directory, _OPTIONS_BY_KIND),
+        (FaultInjector.pause_mount, ["mount"]),
         (FaultInjector.kill_with_leader, ["storage"]),
         (FaultInjector.corrupt_blocks, ["storage"]),
         (FaultInjector.cut_all_power, ["storage"]),

@@ -5,6 +5,7 @@ import os
 
 import fairfs
 from fairfs import _library
+from read_paths import READ_PATHS
 
 _UNLOCK, _LOCK_EXCLUSIVE = 0, 2
 
@@ -14,6 +15,9 @@ class LibraryFile:
         self.read_at, self.write_at, self.append = file.read_at, file.write_at, file.append
         self.truncate, self.sync, self.close = file.truncate, file.sync, file.close
         self._file = file
+
+    def read_through(self, path_name, offset, length):
+        return self.read_at(offset, length)
 
     def get_size(self):
         return self._file.size
@@ -52,6 +56,9 @@ class MountFile:
 
     def read_at(self, offset, length):
         return os.pread(self.descriptor, length, offset)
+
+    def read_through(self, path_name, offset, length):
+        return READ_PATHS[path_name](self.descriptor, offset, length)
 
     def write_at(self, offset, data):
         if (count := os.pwrite(self.descriptor, data, offset)) != len(data):

@@ -16,16 +16,18 @@ from audit_data import (
     summarize_bytes,
 )
 from audit_interfaces import INTERFACE_NAMES, open_interface
+from read_paths import READ_PATHS
 
 MIB = 1 << 20
 OVERWRITE_UNITS = [0, 1, 15, 16, 17, 40]  # Both sides of the end of segment 0.
 APPEND_SIZE = 3001
+FOLLOW_SIZE = 2503
 MAX_PROCESS_COUNT = 64
 
 
 class Recorder:
     def __init__(self, directory, workload, interface_name, index, seed):
-        self.directory, self.index = directory, index
+        self.directory, self.index, self.interface_name = directory, index, interface_name
         self.interface = open_interface(directory, interface_name)
         self.random = random.Random(f"{seed}/{index}")
         self._fields = {"workload": workload, "interface": interface_name, "process": index}
@@ -125,7 +127,8 @@ def run_sequential_step(recorder, file, context):
             call["id"] = recorder.allocate_id()
             file.write_at(offset, generate_bytes(call["id"], length))
         elif operation == "read":
-            call["summary"] = summarize_bytes(file.read_at(offset, length))
+            call["read_path"] = recorder.random.choice(list(READ_PATHS))
+            call["summary"] = summarize_bytes(file.read_through(call["read_path"], offset, length))
         elif operation == "size":
             call["size"] = file.get_size()
         elif operation == "truncate":
@@ -155,6 +158,28 @@ def run_sequential(recorder):
             yield
         for file in files.values():
             file.close()
+
+
+def run_follow(recorder):
+    """Each interface extends and overwrites its own file, and reads all of them through every read path."""
+    files = {name: recorder.interface.open(f"/follow-{name}") for name in INTERFACE_NAMES}
+    count = 0
+    while True:
+        if recorder.random.random() < 0.3:
+            count += 1
+            with recorder.record_call("write", file=recorder.interface_name, count=count):
+                files[recorder.interface_name].write_at(count * FOLLOW_SIZE, encode_block(count, 0, FOLLOW_SIZE))
+                files[recorder.interface_name].write_at(0, count.to_bytes(8, "little"))
+        else:
+            name, read_path = recorder.random.choice(INTERFACE_NAMES), recorder.random.choice(list(READ_PATHS))
+            with recorder.record_call("read", file=name, read_path=read_path) as call:
+                call["count"] = int.from_bytes(files[name].read_through(read_path, 0, 8), "little")
+                tail = files[name].read_through(read_path, call["count"] * FOLLOW_SIZE, 4 * FOLLOW_SIZE)
+                call["ids"] = [
+                    decode_block(tail[offset : offset + FOLLOW_SIZE], 0, FOLLOW_SIZE)
+                    for offset in range(0, len(tail) - FOLLOW_SIZE + 1, FOLLOW_SIZE)
+                ]
+        yield
 
 
 def run_append(recorder):
@@ -232,6 +257,7 @@ WORKLOADS = {
     "overwrite": run_overwrite,
     "extend": run_extend,
     "sequential": run_sequential,
+    "follow": run_follow,
     "append": run_append,
     "names": run_names,
     "fcntl": run_fcntl,
@@ -261,6 +287,9 @@ def create_files(directory):
     recorder = Recorder(directory, "overwrite", "library", len(CLIENTS), 0)
     for name in ["extend", "append", "fcntl", "flock", "overwrite"]:
         recorder.interface.open(f"/{name}", "x+").close()
+    for name in INTERFACE_NAMES:
+        with contextlib.closing(recorder.interface.open(f"/follow-{name}", "x+")) as file:
+            file.write_at(0, bytes(FOLLOW_SIZE))
     with contextlib.closing(recorder.interface.open("/overwrite")) as file:
         for unit in OVERWRITE_UNITS:
             write_cells(recorder, file, unit, 0, CELL_COUNT)

@@ -9,9 +9,12 @@ from audit_checker import find_violations
 from audit_data import BLOCK_SIZE, generate_bytes, summarize_bytes
 
 
-def test_promises_hold_during_faults():
+@pytest.mark.parametrize(
+    "arguments", [["--duration", "20"], ["--duration", "12", "--faults", "pause_mount:mount"]], ids=["all", "mounts"]
+)
+def test_promises_hold_during_faults(arguments):
     result = subprocess.run(
-        [sys.executable, Path(__file__).with_name("audit.py"), "--duration", "20"],
+        [sys.executable, Path(__file__).with_name("audit.py"), *arguments],
         capture_output=True,
         text=True,
     )
@@ -35,6 +38,7 @@ SPARSE_FILE = [
     make_call("truncate", 1, path="f", offset=4),
     make_call("truncate", 2, path="f", offset=9),
 ]
+FOLLOWED = [make_call("write", 0, file="f", count=1)]
 APPENDS = [make_call("append", 0, id=1, offset=None), make_call("append", 1, id=2, offset=None)]
 CREATED = [make_call("create", 0, name=0, inode=7)]
 RENAMED = [*CREATED, make_call("rename", 1, 3, name=0, destination=1)]
@@ -86,6 +90,9 @@ FORGERIES = {
         ),
         {"summary": summarize_bytes(generate_bytes(1, 9))},
     ),
+    "stale page": ("follow", FOLLOWED, make_call("read", 1, file="f", count=1, ids=[1]), {"count": 0, "ids": [0]}),
+    "stale size": ("follow", FOLLOWED, make_call("read", 1, file="f", count=1, ids=[1]), {"ids": []}),
+    "zeros after the end": ("follow", FOLLOWED, make_call("read", 1, file="f", count=1, ids=[1]), {"ids": [1, 0]}),
     "lost append": ("append", APPENDS, make_call("read", 2, ids=[1, 2], record_size=9), {"ids": [2]}),
     "repeated append": (
         "append",

@@ -1,0 +1,149 @@
+// Reading and writing open files.
+#include <fcntl.h>
+#include <sys/uio.h>
+
+#include "fuse/kernel_request.h"
+
+namespace fairfs {
+namespace {
+
+constexpr int kNoAppendFlag = 0x20;  // RWF_NOAPPEND, since Linux 6.9.
+// A write-back with more changed runs than this for each page sends whole pages if that is safe.
+constexpr size_t kMaxRunsPerPage = 4;
+
+void ReadPages(const KernelRequest& request, MountHandle& handle, uint64_t offset, size_t size) {
+  const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(handle.id);
+  kernel->WaitUntilExact(request.GetThreadId(), request.options(), [request, kernel, &handle, offset, size] {
+    if (request.options().cancellation->IsCancelled()) return request.ReplyError(EINTR);
+    const Buffer data = Buffer::Allocate(size);
+    handle.file->Read(
+        offset, {data.data(), size}, request.options(),
+        [=, &handle, generation = kernel->BeginPageRead(handle, offset + size)](Result<size_t> length) {
+          std::optional<std::string_view> bytes;
+          if (length) bytes = data.view().substr(0, *length);
+          if (!kernel->EndPageRead(generation, offset, size, bytes))
+            return ReadPages(request, handle, offset, size);
+          if (!length) return request.ReplyError(ConvertToErrno(length.error().code));
+          fuse_reply_buf(request.get(), data.data(), *length);
+          request.mount().files.RecordPageRead(size);
+        });
+  });
+}
+
+void Read(fuse_req_t raw_request, fuse_ino_t, size_t size, off_t offset, fuse_file_info* info) {
+  const KernelRequest request(raw_request);
+  // Only a read that fills the page cache has no owner.
+  if (info->lock_owner == 0) return ReadPages(request, GetHandle(info), offset, size);
+  const Buffer data = Buffer::Allocate(size);
+  GetHandle(info).file->Read(
+      offset, {data.data(), size}, request.options(),
+      request.MakeContinuation<size_t>([data](const KernelRequest& self, size_t length) {
+        fuse_reply_buf(self.get(), data.data(), length);
+      }));
+}
+
+void RecordWrite(MountState& mount, const std::shared_ptr<MountHandle>& handle) {
+  handle->is_dirty = true;
+  mount.files.Find(handle->id)->last_writer = handle;
+}
+
+// Sends `extents`, which are parts of the pages `data`.
+void SendWriteBack(const KernelRequest& request, const std::shared_ptr<MountHandle>& handle, uint64_t offset,
+                   const Buffer& data, std::span<const WriteExtent> extents,
+                   std::shared_ptr<void> writer_delay) {
+  handle->file->WriteBack(
+      extents, request.options(),
+      request.MakeContinuation<void>([=, writer_delay = std::move(writer_delay)](const KernelRequest& self) {
+        KernelFile& kernel = *self.mount().files.FindKernelFile(handle->id);
+        kernel.original_pages().RecordWriteBack(offset, data.view());
+        RecordWrite(self.mount(), handle);
+        // Two mounts that invalidate dirty pages for each other would wait forever for their announcements.
+        const auto reply =
+            std::make_shared<Task>([self, size = data.size()] { fuse_reply_write(self.get(), size); });
+        handle->file->WaitForAnnouncement({kNoTimeout}, [reply](const Result<void>&) {
+          if (*reply) std::exchange(*reply, nullptr)();
+        });
+        kernel.WaitForInvalidation(reply);
+      }));
+}
+
+void WriteBack(const KernelRequest& request, const std::shared_ptr<MountHandle>& handle, uint64_t offset,
+               const Buffer& data) {
+  const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(handle->id);
+  std::vector<WriteExtent> changes = kernel->original_pages().FindChanges(offset, data.view());
+  const size_t page_size = getpagesize();
+  if (changes.size() <= kMaxRunsPerPage * DivideRoundingUp(data.size(), page_size) ||
+      !kernel->ArePagesCurrent())
+    return SendWriteBack(request, handle, offset, data, changes, nullptr);
+  const MetadataCaller caller{[] { return RequestContext{{geteuid(), getegid()}}; }, {kFileLeaseDuration}};
+  request.mount().metadata.LookUp(
+      caller, handle->id, "", [=, changes = std::move(changes)](const Result<FileAttributes>&) {
+        OpenFileTable& files = request.mount().files;
+        if (!files.IsOnlyWriter(handle->id) || !kernel->ArePagesCurrent())
+          return SendWriteBack(request, handle, offset, data, changes, nullptr);
+        SendWriteBack(request, handle, offset, data, JoinExtents(changes, page_size),
+                      files.DelayOtherWriters(handle->id));
+      });
+}
+
+// The kernel sends the descriptor's O_APPEND but not the flags of pwritev2, and its own size as the offset.
+bool IsAppend(const KernelRequest& request, const KernelFile& kernel, uint64_t offset, int flags) {
+  if (offset >= kUnboundedSize) return true;
+  if ((flags & O_APPEND) != 0) return (ReadWriteFlags(request.GetThreadId()) & kNoAppendFlag) == 0;
+  // Unless another client is writing, an exact size is the right offset.
+  return !kernel.IsUnbounded() && (kernel.IsShared() || !kernel.IsExact()) && offset == kernel.size() &&
+         (ReadWriteFlags(request.GetThreadId()) & RWF_APPEND) != 0;
+}
+
+void Write(fuse_req_t raw_request, fuse_ino_t, const char* bytes, size_t size, off_t offset,
+           fuse_file_info* info) {
+  const KernelRequest request(raw_request);
+  const std::shared_ptr<MountHandle> handle = GetHandle(info).shared_from_this();
+  const Buffer data = Buffer::CopyFrom({bytes, size});
+  if (info->writepage != 0) return WriteBack(request, handle, offset, data);
+
+  const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(handle->id);
+  const bool is_append = IsAppend(request, *kernel, offset, info->flags);
+  auto finish = [request, handle, kernel, data,
+                 write = kernel->BeginWrite(request.GetThreadId(), offset, size)](const auto& result) {
+    RecordWrite(request.mount(), handle);
+    const int error_number = result ? 0 : ConvertToErrno(result.error().code);
+    kernel->EndWrite(write, error_number == 0, [request, error_number, size = data.size()] {
+      if (error_number != 0) return request.ReplyError(error_number);
+      fuse_reply_write(request.get(), size);
+    });
+  };
+  if (is_append) return handle->file->Append(data.view(), request.options(), std::move(finish));
+  if (!handle->has_write_behind || (info->flags & O_DSYNC) == 0)
+    return handle->file->Write(offset, data.view(), request.options(), std::move(finish));
+  const WriteExtent extent{static_cast<uint64_t>(offset), data.view()};
+  handle->file->WriteBack({&extent, 1}, request.options(), [request, handle, finish](Result<void> written) {
+    if (!written) return finish(written);
+    handle->file->WaitForAnnouncement(request.options(), finish);
+  });
+}
+
+void Allocate(fuse_req_t raw_request, fuse_ino_t, int mode, off_t offset, off_t length,
+              fuse_file_info* info) {
+  const KernelRequest request(raw_request);
+  if (mode != 0) return request.ReplyError(EOPNOTSUPP);
+  const MountHandle& handle = GetHandle(info);
+  const uint64_t end = offset + length;
+  handle.file->Truncate(end, /*grow_only=*/true, request.options(),
+                        request.MakeContinuation<FileAttributes>(
+                            [&handle, end](const KernelRequest& self, const FileAttributes&) {
+                              self.mount().files.FindKernelFile(handle.id)->RecordTruncation(
+                                  end, /*grow_only=*/true);
+                              self.ReplyError(0);
+                            }));
+}
+
+}  // namespace
+
+void AddDataOperations(fuse_lowlevel_ops& operations) {
+  operations.read = Read;
+  operations.write = Write;
+  operations.fallocate = Allocate;
+}
+
+}  // namespace fairfs

@@ -1,0 +1,67 @@
+#include "fuse/kernel_agent.h"
+
+#include <fcntl.h>
+#include <linux/fuse.h>
+#include <spawn.h>
+#include <spdlog/spdlog.h>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
+
+#include <array>
+
+#include "common/codec.h"
+
+namespace fairfs {
+
+Result<void> KernelAgent::Start(int device, std::string mount_directory) {
+  device_ = device;
+  mount_directory_ = std::move(mount_directory);
+  // With a descriptor of its own, the requests that the daemon has read still end when the daemon dies.
+  const FileDescriptor clone(open("/dev/fuse", O_RDWR | O_CLOEXEC | O_NONBLOCK));
+  if (!clone || ioctl(clone.get(), FUSE_DEV_IOC_CLONE, &device) != 0)
+    return MakeSystemError(errno, "cloning /dev/fuse");
+  std::array<int, 2> ends{};
+  if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()) != 0)
+    return MakeSystemError(errno, "socketpair");
+  socket_ = FileDescriptor(ends[0]);
+  const FileDescriptor agent_socket(ends[1]);
+
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_adddup2(&actions, agent_socket.get(), kAgentSocketDescriptor);
+  posix_spawn_file_actions_adddup2(&actions, clone.get(), kAgentDeviceDescriptor);
+  posix_spawn_file_actions_addclosefrom_np(&actions, kAgentDeviceDescriptor + 1);
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO})
+    posix_spawn_file_actions_addopen(&actions, descriptor, "/dev/null", O_RDWR, 0);
+  posix_spawn_file_actions_addchdir_np(&actions, "/");
+  const std::array<const char*, 3> arguments = {"fairfs", "mount-agent", nullptr};
+  pid_t process_id = 0;
+  const int error_number = posix_spawn(&process_id, "/proc/self/exe", &actions, nullptr,
+                                       const_cast<char* const*>(arguments.data()), environ);
+  posix_spawn_file_actions_destroy(&actions);
+  if (error_number != 0) return MakeSystemError(error_number, "starting fairfs mount-agent");
+  loop_.WatchDescriptor(socket_.get(), [this] { ReceiveReplies(); });
+  return {};
+}
+
+void KernelAgent::Send(AgentCommand command, absl::AnyInvocable<void(int64_t)> done) {
+  if (done) callbacks_.emplace(command.id = ++last_id_, std::move(done));
+  if (!command.path.empty()) command.path = (mount_directory_ + "/" + command.path).substr(0, PATH_MAX);
+  const std::string message = Encode(command);
+  // ReceiveReplies handles the exit of the agent.
+  std::ignore = TEMP_FAILURE_RETRY(send(socket_.get(), message.data(), message.size(), MSG_NOSIGNAL));
+}
+
+void KernelAgent::ReceiveReplies() {
+  AgentReply reply;
+  ssize_t size = 0;
+  while (socket_ && (size = recv(socket_.get(), &reply, sizeof(reply), MSG_DONTWAIT)) == sizeof(reply)) {
+    if (auto node = callbacks_.extract(reply.id)) node.mapped()(reply.value);
+  }
+  if (!socket_ || (size < 0 && errno == EAGAIN)) return;
+  socket_ = {};
+  spdlog::error("fairfs mount-agent has exited, so the mount on {} ends", mount_directory_);
+  loop_.Stop();
+}
+
+}  // namespace fairfs

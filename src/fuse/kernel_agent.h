@@ -1,0 +1,81 @@
+// The mount's second process, which acts on the kernel's caches. See docs/caching.md.
+//
+// Its calls can wait, unkillably, for requests that the daemon has yet to answer, so they cannot run in the
+// daemon. It also empties those caches when the leases expire while the daemon is paused or dead.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <string>
+
+#include "common/file_descriptor.h"
+#include "rpc/event_loop.h"
+
+namespace fairfs {
+
+using NodeId = uint64_t;
+
+// The kernel's size of an open file whose real size may change without notice. No file is this large.
+inline constexpr uint64_t kUnboundedSize = uint64_t{1} << 62;
+
+// The descriptors with which the agent process starts.
+inline constexpr int kAgentSocketDescriptor = 3;
+inline constexpr int kAgentDeviceDescriptor = 4;
+inline constexpr size_t kMaxAgentMessageSize = 8192;
+
+struct AgentCommand {
+  enum class Kind : uint8_t {
+    kWatch,       // An expiry covers `node`, whose pages lie in the first `length` bytes.
+    kUnwatch,     // Ends kWatch.
+    kRenew,       // The leases expire at `expiry_time`.
+    kExpire,      // Drops the pages of all watched nodes, and makes their sizes unbounded.
+    kInvalidate,  // Drops the pages of `node` in `length` bytes from `offset`; all of them if `length` is 0.
+    kStat,        // Looks `path` up below the mount point, and returns the kernel's size or an error.
+  };
+
+  Kind kind = Kind::kWatch;
+  NodeId node = 0;
+  uint64_t offset = 0;
+  uint64_t length = 0;
+  TimePoint expiry_time;
+  std::string path;
+  uint64_t id = 0;  // Zero if no reply is needed.
+};
+
+struct AgentReply {
+  uint64_t id = 0;
+  int64_t value = 0;  // A negative errno for a failure.
+};
+
+// These two never wait for the daemon. The first returns false if the kernel does not have the inode.
+bool SetUnboundedSize(int device, NodeId node);
+// Also makes the kernel discard the attributes in the replies to all requests that it has already sent.
+void InvalidateAttributes(int device, NodeId node);
+
+// The main function of the agent process. Returns only if its descriptors are missing.
+Result<void> RunKernelAgent();
+
+// The daemon's end.
+class KernelAgent {
+ public:
+  explicit KernelAgent(EventLoop& loop) : loop_(loop) {}
+
+  // Runs `fairfs mount-agent`. `device` is the mount's descriptor. Stops `loop` if the agent exits.
+  Result<void> Start(int device, std::string mount_directory);
+  int device() const { return device_; }
+
+  // `done` is optional. Commands take effect in order, but kInvalidate and kStat run concurrently.
+  void Send(AgentCommand command, absl::AnyInvocable<void(int64_t)> done = nullptr);
+
+ private:
+  void ReceiveReplies();
+
+  EventLoop& loop_;
+  int device_ = -1;
+  std::string mount_directory_;
+  FileDescriptor socket_;
+  uint64_t last_id_ = 0;
+  absl::flat_hash_map<uint64_t, absl::AnyInvocable<void(int64_t)>> callbacks_;
+};
+
+}  // namespace fairfs

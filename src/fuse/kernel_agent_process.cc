@@ -1,0 +1,205 @@
+// The agent process of fuse/kernel_agent.h.
+#include <fcntl.h>
+#include <linux/fuse.h>
+#include <poll.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/uio.h>
+
+#include <array>
+#include <atomic>
+#include <csignal>
+#include <thread>
+
+#include "common/codec.h"
+#include "fuse/kernel_agent.h"
+
+namespace fairfs {
+namespace {
+
+// The daemon's own expiry comes first. With kMaxExpiryTime this stays below the leader's margin.
+constexpr Duration kExpiryDelay = 50ms;
+constexpr Duration kMaxExpiryTime = 300ms;
+constexpr Duration kSplitInterval = 5ms;
+constexpr uint64_t kSplitCount = 4;
+constexpr size_t kMaxSplitRangeCount = 512;
+constexpr size_t kRequestBufferSize = 2 * kMiB;
+
+template <typename Notification>
+bool Notify(int device, fuse_notify_code code, Notification notification, std::string_view data = {}) {
+  fuse_out_header header{
+      .len = static_cast<uint32_t>(sizeof(fuse_out_header) + sizeof(notification) + data.size()),
+      .error = code};
+  const std::array<iovec, 3> parts = {{{&header, sizeof(header)},
+                                       {&notification, sizeof(notification)},
+                                       {const_cast<char*>(data.data()), data.size()}}};
+  return writev(device, parts.data(), parts.size()) >= 0;
+}
+
+// Writes dirty pages back first, and waits for pages that are being read.
+void InvalidatePages(int device, NodeId node, uint64_t offset, uint64_t length) {
+  Notify(device, FUSE_NOTIFY_INVAL_INODE,
+         fuse_notify_inval_inode_out{node, static_cast<int64_t>(offset), static_cast<int64_t>(length)});
+}
+
+class AgentProcess {
+ public:
+  // Serves commands until the daemon is gone.
+  void Run() {
+    std::string message(kMaxAgentMessageSize, 0);
+    for (;;) {
+      const TimePoint now = clock_->GetTime();
+      const ssize_t size = recv(kAgentSocketDescriptor, message.data(), message.size(), MSG_DONTWAIT);
+      if (size > 0) {
+        Execute(Decode<AgentCommand>(std::string_view(message).substr(0, size)).value());
+      } else if (size == 0 || errno != EAGAIN) {
+        return Shutdown();
+      } else if (now >= expiry_time_) {
+        Expire();
+      } else {
+        // The bound makes a suspended machine notice the expiry soon, since poll does not count that time.
+        pollfd socket{kAgentSocketDescriptor, POLLIN};
+        poll(&socket, 1,
+             std::chrono::ceil<std::chrono::milliseconds>(std::min<Duration>(expiry_time_ - now, 250ms))
+                 .count());
+      }
+    }
+  }
+
+ private:
+  struct Range {
+    NodeId node = 0;
+    uint64_t offset = 0;
+    uint64_t length = 0;
+    std::shared_ptr<std::atomic<bool>> is_done = std::make_shared<std::atomic<bool>>();
+  };
+
+  void StartThread(Task task) {
+    ++thread_count_;
+    std::thread([this, task = std::move(task)]() mutable {
+      task();
+      --thread_count_;
+    }).detach();
+  }
+
+  static void Reply(const AgentCommand& command, int64_t value) {
+    const AgentReply reply{command.id, value};
+    if (command.id != 0) std::ignore = send(kAgentSocketDescriptor, &reply, sizeof(reply), MSG_NOSIGNAL);
+  }
+
+  void Execute(const AgentCommand& command) {
+    switch (command.kind) {
+      case AgentCommand::Kind::kWatch:
+        page_ends_[command.node] = command.length;
+        return;
+      case AgentCommand::Kind::kUnwatch:
+        page_ends_.erase(command.node);
+        return;
+      case AgentCommand::Kind::kRenew:
+        expiry_time_ = command.expiry_time + kExpiryDelay;
+        return;
+      case AgentCommand::Kind::kExpire:
+        Expire();
+        return StartThread([command] { Reply(command, 0); });
+      case AgentCommand::Kind::kInvalidate:
+        return StartThread([command] {
+          InvalidatePages(kAgentDeviceDescriptor, command.node, command.offset, command.length);
+          Reply(command, 0);
+        });
+      case AgentCommand::Kind::kStat:
+        return StartThread([command] {
+          struct statx result {};
+          const int status = statx(AT_FDCWD, command.path.c_str(), AT_STATX_DONT_SYNC | AT_SYMLINK_NOFOLLOW,
+                                   STATX_SIZE, &result);
+          Reply(command, status == 0 ? static_cast<int64_t>(result.stx_size) : -errno);
+        });
+    }
+  }
+
+  void StartInvalidation(Range range, std::vector<Range>& ranges) {
+    StartThread([range] {
+      InvalidatePages(kAgentDeviceDescriptor, range.node, range.offset, range.length);
+      *range.is_done = true;
+    });
+    ranges.push_back(std::move(range));
+  }
+
+  // An invalidation stops at a page that waits for the daemon, so a slow one is repeated in smaller ranges.
+  void Expire() {
+    expiry_time_ = TimePoint::max();
+    const TimePoint end_time = clock_->GetTime() + kMaxExpiryTime;
+    const auto page_size = static_cast<uint64_t>(getpagesize());
+    std::vector<Range> ranges;
+    for (const auto& [node, page_end] : page_ends_) {
+      if (page_end != 0) StartInvalidation({node, 0, page_end}, ranges);
+    }
+    while (!ranges.empty() && clock_->GetTime() < end_time) {
+      std::this_thread::sleep_for(kSplitInterval);
+      for (Range& range : std::exchange(ranges, {})) {
+        if (*range.is_done) continue;
+        if (range.length <= page_size || thread_count_ >= kMaxSplitRangeCount) {
+          ranges.push_back(std::move(range));
+          continue;
+        }
+        const uint64_t step = DivideRoundingUp(range.length, kSplitCount * page_size) * page_size;
+        for (uint64_t offset = 0; offset < range.length; offset += step)
+          StartInvalidation({range.node, range.offset + offset, std::min(step, range.length - offset)},
+                            ranges);
+      }
+    }
+    for (const auto& [node, page_end] : page_ends_) SetUnboundedSize(kAgentDeviceDescriptor, node);
+  }
+
+  // Fails the kernel's requests until no thread waits for one. The exit then aborts the connection.
+  void Shutdown() {
+    std::thread([] {
+      std::vector<char> buffer(kRequestBufferSize);
+      pollfd device{kAgentDeviceDescriptor, POLLIN};
+      while (poll(&device, 1, -1) >= 0 && (device.revents & POLLERR) == 0) {
+        if (read(device.fd, buffer.data(), buffer.size()) < static_cast<ssize_t>(sizeof(fuse_in_header)))
+          continue;
+        fuse_in_header request{};
+        std::memcpy(&request, buffer.data(), sizeof(request));
+        const fuse_out_header reply{sizeof(fuse_out_header), -ENOTCONN, request.unique};
+        std::ignore = write(device.fd, &reply, sizeof(reply));
+      }
+    }).detach();
+    Expire();
+    while (thread_count_ != 0) std::this_thread::sleep_for(kSplitInterval);
+  }
+
+  const std::unique_ptr<Executor> clock_ = EventLoop::Create();
+  TimePoint expiry_time_ = TimePoint::max();
+  absl::flat_hash_map<NodeId, uint64_t> page_ends_;
+  std::atomic<size_t> thread_count_ = 0;
+};
+
+}  // namespace
+
+// The kernel raises the size to the end of stored data. One byte at the end of a page leaves that page
+// invalid.
+bool SetUnboundedSize(int device, NodeId node) {
+  if (!Notify(device, FUSE_NOTIFY_STORE, fuse_notify_store_out{node, kUnboundedSize - 1, 1}, {"", 1}))
+    return false;
+  InvalidatePages(device, node, kUnboundedSize - 1, 1);
+  return true;
+}
+
+void InvalidateAttributes(int device, NodeId node) {
+  Notify(device, FUSE_NOTIFY_INVAL_INODE, fuse_notify_inval_inode_out{node, -1, 0});
+}
+
+Result<void> RunKernelAgent() {
+  int type = 0;
+  socklen_t size = sizeof(type);
+  if (getsockopt(kAgentSocketDescriptor, SOL_SOCKET, SO_TYPE, &type, &size) != 0 || type != SOCK_SEQPACKET)
+    return MakeError(ErrorCode::kInvalidArgument, "mount-agent runs only as a child of fairfs mount");
+  // It must outlive the daemon, and keep running when a terminal stops the daemon.
+  setsid();
+  for (const int number : {SIGTERM, SIGINT, SIGHUP}) std::ignore = signal(number, SIG_IGN);
+  AgentProcess process;
+  process.Run();
+  _exit(0);
+}
+
+}  // namespace fairfs

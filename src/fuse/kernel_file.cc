@@ -1,0 +1,441 @@
+#include "fuse/kernel_file.h"
+
+#include <spdlog/spdlog.h>
+
+#include <bit>
+
+#include "fuse/process_inspector.h"
+
+namespace fairfs {
+namespace {
+
+constexpr Duration kRetryInterval = 100ms;
+// A thread has left the system call of its reply once it sleeps or has run for this long.
+constexpr Duration kSizeAccessCpuTime = 5ms;
+constexpr Duration kMaxSizeAccessTime = 1500ms;
+constexpr Duration kFirstProbeTimeout = 500us;
+constexpr uint32_t kMaxProbeCount = 1000;
+// How long a page is kept that was read without a lease, while no metadata server answered.
+constexpr Duration kUnleasedPageLifetime = 1s;
+
+}  // namespace
+
+KernelFile::KernelFile(KernelFileContext& context, const FileAttributes& attributes,
+                       std::optional<uint64_t> kernel_size)
+    : context_(context),
+      leases_(context.client.GetLeaseClient()),
+      file_{attributes.inode},
+      attributes_(attributes),
+      state_(kernel_size == kUnboundedSize ? State::kUnbounded : State::kUnchecked),
+      is_size_known_(kernel_size == attributes.size),
+      size_(attributes.size),
+      original_pages_(getpagesize()) {}
+
+bool KernelFile::HasHandle(bool (*predicate)(const MountHandle&)) const {
+  return std::ranges::any_of(handles_, [&](const auto& handle) { return predicate(*handle); });
+}
+
+size_t KernelFile::CountWritableHandles() const {
+  return std::ranges::count_if(handles_, [](const auto& handle) { return handle->is_writable; });
+}
+
+bool KernelFile::NeedsSize() const {
+  return HasHandle([](const MountHandle& handle) { return handle.is_readable || !handle.is_appending; });
+}
+
+// The file position after an append is the kernel's size, so an appender avoids the unbounded one.
+bool KernelFile::NeedsLease() const {
+  return !exact_waiters_.empty() ||
+         (HasHandle([](const MountHandle& handle) { return handle.is_appending; }) &&
+          (IsUnbounded() || NeedsSize()));
+}
+
+void KernelFile::AddHandle(std::shared_ptr<MountHandle> handle, Task done) {
+  const uint64_t grant_number = handle->file->GetContentsGrantNumber();
+  handles_.push_back(std::move(handle));
+  UpdateWatch();
+  if (state_ == State::kUnbounded && handles_.size() == 1)
+    SetUnboundedSize(context_.agent.device(), file_.value);
+  if (std::exchange(is_size_known_, false) && grant_number != 0) state_ = State::kExact;
+  if (grant_number != 0 && (HasLease() || (handles_.size() == 1 && state_ == State::kExact))) {
+    grant_number_ = std::max(grant_number_, grant_number);
+  } else if (!is_acquiring_) {
+    leases_.Release({file_, LeaseKind::kContents, grant_number});
+  }
+  step_waiters_.push_back(std::move(done));
+  Advance();
+}
+
+void KernelFile::RemoveHandle(const MountHandle& handle) {
+  std::erase_if(handles_, [&](const auto& other) { return other.get() == &handle; });
+  UpdateWatch();
+  if (handles_.empty()) ReleaseLease();
+}
+
+void KernelFile::ReleaseLease() {
+  leases_.Release({file_, LeaseKind::kContents, std::exchange(grant_number_, 0)});
+  ++lease_generation_;
+  is_shared_ = false;
+}
+
+void KernelFile::UpdateWatch() {
+  // A power of two keeps the commands few while a file is read from its start.
+  std::optional<uint64_t> page_end;
+  if (NeedsSize()) page_end = page_end_ == 0 ? 0 : std::bit_ceil(page_end_);
+  if (std::exchange(watched_page_end_, page_end) == page_end) return;
+  context_.agent.Send({.kind = page_end ? AgentCommand::Kind::kWatch : AgentCommand::Kind::kUnwatch,
+                       .node = file_.value,
+                       .length = page_end.value_or(0)});
+}
+
+void KernelFile::WaitUntilExact(uint32_t thread_id, const CallOptions& options, Task done) {
+  size_accesses_.erase(thread_id);
+  if (MayReadPages()) return done();
+  exact_waiters_.emplace_back(options, std::move(done));
+  Advance();
+}
+
+void KernelFile::HandleNotice(NoticeCallback done) {
+  is_shared_ = true;
+  // The size query and all page reads follow the grant, so they see this change.
+  if (grant_number_ == 0) return done(/*is_retained=*/is_acquiring_);
+  notices_.push_back(std::move(done));
+  Advance();
+}
+
+void KernelFile::HandleExpiry(Task done) {
+  had_no_other_writer_ = std::exchange(grant_number_, 0) != 0 && !is_shared_;
+  ++lease_generation_;
+  RunInvalidationWaiters();
+  WaitForSizeAccesses([this, done = std::move(done)]() mutable {
+    if (watched_page_end_) {
+      state_ = State::kUnbounded;
+    } else if (state_ == State::kExact) {
+      state_ = State::kUnchecked;
+    }
+    done();
+    Advance();
+  });
+}
+
+void KernelFile::Advance() {
+  if (is_busy_) return;
+  is_busy_ = true;
+  step_notices_ = std::exchange(notices_, {});
+  current_step_waiters_ = std::exchange(step_waiters_, {});
+  const bool needs_refresh = std::exchange(needs_refresh_, false);
+  const bool needs_parallel_writes = std::exchange(needs_parallel_writes_, false);
+  if (handles_.empty()) {
+    // No step is needed.
+  } else if (HasLease()) {
+    if ((needs_parallel_writes || !step_notices_.empty()) && !needs_refresh && !NeedsLease())
+      return GiveUpLease();
+    if (needs_refresh || !step_notices_.empty()) return Refresh();
+  } else if (NeedsLease() && !leases_.IsLeaderUnreachable()) {
+    return AcquireLease();
+  } else if (NeedsSize() && !IsUnbounded()) {
+    return GiveUpLease();
+  }
+  FinishStep();
+}
+
+void KernelFile::FinishStep() {
+  const auto self = shared_from_this();
+  is_acquiring_ = false;
+  for (NoticeCallback& done : std::exchange(step_notices_, {})) done(HasLease());
+  for (Task& done : std::exchange(current_step_waiters_, {})) done();
+  RunExactWaiters(/*is_handle_lost=*/false);
+  is_busy_ = false;
+  if (!notices_.empty() || !step_waiters_.empty() || !exact_waiters_.empty() || needs_refresh_ ||
+      needs_parallel_writes_) {
+    context_.executor.ScheduleAfter(leases_.IsLeaderUnreachable() ? kRetryInterval : 0s,
+                                    [self] { self->Advance(); });
+  }
+}
+
+void KernelFile::RunExactWaiters(bool is_handle_lost) {
+  for (auto& [options, done] : std::exchange(exact_waiters_, {})) {
+    if (is_handle_lost || handles_.empty() || MayReadPages() || options.cancellation->IsCancelled()) {
+      done();
+    } else {
+      exact_waiters_.emplace_back(std::move(options), std::move(done));
+    }
+  }
+}
+
+// Page reads continue meanwhile, because the invalidation waits for them. If there were any, the lease stays.
+void KernelFile::GiveUpLease() {
+  Task finish = [this, self = shared_from_this(), page_read_count = page_read_count_] {
+    WaitForSizeAccesses([this, page_read_count] {
+      if (HasLease() && (page_read_count_ != page_read_count || NeedsLease())) return Refresh();
+      if (NeedsSize()) {
+        state_ = State::kUnbounded;
+        SetUnboundedSize(context_.agent.device(), file_.value);
+      } else if (!IsUnbounded()) {
+        state_ = State::kUnchecked;
+      }
+      ReleaseLease();
+      FinishStep();
+    });
+  };
+  HasLease() ? InvalidatePages(std::move(finish)) : finish();
+}
+
+void KernelFile::AcquireLease() {
+  is_acquiring_ = true;
+  is_shared_ = false;
+  grant_number_ = 0;
+  leases_.WaitForRegistration([this, self = shared_from_this()] {
+    const LeaseEpoch epoch = leases_.CreateTicket().epoch;
+    if (epoch == 0 || handles_.empty()) return GiveUpLease();
+    const std::shared_ptr<FileHandle> file = handles_.back()->file;
+    file->AcquireContentsLease(
+        epoch, {kLeaderUnreachableTime}, [this, self, file, epoch](Result<LeaseGrant> grant) {
+          if (!grant && ClassifyError(grant.error().code) == ErrorClass::kPermanent) {
+            // The handle is lost, and reads through it fail or continue as they do without a leader.
+            RunExactWaiters(/*is_handle_lost=*/true);
+            return GiveUpLease();
+          }
+          if (!grant || !grant->has_contents || epoch != leases_.CreateTicket().epoch) {
+            std::ranges::move(std::exchange(current_step_waiters_, {}), std::back_inserter(step_waiters_));
+            context_.executor.ScheduleAfter(kRetryInterval, [self] { self->FinishStep(); });
+            return;
+          }
+          grant_number_ = grant->number;
+          is_shared_ |= grant->has_other_writers;
+          had_no_other_writer_ = false;
+          if (handles_.empty()) ReleaseLease();
+          Refresh();
+        });
+  });
+}
+
+// The last page ends in zeros, so it must be gone before the size grows.
+void KernelFile::Refresh() {
+  QuerySize([this, generation = lease_generation_, truncation_count = truncation_count_](uint64_t size) {
+    Task apply = [this, self = shared_from_this(), generation, truncation_count, size] {
+      WaitForSizeAccesses([this, generation, truncation_count, size] {
+        if (generation != lease_generation_) return FinishStep();
+        if (truncation_count != truncation_count_) return Refresh();
+        const uint64_t old_size = std::exchange(size_, std::max(size, written_end_));
+        if (std::exchange(state_, State::kExact) == State::kExact && size_ == old_size) return FinishStep();
+        ApplySize([this] {
+          size_change_time_ = context_.executor.GetTime();
+          FinishStep();
+        });
+      });
+    };
+    // Without the lease there were no valid pages, and an invalidation would wait for the waiting reads.
+    is_acquiring_ ? apply() : InvalidatePages(std::move(apply));
+  });
+}
+
+void KernelFile::QuerySize(absl::AnyInvocable<void(uint64_t)> done) {
+  written_end_ = 0;
+  if (handles_.empty()) return FinishStep();
+  handles_.back()->file->Stat(
+      {kLeaderUnreachableTime},
+      [this, self = shared_from_this(), done = std::move(done)](Result<FileAttributes> attributes) mutable {
+        if (attributes) {
+          attributes_ = *attributes;
+          return done(attributes->size);
+        }
+        if (HasLease() && ClassifyError(attributes.error().code) != ErrorClass::kPermanent)
+          return QuerySize(std::move(done));
+        ReleaseLease();
+        RunExactWaiters(/*is_handle_lost=*/true);
+        GiveUpLease();
+      });
+}
+
+void KernelFile::ApplySize(Task done) { SendProbe(std::make_shared<SizeProbe>(SizeProbe{std::move(done)})); }
+
+// The agent looks the file up, and the kernel applies the size in the reply unless another change of the
+// inode has intervened. Having applied it, the lookup can wait for a page read that waits for this; the next
+// one then confirms the size.
+void KernelFile::SendProbe(const std::shared_ptr<SizeProbe>& probe) {
+  const uint32_t number = ++probe->count;
+  const auto send_next = [self = shared_from_this(), probe, number] {
+    if (probe->done && probe->count == number) self->SendProbe(probe);
+  };
+  context_.executor.ScheduleAfter(kFirstProbeTimeout * (1 << std::min(number - 1, 12U)), send_next);
+  context_.agent.Send(
+      {.kind = AgentCommand::Kind::kStat,
+       .path = fmt::format("{}/{}-{}", context_.probe_directory, file_, number)},
+      [this, probe, send_next](int64_t kernel_size) {
+        if (!probe->done) return;
+        if (state_ == State::kExact && !handles_.empty() && static_cast<uint64_t>(kernel_size) != size_) {
+          if (kernel_size >= 0 && probe->count < kMaxProbeCount) return send_next();
+          spdlog::warn("the kernel's size of inode {} is {} in place of {}", file_, kernel_size, size_);
+        }
+        std::exchange(probe->done, nullptr)();
+      });
+}
+
+void KernelFile::RecordSizeAccess(uint32_t thread_id) {
+  const TimePoint now = context_.executor.GetTime();
+  std::erase_if(size_accesses_,
+                [&](const auto& entry) { return now - entry.second.reply_time > kMaxSizeAccessTime; });
+  size_accesses_[thread_id] = {now};
+}
+
+void KernelFile::WaitForSizeAccesses(Task done) {
+  for (auto entry = size_accesses_.begin(); entry != size_accesses_.end();) {
+    SizeAccess& access = entry->second;
+    const std::optional<Duration> cpu_time = ReadCpuTimeUnlessSleeping(entry->first);
+    if (!access.cpu_time) access.cpu_time = cpu_time;
+    const bool has_ended = !cpu_time || *cpu_time - access.cpu_time.value_or(0s) > kSizeAccessCpuTime ||
+                           context_.executor.GetTime() - access.reply_time > kMaxSizeAccessTime;
+    entry = has_ended ? size_accesses_.erase(entry) : std::next(entry);
+  }
+  if (size_accesses_.empty()) return done();
+  context_.executor.ScheduleAfter(1ms, [self = shared_from_this(), done = std::move(done)]() mutable {
+    self->WaitForSizeAccesses(std::move(done));
+  });
+}
+
+FileAttributes KernelFile::AdjustAttributes(FileAttributes attributes) {
+  attributes_ = attributes;
+  if (state_ != State::kUnchecked) attributes.size = IsUnbounded() ? kUnboundedSize : size_;
+  return attributes;
+}
+
+void KernelFile::PrepareAttributeReply(uint32_t thread_id, const CallOptions& options, uint64_t size,
+                                       bool is_seek, Task send_reply) {
+  size_accesses_.erase(thread_id);
+  Task finish = [this, self = shared_from_this(), thread_id, size, is_seek,
+                 send_reply = std::move(send_reply)]() mutable {
+    if (IsExact() && !write_ends_.empty() && size <= *write_ends_.rbegin()) size_ = std::max(size_, size);
+    if (is_seek) RecordSizeAccess(thread_id);
+    // Without a lease, lseek can only rely on the kernel to apply the reply. The next step undoes that.
+    if (is_seek && IsUnbounded()) {
+      state_ = State::kUnchecked;
+      step_waiters_.emplace_back([] {});
+      context_.executor.Post([self] { self->Advance(); });
+    }
+    if (IsUnbounded() || (state_ == State::kExact && size != size_))
+      InvalidateAttributes(context_.agent.device(), file_.value);
+    send_reply();
+  };
+  if (is_seek && !IsExact() && (state_ != State::kUnchecked || NeedsSize()))
+    return WaitUntilExact(thread_id, options, std::move(finish));
+  // The caller may map what another client has written but not yet announced.
+  if (!IsExact() || size <= size_ || (!write_ends_.empty() && size <= *write_ends_.rbegin())) return finish();
+  needs_refresh_ = is_shared_ = true;
+  step_waiters_.push_back(std::move(finish));
+  Advance();
+}
+
+void KernelFile::RecordTruncation(uint64_t size, bool grow_only) {
+  size_ = grow_only ? std::max(size_, size) : size;
+  ++truncation_count_;
+}
+
+uint64_t KernelFile::BeginPageRead(MountHandle& handle, uint64_t end) {
+  handle.has_read_pages = has_pages_ = true;
+  ++page_read_count_;
+  ++running_page_read_count_;
+  if (end > page_end_) {
+    page_end_ = end;
+    UpdateWatch();
+  }
+  return IsExact() ? lease_generation_ : 0;
+}
+
+bool KernelFile::EndPageRead(uint64_t lease_generation, uint64_t offset, size_t length,
+                             std::optional<std::string_view> data) {
+  --running_page_read_count_;
+  if (!data) return true;
+  const bool is_short = data->size() < length;
+  if (lease_generation != 0 && (lease_generation != lease_generation_ || !IsExact())) return false;
+  if (lease_generation == 0 && !std::exchange(is_invalidation_scheduled_, true)) {
+    context_.executor.ScheduleAfter(kUnleasedPageLifetime, [this, self = shared_from_this()] {
+      is_invalidation_scheduled_ = false;
+      InvalidatePages(nullptr);
+    });
+  }
+  // Another client has truncated the file. The kernel may or may not take the size from this short read.
+  if (is_short && offset + data->size() < size_ && IsExact()) {
+    needs_refresh_ = true;
+    context_.executor.Post([self = shared_from_this()] { self->ApplySize([self] { self->Advance(); }); });
+  }
+  has_pages_ = true;
+  // Each new mapping starts with no pages, so only reads while such a handle is open can be written back.
+  if (HasHandle([](const MountHandle& handle) { return handle.is_readable && handle.is_writable; }))
+    original_pages_.RecordRead(offset, *data, length);
+  return true;
+}
+
+KernelFile::Write KernelFile::BeginWrite(uint32_t thread_id, uint64_t offset, uint64_t length) {
+  size_accesses_.erase(thread_id);
+  const uint64_t end = offset + length;
+  if (offset < kUnboundedSize) write_ends_.insert(end);
+  if (IsExact() && end > size_ && !is_busy_ && CountWritableHandles() > 1 &&
+      !HasHandle([](const MountHandle& handle) { return handle.has_read_pages || handle.is_appending; })) {
+    needs_parallel_writes_ = true;
+    Advance();
+  }
+  return {offset, end, page_read_count_ - running_page_read_count_,
+          !IsExact() || context_.executor.GetTime() - size_change_time_ < kRetryInterval};
+}
+
+void KernelFile::EndWrite(const Write& write, bool is_written, Task done) {
+  if (write.offset >= kUnboundedSize) {
+    // The kernel raises its size by such an append even if that has become exact meanwhile.
+    if (state_ != State::kExact) return done();
+    return WaitForSizeAccesses([this, done = std::move(done)]() mutable {
+      state_ = State::kUnbounded;
+      ReleaseLease();
+      InvalidatePages(nullptr);
+      SetUnboundedSize(context_.agent.device(), file_.value);
+      done();
+    });
+  }
+  Task finish = [this, self = shared_from_this(), write, is_written, done = std::move(done)]() mutable {
+    write_ends_.erase(write_ends_.find(write.end));
+    if (!is_written) return done();
+    written_end_ = std::max(written_end_, write.end);
+    size_ = std::max(size_, write.end);
+    // The kernel does not raise its size for an asynchronous write that began below the unbounded one.
+    if (state_ == State::kExact && write.may_miss_size && write.end == size_)
+      return ApplySize(std::move(done));
+    done();
+  };
+  if (write.page_read_count == page_read_count_ || !IsExact()) return finish();
+  // A page that was read during the write may lack it.
+  ++invalidation_count_;
+  RunInvalidationWaiters();
+  context_.agent.Send({AgentCommand::Kind::kInvalidate, file_.value, write.offset, write.end - write.offset},
+                      [this, finish = std::move(finish)](int64_t) mutable {
+                        --invalidation_count_;
+                        finish();
+                      });
+}
+
+void KernelFile::WaitForInvalidation(std::weak_ptr<Task> done) {
+  std::erase_if(invalidation_waiters_, [](const auto& waiter) { return waiter.expired(); });
+  invalidation_waiters_.push_back(std::move(done));
+  if (IsInvalidating()) RunInvalidationWaiters();
+}
+
+void KernelFile::RunInvalidationWaiters() {
+  for (const std::weak_ptr<Task>& waiter : std::exchange(invalidation_waiters_, {})) {
+    if (const std::shared_ptr<Task> done = waiter.lock(); done && *done) std::exchange(*done, nullptr)();
+  }
+}
+
+void KernelFile::InvalidatePages(Task done) {
+  if (!has_pages_ || handles_.empty()) return done ? done() : void();
+  ++invalidation_count_;
+  RunInvalidationWaiters();
+  context_.agent.Send({AgentCommand::Kind::kInvalidate, file_.value},
+                      [this, self = shared_from_this(), page_read_count = page_read_count_,
+                       version = original_pages_.version(), done = std::move(done)](int64_t) mutable {
+                        --invalidation_count_;
+                        original_pages_.Forget(version);
+                        has_pages_ = page_read_count != page_read_count_;
+                        if (done) done();
+                      });
+}
+
+}  // namespace fairfs

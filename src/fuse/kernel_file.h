@@ -1,0 +1,187 @@
+// Keeps the kernel's size and pages of one open file coherent with other clients. See docs/caching.md.
+//
+// The kernel answers mappings, splice and asynchronous reads from them without asking. So either the mount
+// holds the file's kContents lease and the size is exact, or there are no pages and the size is unbounded,
+// which makes the kernel ask about every byte. An unbounded size also lets extending writes run in parallel.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+
+#include "client/client_core.h"
+#include "fuse/kernel_agent.h"
+#include "fuse/original_pages.h"
+
+namespace fairfs {
+
+// The FUSE file handle is the address of one of these.
+struct MountHandle : std::enable_shared_from_this<MountHandle> {
+  FileId id;
+  std::pair<uint32_t, uint32_t> opener;  // Its thread id and uid.
+  std::shared_ptr<FileHandle> file;
+  bool is_readable = false;
+  bool is_writable = false;
+  bool is_appending = false;
+  bool has_write_behind = false;
+  bool has_read_pages = false;
+  bool is_dirty = false;  // Written since the last Sync began.
+  uint32_t running_sync_count = 0;
+  std::optional<Error> sync_error;  // From a Sync on behalf of another caller; kept for fsync or close.
+};
+
+// What all files of one mount share.
+struct KernelFileContext {
+  Executor& executor;
+  ClientCore& client;
+  KernelAgent& agent;
+  // The agent reaches open files as "ID-NUMBER" in this unlisted directory below the root. Unlike the root,
+  // it is never locked by a call that waits for the agent.
+  std::string probe_directory;
+};
+
+class KernelFile : public std::enable_shared_from_this<KernelFile> {
+ public:
+  // `kernel_size` is the size that the kernel is known to have, or kUnboundedSize if it may have that.
+  KernelFile(KernelFileContext& context, const FileAttributes& attributes,
+             std::optional<uint64_t> kernel_size);
+
+  const std::vector<std::shared_ptr<MountHandle>>& handles() const { return handles_; }
+  size_t CountWritableHandles() const;
+  // The open may be answered once `done` has run.
+  void AddHandle(std::shared_ptr<MountHandle> handle, Task done);
+  void RemoveHandle(const MountHandle& handle);
+
+  bool IsUnbounded() const { return state_ == State::kUnbounded; }
+  // Whether the kernel's size and pages include every acknowledged write.
+  bool IsExact() const { return state_ == State::kExact && HasLease() && !is_acquiring_; }
+  // Whether another client may be writing although the size is exact.
+  bool IsShared() const { return is_shared_; }
+  uint64_t size() const { return size_; }
+  // Runs `done` once IsExact holds or `options` is cancelled, or no client can change the file because
+  // no leader can be reached. `thread_id` waits for a reply meanwhile.
+  void WaitUntilExact(uint32_t thread_id, const CallOptions& options, Task done);
+
+  // Returns `attributes` with the size for a reply that the kernel applies and no caller sees.
+  FileAttributes AdjustAttributes(FileAttributes attributes);
+  const FileAttributes& attributes() const { return attributes_; }
+  // Runs `send_reply` when a reply with the real `size` cannot disturb the kernel's. For lseek, which
+  // returns the kernel's size in place of the reply's, `is_seek` must be set.
+  void PrepareAttributeReply(uint32_t thread_id, const CallOptions& options, uint64_t size, bool is_seek,
+                             Task send_reply);
+  // The thread sets or reads the kernel's size after its reply, so that must not change meanwhile.
+  void RecordSizeAccess(uint32_t thread_id);
+  void RecordTruncation(uint64_t size, bool grow_only);
+
+  // A read into the page cache. BeginPageRead follows WaitUntilExact. If EndPageRead returns false, the read
+  // must be repeated from WaitUntilExact on.
+  uint64_t BeginPageRead(MountHandle& handle, uint64_t end);
+  bool EndPageRead(uint64_t lease_generation, uint64_t offset, size_t length,
+                   std::optional<std::string_view> data);
+
+  // A write other than a write-back, at the kernel's offsets. `done` runs when it may be answered.
+  struct Write {
+    uint64_t offset = 0;
+    uint64_t end = 0;
+    uint64_t page_read_count = 0;
+    bool may_miss_size = false;
+  };
+  Write BeginWrite(uint32_t thread_id, uint64_t offset, uint64_t length);
+  void EndWrite(const Write& write, bool is_written, Task done);
+
+  OriginalPages& original_pages() { return original_pages_; }
+  // Whether the kernel's pages hold all data, so that writing their unchanged bytes loses nothing, provided
+  // that no other client has the file open for writing.
+  bool ArePagesCurrent() const { return IsExact() && !is_busy_ && write_ends_.empty(); }
+  // Runs `done` at the next invalidation of pages, which may wait for the caller's write-back.
+  void WaitForInvalidation(std::weak_ptr<Task> done);
+  // Drops the kernel's pages and their originals. `done` is optional.
+  void InvalidatePages(Task done);
+  bool IsInvalidating() const { return invalidation_count_ != 0; }
+
+  void HandleNotice(NoticeCallback done);
+  // The agent's expiry must follow `done`.
+  void HandleExpiry(Task done);
+
+ private:
+  enum class State : uint8_t {
+    kUnchecked,  // Replies carry the real size, but nothing keeps it current. Appending needs no more.
+    kExact,
+    kUnbounded,
+  };
+
+  struct SizeProbe {
+    Task done;  // Null once it has run.
+    uint32_t count = 0;
+  };
+
+  bool HasLease() const { return grant_number_ != 0 && leases_.IsValid(); }
+  bool HasHandle(bool (*predicate)(const MountHandle&)) const;
+  bool MayReadPages() const { return IsExact() || (had_no_other_writer_ && leases_.IsLeaderUnreachable()); }
+  bool NeedsSize() const;
+  bool NeedsLease() const;
+  void ReleaseLease();
+  void UpdateWatch();
+
+  // Starts the next of the following steps that is needed. They run one at a time and end in FinishStep.
+  void Advance();
+  void GiveUpLease();
+  void AcquireLease();
+  void Refresh();
+  void FinishStep();
+  // With `is_handle_lost`, none of them will get a lease.
+  void RunExactWaiters(bool is_handle_lost);
+
+  void QuerySize(absl::AnyInvocable<void(uint64_t)> done);
+  void WaitForSizeAccesses(Task done);
+  // Makes the kernel's size equal `size_`.
+  void ApplySize(Task done);
+  void SendProbe(const std::shared_ptr<SizeProbe>& probe);
+  void RunInvalidationWaiters();
+
+  KernelFileContext& context_;
+  LeaseClient& leases_;
+  const FileId file_;
+  FileAttributes attributes_;
+  std::vector<std::shared_ptr<MountHandle>> handles_;
+  std::optional<uint64_t> watched_page_end_;
+
+  State state_ = State::kUnchecked;
+  bool is_size_known_ = false;  // For the first handle.
+  uint64_t size_ = 0;           // The kernel's, in State::kExact.
+  uint64_t grant_number_ = 0;
+  uint64_t lease_generation_ = 1;  // Increases whenever the lease ends.
+  bool is_shared_ = false;
+  bool had_no_other_writer_ = false;  // When the lease expired.
+
+  bool is_busy_ = false;
+  bool is_acquiring_ = false;
+  bool needs_refresh_ = false;
+  bool needs_parallel_writes_ = false;
+  std::vector<NoticeCallback> notices_;
+  std::vector<std::pair<CallOptions, Task>> exact_waiters_;
+  std::vector<Task> step_waiters_;  // Wait until no step is needed, or the next one ends.
+  std::vector<NoticeCallback> step_notices_;
+  std::vector<Task> current_step_waiters_;
+
+  struct SizeAccess {
+    TimePoint reply_time;
+    std::optional<Duration> cpu_time;
+  };
+  std::map<uint32_t, SizeAccess> size_accesses_;  // By thread.
+  TimePoint size_change_time_;
+  std::multiset<uint64_t> write_ends_;  // Of the writes in flight.
+  uint64_t written_end_ = 0;            // Of the writes that have ended during a size query.
+  uint64_t truncation_count_ = 0;
+
+  bool has_pages_ = false;
+  uint64_t page_end_ = 0;
+  uint64_t page_read_count_ = 0;
+  uint32_t running_page_read_count_ = 0;
+  uint32_t invalidation_count_ = 0;
+  bool is_invalidation_scheduled_ = false;
+  std::vector<std::weak_ptr<Task>> invalidation_waiters_;
+  OriginalPages original_pages_;
+};
+
+}  // namespace fairfs

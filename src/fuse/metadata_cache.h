@@ -1,0 +1,81 @@
+// Attributes, names, missing names, listings, symlinks and extended attributes, under kInode leases.
+//
+// It answers any caller, because the kernel has checked the permissions with these attributes.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <list>
+#include <map>
+
+#include "client/client_core.h"
+
+namespace fairfs {
+
+struct ListedName {
+  std::string name;
+  uint64_t cookie = 0;
+  FileId file;
+  FileType type = FileType::kRegular;
+};
+
+// Valid as long as MetadataCache::Find returns it.
+struct CachedInode {
+  FileAttributes attributes;
+  InodeLease lease;
+  absl::flat_hash_map<std::string, FileId> names;  // Zero for a missing name.
+  std::vector<ListedName> listing;                 // Its beginning, with "." and "..".
+  bool is_listing_complete = false;
+  std::optional<std::string> symlink_target;
+  std::map<std::string, std::optional<std::string>> extended_attributes;
+
+  uint64_t grant_number = 0;
+  size_t byte_count = 0;
+  TimePoint use_time;
+  std::list<FileId>::iterator position;
+};
+
+// Who a request is for. The context is built only if a request must be sent.
+struct MetadataCaller {
+  std::function<RequestContext()> build_context;
+  CallOptions options;
+};
+
+// Unlike ClientCore's, these callbacks may run before the call returns.
+class MetadataCache {
+ public:
+  MetadataCache(Executor& executor, ClientCore& client);
+
+  // Returns null without a valid lease.
+  std::shared_ptr<CachedInode> Find(FileId file);
+  // Drops the inode, for a notice or because a reply has shown that one is on its way.
+  void Erase(FileId file);
+  void Clear();
+
+  // The size is a lower bound unless `is_size_exact` is set. An empty `name` means `base` itself.
+  void LookUp(const MetadataCaller& caller, FileId base, const std::string& name,
+              Callback<FileAttributes> done);
+  // Returns names that follow `cookie`; none only at the end. `max_count` is how many the caller can use.
+  void List(const MetadataCaller& caller, FileId directory, uint64_t cookie, size_t max_count,
+            Callback<std::span<const ListedName>> done);
+  void ReadLink(const MetadataCaller& caller, FileId symlink, Callback<std::string> done);
+  void GetExtendedAttribute(const MetadataCaller& caller, FileId file, const std::string& name,
+                            Callback<std::string> done);
+
+ private:
+  // Returns null unless `leases`, which are sorted, hold a lease on this inode that is still in force.
+  std::shared_ptr<CachedInode> Insert(const LeaseTicket& ticket, const InodeLeases& leases,
+                                      const FileAttributes& attributes);
+  void InsertName(CachedInode& directory, const std::string& name, FileId file);
+  void Charge(CachedInode& inode, size_t byte_count);
+  void Evict();
+
+  Executor& executor_;
+  ClientCore& client_;
+  LeaseClient& leases_;
+  absl::flat_hash_map<FileId, std::shared_ptr<CachedInode>> inodes_;
+  std::list<FileId> use_order_;  // The least recently used is first.
+  size_t byte_count_ = 0;
+};
+
+}  // namespace fairfs

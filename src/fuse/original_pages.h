@@ -1,0 +1,46 @@
+// The bytes that the kernel got for the pages of one file, so that a write-back sends only the changes.
+#pragma once
+
+#include <map>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "fairfs/client.h"
+
+namespace fairfs {
+
+class OriginalPages {
+ public:
+  explicit OriginalPages(size_t page_size) : page_size_(page_size) {}
+
+  // Records that the kernel's pages from `offset` on hold `data`, and zeros up to `length` bytes.
+  void RecordRead(uint64_t offset, std::string_view data, size_t length);
+  // Returns the parts of the written-back `data` that differ. A page without a record differs as a whole.
+  std::vector<WriteExtent> FindChanges(uint64_t offset, std::string_view data) const;
+  void RecordWriteBack(uint64_t offset, std::string_view data);
+
+  // Identifies the pages that have been recorded so far.
+  uint64_t version() const { return version_; }
+  // Forgets the pages of `version` and earlier, which the kernel has dropped.
+  void Forget(uint64_t version);
+  uint64_t GetByteCount() const { return byte_count_; }
+
+ private:
+  struct Page {
+    uint64_t version = 0;
+    std::string bytes;  // Without the trailing zeros.
+  };
+
+  void StoreBytes(Page& page, std::string_view bytes);
+
+  const size_t page_size_;
+  std::map<uint64_t, Page> pages_;  // By index.
+  uint64_t version_ = 0;
+  uint64_t byte_count_ = 0;
+};
+
+// Joins the extents, which are sorted parts of one buffer, across gaps of less than `max_gap` bytes.
+std::vector<WriteExtent> JoinExtents(std::span<const WriteExtent> extents, size_t max_gap);
+
+}  // namespace fairfs

@@ -1,0 +1,346 @@
+"""The kernel's pages and sizes, and the mount's caches, while other processes and mounts change a file."""
+import contextlib
+import errno
+import mmap
+import os
+import random
+import signal
+import stat
+import struct
+import subprocess
+import sys
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+from conftest import REPOSITORY, Cluster, wait_until
+from mount_support import mount_cluster, run_shell, start_python
+
+sys.path.insert(0, str(REPOSITORY / "tests/audit"))
+from read_paths import READ_PATHS, find_mount_process  # noqa: E402
+
+NOBODY = 65534
+RWF_NOAPPEND = 0x20
+PAGE = mmap.PAGESIZE
+
+
+@contextlib.contextmanager
+def pause_processes(*pids: int) -> Iterator[None]:
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+
+
+@pytest.mark.parametrize("reader_mode", ["rb", "r+b", "a+b"])
+@pytest.mark.parametrize("read_path", READ_PATHS)
+def test_open_descriptor_sees_each_change_of_other_mount(mounts: list[Path], read_path: str, reader_mode: str) -> None:
+    generator = random.Random(1)
+    expected = bytearray(b"old")
+    (mounts[0] / "f").write_bytes(expected)
+    with open(mounts[0] / "f", reader_mode, 0) as reader:
+        assert READ_PATHS[read_path](reader.fileno(), 0, 100) == expected
+        with open(mounts[1] / "f", "r+b", 0) as writer:
+            for step in range(12):
+                offset = generator.choice([0, len(expected)])
+                if step % 4 == 3:
+                    del expected[generator.randrange(len(expected)) :]
+                    writer.truncate(len(expected))
+                else:
+                    data = generator.randbytes(generator.randrange(1, 20_000))
+                    expected[offset : offset + len(data)] = data
+                    os.pwrite(writer.fileno(), data, offset)
+                assert READ_PATHS[read_path](reader.fileno(), offset, 50_000) == expected[offset : offset + 50_000]
+
+
+def test_existing_mapping_sees_write_of_other_mount(mounts: list[Path]) -> None:
+    (mounts[0] / "f").write_bytes(bytes(PAGE))
+    with open(mounts[0] / "f", "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as mapping:
+        with open(mounts[1] / "f", "r+b", 0) as writer:
+            for value in range(1, 20):
+                assert mapping[7] == value - 1
+                os.pwrite(writer.fileno(), bytes([value]), 7)
+
+
+@pytest.mark.parametrize("writer_index", [0, 1])
+@pytest.mark.parametrize("is_dirty_first", [False, True])
+def test_write_back_keeps_other_bytes_of_page(mounts: list[Path], writer_index: int, is_dirty_first: bool) -> None:
+    (mounts[0] / "f").write_bytes(b"." * 10)
+    with open(mounts[0] / "f", "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+        assert mapping[:] == b"." * 10
+        if is_dirty_first:
+            mapping[9:] = b"b"
+        with open(mounts[writer_index] / "f", "r+b", 0) as writer:
+            writer.write(b"a")
+        mapping[9:] = b"b"
+        mapping.flush()
+    assert (mounts[1] / "f").read_bytes() == b"a........b"
+
+
+def test_mappings_on_two_mounts_change_alternate_bytes(mounts: list[Path]) -> None:
+    (mounts[0] / "f").write_bytes(bytes(64))
+    writers = [
+        start_python(
+            """
+            import mmap
+            mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)
+            for value in range(1, 101):
+                own_bytes = slice(int(sys.argv[2]), None, 2)
+                assert mapping[own_bytes] == bytes([value - 1]) * 32
+                mapping[own_bytes] = bytes([value]) * 32
+                mapping.flush()""",
+            root / "f",
+            index,
+        )
+        for index, root in enumerate(mounts)
+    ]
+    assert [writer.wait() for writer in writers] == [0, 0]
+    assert (mounts[0] / "f").read_bytes() == bytes([100]) * 64
+
+
+def test_mapped_array_of_small_integers_is_written_back(mounts: list[Path]) -> None:
+    """Three of four bytes are unchanged zeros, which would take a million requests if they were left out."""
+    data = struct.pack("I", 7) * (1 << 20)
+    with open(mounts[0] / "f", "w+b") as file:
+        file.truncate(len(data))
+        with mmap.mmap(file.fileno(), 0) as mapping:
+            mapping[:] = data
+    assert (mounts[1] / "f").read_bytes() == data
+
+
+@pytest.mark.parametrize("reader_index", [0, 1])
+@pytest.mark.parametrize("environment", [{}, {"FAIRFS_WRITE_BEHIND": "8MiB"}], ids=["blocking", "write-behind"])
+def test_follower_of_sequential_writer_sees_no_zeros(
+    mounts: list[Path], reader_index: int, environment: dict[str, str]
+) -> None:
+    (mounts[0] / "f").touch()
+    length = 0
+    with open(mounts[reader_index] / "f", "rb", 0) as follower:
+        writer = start_python(
+            """
+            with open(sys.argv[1], "r+b", 0) as file:
+                for _ in range(100):
+                    file.write(b"x" * 300_007)""",
+            mounts[0] / "f",
+            env=environment,
+        )
+        while length < 100 * 300_007:
+            assert writer.poll() in (None, 0)
+            data = follower.read(1 << 20)
+            assert b"\0" not in data
+            length += len(data)
+    assert writer.wait() == 0
+
+
+def test_sqlite_processes_share_database_in_wal_mode(mounts: list[Path]) -> None:
+    source = """
+        import sqlite3
+        connection = sqlite3.connect(sys.argv[1], timeout=120, isolation_level=None)
+        if sys.argv[2] == "create":
+            connection.executescript("pragma journal_mode = wal; create table t (x)")
+        elif sys.argv[2] == "count":
+            assert connection.execute("select count(*) from t").fetchone() == (40,)
+        else:
+            for index in range(10):
+                connection.execute("insert into t values (?)", (index,))"""
+    for index in range(3):
+        for actions in (["create"], ["insert"] * 4, ["count"]):
+            processes = [start_python(source, mounts[0] / str(index), action) for action in actions]
+            assert [process.wait() for process in processes] == [0] * len(actions)
+
+
+def test_workers_map_file_that_its_creator_keeps_growing(mounts: list[Path]) -> None:
+    with open(mounts[0] / "f", "w+b", 0) as file:
+        workers = [
+            start_python(
+                """
+                import mmap
+                descriptor = os.open(sys.argv[1], os.O_RDWR)
+                print(flush=True)
+                sys.stdin.read()
+                mmap.mmap(descriptor, 0)[int(sys.argv[2])] = ord("w")""",
+                mounts[0] / "f",
+                index,
+                stdin=subprocess.PIPE,
+                stdout=subprocess.PIPE,
+            )
+            for index in range(2)
+        ]
+        for worker in workers:
+            worker.stdout.readline()
+            file.write(b"cc")
+        with mmap.mmap(file.fileno(), 0) as mapping:
+            for worker in workers:
+                worker.communicate()
+            assert [worker.returncode for worker in workers] == [0, 0] and mapping[:] == b"wwcc"
+
+
+def test_extending_writes_of_two_descriptors_run_in_parallel(cluster: Cluster, mounts: list[Path]) -> None:
+    """With write-behind a write needs no server, so it ends unless it waits for the other's inode lock."""
+    buffered_writer = start_python(
+        """
+        descriptor = os.open(sys.argv[1], os.O_RDWR | os.O_CREAT)
+        for offset in (1, 3):
+            print(flush=True)
+            input()
+            os.pwrite(descriptor, b"b", offset)
+        print(flush=True)""",
+        mounts[0] / "f",
+        env={"FAIRFS_WRITE_BEHIND": "1MiB"},
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+    )
+    buffered_writer.stdout.readline()
+    with open(mounts[0] / "f", "r+b", 0) as file, ThreadPoolExecutor() as pool:
+        file.write(b"a")
+        print(file=buffered_writer.stdin, flush=True)
+        buffered_writer.stdout.readline()
+        with pause_processes(*(cluster.get_pid(f"storage-{index}") for index in range(4))):
+            blocked_write = pool.submit(os.pwrite, file.fileno(), b"a", 2)
+            time.sleep(0.2)
+            print(file=buffered_writer.stdin, flush=True)
+            pool.submit(buffered_writer.stdout.readline).result(timeout=20)
+            assert not blocked_write.done()
+        blocked_write.result()
+        assert buffered_writer.wait() == 0
+        assert os.fstat(file.fileno()).st_size == file.seek(0, os.SEEK_END) == 4
+    assert (mounts[1] / "f").read_bytes() == b"abab"
+
+
+def test_synchronous_write_bypasses_write_behind(cluster: Cluster, mounts: list[Path]) -> None:
+    (mounts[0] / "f").touch()
+    os.setxattr(mounts[0] / "f", "user.fairfs.write_behind", b"1MiB")
+    with open(mounts[0] / "f", "r+b", 0) as file, ThreadPoolExecutor() as pool:
+        with pause_processes(*(cluster.get_pid(f"storage-{index}") for index in range(4))):
+            write = pool.submit(os.pwritev, file.fileno(), [b"data"], 0, os.RWF_DSYNC)
+            time.sleep(0.5)
+            assert not write.done()
+        assert write.result() == 4
+
+
+@pytest.mark.parametrize("is_mapped", [False, True])
+def test_append_flag_of_one_write_is_atomic_across_mounts(mounts: list[Path], is_mapped: bool) -> None:
+    def append_records(index: int) -> None:
+        with open(mounts[index] / "f", "r+b", 0) as file:
+            for _ in range(30):
+                os.pwritev(file.fileno(), [b"%d" % index * 10], 0, os.RWF_APPEND)
+                if is_mapped:
+                    READ_PATHS["mmap"](file.fileno(), 0, 10)
+
+    (mounts[0] / "f").touch()
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(append_records, [0, 1]))
+    assert sorted((mounts[0] / "f").read_bytes()) == sorted(b"01" * 300)
+
+
+def test_position_of_appender_stays_a_real_offset(mounts: list[Path]) -> None:
+    with open(mounts[0] / "f", "a+b", 0) as first, open(mounts[1] / "f", "ab", 0) as second:
+        for count in range(1, 5):
+            second.write(b"b")
+            first.write(b"a")
+            assert first.tell() == 2 * count and second.tell() < 2 * count
+        try:
+            os.pwritev(first.fileno(), [b"c"], 0, RWF_NOAPPEND)
+        except OSError as error:
+            assert error.errno == errno.EOPNOTSUPP  # Before Linux 6.9.
+            return
+    assert (mounts[1] / "f").read_bytes() == b"cabababa"
+
+
+def test_working_directory_follows_rename_on_other_mount(mounts: list[Path]) -> None:
+    (mounts[0] / "old/child").mkdir(parents=True)
+    (mounts[0] / "parent").mkdir()
+    source = """
+        os.rename(sys.argv[2] + "/old", sys.argv[2] + "/parent/new")
+        assert not os.path.exists(sys.argv[1] + "/old")
+        assert os.getcwd() == sys.argv[1] + "/parent/new/child" """
+    assert start_python(source, *mounts, cwd=mounts[0] / "old/child").wait() == 0
+
+
+def test_fifo_needs_permission(mounts: list[Path]) -> None:
+    os.mkfifo(mounts[0] / "fifo", 0o600)
+    script = "true 3<> fifo && echo opened || echo denied"
+    assert run_shell(script, mounts[1], user=NOBODY, group=NOBODY) == "denied\n"
+    os.chmod(mounts[0] / "fifo", 0o666)
+    assert run_shell(script, mounts[1], user=NOBODY, group=NOBODY) == "opened\n"
+
+
+def test_block_size_is_small_for_readers_and_large_for_writers(mounts: list[Path]) -> None:
+    with open(mounts[0] / "f", "wb") as writer, open(mounts[1] / "f", "rb") as reader:
+        assert [os.fstat(file.fileno()).st_blksize for file in (writer, reader)] == [1 << 20, 64 << 10]
+
+
+def test_invalid_write_behind_size_is_refused(mounts: list[Path]) -> None:
+    script = "FAIRFS_WRITE_BEHIND=much dd if=/dev/null of=f 2>&1 || true"
+    assert "Invalid argument" in run_shell(script, mounts[0]) and not (mounts[0] / "f").exists()
+    with pytest.raises(OSError) as failure:
+        os.setxattr(mounts[0], "user.fairfs.write_behind", b"much")
+    assert failure.value.errno == errno.EINVAL
+
+
+def test_cached_metadata_follows_other_mount(mounts: list[Path]) -> None:
+    first, second = mounts
+    for _ in range(2):
+        assert not (first / "f").exists() and os.listdir(first) == []
+        (second / "f").write_bytes(b"one")
+        time.sleep(1.1)  # A contended inode is leased again after a second.
+        assert os.listdir(first) == ["f"] and (first / "f").read_bytes() == b"one"
+        assert os.listxattr(first / "f") == []
+        os.setxattr(second / "f", "user.a", b"1")
+        assert os.getxattr(first / "f", "user.a") == b"1"
+        os.chmod(second / "f", 0o600)
+        assert stat.S_IMODE((first / "f").stat().st_mode) == 0o600
+        with open(second / "f", "ab", 0) as writer:
+            for size in (4, 5):
+                writer.write(b"+")
+                assert (first / "f").stat().st_size == size
+        (second / "f").unlink()
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGSTOP, signal.SIGKILL], ids=["paused", "killed"])
+def test_lost_mount_delays_writer_briefly_and_serves_nothing_stale(
+    cluster: Cluster, mounts: list[Path], signal_number: int
+) -> None:
+    (mounts[1] / "f").write_bytes(b"o" * 1024 * PAGE)
+    with mount_cluster(cluster, cluster.directory / signal.Signals(signal_number).name) as root:
+        pid = find_mount_process(root)
+        with ThreadPoolExecutor() as pool, open(root / mounts[1].name / "f", "rb", 0) as file:
+
+            def read_page(read_path: str, index: int) -> bytes | None:
+                with contextlib.suppress(OSError):
+                    return READ_PATHS[read_path](file.fileno(), index * PAGE, 3)
+                return None
+
+            assert read_page("sendfile", 1000) == b"ooo"
+            os.kill(pid, signal_number)
+            try:
+                # The first pages stay locked while this waits, and the cached one lies behind them.
+                pool.submit(read_page, "sendfile", 0)
+                with open(mounts[1] / "f", "r+b", 0) as writer:
+                    for index in (1000, 1024):
+                        os.pwrite(writer.fileno(), b"new", index * PAGE)
+                reads = [pool.submit(read_page, "sendfile", 1000), pool.submit(read_page, "aio", 1024)]
+                time.sleep(0.3)
+            finally:
+                if signal_number == signal.SIGSTOP:
+                    os.kill(pid, signal.SIGCONT)
+            expected = b"new" if signal_number == signal.SIGSTOP else None
+            assert [read.result() for read in reads] == [expected] * 2
+            with contextlib.suppress(OSError):
+                file.close()
+
+
+def test_mapping_is_readable_while_metadata_servers_are_down(cluster: Cluster, mounts: list[Path]) -> None:
+    (mounts[0] / "f").write_bytes(b"x" * 256 * PAGE)
+    with open(mounts[1] / "f", "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as mapping:
+        cluster.control("kill", "--metadata", "all")
+        time.sleep(2.5)  # Longer than the lease.
+        assert mapping[0] == ord("x")
+        cluster.control("up")
+        (mounts[0] / "f").write_bytes(b"y" * 256 * PAGE)
+        wait_until(lambda: mapping[0] == ord("y"))
