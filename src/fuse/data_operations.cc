@@ -90,9 +90,7 @@ void WriteBack(const KernelRequest& request, const std::shared_ptr<MountHandle>&
 bool IsAppend(const KernelRequest& request, const KernelFile& kernel, uint64_t offset, int flags) {
   if (offset >= kUnboundedSize) return true;
   if ((flags & O_APPEND) != 0) return (ReadWriteFlags(request.GetThreadId()) & kNoAppendFlag) == 0;
-  // Unless another client is writing, an exact size is the right offset.
-  return !kernel.IsUnbounded() && (kernel.IsShared() || !kernel.IsExact()) && offset == kernel.size() &&
-         (ReadWriteFlags(request.GetThreadId()) & RWF_APPEND) != 0;
+  return kernel.MayBeStaleAppend(offset) && (ReadWriteFlags(request.GetThreadId()) & RWF_APPEND) != 0;
 }
 
 void Write(fuse_req_t raw_request, fuse_ino_t, const char* bytes, size_t size, off_t offset,
@@ -104,16 +102,22 @@ void Write(fuse_req_t raw_request, fuse_ino_t, const char* bytes, size_t size, o
 
   const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(handle->id);
   const bool is_append = IsAppend(request, *kernel, offset, info->flags);
-  auto finish = [request, handle, kernel, data,
-                 write = kernel->BeginWrite(request.GetThreadId(), offset, size)](const auto& result) {
-    RecordWrite(request.mount(), handle);
-    const int error_number = result ? 0 : ConvertToErrno(result.error().code);
-    kernel->EndWrite(write, error_number == 0, [request, error_number, size = data.size()] {
-      if (error_number != 0) return request.ReplyError(error_number);
-      fuse_reply_write(request.get(), size);
-    });
+  if ((info->flags & O_APPEND) != 0) handle->is_appending = true;  // It may have been set by fcntl.
+  const auto end_write =
+      [request, handle, kernel, data,
+       write = kernel->BeginWrite(request.GetThreadId(), offset, size)](const Result<uint64_t>& real_offset) {
+        RecordWrite(request.mount(), handle);
+        const int error_number = real_offset ? 0 : ConvertToErrno(real_offset.error().code);
+        kernel->EndWrite(write, real_offset ? std::optional(*real_offset) : std::nullopt,
+                         [request, error_number, size = data.size()] {
+                           if (error_number != 0) return request.ReplyError(error_number);
+                           fuse_reply_write(request.get(), size);
+                         });
+      };
+  if (is_append) return handle->file->Append(data.view(), request.options(), end_write);
+  auto finish = [end_write, offset](const Result<void>& written) {
+    end_write(written ? Result<uint64_t>(offset) : ForwardError(written));
   };
-  if (is_append) return handle->file->Append(data.view(), request.options(), std::move(finish));
   if (!handle->has_write_behind || (info->flags & O_DSYNC) == 0)
     return handle->file->Write(offset, data.view(), request.options(), std::move(finish));
   const WriteExtent extent{static_cast<uint64_t>(offset), data.view()};

@@ -54,8 +54,7 @@ void KernelFile::AddHandle(std::shared_ptr<MountHandle> handle, Task done) {
   const uint64_t grant_number = handle->file->GetContentsGrantNumber();
   handles_.push_back(std::move(handle));
   UpdateWatch();
-  if (state_ == State::kUnbounded && handles_.size() == 1)
-    SetUnboundedSize(context_.agent.device(), file_.value);
+  if (IsUnbounded() && handles_.size() == 1) MakeUnbounded();
   if (std::exchange(is_size_known_, false) && grant_number != 0) state_ = State::kExact;
   if (grant_number != 0 && (HasLease() || (handles_.size() == 1 && state_ == State::kExact))) {
     grant_number_ = std::max(grant_number_, grant_number);
@@ -70,6 +69,14 @@ void KernelFile::RemoveHandle(const MountHandle& handle) {
   std::erase_if(handles_, [&](const auto& other) { return other.get() == &handle; });
   UpdateWatch();
   if (handles_.empty()) ReleaseLease();
+}
+
+void KernelFile::MakeUnbounded(bool is_applied_by_agent) {
+  if (std::exchange(state_, State::kUnbounded) != State::kUnbounded) {
+    size_change_time_ = context_.executor.GetTime();
+    last_exact_size_ = size_;
+  }
+  if (!is_applied_by_agent) SetUnboundedSize(context_.agent.device(), file_.value);
 }
 
 void KernelFile::ReleaseLease() {
@@ -109,7 +116,7 @@ void KernelFile::HandleExpiry(Task done) {
   RunInvalidationWaiters();
   WaitForSizeAccesses([this, done = std::move(done)]() mutable {
     if (watched_page_end_) {
-      state_ = State::kUnbounded;
+      MakeUnbounded(/*is_applied_by_agent=*/true);
     } else if (state_ == State::kExact) {
       state_ = State::kUnchecked;
     }
@@ -169,8 +176,7 @@ void KernelFile::GiveUpLease() {
     WaitForSizeAccesses([this, page_read_count] {
       if (HasLease() && (page_read_count_ != page_read_count || NeedsLease())) return Refresh();
       if (NeedsSize()) {
-        state_ = State::kUnbounded;
-        SetUnboundedSize(context_.agent.device(), file_.value);
+        MakeUnbounded();
       } else if (!IsUnbounded()) {
         state_ = State::kUnchecked;
       }
@@ -375,27 +381,41 @@ KernelFile::Write KernelFile::BeginWrite(uint32_t thread_id, uint64_t offset, ui
     needs_parallel_writes_ = true;
     Advance();
   }
-  return {offset, end, page_read_count_ - running_page_read_count_,
+  return {thread_id, offset, end, page_read_count_ - running_page_read_count_,
           !IsExact() || context_.executor.GetTime() - size_change_time_ < kRetryInterval};
 }
 
-void KernelFile::EndWrite(const Write& write, bool is_written, Task done) {
+bool KernelFile::MayBeStaleAppend(uint64_t offset) const {
+  if (!IsUnbounded()) return is_shared_ || !IsExact();
+  return offset <= last_exact_size_ && context_.executor.GetTime() - size_change_time_ < kMaxSizeAccessTime;
+}
+
+void KernelFile::EndWrite(const Write& write, std::optional<uint64_t> offset, Task done) {
   if (write.offset >= kUnboundedSize) {
     // The kernel raises its size by such an append even if that has become exact meanwhile.
-    if (state_ != State::kExact) return done();
-    return WaitForSizeAccesses([this, done = std::move(done)]() mutable {
-      state_ = State::kUnbounded;
-      ReleaseLease();
-      InvalidatePages(nullptr);
-      SetUnboundedSize(context_.agent.device(), file_.value);
+    Task finish = [self = shared_from_this(), write, done = std::move(done)]() mutable {
+      self->RecordSizeAccess(write.thread_id);
+      if (self->state_ == State::kExact) {
+        self->MakeUnbounded();
+        self->ReleaseLease();
+        self->InvalidatePages(nullptr);
+      }
       done();
-    });
+    };
+    if (state_ != State::kExact) return finish();
+    return InvalidatePages(
+        [this, finish = std::move(finish)]() mutable { WaitForSizeAccesses(std::move(finish)); });
   }
-  Task finish = [this, self = shared_from_this(), write, is_written, done = std::move(done)]() mutable {
+  Task finish = [this, self = shared_from_this(), write, offset, done = std::move(done)]() mutable {
     write_ends_.erase(write_ends_.find(write.end));
-    if (!is_written) return done();
+    if (!offset) return done();
     written_end_ = std::max(written_end_, write.end);
     size_ = std::max(size_, write.end);
+    if (*offset != write.offset && HasLease()) {
+      needs_refresh_ = true;
+      step_waiters_.push_back(std::move(done));
+      return Advance();
+    }
     // The kernel does not raise its size for an asynchronous write that began below the unbounded one.
     if (state_ == State::kExact && write.may_miss_size && write.end == size_)
       return ApplySize(std::move(done));

@@ -81,13 +81,18 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
 
   // A write other than a write-back, at the kernel's offsets. `done` runs when it may be answered.
   struct Write {
+    uint32_t thread_id = 0;
     uint64_t offset = 0;
     uint64_t end = 0;
     uint64_t page_read_count = 0;
     bool may_miss_size = false;
   };
   Write BeginWrite(uint32_t thread_id, uint64_t offset, uint64_t length);
-  void EndWrite(const Write& write, bool is_written, Task done);
+  // `offset` is where the data went, which for an append may differ from the kernel's; absent after a
+  // failure.
+  void EndWrite(const Write& write, std::optional<uint64_t> offset, Task done);
+  // Whether a write at `offset` may be an append at a size that was out of date.
+  bool MayBeStaleAppend(uint64_t offset) const;
 
   OriginalPages& original_pages() { return original_pages_; }
   // Whether the kernel's pages hold all data, so that writing their unchanged bytes loses nothing, provided
@@ -120,6 +125,7 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   bool MayReadPages() const { return IsExact() || (had_no_other_writer_ && leases_.IsLeaderUnreachable()); }
   bool NeedsSize() const;
   bool NeedsLease() const;
+  void MakeUnbounded(bool is_applied_by_agent = false);
   void ReleaseLease();
   void UpdateWatch();
 
@@ -169,7 +175,8 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
     std::optional<Duration> cpu_time;
   };
   std::map<uint32_t, SizeAccess> size_accesses_;  // By thread.
-  TimePoint size_change_time_;
+  TimePoint size_change_time_;                    // Between an exact and an unbounded size.
+  uint64_t last_exact_size_ = 0;
   std::multiset<uint64_t> write_ends_;  // Of the writes in flight.
   uint64_t written_end_ = 0;            // Of the writes that have ended during a size query.
   uint64_t truncation_count_ = 0;

@@ -7,6 +7,8 @@
 namespace fairfs {
 namespace {
 
+constexpr uint64_t kMaxEndDistance = uint64_t{1} << 40;
+
 FileLock ConvertRangeLock(const struct flock& lock, uint64_t owner) {
   const LockMode held_mode = lock.l_type == F_RDLCK ? LockMode::kShared : LockMode::kExclusive;
   const uint64_t begin = lock.l_start;
@@ -18,32 +20,57 @@ FileLock ConvertRangeLock(const struct flock& lock, uint64_t owner) {
           static_cast<uint32_t>(lock.l_pid)};
 }
 
+// The kernel resolves SEEK_END with its own size. If that is unbounded, this moves the range to the real end.
+void ResolveRange(const KernelRequest& request, const MountHandle& handle, FileLock lock,
+                  absl::AnyInvocable<void(const FileLock&)> done) {
+  if (lock.begin < kUnboundedSize - kMaxEndDistance || lock.begin > kUnboundedSize + kMaxEndDistance ||
+      !request.mount().files.FindKernelFile(handle.id)->IsUnbounded()) {
+    return done(lock);
+  }
+  handle.file->Stat(request.options(),
+                    request.MakeContinuation<FileAttributes>(
+                        [lock, done = std::move(done)](const KernelRequest& self,
+                                                       const FileAttributes& attributes) mutable {
+                          const uint64_t excess = kUnboundedSize - attributes.size;
+                          if (lock.begin < excess) return self.ReplyError(EINVAL);
+                          lock.begin -= excess;
+                          if (lock.end != UINT64_MAX) lock.end -= excess;
+                          done(lock);
+                        }));
+}
+
 void SetLock(fuse_req_t raw_request, const MountHandle& handle, const FileLock& lock, bool wait) {
   const bool is_unlock = lock.mode == LockMode::kUnlocked;
   const KernelRequest request(raw_request, /*is_interruptible=*/wait && !is_unlock);
   if (!is_unlock) request.mount().files.Find(handle.id)->lock_owners[{lock.kind, lock.owner}] = &handle;
-  handle.file->SetLock(lock, wait, request.options(), [request](Result<void> result) {
-    const bool is_interrupted = !result && request.options().cancellation->IsCancelled();
-    request.ReplyError(result ? 0 : is_interrupted ? EINTR : ConvertToErrno(result.error().code));
+  ResolveRange(request, handle, lock, [request, &handle, wait](const FileLock& resolved) {
+    handle.file->SetLock(resolved, wait, request.options(), [request](Result<void> result) {
+      const bool is_interrupted = !result && request.options().cancellation->IsCancelled();
+      request.ReplyError(result ? 0 : is_interrupted ? EINTR : ConvertToErrno(result.error().code));
+    });
   });
 }
 
 void TestRangeLock(fuse_req_t raw_request, fuse_ino_t, fuse_file_info* info, struct flock* lock) {
   const KernelRequest request(raw_request);
-  GetHandle(info).file->TestLock(
-      ConvertRangeLock(*lock, info->lock_owner), request.options(),
-      request.MakeContinuation<std::optional<FileLock>>(
-          [](const KernelRequest& self, const std::optional<FileLock>& conflict) {
-            struct flock result {};
-            result.l_type = F_UNLCK;
-            if (conflict) {
-              result.l_type = conflict->mode == LockMode::kShared ? F_RDLCK : F_WRLCK;
-              result.l_start = conflict->begin;
-              result.l_len = conflict->end == UINT64_MAX ? 0 : conflict->end - conflict->begin;
-              result.l_pid = conflict->pid;
-            }
-            fuse_reply_lock(self.get(), &result);
-          }));
+  const MountHandle& handle = GetHandle(info);
+  ResolveRange(request, handle, ConvertRangeLock(*lock, info->lock_owner),
+               [request, &handle](const FileLock& resolved) {
+                 handle.file->TestLock(
+                     resolved, request.options(),
+                     request.MakeContinuation<std::optional<FileLock>>(
+                         [](const KernelRequest& self, const std::optional<FileLock>& conflict) {
+                           struct flock result {};
+                           result.l_type = F_UNLCK;
+                           if (conflict) {
+                             result.l_type = conflict->mode == LockMode::kShared ? F_RDLCK : F_WRLCK;
+                             result.l_start = conflict->begin;
+                             result.l_len = conflict->end == UINT64_MAX ? 0 : conflict->end - conflict->begin;
+                             result.l_pid = conflict->pid;
+                           }
+                           fuse_reply_lock(self.get(), &result);
+                         }));
+               });
 }
 
 }  // namespace

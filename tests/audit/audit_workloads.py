@@ -168,13 +168,13 @@ def run_follow(recorder):
         if recorder.random.random() < 0.3:
             count += 1
             with recorder.record_call("write", file=recorder.interface_name, count=count):
-                files[recorder.interface_name].write_at(count * FOLLOW_SIZE, encode_block(count, 0, FOLLOW_SIZE))
+                files[recorder.interface_name].write_at(8 + count * FOLLOW_SIZE, encode_block(count, 0, FOLLOW_SIZE))
                 files[recorder.interface_name].write_at(0, count.to_bytes(8, "little"))
         else:
             name, read_path = recorder.random.choice(INTERFACE_NAMES), recorder.random.choice(list(READ_PATHS))
             with recorder.record_call("read", file=name, read_path=read_path) as call:
                 call["count"] = int.from_bytes(files[name].read_through(read_path, 0, 8), "little")
-                tail = files[name].read_through(read_path, call["count"] * FOLLOW_SIZE, 4 * FOLLOW_SIZE)
+                tail = files[name].read_through(read_path, 8 + call["count"] * FOLLOW_SIZE, 4 * FOLLOW_SIZE)
                 call["ids"] = [
                     decode_block(tail[offset : offset + FOLLOW_SIZE], 0, FOLLOW_SIZE)
                     for offset in range(0, len(tail) - FOLLOW_SIZE + 1, FOLLOW_SIZE)
@@ -289,7 +289,7 @@ def create_files(directory):
         recorder.interface.open(f"/{name}", "x+").close()
     for name in INTERFACE_NAMES:
         with contextlib.closing(recorder.interface.open(f"/follow-{name}", "x+")) as file:
-            file.write_at(0, bytes(FOLLOW_SIZE))
+            file.write_at(0, bytes(8 + FOLLOW_SIZE))
     with contextlib.closing(recorder.interface.open("/overwrite")) as file:
         for unit in OVERWRITE_UNITS:
             write_cells(recorder, file, unit, 0, CELL_COUNT)

@@ -22,7 +22,8 @@ def _check_result(result: int) -> int:
 
 
 def _call_kernel(*arguments: int) -> int:
-    result = _LIBC.syscall(*map(ctypes.c_long, arguments))
+    while (result := _LIBC.syscall(*map(ctypes.c_long, arguments))) < 0 and ctypes.get_errno() == errno.EINTR:
+        continue
     return _check_result(result if result >= 0 else -ctypes.get_errno())
 
 

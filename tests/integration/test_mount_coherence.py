@@ -1,6 +1,7 @@
 """The kernel's pages and sizes, and the mount's caches, while other processes and mounts change a file."""
 import contextlib
 import errno
+import fcntl
 import mmap
 import os
 import random
@@ -250,6 +251,14 @@ def test_position_of_appender_stays_a_real_offset(mounts: list[Path]) -> None:
             assert error.errno == errno.EOPNOTSUPP  # Before Linux 6.9.
             return
     assert (mounts[1] / "f").read_bytes() == b"cabababa"
+
+
+def test_lock_relative_to_end_uses_real_size(mounts: list[Path]) -> None:
+    with open(mounts[0] / "f", "w+b", 0) as first, open(mounts[1] / "f", "r+b", 0) as second:
+        first.write(b"data")
+        fcntl.lockf(second, fcntl.LOCK_EX, 1, -1, os.SEEK_END)
+        with pytest.raises(BlockingIOError):
+            fcntl.lockf(first, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, 3)
 
 
 def test_working_directory_follows_rename_on_other_mount(mounts: list[Path]) -> None:
