@@ -12,6 +12,7 @@ namespace {
 // Longer than a write may be durable on one member only.
 constexpr Duration kSettleTime = 3s;
 constexpr Duration kScrubTimeout = 10min;
+constexpr int kMaxScrubFailureCount = 10;
 // Bounds on one disk's objects in one round. Together, small objects are read in order of address.
 constexpr size_t kMaxScrubBatchCount = 128;
 constexpr uint64_t kScrubBatchBytes = 32 * kMiB;
@@ -34,6 +35,7 @@ struct ScrubbedObject {
   ObjectId id;
   uint64_t data_bytes = 0;  // Not verified yet.
   uint64_t offset = 0;
+  int failure_count = 0;
   bool is_damaged = false;
 };
 
@@ -133,6 +135,7 @@ class Checker {
       }
       std::erase_if(objects_by_disk, [](const auto& entry) { return entry.second.empty(); });
       const std::vector<Result<ScrubReply>> replies = client_.CallShards(calls, kScrubTimeout);
+      if (std::ranges::any_of(replies, [](const Result<ScrubReply>& reply) { return !reply; })) RefreshMap();
       for (size_t index = 0; index < calls.size(); ++index) {
         const DiskId disk = calls[index].second.disk;
         if (RecordScrub(batch[index], disk, replies[index])) objects_by_disk[disk].push_back(batch[index]);
@@ -140,9 +143,20 @@ class Checker {
     }
   }
 
+  void RefreshMap() {
+    std::this_thread::sleep_for(kHeartbeatInterval);
+    if (Result<ClusterStatus> status = client_.CallLeader(GetClusterStatusRequest{}))
+      map_ = std::move(status->map);
+  }
+
   // Returns true if part of `object` remains to be verified.
   bool RecordScrub(ScrubbedObject& object, DiskId disk, const Result<ScrubReply>& reply) {
     if (!reply) {
+      // Groups change their epochs during a long check, and a former member's copy no longer matters.
+      if (map_.groups[object.id.group.value].FindMember(disk) == nullptr) return false;
+      if (ClassifyError(reply.error().code) == ErrorClass::kRetryable &&
+          ++object.failure_count < kMaxScrubFailureCount)
+        return true;
       AddProblem(object.id, disk, reply.error().message);
       return false;
     }
@@ -162,7 +176,7 @@ class Checker {
   }
 
   AdminClient& client_;
-  const ClusterMap map_;
+  ClusterMap map_;
   CheckReport report_;
   Result<void> refusal_;  // A caller that may not list objects learns nothing about them.
 };

@@ -3,6 +3,8 @@
 
 #include <absl/container/node_hash_map.h>
 
+#include <optional>
+
 #include "common/executor.h"
 #include "rpc/transport.h"
 

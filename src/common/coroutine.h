@@ -78,11 +78,22 @@ CallbackAwaiter<T, Start> AwaitCallback(Start start) {
   return CallbackAwaiter<T, Start>(start);
 }
 
+// Calls `start` with a Task, and continues when that runs.
+template <typename Start>
+auto AwaitTask(Start start) {
+  const auto start_with_callback = [start](Callback<void> resume) {
+    start(Task([resume = std::move(resume)]() mutable { resume({}); }));
+  };
+  struct Awaiter : CallbackAwaiter<void, std::remove_const_t<decltype(start_with_callback)>> {
+    explicit Awaiter(decltype(start_with_callback) function) : Awaiter::CallbackAwaiter(function) {}
+    void await_resume() {}
+  };
+  return Awaiter(start_with_callback);
+}
+
 // Lets the other tasks of `executor` run before the coroutine continues.
 inline auto YieldTo(Executor& executor) {
-  return AwaitCallback<void>([&executor](Callback<void> resume) {
-    executor.Post([resume = std::move(resume)]() mutable { resume({}); });
-  });
+  return AwaitTask([&executor](Task resume) { executor.Post(std::move(resume)); });
 }
 
 }  // namespace fairfs

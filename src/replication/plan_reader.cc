@@ -20,10 +20,8 @@ Coroutine PlanLargeRead(DiskContext& disk, JobId job, ObjectId object, ByteRange
   if (!plan || plan->length == length) co_return done(std::move(plan));
   *plan = ReadPlan();
   while (!disk.large_plans[job].expired()) {
-    co_await AwaitCallback<void>([&](auto resume) {
-      disk.executor.ScheduleAfter(kLargePlanPollInterval,
-                                  [resume = std::move(resume)]() mutable { resume({}); });
-    });
+    co_await AwaitTask(
+        [&](Task resume) { disk.executor.ScheduleAfter(kLargePlanPollInterval, std::move(resume)); });
   }
   std::erase_if(disk.large_plans, [](const auto& entry) { return entry.second.expired(); });
   auto pin = std::make_shared<std::shared_ptr<void>>();

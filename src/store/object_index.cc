@@ -48,9 +48,8 @@ void ObjectIndex::LoadPage(const ObjectId& object, Task done) {
 }
 
 auto ObjectIndex::Yield() {
-  return AwaitCallback<void>([this](Callback<void> resume) {
-    context_.executor.Post(context_.lifetime.Guard([resume = std::move(resume)]() mutable { resume({}); }));
-  });
+  return AwaitTask(
+      [this](Task resume) { context_.executor.Post(context_.lifetime.Guard(std::move(resume))); });
 }
 
 Coroutine ObjectIndex::RunLoad(ObjectId object) {
