@@ -19,6 +19,7 @@ constexpr Duration kMaxClockStep = 250ms;
 // A link counts against both ends from the first time, and is acted on at the second.
 constexpr Duration kSuspectSilence = 800ms;
 constexpr Duration kBrokenSilence = 1600ms;
+constexpr Duration kReturnGraceTime = 5 * kHeartbeatInterval;
 constexpr Duration kSuspensionTime = 10s;
 constexpr Duration kSuspensionMemory = 2min;
 
@@ -46,6 +47,7 @@ void DiskMonitor::HandleHeartbeat(const ClusterMap& map, const HeartbeatRequest&
                                  &GroupEpoch::group, &GroupEpoch::group)) {
         observation.damage_time = clock_;
       }
+      if (clock_ - observation.report_time >= kFailureTimeout) observation.return_time = clock_;
       observation.report = report;
       observation.report_time = clock_;
       RecordRefusals(map, report);
@@ -73,7 +75,8 @@ std::vector<DiskMonitor::Registration> DiskMonitor::TakeRegistrations() {
 }
 
 void DiskMonitor::RecordRegistration(const DiskReport& report) {
-  observations_[report.uuid] = {.report = report, .report_time = clock_, .registration_time = clock_};
+  observations_[report.uuid] = {
+      .report = report, .report_time = clock_, .return_time = clock_, .registration_time = clock_};
 }
 
 void DiskMonitor::ExpireReport(const DiskInfo& disk) {
@@ -92,8 +95,9 @@ void DiskMonitor::SuspendUnreachableDisks(const ClusterMap& map) {
     if (!is_reporting(&disk)) continue;
     for (const SilentPeer& peer : FindReport(disk)->silent_peers) {
       const DiskInfo* other = map.FindDisk(peer.disk);
-      // The silence of a peer that has restarted or resumed is over; it then reports no silence itself.
       if (peer.silence < kSuspectSilence || !is_reporting(other)) continue;
+      // The silence of a peer that has just restarted or resumed is over, but has not been reported as over.
+      if (clock_ - FindObservation(*other)->return_time < kReturnGraceTime) continue;
       const auto& reverse = FindReport(*other)->silent_peers;
       const auto is_mutual = [&](const SilentPeer& entry) {
         return entry.disk == disk.id && entry.silence >= kSuspectSilence;

@@ -59,6 +59,7 @@ class DiskMonitor {
   struct Observation {
     DiskReport report;
     Duration report_time{};
+    Duration return_time{};  // When the reports began, or resumed after a failure.
     Duration registration_time{};
     Duration damage_time{};
     Duration suspension_end{};

@@ -269,6 +269,20 @@ TEST_F(MembershipControllerTest, BrokenLinkSuspendsTheDiskWithMoreSilentPeers) {
   EXPECT_TRUE(map_.disks[3].is_up);
 }
 
+TEST_F(MembershipControllerTest, SilenceFromBeforeAReturnSuspendsNobody) {
+  for (const bool restarts : {true, false}) {
+    silent_servers_ = {0};
+    RunFor(5s);
+    reports_[3].silent_peers = {{DiskId{0}, 5s}};
+    if (restarts) Restart(0);
+    silent_servers_.clear();
+    RunFor(600ms);
+    EXPECT_TRUE(std::ranges::all_of(map_.disks, &DiskInfo::is_up));
+    reports_[3].silent_peers.clear();
+    RunFor(20s);
+  }
+}
+
 TEST_F(MembershipControllerTest, NewDiskInSameSlotReplacesOldOneAtOnce) {
   reports_[1] = {.uuid = 200, .incarnation = 1, .capacity_bytes = kGiB, .free_bytes = kGiB};
   RunFor(50ms);
