@@ -21,6 +21,8 @@ constexpr double kSampleWeight = 1.0 / 128;
 constexpr uint32_t kDeviationRunLength = 8;
 constexpr double kSlowerTimeRatio = 2.5;
 constexpr double kFasterTimeRatio = 0.5;
+// A thread whose timers are later than this lacks CPU time, and its service times say little about the disk.
+constexpr Duration kMaxTrustedLateness = 600us;
 // A gap of at least this size is taken to cost a whole seek.
 constexpr uint64_t kSeekDistance = 2 * kMiB;
 
@@ -116,7 +118,8 @@ void DevicePipeline::LearnFromTransfer(double length, double seconds) {
   transfer_bytes_ += (length - transfer_bytes_) * kSampleWeight;
   if (length < kMinSliceLength) return;
   DeviationRun& run = deviation_run_;
-  const bool is_usual = time_ratio > kFasterTimeRatio && time_ratio < kSlowerTimeRatio;
+  const bool is_usual = (time_ratio > kFasterTimeRatio && time_ratio < kSlowerTimeRatio) ||
+                        timer_lateness_ > kMaxTrustedLateness;
   if (is_usual || run.is_slower != (time_ratio > 1)) run = {.is_slower = time_ratio > 1};
   if (is_usual) return;
   run.seconds += seconds;

@@ -45,7 +45,7 @@ TEST_F(DevicePipelineTest, LateTimersLengthenTheLeadMoreWithoutPreemption) {
   EXPECT_LT(pipeline_.GetSubmitTime(false), pipeline_.GetSubmitTime(true) - 2ms);
 }
 
-TEST_F(DevicePipelineTest, RateFollowsALastingChangeAtOnceAndIgnoresPauses) {
+TEST_F(DevicePipelineTest, RateFollowsALastingChangeAtOnceButNotPausesOrCpuStarvation) {
   uint64_t address = 0;
   const auto transfer = [&](int count, Duration service_time) {
     for (; count > 0; --count, address += 256 * kKiB) {
@@ -61,6 +61,8 @@ TEST_F(DevicePipelineTest, RateFollowsALastingChangeAtOnceAndIgnoresPauses) {
   transfer(1000, 2ms);
   EXPECT_NEAR(transfer(8, 12ms), 1.0 / 6, 0.01);
   EXPECT_NEAR(transfer(8, 2ms), 1, 0.01);
+  for (int index = 0; index < 100; ++index) pipeline_.RecordTimerLateness(2ms);
+  EXPECT_GT(transfer(8, 12ms), 0.7);
 }
 
 }  // namespace
