@@ -1,11 +1,14 @@
 """`fairfs find` and `fairfs purge`, compared with find(1) on a mount."""
+import operator
 import os
 import random
 import time
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import pytest
-from conftest import wait_until
+from conftest import Cluster, wait_until
 from mount_support import mount_cluster, run_shell
 from test_security import USER_ID, assert_refused, site  # noqa: F401 (fixture)
 
@@ -14,19 +17,23 @@ pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="changing owners requi
 DAY_S = 86400
 
 
-def create_tree(root: Path, file_count: int) -> None:
-    """Put half of the files in one directory, and the others in many small ones."""
+def create_tree(cluster: Cluster, root: Path, local_directory: Path, file_count: int) -> None:
+    """Put half of the files in `root`, a top-level directory, and the others in small ones."""
     generator = random.Random(1)
-    directories = [root]
-    for index in range(file_count // 10):
+    directories = [Path()]
+    for index in range(file_count // 20):
         directories.append(generator.choice(directories) / f"d{index}")
-        directories[-1].mkdir()
+        (local_directory / directories[-1]).mkdir()
+    changes = []
     for index in range(file_count):
-        path = (root if index % 2 else generator.choice(directories)) / f"f{index}"
-        with path.open("w") as file:
-            file.truncate(generator.choice([0, 1023, 1024, 1025]))
-        os.chown(path, generator.choice([7001, 7002]), generator.choice([7001, 7002]))
-        os.utime(path, tuple(time.time() - generator.choice([1, 40]) * DAY_S for _ in range(2)))
+        name = (Path() if index % 2 else generator.choice(directories)) / f"f{index}"
+        (local_directory / name).write_bytes(bytes(generator.choice([0, 1023, 1024, 1025])))
+        times = tuple(time.time() - age_days * DAY_S for age_days in generator.choices([1, 40], k=2))
+        changes.append(partial(os.chown, root / name, *generator.choices([7001, 7002], k=2)))
+        changes.append(partial(os.utime, root / name, times))
+    cluster.run("put", "-r", f"{local_directory}/.", f"/{root.name}")
+    with ThreadPoolExecutor(32) as pool:
+        list(pool.map(operator.call, changes))
 
 
 def run_find(conditions: str, directory: Path) -> list[str]:
@@ -38,8 +45,8 @@ def list_paths(cluster, *arguments):
     return sorted(cluster.run(*arguments).stdout.splitlines())
 
 
-def test_find_and_purge_select_what_find_does(cluster, mounts):
-    create_tree(mounts[0], 1200)
+def test_find_and_purge_select_what_find_does(cluster, mounts, tmp_path):
+    create_tree(cluster, mounts[0], tmp_path, 1100)
     top = f"/{mounts[0].name}"
     for options, conditions in [
         ([], ""),

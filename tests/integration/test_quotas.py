@@ -67,8 +67,10 @@ def test_group_quota_limits_all_members_and_shows_in_a_set_group_id_directory(cl
     assert get_usage(cluster, 5100, "--groups") == ("1.2 MiB", 4)
 
 
-def test_project_quota_covers_existing_and_new_files(cluster, mounts):
-    run_shell("mkdir -p p/a/b out; truncate -s 1M p/a/b/old out/file; touch p/a/{1..600}", mounts[0])
+def test_project_quota_covers_existing_and_new_files(cluster, mounts, tmp_path):
+    run_shell("mkdir -p p/a/b out; truncate -s 1M p/a/b/old out/file", mounts[0])
+    run_shell("touch {1..600}", tmp_path)  # Several pages of a scan.
+    cluster.run("put", "-r", f"{tmp_path}/.", f"/{mounts[0].name}/p/a")
     project, inode = f"/{mounts[0].name}/p", (mounts[0] / "p").stat().st_ino
     cluster.run("quota", "set", "--project", project, "--bytes", "4MiB", "--files", 1000)
     assert get_free_space(mounts[1] / "p/a/b") == {"size": 4096, "avail": 3072, "itotal": 1000, "iavail": 396}
