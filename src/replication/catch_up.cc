@@ -119,6 +119,7 @@ class CatchUp {
         CallSource(ListObjectsRequest{source_, group_->info.epoch, *first}, std::move(resume));
       });
       if (!page) co_return done(ForwardError(page));
+      ReportDeletedFiles(page->objects);
       const std::vector<ObjectId> objects = FindDifferingObjects(page->objects, first);
       const auto copy_object = [&](size_t index, Callback<void> copied) {
         CopyObject(objects[index], std::move(copied));
@@ -129,6 +130,18 @@ class CatchUp {
       if (!result) co_return done(std::move(result));
     }
     done({});
+  }
+
+  // The source may have lost a deletion with its last commit or to an old image. Nothing waits for the reply,
+  // because the source's periodic scan for orphans covers a failure.
+  void ReportDeletedFiles(const std::vector<ObjectSummary>& source_objects) {
+    DeleteFilesRequest request{source_};
+    for (const ObjectSummary& source : source_objects) {
+      const FileId file = source.object.file;
+      if (GetStore().IsFileDeleted(file) && (request.files.empty() || request.files.back() != file))
+        request.files.push_back(file);
+    }
+    if (!request.files.empty()) CallSource(request, [](const Result<EmptyReply>&) {});
   }
 
   // Compares the ids from `cursor` on that both disks list in one page, and advances `cursor` past them.

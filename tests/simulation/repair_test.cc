@@ -251,6 +251,19 @@ TEST_F(RepairTest, WriteThatFindsADamagedIndexPageDoesNotStopTheBackfill) {
   ExpectUnreadable(kBlock, kBlock);
 }
 
+TEST_F(RepairTest, MergePassesOnADeletionThatOneMemberLacks) {
+  for (const size_t member_index : {0, 1}) {
+    StartCluster();
+    const ClusterMap map = cluster_->WaitUntilSettled().value().map;
+    const DiskInfo& disk = *map.FindDisk(map.FindGroup(group_)->members[member_index].disk);
+    const FileId file = Decode<WriteRequest>(last_write_request_.body).value().target.object.file;
+    ASSERT_OK(cluster_->CallServer(disk.address, DeleteFilesRequest{disk.id, {file}}));
+    RestartServersAfterPowerLoss(PowerLossMode::kDropAll);
+    RunFor(10s);
+    ExpectIntactReplicas();
+  }
+}
+
 TEST_F(RepairTest, BackfillKeepsTheDisksStreaming) {
   constexpr uint64_t kSize = 128 * kMiB;
   StartCluster({.storage_host_count = 2, .disk = {.size = 256 * kMiB, .is_modelled = true}});
