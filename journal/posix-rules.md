@@ -36,7 +36,7 @@ seeded sets of ACLs, umasks and modes to tmpfs and to a mount, and compares `get
 
 Release 0.1.0 refused device nodes, and their failures hide others in the same scripts. A device node now keeps its number in the size
 field, because the stored attributes cannot grow. Of 8,798 checks, 15 then failed, all on opening a FIFO, which only the kernel's
-`default_permissions` can check.
+`default_permissions` can check. With that option all 8,798 pass.
 
 ## Jobs without an owner
 
