@@ -19,6 +19,11 @@ constexpr double kMinRelativeShareToReceive = 0.75;
 constexpr double kMinBacklogFraction = 0.8;
 // The moved share is spread over this many distant pairs for each sealed group, which adds about 3% to each.
 constexpr size_t kDistantPairsPerSealedGroup = 16;
+// New partners for more disks than this are not worth their seals if the overloaded groups have a small
+// share. The former partners of the overloaded disks then lose their part of the segment, at most half of
+// that share.
+constexpr size_t kMaxNearbyDiskCount = 64;
+constexpr double kMaxSmallShare = 0.1;
 constexpr double kMaxPairWeight = 1000;
 
 using DiskPair = std::pair<DiskId, DiskId>;
@@ -119,7 +124,11 @@ std::vector<WeightedPair> ConvertToWeights(const std::vector<PairShare>& shares)
 
 // Gives the nearby disks their desired pairs and shares. The rest of the moved share goes to distant pairs.
 MovePlan PlanWideMove(const MoveProblem& problem, const DiskSet& overloaded) {
-  const DiskSet nearby_disks = FindNearbyDisks(problem, overloaded);
+  DiskSet nearby_disks = FindNearbyDisks(problem, overloaded);
+  double overloaded_share = 0;
+  for (const auto& [group, share] : problem.group_shares)
+    overloaded_share += HasMemberIn(problem, group, overloaded) ? share : 0;
+  if (nearby_disks.size() > kMaxNearbyDiskCount && overloaded_share <= kMaxSmallShare) nearby_disks.clear();
   std::map<DiskPair, double> deficits;
   for (const WeightedPair& pair : problem.desired.pairs()) {
     deficits[std::minmax(pair.primary, pair.secondary)] += problem.desired.GetShare(pair);
@@ -132,7 +141,9 @@ MovePlan PlanWideMove(const MoveProblem& problem, const DiskSet& overloaded) {
     const auto deficit =
         members.size() == 2 ? deficits.find(std::minmax(members[0].disk, members[1].disk)) : deficits.end();
     const bool is_desired = deficit != deficits.end() && share <= kMaxUnsealedRatio * deficit->second;
-    if (!is_desired && nearby_disks.contains(members.front().disk) && CanSeal(problem, group)) {
+    const bool is_affected =
+        nearby_disks.contains(members.front().disk) || HasMemberIn(problem, group, overloaded);
+    if (!is_desired && is_affected && CanSeal(problem, group)) {
       plan.sealed_groups.push_back(group);
       moved_share += share;
       continue;

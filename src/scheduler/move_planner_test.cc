@@ -21,11 +21,14 @@ class MovePlannerTest : public testing::Test {
     statuses_.assign(map_.disks.size(),
                      {.free_bytes = kTiB, .load = {.jobs = {{.job = kJob, .backlog_fraction = 1}}}});
     preferences_.assign(map_.disks.size(), 1);
-    layout_.targets = AddGroups(PlacePairs());
+    layout_.targets = AddGroups(PlacePairs(/*segment_index=*/7));
   }
 
-  std::vector<WeightedPair> PlacePairs() const {
-    return PairAllowedDisks(map_, statuses_, {.segment_index = 1, .disk_preferences = preferences_}).value();
+  // Like a move, the default uses another matching than the segment.
+  std::vector<WeightedPair> PlacePairs(uint64_t segment_index = 1) const {
+    return PairAllowedDisks(map_, statuses_,
+                            {.segment_index = segment_index, .disk_preferences = preferences_})
+        .value();
   }
 
   std::vector<StripeTarget> AddGroups(const std::vector<WeightedPair>& pairs) {
@@ -70,6 +73,15 @@ TEST_F(MovePlannerTest, SlowDiskOfALargeClusterCostsFewSeals) {
   const std::optional<MovePlan> plan = Move();
   ASSERT_TRUE(plan);
   EXPECT_LE(plan->sealed_groups.size(), 16);
+  ExpectDesiredShares();
+  EXPECT_FALSE(Move());
+}
+
+TEST_F(MovePlannerTest, ThreeServersOfALargeClusterCostOneSealForEachDisk) {
+  constexpr size_t kDiskCount = 72;
+  BuildCluster(64, 24);
+  std::fill_n(preferences_.begin(), kDiskCount, 0.01);
+  EXPECT_LE(Move().value().sealed_groups.size(), kDiskCount);
   ExpectDesiredShares();
   EXPECT_FALSE(Move());
 }
