@@ -1,6 +1,7 @@
 #include "storage_server/device_pipeline.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace fairfs {
 namespace {
@@ -18,7 +19,7 @@ constexpr double kSampleWeight = 1.0 / 128;
 // This many consecutive transfers beyond these multiples of their predicted time replace the average.
 // Otherwise a disk that has become slow admits seconds of writes before they can move. See
 // journal/movable-writes.md.
-constexpr uint32_t kDeviationRunLength = 8;
+constexpr uint32_t kDeviationRunLength = 6;
 constexpr double kSlowerTimeRatio = 2.5;
 constexpr double kFasterTimeRatio = 0.5;
 // A thread whose timers are later than this lacks CPU time, and its service times say little about the disk.
@@ -127,7 +128,7 @@ void DevicePipeline::LearnFromTransfer(double length, double seconds) {
   if (++run.count < kDeviationRunLength) return;
   transfer_seconds_ = run.seconds / run.count;
   transfer_bytes_ = run.bytes / run.count;
-  run = {};
+  if (std::exchange(run, {}).is_slower && on_slowdown_) on_slowdown_();
 }
 
 Duration DevicePipeline::GetStallTime() const {

@@ -20,6 +20,9 @@ class DevicePipeline {
 
   explicit DevicePipeline(Executor& executor) : executor_(executor) {}
 
+  // `handler` runs, inside EndOperation, each time that the learned rate has dropped abruptly.
+  void SetSlowdownHandler(Task handler) { on_slowdown_ = std::move(handler); }
+
   // Returns the time from which the next operation may be submitted, or TimePoint::max() if a completion
   // must come first.
   TimePoint GetSubmitTime(bool is_preemption_likely) const;
@@ -91,6 +94,7 @@ class DevicePipeline {
   uint64_t seek_sample_count_ = 0;
   uint64_t flush_sample_count_ = 0;
   DeviationRun deviation_run_;
+  Task on_slowdown_;
 };
 
 }  // namespace fairfs

@@ -59,10 +59,10 @@ TEST_F(DevicePipelineTest, RateFollowsALastingChangeAtOnceButNotPausesOrCpuStarv
   EXPECT_NEAR(transfer(1000, 2ms), 1, 0.01);
   EXPECT_GT(transfer(2, 100ms), 0.85);
   transfer(1000, 2ms);
-  EXPECT_NEAR(transfer(8, 12ms), 1.0 / 6, 0.01);
-  EXPECT_NEAR(transfer(8, 2ms), 1, 0.01);
+  EXPECT_NEAR(transfer(6, 12ms), 1.0 / 6, 0.01);
+  EXPECT_NEAR(transfer(6, 2ms), 1, 0.01);
   for (int index = 0; index < 100; ++index) pipeline_.RecordTimerLateness(2ms);
-  EXPECT_GT(transfer(8, 12ms), 0.7);
+  EXPECT_GT(transfer(6, 12ms), 0.7);
 }
 
 }  // namespace

@@ -31,6 +31,7 @@ class DiskEngine final : public ReplicaStorage, public StoreScheduler {
   Duration GetWriteBacklog(JobId job_id) const;
   uint64_t GetPendingWriteCount() const { return writer_.GetPendingCount(); }
   const DevicePipeline& pipeline() const { return pipeline_; }
+  void SetSlowdownHandler(Task handler) { pipeline_.SetSlowdownHandler(std::move(handler)); }
 
   Store& GetStore() override;
   void SubmitWrite(const RequestTag& tag, bool is_replica, Record record, Buffer payload,

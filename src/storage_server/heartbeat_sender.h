@@ -25,6 +25,8 @@ class HeartbeatSender {
 
   // `identity` supplies the server, failure domain and address of every heartbeat.
   void Start(HeartbeatRequest identity);
+  // Sends an additional heartbeat now. Requires Start.
+  void SendHeartbeat();
 
   const ClusterMap& map() const { return map_; }
 
@@ -33,7 +35,6 @@ class HeartbeatSender {
   void RunAfterRefresh(Task task);
 
  private:
-  void SendHeartbeat();
   void RefreshMap();
   void ApplyUpdate(const ClusterMapUpdate& update);
 

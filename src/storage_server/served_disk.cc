@@ -12,12 +12,13 @@ constexpr Duration kMaxStallTime = 30s;
 }  // namespace
 
 ServedDisk::ServedDisk(Executor& executor, Transport& transport, LeaderClient& leader, const ClusterMap& map,
-                       ShardDisk disk, const DiskOptions& options)
+                       ShardDisk disk, const DiskOptions& options, Task on_slowdown)
     : executor_(executor),
       transport_(transport),
       leader_(leader),
       map_(map),
       disk_(disk),
+      on_slowdown_(std::move(on_slowdown)),
       start_time_(executor.GetTime()),
       incarnation_(executor.GenerateRandom() | 1),
       queue_(executor, options.scheduler),
@@ -32,6 +33,7 @@ void ServedDisk::HandleOpenedStore(Result<std::unique_ptr<Store>> store, const D
   if (!store) return GoOffline(store.error());
   store_ = std::move(*store);
   engine_ = std::make_unique<DiskEngine>(executor_, *disk_.device, *store_, queue_, options);
+  engine_->SetSlowdownHandler([this] { executor_.Post([this] { on_slowdown_(); }); });
   opened_sequence_ = store_->GetRecordSequence();
 }
 
@@ -76,6 +78,9 @@ std::optional<DiskReport> ServedDisk::BuildReport() {
                     .capacity_bytes = usage.capacity_bytes,
                     .free_bytes = usage.free_bytes,
                     .load = queue_.GetLoad()};
+  // The queue learns of a new rate only with its next request.
+  float& rate = report.load.streaming_bytes_per_s;
+  if (rate > 0) rate = static_cast<float>(engine_->pipeline().GetTransferBytes(1s));
   for (JobLoad& load : report.load.jobs) {
     load.write_backlog_s = static_cast<float>(ConvertToSeconds(engine_->GetWriteBacklog(load.job)));
   }

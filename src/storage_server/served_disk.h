@@ -28,8 +28,9 @@ struct DiskOptions {
 class ServedDisk {
  public:
   // The references must outlive this object. `map` may change; HandleMapChange reports that.
+  // `on_slowdown` runs in a task of its own when the disk has become much slower.
   ServedDisk(Executor& executor, Transport& transport, LeaderClient& leader, const ClusterMap& map,
-             ShardDisk disk, const DiskOptions& options);
+             ShardDisk disk, const DiskOptions& options, Task on_slowdown);
 
   void HandleMapChange();
   // Returns std::nullopt until the store is open. Takes the disk offline if it has failed.
@@ -57,6 +58,7 @@ class ServedDisk {
   LeaderClient& leader_;
   const ClusterMap& map_;
   const ShardDisk disk_;
+  Task on_slowdown_;
   const TimePoint start_time_;
   const uint64_t incarnation_;
   uint64_t opened_sequence_ = 0;
