@@ -23,11 +23,15 @@ struct ClientContext {
         map_cache(executor, transport, metadata),
         storage(executor, transport, map_cache, metadata.client_id()),
         session(executor, metadata),
-        leases(executor, metadata, [this](const LeaseNotice& notice, NoticeCallback done) {
-          HandleWriteNotice(notice, std::move(done));
-        }) {}
+        leases(
+            executor, metadata,
+            [this](const LeaseNotice& notice, NoticeCallback done) {
+              HandleWriteNotice(notice, std::move(done));
+            },
+            [this] { ReclaimWriteLeases(); }) {}
 
   void HandleWriteNotice(const LeaseNotice& notice, NoticeCallback done);
+  void ReclaimWriteLeases();
 
   // The deadline of one round of work that several operations may wait for.
   Deadline MakeSharedDeadline() const { return {executor.GetTime() + 10s}; }

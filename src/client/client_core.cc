@@ -91,6 +91,10 @@ void SendOpenRequest(ClientContext& context, const OpenRequest& request, uint64_
 
 }  // namespace
 
+void ClientContext::ReclaimWriteLeases() {
+  for (const auto& [id, file] : open_files) file->write_lease->Reclaim();
+}
+
 void ClientContext::HandleWriteNotice(const LeaseNotice& notice, NoticeCallback done) {
   const auto entry = open_files.find(notice.file);
   if (entry == open_files.end()) return done(false);
@@ -123,6 +127,8 @@ ClientCore::~ClientCore() {
 MetadataClient& ClientCore::GetMetadataClient() { return context_->metadata; }
 
 LeaseClient& ClientCore::GetLeaseClient() { return context_->leases; }
+
+uint64_t ClientCore::GetMetadataCallCount() const { return context_->metadata.GetCallCount(); }
 
 void ClientCore::Open(OpenRequest request, uint64_t write_behind_bytes, const CallOptions& options,
                       Callback<std::shared_ptr<FileHandle>> done) {

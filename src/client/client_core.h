@@ -36,6 +36,8 @@ class FileHandle {
 
   // Updates a stale access time, as each read does. For a caller that serves reads from a cache.
   virtual void RecordRead() = 0;
+  // The caller is about to set the modification time, so that of the writes so far is never reported.
+  virtual void DiscardModificationTime() = 0;
   // Returns the number of bytes read, which is less than `data.size()` only at the end of the file.
   virtual void Read(uint64_t offset, std::span<char> data, const CallOptions& options,
                     Callback<size_t> done) = 0;
@@ -102,6 +104,8 @@ class ClientCore {
   void Truncate(TruncateRequest request, const CallOptions& options, Callback<FileAttributes> done);
 
   LeaseClient& GetLeaseClient();
+  // Retries and lease polls do not count.
+  uint64_t GetMetadataCallCount() const;
 
   // Ends the session, which releases all handles and locks. No operation may be started afterwards.
   void CloseSession(const CallOptions& options, Callback<void> done);

@@ -46,6 +46,7 @@ class HandleState : public std::enable_shared_from_this<HandleState> {
   void Maintain(bool has_session_expired);
 
   void RecordWrite(uint64_t generation, uint64_t data_end);
+  void DiscardModificationTime() { reported_write_count_ = write_count_; }
   void RecordUnknownOutcome() { report_.has_unknown_outcome = true; }
   // Keeps the first write-behind error for the next Sync or Close.
   void RecordDeferredError(Error error);

@@ -20,8 +20,12 @@ std::vector<T> TakePollItems(std::vector<T>& items) {
 
 }  // namespace
 
-LeaseClient::LeaseClient(Executor& executor, MetadataClient& metadata, NoticeHandler handle_write_notice)
-    : executor_(executor), metadata_(metadata), handle_write_notice_(std::move(handle_write_notice)) {}
+LeaseClient::LeaseClient(Executor& executor, MetadataClient& metadata, NoticeHandler handle_write_notice,
+                         Task handle_registration)
+    : executor_(executor),
+      metadata_(metadata),
+      handle_write_notice_(std::move(handle_write_notice)),
+      handle_registration_(std::move(handle_registration)) {}
 
 void LeaseClient::StartCaching(LeaseCache& cache) {
   cache_ = &cache;
@@ -147,6 +151,7 @@ void LeaseClient::HandlePollReply(const PollLeasesRequest& request, TimePoint se
   }
   if (reply.epoch != 0 && cache_ != nullptr) Renew(send_time + reply.duration);
   if (reply.epoch == 0 || !IsValid()) return EndEpoch();
+  if (request.epoch == 0) handle_registration_();
   for (const LeaseNotice& notice : reply.notices) {
     if (notice.sequence > received_sequence_) HandleNotice(notice);
   }

@@ -42,8 +42,10 @@ struct LeaseTicket {
 
 class LeaseClient {
  public:
-  // `handle_write_notice` gets kRevokeWrite and kDrainWrites.
-  LeaseClient(Executor& executor, MetadataClient& metadata, NoticeHandler handle_write_notice);
+  // `handle_write_notice` gets kRevokeWrite and kDrainWrites. `handle_registration` runs at the start of each
+  // epoch.
+  LeaseClient(Executor& executor, MetadataClient& metadata, NoticeHandler handle_write_notice,
+              Task handle_registration);
 
   // Registers as a caching holder. Must precede all other calls.
   void StartCaching(LeaseCache& cache);
@@ -86,6 +88,7 @@ class LeaseClient {
   Executor& executor_;
   MetadataClient& metadata_;
   NoticeHandler handle_write_notice_;
+  Task handle_registration_;
   LeaseCache* cache_ = nullptr;
   size_t user_count_ = 0;
   bool is_polling_ = false;

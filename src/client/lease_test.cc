@@ -176,6 +176,19 @@ TEST_F(LeaseTest, IsolatedWriterDelaysContentsLeaseByUnderThreeSeconds) {
   EXPECT_LT(executor.GetTime() - start_time, 3s);
 }
 
+TEST_F(LeaseTest, ReturningWriterAnnouncesWhatItWroteWhileCutOff) {
+  const auto writer = Open(first);
+  const auto reader = OpenForReading(second);
+  drop_message = [](const Envelope& envelope) {
+    return std::set{envelope.source, envelope.destination} == std::set<std::string_view>{"first", "metadata"};
+  };
+  ASSERT_TRUE(AcquireContentsLease(*reader));
+  ASSERT_OK(Write(*writer, 0, "data"));
+  drop_message = nullptr;
+  executor.RunFor(7s);
+  EXPECT_EQ(cache.notices, std::vector{NoticeKind::kContentsChanged});
+}
+
 TEST_F(LeaseTest, ReaderOfSequentialWriterSeesNoGap) {
   const auto writer = Open(first);
   const auto reader = OpenForReading(second);

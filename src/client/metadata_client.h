@@ -21,6 +21,7 @@ class MetadataClient {
 
   ClientId client_id() const { return client_id_; }
   bool HasSession() const { return sequences_.next_sequence() > 1; }
+  uint64_t GetCallCount() const { return last_call_id_; }
   // The `id.sequence` that the next mutation gets.
   uint64_t GetNextSequence() const { return sequences_.next_sequence(); }
   // Credentials that the leader has accepted, for requests that belong to no caller.

@@ -32,6 +32,7 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
   bool IsCreated() const override { return is_created_; }
   FileStatistics GetStatistics() const override { return access_.handle->source().statistics; }
 
+  void DiscardModificationTime() override { access_.handle->DiscardModificationTime(); }
   void RecordRead() override { access_recorder_.RecordRead(*access_.handle); }
 
   void Read(uint64_t offset, std::span<char> data, const CallOptions& options,

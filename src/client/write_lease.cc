@@ -36,6 +36,12 @@ void WriteLease::RecordGrant(const LeaseTicket& ticket, const LeaseGrant& grant)
   }
 }
 
+void WriteLease::Reclaim() {
+  if (handles_.empty()) return;
+  ++ended_count_;
+  Announce();
+}
+
 void WriteLease::EndWrite(uint64_t sequence) {
   if (!IsHeld()) {
     ++ended_count_;
@@ -67,8 +73,11 @@ void WriteLease::Announce() {
   const LeaseTicket ticket = context_.leases.CreateTicket();
   const std::shared_ptr<HandleState> handle = handles_.back();
   handle->CallWithHandle(
-      AcquireLeaseRequest{.file = file_, .epoch = ticket.epoch, .kind = LeaseKind::kWrite}, {},
-      [this, self = shared_from_this(), handle, ticket, count = ended_count_](Result<LeaseGrant> grant) {
+      AcquireLeaseRequest{.file = file_,
+                          .epoch = ticket.epoch,
+                          .kind = LeaseKind::kWrite,
+                          .writer_count = static_cast<uint32_t>(handles_.size())},
+      {}, [this, self = shared_from_this(), handle, ticket, count = ended_count_](Result<LeaseGrant> grant) {
         is_announcing_ = false;
         if (grant) RecordGrant(ticket, *grant);
         // Any other failure is permanent: the file is gone, or this client may no longer open it.

@@ -18,6 +18,9 @@ class WriteLease : public std::enable_shared_from_this<WriteLease> {
   void RemoveHandle(const HandleState& handle);
   size_t GetHandleCount() const { return handles_.size(); }
   void Revoke() { generation_ = 0; }
+  // For a new epoch: lists this writer at the leader, and announces what it wrote after that had given up on
+  // it.
+  void Reclaim();
 
   // Returns the sequence for EndWrite.
   uint64_t BeginWrite() { return writes_.Allocate(); }

@@ -7,16 +7,17 @@
 namespace fairfs {
 namespace {
 
+constexpr std::string_view kRequestCountsAttribute = "user.fairfs.request_counts";
 constexpr uint64_t kFragmentSize = 4096;
 constexpr uint64_t kAdvertisedFileCapacity = uint64_t{1} << 40;  // There is no inode table to fill.
 
-void SendAttributes(const KernelRequest& request, const FileAttributes& attributes) {
+void SendAttributes(const KernelRequest& request, const FileAttributes& attributes, Duration timeout = 0s) {
   struct stat converted = BuildEntry(0, attributes).attr;
   // Programs size their buffers by this. A large one suits writes, and would inflate small random reads.
   const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(FileId{attributes.inode});
   if (kernel && std::ranges::none_of(kernel->handles(), &MountHandle::is_readable))
     converted.st_blksize = kMaxStripeUnit;
-  fuse_reply_attr(request.get(), &converted, /*attr_timeout=*/0);
+  fuse_reply_attr(request.get(), &converted, ConvertToSeconds(timeout));
 }
 
 // Returns the attributes with a size that includes every acknowledged write.
@@ -43,9 +44,13 @@ void ReplyAttributes(const KernelRequest& request, NodeId node, bool is_seek,
   const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(FileId{node});
   if (!kernel) {
     request.walk().RecordReportedSize(node, attributes.size);
-    return SendAttributes(request, attributes);
+    return SendAttributes(
+        request, attributes,
+        node == attributes.inode ? request.mount().files.GetAttributeTimeout(attributes) : 0s);
   }
-  request.walk().TakeReportedSize(node);
+  // The file may be closed before this thread's open arrives.
+  const bool is_applied = kernel->IsExact() && kernel->size() == attributes.size;
+  request.walk().RecordReportedSize(is_applied ? node : 0, attributes.size);
   kernel->PrepareAttributeReply(request.GetThreadId(), request.options(), attributes.size, is_seek,
                                 [request, attributes] { SendAttributes(request, attributes); });
 }
@@ -53,6 +58,8 @@ void ReplyAttributes(const KernelRequest& request, NodeId node, bool is_seek,
 // The kernel passes a handle only for lseek.
 void GetAttributes(fuse_req_t raw_request, fuse_ino_t node, fuse_file_info* info) {
   const KernelRequest request(raw_request);
+  if (const std::optional<FileAttributes> created = request.walk().TakeCreatedAttributes(node))
+    return ReplyAttributes(request, node, info != nullptr, *created);
   SyncLastWriter(request, GetFileId(node), [request, node, is_seek = info != nullptr] {
     LoadAttributes(request, GetFileId(node), [request, node, is_seek](Result<FileAttributes> attributes) {
       // The file may have been deleted since its lookup.
@@ -114,6 +121,14 @@ void SetAttributes(fuse_req_t raw_request, fuse_ino_t node, struct stat* values,
   const KernelRequest request(raw_request);
   const FileId file = GetFileId(node);
   if ((fields & FUSE_SET_ATTR_SIZE) == 0) {
+    // The time of the last write need not be sent if this replaces it, as tar and cp -p do.
+    MountFile* state = request.mount().files.Find(file);
+    const std::shared_ptr<MountHandle> writer = state == nullptr ? nullptr : state->last_writer.lock();
+    if (writer && state->kernel->handles().size() == 1 && !writer->has_write_behind &&
+        (fields & FUSE_SET_ATTR_MTIME) != 0) {
+      writer->is_dirty = false;
+      writer->file->DiscardModificationTime();
+    }
     return SyncLastWriter(request, file, [request, file, values = *values, fields] {
       ChangeAttributes(request, file, values, fields, std::nullopt);
     });
@@ -121,6 +136,7 @@ void SetAttributes(fuse_req_t raw_request, fuse_ino_t node, struct stat* values,
   const uint64_t size = values->st_size;
   auto done = request.MakeContinuation<FileAttributes>(
       [file, size, values = *values, fields](const KernelRequest& self, const FileAttributes& attributes) {
+        self.mount().read_cache.Evict(file);  // This mount gets no notice of its own truncation.
         if (const auto kernel = self.mount().files.FindKernelFile(file))
           kernel->RecordTruncation(size, /*grow_only=*/false);
         ChangeAttributes(self, file, values, fields, attributes);
@@ -160,6 +176,14 @@ void ReplyExtendedAttribute(const KernelRequest& request, const std::string& val
 
 void GetExtendedAttribute(fuse_req_t raw_request, fuse_ino_t node, const char* name, size_t size) {
   const KernelRequest request(raw_request);
+  if (node == FUSE_ROOT_ID && name == kRequestCountsAttribute) {
+    const MountState& mount = request.mount();
+    return ReplyExtendedAttribute(
+        request,
+        fmt::format("kernel={} metadata={} read={}", mount.kernel_request_count,
+                    mount.client.GetMetadataCallCount(), mount.read_cache.miss_count()),
+        size);
+  }
   // The kernel and ls ask for security labels all the time.
   if (!std::string_view(name).starts_with("user.") && !IsAclAttribute(name))
     return request.ReplyError(EOPNOTSUPP);

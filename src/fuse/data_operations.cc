@@ -11,35 +11,36 @@ constexpr int kNoAppendFlag = 0x20;  // RWF_NOAPPEND, since Linux 6.9.
 // A write-back with more changed runs than this for each page sends whole pages if that is safe.
 constexpr size_t kMaxRunsPerPage = 4;
 
+void ReplyData(const KernelRequest& request, const Buffer& data) {
+  fuse_reply_buf(request.get(), data.data(), data.size());
+}
+
 void ReadPages(const KernelRequest& request, MountHandle& handle, uint64_t offset, size_t size) {
   const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(handle.id);
   kernel->WaitUntilExact(request.GetThreadId(), request.options(), [request, kernel, &handle, offset, size] {
     if (request.options().cancellation->IsCancelled()) return request.ReplyError(EINTR);
-    const Buffer data = Buffer::Allocate(size);
-    handle.file->Read(
-        offset, {data.data(), size}, request.options(),
-        [=, &handle, generation = kernel->BeginPageRead(handle, offset + size)](Result<size_t> length) {
-          std::optional<std::string_view> bytes;
-          if (length) bytes = data.view().substr(0, *length);
-          if (!kernel->EndPageRead(generation, offset, size, bytes))
-            return ReadPages(request, handle, offset, size);
-          if (!length) return request.ReplyError(ConvertToErrno(length.error().code));
-          fuse_reply_buf(request.get(), data.data(), *length);
-          request.mount().files.RecordPageRead(size);
-        });
+    auto reply = [=, &handle,
+                  generation = kernel->BeginPageRead(handle, offset + size)](Result<Buffer> data) {
+      if (!kernel->EndPageRead(generation, offset, size, data ? std::optional(data->view()) : std::nullopt))
+        return ReadPages(request, handle, offset, size);
+      if (!data) return request.ReplyError(ConvertToErrno(data.error().code));
+      ReplyData(request, *data);
+      request.mount().files.RecordPageRead(size);
+    };
+    request.mount().read_cache.Read(*handle.file, offset, size, nullptr, request.options(), std::move(reply));
   });
 }
 
 void Read(fuse_req_t raw_request, fuse_ino_t, size_t size, off_t offset, fuse_file_info* info) {
   const KernelRequest request(raw_request);
+  MountHandle& handle = GetHandle(info);
   // Only a read that fills the page cache has no owner.
-  if (info->lock_owner == 0) return ReadPages(request, GetHandle(info), offset, size);
-  const Buffer data = Buffer::Allocate(size);
-  GetHandle(info).file->Read(
-      offset, {data.data(), size}, request.options(),
-      request.MakeContinuation<size_t>([data](const KernelRequest& self, size_t length) {
-        fuse_reply_buf(self.get(), data.data(), length);
-      }));
+  if (info->lock_owner == 0) return ReadPages(request, handle, offset, size);
+  Callback<Buffer> reply = request.MakeContinuation<Buffer>(ReplyData);
+  if ((info->flags & O_DIRECT) != 0)
+    return ReadUncached(*handle.file, offset, size, request.options(), std::move(reply));
+  request.mount().read_cache.Read(*handle.file, offset, size, &handle.read_sequence, request.options(),
+                                  std::move(reply));
 }
 
 void RecordWrite(MountState& mount, const std::shared_ptr<MountHandle>& handle) {
@@ -75,9 +76,8 @@ void WriteBack(const KernelRequest& request, const std::shared_ptr<MountHandle>&
   if (changes.size() <= kMaxRunsPerPage * DivideRoundingUp(data.size(), page_size) ||
       !kernel->ArePagesCurrent())
     return SendWriteBack(request, handle, offset, data, changes, nullptr);
-  const MetadataCaller caller{[] { return RequestContext{{geteuid(), getegid()}}; }, {kFileLeaseDuration}};
   request.mount().metadata.LookUp(
-      caller, handle->id, "", [=, changes = std::move(changes)](const Result<FileAttributes>&) {
+      GetDaemonCaller(), handle->id, "", [=, changes = std::move(changes)](const Result<FileAttributes>&) {
         OpenFileTable& files = request.mount().files;
         if (!files.IsOnlyWriter(handle->id) || !kernel->ArePagesCurrent())
           return SendWriteBack(request, handle, offset, data, changes, nullptr);

@@ -20,11 +20,9 @@ fuse_open_out BuildOpenReply(const MountHandle& handle) {
 }
 
 void CloseHandle(MountState& mount, const MountHandle& handle) {
-  const std::shared_ptr<FileHandle> file = handle.file;
   MountFile& state = *mount.files.Find(handle.id);
   if (state.last_writer.lock().get() == &handle) state.last_writer.reset();
   mount.files.RemoveHandle(handle);
-  file->Close({kNoTimeout}, [](const Result<void>&) {});
 }
 
 // If the caller has gone, the kernel refuses the reply and will never release the handle.
@@ -62,6 +60,18 @@ Result<uint64_t> GetWriteBehindBytes(const KernelRequest& request, int flags,
   return (flags & (O_DSYNC | O_APPEND)) != 0 ? 0 : std::min(*setting, kMaxWriteBehindBytes);
 }
 
+std::shared_ptr<MountHandle> BuildHandle(const KernelRequest& request, std::shared_ptr<FileHandle> file,
+                                         int flags) {
+  const auto handle = std::make_shared<MountHandle>();
+  handle->id = FileId{file->GetAttributes().inode};
+  handle->opener = {request.GetThreadId(), fuse_req_ctx(request.get())->uid};
+  handle->file = std::move(file);
+  handle->is_readable = (flags & O_ACCMODE) != O_WRONLY;
+  handle->is_writable = (flags & O_ACCMODE) != O_RDONLY;
+  handle->is_appending = handle->is_writable && (flags & O_APPEND) != 0;
+  return handle;
+}
+
 // Calls `on_success` as (const KernelRequest&, std::shared_ptr<MountHandle>).
 template <typename OnSuccess>
 void OpenHandle(const KernelRequest& request, OpenRequest open, int flags, const ProcessSettings& settings,
@@ -69,28 +79,42 @@ void OpenHandle(const KernelRequest& request, OpenRequest open, int flags, const
   const Result<uint64_t> write_behind_bytes =
       GetWriteBehindBytes(request, flags, settings.write_behind_bytes);
   if (!write_behind_bytes) return request.ReplyError(ConvertToErrno(write_behind_bytes.error().code));
-  const auto handle = std::make_shared<MountHandle>();
-  handle->opener = {request.GetThreadId(), fuse_req_ctx(request.get())->uid};
-  handle->is_readable = open.is_readable;
-  handle->is_writable = open.is_writable;
-  handle->is_appending = open.is_writable && (flags & O_APPEND) != 0;
-  handle->has_write_behind = *write_behind_bytes != 0;
-  request.mount().client.Open(
-      std::move(open), *write_behind_bytes, request.options(),
-      request.MakeContinuation<std::shared_ptr<FileHandle>>(
-          [handle, on_success](const KernelRequest& self, std::shared_ptr<FileHandle> file) {
-            handle->id = FileId{file->GetAttributes().inode};
-            handle->file = std::move(file);
-            on_success(self, handle);
-          }));
+  auto finish = [flags, has_write_behind = *write_behind_bytes != 0, on_success](
+                    const KernelRequest& self, std::shared_ptr<FileHandle> file) {
+    const std::shared_ptr<MountHandle> handle =
+        BuildHandle(self, self.mount().read_cache.CloseWithLastOwner(std::move(file)), flags);
+    handle->has_write_behind = has_write_behind;
+    on_success(self, handle);
+  };
+  request.mount().client.Open(std::move(open), *write_behind_bytes, request.options(),
+                              request.MakeContinuation<std::shared_ptr<FileHandle>>(std::move(finish)));
+}
+
+void ReplyOpened(const KernelRequest& request, const std::shared_ptr<MountHandle>& handle,
+                 const FileAttributes& attributes, uint64_t grant_number) {
+  request.mount().files.AddHandle(
+      handle, attributes, grant_number, request.walk().TakeReportedSize(handle->id.value),
+      [request, handle] { SendOpenReply(request, *handle, BuildOpenReply(*handle)); });
 }
 
 void OpenExisting(const KernelRequest& request, FileId file, int flags, const ProcessSettings& settings) {
-  OpenHandle(request, BuildOpenRequest(request, {file}, flags & ~O_EXCL, settings), flags, settings,
-             [](const KernelRequest& self, const std::shared_ptr<MountHandle>& handle) {
-               self.mount().files.AddHandle(
-                   handle, handle->file->GetAttributes(), self.walk().TakeReportedSize(handle->id.value),
-                   [self, handle] { SendOpenReply(self, *handle, BuildOpenReply(*handle)); });
+  MountState& mount = request.mount();
+  const OpenRequest open = BuildOpenRequest(request, {file}, flags & ~O_EXCL, settings);
+  // The kernel has checked the permissions. A kept handle would not know that the access time needs an
+  // update.
+  const std::shared_ptr<CachedInode> inode = open.is_writable ? nullptr : mount.metadata.Find(file);
+  if (inode && (open.keeps_access_time || !IsAccessTimeStale(inode->attributes, mount.loop.GetWallTime()))) {
+    if (std::shared_ptr<FileHandle> kept = mount.read_cache.FindHandle(open)) {
+      return ReplyOpened(request, BuildHandle(request, std::move(kept), flags), inode->attributes,
+                         mount.read_cache.GetGrantNumber(file));
+    }
+  }
+  OpenHandle(request, open, flags, settings,
+             [open, erasure_count = mount.read_cache.GetErasureCount(file)](
+                 const KernelRequest& self, const std::shared_ptr<MountHandle>& handle) {
+               self.mount().read_cache.Insert(open, erasure_count, handle->file);
+               ReplyOpened(self, handle, handle->file->GetAttributes(),
+                           handle->file->GetContentsGrantNumber());
              });
 }
 
@@ -115,10 +139,12 @@ void Open(fuse_req_t raw_request, fuse_ino_t node, fuse_file_info* info) {
 void ReplyCreated(const KernelRequest& request, const std::shared_ptr<MountHandle>& handle, bool is_empty) {
   OpenFileTable& files = request.mount().files;
   FileAttributes attributes = handle->file->GetAttributes();
-  files.AddHandle(handle, attributes, is_empty ? std::optional(uint64_t{0}) : std::nullopt, [] {});
+  files.AddHandle(handle, attributes, handle->file->GetContentsGrantNumber(),
+                  is_empty ? std::optional(uint64_t{0}) : std::nullopt, [] {});
   KernelFile& kernel = *files.FindKernelFile(handle->id);
   if (is_empty) kernel.RecordTruncation(0, /*grow_only=*/false);
   kernel.RecordSizeAccess(request.GetThreadId());
+  if (is_empty) request.walk().FinishCreate(attributes);
   attributes = kernel.AdjustAttributes(attributes);
 
   struct {

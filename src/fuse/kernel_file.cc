@@ -50,15 +50,15 @@ bool KernelFile::NeedsLease() const {
           (IsUnbounded() || NeedsSize()));
 }
 
-void KernelFile::AddHandle(std::shared_ptr<MountHandle> handle, Task done) {
-  const uint64_t grant_number = handle->file->GetContentsGrantNumber();
+void KernelFile::AddHandle(std::shared_ptr<MountHandle> handle, uint64_t grant_number, Task done) {
   handles_.push_back(std::move(handle));
   UpdateWatch();
   if (IsUnbounded() && handles_.size() == 1) MakeUnbounded();
   if (std::exchange(is_size_known_, false) && grant_number != 0) state_ = State::kExact;
   if (grant_number != 0 && (HasLease() || (handles_.size() == 1 && state_ == State::kExact))) {
     grant_number_ = std::max(grant_number_, grant_number);
-  } else if (!is_acquiring_) {
+  } else if (!is_acquiring_ && grant_number != 0) {
+    context_.read_cache.Erase(file_);
     leases_.Release({file_, LeaseKind::kContents, grant_number});
   }
   step_waiters_.push_back(std::move(done));
@@ -68,7 +68,20 @@ void KernelFile::AddHandle(std::shared_ptr<MountHandle> handle, Task done) {
 void KernelFile::RemoveHandle(const MountHandle& handle) {
   std::erase_if(handles_, [&](const auto& other) { return other.get() == &handle; });
   UpdateWatch();
-  if (handles_.empty()) ReleaseLease();
+  if (!handles_.empty()) return;
+  if (context_.read_cache.GetGrantNumber(file_) == 0)
+    leases_.Release({file_, LeaseKind::kContents, grant_number_});
+  EndLease();
+}
+
+void KernelFile::EndLease() {
+  grant_number_ = 0;
+  ++lease_generation_;
+  for (const auto& pending : invalidations_) {
+    context_.executor.Post([self = shared_from_this(), pending] {
+      if (*pending) std::exchange(*pending, nullptr)(false);
+    });
+  }
 }
 
 void KernelFile::MakeUnbounded(bool is_applied_by_agent) {
@@ -80,8 +93,9 @@ void KernelFile::MakeUnbounded(bool is_applied_by_agent) {
 }
 
 void KernelFile::ReleaseLease() {
-  leases_.Release({file_, LeaseKind::kContents, std::exchange(grant_number_, 0)});
-  ++lease_generation_;
+  context_.read_cache.Erase(file_);
+  leases_.Release({file_, LeaseKind::kContents, grant_number_});
+  EndLease();
   is_shared_ = false;
 }
 
@@ -111,8 +125,8 @@ void KernelFile::HandleNotice(NoticeCallback done) {
 }
 
 void KernelFile::HandleExpiry(Task done) {
-  had_no_other_writer_ = std::exchange(grant_number_, 0) != 0 && !is_shared_;
-  ++lease_generation_;
+  had_no_other_writer_ = grant_number_ != 0 && !is_shared_;
+  EndLease();
   RunInvalidationWaiters();
   WaitForSizeAccesses([this, done = std::move(done)]() mutable {
     if (watched_page_end_) {
@@ -221,7 +235,7 @@ void KernelFile::Refresh() {
   QuerySize([this, generation = lease_generation_, truncation_count = truncation_count_](uint64_t size) {
     Task apply = [this, self = shared_from_this(), generation, truncation_count, size] {
       WaitForSizeAccesses([this, generation, truncation_count, size] {
-        if (generation != lease_generation_) return FinishStep();
+        if (generation != lease_generation_ || !HasLease()) return FinishStep();
         if (truncation_count != truncation_count_) return Refresh();
         const uint64_t old_size = std::exchange(size_, std::max(size, written_end_));
         if (std::exchange(state_, State::kExact) == State::kExact && size_ == old_size) return FinishStep();
@@ -232,7 +246,7 @@ void KernelFile::Refresh() {
       });
     };
     // Without the lease there were no valid pages, and an invalidation would wait for the waiting reads.
-    is_acquiring_ ? apply() : InvalidatePages(std::move(apply));
+    is_acquiring_ || !HasLease() ? apply() : InvalidatePages(std::move(apply));
   });
 }
 
@@ -262,7 +276,8 @@ void KernelFile::ApplySize(Task done) { SendProbe(std::make_shared<SizeProbe>(Si
 void KernelFile::SendProbe(const std::shared_ptr<SizeProbe>& probe) {
   const uint32_t number = ++probe->count;
   const auto send_next = [self = shared_from_this(), probe, number] {
-    if (probe->done && probe->count == number) self->SendProbe(probe);
+    if (!probe->done || probe->count != number) return;
+    self->state_ == State::kExact ? self->SendProbe(probe) : std::exchange(probe->done, nullptr)();
   };
   context_.executor.ScheduleAfter(kFirstProbeTimeout * (1 << std::min(number - 1, 12U)), send_next);
   context_.agent.Send(
@@ -333,6 +348,7 @@ void KernelFile::PrepareAttributeReply(uint32_t thread_id, const CallOptions& op
 }
 
 void KernelFile::RecordTruncation(uint64_t size, bool grow_only) {
+  context_.read_cache.Erase(file_);
   size_ = grow_only ? std::max(size_, size) : size;
   ++truncation_count_;
 }
@@ -423,13 +439,8 @@ void KernelFile::EndWrite(const Write& write, std::optional<uint64_t> offset, Ta
   };
   if (write.page_read_count == page_read_count_ || !IsExact()) return finish();
   // A page that was read during the write may lack it.
-  ++invalidation_count_;
-  RunInvalidationWaiters();
-  context_.agent.Send({AgentCommand::Kind::kInvalidate, file_.value, write.offset, write.end - write.offset},
-                      [this, finish = std::move(finish)](int64_t) mutable {
-                        --invalidation_count_;
-                        finish();
-                      });
+  SendInvalidation(write.offset, write.end - write.offset,
+                   [finish = std::move(finish)](bool) mutable { finish(); });
 }
 
 void KernelFile::WaitForInvalidation(std::weak_ptr<Task> done) {
@@ -446,15 +457,24 @@ void KernelFile::RunInvalidationWaiters() {
 
 void KernelFile::InvalidatePages(Task done) {
   if (!has_pages_ || handles_.empty()) return done ? done() : void();
-  ++invalidation_count_;
+  SendInvalidation(0, 0,
+                   [this, page_read_count = page_read_count_, version = original_pages_.version(),
+                    done = std::move(done)](bool is_complete) mutable {
+                     if (is_complete) {
+                       original_pages_.Forget(version);
+                       has_pages_ = page_read_count != page_read_count_;
+                     }
+                     if (done) done();
+                   });
+}
+
+void KernelFile::SendInvalidation(uint64_t offset, uint64_t length, absl::AnyInvocable<void(bool)> done) {
+  const auto pending = *invalidations_.insert(std::make_shared<decltype(done)>(std::move(done))).first;
   RunInvalidationWaiters();
-  context_.agent.Send({AgentCommand::Kind::kInvalidate, file_.value},
-                      [this, self = shared_from_this(), page_read_count = page_read_count_,
-                       version = original_pages_.version(), done = std::move(done)](int64_t) mutable {
-                        --invalidation_count_;
-                        original_pages_.Forget(version);
-                        has_pages_ = page_read_count != page_read_count_;
-                        if (done) done();
+  context_.agent.Send({AgentCommand::Kind::kInvalidate, file_.value, offset, length},
+                      [this, self = shared_from_this(), pending](int64_t) {
+                        invalidations_.erase(pending);
+                        if (*pending) std::exchange(*pending, nullptr)(true);
                       });
 }
 

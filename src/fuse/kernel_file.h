@@ -12,6 +12,7 @@
 #include "client/client_core.h"
 #include "fuse/kernel_agent.h"
 #include "fuse/original_pages.h"
+#include "fuse/read_cache.h"
 
 namespace fairfs {
 
@@ -25,6 +26,7 @@ struct MountHandle : std::enable_shared_from_this<MountHandle> {
   bool is_appending = false;
   bool has_write_behind = false;
   bool has_read_pages = false;
+  ReadSequence read_sequence;
   bool is_dirty = false;  // Written since the last Sync began.
   uint32_t running_sync_count = 0;
   std::optional<Error> sync_error;  // From a Sync on behalf of another caller; kept for fsync or close.
@@ -35,6 +37,7 @@ struct KernelFileContext {
   Executor& executor;
   ClientCore& client;
   KernelAgent& agent;
+  ReadCache& read_cache;  // Shares the kContents leases.
   // The agent reaches open files as "ID-NUMBER" in this unlisted directory below the root. Unlike the root,
   // it is never locked by a call that waits for the agent.
   std::string probe_directory;
@@ -48,8 +51,8 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
 
   const std::vector<std::shared_ptr<MountHandle>>& handles() const { return handles_; }
   size_t CountWritableHandles() const;
-  // The open may be answered once `done` has run.
-  void AddHandle(std::shared_ptr<MountHandle> handle, Task done);
+  // `grant_number` is that of a kContents lease, or zero. The open may be answered once `done` has run.
+  void AddHandle(std::shared_ptr<MountHandle> handle, uint64_t grant_number, Task done);
   void RemoveHandle(const MountHandle& handle);
 
   bool IsUnbounded() const { return state_ == State::kUnbounded; }
@@ -102,7 +105,7 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   void WaitForInvalidation(std::weak_ptr<Task> done);
   // Drops the kernel's pages and their originals. `done` is optional.
   void InvalidatePages(Task done);
-  bool IsInvalidating() const { return invalidation_count_ != 0; }
+  bool IsInvalidating() const { return !invalidations_.empty(); }
 
   void HandleNotice(NoticeCallback done);
   // The agent's expiry must follow `done`.
@@ -144,6 +147,10 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   void ApplySize(Task done);
   void SendProbe(const std::shared_ptr<SizeProbe>& probe);
   void RunInvalidationWaiters();
+  // `length` 0 means all pages. `done` also runs if the lease ends first, because the invalidation may then
+  // wait for a page read that waits for the next lease. Its argument is false in that case.
+  void SendInvalidation(uint64_t offset, uint64_t length, absl::AnyInvocable<void(bool)> done);
+  void EndLease();
 
   KernelFileContext& context_;
   LeaseClient& leases_;
@@ -185,7 +192,7 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   uint64_t page_end_ = 0;
   uint64_t page_read_count_ = 0;
   uint32_t running_page_read_count_ = 0;
-  uint32_t invalidation_count_ = 0;
+  std::set<std::shared_ptr<absl::AnyInvocable<void(bool)>>> invalidations_;
   bool is_invalidation_scheduled_ = false;
   std::vector<std::weak_ptr<Task>> invalidation_waiters_;
   OriginalPages original_pages_;

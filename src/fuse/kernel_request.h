@@ -19,10 +19,12 @@ struct MountState {
   ClientCore& client;
   KernelAgent agent{loop};
   MetadataCache metadata{loop, client};
-  OpenFileTable files{loop, client, agent, metadata};
+  ReadCache read_cache{loop, client.GetLeaseClient()};
+  OpenFileTable files{loop, client, agent, metadata, read_cache};
   DirectoryTracker directories{loop, client, agent};
   ProcessInspector inspector{loop};
   PathWalkTable walks{loop};
+  uint64_t kernel_request_count = 0;
   bool is_initialized = false;  // FUSE_INIT has been answered.
 };
 
@@ -82,7 +84,7 @@ class KernelRequest {
   CallOptions options_;
 };
 
-// The kernel caches neither the name nor the attributes, because it cannot check a lease.
+// Without timeouts.
 fuse_entry_param BuildEntry(NodeId node, const FileAttributes& attributes);
 
 // Runs `done` once the file's size and modification time include the earlier writes through this mount.

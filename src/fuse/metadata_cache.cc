@@ -1,5 +1,7 @@
 #include "fuse/metadata_cache.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 
 namespace fairfs {
@@ -35,6 +37,10 @@ uint64_t GetLastCookie(const CachedInode& directory) {
 }
 
 }  // namespace
+
+MetadataCaller GetDaemonCaller() {
+  return {[] { return RequestContext{{geteuid(), getegid()}}; }, {kFileLeaseDuration}};
+}
 
 MetadataCache::MetadataCache(Executor& executor, ClientCore& client)
     : executor_(executor), client_(client), leases_(client.GetLeaseClient()) {

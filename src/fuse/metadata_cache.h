@@ -41,6 +41,9 @@ struct MetadataCaller {
   CallOptions options;
 };
 
+// For the mount's own requests, which give up once the leases have expired.
+MetadataCaller GetDaemonCaller();
+
 // Unlike ClientCore's, these callbacks may run before the call returns.
 class MetadataCache {
  public:

@@ -115,6 +115,7 @@ Result<void> RunMount(const MountOptions& options, Task on_ready) {
   loop->WatchDescriptor(fuse_session_fd(session), [&] {
     for (int count = 0;
          is_serving && count < kRequestsPerTurn && fuse_session_receive_buf(session, &buffer) > 0; ++count) {
+      ++state.kernel_request_count;
       fuse_session_process_buf(session, &buffer);
     }
     if (is_serving && fuse_session_exited(session) != 0) loop->Stop();
@@ -125,6 +126,7 @@ Result<void> RunMount(const MountOptions& options, Task on_ready) {
   is_serving = false;
   fuse_session_unmount(session);
   std::free(buffer.mem);
+  state.read_cache.Clear();
   // The kernel does not wait for the last handles to close. With the servers down the session expires
   // instead.
   return RunUntilComplete<void>(

@@ -8,10 +8,14 @@ namespace {
 
 constexpr size_t kMinDirectoryEntrySize = 32;
 
-// No caller sees an entry's size, and the kernel's size matters only while the file is open.
+// Without a timeout no caller sees the size, and the kernel's size matters only while the file is open.
 void ReplyNode(const KernelRequest& request, NodeId node, const FileAttributes& attributes) {
   const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(FileId{node});
-  const fuse_entry_param entry = BuildEntry(node, kernel ? kernel->AdjustAttributes(attributes) : attributes);
+  fuse_entry_param entry = BuildEntry(node, kernel ? kernel->AdjustAttributes(attributes) : attributes);
+  const Duration timeout =
+      node == attributes.inode ? request.mount().files.GetAttributeTimeout(attributes) : 0s;
+  entry.attr_timeout = ConvertToSeconds(timeout);
+  if (timeout != 0s) request.walk().RecordReportedSize(node, attributes.size);
   fuse_reply_entry(request.get(), &entry);
 }
 
@@ -86,7 +90,9 @@ class Lookup : public std::enable_shared_from_this<Lookup> {
 
   void SendReply() {
     RecordDirectory(FileId{attributes_.type == FileType::kDirectory ? attributes_.inode : 0});
-    ReplyNode(request_, request_.walk().FinishLookup(name_, attributes_.inode, attributes_), attributes_);
+    ReplyNode(request_,
+              request_.walk().FinishLookup(request_.GetThreadId(), name_, attributes_.inode, attributes_),
+              attributes_);
   }
 
   const KernelRequest request_;

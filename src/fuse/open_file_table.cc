@@ -2,11 +2,16 @@
 
 #include <algorithm>
 
+#include "common/codec.h"
 #include "common/concurrent_loop.h"
 
 namespace fairfs {
 namespace {
 
+// Long enough for the permission check or stat that follows a lookup. Names are not cached in the kernel,
+// because dropping one needs the lock of its directory.
+constexpr Duration kAttributeTimeout = 10ms;
+constexpr Duration kMaxAttributeLifetime = 4 * kAttributeTimeout;  // The kernel counts in timer ticks.
 constexpr uint64_t kPageCheckIntervalBytes = 16 * kMiB;
 
 uint64_t GetOriginalPageLimit() { return static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * getpagesize() / 8; }
@@ -14,9 +19,11 @@ uint64_t GetOriginalPageLimit() { return static_cast<uint64_t>(sysconf(_SC_PHYS_
 }  // namespace
 
 OpenFileTable::OpenFileTable(Executor& executor, ClientCore& client, KernelAgent& agent,
-                             MetadataCache& metadata)
-    : context_{executor, client, agent, fmt::format(".fairfs-{:016x}", executor.GenerateRandom())},
+                             MetadataCache& metadata, ReadCache& read_cache)
+    : context_{executor, client, agent, read_cache,
+               fmt::format(".fairfs-{:016x}", executor.GenerateRandom())},
       metadata_(metadata) {
+  read_cache.SetOpenPredicate([this](FileId file) { return files_.contains(file); });
   executor.SchedulePeriodically(1s, [this] {
     unbounded_files_[1] = std::exchange(unbounded_files_[0], {});
     std::erase_if(delayed_acknowledgements_, [](const auto& entry) { return entry.second.expired(); });
@@ -34,13 +41,18 @@ std::shared_ptr<KernelFile> OpenFileTable::FindKernelFile(FileId file) {
 }
 
 void OpenFileTable::AddHandle(std::shared_ptr<MountHandle> handle, const FileAttributes& attributes,
-                              std::optional<uint64_t> reported_size, Task done) {
+                              uint64_t grant_number, std::optional<uint64_t> reported_size, Task done) {
   const FileId file = handle->id;
   if (unbounded_files_[0].contains(file) || unbounded_files_[1].contains(file))
     reported_size = kUnboundedSize;
   std::shared_ptr<KernelFile>& kernel = files_[file].kernel;
-  if (!kernel) kernel = std::make_shared<KernelFile>(context_, attributes, reported_size);
-  kernel->AddHandle(std::move(handle), std::move(done));
+  if (!kernel) {
+    kernel = std::make_shared<KernelFile>(context_, attributes, reported_size);
+    InvalidateAttributes(context_.agent.device(), file.value);  // So that lseek asks.
+  }
+  if (handle->is_writable) context_.read_cache.Erase(file);
+  kernel->AddHandle(std::move(handle), grant_number, std::move(done));
+  EvictUnlessLinked(file);
 }
 
 void OpenFileTable::RemoveHandle(const MountHandle& handle) {
@@ -50,6 +62,23 @@ void OpenFileTable::RemoveHandle(const MountHandle& handle) {
   if (!kernel.handles().empty()) return;
   if (kernel.IsUnbounded()) unbounded_files_[0].insert(entry->first);
   files_.erase(entry);
+}
+
+Duration OpenFileTable::GetAttributeTimeout(const FileAttributes& attributes) {
+  const FileId file{attributes.inode};
+  const std::shared_ptr<CachedInode> inode = metadata_.Find(file);
+  const bool is_leased = inode && inode->attributes.is_size_exact && !files_.contains(file) &&
+                         Encode(inode->attributes) == Encode(attributes) &&
+                         context_.client.GetLeaseClient().GetRemainingTime() > kMaxAttributeLifetime;
+  return is_leased ? kAttributeTimeout : 0s;
+}
+
+void OpenFileTable::EvictUnlessLinked(FileId file) {
+  if (context_.read_cache.GetGrantNumber(file) == 0) return;
+  metadata_.LookUp(GetDaemonCaller(), file, "", [this, file](const Result<FileAttributes>& attributes) {
+    // Without the lease, no notice would tell of a removal.
+    if (!attributes || attributes->link_count == 0 || !metadata_.Find(file)) context_.read_cache.Evict(file);
+  });
 }
 
 bool OpenFileTable::IsOnlyWriter(FileId file) {
@@ -80,10 +109,13 @@ void OpenFileTable::RecordPageRead(size_t byte_count) {
 
 void OpenFileTable::HandleNotice(const LeaseNotice& notice, NoticeCallback done) {
   if (notice.kind == NoticeKind::kContentsChanged) {
+    context_.read_cache.Erase(notice.file);
     const std::shared_ptr<KernelFile> kernel = FindKernelFile(notice.file);
     return kernel ? kernel->HandleNotice(std::move(done)) : done(false);
   }
   metadata_.Erase(notice.file);
+  InvalidateAttributes(context_.agent.device(), notice.file.value);
+  EvictUnlessLinked(notice.file);
   const auto entry = delayed_acknowledgements_.find(notice.file);
   const auto delayed = entry == delayed_acknowledgements_.end() ? nullptr : entry->second.lock();
   delayed ? delayed->callbacks.push_back(std::move(done)) : done(false);
@@ -95,6 +127,7 @@ void OpenFileTable::HandleRenewal(TimePoint expiry_time) {
 
 void OpenFileTable::HandleExpiry(Task done) {
   metadata_.Clear();
+  context_.read_cache.Clear();
   std::vector<std::shared_ptr<KernelFile>> files;
   files.reserve(files_.size());
   for (const auto& [id, file] : files_) files.push_back(file.kernel);
@@ -105,7 +138,9 @@ void OpenFileTable::HandleExpiry(Task done) {
       },
       [this, done = std::move(done)](const Result<void>&) mutable {
         context_.agent.Send({.kind = AgentCommand::Kind::kExpire},
-                            [done = std::move(done)](int64_t) mutable { done(); });
+                            [this, done = std::move(done)](int64_t) mutable {
+                              context_.executor.ScheduleAfter(kMaxAttributeLifetime, std::move(done));
+                            });
       });
 }
 

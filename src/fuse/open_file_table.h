@@ -29,7 +29,8 @@ struct MountFile {
 
 class OpenFileTable final : public LeaseCache {
  public:
-  OpenFileTable(Executor& executor, ClientCore& client, KernelAgent& agent, MetadataCache& metadata);
+  OpenFileTable(Executor& executor, ClientCore& client, KernelAgent& agent, MetadataCache& metadata,
+                ReadCache& read_cache);
 
   // These return null if the file is not open.
   MountFile* Find(FileId file);
@@ -37,9 +38,12 @@ class OpenFileTable final : public LeaseCache {
   const std::string& probe_directory() const { return context_.probe_directory; }
 
   // `reported_size` was in the reply that preceded the open. The open may be answered once `done` has run.
-  void AddHandle(std::shared_ptr<MountHandle> handle, const FileAttributes& attributes,
+  void AddHandle(std::shared_ptr<MountHandle> handle, const FileAttributes& attributes, uint64_t grant_number,
                  std::optional<uint64_t> reported_size, Task done);
   void RemoveHandle(const MountHandle& handle);
+
+  // Returns how long the kernel may keep `attributes`.
+  Duration GetAttributeTimeout(const FileAttributes& attributes);
 
   // Whether this mount has all of the file's writable handles, as far as the cache knows.
   bool IsOnlyWriter(FileId file);
@@ -60,6 +64,9 @@ class OpenFileTable final : public LeaseCache {
     }
     std::vector<NoticeCallback> callbacks;
   };
+
+  // A kept handle must not keep a removed file alive.
+  void EvictUnlessLinked(FileId file);
 
   KernelFileContext context_;
   MetadataCache& metadata_;

@@ -1,31 +1,43 @@
 #include "fuse/path_walk.h"
 
+#include "fuse/process_inspector.h"
+
 namespace fairfs {
 namespace {
 
 constexpr Duration kExpiryInterval = 2s;
+// A stat can consist of lookups alone, so nothing else may show that the retried call has ended.
+constexpr uint64_t kMaxRetryLookupCount = 1024;
 
 }  // namespace
 
 void PathWalk::BeginLookup() {
-  if (request_count_ > 1) Reset();
-  // The kernel checks a directory's permissions before each lookup, except between the two of a rename.
-  if (std::exchange(has_permission_check_, false)) preceding_node_ = last_node_ = 0;
+  if (request_count_ > 1 || (is_retry_ && lookup_count_ >= kMaxRetryLookupCount)) Reset();
   request_count_ = 0;
-  has_lookup_ = true;
+  created_.reset();
+  ++lookup_count_;
 }
 
-NodeId PathWalk::FinishLookup(const PathReference& name, NodeId node, const FileAttributes& attributes) {
+NodeId PathWalk::FinishLookup(uint32_t thread_id, const PathReference& name, NodeId node,
+                              const FileAttributes& attributes) {
   // The kernel looks a name up a second time if the first reply differs from its cached entry.
   if (name.base != last_name_.base || name.path != last_name_.path) preceding_node_ = last_node_;
   last_name_ = name;
   last_attributes_ = attributes;
-  last_node_ = node == preceding_node_ ? node ^ kRenameAliasBit : node;
+  last_node_ = node == preceding_node_ && MayBeRenaming(thread_id) ? node ^ kRenameAliasBit : node;
   return last_node_;
 }
 
 std::optional<FileAttributes> PathWalk::FindLookupAttributes(NodeId node) const {
   return request_count_ == 1 && node == last_node_ ? std::optional(last_attributes_) : std::nullopt;
+}
+
+void PathWalk::FinishCreate(const FileAttributes& attributes) { created_ = {request_count_, attributes}; }
+
+std::optional<FileAttributes> PathWalk::TakeCreatedAttributes(NodeId node) {
+  const auto created = std::exchange(created_, std::nullopt);
+  if (!created || created->first + 1 != request_count_ || created->second.inode != node) return std::nullopt;
+  return created->second;
 }
 
 std::optional<uint64_t> PathWalk::TakeReportedSize(NodeId node) {
@@ -35,7 +47,7 @@ std::optional<uint64_t> PathWalk::TakeReportedSize(NodeId node) {
 
 int PathWalk::HandleStaleInode() {
   // Directories and special files cannot be pinned.
-  if (is_retry_ && has_lookup_ && request_count_ <= 1) return ENOENT;
+  if (is_retry_ && lookup_count_ != 0 && request_count_ <= 1) return ENOENT;
   Reset();
   is_retry_ = true;
   return ESTALE;

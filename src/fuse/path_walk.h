@@ -18,12 +18,13 @@ class PathWalk {
   void BeginLookup();
   void BeginReadLink() { --request_count_; }
   // For a request that may be a permission check within a walk.
-  void RecordPermissionCheck() {
-    request_count_ -= request_count_ != 0 ? 1 : 0;
-    has_permission_check_ = true;
-  }
+  void RecordPermissionCheck() { request_count_ -= request_count_ != 0 ? 1 : 0; }
 
-  // The permission check of an open gives the kernel the size of the file.
+  // The kernel's next request after a create is a permission check, which needs no newer attributes.
+  void FinishCreate(const FileAttributes& attributes);
+  std::optional<FileAttributes> TakeCreatedAttributes(NodeId node);
+
+  // The lookup or the permission check of an open gives the kernel the size of the file.
   void RecordReportedSize(NodeId node, uint64_t size) { reported_size_ = {node, size}; }
   std::optional<uint64_t> TakeReportedSize(NodeId node);
   // A directory that the last lookup has detached. The kernel then repeats that lookup.
@@ -32,7 +33,8 @@ class PathWalk {
 
   // Returns the node id for the reply: `node`, or an alias if the preceding name had the same node id. The
   // kernel reports success for a rename between two names of one node, and sends no request.
-  NodeId FinishLookup(const PathReference& name, NodeId node, const FileAttributes& attributes);
+  NodeId FinishLookup(uint32_t thread_id, const PathReference& name, NodeId node,
+                      const FileAttributes& attributes);
   // Returns the attributes of `node` if the current request directly follows its lookup.
   std::optional<FileAttributes> FindLookupAttributes(NodeId node) const;
 
@@ -53,11 +55,11 @@ class PathWalk {
   void Reset();
 
   uint64_t request_count_ = 0;  // Since the last lookup.
-  bool has_lookup_ = false;
-  bool has_permission_check_ = false;
+  uint64_t lookup_count_ = 0;
   bool is_retry_ = false;
   std::pair<NodeId, uint64_t> reported_size_;
   FileId moved_directory_;
+  std::optional<std::pair<uint64_t, FileAttributes>> created_;  // With `request_count_` at the create.
   PathReference last_name_;
   NodeId last_node_ = 0;
   NodeId preceding_node_ = 0;

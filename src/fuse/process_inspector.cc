@@ -29,6 +29,26 @@ ProcessSettings BuildSettings(uint32_t thread_id, std::string_view environment) 
   return settings;
 }
 
+struct SystemCall {
+  int64_t number = 0;
+  std::array<uint64_t, 6> arguments{};
+};
+
+std::optional<SystemCall> ReadSystemCall(uint32_t thread_id) {
+  // The thread may not yet have gone to sleep after it has queued its request.
+  constexpr int kMaxAttemptCount = 1000;
+  std::string text = "running";
+  for (int count = 0; count < kMaxAttemptCount && text.starts_with("running"); ++count) {
+    if (count != 0) std::this_thread::yield();
+    text = ReadProcessFile(std::to_string(thread_id), "syscall");
+  }
+  std::istringstream fields(text);
+  SystemCall call;
+  fields >> call.number >> std::hex;
+  for (uint64_t& argument : call.arguments) fields >> argument;
+  return fields ? std::optional(call) : std::nullopt;
+}
+
 }  // namespace
 
 ProcessStatus ReadProcessStatus(uint32_t thread_id) {
@@ -58,19 +78,16 @@ std::optional<Duration> ReadCpuTimeUnlessSleeping(uint32_t thread_id) {
 }
 
 int ReadWriteFlags(uint32_t thread_id) {
-  // The thread may not yet have gone to sleep after it has queued its request.
-  constexpr int kMaxAttemptCount = 1000;
-  std::string text = "running";
-  for (int count = 0; count < kMaxAttemptCount && text.starts_with("running"); ++count) {
-    if (count != 0) std::this_thread::yield();
-    text = ReadProcessFile(std::to_string(thread_id), "syscall");
-  }
-  std::istringstream fields(text);
-  int64_t number = 0;
-  std::array<uint64_t, 6> arguments{};
-  fields >> number >> std::hex;
-  for (uint64_t& argument : arguments) fields >> argument;
-  return fields && number == SYS_pwritev2 ? static_cast<int>(arguments.back()) : 0;
+  const std::optional<SystemCall> call = ReadSystemCall(thread_id);
+  return call && call->number == SYS_pwritev2 ? static_cast<int>(call->arguments.back()) : 0;
+}
+
+bool MayBeRenaming(uint32_t thread_id) {
+  const std::optional<SystemCall> call = ReadSystemCall(thread_id);
+#ifdef SYS_rename
+  if (call && call->number == SYS_rename) return true;
+#endif
+  return !call || call->number == SYS_renameat || call->number == SYS_renameat2;
 }
 
 ProcessInspector::ProcessInspector(EventLoop& loop)

@@ -26,6 +26,8 @@ ProcessStatus ReadProcessStatus(uint32_t thread_id);
 std::optional<Duration> ReadCpuTimeUnlessSleeping(uint32_t thread_id);
 // Returns the flags of the pwritev2 call in which the thread waits, or 0 for any other call.
 int ReadWriteFlags(uint32_t thread_id);
+// Returns false if the thread is known to wait in a call that does not rename.
+bool MayBeRenaming(uint32_t thread_id);
 
 struct ProcessSettings {
   std::string job;

@@ -21,9 +21,10 @@ size_t ComputeInodeDigest(Inode inode) {
   return absl::HashOf(Encode(inode));
 }
 
-// A lost writer may have made a write durable without sending its notice.
+// A writer that was lost or cut off may have made a write durable without sending its notice.
 size_t ComputeContentsDigest(const Inode& inode) {
-  return absl::HashOf(inode.generation, inode.attributes.size, inode.has_lost_writer);
+  return absl::HashOf(inode.generation, inode.attributes.size, inode.has_lost_writer,
+                      inode.attributes.modification_time.time_since_epoch().count());
 }
 
 constexpr LeaseKind GetLeaseKind(NoticeKind kind) { return static_cast<LeaseKind>(kind); }
@@ -64,22 +65,28 @@ std::shared_ptr<NoticeBarrier> FileLeaseTable::EndRequest() {
 
 Result<OpenReply> FileLeaseTable::Execute(Operation& operation, const OpenRequest& request) {
   Result<OpenReply> reply = fairfs::Execute(operation, request);
-  if (!reply || request.lease_epoch == 0) return reply;
+  if (!reply || operation.transaction.IsAborted()) return reply;
+  // A holder's cached data and exact size assume that nobody else writes.
+  if (request.is_writable) NotifyOthers(FileId{reply->file.attributes.inode}, LeaseKind::kContents);
+  if (request.lease_epoch == 0) return reply;
   const Result<Inode> inode = LoadInode(operation.transaction, FileId{reply->file.attributes.inode});
   LeaseHolder* holder = FindHolder(operation, request.lease_epoch);
   if (!inode || holder == nullptr) return reply;
-  // A holder with an exact size could otherwise take an append at that size for an ordinary write.
-  if (request.is_writable) NotifyOthers(inode->GetId(), LeaseKind::kContents);
   // An open takes only the leases that conflict with none.
   LeaseGrant& grant = reply->lease;
-  grant = {.number = ++last_grant_number_,
-           .has_contents = holder->is_caching && !HasOtherHolder(inode->GetId(), LeaseKind::kWrite) &&
-                           (reply->is_created || !MayHaveUnknownWriter(*inode)),
-           .has_write = request.is_writable && !HasOtherHolder(inode->GetId(), LeaseKind::kContents)};
-  if (grant.has_contents) AddLease(*holder, *inode, LeaseKind::kContents, {grant.number});
-  if (request.is_writable)
+  const FileId id = inode->GetId();
+  grant.number = ++last_grant_number_;
+  if (request.is_writable) {
+    grant.has_write = !HasOtherHolder(id, LeaseKind::kContents);
+    const Lease* previous = FindLease(*holder, id, LeaseKind::kWrite);
     AddLease(*holder, *inode, LeaseKind::kWrite,
-             {.grant_number = grant.number, .is_revoked = !grant.has_write});
+             {.grant_number = grant.number,
+              .is_revoked = !grant.has_write,
+              .writer_count = 1 + (previous != nullptr ? previous->writer_count : 0)});
+  }
+  grant.has_contents =
+      holder->is_caching && !HasOtherHolder(id, LeaseKind::kWrite) && !MayHaveUnknownWriter(*inode);
+  if (grant.has_contents) AddLease(*holder, *inode, LeaseKind::kContents, {grant.number});
   return reply;
 }
 
@@ -98,7 +105,9 @@ Result<LeaseGrant> FileLeaseTable::Execute(Operation& operation, const AcquireLe
     const bool has_readers = NotifyOthers(request.file, LeaseKind::kContents);
     if (holder == nullptr) return LeaseGrant();
     AddLease(*holder, *inode, request.kind,
-             {.grant_number = ++last_grant_number_, .is_revoked = has_readers});
+             {.grant_number = ++last_grant_number_,
+              .is_revoked = has_readers,
+              .writer_count = request.writer_count});
     return LeaseGrant{.number = last_grant_number_, .has_write = !has_readers};
   }
   FAIRFS_RETURN_IF_ERROR(operation.WaitForTruncation(*inode));
@@ -175,8 +184,13 @@ bool FileLeaseTable::HasOtherHolder(FileId id, LeaseKind kind) {
          });
 }
 
-bool FileLeaseTable::MayHaveUnknownWriter(const Inode& inode) const {
-  return inode.writer_count != 0 && executor_.GetTime() < writer_grace_end_time_;
+bool FileLeaseTable::MayHaveUnknownWriter(const Inode& inode) {
+  if (executor_.GetTime() >= writer_grace_end_time_) return false;
+  uint64_t known_count = 0;
+  if (const auto file = files_.find(inode.GetId()); file != files_.end()) {
+    for (const auto& [holder, lease] : file->second[LeaseKind::kWrite]) known_count += lease.writer_count;
+  }
+  return known_count < inode.writer_count;
 }
 
 void FileLeaseTable::AddLease(LeaseHolder& holder, const Inode& inode, LeaseKind kind, const Lease& lease) {
@@ -185,6 +199,7 @@ void FileLeaseTable::AddLease(LeaseHolder& holder, const Inode& inode, LeaseKind
   if (is_new) {
     file->second.inode_digest = ComputeInodeDigest(inode);
     file->second.contents_digest = ComputeContentsDigest(inode);
+    file->second.writer_count = inode.writer_count;
   }
   if (file->second[kind].insert_or_assign(&holder, lease).second) ++lease_count_;
   holder.files.insert(inode.GetId());
@@ -261,6 +276,13 @@ void FileLeaseTable::HandleInodeWrite(FileId id, const std::optional<std::string
   const bool have_contents_changed = std::exchange(file.contents_digest, contents_digest) != contents_digest;
   if (have_contents_changed && inode.handle_count != 0) NotifyOthers(id, LeaseKind::kContents);
 
+  if (std::exchange(file.writer_count, inode.writer_count) > inode.writer_count && request_ &&
+      executor_.GetTime() < writer_grace_end_time_) {
+    const auto closer = std::ranges::find(file[LeaseKind::kWrite], request_->client,
+                                          [](const auto& lease) { return lease.first->client; });
+    if (closer != file[LeaseKind::kWrite].end() && closer->second.writer_count != 0)
+      --closer->second.writer_count;
+  }
   // These leases need handles, so they end without waiting for the releases.
   std::vector<std::pair<LeaseHolder*, LeaseKind>> ended_leases;
   for (const LeaseKind kind : {LeaseKind::kContents, LeaseKind::kWrite}) {

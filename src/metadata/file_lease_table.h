@@ -33,6 +33,7 @@ class FileLeaseTable final : private LeaseHolders::Observer {
     uint64_t grant_number = 0;
     uint64_t notice_sequence = 0;  // The last unacknowledged notice since the grant, or zero.
     bool is_revoked = false;       // A writer stays listed without its kWrite lease, for kDrainWrites.
+    uint32_t writer_count = 0;     // With kWrite: at most the number of the holder's writable handles.
   };
 
   // Addresses would make the order of notices differ between runs of one simulation.
@@ -45,6 +46,7 @@ class FileLeaseTable final : private LeaseHolders::Observer {
   struct LeasedFile {
     size_t inode_digest = 0;
     size_t contents_digest = 0;
+    uint32_t writer_count = 0;
     std::array<absl::btree_map<LeaseHolder*, Lease, HolderOrder>, kLeaseKindCount> leases;
 
     auto& operator[](LeaseKind kind) { return leases[static_cast<size_t>(kind)]; }
@@ -68,7 +70,7 @@ class FileLeaseTable final : private LeaseHolders::Observer {
   LeaseHolder* FindHolder(Operation& operation, LeaseEpoch epoch);
   Lease* FindLease(LeaseHolder& holder, FileId id, LeaseKind kind);
   bool HasOtherHolder(FileId id, LeaseKind kind);
-  bool MayHaveUnknownWriter(const Inode& inode) const;
+  bool MayHaveUnknownWriter(const Inode& inode);
   void AddLease(LeaseHolder& holder, const Inode& inode, LeaseKind kind, const Lease& lease);
   void GrantInodeLease(LeaseHolder* holder, const Inode& inode, InodeLeases& leases);
   void RemoveLease(LeaseHolder& holder, FileId id, LeaseKind kind);

@@ -96,6 +96,7 @@ struct AcquireLeaseRequest {
   HandleId handle = 0;
   LeaseEpoch epoch = 0;  // With an unknown epoch nothing is granted, but notices are still sent.
   LeaseKind kind = LeaseKind::kContents;
+  uint32_t writer_count = 0;  // With kWrite: the client's writable handles.
 };
 
 // Unless many clients write the file, the reply is sent once their writes in flight have ended.

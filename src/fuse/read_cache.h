@@ -1,0 +1,89 @@
+// The handles and data of files that nobody writes, kept across opens under their kContents leases.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+#include <list>
+
+#include "client/client_core.h"
+#include "common/lifetime.h"
+
+namespace fairfs {
+
+// How one descriptor has been reading.
+struct ReadSequence {
+  uint64_t end = 0;
+  uint64_t length = 0;  // Of the consecutive reads up to `end`.
+};
+
+class ReadCache {
+ public:
+  ReadCache(Executor& executor, LeaseClient& leases);
+
+  // Returns an owner of `file` that closes it when the last copy is destroyed.
+  std::shared_ptr<FileHandle> CloseWithLastOwner(std::shared_ptr<FileHandle> file) const;
+
+  // Taken before an open for Insert, because this mount gets no notice of its own changes.
+  uint64_t GetErasureCount(FileId file) const { return erasure_counts_[file.value % erasure_counts_.size()]; }
+  // Keeps `file`, the result of `open`, if that came with the lease and the file has no writer.
+  void Insert(const OpenRequest& open, uint64_t erasure_count, const std::shared_ptr<FileHandle>& file);
+  // Returns a kept handle that serves as the result of `open`, or null.
+  std::shared_ptr<FileHandle> FindHandle(const OpenRequest& open);
+  // Zero unless the file is cached.
+  uint64_t GetGrantNumber(FileId file) const;
+  // The caller ends the lease.
+  void Erase(FileId file);
+  void Clear();
+  // Erases the file, and releases its lease unless it is open.
+  void Evict(FileId file);
+  void SetOpenPredicate(std::function<bool(FileId)> is_open) { is_open_ = std::move(is_open); }
+
+  // Reads through the cache; `done` may run before this returns. Without `sequence` the read is for a
+  // mapping.
+  void Read(FileHandle& file, uint64_t offset, size_t length, ReadSequence* sequence,
+            const CallOptions& options, Callback<Buffer> done);
+  // The reads that went to the storage servers.
+  uint64_t miss_count() const { return miss_count_; }
+
+ private:
+  struct KeptHandle {
+    uint32_t uid = 0;
+    std::string job;
+    bool keeps_access_time = false;
+    std::shared_ptr<FileHandle> file;
+  };
+
+  struct CachedFile {
+    uint64_t size = 0;
+    uint64_t grant_number = 0;
+    std::vector<KeptHandle> handles;
+    absl::flat_hash_map<uint64_t, Buffer> blocks;  // By index.
+    uint64_t byte_count = 0;
+    TimePoint use_time;
+    std::list<FileId>::iterator position;
+  };
+
+  static bool Matches(const KeptHandle& handle, const OpenRequest& open);
+  std::shared_ptr<CachedFile> Find(FileId file);
+  static std::optional<Buffer> CopyBlocks(const CachedFile& file, uint64_t offset, uint64_t end);
+  void InsertBlocks(CachedFile& file, uint64_t offset, const Buffer& data);
+  void EnforceLimits();
+
+  Executor& executor_;
+  LeaseClient& leases_;
+  const uint64_t max_byte_count_;
+  std::function<bool(FileId)> is_open_;
+  absl::flat_hash_map<FileId, std::shared_ptr<CachedFile>> files_;
+  std::list<FileId> use_order_;  // The least recently used is first.
+  uint64_t byte_count_ = 0;
+  uint64_t miss_count_ = 0;
+  std::array<uint64_t, 1021> erasure_counts_{};  // Files share these.
+  Lifetime lifetime_;
+};
+
+// Reads from the storage servers. The result is shorter than `length` only at the end of the file.
+void ReadUncached(FileHandle& file, uint64_t offset, size_t length, const CallOptions& options,
+                  Callback<Buffer> done);
+
+}  // namespace fairfs

@@ -1,0 +1,139 @@
+"""What the mount answers without the servers, by its request counts, and that changes still show at once."""
+import contextlib
+import os
+import random
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from conftest import Cluster, wait_until
+from mount_support import run_shell
+
+NOBODY = 65534
+
+
+def read_request_counts(directory: Path) -> dict[str, int]:
+    text = os.getxattr(directory.parent, "user.fairfs.request_counts").decode()
+    return {name: int(value) for name, value in (field.split("=") for field in text.split())}
+
+
+@contextlib.contextmanager
+def count_requests(directory: Path) -> Iterator[dict[str, int]]:
+    """Yield a dictionary that afterwards holds the requests of the mount during the block."""
+    counts = read_request_counts(directory)
+    yield counts
+    counts.update({name: value - counts[name] for name, value in read_request_counts(directory).items()})
+
+
+def wait_until_cached(directory: Path, script: str) -> str:
+    """Repeat `script` until it needs no server. A changed inode is leased again after a second."""
+    outputs = []
+
+    def run_script() -> bool:
+        with count_requests(directory) as counts:
+            outputs.append(run_shell(script, directory))
+        return counts["metadata"] == counts["read"] == 0
+
+    wait_until(run_script)
+    return outputs[-1]
+
+
+@pytest.mark.parametrize(
+    "change, expected",
+    [
+        ("printf new | dd of=d/f conv=notrunc", "f link d/f new"),
+        ("printf er >> d/f", "f link d/f older"),
+        ("truncate -s 1 d/f", "f link d/f o"),
+        ("printf new > d/g; mv d/g d/f", "f link d/f new"),
+        ("rm d/f", "link d/f"),
+        ("printf er > d/missing", "f link missing d/f older"),
+        ("ln -sf other d/link", "f link other old"),
+    ],
+)
+@pytest.mark.parametrize("changer_index", [0, 1])
+def test_cached_tree_needs_no_server_and_shows_change(
+    mounts: list[Path], changer_index: int, change: str, expected: str
+) -> None:
+    run_shell("mkdir d; printf old > d/f; ln -s d/f d/link", mounts[1])
+    script = "ls d; readlink d/link; cat d/f d/missing || true"
+    assert wait_until_cached(mounts[0], script).split() == "f link d/f old".split()
+    run_shell(change, mounts[changer_index])
+    assert run_shell(script, mounts[0]).split() == expected.split()
+
+
+def test_cached_file_is_refused_to_other_user_after_chmod(mounts: list[Path]) -> None:
+    run_shell("mkdir d; echo text > d/f", mounts[1])
+    script = "cat d/f || echo denied"
+    for change, expected in [("true", "text"), ("chmod 600 d/f", "denied"), ("chmod 644 d/f; chmod 700 d", "denied")]:
+        wait_until_cached(mounts[0], script)
+        run_shell(change, mounts[1])
+        assert run_shell(script, mounts[0], user=NOBODY, group=NOBODY).strip() == expected
+
+
+def test_cached_read_updates_old_access_time(mounts: list[Path]) -> None:
+    (mounts[1] / "f").write_text("text")
+    wait_until_cached(mounts[0], "cat f")
+    os.utime(mounts[1] / "f", (0, 0))
+    (mounts[0] / "f").read_text()
+    wait_until(lambda: (mounts[1] / "f").stat().st_atime > time.time() - 600)
+
+
+def test_kept_handle_does_not_keep_removed_file(cluster: Cluster, mounts: list[Path]) -> None:
+    (mounts[1] / "f").write_text("text")
+    wait_until_cached(mounts[0], "cat f")
+    free_count = os.statvfs(mounts[1]).f_ffree
+    (mounts[1] / "f").unlink()
+    wait_until(lambda: os.statvfs(mounts[1]).f_ffree > free_count)
+
+
+@pytest.mark.parametrize("size", [0, 65_536, 1_000_003, 5_000_003])
+def test_reads_through_cache_match_file(mounts: list[Path], size: int) -> None:
+    generator = random.Random(size)
+    data = generator.randbytes(size)
+    (mounts[1] / "f").write_bytes(data)
+    with open(mounts[0] / "f", "rb", 0) as file:
+        for _ in range(40):
+            offset, length = generator.randrange(size + 10), generator.randrange(1, 150_000)
+            for position in range(offset, offset + 4 * length, length):
+                assert os.pread(file.fileno(), length, position) == data[position : position + length]
+
+
+def test_long_listing_takes_few_requests(mounts: list[Path]) -> None:
+    run_shell("seq 300 | xargs touch", mounts[1])
+
+    def list_with_few_requests() -> bool:
+        os.utime(mounts[1])
+        time.sleep(1.1)
+        with count_requests(mounts[0]) as counts:
+            assert len(run_shell("ls -l", mounts[0]).splitlines()) == 301
+        return counts["metadata"] < 10
+
+    wait_until(list_with_few_requests)
+
+
+def test_create_takes_four_metadata_requests(mounts: list[Path]) -> None:
+    """They are the directory's attributes, the missing name, the open and the close."""
+    wait_until_cached(mounts[0], "ls")
+    directory = os.open(mounts[0], os.O_PATH)
+    with count_requests(mounts[0]) as counts:
+        for index in range(100):
+            os.close(os.open(str(index), os.O_CREAT | os.O_WRONLY, dir_fd=directory))
+    os.close(directory)
+    assert counts["metadata"] < 450
+
+
+def test_time_set_before_close_is_kept(mounts: list[Path]) -> None:
+    with open(mounts[0] / "f", "wb", 0) as file:
+        file.write(b"data")
+        os.utime(file.fileno(), (5, 7))
+    wait_until_cached(mounts[1], "stat f")
+    result = (mounts[1] / "f").stat()
+    assert (result.st_size, result.st_mtime) == (4, 7)
+
+
+def test_hard_links_share_one_kernel_inode(mounts: list[Path]) -> None:
+    """Consecutive lookups of two links must not be taken for the two names of a rename."""
+    run_shell("echo text > f; ln f g", mounts[0])
+    script = "exec 3< g; (cat g; stat f g) > /dev/null; readlink /proc/self/fd/3"
+    assert wait_until_cached(mounts[0], script).strip() == str(mounts[0] / "g")

@@ -1,0 +1,198 @@
+#!/usr/bin/python3
+"""Time everyday work through a mount over eight modelled disks, and count the mount's requests.
+
+import:  `import xarray` twice from a copy of the system's packages, and from the originals.
+netcdf:  `open_mfdataset` and `ncra` of NetCDF-4 files of 1 MiB, each on a new mount.
+listing: `ls -l`, `find -mtime` and `du` of one directory, each on a new mount.
+tar:     `tar x` of small files.
+mdtest:  create, stat and remove from 8 processes, each in its own directory.
+"""
+import argparse
+import io
+import multiprocessing
+import os
+import shutil
+import subprocess
+import sys
+import tarfile
+import tempfile
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parent / "peers"))
+from processes import run_command  # noqa: E402
+
+PROGRAM = Path(os.environ.get("FAIRFS_BINARY", Path(__file__).resolve().parents[1] / "build/bin/fairfs"))
+PACKAGE_DIRECTORY = Path("/usr/lib/python3/dist-packages")
+RANK_COUNT = 8
+LIST_IMPORTED_PACKAGES = f"""
+import sys, xarray
+paths = [getattr(module, "__file__", None) or "" for module in list(sys.modules.values())]
+print(*{{path.split("/")[5] for path in paths if path.startswith("{PACKAGE_DIRECTORY}/")}})
+"""
+WRITE_NETCDF_FILES = """
+import sys, numpy, xarray
+for index in range(int(sys.argv[2])):
+    values = numpy.random.default_rng(index).random((1, 512, 512), dtype="float32")
+    dataset = xarray.Dataset({"sst": (("time", "y", "x"), values)}, {"time": [float(index)]})
+    dataset.to_netcdf(f"{sys.argv[1]}/{index:04}.nc", unlimited_dims=["time"])
+"""
+# Without dask, open_mfdataset cannot run; its opens and reads of coordinates are the same as these.
+OPEN_NETCDF_FILES = """
+import glob, importlib.util, xarray
+paths = sorted(glob.glob("*.nc"))
+xarray.open_mfdataset(paths) if importlib.util.find_spec("dask") else list(map(xarray.open_dataset, paths))
+"""
+
+
+class Benchmark:
+    def __init__(self, directory: Path, scale: float) -> None:
+        self.directory, self.scale = directory, scale
+        self.root = directory / "mount"
+        self.root.mkdir()
+
+    @contextmanager
+    def mount(self) -> Iterator[Path]:
+        run_command(PROGRAM, "mount", self.root)
+        try:
+            yield self.root
+        finally:
+            run_command(PROGRAM, "umount", "--force", self.root)
+
+    def read_counts(self) -> dict[str, int]:
+        """Return the numbers of requests from the kernel, to the metadata leader, and for data."""
+        try:
+            text = os.getxattr(self.root, "user.fairfs.request_counts").decode()
+        except OSError:
+            return {}  # Nothing is mounted.
+        return {name: int(value) for name, value in (field.split("=") for field in text.split())}
+
+    @contextmanager
+    def measure(self, label: str, item_count: int = 0) -> Iterator[None]:
+        counts, start_time = self.read_counts(), time.monotonic()
+        yield
+        duration_s = time.monotonic() - start_time
+        rate = f", {item_count / duration_s:,.0f}/s" if item_count else ""
+        requests = "".join(f"; {value - counts[name]:,} {name}" for name, value in self.read_counts().items())
+        print(f"{label}: {duration_s:.2f} s{rate}{requests}", flush=True)
+
+    def measure_import(self) -> None:
+        names = run_command(sys.executable, "-c", LIST_IMPORTED_PACKAGES).split()
+        with self.measure("import xarray, local"):
+            run_command(sys.executable, "-c", "import xarray")
+        with self.mount() as root, ThreadPoolExecutor(32) as pool:
+            (root / "packages").mkdir()
+            sources = [path for name in names for path in PACKAGE_DIRECTORY.glob(f"{name}*")]
+            list(pool.map(lambda source: copy_package(source, root / "packages"), set(sources)))
+        with self.mount() as root:
+            for label in ["first", "second", "third"]:
+                with self.measure(f"import xarray, {label} time"):
+                    run_command("env", f"PYTHONPATH={root}/packages", sys.executable, "-c", "import xarray")
+
+    def measure_netcdf(self) -> None:
+        file_count, source = round(500 * self.scale), self.directory / "netcdf"
+        source.mkdir()
+        run_command(sys.executable, "-c", WRITE_NETCDF_FILES, source, file_count)
+        with self.mount() as root, ThreadPoolExecutor(16) as pool:
+            (root / "netcdf").mkdir()
+            list(pool.map(lambda path: shutil.copy(path, root / "netcdf"), source.iterdir()))
+        commands = {
+            "open_mfdataset": [sys.executable, "-c", OPEN_NETCDF_FILES],
+            "ncra": ["ncra", "-O", *sorted(os.listdir(source)), str(self.directory / "mean.nc")],
+        }
+        for label, command in commands.items():
+            # The storage servers must not have the files in their caches either.
+            run_command(PROGRAM, "cluster", "down", "--dir", self.directory)
+            run_command(PROGRAM, "cluster", "up", "--dir", self.directory)
+            with self.mount() as root, self.measure(f"{label} of {file_count} files"):
+                subprocess.run(command, cwd=root / "netcdf", check=True)
+
+    def measure_listing(self) -> None:
+        file_count = round(20_000 * self.scale)
+        with self.mount() as root:
+            (root / "listing").mkdir()
+        run_ranks(create_through_library, self.directory, file_count // RANK_COUNT)
+        for command in ["ls -l", "find . -mtime -1", "du"]:
+            with self.mount() as root, self.measure(f"{command} of {file_count:,} files"):
+                subprocess.run(command.split(), cwd=root / "listing", stdout=subprocess.DEVNULL, check=True)
+
+    def measure_tar(self) -> None:
+        entry_count, path = round(1000 * self.scale), self.directory / "small.tar"
+        with tarfile.open(path, "w") as archive:
+            for index in range(entry_count):
+                member = tarfile.TarInfo(f"source/module{index // 20}/file{index}.c")
+                member.size = 2000
+                archive.addfile(member, io.BytesIO(b"x" * member.size))
+        with self.mount() as root, self.measure(f"tar x of {entry_count:,} files", entry_count):
+            run_command("tar", "x", "--no-same-owner", "--no-same-permissions", "-f", path, "-C", root)
+
+    def measure_mdtest(self) -> None:
+        file_count = round(1000 * self.scale)
+        with self.mount() as root:
+            for rank in range(RANK_COUNT):
+                (root / f"rank{rank}").mkdir()
+            for label, step in {"create": create_files, "stat": stat_files, "remove": remove_files}.items():
+                with self.measure(f"{label} from {RANK_COUNT} ranks", file_count * RANK_COUNT):
+                    run_ranks(step, root, file_count)
+
+
+def copy_package(source: Path, directory: Path) -> None:
+    """Keep the times, so that the compiled files stay valid."""
+    if source.is_dir():
+        shutil.copytree(source, directory / source.name, ignore=shutil.ignore_patterns("tests"))
+    else:
+        shutil.copy2(source, directory)
+
+
+def run_ranks(step: Callable[[Path, int, int], None], directory: Path, file_count: int) -> None:
+    with multiprocessing.Pool(RANK_COUNT) as pool:
+        pool.starmap(step, [(directory, rank, file_count) for rank in range(RANK_COUNT)], chunksize=1)
+
+
+def create_through_library(directory: Path, rank: int, file_count: int) -> None:
+    """A mount would create the files of one directory in turn."""
+    os.environ.setdefault("FAIRFS_LIBRARY", str(PROGRAM.parents[1] / "lib/libfairfs.so"))
+    sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "python"))
+    import fairfs
+
+    client = fairfs.Client(directory / "cluster.toml")
+    with ThreadPoolExecutor(16) as pool:
+        list(pool.map(lambda index: client.open(f"/listing/{rank}-{index}", "x+").close(), range(file_count)))
+
+
+def create_files(root: Path, rank: int, file_count: int) -> None:
+    for index in range(file_count):
+        os.close(os.open(f"{root}/rank{rank}/{index}", os.O_CREAT | os.O_WRONLY))
+
+
+def stat_files(root: Path, rank: int, file_count: int) -> None:
+    for index in range(file_count):
+        os.stat(f"{root}/rank{rank}/{index}")
+
+
+def remove_files(root: Path, rank: int, file_count: int) -> None:
+    for index in range(file_count):
+        os.unlink(f"{root}/rank{rank}/{index}")
+
+
+def main() -> None:
+    rows = ["import", "netcdf", "listing", "tar", "mdtest"]
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--rows", nargs="+", choices=rows, default=rows)
+    parser.add_argument("--scale", type=float, default=1, help="multiplies the file counts")
+    arguments = parser.parse_args()
+    with ExitStack() as stack:
+        directory = Path(stack.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm")))
+        stack.callback(run_command, PROGRAM, "cluster", "down", "--dir", directory)
+        run_command(PROGRAM, "cluster", "up", "--dir", directory, "--servers", 8, "--disk-model")
+        os.environ["FAIRFS_CONFIG"] = str(directory / "cluster.toml")
+        benchmark = Benchmark(directory, arguments.scale)
+        for row in arguments.rows:
+            getattr(benchmark, f"measure_{row}")()
+
+
+if __name__ == "__main__":
+    main()
