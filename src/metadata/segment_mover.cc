@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <random>
-#include <set>
 
 #include "metadata/inodes.h"
 
@@ -13,6 +12,8 @@ namespace {
 
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kPollTimeout = 1s;
+// Placement then takes about 1% of the leader's time.
+constexpr Duration kPlacementLifetimePerDisk = 300us;
 constexpr size_t kMaxDisksPerPoll = 4;
 // Any disk with writes is polled this rarely, which finds segments that avoid disks that have recovered.
 constexpr uint64_t kPollsPerRandomDisk = 5;
@@ -162,23 +163,32 @@ Result<void> SegmentMover::MoveRefusedWrite(JobId job, const Inode& inode, const
 std::vector<DiskId> SegmentMover::ChooseDisksToPoll() {
   const ClusterMap& map = cluster_.committed_map();
   const std::span<const PlacementDisk> statuses = cluster_.disk_statuses();
-  const auto has_writes = [&](DiskId disk) {
-    return map.disks[disk.value].is_up && disk.value < statuses.size() && HasWrites(statuses[disk.value]);
-  };
-  if (std::ranges::none_of(map.disks, has_writes, &DiskInfo::id)) return {};
+  std::vector<DiskId> written_disks;
+  for (const DiskInfo& disk : map.disks) {
+    if (disk.is_up && disk.id.value < statuses.size() && HasWrites(statuses[disk.id.value]))
+      written_disks.push_back(disk.id);
+  }
+  if (written_disks.empty()) return {};
   const Result<DesiredPlacement>& desired = GetDesiredPlacement({});
   if (!desired) return {};
 
+  std::vector<bool> has_low_share(map.disks.size());
+  for (const DiskId disk : written_disks) has_low_share[disk.value] = HasLowShare(*desired, disk);
   // Only primaries see the writes that admission control defers.
-  std::set<DiskId> suspect_primaries;
-  std::set<DiskId> other_primaries;
+  std::vector<bool> is_primary(map.disks.size());
+  std::vector<bool> is_suspect(map.disks.size());
   for (const GroupInfo& group : map.groups) {
-    const DiskId primary = group.members.front().disk;
-    if (!has_writes(primary)) continue;
-    const bool is_suspect = std::ranges::any_of(group.members, [&](const GroupMember& member) {
-      return HasLowShare(*desired, member.disk) && has_writes(member.disk);
-    });
-    (is_suspect ? suspect_primaries : other_primaries).insert(primary);
+    const uint32_t primary = group.members.front().disk.value;
+    is_primary[primary] = true;
+    for (const GroupMember& member : group.members) {
+      if (has_low_share[member.disk.value]) is_suspect[primary] = true;
+    }
+  }
+  std::vector<DiskId> suspect_primaries;
+  std::vector<DiskId> other_primaries;
+  for (const DiskId disk : written_disks) {
+    if (is_primary[disk.value])
+      (is_suspect[disk.value] ? suspect_primaries : other_primaries).push_back(disk);
   }
   std::minstd_rand random(MixBits(++poll_count_));
   std::vector<DiskId> disks;
@@ -192,12 +202,16 @@ std::vector<DiskId> SegmentMover::ChooseDisksToPoll() {
 }
 
 void SegmentMover::PollDisks() {
-  desired_placements_.clear();
+  const ClusterMap& map = cluster_.committed_map();
+  if (executor_.GetTime() >= placement_expiry_time_ || map.version != placement_map_version_) {
+    desired_placements_.clear();
+    placement_expiry_time_ = executor_.GetTime() + map.disks.size() * kPlacementLifetimePerDisk;
+    placement_map_version_ = map.version;
+  }
   std::erase_if(review_states_, [oldest_time = executor_.GetTime() - kReviewStateLifetime](
                                     const auto& entry) { return entry.second.next_time < oldest_time; });
   for (const DiskId disk : ChooseDisksToPoll()) {
-    SendRequest(transport_, cluster_.committed_map().disks[disk.value].address,
-                ListGrowingObjectsRequest{disk}, kPollTimeout,
+    SendRequest(transport_, map.disks[disk.value].address, ListGrowingObjectsRequest{disk}, kPollTimeout,
                 lifetime_.Guard([this](Result<ListGrowingObjectsReply> reply) {
                   if (reply) QueueReviews(std::move(reply->objects));
                 }));

@@ -53,7 +53,7 @@ class SegmentMover {
     std::vector<ByteRange> held_ranges;
   };
 
-  // Cached until the next poll. The default arguments give the shares of the disks for any job and file.
+  // Cached until a later poll. The default arguments give the shares of the disks for any job and file.
   const Result<DesiredPlacement>& GetDesiredPlacement(const LayoutPolicy& policy, JobId job = {},
                                                       FileId file = {});
   MoveProblem BuildProblem(JobId job, const Inode& inode, const SegmentLayout& layout,
@@ -82,6 +82,8 @@ class SegmentMover {
   ClusterState& cluster_;
   MoveObserver on_finished_;
   std::map<std::tuple<std::vector<ServerId>, JobId, FileId>, Result<DesiredPlacement>> desired_placements_;
+  TimePoint placement_expiry_time_;
+  uint64_t placement_map_version_ = 0;
   uint64_t poll_count_ = 0;
   TimePoint search_end_time_ = TimePoint::min();
   std::deque<GrowingObject> reviews_;
