@@ -102,6 +102,36 @@ TEST_F(MoveTest, FullServersAcceptOverwrites) {
   EXPECT_TRUE(Read(*file, 0, data.size()) == data);
 }
 
+TEST_F(MoveTest, RefusalInALaterEpochSettlesALostAttempt) {
+  const auto file = CreateOnSmallServers("a");
+  std::optional<ObjectTarget> first_target;
+  first.transport.interceptor = [&](const Address& address, const Message& request, Callback<Message>& done) {
+    if (request.type != WriteRequest::kType) return false;
+    const ObjectTarget target = Decode<WriteRequest>(request.body)->target;
+    if (!first_target) {
+      first_target = target;
+      isolated_hosts = {address.substr(0, address.find(':'))};
+    }
+    if (target.epoch == first_target->epoch) return false;
+    executor.Post([done = std::move(done)]() mutable { done(MakeError(ErrorCode::kNoSpace, "injected")); });
+    return true;
+  };
+  EXPECT_ERROR(Write(*file, 1, "b"), ErrorCode::kNoSpace);
+}
+
+TEST_F(MoveTest, RefusalInTheSameEpochLeavesALostAttemptOpen) {
+  const auto file = CreateOnSmallServers("a");
+  ErrorCode code = ErrorCode::kOutcomeUnknown;
+  first.transport.interceptor = [&](const Address&, const Message& request, Callback<Message>& done) {
+    if (request.type != WriteRequest::kType) return false;
+    executor.Post([&, done = std::move(done)]() mutable {
+      done(MakeError(std::exchange(code, ErrorCode::kNoSpace), "injected"));
+    });
+    return true;
+  };
+  EXPECT_ERROR(Write(*file, 1, "b"), ErrorCode::kOutcomeUnknown);
+}
+
 TEST_F(MoveTest, StaleClientReadsOldDataWithoutMetadataServers) {
   const std::string data = GenerateBytes(2 * kMiB);
   const auto file = CreateOnSmallServers(data);

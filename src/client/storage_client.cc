@@ -124,9 +124,12 @@ void StorageClient::SendAttempt(PendingRequest& pending, Channel* channel) {
   pending.send_time = executor_.GetTime();
   if (!pending.MayHaveTakenEffect()) request.write.start_time = pending.send_time;
   ++pending.unanswered_count;
+  if (std::exchange(request.write.epoch, request.target.epoch) != request.target.epoch)
+    request.write.open_attempt_count = 0;
+  ++request.write.open_attempt_count;
   const DiskId disk = request.target.disk;
-  const Attempt attempt{pending.id, ++pending.attempt_count, request.length, request.kind, disk,
-                        channel,    pending.send_time};
+  const Attempt attempt{pending.id, ++pending.attempt_count, request.length,      request.kind, disk,
+                        channel,    pending.send_time,       request.target.epoch};
   const Address& address = GetAddress(pending.next_hop);
   if (request.kind == RequestKind::kDataEnd) {
     return SendRequest(transport_, address, DataEndRequest{request.target}, kAttemptTimeout,
@@ -195,6 +198,8 @@ void StorageClient::HandleAttemptResult(const Attempt& attempt, Result<AttemptRe
     if (!result && attempt.kind == RequestKind::kWrite &&
         (result.error().code == ErrorCode::kOutcomeUnknown || result.error().code == ErrorCode::kIoError)) {
       pending->request.write.may_have_taken_effect = true;
+    } else if (attempt.epoch == pending->request.write.epoch) {
+      --pending->request.write.open_attempt_count;
     }
     if (result && result->is_redirected) {
       if (is_current) HandleRedirect(*pending);

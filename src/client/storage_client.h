@@ -24,6 +24,8 @@ struct WriteIdentity {
   uint64_t sequence = 0;
   TimePoint start_time;  // Of the first attempt that may have taken effect.
   bool may_have_taken_effect = false;
+  Epoch epoch;                      // Of the last attempt.
+  uint32_t open_attempt_count = 0;  // The attempts in `epoch` that are unanswered or have an unknown outcome.
 };
 
 enum class RequestKind : uint8_t { kRead, kWrite, kDataEnd };
@@ -111,6 +113,7 @@ class StorageClient {
     DiskId disk;
     Channel* channel = nullptr;
     TimePoint send_time;
+    Epoch epoch;
   };
 
   struct AttemptReply {

@@ -315,6 +315,13 @@ class ReadTransfer final : public Transfer {
   absl::InlinedVector<ExtentResult, 1> results_;
 };
 
+// A primary that knows a write never refuses it with these errors. kNoSpace does not fence a delayed attempt,
+// but the end of that attempt's epoch does.
+bool RefutesAllAttempts(ErrorCode code, const WriteIdentity& write) {
+  return code == ErrorCode::kStaleGeneration || code == ErrorCode::kAlreadyExists ||
+         (code == ErrorCode::kNoSpace && write.open_attempt_count == 0);
+}
+
 class WriteTransfer final : public Transfer {
  public:
   WriteTransfer(HandleAccess access, Deadline deadline, bool is_append, Callback<void> done)
@@ -351,9 +358,8 @@ class WriteTransfer final : public Transfer {
 
   void HandleReply(Piece piece, const StorageRequest& sent, Result<StorageReply> reply) {
     piece.write = sent.write;
-    // After these two errors no attempt has taken effect, so the next one is a new write.
-    if (reply || reply.error().code == ErrorCode::kStaleGeneration ||
-        reply.error().code == ErrorCode::kAlreadyExists || !piece.write.may_have_taken_effect)
+    // If no attempt has taken effect or ever will, the next one is a new write.
+    if (reply || !piece.write.may_have_taken_effect || RefutesAllAttempts(reply.error().code, piece.write))
       context().storage.EndWrite(std::exchange(piece.write, {}));
     if (!reply) return HandleStorageError(piece, sent.target, std::move(reply.error()));
     access().handle->RecordWrite(piece.generation, reply->data_end);

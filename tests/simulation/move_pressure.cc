@@ -48,7 +48,8 @@ void SpreadOperations(Random& random, OperationMix& mix) {
 
 void ApplyMovePressure(SimulatedCluster& cluster) {
   const auto objects = std::make_shared<std::set<ObjectId>>();
-  cluster.network().InterceptOutgoing([&cluster, objects](const InterceptedCall& call) {
+  const auto attempted_writes = std::make_shared<std::set<std::pair<ClientId, uint64_t>>>();
+  cluster.network().InterceptOutgoing([&cluster, objects, attempted_writes](const InterceptedCall& call) {
     if (call.request.type == HeartbeatRequest::kType) return ForgeLoads(cluster, call);
     if (call.request.type == ListGrowingObjectsRequest::kType) {
       ListGrowingObjectsReply reply;
@@ -56,8 +57,11 @@ void ApplyMovePressure(SimulatedCluster& cluster) {
       return ReplyAtOnce(call, Message{call.request.type, Encode(reply)});
     }
     if (call.request.type != WriteRequest::kType) return;
-    objects->insert(Decode<WriteRequest>(call.request.body).value().target.object);
-    if (cluster.random().DrawChance(kRefusalProbability))
+    const WriteRequest write = Decode<WriteRequest>(call.request.body).value();
+    objects->insert(write.target.object);
+    // A real primary never refuses the retry of a write that it has.
+    const bool is_first_attempt = attempted_writes->emplace(write.id.client, write.id.sequence).second;
+    if (is_first_attempt && cluster.random().DrawChance(kRefusalProbability))
       ReplyAtOnce(call, MakeError(ErrorCode::kNoSpace, "forged refusal"));
   });
 }
