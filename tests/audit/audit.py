@@ -23,7 +23,8 @@ sys.path.insert(0, str(REPOSITORY / "python"))
 
 import audit_workloads  # noqa: E402
 from audit_checker import find_violations  # noqa: E402
-from audit_faults import FAULTS, SERVER_COUNT, Cluster, FaultInjector  # noqa: E402
+from audit_faults import COMPOUND_FAULTS, FAULTS, SINGLE_FAULTS  # noqa: E402
+from audit_faults import SERVER_COUNT, Cluster, FaultInjector  # noqa: E402
 from audit_interfaces import INTERFACE_NAMES  # noqa: E402
 
 STOP_TIMEOUT_S = 120
@@ -120,9 +121,16 @@ def main():
         "--faults",
         nargs="+",
         choices=FAULTS,
-        default=list(FAULTS),
+        default=list(SINGLE_FAULTS),
         metavar="FAULT",
         help=f"any of {', '.join(FAULTS)}",
+    )
+    parser.add_argument(
+        "--compound",
+        dest="faults",
+        action="store_const",
+        const=list(COMPOUND_FAULTS),
+        help="select the faults that combine damage, power losses and staggered restarts",
     )
     parser.add_argument("--disk-size", default="512MiB", help="small disks make the cleaner run")
     parser.add_argument("--check", type=Path, metavar="DIRECTORY", help="only check a kept record")

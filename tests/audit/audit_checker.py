@@ -150,6 +150,17 @@ def check_follow(calls):
                 yield f"expected a count of at least {acknowledged_count} and the blocks from it on: {read}"
 
 
+def check_mapped(calls):
+    """Each counter that a read shows is between its last acknowledged and its last started write."""
+    groups = group_calls(calls, "operation")
+    for index, writes in group_calls(groups["write"], "index").items():
+        starts, ends = [write["start"] for write in writes], [write["end"] for write in writes]
+        for read in groups["read"]:
+            low, high = bisect.bisect(ends, read["start"]), bisect.bisect(starts, read["end"])
+            if not low <= read["counts"][index] <= high:
+                yield f"expected counter {index} in [{low}, {high}]: {read}"
+
+
 def check_append(calls):
     groups = group_calls(calls, "operation")
     appends = {call["id"]: call for call in groups["append"]}
@@ -240,6 +251,10 @@ _CHECKS = {
     "sequential": check_sequential,
     "bulk": check_sequential,
     "follow": check_follow,
+    "growing": check_sequential,
+    "cached": check_sequential,
+    "tiny": check_sequential,
+    "mapped": check_mapped,
     "append": check_append,
     "names": check_names,
     "fcntl": check_locks,

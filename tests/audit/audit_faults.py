@@ -16,6 +16,7 @@ from read_paths import find_mount_process
 
 SERVER_COUNT = 5
 _OPTIONS_BY_KIND = {"storage": "--server", "metadata": "--metadata", "etcd": "--etcd"}
+_SUPERBLOCKS_SIZE = 8192
 _PROBE_PATTERN = re.compile(rb"audit-probe-(\d{12})")
 
 
@@ -23,12 +24,12 @@ class Cluster:
     def __init__(self, binary, directory):
         self.binary, self.directory = binary, directory
 
-    def run_command(self, *arguments):
+    def run_command(self, *arguments, check=True):
         environment = os.environ | {"FAIRFS_CONFIG": f"{self.directory}/cluster.toml"}
         result = subprocess.run(
             [self.binary, *map(str, arguments)], capture_output=True, text=True, timeout=300, env=environment
         )
-        if result.returncode != 0:
+        if check and result.returncode != 0:
             raise RuntimeError(f"{arguments} failed: {result.stdout[-2000:]}{result.stderr[-2000:]}")
         return result.stdout
 
@@ -37,6 +38,30 @@ class Cluster:
 
     def kill_daemon(self, kind, index):
         self.run_command("cluster", "kill", "--dir", self.directory, _OPTIONS_BY_KIND[kind], index)
+
+    def start_daemon(self, kind, index):
+        self.run_command("cluster", "restart", "--dir", self.directory, _OPTIONS_BY_KIND[kind], index)
+
+    @contextlib.contextmanager
+    def run_in_background(self, *arguments):
+        command = [self.binary, "--config", self.directory / "cluster.toml", *map(str, arguments)]
+        with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as process:
+            try:
+                yield
+            finally:
+                process.kill()
+
+    def get_status(self):
+        return json.loads(self.run_command("status", "--json", check=False))
+
+    def accept_disk_loss(self):
+        """Repeat the command until every group is served. It is refused while disks are starting."""
+        deadline = time.monotonic() + 60
+        while self.get_status().get("groups", {}).get("unavailable") != 0:
+            if time.monotonic() > deadline:
+                raise RuntimeError(f"accept-loss has no effect after 60 s: {self.get_status()}")
+            time.sleep(2)  # Longer than the failure timeout, so that each running disk is up.
+            self.run_command("disk", "accept-loss", check=False)
 
     def wait_until_healthy(self):
         time.sleep(0.6)  # For the status to include the last fault.
@@ -65,6 +90,37 @@ class Cluster:
                 os.pwrite(disk.fileno(), bytes(length), offset)
             os.pwrite(control_file.fileno(), struct.pack("Q", write_count), 48)
         return write_count - first_unflushed
+
+    def damage_last_write(self, server, random):
+        """Invert one byte of the last write that the disk model recorded behind the superblocks."""
+        path = self.get_disk_path(server)
+        control = path.with_suffix(".control").read_bytes()
+        (write_count,) = struct.unpack_from("Q", control, 56)
+        for number in reversed(range(write_count)):
+            offset, length = struct.unpack_from("QQ", control, 64 + 16 * (number % 4096))
+            if offset >= _SUPERBLOCKS_SIZE:
+                offset += random.randrange(random.choice([32, length]))  # A frame header has 32 bytes.
+                with path.open("r+b") as disk:
+                    os.pwrite(disk.fileno(), bytes([os.pread(disk.fileno(), 1, offset)[0] ^ 0xFF]), offset)
+                return
+
+    def set_slow_factor(self, server, factor):
+        with self.get_disk_path(server).with_suffix(".control").open("r+b") as control_file:
+            control_file.write(struct.pack("d", factor))
+
+    def save_image(self, kind, index, name):
+        with self.pause_daemon(kind, index):
+            time.sleep(0.1)
+            self.copy_directory(kind, index, name)
+
+    def copy_directory(self, kind, index, name):
+        subprocess.run(
+            ["cp", "--archive", self.directory / f"{kind}-{index}", self.directory / name], check=True
+        )
+
+    def restore_image(self, kind, index, name):
+        shutil.rmtree(path := self.directory / f"{kind}-{index}")
+        (self.directory / name).rename(path)
 
     def list_written_ranges(self, server):
         ranges, end = [], 0
@@ -133,14 +189,10 @@ class FaultInjector:
         self._wait_for_outage()
 
     def restore_old_directory(self, kind, index, call):
-        path, image = self._cluster.directory / f"{kind}-{index}", self._cluster.directory / "image"
-        with self._cluster.pause_daemon(kind, index):
-            time.sleep(0.1)
-            subprocess.run(["cp", "--archive", path, image], check=True)
+        self._cluster.save_image(kind, index, "image")
         self._cluster.wait_until_healthy()
         self._cluster.kill_daemon(kind, index)
-        shutil.rmtree(path)
-        image.rename(path)
+        self._cluster.restore_image(kind, index, "image")
 
     def corrupt_blocks(self, kind, index, call):
         """Damage a running server's disk behind its superblocks, then restart it and repair."""
@@ -150,7 +202,7 @@ class FaultInjector:
                 os.pwrite(
                     disk.fileno(),
                     self._random.randbytes(64),
-                    max(8192, self._random.randrange(begin, end - 64)),
+                    max(_SUPERBLOCKS_SIZE, self._random.randrange(begin, end - 64)),
                 )
         time.sleep(1)
         self._cluster.kill_daemon(kind, index)
@@ -187,6 +239,121 @@ class FaultInjector:
         for file in files:
             file.close()
 
+    def _start_staggered(self, call, dead_server=None):
+        """Start the daemons in a random order. Two start late, and one storage server restarts again."""
+        daemons = [(kind, index) for kind in ("etcd", "metadata") for index in range(3)]
+        daemons += [("storage", server) for server in range(SERVER_COUNT) if server != dead_server]
+        self._random.shuffle(daemons)
+        call.setdefault("start_orders", []).append(daemons)
+        with ThreadPoolExecutor(len(daemons)) as executor:
+            starts = []
+            for position, daemon in enumerate(daemons):
+                if position >= len(daemons) - 2:
+                    self._wait_for_outage()
+                starts.append(executor.submit(self._cluster.start_daemon, *daemon))
+            for start in starts:
+                start.result()
+        time.sleep(self._random.random())
+        server = self._random.choice([index for kind, index in daemons if kind == "storage"])
+        self._cluster.kill_daemon("storage", server)
+        self._cluster.drop_unflushed_writes(server)
+        self._cluster.start_daemon("storage", server)
+
+    def _damage_during_outage(self, index, call, prepare):
+        """Run `prepare`, cut all power, and give one disk its earlier image or a damaged tail."""
+        call["damage"] = self._random.choice(["old image", "tail"])
+        if call["damage"] == "old image":
+            self._cluster.save_image("storage", index, "image")
+        prepare()
+        self.cut_all_power("storage", index, call)
+        if call["damage"] == "old image":
+            self._cluster.restore_image("storage", index, "image")
+        else:
+            self._cluster.damage_last_write(index, self._random)
+        self._start_staggered(call)
+
+    def _choose_other_server(self, index):
+        return self._random.choice([server for server in range(SERVER_COUNT) if server != index])
+
+    def damage_during_load(self, kind, index, call):
+        self._damage_during_outage(index, call, self._wait_for_outage)
+
+    def damage_during_repair(self, kind, index, call):
+        def start_repair():
+            call["failed_server"] = self._choose_other_server(index)
+            self._cluster.kill_daemon(kind, call["failed_server"])
+            time.sleep(self._random.uniform(1.4, 2.2))
+
+        self._damage_during_outage(index, call, start_repair)
+
+    def damage_during_moves(self, kind, index, call):
+        """A slow disk makes the leader move unwritten stripe units."""
+        slow_server = self._random.choice([index, self._choose_other_server(index)])
+        self._cluster.set_slow_factor(slow_server, 10)
+        time.sleep(2)
+
+        def wait_for_moves():
+            self._wait_for_outage()
+            self._cluster.set_slow_factor(slow_server, 1)
+
+        self._damage_during_outage(index, call, wait_for_moves)
+        self._cluster.set_slow_factor(slow_server, 1)  # An image includes the factor.
+
+    def damage_during_drain(self, kind, index, call):
+        server = self._random.choice([index, self._choose_other_server(index)])
+
+        def drain_briefly():
+            with self._cluster.run_in_background("disk", "drain", "--server", server):
+                time.sleep(self._random.uniform(0.1, 0.3))
+            self._cluster.run_command("disk", "keep", "--server", server)
+
+        self._damage_during_outage(index, call, drain_briefly)
+
+    def restore_forked_directory(self, kind, index, call):
+        """Run a daemon on an old image, then give it its original directory during a power loss."""
+        self._cluster.save_image(kind, index, "image")
+        self._wait_for_outage()
+        self._cluster.kill_daemon(kind, index)
+        self._cluster.copy_directory(kind, index, "fork")
+        self._cluster.restore_image(kind, index, "image")
+        self._cluster.start_daemons()
+        self._cluster.wait_until_healthy()
+        self.cut_all_power(kind, index, call)
+        self._cluster.restore_image(kind, index, "fork")
+        self._start_staggered(call)
+
+    def restore_during_outage(self, kind, index, call):
+        self._cluster.save_image(kind, index, "image")
+        self._wait_for_outage()
+        self.cut_all_power(kind, index, call)
+        self._cluster.restore_image(kind, index, "image")
+        self._start_staggered(call)
+
+    def wipe_during_outage(self, kind, index, call):
+        self.cut_all_power(kind, index, call)
+        self.wipe_directory(kind, index, call)
+        self._start_staggered(call)
+
+    def accept_dead_server(self, kind, index, call):
+        """One server misses the restart after a power loss, is given up, and returns with its old data."""
+        self.cut_all_power(kind, index, call)
+        self._start_staggered(call, dead_server=index)
+        self._cluster.accept_disk_loss()
+        time.sleep(self._random.random())
+        self.cut_all_power(kind, index, call)
+        self._start_staggered(call)
+
+    def restart_in_turn(self, kind, index, call):
+        """Restart daemons one after another, without waiting for repairs."""
+        for _ in range(6):
+            index = self._random.randrange(SERVER_COUNT if kind == "storage" else 3)
+            self._cluster.kill_daemon(kind, index)
+            if kind == "storage":
+                self._cluster.drop_unflushed_writes(index)
+            time.sleep(self._random.choice([0, 0, 1.5]))
+            self._cluster.start_daemon(kind, index)
+            time.sleep(self._random.uniform(0, 0.5))
+
     def kill_all_of_kind(self, kind, index, call):
         self._cluster.kill_daemon(kind, "all")
         time.sleep(2)  # Longer than any lease.
@@ -195,19 +362,32 @@ class FaultInjector:
         call["outage"] = [begin, time.monotonic()]
 
 
-FAULTS = {
-    f"{action.__name__}:{kind}": (action, kind)
-    for action, kinds in [
-        (FaultInjector.count_copies, ["storage"]),
-        (FaultInjector.kill_daemon, _OPTIONS_BY_KIND),
-        (FaultInjector.pause_daemon, _OPTIONS_BY_KIND),
-        (FaultInjector.wipe_directory, _OPTIONS_BY_KIND),
-        (FaultInjector.restore_old_directory, _OPTIONS_BY_KIND),
-        (FaultInjector.pause_mount, ["mount"]),
-        (FaultInjector.kill_with_leader, ["storage"]),
-        (FaultInjector.corrupt_blocks, ["storage"]),
-        (FaultInjector.cut_all_power, ["storage"]),
-        (FaultInjector.kill_all_of_kind, ["metadata", "etcd"]),
-    ]
-    for kind in kinds
-}
+def _name_faults(*actions):
+    return {f"{action.__name__}:{kind}": (action, kind) for action, kinds in actions for kind in kinds}
+
+
+SINGLE_FAULTS = _name_faults(
+    (FaultInjector.count_copies, ["storage"]),
+    (FaultInjector.kill_daemon, _OPTIONS_BY_KIND),
+    (FaultInjector.pause_daemon, _OPTIONS_BY_KIND),
+    (FaultInjector.wipe_directory, _OPTIONS_BY_KIND),
+    (FaultInjector.restore_old_directory, _OPTIONS_BY_KIND),
+    (FaultInjector.pause_mount, ["mount"]),
+    (FaultInjector.kill_with_leader, ["storage"]),
+    (FaultInjector.corrupt_blocks, ["storage"]),
+    (FaultInjector.cut_all_power, ["storage"]),
+    (FaultInjector.kill_all_of_kind, ["metadata", "etcd"]),
+)
+# Each takes 10 to 40 s.
+COMPOUND_FAULTS = _name_faults(
+    (FaultInjector.damage_during_load, ["storage"]),
+    (FaultInjector.damage_during_repair, ["storage"]),
+    (FaultInjector.damage_during_moves, ["storage"]),
+    (FaultInjector.damage_during_drain, ["storage"]),
+    (FaultInjector.accept_dead_server, ["storage"]),
+    (FaultInjector.restore_forked_directory, _OPTIONS_BY_KIND),
+    (FaultInjector.restore_during_outage, ["metadata", "etcd"]),
+    (FaultInjector.wipe_during_outage, ["metadata", "etcd"]),
+    (FaultInjector.restart_in_turn, _OPTIONS_BY_KIND),
+)
+FAULTS = SINGLE_FAULTS | COMPOUND_FAULTS

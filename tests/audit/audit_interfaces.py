@@ -49,6 +49,9 @@ class LibraryInterface:
     def get_inode(self, path):
         return self._client.stat(path).inode
 
+    def get_size(self, path):
+        return self._client.stat(path).size
+
 
 class MountFile:
     def __init__(self, descriptor):
@@ -91,13 +94,18 @@ class MountFile:
 
 
 class MountInterface:
-    _FLAGS_BY_MODE = {"r+": 0, "x+": os.O_CREAT | os.O_EXCL, "a+": os.O_CREAT | os.O_APPEND}
+    _FLAGS_BY_MODE = {
+        "r": os.O_RDONLY,
+        "r+": os.O_RDWR,
+        "x+": os.O_RDWR | os.O_CREAT | os.O_EXCL,
+        "a+": os.O_RDWR | os.O_CREAT | os.O_APPEND,
+    }
 
     def __init__(self, root):
         self._root = str(root)
 
     def open(self, path, mode="r+"):
-        return MountFile(os.open(self._root + path, os.O_RDWR | self._FLAGS_BY_MODE[mode], 0o644))
+        return MountFile(os.open(self._root + path, self._FLAGS_BY_MODE[mode], 0o644))
 
     def unlink(self, path):
         os.unlink(self._root + path)
@@ -107,6 +115,9 @@ class MountInterface:
 
     def get_inode(self, path):
         return os.stat(self._root + path).st_ino
+
+    def get_size(self, path):
+        return os.stat(self._root + path).st_size
 
 
 INTERFACE_NAMES = ("library", "mount-a", "mount-b")

@@ -2,7 +2,9 @@
 import contextlib
 import errno
 import json
+import mmap
 import random
+import struct
 import time
 
 from audit_data import (
@@ -22,6 +24,7 @@ MIB = 1 << 20
 OVERWRITE_UNITS = [0, 1, 15, 16, 17, 40]  # Both sides of the end of segment 0.
 APPEND_SIZE = 3001
 FOLLOW_SIZE = 2503
+COUNTERS = struct.Struct(f"<{len(INTERFACE_NAMES)}Q")
 MAX_PROCESS_COUNT = 64
 
 
@@ -122,6 +125,10 @@ def run_sequential_step(recorder, file, context):
     offset = max(0, base + recorder.random.randrange(-150_000, 150_000))
     length = recorder.random.randrange(1, recorder.random.choice([100, 10_000, 300_000]))
     operation = recorder.random.choices(["write", "read", "size", "truncate", "sync"], [6, 8, 3, 2, 1])[0]
+    run_file_call(recorder, file, operation, offset, length, context)
+
+
+def run_file_call(recorder, file, operation, offset, length, context):
     with recorder.record_call(operation, offset=offset, length=length, **context) as call:
         if operation == "write":
             call["id"] = recorder.allocate_id()
@@ -168,10 +175,14 @@ def run_follow(recorder):
         if recorder.random.random() < 0.3:
             count += 1
             with recorder.record_call("write", file=recorder.interface_name, count=count):
-                files[recorder.interface_name].write_at(8 + count * FOLLOW_SIZE, encode_block(count, 0, FOLLOW_SIZE))
+                files[recorder.interface_name].write_at(
+                    8 + count * FOLLOW_SIZE, encode_block(count, 0, FOLLOW_SIZE)
+                )
                 files[recorder.interface_name].write_at(0, count.to_bytes(8, "little"))
         else:
-            name, read_path = recorder.random.choice(INTERFACE_NAMES), recorder.random.choice(list(READ_PATHS))
+            name, read_path = recorder.random.choice(INTERFACE_NAMES), recorder.random.choice(
+                list(READ_PATHS)
+            )
             with recorder.record_call("read", file=name, read_path=read_path) as call:
                 call["count"] = int.from_bytes(files[name].read_through(read_path, 0, 8), "little")
                 tail = files[name].read_through(read_path, 8 + call["count"] * FOLLOW_SIZE, 4 * FOLLOW_SIZE)
@@ -179,6 +190,108 @@ def run_follow(recorder):
                     decode_block(tail[offset : offset + FOLLOW_SIZE], 0, FOLLOW_SIZE)
                     for offset in range(0, len(tail) - FOLLOW_SIZE + 1, FOLLOW_SIZE)
                 ]
+        yield
+
+
+def run_growing(recorder):
+    """One call at a time on a growing file, through clients whose layouts a move may have outdated."""
+    interfaces = {name: open_interface(recorder.directory, name) for name in INTERFACE_NAMES}
+    while True:
+        path, end = f"/growing-{recorder.allocate_id()}", 0
+        recorder.interface.open(path, "x+").close()
+        files = {name: interface.open(path) for name, interface in interfaces.items()}
+        while end < 24 * MIB:
+            name = recorder.random.choices(INTERFACE_NAMES, [6, 1, 1])[0]
+            operation = recorder.random.choices(["write", "read", "size", "truncate"], [10, 5, 1, 1])[0]
+            length = recorder.random.randrange(1, 2 * MIB)
+            offset = max(0, end + recorder.random.randrange(-MIB, MIB))
+            if operation == "read":
+                offset = recorder.random.randrange(end + 1)
+            run_file_call(recorder, files[name], operation, offset, length, {"path": path, "interface": name})
+            if operation in ("write", "truncate"):
+                end = max(end, offset + length) if operation == "write" else offset
+            yield
+        for name, file in files.items():
+            run_file_call(recorder, file, "read", 0, end + 1, {"path": path, "interface": name})
+            file.close()
+        recorder.interface.unlink(path)
+
+
+def run_cached(recorder):
+    """One client changes a closed file that the mounts have cached, and each mount reads it at once."""
+    interfaces = {name: open_interface(recorder.directory, name) for name in INTERFACE_NAMES}
+    path = f"/cached-{recorder.allocate_id()}"
+    recorder.interface.open(path, "x+").close()
+
+    def call_file(name, mode, operation, offset, length):
+        with contextlib.closing(interfaces[name].open(path, mode)) as file:
+            run_file_call(recorder, file, operation, offset, length, {"path": path, "interface": name})
+
+    def read_everywhere():
+        for name in recorder.random.choices(INTERFACE_NAMES[1:], k=4):
+            if recorder.random.random() < 0.5:
+                call_file(name, "r", "read", 0, 40_000)
+                continue
+            with recorder.record_call("size", path=path, interface=name) as call:
+                call["size"] = interfaces[name].get_size(path)
+
+    while True:
+        time.sleep(recorder.random.choice([0, 0, 1.2]))  # A file that has just changed gets no lease.
+        read_everywhere()
+        name, operation = recorder.random.choice(INTERFACE_NAMES), recorder.random.choice(
+            ["write", "write", "truncate", "replace"]
+        )
+        if operation == "replace":
+            with recorder.record_call("truncate", path=path, offset=0, interface=name):
+                interfaces[name].open(f"{path}.new", "x+").close()
+                interfaces[name].rename(f"{path}.new", path)
+        else:
+            call_file(
+                name, "r+", operation, recorder.random.randrange(20_000), recorder.random.randrange(1, 10_000)
+            )
+        read_everywhere()
+        yield
+
+
+def run_tiny(recorder):
+    """Adjacent writes of a few bytes, which the servers merge, with overwrites and truncations."""
+    while True:
+        context, end = {"path": f"/tiny-{recorder.allocate_id()}"}, 0
+        with contextlib.closing(recorder.interface.open(context["path"], "x+")) as file:
+            while end < 20_000:
+                for _ in range(20):
+                    length = recorder.random.randrange(1, 30)
+                    offset = end if recorder.random.random() < 0.8 else recorder.random.randrange(end + 1)
+                    run_file_call(recorder, file, "write", offset, length, context)
+                    end = max(end, offset + length)
+                if recorder.random.random() < 0.2:
+                    end = max(0, end - recorder.random.randrange(300))
+                    run_file_call(recorder, file, "truncate", end, 0, context)
+                run_file_call(recorder, file, "read", 0, end + 1, context)
+                yield
+
+
+def run_mapped(recorder):
+    """Each interface increments its own counter in one page. The mounts use one mapping for the whole run."""
+    file, index = recorder.interface.open("/mapped"), INTERFACE_NAMES.index(recorder.interface_name)
+    mapping = None if index == 0 else mmap.mmap(file.descriptor, COUNTERS.size)
+    count = 0
+    while True:
+        if recorder.random.random() < 0.3:
+            count += 1
+            with recorder.record_call("write", index=index, count=count):
+                if mapping is None:
+                    file.write_at(0, count.to_bytes(8, "little"))
+                else:
+                    mapping[8 * index : 8 * index + 8] = count.to_bytes(8, "little")
+                    mapping.flush()
+        else:
+            with recorder.record_call(
+                "read", is_mapped=index != 0 and recorder.random.random() < 0.7
+            ) as call:
+                call["counts"] = COUNTERS.unpack(
+                    mapping[:] if call["is_mapped"] else file.read_at(0, COUNTERS.size)
+                )
         yield
 
 
@@ -258,17 +371,23 @@ WORKLOADS = {
     "extend": run_extend,
     "sequential": run_sequential,
     "follow": run_follow,
+    "growing": run_growing,
+    "cached": run_cached,
+    "tiny": run_tiny,
+    "mapped": run_mapped,
     "append": run_append,
     "names": run_names,
     "fcntl": run_fcntl,
     "flock": run_flock,
     "bulk": run_bulk,
 }
+_OMITTED_CLIENTS = [("flock", "library"), ("tiny", "mount-a"), ("growing", "mount-a")]
+_OMITTED_CLIENTS += [(workload, "mount-b") for workload in ("bulk", "growing", "tiny", "cached")]
 CLIENTS = [
     (workload, name)
     for workload in WORKLOADS
     for name in INTERFACE_NAMES
-    if (workload, name) not in [("flock", "library"), ("bulk", "mount-b")]
+    if (workload, name) not in _OMITTED_CLIENTS
 ]
 CLIENTS += [("overwrite", "library"), ("extend", "mount-a"), ("append", "mount-a")]
 
@@ -287,6 +406,8 @@ def create_files(directory):
     recorder = Recorder(directory, "overwrite", "library", len(CLIENTS), 0)
     for name in ["extend", "append", "fcntl", "flock", "overwrite"]:
         recorder.interface.open(f"/{name}", "x+").close()
+    with contextlib.closing(recorder.interface.open("/mapped", "x+")) as file:
+        file.write_at(0, bytes(COUNTERS.size))
     for name in INTERFACE_NAMES:
         with contextlib.closing(recorder.interface.open(f"/follow-{name}", "x+")) as file:
             file.write_at(0, bytes(8 + FOLLOW_SIZE))

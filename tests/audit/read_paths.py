@@ -79,7 +79,9 @@ def _read_with_aio(descriptor: int, offset: int, length: int) -> bytes:
     if not _aio_context:
         _call_kernel(_IO_SETUP, 1, ctypes.addressof(_aio_context))
     data, event = ctypes.create_string_buffer(length), (ctypes.c_int64 * 4)()
-    request = ctypes.create_string_buffer(struct.pack("20xIQQq16x", descriptor, ctypes.addressof(data), length, offset))
+    request = ctypes.create_string_buffer(
+        struct.pack("20xIQQq16x", descriptor, ctypes.addressof(data), length, offset)
+    )
     pointer = ctypes.c_void_p(ctypes.addressof(request))
     _call_kernel(_IO_SUBMIT, _aio_context.value, 1, ctypes.addressof(pointer))
     _call_kernel(_IO_GETEVENTS, _aio_context.value, 1, 1, ctypes.addressof(event), 0)
@@ -91,8 +93,12 @@ def _read_with_io_uring(descriptor: int, offset: int, length: int) -> bytes:
     ring = _call_kernel(_IO_URING_SETUP, 1, ctypes.addressof(parameters))
     tail_offset, completion_head_offset, completion_offset = parameters[11], parameters[20], parameters[25]
     try:
-        with mmap.mmap(ring, completion_offset + 32) as queues, mmap.mmap(ring, 64, offset=_IORING_OFF_SQES) as entry:
-            struct.pack_into("B3xiQQI", entry, 0, _IORING_OP_READ, descriptor, offset, ctypes.addressof(data), length)
+        with mmap.mmap(ring, completion_offset + 32) as queues, mmap.mmap(
+            ring, 64, offset=_IORING_OFF_SQES
+        ) as entry:
+            struct.pack_into(
+                "B3xiQQI", entry, 0, _IORING_OP_READ, descriptor, offset, ctypes.addressof(data), length
+            )
             struct.pack_into("I", queues, tail_offset, 1)
             _call_kernel(_IO_URING_ENTER, ring, 1, 1, 1, 0, 0)
             while queues[completion_head_offset] == queues[parameters[21]]:

@@ -10,7 +10,9 @@ from audit_data import BLOCK_SIZE, generate_bytes, summarize_bytes
 
 
 @pytest.mark.parametrize(
-    "arguments", [["--duration", "20"], ["--duration", "12", "--faults", "pause_mount:mount"]], ids=["all", "mounts"]
+    "arguments",
+    [["--duration", "20"], ["--duration", "12", "--faults", "pause_mount:mount"]],
+    ids=["all", "mounts"],
 )
 def test_promises_hold_during_faults(arguments):
     result = subprocess.run(
@@ -90,9 +92,25 @@ FORGERIES = {
         ),
         {"summary": summarize_bytes(generate_bytes(1, 9))},
     ),
-    "stale page": ("follow", FOLLOWED, make_call("read", 1, file="f", count=1, ids=[1]), {"count": 0, "ids": [0]}),
+    "stale page": (
+        "follow",
+        FOLLOWED,
+        make_call("read", 1, file="f", count=1, ids=[1]),
+        {"count": 0, "ids": [0]},
+    ),
     "stale size": ("follow", FOLLOWED, make_call("read", 1, file="f", count=1, ids=[1]), {"ids": []}),
-    "zeros after the end": ("follow", FOLLOWED, make_call("read", 1, file="f", count=1, ids=[1]), {"ids": [1, 0]}),
+    "zeros after the end": (
+        "follow",
+        FOLLOWED,
+        make_call("read", 1, file="f", count=1, ids=[1]),
+        {"ids": [1, 0]},
+    ),
+    "lost mapped write": (
+        "mapped",
+        [make_call("write", 0, index=1)],
+        make_call("read", 1, counts=[0, 1, 0]),
+        {"counts": [0, 0, 0]},
+    ),
     "lost append": ("append", APPENDS, make_call("read", 2, ids=[1, 2], record_size=9), {"ids": [2]}),
     "repeated append": (
         "append",

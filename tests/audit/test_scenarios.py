@@ -1,0 +1,279 @@
+"""Scripted sequences of faults on real clusters. Each compares what a client reads with what it wrote."""
+import contextlib
+import errno
+import itertools
+import os
+import shutil
+import struct
+import time
+
+import pytest
+
+from audit import BINARY
+from audit_data import generate_bytes, summarize_bytes
+from audit_faults import Cluster
+from audit_interfaces import INTERFACE_NAMES
+from descriptor_model import DescriptorModel
+
+import fairfs  # isort: skip (`audit` adds it to the path)
+
+MIB = 1 << 20
+LATE_START_DELAY_S = 13  # Longer than etcd members wait for a late one.
+INDEX_PAGE_PREFIX = struct.pack("QQ", 0, 1 << 60)  # The file range that a base page covers.
+
+
+@pytest.fixture
+def start_cluster(tmp_path):
+    cluster = Cluster(BINARY, tmp_path / "cluster")
+
+    def start(server_count, *options):
+        cluster.start_daemons("--servers", server_count, "--disk-size", "64MiB", *options)
+        return cluster
+
+    yield start
+    cluster.run_command("cluster", "down", "--dir", cluster.directory)
+    for path in cluster.directory.glob("*-[0-9]*"):
+        shutil.rmtree(path)
+
+
+def connect_client(cluster):
+    return fairfs.Client(cluster.directory / "cluster.toml", timeout_s=60)
+
+
+def write_file(cluster, path, data):
+    with connect_client(cluster) as client, client.open(path, "w") as file:
+        file.write_at(0, data)
+
+
+def read_file(cluster, path):
+    with connect_client(cluster) as client, client.open(path) as file:
+        return file.readall()
+
+
+def wait_until(condition, timeout_s=60):
+    deadline = time.monotonic() + timeout_s
+    while not condition():
+        assert time.monotonic() < deadline, f"the condition is still false after {timeout_s} s"
+        time.sleep(0.1)
+
+
+def list_up_servers(status):
+    return sorted(disk["server"] for disk in status.get("disks", []) if disk["is_up"])
+
+
+def is_replaced(cluster, server):
+    status = cluster.get_status()
+    if not status["has_leader"] or server in list_up_servers(status):
+        return False
+    return status["groups"]["degraded"] == status["groups"]["unavailable"] == 0
+
+
+def is_readable(cluster, path):
+    with contextlib.suppress(OSError):
+        return read_file(cluster, path) is not None
+    return False
+
+
+def damage_matches(cluster, server, pattern):
+    path = cluster.get_disk_path(server)
+    contents = path.read_bytes()
+    assert pattern in contents
+    with path.open("r+b") as disk:
+        offset = -1
+        while (offset := contents.find(pattern, offset + 1)) >= 0:
+            os.pwrite(disk.fileno(), bytes([pattern[-1] ^ 1]), offset + len(pattern) - 1)
+
+
+def test_offline_copy_restores_a_lost_index_page_when_it_returns(start_cluster):
+    cluster = start_cluster(3)
+    data = generate_bytes(1, MIB)
+    cluster.run_command("layout", "set", "/", "--servers", "0,1")
+    write_file(cluster, "/file", data)
+    for _ in range(2):  # The first start writes the page, and the second does not load it.
+        cluster.kill_daemon("storage", "all")
+        cluster.start_daemons()
+        cluster.wait_until_healthy()
+    damage_matches(cluster, 0, INDEX_PAGE_PREFIX)
+    cluster.kill_daemon("storage", 1)
+    wait_until(lambda: is_replaced(cluster, 1))
+    with pytest.raises(OSError):
+        read_file(cluster, "/file")
+    cluster.start_daemons()
+    cluster.wait_until_healthy()
+    wait_until(lambda: is_readable(cluster, "/file"))
+    assert read_file(cluster, "/file") == data
+
+
+def fill_servers(client):
+    with client.open("/filler", "w") as filler, pytest.raises(OSError) as error:
+        for offset in itertools.count(0, MIB):
+            filler.write_at(offset, bytes(MIB))
+    assert error.value.errno == errno.ENOSPC
+
+
+@pytest.mark.parametrize("old_server", [0, 1])
+def test_old_image_does_not_undo_the_seal_of_a_truncated_file(start_cluster, old_server):
+    cluster = start_cluster(4)
+    cluster.run_command("layout", "set", "/", "--servers", "0,1")
+    with connect_client(cluster) as client, client.open("/file", "w") as file:
+        file.write_at(0, generate_bytes(1, 3 * MIB))
+        file.truncate(2 * MIB)
+    cluster.run_command("layout", "set", "/file", "--servers", "all")
+    cluster.kill_daemon("storage", "all")  # The truncation is now of an earlier epoch.
+    cluster.start_daemons()
+    cluster.wait_until_healthy()
+    data = generate_bytes(2, 4 * MIB)
+    with connect_client(cluster) as client, client.open("/file", "r+") as file:
+        with connect_client(cluster) as idle_client, idle_client.open("/file", "r+") as idle_file:
+            idle_file.read_at(MIB, 1)  # Caches the layout.
+            fill_servers(client)
+            time.sleep(1)  # For the leader to hear that the disks are full.
+            image = cluster.get_disk_path(old_server).read_bytes()
+            file.write_at(8 * MIB, data)  # Moves to servers 2 and 3.
+            cluster.kill_daemon("storage", "all")
+            cluster.get_disk_path(old_server).write_bytes(image)
+            cluster.start_daemons()
+            client.unlink("/filler")
+            cluster.wait_until_healthy()
+            wait_until(lambda: cluster.get_status()["pending_deletion_count"] == 0)
+            idle_file.write_at(11 * MIB, data[:4096])
+    assert summarize_bytes(read_file(cluster, "/file")[11 * MIB :][:4096]) == summarize_bytes(data[:4096])
+    cluster.run_command("fsck")
+
+
+def create_files(cluster, prefix):
+    """Return the inode of each new file, which contains its own path."""
+    with connect_client(cluster) as client:
+        inodes = {}
+        for path in (f"/{prefix}-{number}" for number in range(20)):
+            with client.open(path, "x") as file:
+                file.write_at(0, path.encode())
+                inodes[path] = file.stat().inode
+        return inodes
+
+
+def check_files(cluster, inodes):
+    assert len(set(inodes.values())) == len(inodes)
+    with connect_client(cluster) as client:
+        assert {f"/{name}": entry.inode for name, entry in client.list_directory("/").items()} == inodes
+        for path in inodes:
+            with client.open(path) as file:
+                assert file.readall() == path.encode()
+
+
+def kill_host(cluster, index):
+    for kind in ("metadata", "etcd"):
+        cluster.kill_daemon(kind, index)
+
+
+def test_rolled_back_and_stale_hosts_wait_for_the_late_host(start_cluster):
+    """Each host has a metadata server and an etcd member. Only host 0 knows of the second set of files."""
+    cluster = start_cluster(2)
+    inodes = create_files(cluster, "first")
+    kill_host(cluster, 2)
+    for kind in ("metadata", "etcd"):
+        cluster.save_image(kind, 1, f"{kind}-image")
+    inodes |= create_files(cluster, "second")
+    cluster.kill_daemon("storage", "all")
+    for kind in ("metadata", "etcd"):
+        cluster.restore_image(kind, 1, f"{kind}-image")
+        for index in (1, 2):
+            cluster.start_daemon(kind, index)
+    time.sleep(LATE_START_DELAY_S)
+    assert not cluster.get_status()["has_leader"]
+    cluster.start_daemons()
+    cluster.wait_until_healthy()
+    check_files(cluster, inodes | create_files(cluster, "third"))
+
+
+def test_member_from_before_its_replacement_does_not_vote(start_cluster):
+    cluster = start_cluster(2)
+    inodes = create_files(cluster, "first")
+    for index in (1, 2):
+        cluster.kill_daemon("etcd", index)
+        (cluster.directory / f"etcd-{index}").rename(cluster.directory / f"image{index}")
+        cluster.start_daemons()
+        cluster.wait_until_healthy()
+    inodes |= create_files(cluster, "second")
+    cluster.kill_daemon("storage", "all")
+    cluster.restore_image("etcd", 1, "image1")
+    cluster.start_daemons()
+    cluster.wait_until_healthy()
+    check_files(cluster, inodes | create_files(cluster, "third"))
+
+
+def test_etcd_member_with_a_damaged_last_commit_waits_for_the_late_one(start_cluster):
+    cluster = start_cluster(2)
+    cluster.kill_daemon("etcd", 2)
+    inodes = create_files(cluster, "first")
+    cluster.kill_daemon("storage", "all")
+    log_path = max((cluster.directory / "etcd-1/member/wal").glob("*.wal"))
+    end = len(log_path.read_bytes().rstrip(b"\0"))
+    with log_path.open("r+b") as log:
+        os.pwrite(log.fileno(), bytes(8192), end - 8192)
+    cluster.start_daemon("metadata", "all")
+    for index in (1, 2):
+        cluster.start_daemon("etcd", index)
+    time.sleep(LATE_START_DELAY_S)
+    cluster.start_daemons()
+    cluster.wait_until_healthy()
+    check_files(cluster, inodes | create_files(cluster, "second"))
+
+
+@pytest.mark.parametrize("old_server", [0, 1])
+def test_old_image_does_not_undo_a_deletion(start_cluster, old_server):
+    cluster = start_cluster(2)
+    write_file(cluster, "/file", generate_bytes(1, MIB))
+    image = cluster.get_disk_path(old_server).read_bytes()
+    cluster.run_command("rm", "/file")
+    wait_until(lambda: cluster.get_status()["pending_deletion_count"] == 0)
+    cluster.kill_daemon("storage", "all")
+    cluster.get_disk_path(old_server).write_bytes(image)
+    cluster.start_daemons()
+    cluster.wait_until_healthy()
+    assert " 0 objects" in cluster.run_command("fsck")
+
+
+def test_accepted_loss_merges_the_returned_disk_and_the_replacement(start_cluster):
+    """The returned disk has the older writes, and the replacement has the newer ones and a truncation."""
+    cluster = start_cluster(4)
+    cluster.run_command("layout", "set", "/", "--servers", "0,1")
+    old_data, new_data = generate_bytes(1, 6 * MIB), generate_bytes(2, MIB)
+    write_file(cluster, "/file", old_data)
+    cluster.kill_daemon("storage", 1)
+    with connect_client(cluster) as client, client.open("/file", "r+") as file:
+        file.write_at(MIB // 2, new_data)
+        file.truncate(4 * MIB)
+        file.write_at(5 * MIB, new_data)
+    cluster.kill_daemon("storage", "all")
+    for daemon in [("etcd", "all"), ("metadata", "all"), ("storage", 1), ("storage", 2), ("storage", 3)]:
+        cluster.start_daemon(*daemon)
+    wait_until(lambda: list_up_servers(cluster.get_status()) == [1, 2, 3])
+    cluster.accept_disk_loss()
+    expected = old_data[: MIB // 2] + new_data + old_data[3 * MIB // 2 : 4 * MIB] + bytes(MIB) + new_data
+    assert summarize_bytes(read_file(cluster, "/file")) == summarize_bytes(expected)
+    cluster.start_daemons()
+    cluster.wait_until_healthy()
+    assert summarize_bytes(read_file(cluster, "/file")) == summarize_bytes(expected)
+    cluster.run_command("fsck")
+
+
+@pytest.fixture
+def mounted_cluster(start_cluster):
+    """A cluster and the roots of its two mounts."""
+    cluster = start_cluster(2)
+    roots = [cluster.directory / name for name in INTERFACE_NAMES[1:]]
+    with contextlib.ExitStack() as cleanup:
+        for root in roots:
+            root.mkdir()
+            cluster.run_command("mount", root)
+            cleanup.callback(cluster.run_command, "umount", "--force", root)
+        yield cluster, roots
+
+
+def test_descriptors_and_mappings_of_two_mounts_match_a_model(mounted_cluster):
+    _, roots = mounted_cluster
+    for seed in range(3):
+        with contextlib.closing(DescriptorModel([root / f"file-{seed}" for root in roots], seed)) as model:
+            for _ in range(300):
+                model.run_step()
