@@ -21,12 +21,16 @@ void ReadPages(const KernelRequest& request, MountHandle& handle, uint64_t offse
     if (request.options().cancellation->IsCancelled()) return request.ReplyError(EINTR);
     auto reply = [=, &handle,
                   generation = kernel->BeginPageRead(handle, offset + size)](Result<Buffer> data) {
-      if (!kernel->EndPageRead(generation, offset, size, data ? std::optional(data->view()) : std::nullopt))
+      if (!kernel->EndPageRead(request.GetThreadId(), generation, offset, size,
+                               data ? std::optional(data->view()) : std::nullopt))
         return ReadPages(request, handle, offset, size);
       if (!data) return request.ReplyError(ConvertToErrno(data.error().code));
       ReplyData(request, *data);
       request.mount().files.RecordPageRead(size);
     };
+    // A splice keeps the last page while it waits for the next one, so the size must not grow during that
+    // wait.
+    if (kernel->IsExact() && offset >= kernel->size()) return reply(Buffer());
     request.mount().read_cache.Read(*handle.file, offset, size, nullptr, request.options(), std::move(reply));
   });
 }

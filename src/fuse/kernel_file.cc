@@ -10,7 +10,9 @@ namespace fairfs {
 namespace {
 
 constexpr Duration kRetryInterval = 100ms;
-// A thread has left the system call of its reply once it sleeps or has run for this long.
+// A lease that was used within this time is kept through a notice, because taking it again costs more.
+constexpr Duration kMinLeaseIdleTime = 20ms;
+// A thread has left the system call of its reply once it blocks or has run for this long.
 constexpr Duration kSizeAccessCpuTime = 5ms;
 constexpr Duration kMaxSizeAccessTime = 1500ms;
 constexpr Duration kFirstProbeTimeout = 500us;
@@ -111,6 +113,7 @@ void KernelFile::UpdateWatch() {
 
 void KernelFile::WaitUntilExact(uint32_t thread_id, const CallOptions& options, Task done) {
   size_accesses_.erase(thread_id);
+  use_time_ = context_.executor.GetTime();
   if (MayReadPages()) return done();
   exact_waiters_.emplace_back(options, std::move(done));
   Advance();
@@ -149,7 +152,8 @@ void KernelFile::Advance() {
   if (handles_.empty()) {
     // No step is needed.
   } else if (HasLease()) {
-    if ((needs_parallel_writes || !step_notices_.empty()) && !needs_refresh && !NeedsLease())
+    const bool is_idle = context_.executor.GetTime() - use_time_ >= kMinLeaseIdleTime;
+    if ((needs_parallel_writes || (!step_notices_.empty() && is_idle)) && !needs_refresh && !NeedsLease())
       return GiveUpLease();
     if (needs_refresh || !step_notices_.empty()) return Refresh();
   } else if (NeedsLease() && !leases_.IsLeaderUnreachable()) {
@@ -165,7 +169,7 @@ void KernelFile::FinishStep() {
   is_acquiring_ = false;
   for (NoticeCallback& done : std::exchange(step_notices_, {})) done(HasLease());
   for (Task& done : std::exchange(current_step_waiters_, {})) done();
-  RunExactWaiters(/*is_handle_lost=*/false);
+  RunExactWaiters();
   is_busy_ = false;
   if (!notices_.empty() || !step_waiters_.empty() || !exact_waiters_.empty() || needs_refresh_ ||
       needs_parallel_writes_) {
@@ -174,9 +178,16 @@ void KernelFile::FinishStep() {
   }
 }
 
-void KernelFile::RunExactWaiters(bool is_handle_lost) {
+void KernelFile::HandleLostHandle() {
+  is_handle_lost_ = true;
+  ReleaseLease();
+  RunExactWaiters();
+  GiveUpLease();
+}
+
+void KernelFile::RunExactWaiters() {
   for (auto& [options, done] : std::exchange(exact_waiters_, {})) {
-    if (is_handle_lost || handles_.empty() || MayReadPages() || options.cancellation->IsCancelled()) {
+    if (is_handle_lost_ || handles_.empty() || MayReadPages() || options.cancellation->IsCancelled()) {
       done();
     } else {
       exact_waiters_.emplace_back(std::move(options), std::move(done));
@@ -203,6 +214,7 @@ void KernelFile::GiveUpLease() {
 
 void KernelFile::AcquireLease() {
   is_acquiring_ = true;
+  is_handle_lost_ = false;
   is_shared_ = false;
   grant_number_ = 0;
   leases_.WaitForRegistration([this, self = shared_from_this()] {
@@ -211,11 +223,8 @@ void KernelFile::AcquireLease() {
     const std::shared_ptr<FileHandle> file = handles_.back()->file;
     file->AcquireContentsLease(
         epoch, {kLeaderUnreachableTime}, [this, self, file, epoch](Result<LeaseGrant> grant) {
-          if (!grant && ClassifyError(grant.error().code) == ErrorClass::kPermanent) {
-            // The handle is lost, and reads through it fail or continue as they do without a leader.
-            RunExactWaiters(/*is_handle_lost=*/true);
-            return GiveUpLease();
-          }
+          if (!grant && ClassifyError(grant.error().code) == ErrorClass::kPermanent)
+            return HandleLostHandle();
           if (!grant || !grant->has_contents || epoch != leases_.CreateTicket().epoch) {
             std::ranges::move(std::exchange(current_step_waiters_, {}), std::back_inserter(step_waiters_));
             context_.executor.ScheduleAfter(kRetryInterval, [self] { self->FinishStep(); });
@@ -260,10 +269,8 @@ void KernelFile::QuerySize(absl::AnyInvocable<void(uint64_t)> done) {
           attributes_ = *attributes;
           return done(attributes->size);
         }
-        if (HasLease() && ClassifyError(attributes.error().code) != ErrorClass::kPermanent)
-          return QuerySize(std::move(done));
-        ReleaseLease();
-        RunExactWaiters(/*is_handle_lost=*/true);
+        if (ClassifyError(attributes.error().code) == ErrorClass::kPermanent) return HandleLostHandle();
+        if (HasLease()) return QuerySize(std::move(done));
         GiveUpLease();
       });
 }
@@ -303,7 +310,7 @@ void KernelFile::RecordSizeAccess(uint32_t thread_id) {
 void KernelFile::WaitForSizeAccesses(Task done) {
   for (auto entry = size_accesses_.begin(); entry != size_accesses_.end();) {
     SizeAccess& access = entry->second;
-    const std::optional<Duration> cpu_time = ReadCpuTimeUnlessSleeping(entry->first);
+    const std::optional<Duration> cpu_time = ReadCpuTimeIfRunnable(entry->first);
     if (!access.cpu_time) access.cpu_time = cpu_time;
     const bool has_ended = !cpu_time || *cpu_time - access.cpu_time.value_or(0s) > kSizeAccessCpuTime ||
                            context_.executor.GetTime() - access.reply_time > kMaxSizeAccessTime;
@@ -338,7 +345,7 @@ void KernelFile::PrepareAttributeReply(uint32_t thread_id, const CallOptions& op
       InvalidateAttributes(context_.agent.device(), file_.value);
     send_reply();
   };
-  if (is_seek && !IsExact() && (state_ != State::kUnchecked || NeedsSize()))
+  if (is_seek && (state_ != State::kUnchecked || NeedsSize()))
     return WaitUntilExact(thread_id, options, std::move(finish));
   // The caller may map what another client has written but not yet announced.
   if (!IsExact() || size <= size_ || (!write_ends_.empty() && size <= *write_ends_.rbegin())) return finish();
@@ -364,12 +371,15 @@ uint64_t KernelFile::BeginPageRead(MountHandle& handle, uint64_t end) {
   return IsExact() ? lease_generation_ : 0;
 }
 
-bool KernelFile::EndPageRead(uint64_t lease_generation, uint64_t offset, size_t length,
+bool KernelFile::EndPageRead(uint32_t thread_id, uint64_t lease_generation, uint64_t offset, size_t length,
                              std::optional<std::string_view> data) {
   --running_page_read_count_;
   if (!data) return true;
   const bool is_short = data->size() < length;
   if (lease_generation != 0 && (lease_generation != lease_generation_ || !IsExact())) return false;
+  // Only an exact size ends a splice before the zeros that follow a short read.
+  if (lease_generation == 0 && !is_handle_lost_ && (is_short || !leases_.IsLeaderUnreachable())) return false;
+  if (is_short) RecordSizeAccess(thread_id);
   if (lease_generation == 0 && !std::exchange(is_invalidation_scheduled_, true)) {
     context_.executor.ScheduleAfter(kUnleasedPageLifetime, [this, self = shared_from_this()] {
       is_invalidation_scheduled_ = false;

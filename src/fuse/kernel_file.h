@@ -79,7 +79,7 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   // A read into the page cache. BeginPageRead follows WaitUntilExact. If EndPageRead returns false, the read
   // must be repeated from WaitUntilExact on.
   uint64_t BeginPageRead(MountHandle& handle, uint64_t end);
-  bool EndPageRead(uint64_t lease_generation, uint64_t offset, size_t length,
+  bool EndPageRead(uint32_t thread_id, uint64_t lease_generation, uint64_t offset, size_t length,
                    std::optional<std::string_view> data);
 
   // A write other than a write-back, at the kernel's offsets. `done` runs when it may be answered.
@@ -138,8 +138,8 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   void AcquireLease();
   void Refresh();
   void FinishStep();
-  // With `is_handle_lost`, none of them will get a lease.
-  void RunExactWaiters(bool is_handle_lost);
+  void RunExactWaiters();
+  void HandleLostHandle();
 
   void QuerySize(absl::AnyInvocable<void(uint64_t)> done);
   void WaitForSizeAccesses(Task done);
@@ -165,6 +165,8 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   uint64_t grant_number_ = 0;
   uint64_t lease_generation_ = 1;  // Increases whenever the lease ends.
   bool is_shared_ = false;
+  bool is_handle_lost_ = false;       // The leader refuses it, so reads go on without a lease.
+  TimePoint use_time_;                // Of the last page read or lseek.
   bool had_no_other_writer_ = false;  // When the lease expired.
 
   bool is_busy_ = false;

@@ -67,11 +67,11 @@ ProcessStatus ReadProcessStatus(uint32_t thread_id) {
   return status;
 }
 
-std::optional<Duration> ReadCpuTimeUnlessSleeping(uint32_t thread_id) {
+std::optional<Duration> ReadCpuTimeIfRunnable(uint32_t thread_id) {
   const std::string thread = std::to_string(thread_id);
   char state = 0;
   GetField(ReadProcessFile(thread, "status"), "\nState:") >> state;
-  if (state != 'R' && state != 'D') return std::nullopt;
+  if (state != 'R') return std::nullopt;
   Duration::rep nanoseconds = 0;
   std::istringstream(ReadProcessFile(thread, "schedstat")) >> nanoseconds;
   return Duration(nanoseconds);

@@ -22,8 +22,8 @@ struct ProcessStatus {
 // Does not block on the process.
 ProcessStatus ReadProcessStatus(uint32_t thread_id);
 
-// Returns the thread's CPU time, unless it sleeps interruptibly, is stopped or is gone.
-std::optional<Duration> ReadCpuTimeUnlessSleeping(uint32_t thread_id);
+// Returns the thread's CPU time, unless it is blocked, stopped or gone.
+std::optional<Duration> ReadCpuTimeIfRunnable(uint32_t thread_id);
 // Returns the flags of the pwritev2 call in which the thread waits, or 0 for any other call.
 int ReadWriteFlags(uint32_t thread_id);
 // Returns false if the thread is known to wait in a call that does not rename.

@@ -261,6 +261,21 @@ def test_lock_relative_to_end_uses_real_size(mounts: list[Path]) -> None:
             fcntl.lockf(first, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, 3)
 
 
+def test_concurrent_seeks_return_real_sizes_of_growing_file(mounts: list[Path]) -> None:
+    def seek_to_end(_: int) -> None:
+        with open(mounts[0] / "f", "r+b", 0) as file:
+            size = 0
+            while size < 200:
+                previous_size, size = size, file.seek(0, os.SEEK_END)
+                assert previous_size <= size <= 200
+
+    with open(mounts[1] / "f", "wb", 0) as writer, ThreadPoolExecutor() as pool:
+        results = pool.map(seek_to_end, range(3))
+        for _ in range(200):
+            writer.write(b"x")
+        list(results)
+
+
 def test_working_directory_follows_rename_on_other_mount(mounts: list[Path]) -> None:
     (mounts[0] / "old/child").mkdir(parents=True)
     (mounts[0] / "parent").mkdir()
@@ -346,10 +361,13 @@ def test_lost_mount_delays_writer_briefly_and_serves_nothing_stale(
 
 def test_mapping_is_readable_while_metadata_servers_are_down(cluster: Cluster, mounts: list[Path]) -> None:
     (mounts[0] / "f").write_bytes(b"x" * 256 * PAGE)
-    with open(mounts[1] / "f", "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as mapping:
+    with open(mounts[1] / "f", "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as mapping, ThreadPoolExecutor() as pool:
         cluster.control("kill", "--metadata", "all")
         time.sleep(2.5)  # Longer than the lease.
         assert mapping[0] == ord("x")
+        last_read = pool.submit(READ_PATHS["splice"], file.fileno(), 256 * PAGE - 100, 400)
+        time.sleep(0.2)
         cluster.control("up")
+        assert last_read.result() == b"x" * 100
         (mounts[0] / "f").write_bytes(b"y" * 256 * PAGE)
         wait_until(lambda: mapping[0] == ord("y"))
