@@ -76,8 +76,11 @@ void GetAttributes(fuse_req_t raw_request, fuse_ino_t node, fuse_file_info* info
 // The kernel applies this reply whatever has happened since the request, and no caller sees it.
 void ReplyChangedAttributes(const KernelRequest& request, const FileAttributes& attributes) {
   const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(FileId{attributes.inode});
-  if (kernel) kernel->RecordSizeAccess(request.GetThreadId());
-  SendAttributes(request, kernel ? kernel->AdjustAttributes(attributes) : attributes);
+  if (!kernel) return SendAttributes(request, attributes);
+  kernel->WaitForProbes([request, kernel, attributes] {
+    kernel->RecordSizeAccess(request.GetThreadId());
+    SendAttributes(request, kernel->AdjustAttributes(request.GetThreadId(), attributes));
+  });
 }
 
 // Times outside the years 1678 to 2262 are clamped, as on other file systems.

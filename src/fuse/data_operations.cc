@@ -137,13 +137,13 @@ void Allocate(fuse_req_t raw_request, fuse_ino_t, int mode, off_t offset, off_t 
   if (mode != 0) return request.ReplyError(EOPNOTSUPP);
   const MountHandle& handle = GetHandle(info);
   const uint64_t end = offset + length;
-  handle.file->Truncate(end, /*grow_only=*/true, request.options(),
-                        request.MakeContinuation<FileAttributes>(
-                            [&handle, end](const KernelRequest& self, const FileAttributes&) {
-                              self.mount().files.FindKernelFile(handle.id)->RecordTruncation(
-                                  end, /*grow_only=*/true);
-                              self.ReplyError(0);
-                            }));
+  handle.file->Truncate(
+      end, /*grow_only=*/true, request.options(),
+      request.MakeContinuation<FileAttributes>(
+          [&handle, end](const KernelRequest& self, const FileAttributes&) {
+            self.mount().files.FindKernelFile(handle.id)->RecordTruncation(end, /*grow_only=*/true);
+            self.mount().files.FindKernelFile(handle.id)->WaitForProbes([self] { self.ReplyError(0); });
+          }));
 }
 
 }  // namespace

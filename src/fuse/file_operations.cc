@@ -145,7 +145,7 @@ void ReplyCreated(const KernelRequest& request, const std::shared_ptr<MountHandl
   if (is_empty) kernel.RecordTruncation(0, /*grow_only=*/false);
   kernel.RecordSizeAccess(request.GetThreadId());
   if (is_empty) request.walk().FinishCreate(attributes);
-  attributes = kernel.AdjustAttributes(attributes);
+  attributes = kernel.AdjustAttributes(request.GetThreadId(), attributes);
 
   struct {
     fuse_entry_out entry;

@@ -255,7 +255,11 @@ void KernelFile::Refresh() {
       });
     };
     // Without the lease there were no valid pages, and an invalidation would wait for the waiting reads.
-    is_acquiring_ || !HasLease() ? apply() : InvalidatePages(std::move(apply));
+    WaitForProbes([this, apply = std::move(apply)]() mutable {
+      WaitForSizeAccesses([this, apply = std::move(apply)]() mutable {
+        is_acquiring_ || !HasLease() ? apply() : InvalidatePages(std::move(apply));
+      });
+    });
   });
 }
 
@@ -282,6 +286,8 @@ void KernelFile::ApplySize(Task done) { SendProbe(std::make_shared<SizeProbe>(Si
 // one then confirms the size.
 void KernelFile::SendProbe(const std::shared_ptr<SizeProbe>& probe) {
   const uint32_t number = ++probe->count;
+  ++running_probe_count_;
+  probe_time_ = context_.executor.GetTime();
   const auto send_next = [self = shared_from_this(), probe, number] {
     if (!probe->done || probe->count != number) return;
     self->state_ == State::kExact ? self->SendProbe(probe) : std::exchange(probe->done, nullptr)();
@@ -291,6 +297,7 @@ void KernelFile::SendProbe(const std::shared_ptr<SizeProbe>& probe) {
       {.kind = AgentCommand::Kind::kStat,
        .path = fmt::format("{}/{}-{}", context_.probe_directory, file_, number)},
       [this, probe, send_next](int64_t kernel_size) {
+        --running_probe_count_;
         if (!probe->done) return;
         if (state_ == State::kExact && !handles_.empty() && static_cast<uint64_t>(kernel_size) != size_) {
           if (kernel_size >= 0 && probe->count < kMaxProbeCount) return send_next();
@@ -298,6 +305,16 @@ void KernelFile::SendProbe(const std::shared_ptr<SizeProbe>& probe) {
         }
         std::exchange(probe->done, nullptr)();
       });
+}
+
+void KernelFile::WaitForProbes(Task done) {
+  // After an expiry, a probe may wait for a page read that waits for the caller.
+  if (running_probe_count_ == 0 || context_.executor.GetTime() - probe_time_ > kMaxSizeAccessTime)
+    return done();
+  context_.executor.ScheduleAfter(kFirstProbeTimeout,
+                                  [self = shared_from_this(), done = std::move(done)]() mutable {
+                                    self->WaitForProbes(std::move(done));
+                                  });
 }
 
 void KernelFile::RecordSizeAccess(uint32_t thread_id) {
@@ -322,7 +339,8 @@ void KernelFile::WaitForSizeAccesses(Task done) {
   });
 }
 
-FileAttributes KernelFile::AdjustAttributes(FileAttributes attributes) {
+FileAttributes KernelFile::AdjustAttributes(uint32_t thread_id, FileAttributes attributes) {
+  if (running_probe_count_ != 0) RecordSizeAccess(thread_id);  // Its reply may do the work of a probe.
   attributes_ = attributes;
   if (state_ != State::kUnchecked) attributes.size = IsUnbounded() ? kUnboundedSize : size_;
   return attributes;
@@ -334,7 +352,7 @@ void KernelFile::PrepareAttributeReply(uint32_t thread_id, const CallOptions& op
   Task finish = [this, self = shared_from_this(), thread_id, size, is_seek,
                  send_reply = std::move(send_reply)]() mutable {
     if (IsExact() && !write_ends_.empty() && size <= *write_ends_.rbegin()) size_ = std::max(size_, size);
-    if (is_seek) RecordSizeAccess(thread_id);
+    if (is_seek || running_probe_count_ != 0) RecordSizeAccess(thread_id);
     // Without a lease, lseek can only rely on the kernel to apply the reply. The next step undoes that.
     if (is_seek && IsUnbounded()) {
       state_ = State::kUnchecked;
@@ -347,9 +365,10 @@ void KernelFile::PrepareAttributeReply(uint32_t thread_id, const CallOptions& op
   };
   if (is_seek && (state_ != State::kUnchecked || NeedsSize()))
     return WaitUntilExact(thread_id, options, std::move(finish));
-  // The caller may map what another client has written but not yet announced.
-  if (!IsExact() || size <= size_ || (!write_ends_.empty() && size <= *write_ends_.rbegin())) return finish();
-  needs_refresh_ = is_shared_ = true;
+  // The caller may go on to map what another client has written but not yet announced.
+  const bool is_own_size = size <= size_ || (!write_ends_.empty() && size <= *write_ends_.rbegin());
+  if (!HasLease() || (is_own_size && !is_acquiring_ && running_probe_count_ == 0)) return finish();
+  if (!is_own_size) needs_refresh_ = is_shared_ = true;
   step_waiters_.push_back(std::move(finish));
   Advance();
 }
@@ -447,10 +466,13 @@ void KernelFile::EndWrite(const Write& write, std::optional<uint64_t> offset, Ta
       return ApplySize(std::move(done));
     done();
   };
-  if (write.page_read_count == page_read_count_ || !IsExact()) return finish();
+  if (!IsExact() || (write.page_read_count == page_read_count_ && running_probe_count_ == 0)) return finish();
   // A page that was read during the write may lack it.
-  SendInvalidation(write.offset, write.end - write.offset,
-                   [finish = std::move(finish)](bool) mutable { finish(); });
+  WaitForProbes([this, write, finish = std::move(finish)]() mutable {
+    if (!IsExact() || !has_pages_) return finish();
+    SendInvalidation(write.offset, write.end - write.offset,
+                     [finish = std::move(finish)](bool) mutable { finish(); });
+  });
 }
 
 void KernelFile::WaitForInvalidation(std::weak_ptr<Task> done) {

@@ -66,7 +66,7 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   void WaitUntilExact(uint32_t thread_id, const CallOptions& options, Task done);
 
   // Returns `attributes` with the size for a reply that the kernel applies and no caller sees.
-  FileAttributes AdjustAttributes(FileAttributes attributes);
+  FileAttributes AdjustAttributes(uint32_t thread_id, FileAttributes attributes);
   const FileAttributes& attributes() const { return attributes_; }
   // Runs `send_reply` when a reply with the real `size` cannot disturb the kernel's. For lseek, which
   // returns the kernel's size in place of the reply's, `is_seek` must be set.
@@ -74,6 +74,9 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
                              Task send_reply);
   // The thread sets or reads the kernel's size after its reply, so that must not change meanwhile.
   void RecordSizeAccess(uint32_t thread_id);
+  // A lookup that applies a size goes on to zero and drop the cached bytes past it, at any later time. This
+  // runs `done` once such lookups have ended, so that the file may grow.
+  void WaitForProbes(Task done);
   void RecordTruncation(uint64_t size, bool grow_only);
 
   // A read into the page cache. BeginPageRead follows WaitUntilExact. If EndPageRead returns false, the read
@@ -184,7 +187,9 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
     std::optional<Duration> cpu_time;
   };
   std::map<uint32_t, SizeAccess> size_accesses_;  // By thread.
-  TimePoint size_change_time_;                    // Between an exact and an unbounded size.
+  uint32_t running_probe_count_ = 0;
+  TimePoint probe_time_;        // Of the last one.
+  TimePoint size_change_time_;  // Between an exact and an unbounded size.
   uint64_t last_exact_size_ = 0;
   std::multiset<uint64_t> write_ends_;  // Of the writes in flight.
   uint64_t written_end_ = 0;            // Of the writes that have ended during a size query.

@@ -11,7 +11,8 @@ constexpr size_t kMinDirectoryEntrySize = 32;
 // Without a timeout no caller sees the size, and the kernel's size matters only while the file is open.
 void ReplyNode(const KernelRequest& request, NodeId node, const FileAttributes& attributes) {
   const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(FileId{node});
-  fuse_entry_param entry = BuildEntry(node, kernel ? kernel->AdjustAttributes(attributes) : attributes);
+  fuse_entry_param entry =
+      BuildEntry(node, kernel ? kernel->AdjustAttributes(request.GetThreadId(), attributes) : attributes);
   const Duration timeout =
       node == attributes.inode ? request.mount().files.GetAttributeTimeout(attributes) : 0s;
   entry.attr_timeout = ConvertToSeconds(timeout);

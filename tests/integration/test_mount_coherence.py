@@ -276,6 +276,30 @@ def test_concurrent_seeks_return_real_sizes_of_growing_file(mounts: list[Path]) 
         list(results)
 
 
+def test_concurrent_readers_of_growing_file_get_all_bytes_and_no_zeros(mounts: list[Path]) -> None:
+    """The pauses make the readers' mount give its lease up and take it again."""
+    record_size, record_count = 2503, 150
+
+    def follow_file(seed: int) -> None:
+        generator, size = random.Random(seed), 0
+        with open(mounts[0] / "f", "r+b", 0) as file:
+            while size < record_size * record_count:
+                size = os.fstat(file.fileno()).st_size
+                offset = max(size - record_size, 0)
+                read_path = generator.choice(["mmap", "lseek", "sendfile", "splice"])
+                data = READ_PATHS[read_path](file.fileno(), offset, 5 * record_size)
+                assert b"\0" not in data and offset + len(data) >= size, read_path
+                time.sleep(generator.choice([0, 0, 0.01, 0.06]))
+
+    generator = random.Random(0)
+    with open(mounts[1] / "f", "wb", 0) as writer, ThreadPoolExecutor() as pool:
+        results = pool.map(follow_file, range(3))
+        for _ in range(record_count):
+            writer.write(b"x" * record_size)
+            time.sleep(generator.choice([0, 0, 0.002, 0.03, 0.05]))
+        list(results)
+
+
 def test_working_directory_follows_rename_on_other_mount(mounts: list[Path]) -> None:
     (mounts[0] / "old/child").mkdir(parents=True)
     (mounts[0] / "parent").mkdir()
