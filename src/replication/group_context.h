@@ -10,6 +10,7 @@
 #include "replication/peer_messages.h"
 #include "replication/replica_storage.h"
 #include "replication/space_ledger.h"
+#include "replication/streaming_replica.h"
 
 namespace fairfs {
 
@@ -25,6 +26,7 @@ struct DiskContext {
   std::map<JobId, std::weak_ptr<void>> large_plans;  // See PlanClientRead.
   uint32_t catch_up_count = 0;  // In progress; they share the bytes that the disk may have in flight.
   GrowthTracker growth;
+  ReplicaRunClock run_clock;
 
   Store& GetStore() const { return storage.GetStore(); }
   uint64_t GetFreeBytes() const { return GetStore().GetUsage().free_bytes; }

@@ -261,6 +261,10 @@ void GroupReplica::Replicate(ReplicateRequest request, Buffer payload, Callback<
     return done(ForwardError(verified));
   }
   HandleCommitNotice(request.committed_below);
+  if (!request.record.pieces.empty()) {
+    group_->disk.run_clock.RecordReplicaWrite(request.record.pieces.front().extent.version.sequence,
+                                              payload.size());
+  }
   const ObjectId object = request.record.object;
   group_->disk.storage.SubmitWrite(request.tag, /*is_replica=*/true, std::move(request.record),
                                    std::move(payload),

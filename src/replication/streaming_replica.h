@@ -10,9 +10,29 @@ namespace fairfs {
 // logs. Each member streams every other one. See journal/read-ahead.md.
 constexpr uint64_t ComputeSequenceStep(uint64_t payload_size) { return 1 + payload_size / kKiB; }
 
+// Returns the index (0 or 1) of the synced member that streams the write whose version has `sequence`.
+uint32_t ComputeStreamingReplica(uint64_t sequence);
+
 // Returns the index (0 or 1) of the synced member that streams `extent`, which `object` has. All extents of
 // one stripe unit have the same result, so that one member serves any request.
 uint32_t FindStreamingReplica(Store& store, const ObjectId& object, const Extent& extent,
                               uint32_t stripe_unit);
+
+// The source of sequences for all groups whose primary is one disk. The groups of a disk are interleaved in
+// its log, so it reads long ranges only if its runs in all of them coincide. Hence the clock advances with
+// every write in the log, and converges to one run's distance from the clocks of the disk's primaries. That
+// is possible for all disks if the pairs form a bipartite graph. See journal/restart-reads.md.
+class ReplicaRunClock {
+ public:
+  // Never decreases.
+  uint64_t sequence() const { return sequence_; }
+
+  void RecordPrimaryWrite(uint64_t payload_size) { sequence_ += ComputeSequenceStep(payload_size); }
+  // `primary_sequence` is the sequence of the write's version.
+  void RecordReplicaWrite(uint64_t primary_sequence, uint64_t payload_size);
+
+ private:
+  uint64_t sequence_ = 0;
+};
 
 }  // namespace fairfs

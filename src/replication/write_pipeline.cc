@@ -100,6 +100,8 @@ void WritePipeline::Write(WriteRequest request, Buffer payload, Callback<WriteRe
     }
   }
 
+  next_sequence_ = std::max(next_sequence_, group_->disk.run_clock.sequence());
+  group_->disk.run_clock.RecordPrimaryWrite(payload.size());
   // A retry is written again with its first version: that changes nothing on a member that has it, and
   // puts it on a member that has joined since.
   const Version version = status.version.value_or(Version{group_->info.epoch, next_sequence_});

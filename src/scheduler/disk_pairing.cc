@@ -9,7 +9,8 @@
 namespace fairfs {
 namespace {
 
-constexpr size_t kBlockSize = 32;
+constexpr size_t kBlockSize = 64;
+constexpr uint32_t kMaxScheduledPartnerCount = 31;
 // Two disks whose weights differ by at most this fraction become each other's only partner.
 constexpr double kMatchingTolerance = 0.05;
 
@@ -45,13 +46,14 @@ uint32_t ComputeUnpairedWeight(const Block& block) {
   return 2 * heaviest - std::min(2 * heaviest, SumWeights(block));
 }
 
-// Returns the index of the disk's partner in one round of a round-robin tournament (the circle method).
+// Returns the index of the disk's partner in round `seed`. Even indexes pair with odd ones, because only in a
+// bipartite graph can each disk stream the same parts of its log for all of its groups. See ReplicaRunClock.
 uint32_t GetScheduledPartner(const PairingDisk& disk, uint64_t seed) {
-  const uint32_t round_count = (disk.block_size - 1) | 1;
-  const auto round = static_cast<uint32_t>(seed % round_count);
-  if (disk.index_in_block == round_count) return round;
-  if (disk.index_in_block == round) return round_count;
-  return (2 * round + round_count - disk.index_in_block) % round_count;
+  const uint32_t index_count = (disk.block_size + 1) / 2 * 2;
+  const auto distance =
+      static_cast<uint32_t>(seed % std::min(index_count / 2, kMaxScheduledPartnerCount) * 2 + 1);
+  return (disk.index_in_block + (disk.index_in_block % 2 == 0 ? distance : index_count - distance)) %
+         index_count;
 }
 
 // Sorts by decreasing weight. Scheduled partners of equal weight become neighbours and precede the other

@@ -16,9 +16,9 @@ struct PairingDisk {
   uint32_t block_size = 0;
 };
 
-// Returns the disks that are not removed, divided into blocks of about 32 that span as many failure
+// Returns the disks that are not removed, divided into blocks of about 64 that span as many failure
 // domains as possible, in order of block. Disks pair inside their block, which bounds the number of groups,
-// and lets that many partners restore a disk in parallel.
+// and lets half of them restore a disk in parallel.
 // The result depends on server, slot and domain only, so it survives failures and disk replacements.
 std::vector<PairingDisk> ListDisksByBlock(const ClusterMap& map);
 

@@ -93,6 +93,15 @@ TEST_F(PlacementTest, SegmentsOfOneFileGiveEachDiskEachPartnerInTurn) {
   EXPECT_EQ(groups_.size(), 64 * 31 / 2);
 }
 
+TEST_F(PlacementTest, MatchingsOfEqualDisksFormOneBipartiteGraph) {
+  for (const uint32_t server_count : {8, 14, 64}) {
+    BuildCluster(server_count);
+    groups_.clear();
+    for (uint64_t seed = 0; seed < 100; ++seed) PlaceAndSum({.segment_index = 1, .file_seed = seed});
+    for (const auto& [primary, secondary] : groups_) EXPECT_NE(primary.value % 2, secondary.value % 2);
+  }
+}
+
 TEST_F(PlacementTest, AvoidsDisksWithAnOverdueReportOrAnExcessBacklogOfTheSameJob) {
   BuildCluster(16);
   const JobId job = MakeJobId("wide");
@@ -128,7 +137,7 @@ TEST_F(PlacementTest, ThreeServersFormACycle) {
   for (const size_t disk : {15, 14, 6}) EXPECT_DOUBLE_EQ(fractions[disk], 2.0 / 3);
 }
 
-TEST_F(PlacementTest, SkipsDeadDrainingAndFullDisksWithoutNewGroups) {
+TEST_F(PlacementTest, SkipsDeadDrainingAndFullDisksWithFewestNewGroups) {
   BuildCluster(32);
   for (uint64_t seed = 0; seed < 200; ++seed) PlaceAndSum({.segment_index = 1, .file_seed = seed});
   const size_t group_count = groups_.size();
@@ -139,7 +148,8 @@ TEST_F(PlacementTest, SkipsDeadDrainingAndFullDisksWithoutNewGroups) {
   for (size_t disk = 0; disk < fractions.size(); ++disk) {
     EXPECT_NEAR(fractions[disk], disk == 1 || disk == 9 || disk == 10 ? 0 : 2.0 / 29, 1e-9) << disk;
   }
-  EXPECT_EQ(groups_.size(), group_count);
+  // The halves of the block now differ in size, so equal loads need one pair inside the larger half.
+  EXPECT_EQ(groups_.size(), group_count + 1);
 }
 
 TEST_F(PlacementTest, ErrorsNameTheCause) {
