@@ -40,3 +40,8 @@ On the new controller, 3 of the first 5,500 seeds failed, each after `accept-los
   destroys such a copy only if nothing was in progress at the failover.
 - In one, the simulated administrator accepted the loss just as another disk was being declared down. It now requires a
   recent heartbeat from every disk that exists.
+
+That last fix was too weak: a later seed lost a write when a disk was suspended between the administrator's look at the map and
+the request. The request now lists the disks that may be given up, and the leader refuses it for any other, and for a suspended one. Longer
+runs also found a mark for an old image that outlived the repair and made a later merge wait for nothing, and histories with
+a hundred unknown outcomes in one unit, for which the checker tried exponentially many orders.

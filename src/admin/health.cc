@@ -122,15 +122,11 @@ Json DescribeDisks(const ClusterConfig& config, const ClusterStatus& status,
 }
 
 std::string DescribeWait(const ClusterMap& map, const GroupInfo& group) {
-  const std::vector<DiskId> holders = ListHolders(group);
-  std::vector<DiskId> offline_disks;
-  std::ranges::copy_if(holders, std::back_inserter(offline_disks),
-                       [&](DiskId disk) { return !map.disks[disk.value].is_up; });
-  std::ranges::sort(offline_disks);
+  const std::vector<DiskId> offline_disks = ListOfflineHolders(map.disks, group);
   if (offline_disks.empty())
     return "only old or damaged copies; `fairfs disk accept-loss` serves what remains";
   const std::string disks = fmt::format("disk {}", fmt::join(offline_disks, " or "));
-  if (offline_disks.size() == holders.size()) {
+  if (offline_disks.size() == ListHolders(group).size()) {
     return fmt::format(
         "no copy online, and wait for {}; if all are permanently lost, `fairfs disk accept-loss {}` gives up "
         "their data",

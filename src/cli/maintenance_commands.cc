@@ -179,8 +179,8 @@ Result<void> AcceptLoss(AdminClient& client, const MaintenanceArguments& argumen
     if (IsDetached(group) || !IsWaiting(map.disks, group) ||
         std::ranges::none_of(ListHolders(group), is_selected))
       continue;
-    const Result<EmptyReply> accepted =
-        client.CallLeader(ChangeGroupRequest{.group = group.id, .epoch = group.epoch});
+    const Result<EmptyReply> accepted = client.CallLeader(ChangeGroupRequest{
+        .group = group.id, .epoch = group.epoch, .lost_disks = ListOfflineHolders(map.disks, group)});
     if (accepted) {
       ++group_count;
     } else if (accepted.error().code != ErrorCode::kAlreadyExists) {

@@ -136,7 +136,7 @@ Result<void> ClusterState::ChangeGroup(const ChangeGroupRequest& request) {
                      request.group, request.epoch, request.member);
   }
   if (!request.replacement) {
-    Result<GroupInfo> merging = controller_.AcceptLoss(map_, *current);
+    Result<GroupInfo> merging = controller_.AcceptLoss(map_, *current, request.lost_disks);
     FAIRFS_RETURN_IF_ERROR(merging);
     SubmitChanges({.groups = {std::move(*merging)}});
     return {};

@@ -131,6 +131,7 @@ struct ChangeGroupRequest {
   // If present, this disk joins, and `member` leaves once it is synced. Otherwise `member` is unused, and a
   // group that waits for a disk continues with the copies that are online; whatever they lack is lost.
   std::optional<DiskId> replacement;
+  std::vector<DiskId> lost_disks;  // Without `replacement`: the only disks that may be given up.
 };
 
 // Gives each group that a restore has detached the disks that now hold its data as members.

@@ -161,6 +161,11 @@ bool DiskMonitor::IsUp(const DiskInfo& disk) const {
          clock_ >= observation->suspension_end;
 }
 
+bool DiskMonitor::IsSuspended(const DiskInfo& disk) const {
+  const Observation* observation = FindObservation(disk);
+  return observation != nullptr && clock_ < observation->suspension_end;
+}
+
 bool DiskMonitor::WasSuspended(const DiskInfo& disk) const {
   const Observation* observation = FindObservation(disk);
   return observation != nullptr && observation->suspension_end != Duration() &&

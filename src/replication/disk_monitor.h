@@ -45,6 +45,8 @@ class DiskMonitor {
   // Falls back to the value in the map if the disk has not reported to this leader.
   uint64_t GetFreeBytes(const DiskInfo& disk) const;
   bool IsUp(const DiskInfo& disk) const;
+  // True if the disk is down only because it cannot reach a partner.
+  bool IsSuspended(const DiskInfo& disk) const;
   // True if this incarnation has been unable to reach a partner in the last minutes.
   bool WasSuspended(const DiskInfo& disk) const;
   // True if the disk is up and has reported recently, and also after `time`.

@@ -92,6 +92,13 @@ std::vector<DiskId> ListHolders(const GroupInfo& group) {
   return disks;
 }
 
+std::vector<DiskId> ListOfflineHolders(std::span<const DiskInfo> disks, const GroupInfo& group) {
+  std::vector<DiskId> holders = ListHolders(group);
+  std::erase_if(holders, [&](DiskId disk) { return disks[disk.value].is_up; });
+  std::ranges::sort(holders);
+  return holders;
+}
+
 void RecordPastMembership(const GroupInfo& previous, GroupInfo& next) {
   next.past_memberships.clear();
   for (PastMembership& membership : ListMemberships(previous)) {

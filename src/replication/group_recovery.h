@@ -27,6 +27,9 @@ bool IsWaiting(std::span<const DiskInfo> disks, const GroupInfo& group);
 // Returns the present members, and then the past members.
 std::vector<DiskId> ListHolders(const GroupInfo& group);
 
+// Returns the holders that are down, sorted.
+std::vector<DiskId> ListOfflineHolders(std::span<const DiskInfo> disks, const GroupInfo& group);
+
 // Adds the membership of `previous`, whose epoch ends, to `next.past_memberships`.
 void RecordPastMembership(const GroupInfo& previous, GroupInfo& next);
 

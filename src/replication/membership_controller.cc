@@ -238,7 +238,7 @@ class MapPlanner {
     }
     if (is_changed && group.CountSyncedMembers() >= kReplicaCount) {
       group.past_memberships.clear();
-      std::erase_if(group.incomplete_disks, [&](DiskId disk) { return group.FindMember(disk) == nullptr; });
+      group.incomplete_disks.clear();
     }
     return is_changed;
   }
@@ -415,12 +415,20 @@ ClusterMapUpdate MembershipController::PlanChanges(const ClusterMap& map, TimePo
   return update;
 }
 
-Result<GroupInfo> MembershipController::AcceptLoss(const ClusterMap& map, const GroupInfo& group) const {
+Result<GroupInfo> MembershipController::AcceptLoss(const ClusterMap& map, const GroupInfo& group,
+                                                   const std::vector<DiskId>& lost_disks) const {
   if (IsDetached(group))
     return MakeError(ErrorCode::kInvalidArgument, "group {} awaits `fairfs metadata attach`", group.id);
   if (!IsWaiting(map.disks, group))
     return MakeError(ErrorCode::kAlreadyExists, "group {} no longer waits for a disk", group.id);
   const std::vector<DiskId> holders = ListHolders(group);
+  for (const DiskId holder : holders) {
+    if (map.disks[holder.value].is_up) continue;
+    if (monitor_.IsSuspended(map.disks[holder.value]))
+      return MakeError(ErrorCode::kUnavailable, "disk {} is running but cannot reach a partner", holder);
+    if (std::ranges::count(lost_disks, holder) == 0)
+      return MakeError(ErrorCode::kAlreadyExists, "disk {} of group {} has just gone down", holder, group.id);
+  }
   std::vector<OnlineCopy> copies;
   const DiskInfo* emptiest_disk = nullptr;
   for (const DiskInfo& disk : map.disks) {

@@ -28,8 +28,10 @@ class MembershipController {
   ClusterMapUpdate PlanChanges(const ClusterMap& map, TimePoint now);
 
   // Returns the next epoch of a waiting group, which merges the copies that are online. Without any, the
-  // group is empty. Fails with kAlreadyExists if the group does not wait.
-  Result<GroupInfo> AcceptLoss(const ClusterMap& map, const GroupInfo& group) const;
+  // group is empty. Fails with kAlreadyExists if the group does not wait, or also for a disk that is not in
+  // `lost_disks`.
+  Result<GroupInfo> AcceptLoss(const ClusterMap& map, const GroupInfo& group,
+                               const std::vector<DiskId>& lost_disks) const;
 
   const DiskMonitor& monitor() const { return monitor_; }
   // Returns the latest report of the disk's registered incarnation, or nullptr.

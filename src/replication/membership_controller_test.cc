@@ -150,6 +150,19 @@ TEST_F(MembershipControllerTest, DamagedMemberIsNotDemotedForOneThatHasJustFaile
   EXPECT_EQ(DescribeMembers(), "0 2?");
 }
 
+TEST_F(MembershipControllerTest, IncompleteDiskIsForgottenOnceTwoMembersAreSynced) {
+  reports_[1].log_sequence = 50;
+  RunFor(300ms);
+  silent_servers_ = {1};
+  RunFor(20s);
+  Restart(1, /*opened_sequence=*/49);
+  RunFor(300ms);
+  EXPECT_THAT(map_.groups[0].incomplete_disks, testing::ElementsAre(DiskId{1}));
+  FinishBackfill(2);
+  EXPECT_EQ(DescribeMembers(), "0 2");
+  EXPECT_THAT(map_.groups[0].incomplete_disks, testing::IsEmpty());
+}
+
 TEST_F(MembershipControllerTest, RepeatedRestartsDoNotGrowTheGroupRecord) {
   for (int restart = 0; restart < 20; ++restart) {
     Restart(1);

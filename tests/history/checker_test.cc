@@ -99,6 +99,19 @@ TEST_F(CheckerTest, AcceptsUnknownWriteThatTakesEffectLate) {
   EXPECT_THAT(Check(), IsEmpty());
 }
 
+TEST_F(CheckerTest, OrdersManyUnknownWritesThatOnlyOneReadShows) {
+  constexpr uint64_t kPairCount = 100;
+  std::vector<std::pair<OperationId, uint64_t>> runs;
+  for (uint64_t index = 0; index < kPairCount; ++index) {
+    const OperationId first = Fail(Begin(kWrite, 24 * index, 16), ErrorCode::kOutcomeUnknown);
+    const OperationId second = Fail(Begin(kWrite, 24 * index + 8, 16), ErrorCode::kOutcomeUnknown);
+    runs.emplace_back(first, index % 2 == 0 ? 8 : 16);
+    runs.emplace_back(second, index % 2 == 0 ? 16 : 8);
+  }
+  Read(0, 24 * kPairCount, runs);
+  EXPECT_THAT(Check(), IsEmpty());
+}
+
 TEST_F(CheckerTest, RejectsUnknownWriteThatIsReadAndThenLost) {
   const OperationId first = Write(0, 64);
   const OperationId unknown = Begin(kWrite, 0, 64);

@@ -5,6 +5,7 @@
 // - Under that rule, two states with the same linearized operations differ only in which bytes are zero.
 // - A write with an unknown outcome is dropped if no read saw it; otherwise it precedes those reads.
 // - A truncation with an unknown outcome is optional. A state is skipped if it has been reached with fewer.
+// - A write waits for those that a read proves to be older.
 // - Only the writes that conflict with the most urgent access are tried; the others can wait.
 #include "history/unit_checker.h"
 
@@ -25,8 +26,9 @@ using Content = std::vector<DataRun>;  // Contiguous; neighbours have different 
 // The part of an operation that lies in the unit.
 struct Access {
   const Operation* operation = nullptr;
-  TimePoint deadline;  // TimePoint::max() if the operation is optional.
-  Content content;     // The bytes that it stores or returns.
+  TimePoint deadline;                     // TimePoint::max() if the operation is optional.
+  Content content;                        // The bytes that it stores or returns.
+  std::vector<OperationId> older_writes;  // Those with an unknown outcome that a read proves to precede it.
   bool is_linearized = false;
   size_t previous = 0;  // The list of the accesses that are not linearized, in order of start time.
   size_t next = 0;
@@ -105,7 +107,10 @@ void TightenDeadlines(std::vector<Access>& accesses) {
       if (older->operation->IsSuccessful()) continue;
       for (const DataRun& other : read.content) {
         if (other.source == kNoWrite || !HaveOverlap(other, older->content.front())) continue;
-        precedences.emplace_back(older, writes.at(other.source));
+        Access* newer = writes.at(other.source);
+        if (newer == older || std::ranges::count(newer->older_writes, run.source) != 0) continue;
+        newer->older_writes.push_back(run.source);
+        precedences.emplace_back(older, newer);
       }
     }
   }
@@ -145,6 +150,7 @@ class UnitSearch {
   const uint64_t unit_offset_;
   std::vector<Access> accesses_;  // The last one is the head of the list.
   absl::flat_hash_map<OperationId, std::vector<Observation>> observations_;  // In order of read_index.
+  absl::flat_hash_map<OperationId, size_t> indexes_;
   size_t required_count_ = 0;  // The accesses that are neither optional nor linearized.
   std::vector<size_t> order_;
   uint64_t order_hash_ = 0;            // Depends only on the set of required accesses in `order_`.
@@ -168,6 +174,7 @@ UnitSearch::UnitSearch(uint64_t unit_offset, const std::vector<const Operation*>
   std::ranges::sort(accesses_, {}, [](const Access& access) { return access.operation->start_time; });
 
   for (size_t index = 0; index < accesses_.size(); ++index) {
+    indexes_[accesses_[index].operation->id] = index;
     if (accesses_[index].deadline != TimePoint::max()) ++required_count_;
     if (!accesses_[index].IsRead()) continue;
     for (const DataRun& run : accesses_[index].content) {
@@ -192,6 +199,8 @@ std::optional<Violation> UnitSearch::Run() {
     const size_t index = frame.candidates.back();
     frame.candidates.pop_back();
     const DataRun& written = accesses_[index].content.front();
+    const auto is_linearized = [&](OperationId id) { return accesses_[indexes_.at(id)].is_linearized; };
+    if (!std::ranges::all_of(accesses_[index].older_writes, is_linearized)) continue;
     if (HidesExpectedData(frame.content, written)) continue;
     if (accesses_[index].deadline == TimePoint::max() && !MayRevealZeros(frame.content, written)) continue;
     Linearize(index);

@@ -32,7 +32,9 @@ def test_old_image_waits_for_the_late_server(start_cluster: Callable[..., Cluste
     assert read_stored_file(cluster, tmp_path) == data
 
 
-def test_accept_loss_continues_after_a_blank_disk(start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+def test_accept_loss_continues_after_a_blank_disk(
+    start_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
     cluster = start_cluster("--servers", 2, "--disk-size", "64MiB")
     data = put_random_file(cluster, tmp_path, MIB)
     cluster.control("kill", "--server", 1)

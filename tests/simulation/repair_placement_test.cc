@@ -67,7 +67,7 @@ TEST_F(RepairPlacementTest, ShortRestartMovesNoOldData) {
   primary_->Start();
   ASSERT_OK(cluster_->WaitUntilSettled());
   EXPECT_EQ(fetch_count_, 0);
-  EXPECT_NEAR(GetUsedBytes(*primary_), used_bytes, kFileSize / 4);
+  EXPECT_NEAR(GetUsedBytes(*primary_), used_bytes, 0.25 * kFileSize);
 }
 
 TEST_F(RepairPlacementTest, BlankDiskThatReturnsLateIsFilledInTheBackground) {

@@ -172,7 +172,7 @@ TEST_F(ReplicationTrapTest, Trap6OldOrEmptyDiskNeverAnswersInPlaceOfTheGoodCopy)
       // No other copy can confirm that the restarted secondary is complete.
       RunFor(10s);
       EXPECT_TRUE(IsPending(read));
-      ASSERT_OK(cluster_->AcceptLoss(*cluster_->GetStatus().value().map.FindGroup(group_)));
+      ASSERT_OK(cluster_->AcceptLoss(cluster_->GetStatus().value().map, group_));
     }
     EXPECT_THAT(ExpectSuccess(read).runs, ElementsAre(DataRun{0, kLength, write}));
     EXPECT_OK(cluster_->CheckReplicasAreEqual(cluster_->WaitUntilSettled().value().map));

@@ -13,6 +13,8 @@ class RestartTest : public Scenario {
   static MemoryImage CopyImage(StorageHost& host) { return host.disks().front().image(); }
   GroupInfo GetGroup() { return *cluster_->GetStatus().value().map.FindGroup(group_); }
 
+  Result<void> AcceptLoss() { return cluster_->AcceptLoss(cluster_->GetStatus().value().map, group_); }
+
   void KillServers() {
     for (SimulatedHost& host : cluster_->storage_hosts()) host.Kill();
     for (SimulatedHost& host : cluster_->metadata_hosts()) host.Kill();
@@ -157,19 +159,30 @@ TEST_F(RestartTest, AcceptLossMergesTheFormerMemberAndTheReplacement) {
   HealNetwork();
   for (SimulatedHost* host : cluster_->hosts()) host->Start();
   ExpectGroupToWait();
-  ASSERT_OK(cluster_->AcceptLoss(GetGroup()));
+  ASSERT_OK(AcceptLoss());
   ExpectBothWrites(write);
   ExpectEqualReplicas();
 }
 
 TEST_F(RestartTest, AcceptLossContinuesWithoutTheDeadMember) {
   StartCluster();
-  EXPECT_ERROR(cluster_->AcceptLoss(GetGroup()), ErrorCode::kAlreadyExists);
+  EXPECT_ERROR(AcceptLoss(), ErrorCode::kAlreadyExists);
   KillServers();
   StartHostsExcept(*secondary_);
   ExpectGroupToWait();
-  ASSERT_OK(cluster_->AcceptLoss(GetGroup()));
+  ASSERT_OK(AcceptLoss());
   ExpectBothWrites(Run(0, MakeWrite(kLength)).id);
+}
+
+TEST_F(RestartTest, AcceptLossDoesNotGiveUpADiskThatFailedAfterTheDecision) {
+  StartCluster();
+  KillServers();
+  StartHostsExcept(*secondary_);
+  ExpectGroupToWait();
+  const ClusterMap map = cluster_->GetStatus().value().map;
+  primary_->Kill();
+  RunFor(2s);
+  EXPECT_ERROR(cluster_->AcceptLoss(map, group_), ErrorCode::kAlreadyExists);
 }
 
 TEST_F(RestartTest, AcceptLossEmptiesGroupWithNoCopy) {
@@ -177,7 +190,7 @@ TEST_F(RestartTest, AcceptLossEmptiesGroupWithNoCopy) {
   for (StorageHost* host : {primary_, secondary_}) WipeDisks(*host);
   for (SimulatedHost* host : cluster_->hosts()) host->Start();
   RunFor(10s);
-  ASSERT_OK(cluster_->AcceptLoss(GetGroup()));
+  ASSERT_OK(AcceptLoss());
   ExpectData(1, Run(0, MakeWrite()).id);
   ExpectEqualReplicas();
 }

@@ -100,8 +100,12 @@ Result<void> SimulatedCluster::MoveMember(const GroupInfo& group, DiskId member,
   return {};
 }
 
-Result<void> SimulatedCluster::AcceptLoss(const GroupInfo& group) {
-  FAIRFS_RETURN_IF_ERROR(CallLeader(ChangeGroupRequest{MakeMutationContext(), group.id, group.epoch}));
+Result<void> SimulatedCluster::AcceptLoss(const ClusterMap& map, GroupId id) {
+  const GroupInfo& group = *map.FindGroup(id);
+  FAIRFS_RETURN_IF_ERROR(CallLeader(ChangeGroupRequest{.context = MakeMutationContext(),
+                                                       .group = id,
+                                                       .epoch = group.epoch,
+                                                       .lost_disks = ListOfflineHolders(map.disks, group)}));
   return {};
 }
 
@@ -125,7 +129,7 @@ void SimulatedCluster::AcceptLossOfDestroyedDisks(const ClusterStatus& status) {
     };
     // This fails if the group has continued meanwhile.
     if (IsWaiting(map.disks, group) && std::ranges::any_of(ListHolders(group), is_destroyed))
-      std::ignore = AcceptLoss(group);
+      std::ignore = AcceptLoss(map, group.id);
   }
 }
 

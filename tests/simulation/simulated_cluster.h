@@ -49,7 +49,8 @@ class SimulatedCluster {
   Result<ClusterStatus> GetStatus();
   Result<void> SetDiskMode(DiskId disk, DiskMode mode);
   Result<void> MoveMember(const GroupInfo& group, DiskId member, DiskId replacement);
-  Result<void> AcceptLoss(const GroupInfo& group);
+  // Gives up the disks that are down in `map`.
+  Result<void> AcceptLoss(const ClusterMap& map, GroupId id);
   Result<void> CreateFile(uint32_t file, const std::optional<LayoutPolicy>& policy = std::nullopt);
   // Returns the operation once it has completed or `timeout` has passed.
   Operation WaitForOperation(OperationId id, Duration timeout = 60s);
