@@ -148,3 +148,77 @@ Other tests cover most of "Not checked" above. No test covers these:
 - Overload causes no failover. The time to recover.
 - Two copies stay in different racks during faults, when servers share a rack. Only placement has a test.
 - etcd and RocksDB survive a real power loss.
+
+## Third audit
+
+A third auditor, who wrote none of the product, checked the restart rules, bounded repair, moves, the etcd start policy and
+the mount's leases while they were being added. It read each change for holes, scripted those (`test_scenarios.py`), and
+gave `audit.py` new workloads and faults:
+
+```sh
+tests/audit/audit.py --seed 1 --duration 200 --compound
+```
+
+- **Compound faults** cut all power during load, a repair, a drain or a slow disk. They then give one daemon an old, forked
+  or empty directory or a damaged last write, and start all daemons in a random order with two late and one more restart.
+  Others accept the loss of a dead server that later returns, or restart daemons in turn without waiting.
+- **Workloads:** files that grow through three clients, tiny writes, counters in one page that both mounts keep mapped, and
+  closed files that the mounts have cached. Adding clients changed which faults a given seed selects.
+
+| Run | Faults | Calls | Violations | Code |
+| --- | --- | --- | --- | --- |
+| Seeds 101 and 102, compound storage faults | 19 | 81,374 | 0 | 67e9b5e |
+| 103 and 105, compound etcd and metadata faults | 14 | 84,653 | 0 | Just before 43f3ae0; 3f3cdc1 |
+| 104, compound storage faults | 8 | 33,940 | Finding 6 | 3f3cdc1 |
+| 106 to 108, the first with leases | 36 | 186,026 | Finding 7 in each; 10 and 11 | a1aa7aa, bbfb4d9 |
+| 109 to 111 | 47 | 184,084 | 0 | f2181ad, 92122a9 |
+| 112, mount, metadata and power faults | 11 | 43,052 | 0 | 2720c00, with all fixes |
+| A one-off script: 12 writers with two clients each on full disks; 423 moves, 31,467 `ENOSPC` | 35 | 99,302 | Finding 9 in two runs of three, both before its fix | Up to 2720c00 |
+| `descriptor_model.py` on two mounts | 0 | 11,241 | 0 | a1aa7aa |
+
+The longest call took 54 s, across staggered restarts on a machine with a load average of 50 or more.
+
+### Findings
+
+| | Finding | Found by | State |
+| --- | --- | --- | --- |
+| 1 | **A damaged index page destroyed the object while the intact copy was only offline.** The lost piece had a newer version than that copy. | Reading, then a scenario | Fixed if the returning disk has missed no write to the object; otherwise a documented limit |
+| 2 | **An acknowledged write was lost** when an old image undid the seal of an object that had been truncated in an earlier epoch. The merge ignored the seal's generation together with the truncation's. | Reading, then a scenario | Fixed |
+| 3 | The kernel's size of 2^62 reached programs: two mounts held one lock relative to `SEEK_END`; also the position after `RWF_APPEND`, `RLIMIT_FSIZE`, `FIONREAD` and `AT_STATX_DONT_SYNC`. | By hand | The lock is fixed. The rest is documented |
+| 4 | A first `sendfile` hung for good: two size probes shared the root directory's lookup mutex. | By hand | Fixed before it was merged |
+| 5 | A writer that reaches storage but no metadata server acknowledges writes while other mounts' pages stay old. They stayed old after its return too. | Reading, then a TCP relay on a cluster without authentication | The second part is fixed. **The first breaks promise 2 for page reads**, and is a documented assumption |
+| 6 | An old image brought back the objects of deleted files, and `fsck` failed for good. | The record | Fixed |
+| 7 | **A page fault hung for good** if the lease expired during an invalidation. | The record, in 3 of 3 runs | Fixed; 0 of 4 runs |
+| 8 | Each change of leader stalled page reads of files with writers for 6 s, and a rolling restart for 27 s. | The record | Fixed: 6.6 s in a run with outages of 5 s |
+| 9 | A write to a full cluster failed with `EIO` in place of `ENOSPC` if a restart had interrupted it. | The one-off script | Fixed |
+| 10 | **`sendfile` and `splice` returned zeros past the end of the file** after a metadata outage. | The record, then a scenario | Fixed |
+| 11 | **`lseek(SEEK_END)` returned 2^62** on a growing file, with no fault. | The record, then a scenario | Fixed |
+
+Random faults did not find 1 and 2, and reading did not find 7, 10 and 11. Two attempts passed at first although the bug
+was there. For finding 2, a read reached the sealed replica and refreshed the layout, so the scenario now writes. For finding 5,
+an `mmap` call emptied the page cache before the `sendfile`.
+
+### Promises
+
+| Promise | Result |
+| --- | --- |
+| An acknowledged write is on two servers, and survives a server's loss and a power loss | Holds, after findings 1 and 2 |
+| Reads and sizes are current on every client and through every read path; a stripe unit is atomic | Holds, after 10 and 11, except for 3 and 5 |
+| Failures cause delay or an error, never a wrong answer; damage never reads as zeros | Holds, after 4, 7 and 9 |
+| A restarted disk never becomes the only copy; the group waits, and merges partial copies | Holds for old, forked and damaged disks |
+| `accept-loss` works with a dead server, and a disk that returns later does no harm | Holds |
+| Old, empty, forked and damaged etcd members, and old, empty and forked metadata servers, catch up first; no file id is reused | Holds |
+| A metadata host can be replaced as soon as `status` is healthy | Holds (one run with three replacements) |
+| Every repair ends; one damaged block costs only that block | Holds for data blocks, also with tiny writes and full disks. An index page of the only copy costs its object |
+| Moves keep all data, also for clients with old layouts and across truncations | Holds, after 2 |
+| Reads and overwrites of open files continue without metadata servers | Holds for `read` and `write`. Page reads of a file with another writer wait, as documented |
+| A mapping writes back only its changes; a follower of a writer sees no zeros | Holds |
+| Cached data, sizes, names and permissions follow other mounts; reads update a 40-day-old access time | Holds |
+
+### Not checked
+
+- Promises 3 and 4, the 3 s bound on a stall, and all speeds: the machine was too busy.
+- The monitor and its page; quotas, hard links, FIFOs, set-id bits and Slurm names; SQLite, fsx and pjdfstest.
+- A full etcd, `metadata accept-loss`, locked or blocking disks, a shortage of descriptors, and the released cluster's files.
+- Network partitions other than finding 5, clock drift, write-behind during faults, a killed mount, several disks on a
+  server, and a real power loss of etcd and RocksDB.

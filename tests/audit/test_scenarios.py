@@ -6,6 +6,7 @@ import os
 import shutil
 import struct
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -14,6 +15,7 @@ from audit_data import generate_bytes, summarize_bytes
 from audit_faults import Cluster
 from audit_interfaces import INTERFACE_NAMES
 from descriptor_model import DescriptorModel
+from read_paths import READ_PATHS
 
 import fairfs  # isort: skip (`audit` adds it to the path)
 
@@ -277,3 +279,42 @@ def test_descriptors_and_mappings_of_two_mounts_match_a_model(mounted_cluster):
         with contextlib.closing(DescriptorModel([root / f"file-{seed}" for root in roots], seed)) as model:
             for _ in range(300):
                 model.run_step()
+
+
+def test_page_read_during_a_metadata_outage_ends_at_the_end_of_the_file(mounted_cluster):
+    cluster, roots = mounted_cluster
+    data = generate_bytes(1, 5000)
+    (roots[0] / "file").write_bytes(data)
+    with (roots[1] / "file").open("rb", 0) as file, ThreadPoolExecutor() as executor:
+        assert READ_PATHS["sendfile"](file.fileno(), 0, 1) == data[:1]
+        cluster.kill_daemon("metadata", "all")
+        time.sleep(3)  # Longer than the lease.
+        reads = {
+            offset: executor.submit(READ_PATHS["splice"], file.fileno(), offset, 400)
+            for offset in (4900, MIB)
+        }
+        time.sleep(6)  # Longer than the mount waits for a leader.
+        cluster.start_daemons()
+        for offset, read in reads.items():
+            assert read.result() == data[offset:]
+
+
+def test_seek_to_the_end_of_a_growing_file_returns_a_real_size(mounted_cluster):
+    cluster, roots = mounted_cluster
+    acknowledged_size = 0
+
+    def seek_repeatedly():
+        with (roots[1] / "file").open("r+b", 0) as reader:
+            while acknowledged_size < 300:
+                assert acknowledged_size <= reader.seek(0, os.SEEK_END) <= acknowledged_size + 1
+
+    with connect_client(cluster) as client, client.open(
+        "/file", "w"
+    ) as file, ThreadPoolExecutor() as executor:
+        seekers = [executor.submit(seek_repeatedly) for _ in range(3)]
+        while acknowledged_size < 300:
+            file.write_at(acknowledged_size, b"x")
+            acknowledged_size += 1
+            time.sleep(0.002)
+        for seeker in seekers:
+            seeker.result()
