@@ -1,0 +1,128 @@
+#!/usr/bin/env python3
+"""Measure MPI checkpoints and restarts through four mounts, on eight modelled reference disks.
+
+Prints MiB/s and the fraction of the disks' limit. A restart has another rank count and verifies every value.
+"""
+import argparse
+import json
+import os
+import re
+import signal
+import subprocess
+import tempfile
+import time
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[1]
+DISK_COUNT = 8
+MOUNT_COUNT = 4
+READ_LIMIT_MIB_S = DISK_COUNT * 128
+WRITE_LIMIT_MIB_S = READ_LIMIT_MIB_S / 2
+FIELD_SIZE_MIB = 144
+MPIRUN = "mpirun.openmpi --allow-run-as-root --oversubscribe --bind-to none --timeout 600".split()
+MPI_PARAMETERS = {"pml": "ob1", "btl": "self,vader", "mpi_yield_when_idle": "1"}
+STREAM_SCRIPT = "while :; do dd if=/dev/zero of=$0 bs=1M count=64 status=none; rm $0; done"
+STREAM_PROCESS_COUNT = 16
+
+
+@dataclass(frozen=True)
+class Row:
+    interface: str
+    aggregator_count: int = 1
+    writer_count: int = 16
+    reader_count: int = 12  # 0: no restart.
+    write_behind: str = ""
+    is_beside_stream: bool = False
+
+
+ROWS = {
+    **{f"{name}-{count}": Row(name, count) for count in (1, 8) for name in ("mpi-io", "pnetcdf", "hdf5")},
+    "mpi-io-8-beside-stream": Row("mpi-io", 8, reader_count=0, is_beside_stream=True),
+    "pieces": Row("pieces", writer_count=32, reader_count=32),
+    "rows-write-behind": Row("rows", reader_count=0, write_behind="64MiB"),
+}
+
+
+class Benchmark:
+    def __init__(self, options: argparse.Namespace, stack: ExitStack) -> None:
+        self.options = options
+        directory = Path(stack.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm")))
+        self.workload = Path(stack.enter_context(tempfile.TemporaryDirectory())) / "mpi_workload"
+        flags = subprocess.check_output("pkg-config --cflags --libs hdf5-openmpi pnetcdf".split(), text=True)
+        source = ROOT / "tools/mpi_workload.c"
+        subprocess.run(["mpicc.openmpi", "-O2", source, "-o", self.workload, *flags.split()], check=True)
+        os.environ["FAIRFS_CONFIG"] = str(directory / "cluster/cluster.toml")
+        stack.callback(self.run_fairfs, "cluster", "down", "--dir", directory / "cluster")
+        disk_size = f"{max(options.fields * FIELD_SIZE_MIB, 1024)}MiB"
+        disks = ["--servers", DISK_COUNT, "--disk-model", "--disk-size", disk_size]
+        self.run_fairfs("cluster", "up", "--dir", directory / "cluster", *disks)
+        self.run_fairfs("job", "set", "model", "--weight", 8)
+        self.mounts = [directory / f"mount-{index}" for index in range(MOUNT_COUNT)]
+        for mount in self.mounts:
+            mount.mkdir()
+            self.run_fairfs("mount", mount, *(f"-o{option}" for option in options.mount_option))
+            stack.callback(self.run_fairfs, "umount", "--force", mount)
+
+    def run_fairfs(self, *arguments: object) -> str:
+        return subprocess.check_output([self.options.program, *map(str, arguments)], text=True)
+
+    @contextmanager
+    def run_stream(self) -> Iterator[None]:
+        with ExitStack() as stack:
+            for index in range(STREAM_PROCESS_COUNT):
+                command = ["sh", "-c", STREAM_SCRIPT, str(self.mounts[index % MOUNT_COUNT] / f"stream-{index}")]
+                environment = os.environ | {"FAIRFS_JOB": "stream"}
+                process = stack.enter_context(subprocess.Popen(command, env=environment, process_group=0))
+                stack.callback(os.killpg, process.pid, signal.SIGKILL)
+            time.sleep(1)
+            yield
+
+    def run_workload(self, row: Row, action: str, rank_count: int) -> float:
+        command = list(MPIRUN)
+        for name, value in (MPI_PARAMETERS | {"io": self.options.implementation}).items():
+            command += ["--mca", name, value]
+        for mount in self.mounts:
+            command += ["-n", str(rank_count // MOUNT_COUNT), "--wdir", str(mount), *self.options.wrapper.split()]
+            command += [str(self.workload), action, row.interface, "checkpoint"]
+            command += [str(self.options.fields), str(row.aggregator_count), ":"]
+        variables = {"FAIRFS_JOB": "model", "FAIRFS_WRITE_BEHIND": row.write_behind}
+        return float(subprocess.check_output(command[:-1], env=os.environ | variables, text=True))
+
+    def measure_row(self, name: str, row: Row) -> None:
+        with ExitStack() as stack:
+            if row.is_beside_stream:
+                stack.enter_context(self.run_stream())
+            rate = self.run_workload(row, "write", row.writer_count)
+        text = f"{name:<24} write {rate:4.0f} MiB/s {rate / WRITE_LIMIT_MIB_S:4.0%}"
+        if row.reader_count:
+            rate = self.run_workload(row, "read", row.reader_count)
+            text += f"   restart {rate:4.0f} MiB/s {rate / READ_LIMIT_MIB_S:4.0%}"
+        print(text, flush=True)
+        for path in list(self.mounts[0].iterdir()):
+            path.unlink()
+        while json.loads(self.run_fairfs("status", "--json"))["pending_deletion_count"]:
+            time.sleep(0.2)
+        time.sleep(1)  # The disks release the zones.
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--program", default=str(ROOT / "build/bin/fairfs"), help="of any release")
+    parser.add_argument("--rows", default="", help=f"a regular expression; the rows are {', '.join(ROWS)}")
+    parser.add_argument("--fields", type=int, default=8, help=f"the checkpoint's size, in {FIELD_SIZE_MIB} MiB")
+    parser.add_argument("--implementation", choices=["ompio", "romio321"], default="ompio")
+    parser.add_argument("--mount-option", action="append", default=[])
+    parser.add_argument("--wrapper", default="", help="a command that runs each rank, such as `env NAME=VALUE`")
+    options = parser.parse_args()
+    with ExitStack() as stack:
+        benchmark = Benchmark(options, stack)
+        for name, row in ROWS.items():
+            if re.search(options.rows, name):
+                benchmark.measure_row(name, row)
+
+
+if __name__ == "__main__":
+    main()
