@@ -32,6 +32,10 @@ class FileHandle {
   // As of the open.
   virtual const FileAttributes& GetAttributes() const = 0;
   virtual bool IsCreated() const = 0;
+  // Returns the size in the file's kWriteBehindAttribute, which applies only if the caller then sets it.
+  virtual std::optional<uint64_t> GetWriteBehindSetting() const = 0;
+  // Replaces the `write_behind_bytes` of the open.
+  virtual void SetWriteBehindBytes(uint64_t byte_count) = 0;
   virtual FileStatistics GetStatistics() const = 0;
 
   // Updates a stale access time, as each read does. For a caller that serves reads from a cache.

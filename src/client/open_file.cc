@@ -24,12 +24,15 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
         attributes_(reply.file.attributes),
         is_created_(reply.is_created),
         contents_grant_number_(contents_grant_number),
+        write_behind_setting_(reply.write_behind_bytes),
         write_behind_bytes_(write_behind_bytes),
         session_key_(context_.session.AddHandle(access_.handle)),
         access_recorder_(context_, request, attributes_) {}
 
   const FileAttributes& GetAttributes() const override { return attributes_; }
   bool IsCreated() const override { return is_created_; }
+  std::optional<uint64_t> GetWriteBehindSetting() const override { return write_behind_setting_; }
+  void SetWriteBehindBytes(uint64_t byte_count) override { write_behind_bytes_ = byte_count; }
   FileStatistics GetStatistics() const override { return access_.handle->source().statistics; }
 
   void DiscardModificationTime() override { access_.handle->DiscardModificationTime(); }
@@ -369,7 +372,8 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
   const FileAttributes attributes_;
   const bool is_created_;
   const uint64_t contents_grant_number_;
-  const uint64_t write_behind_bytes_;
+  const std::optional<uint64_t> write_behind_setting_;
+  uint64_t write_behind_bytes_;
   const uint64_t session_key_;
   AccessRecorder access_recorder_;
   bool is_closing_ = false;

@@ -20,7 +20,7 @@ namespace {
 #ifdef FAIRFS_SANITIZED
 constexpr size_t kMaxPooledSize = 0;
 #else
-constexpr size_t kMaxPooledSize = 16 * kMiB;
+constexpr size_t kMaxPooledSize = 64 * kMiB;
 #endif
 
 char* AllocateAligned(size_t size) {
@@ -57,7 +57,7 @@ class BlockPool {
 
  private:
   static constexpr size_t kMaxIdleBytes = 512 * kMiB;
-  static constexpr size_t kSizeClassCount = 44;
+  static constexpr size_t kSizeClassCount = 52;
 
   struct alignas(64) Shard {
     std::mutex mutex;

@@ -1,7 +1,6 @@
 // Attributes, permissions, extended attributes and statfs.
 #include <sys/xattr.h>
 
-#include "common/parse.h"
 #include "fuse/kernel_request.h"
 
 namespace fairfs {
@@ -209,8 +208,6 @@ void ListExtendedAttributes(fuse_req_t request, fuse_ino_t node, size_t size) {
 
 void SetExtendedAttribute(fuse_req_t request, fuse_ino_t node, const char* name, const char* value,
                           size_t size, int flags) {
-  if (name == kWriteBehindAttribute && !ParseSize({value, size}))
-    return KernelRequest(request).ReplyError(EINVAL);
   SetExtendedAttributeRequest change{
       .path = {GetFileId(node)}, .name = name, .value = std::string(value, size)};
   if ((flags & XATTR_CREATE) != 0) change.mode = ExtendedAttributeMode::kCreate;

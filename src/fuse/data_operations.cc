@@ -101,7 +101,7 @@ void Write(fuse_req_t raw_request, fuse_ino_t, const char* bytes, size_t size, o
            fuse_file_info* info) {
   const KernelRequest request(raw_request);
   const std::shared_ptr<MountHandle> handle = GetHandle(info).shared_from_this();
-  const Buffer data = Buffer::CopyFrom({bytes, size});
+  const Buffer data = request.mount().receiver.RetainBytes({bytes, size});
   if (info->writepage != 0) return WriteBack(request, handle, offset, data);
 
   const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(handle->id);

@@ -3,7 +3,6 @@
 #include <linux/fuse.h>
 #include <spdlog/spdlog.h>
 
-#include "common/parse.h"
 #include "fuse/kernel_request.h"
 
 namespace fairfs {
@@ -49,15 +48,12 @@ OpenRequest BuildOpenRequest(const KernelRequest& request, PathReference path, i
   return open;
 }
 
-// Returns the limit for an open with `flags`, or an error if it would use an invalid one.
-Result<uint64_t> GetWriteBehindBytes(const KernelRequest& request, int flags,
-                                     const Result<uint64_t>& setting) {
-  if ((flags & O_ACCMODE) == O_RDONLY) return 0;
-  if (!setting) {
-    spdlog::error("process {}: FAIRFS_WRITE_BEHIND: {}", request.GetThreadId(), setting.error().message);
-    return MakeError(ErrorCode::kInvalidArgument, "FAIRFS_WRITE_BEHIND is invalid");
-  }
-  return (flags & (O_DSYNC | O_APPEND)) != 0 ? 0 : std::min(*setting, kMaxWriteBehindBytes);
+// The process's setting overrides the file's, which overrides the mount's.
+uint64_t ChooseWriteBehindBytes(const MountState& mount, const FileHandle& file, int flags,
+                                std::optional<uint64_t> process_setting) {
+  if ((flags & O_ACCMODE) == O_RDONLY || (flags & (O_DSYNC | O_APPEND)) != 0) return 0;
+  return std::min(process_setting.value_or(file.GetWriteBehindSetting().value_or(mount.write_behind_bytes)),
+                  kMaxWriteBehindBytes);
 }
 
 std::shared_ptr<MountHandle> BuildHandle(const KernelRequest& request, std::shared_ptr<FileHandle> file,
@@ -76,17 +72,24 @@ std::shared_ptr<MountHandle> BuildHandle(const KernelRequest& request, std::shar
 template <typename OnSuccess>
 void OpenHandle(const KernelRequest& request, OpenRequest open, int flags, const ProcessSettings& settings,
                 OnSuccess on_success) {
-  const Result<uint64_t> write_behind_bytes =
-      GetWriteBehindBytes(request, flags, settings.write_behind_bytes);
-  if (!write_behind_bytes) return request.ReplyError(ConvertToErrno(write_behind_bytes.error().code));
-  auto finish = [flags, has_write_behind = *write_behind_bytes != 0, on_success](
-                    const KernelRequest& self, std::shared_ptr<FileHandle> file) {
+  std::optional<uint64_t> process_setting;
+  if (const auto& setting = settings.write_behind_bytes; setting && open.is_writable) {
+    if (!*setting) {
+      spdlog::error("process {}: FAIRFS_WRITE_BEHIND: {}", request.GetThreadId(), setting->error().message);
+      return request.ReplyError(EINVAL);
+    }
+    process_setting = **setting;
+  }
+  auto finish = [flags, process_setting, on_success](const KernelRequest& self,
+                                                     std::shared_ptr<FileHandle> file) {
+    const uint64_t write_behind_bytes = ChooseWriteBehindBytes(self.mount(), *file, flags, process_setting);
+    file->SetWriteBehindBytes(write_behind_bytes);
     const std::shared_ptr<MountHandle> handle =
         BuildHandle(self, self.mount().read_cache.CloseWithLastOwner(std::move(file)), flags);
-    handle->has_write_behind = has_write_behind;
+    handle->has_write_behind = write_behind_bytes != 0;
     on_success(self, handle);
   };
-  request.mount().client.Open(std::move(open), *write_behind_bytes, request.options(),
+  request.mount().client.Open(std::move(open), /*write_behind_bytes=*/0, request.options(),
                               request.MakeContinuation<std::shared_ptr<FileHandle>>(std::move(finish)));
 }
 
@@ -122,17 +125,10 @@ void Open(fuse_req_t raw_request, fuse_ino_t node, fuse_file_info* info) {
   const KernelRequest request(raw_request);
   const FileId file = GetFileId(node);
   if (node != file.value) return request.ReplyError(ESTALE);
-  request.mount().inspector.Inspect(
-      request.GetThreadId(), [request, file, flags = info->flags](ProcessSettings settings) {
-        if ((flags & O_ACCMODE) == O_RDONLY || settings.write_behind_bytes != uint64_t{0})
-          return OpenExisting(request, file, flags, settings);
-        request.mount().metadata.GetExtendedAttribute(
-            request.GetCaller(), file, std::string(kWriteBehindAttribute),
-            [request, file, flags, settings = std::move(settings)](Result<std::string> value) mutable {
-              if (value) settings.write_behind_bytes = ParseSize(*value).value_or(0);
-              OpenExisting(request, file, flags, settings);
-            });
-      });
+  request.mount().inspector.Inspect(request.GetThreadId(),
+                                    [request, file, flags = info->flags](const ProcessSettings& settings) {
+                                      OpenExisting(request, file, flags, settings);
+                                    });
 }
 
 // The reply sets the kernel's size, so it need not wait for that. It holds a directory lock, so it must not.

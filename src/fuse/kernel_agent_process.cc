@@ -13,6 +13,7 @@
 
 #include "common/codec.h"
 #include "fuse/kernel_agent.h"
+#include "fuse/large_requests.h"
 
 namespace fairfs {
 namespace {
@@ -23,7 +24,6 @@ constexpr Duration kMaxExpiryTime = 300ms;
 constexpr Duration kSplitInterval = 5ms;
 constexpr uint64_t kSplitCount = 4;
 constexpr size_t kMaxSplitRangeCount = 512;
-constexpr size_t kRequestBufferSize = 2 * kMiB;
 
 template <typename Notification>
 bool Notify(int device, fuse_notify_code code, Notification notification, std::string_view data = {}) {
@@ -153,7 +153,7 @@ class AgentProcess {
   // Fails the kernel's requests until no thread waits for one. The exit then aborts the connection.
   void Shutdown() {
     std::thread([] {
-      std::vector<char> buffer(kRequestBufferSize);
+      const Buffer buffer = Buffer::Allocate(kMaxRequestSize);
       pollfd device{kAgentDeviceDescriptor, POLLIN};
       while (poll(&device, 1, -1) >= 0 && (device.revents & POLLERR) == 0) {
         if (read(device.fd, buffer.data(), buffer.size()) < static_cast<ssize_t>(sizeof(fuse_in_header)))

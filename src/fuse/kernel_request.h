@@ -5,18 +5,18 @@
 
 #include "client/client_core.h"
 #include "fuse/directory_tracker.h"
+#include "fuse/large_requests.h"
 #include "fuse/open_file_table.h"
 #include "fuse/path_walk.h"
 #include "fuse/process_inspector.h"
 
 namespace fairfs {
 
-inline constexpr std::string_view kWriteBehindAttribute = "user.fairfs.write_behind";
-
 // The state of a mount. Everything runs on `loop`.
 struct MountState {
   EventLoop& loop;
   ClientCore& client;
+  uint64_t write_behind_bytes = 0;  // For the files and processes that have no setting.
   KernelAgent agent{loop};
   MetadataCache metadata{loop, client};
   ReadCache read_cache{loop, client.GetLeaseClient()};
@@ -25,6 +25,7 @@ struct MountState {
   ProcessInspector inspector{loop};
   PathWalkTable walks{loop};
   uint64_t kernel_request_count = 0;
+  RequestReceiver receiver;
   bool is_initialized = false;  // FUSE_INIT has been answered.
 };
 

@@ -5,6 +5,7 @@
 #include <sys/uio.h>
 
 #include "common/cluster_config.h"
+#include "common/parse.h"
 #include "fuse/kernel_request.h"
 #include "rpc/blocking_call.h"
 #include "rpc/stop_signals.h"
@@ -28,6 +29,9 @@ ssize_t WriteReply(int descriptor, iovec* parts, int part_count, void* state) {
     // The metadata leader clears set-id bits. libfuse 3.14 ignores the FUSE_CAP_ forms of these two flags.
     reply->flags |= FUSE_INIT_EXT | FUSE_HANDLE_KILLPRIV | FUSE_PARALLEL_DIROPS;
     reply->flags2 |= kAllowMmapFlag2;
+    // libfuse would limit these to its own buffer. The kernel lowers `max_pages` to its limit.
+    reply->max_write = kMaxRequestDataSize;
+    reply->max_pages = kMaxRequestDataSize / getpagesize();
   }
   return writev(descriptor, parts, part_count);
 }
@@ -40,7 +44,6 @@ fuse_lowlevel_ops BuildOperations() {
     connection->want |= connection->capable & (FUSE_CAP_POSIX_ACL | FUSE_CAP_EXPLICIT_INVAL_DATA);
     // The metadata leader applies the umask unless there is a default ACL.
     connection->want |= FUSE_CAP_DONT_MASK;
-    connection->max_write = kMaxStripeUnit;
     connection->max_background = connection->congestion_threshold = kMaxBackgroundRequestCount;
   };
   AddNamespaceOperations(operations);
@@ -63,16 +66,24 @@ Result<Session> MountSession(const MountOptions& options, const std::string& clu
   fuse_args arguments = FUSE_ARGS_INIT(0, nullptr);
   for (const std::string& word : words) fuse_opt_add_arg(&arguments, word.c_str());
   // The option noalias asks for what is now the only behaviour.
-  const std::array<fuse_opt, 2> own_options = {{FUSE_OPT_KEY("noalias", FUSE_OPT_KEY_DISCARD), FUSE_OPT_END}};
-  fuse_opt_parse(&arguments, nullptr, own_options.data(), nullptr);
+  const std::array<fuse_opt, 3> own_options = {
+      {FUSE_OPT_KEY("noalias", FUSE_OPT_KEY_DISCARD), {"write_behind=%s", /*offset=*/0}, FUSE_OPT_END}};
+  char* write_behind_text = nullptr;
+  fuse_opt_parse(&arguments, static_cast<void*>(&write_behind_text), own_options.data(), nullptr);
+  const Result<uint64_t> write_behind_bytes = write_behind_text == nullptr ? 0 : ParseSize(write_behind_text);
+  std::free(write_behind_text);
   const fuse_lowlevel_ops operations = BuildOperations();
   Session session(fuse_session_new(&arguments, &operations, sizeof(operations), &state),
                   fuse_session_destroy);
   fuse_opt_free_args(&arguments);
+  if (!write_behind_bytes)
+    return MakeError(ErrorCode::kInvalidArgument, "mount option write_behind: {}",
+                     write_behind_bytes.error().message);
+  state.write_behind_bytes = *write_behind_bytes;
   if (!session)
     return MakeError(ErrorCode::kInvalidArgument, "invalid mount options: {}",
                      fmt::join(options.fuse_options, ","));
-  if (fuse_session_mount(session.get(), options.directory.c_str()) != 0) {
+  if (const RaisedPageLimit limit; fuse_session_mount(session.get(), options.directory.c_str()) != 0) {
     return MakeError(ErrorCode::kIoError, "cannot mount on {}", options.directory);
   }
   const fuse_custom_io io{.writev = WriteReply, .read = [](int descriptor, void* data, size_t size, void*) {
@@ -110,13 +121,11 @@ Result<void> RunMount(const MountOptions& options, Task on_ready) {
   }
   LeaseClient& leases = client.GetLeaseClient();
   leases.StartCaching(state.files);
-  fuse_buf buffer{};
   bool is_serving = true;
   loop->WatchDescriptor(fuse_session_fd(session), [&] {
-    for (int count = 0;
-         is_serving && count < kRequestsPerTurn && fuse_session_receive_buf(session, &buffer) > 0; ++count) {
+    for (int count = 0; is_serving && count < kRequestsPerTurn && state.receiver.ProcessRequest(session);
+         ++count) {
       ++state.kernel_request_count;
-      fuse_session_process_buf(session, &buffer);
     }
     if (is_serving && fuse_session_exited(session) != 0) loop->Stop();
   });
@@ -125,7 +134,6 @@ Result<void> RunMount(const MountOptions& options, Task on_ready) {
 
   is_serving = false;
   fuse_session_unmount(session);
-  std::free(buffer.mem);
   state.read_cache.Clear();
   // The kernel does not wait for the last handles to close. With the servers down the session expires
   // instead.

@@ -31,7 +31,7 @@ bool MayBeRenaming(uint32_t thread_id);
 
 struct ProcessSettings {
   std::string job;
-  Result<uint64_t> write_behind_bytes = 0;  // From FAIRFS_WRITE_BEHIND.
+  std::optional<Result<uint64_t>> write_behind_bytes;  // From FAIRFS_WRITE_BEHIND.
 };
 
 // Reading a process's environment waits for its memory map, which the process may hold while it waits for

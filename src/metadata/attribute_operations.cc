@@ -2,6 +2,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "common/parse.h"
 #include "metadata/cluster_state.h"
 #include "metadata/operations.h"
 #include "metadata/paths.h"
@@ -181,6 +182,8 @@ Result<ExtendedAttributeReply> Execute(Operation& operation, const GetExtendedAt
 
 Result<EmptyReply> Execute(Operation& operation, const SetExtendedAttributeRequest& request) {
   if (IsAclAttribute(request.name)) return SetAcl(operation, request);
+  if (request.value && request.name == kWriteBehindAttribute)
+    FAIRFS_RETURN_IF_ERROR(ParseSize(*request.value));
   if (request.value && request.value->size() > kMaxExtendedAttributeSize) {
     return MakeError(ErrorCode::kLimitExceeded, "attribute size {} exceeds {}", request.value->size(),
                      kMaxExtendedAttributeSize);

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "common/parse.h"
 #include "metadata/cluster_state.h"
 #include "metadata/operations.h"
 #include "metadata/paths.h"
@@ -112,6 +113,14 @@ Result<SegmentLayout> AllocateSegment(Operation& operation, Inode& inode, uint32
   return layout;
 }
 
+// Release 0.1.0 stored invalid values, which are ignored.
+std::optional<uint64_t> LoadWriteBehindBytes(Transaction& transaction, const Inode& inode) {
+  const std::optional<std::string> setting = LoadWriteBehindSetting(transaction, inode);
+  if (!setting) return std::nullopt;
+  const Result<uint64_t> byte_count = ParseSize(*setting);
+  return byte_count ? std::optional(*byte_count) : std::nullopt;
+}
+
 Result<Inode> CreateFile(Operation& operation, ResolvedPath& path, const OpenRequest& request) {
   if (!request.create) return MakeError(ErrorCode::kNotFound, "'{}' does not exist", request.path.path);
   if (path.has_trailing_slash) {
@@ -181,7 +190,8 @@ Result<OpenReply> Execute(Operation& operation, const OpenRequest& request) {
       .handle = id.sequence,
       .is_created = is_created,
       .file = BuildView(operation, *inode, handle,
-                        LoadSegments(transaction, *inode, 0, count, count, ScanOrder::kAscending))};
+                        LoadSegments(transaction, *inode, 0, count, count, ScanOrder::kAscending)),
+      .write_behind_bytes = request.is_writable ? LoadWriteBehindBytes(transaction, *inode) : std::nullopt};
 }
 
 Result<EmptyReply> Execute(Operation& operation, const CloseRequest& request) {

@@ -97,6 +97,12 @@ void CreateRootIfMissing(Transaction& transaction) {
   StoreInode(transaction, root);
 }
 
+std::optional<std::string> LoadWriteBehindSetting(Transaction& transaction, const Inode& inode) {
+  if (inode.extended_attribute_count == 0) return std::nullopt;
+  return transaction.Get<std::string>(
+      MakeKey(Table::kExtendedAttribute, inode.GetId(), kWriteBehindAttribute));
+}
+
 void ReleaseHandle(Transaction& transaction, std::string key, const HandleRecord& handle, Inode& inode) {
   transaction.Erase(std::move(key));
   --inode.handle_count;

@@ -22,6 +22,9 @@ void DropLink(Transaction& transaction, Inode& inode);
 Result<void> AllocateInode(Transaction& transaction, Inode& inode);
 void CreateRootIfMissing(Transaction& transaction);
 
+// Returns the value of kWriteBehindAttribute.
+std::optional<std::string> LoadWriteBehindSetting(Transaction& transaction, const Inode& inode);
+
 // Removes a handle and stores or deletes its inode. `key` is the handle's.
 void ReleaseHandle(Transaction& transaction, std::string key, const HandleRecord& handle, Inode& inode);
 

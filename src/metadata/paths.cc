@@ -218,9 +218,21 @@ Result<Inode> CreateChild(Operation& operation, ResolvedPath& path, Inode inode,
   inode.parent = path.directory.GetId();
   inode.project = path.directory.project;
   const bool is_regular = attributes.type == FileType::kRegular;
-  if (is_regular || inode.IsDirectory()) inode.policy = path.directory.policy;
+  std::optional<std::string> write_behind;
+  if (is_regular || inode.IsDirectory()) {
+    inode.policy = path.directory.policy;
+    write_behind = LoadWriteBehindSetting(operation.transaction, path.directory);
+  }
+  if (write_behind) {
+    inode.extended_attribute_count = 1;
+    inode.extended_attribute_bytes = kWriteBehindAttribute.size() + write_behind->size();
+  }
   if (is_regular) inode.segment_size = operation.cluster.GetSegmentSize(inode.policy);
   FAIRFS_RETURN_IF_ERROR(AllocateInode(operation.transaction, inode));
+  if (write_behind) {
+    operation.transaction.Put(MakeKey(Table::kExtendedAttribute, inode.GetId(), kWriteBehindAttribute),
+                              *write_behind);
+  }
   AddEntry(operation.transaction, path.directory, path.name, inode);
   return inode;
 }

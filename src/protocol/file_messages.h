@@ -34,6 +34,7 @@ struct OpenReply {
   bool is_created = false;
   FileView file;  // With the first few allocated segments. Segment 0 is absent if no disk was available.
   LeaseGrant lease;
+  std::optional<uint64_t> write_behind_bytes;  // From kWriteBehindAttribute, if the handle is writable.
 };
 
 // Opens a regular file (kIsDirectory for a directory). The handle keeps an unlinked file alive. While a

@@ -112,6 +112,8 @@ struct ExtendedAttributeReply {
   std::string value;
 };
 
+// Holds a size, such as "64MiB". New files and directories inherit it.
+inline constexpr std::string_view kWriteBehindAttribute = "user.fairfs.write_behind";
 inline constexpr std::string_view kAccessAclAttribute = "system.posix_acl_access";
 inline constexpr std::string_view kDefaultAclAttribute = "system.posix_acl_default";
 

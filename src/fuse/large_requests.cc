@@ -1,0 +1,60 @@
+#include "fuse/large_requests.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <array>
+
+namespace fairfs {
+namespace {
+
+constexpr const char* kPageLimitPath = "/proc/sys/fs/fuse/max_pages_limit";
+// Smaller writes are copied, so that they do not each hold a whole receive buffer.
+constexpr size_t kMinRetainedSize = kMaxRequestDataSize / 4;
+
+bool WriteSetting(const FileDescriptor& setting, std::string_view value) {
+  return pwrite(setting.get(), value.data(), value.size(), 0) == std::ssize(value);
+}
+
+}  // namespace
+
+RaisedPageLimit::RaisedPageLimit() : setting_(open(kPageLimitPath, O_RDWR | O_CLOEXEC)) {
+  std::array<char, 32> value{};
+  if (!setting_ || flock(setting_.get(), LOCK_EX) != 0 ||
+      pread(setting_.get(), value.data(), value.size() - 1, 0) <= 0)
+    return;
+  const size_t page_count = kMaxRequestDataSize / getpagesize();
+  if (std::strtoul(value.data(), nullptr, 10) < page_count &&
+      WriteSetting(setting_, std::to_string(page_count))) {
+    original_value_ = value.data();
+  }
+}
+
+RaisedPageLimit::~RaisedPageLimit() {
+  if (!original_value_.empty() && !WriteSetting(setting_, original_value_)) {
+    spdlog::warn("cannot set {} back to {}", kPageLimitPath, original_value_);
+  }
+}
+
+bool RequestReceiver::ProcessRequest(fuse_session* session) {
+  if (buffer_.empty()) buffer_ = Buffer::Allocate(kMaxRequestSize);
+  const ssize_t size = read(fuse_session_fd(session), buffer_.data(), buffer_.size());
+  if (size <= 0) {
+    if (size == 0 || errno == ENODEV || errno == ECONNABORTED) fuse_session_exit(session);
+    return false;
+  }
+  const Buffer retained = buffer_;  // The handler may call RetainBytes.
+  const fuse_buf request{.size = static_cast<size_t>(size), .mem = retained.data()};
+  fuse_session_process_buf(session, &request);
+  return true;
+}
+
+Buffer RequestReceiver::RetainBytes(std::string_view bytes) {
+  if (bytes.size() < kMinRetainedSize) return Buffer::CopyFrom(bytes);
+  const Buffer request = std::exchange(buffer_, {});
+  return request.Slice(bytes.data() - request.data(), bytes.size());
+}
+
+}  // namespace fairfs

@@ -1,0 +1,46 @@
+// Lets one FUSE request carry a large read() or write().
+//
+// The kernel splits a call into requests and sends them one after another. A request of 1 MiB, its default
+// limit, reaches one replica group, so a single caller such as an MPI-IO aggregator would get the speed of
+// one disk.
+#pragma once
+
+#include <fuse_lowlevel.h>
+
+#include "common/buffer.h"
+#include "common/file_descriptor.h"
+#include "common/units.h"
+
+namespace fairfs {
+
+// The collective buffer of Open MPI; that of ROMIO is 16 MiB.
+inline constexpr size_t kMaxRequestDataSize = 32 * kMiB;
+// With its headers. The kernel refuses to read a request into a smaller buffer.
+inline constexpr size_t kMaxRequestSize = kMaxRequestDataSize + 4 * kKiB;
+
+// Raises fs.fuse.max_pages_limit (Linux 6.13) for its own lifetime, if this process may. A FUSE connection
+// keeps the limit at the time of its mount, so later mounts of other file systems see the site's value again.
+class RaisedPageLimit {
+ public:
+  RaisedPageLimit();
+  RaisedPageLimit(const RaisedPageLimit&) = delete;
+  ~RaisedPageLimit();
+
+ private:
+  FileDescriptor setting_;      // Locked against other mounts that are starting.
+  std::string original_value_;  // Empty if the value has not been changed.
+};
+
+// Reads requests into its own buffer, because libfuse 3.14 has room for only 1 MiB.
+class RequestReceiver {
+ public:
+  // Returns false if no request is waiting, and then ends the session if the file system has been unmounted.
+  bool ProcessRequest(fuse_session* session);
+  // Returns `bytes`, which are part of the current request, in a buffer that outlives it.
+  Buffer RetainBytes(std::string_view bytes);
+
+ private:
+  Buffer buffer_;
+};
+
+}  // namespace fairfs
