@@ -254,27 +254,5 @@ TEST_F(FailureTest, DeferredWritesAreSentAgainInOrderAndWithinTheCredit) {
   EXPECT_EQ(first.transport.call_counts[WriteRequest::kType], 10);
 }
 
-TEST_F(FailureTest, CompletionDelayIsBoundedAndNeverCausesATimeout) {
-  const auto file = Open(first);
-  ASSERT_OK(Write(*file, 0, "x"));
-  const auto measure_write_seconds = [&](Duration completion_delay, Duration timeout) {
-    first.transport.interceptor = [this, completion_delay](const Address&, const Message& request,
-                                                           Callback<Message>& done) {
-      if (request.type != WriteRequest::kType) return false;
-      executor.Post([completion_delay, done = std::move(done)]() mutable {
-        done(Message{WriteRequest::kType, Encode(WriteReply{{.completion_delay = completion_delay}})});
-      });
-      return true;
-    };
-    const TimePoint start_time = executor.GetTime();
-    EXPECT_OK(Write(*file, 0, "x", {.timeout = timeout}));
-    return ConvertToSeconds(executor.GetTime() - start_time);
-  };
-  EXPECT_DOUBLE_EQ(measure_write_seconds(500ms, 1s), 0.5);
-  EXPECT_DOUBLE_EQ(measure_write_seconds(500ms, 400ms), 0);
-  EXPECT_DOUBLE_EQ(measure_write_seconds(1h, kNoTimeout), 2);
-  EXPECT_DOUBLE_EQ(measure_write_seconds(-1h, 1s), 0);
-}
-
 }  // namespace
 }  // namespace fairfs

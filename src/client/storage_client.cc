@@ -247,18 +247,16 @@ void StorageClient::HandleSuccess(PendingRequest& pending, const Attempt& attemp
     }
     selector_.RecordReadReceipt(attempt.disk, result.receipt, executor_.GetTime());
   }
-  Duration delay = std::clamp<Duration>(result.receipt.completion_delay, 0s, kMaxRetryDelay);
-  if (delay != 0s && request.deadline.HasPassed(executor_.GetTime() + delay)) delay = {};
   if (request.source != nullptr) {
     request.source->notes.RecordReceipt(result.receipt);
     FileStatistics& statistics = request.source->statistics;
     ++statistics.request_count;
     statistics.retry_count += pending.attempt_count - pending.redirect_count - 1;
-    statistics.client_wait += request.tag.client_wait + delay;
+    statistics.client_wait += request.tag.client_wait;
     statistics.queue_time += result.receipt.queue_time;
     statistics.disk_time += result.receipt.disk_time;
   }
-  CompleteRequest(pending, std::move(result.reply), delay);
+  CompleteRequest(pending, std::move(result.reply));
 }
 
 void StorageClient::HandleFailure(PendingRequest& pending, Error error) {
@@ -304,16 +302,13 @@ bool StorageClient::HasExpired(const PendingRequest& pending, TimePoint now) {
          (pending.MayHaveTakenEffect() && now - request.write.start_time >= kMaxRetryAge);
 }
 
-void StorageClient::CompleteRequest(PendingRequest& pending, Result<StorageReply> result, Duration delay) {
+void StorageClient::CompleteRequest(PendingRequest& pending, Result<StorageReply> result) {
   Channel* blocked_channel = pending.state == State::kQueued ? pending.channel : nullptr;
   WithdrawRequest(pending);
   pending.request.write.may_have_taken_effect = pending.MayHaveTakenEffect();
   auto node = requests_.extract(pending.id);
   if (blocked_channel != nullptr) DrainChannel(*blocked_channel);
-  if (delay == 0s) return pending.done(pending.request, std::move(result));
-  executor_.ScheduleAfter(delay, [owned = std::move(node.mapped()), result = std::move(result)]() mutable {
-    owned->done(owned->request, std::move(result));
-  });
+  pending.done(pending.request, std::move(result));
 }
 
 void StorageClient::HandleMapChange() {

@@ -138,7 +138,7 @@ class StorageClient {
   void HandleFailure(PendingRequest& pending, Error error);
   void ScheduleRetry(PendingRequest& pending);
   static bool HasExpired(const PendingRequest& pending, TimePoint now);
-  void CompleteRequest(PendingRequest& pending, Result<StorageReply> result, Duration delay = {});
+  void CompleteRequest(PendingRequest& pending, Result<StorageReply> result);
   void HandleMapChange();
   void ScheduleCheck();
   void CheckRequests();

@@ -181,7 +181,6 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
     Piece piece = TakePiece(AlignDown(offset, unit) + unit);
     piece.generation = layouts_.generation();
     HandleState& handle = *access_.handle;
-    tag_.stripe_width = map->layout().targets.size();
     SendPiece(piece, {.target = {.object = {map->GetGroup(offset), handle.file(), index},
                                  .generation = layouts_.GetTargetGeneration(*map),
                                  .capability = handle.capability(),

@@ -21,7 +21,6 @@ constexpr std::array<std::string_view, 3> kWaitingNames = {"none", "fixed", "ada
 constexpr std::pair<std::string_view, bool SchedulerConfig::*> kSwitches[] = {
     {"service_notes", &SchedulerConfig::use_service_notes},
     {"job_counters", &SchedulerConfig::use_job_counters},
-    {"pacing", &SchedulerConfig::use_pacing},
     {"burst_credit", &SchedulerConfig::use_burst_credit},
     {"ordering_keys", &SchedulerConfig::use_ordering_keys},
     {"load_aware_placement", &SchedulerConfig::use_load_aware_placement},
@@ -212,10 +211,12 @@ Result<ClusterConfig> ParseClusterConfig(std::string_view text, const std::strin
 
 std::string FormatClusterConfig(const ClusterConfig& config, const std::string& directory) {
   const SchedulerConfig& scheduler = config.scheduler;
-  std::string text =
-      fmt::format("name = {}\n\n[scheduler]\npolicy = \"{}\"\nseek_discount = {}\nwaiting = \"{}\"\n",
-                  QuoteTomlString(config.name), kPolicyNames.at(static_cast<size_t>(scheduler.policy)),
-                  scheduler.seek_discount, kWaitingNames.at(static_cast<size_t>(scheduler.waiting)));
+  std::string text = fmt::format("name = {}\n\n[scheduler]\nseek_discount = {}\n",
+                                 QuoteTomlString(config.name), scheduler.seek_discount);
+  if (scheduler.policy != SchedulerConfig().policy)
+    text += fmt::format("policy = \"{}\"\n", kPolicyNames.at(static_cast<size_t>(scheduler.policy)));
+  if (scheduler.waiting != SchedulerConfig().waiting)
+    text += fmt::format("waiting = \"{}\"\n", kWaitingNames.at(static_cast<size_t>(scheduler.waiting)));
   for (const auto& [key, member] : kSwitches) {
     if (scheduler.*member != SchedulerConfig().*member)
       text += fmt::format("{} = {}\n", key, scheduler.*member);
@@ -241,6 +242,8 @@ void ReadSchedulerConfig(const TomlTable& table, SchedulerConfig& config) {
   table.ReadNumber("seek_discount", config.seek_discount, 1, std::numeric_limits<double>::infinity());
   table.ReadEnum("waiting", config.waiting, kWaitingNames);
   for (const auto& [key, member] : kSwitches) table.ReadBool(key, config.*member);
+  bool use_pacing = true;  // Released cluster files may have this key, which has no effect.
+  table.ReadBool("pacing", use_pacing);
 }
 
 SecurityConfig ReadSecurityConfig(const TomlTable& table) {

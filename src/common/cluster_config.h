@@ -78,7 +78,6 @@ struct SchedulerConfig {
   bool use_service_notes = true;
   bool use_job_counters = true;
   bool use_burst_credit = true;
-  bool use_pacing = true;
   bool use_ordering_keys = true;
   bool use_load_aware_placement = true;
   bool use_sorting = true;

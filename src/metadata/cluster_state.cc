@@ -43,10 +43,11 @@ void LoadEntries(Transaction& transaction, Table table, std::vector<Entry>& entr
 
 }  // namespace
 
-ClusterState::ClusterState(SpeculativeState& state, bool is_placement_load_aware)
+ClusterState::ClusterState(SpeculativeState& state, bool is_placement_load_aware, bool has_planner_thread)
     : state_(state),
       is_placement_load_aware_(is_placement_load_aware),
-      controller_(state.executor().GetTime()) {
+      controller_(state.executor().GetTime()),
+      planner_(has_planner_thread) {
   Transaction transaction(state_);
   LoadEntries(transaction, Table::kDisk, map_.disks, map_.version);
   LoadEntries(transaction, Table::kGroup, map_.groups, map_.version);
@@ -84,6 +85,9 @@ void ClusterState::RunController() {
       disk_statuses_[disk.id.value] = {report->free_bytes, report->load, !controller_.HasRecentReport(disk)};
     }
   }
+  // An allocation does not wait for the thread, so the first one after a pause needs a recent plan to exist.
+  if (is_placement_load_aware_ && planner_.uses_thread())
+    planner_.GetPreferences(map_, disk_statuses_, state_.executor().GetTime());
 }
 
 void ClusterState::SubmitChanges(ClusterMapUpdate changes) {

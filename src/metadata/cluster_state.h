@@ -13,7 +13,7 @@ namespace fairfs {
 // refers to them.
 class ClusterState {
  public:
-  ClusterState(SpeculativeState& state, bool is_placement_load_aware);
+  ClusterState(SpeculativeState& state, bool is_placement_load_aware, bool has_planner_thread);
 
   // The only version of the map that may leave this process.
   const ClusterMap& committed_map() const { return committed_map_; }

@@ -68,7 +68,7 @@ Leader::Leader(Executor& executor, Transport& transport, KeyValueStore& store, L
       options_(options),
       state_(executor, replica, store, options.cache_bytes,
              [this](const WriteSet& writes) { HandleCommit(writes); }),
-      cluster_(state_, options.is_placement_load_aware),
+      cluster_(state_, options.is_placement_load_aware, options.has_planner_thread),
       jobs_(state_),
       sessions_(state_),
       reclaimer_(state_, transport, cluster_.committed_map(),

@@ -17,6 +17,7 @@ struct MetadataOptions {
   size_t index = 0;                // This server's position in `addresses`.
   size_t cache_bytes = 256 * kKiB;
   bool is_placement_load_aware = true;
+  bool has_planner_thread = false;   // False in virtual time, where results must not depend on real time.
   CapabilitySigner sign_capability;  // Optional.
   // If false, Peer::uid of a key holder is meaningless, so a mount cannot be told from an administrator.
   bool are_peers_authenticated = false;

@@ -49,6 +49,7 @@ Result<void> RunMetadataServer(const ClusterConfig& config, uint32_t index) {
        .index = index,
        .cache_bytes = kCacheBytes,
        .is_placement_load_aware = config.scheduler.use_load_aware_placement,
+       .has_planner_thread = true,
        .sign_capability = [&](Capability& capability) { identity->capability_key.Sign(capability); },
        .are_peers_authenticated = config.security.is_enabled(),
        .on_failure =

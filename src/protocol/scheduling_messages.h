@@ -24,7 +24,6 @@ struct RequestTag {
   uint32_t fragment_count = 1;  // The number of requests in the operation.
   Duration client_wait{};       // The time from the start of the operation to this attempt.
   ServiceNote note;
-  uint32_t stripe_width = 1;  // The number of groups in the layout of the request's segment.
 };
 
 struct ServiceReceipt {
@@ -36,8 +35,6 @@ struct ServiceReceipt {
   uint64_t cost = 0;          // Application bytes, or more for a seek-bound read.
   Duration queue_time{};      // From admission to dispatch.
   Duration disk_time{};       // From dispatch to completion.
-  // The client waits this long before it completes the request; see JobPacer.
-  Duration completion_delay{};
 };
 
 struct JobSettings {
@@ -81,6 +78,7 @@ struct DiskLoad {
   float streaming_bytes_per_s = 0;  // Zero until the disk has streamed for a second.
   std::vector<JobLoad> jobs;        // The busiest client jobs.
   float other_fraction = 0;         // The time that the remaining client jobs use.
+  float excess_wait_s = 0;          // By how much the jobs wait longer here than on their average disk.
 };
 
 }  // namespace fairfs

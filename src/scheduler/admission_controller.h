@@ -7,48 +7,42 @@
 
 namespace fairfs {
 
-// Called by the disk that receives a request from a client; replica writes and system jobs bypass it.
-// Not thread-safe.
+// A request is admitted if its job's tags predict a wait within a threshold. The threshold is the same for
+// all jobs and falls as the disk fills, so a full disk admits in tag order. System jobs bypass it. Not
+// thread-safe.
 class AdmissionController {
  public:
   // The arguments must outlive this object.
   AdmissionController(Executor& executor, FairQueue& queue, uint64_t max_admitted_bytes = 256 * kMiB);
 
   // Returns std::nullopt if the request is admitted, and otherwise the receipt to reply with.
-  std::optional<ServiceReceipt> Admit(const RequestTag& tag, uint64_t bytes);
-  // Must be called once for each admitted request, with the same `bytes`, when it completes or fails.
+  std::optional<ServiceReceipt> Admit(const RequestTag& tag, bool is_write, uint64_t bytes);
+  // The same for the copy of a write that another disk has admitted. It needs no Release.
+  std::optional<ServiceReceipt> AdmitCopy(const RequestTag& tag, uint64_t bytes);
+  // Must be called once for each admitted request, with the same arguments, when it completes or fails.
   // Returns the value for ServiceReceipt::credit_bytes.
-  uint64_t Release(JobId job, uint64_t bytes);
+  uint64_t Release(const RequestTag& tag, bool is_write, uint64_t bytes);
+  // Replaces Release for a write whose copy the other disk has deferred.
+  void CancelWrite(JobId job, uint64_t bytes);
 
  private:
-  // Deferred requests with nearly the same ordering key.
+  // Deferred requests of one job with nearly the same ordering key.
   struct Cohort {
     uint64_t bytes = 0;
     TimePoint expiry_time;
   };
-  struct Job {
-    uint64_t admitted_bytes = 0;
-    uint64_t admitted_count = 0;
-    double recent_release_count = 0;
-    // The bytes that were admitted at `probe_time` and are not yet released. Their drain time includes what
-    // the forecast cannot see: replica writes on this disk, and the queue on the partner disk.
-    uint64_t probe_bytes = 0;
-    TimePoint probe_time;
-    double allowance_scale = 1;
-    TimePoint active_time;
-    absl::btree_map<WallTime, Cohort> cohorts;
-  };
+  using Cohorts = absl::btree_map<WallTime, Cohort>;
 
-  double ComputeAllowance(const Job& job, const ServiceForecast& forecast) const;
-  bool HasCapacity(const Job& job, const ServiceForecast& forecast, uint64_t bytes, TimePoint now) const;
-  void ExpireState(TimePoint now);
+  std::optional<ServiceReceipt> ReserveOrDefer(const RequestTag& tag, bool is_write, uint64_t bytes);
+  double ComputeWaitThreshold() const;
+  void ExpireCohorts(TimePoint now);
 
   Executor& executor_;
   FairQueue& queue_;
   const uint64_t max_admitted_bytes_;
   uint64_t admitted_bytes_ = 0;
   TimePoint expiry_time_;
-  absl::btree_map<JobId, Job> jobs_;
+  absl::btree_map<JobId, Cohorts> deferred_;
 };
 
 }  // namespace fairfs

@@ -7,14 +7,12 @@ namespace fairfs {
 namespace {
 
 constexpr size_t kRadix = 4;
-constexpr Duration kPeriod = 100ms;
-// Rounds start at multiples of kPeriod on the wall clock and pull one level in each step, so with
+// Rounds start at multiples of kRoundTime on the wall clock and pull one level in each step, so with
 // synchronized clocks a sum is complete within its round. With unsynchronized clocks it is up to a period
 // older per level.
 constexpr Duration kLevelStep = 10ms;
 constexpr Duration kCallTimeout = 300ms;
 constexpr Duration kSiblingTimeout = 1s;
-constexpr Duration kStatisticsTime = 1s;
 // Beyond this count, a reply keeps the jobs with the most service.
 constexpr size_t kMaxJobCount = 16384;
 
@@ -24,9 +22,7 @@ bool IsValidUsage(const UsageList& usage) {
          std::ranges::adjacent_find(usage, std::greater_equal<>(), &JobUsage::job) == usage.end() &&
          std::ranges::all_of(usage, [&](const JobUsage& entry) {
            return is_valid_rate(entry.cost_per_s) && is_valid_rate(entry.bytes_per_s) &&
-                  is_valid_rate(entry.entitled_cost_per_s) && is_valid_rate(entry.outstanding_bytes) &&
-                  is_valid_rate(entry.completed_bytes_per_s) && entry.paced_fraction >= 0 &&
-                  entry.paced_fraction <= 1;
+                  is_valid_rate(entry.entitled_cost_per_s) && is_valid_rate(entry.wait_cost_per_s);
          });
 }
 
@@ -75,8 +71,8 @@ void CounterExchange::SetJobTable(const JobTable& table) {
 }
 
 void CounterExchange::ScheduleRound() {
-  Duration delay = kPeriod - executor_.GetWallTime().time_since_epoch() % kPeriod;
-  if (delay < kLevelStep) delay += kPeriod;
+  Duration delay = kRoundTime - executor_.GetWallTime().time_since_epoch() % kRoundTime;
+  if (delay < kLevelStep) delay += kRoundTime;
   executor_.ScheduleAfter(delay, [this] {
     StartRound();
     ScheduleRound();
@@ -86,7 +82,7 @@ void CounterExchange::ScheduleRound() {
 void CounterExchange::StartRound() {
   UpdateTopology();
   local_usage_.clear();
-  for (FairQueue* queue : queues_) local_usage_ = MergeUsage(local_usage_, queue->GetUsage());
+  for (FairQueue* queue : queues_) local_usage_ = MergeUsage(local_usage_, queue->CloseRound());
   for (uint32_t level = 0; level < levels_.size(); ++level) {
     executor_.ScheduleAfter((level + 1) * kLevelStep, [this, level] { PullLevel(level); });
   }
@@ -154,7 +150,7 @@ UsageList CounterExchange::SumLevelsBelow(size_t level) const {
 
 void CounterExchange::PublishUsage() {
   const UsageList usage = SumLevelsBelow(levels_.size());
-  const double decay = ComputeDecay(kPeriod, kStatisticsTime);
+  const double decay = ComputeDecay(kRoundTime, kAverageTime);
   for (JobUsage& entry : average_usage_) {
     entry = {.job = entry.job,
              .cost_per_s = entry.cost_per_s,

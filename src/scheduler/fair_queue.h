@@ -1,7 +1,8 @@
 // Chooses the job that one disk serves next. docs/fairness.md describes the algorithm.
 #pragma once
 
-#include <map>
+#include <absl/container/node_hash_map.h>
+
 #include <optional>
 
 #include "common/executor.h"
@@ -15,37 +16,50 @@ namespace fairfs {
 struct DiskCosts {
   double streaming_bytes_per_s = 200.0 * kMiB;
   Duration seek_time{};
+  Duration slice_time = 2ms;
 };
 
-enum class TurnReason : uint8_t {
-  kWeight,
-  kBurst,  // A short backlog under its share. The interrupted turn continues afterwards.
-  kReservation,
-  kFloor,
-  kDeadline,     // Serve the job's oldest request first.
-  kOrderingKey,  // Serve the job's lowest ordering key first.
+// A job's work that the disk could start now.
+struct Backlog {
+  TimePoint oldest_arrival_time;
+  // Of the request that the job would serve next.
+  WallTime ordering_key;
+  uint32_t fragment_count = 1;
+  bool is_short = false;  // The work is only a few small requests.
+  uint64_t write_bytes = 0;
+  uint64_t read_bytes = 0;  // Without read-ahead.
+  uint64_t read_count = 0;
+};
+
+// One device operation, or one batch of cache hits.
+struct Slice {
+  bool is_write = false;
+  uint64_t bytes = 0;  // Application bytes. Read-ahead has none, and is charged when it is requested.
+  Duration device_time{};
 };
 
 struct Pick {
   std::optional<JobId> job;
-  TurnReason reason = TurnReason::kWeight;
-  // Without `job`: when a limited job becomes eligible, or TimePoint::max() if no job is backlogged.
+  TurnReason reason = TurnReason::kTag;
+  bool is_interrupting_reads = false;
+  // Without `job`: when to ask again, or TimePoint::max() if no job is backlogged.
   TimePoint retry_time = TimePoint::max();
 };
 
-// What the disk expects to do for a job within kAdmittedWait.
-struct ServiceForecast {
-  double bytes = 0;  // Negative while the job's debt lasts longer than that.
-  double bytes_per_s = 0;
-  // A disk that has little admitted may exceed `bytes` by this factor.
-  double pooling_factor = 1;
-  Duration seek_time{};  // For one turn of every backlogged job.
-  double streaming_bytes_per_s = 0;
-  double disk_bytes_per_s = 0;  // If the job had the disk to itself.
+// In bytes of requests like the one that is being admitted.
+struct ByteAllowance {
+  double allowed_bytes = 0;  // Negative while the job's debt alone is too long a wait.
+  double queued_bytes = 0;
+  double bytes_per_s = 1;
 };
 
-// Holds no requests: the caller reports each job's backlog, calls PickNext before each slice (at most a few
-// milliseconds of disk time) and charges the slice. Not thread-safe.
+struct TurnCounters {
+  uint64_t turn_count = 0;
+  uint64_t deadline_turn_count = 0;
+};
+
+// Connects a TagQueue, a ServiceEstimator for each job and the disk's costs. Holds no requests: the caller
+// reports each job's backlog, calls PickNext before each slice and charges the slice. Not thread-safe.
 class FairQueue {
  public:
   explicit FairQueue(Executor& executor, const SchedulerOptions& options = {});
@@ -55,63 +69,59 @@ class FairQueue {
   void SetDiskCosts(const DiskCosts& costs);
 
   // Call for each admitted request, replica writes included.
-  void RecordArrival(const RequestTag& tag);
+  void RecordArrival(const RequestTag& tag, bool is_write, uint64_t bytes);
   // Call whenever the backlog changes; std::nullopt means that the job has nothing to start.
   void SetBacklog(JobId job, const std::optional<Backlog>& backlog);
   // Returns the same job until its quantum ends or it is preempted. Only Charge consumes the turn.
   Pick PickNext();
-  // Returns a job whose cached work is within its share, and otherwise the job of PickNext.
-  std::optional<JobId> PickCachedJob();
-  // Consumes the turn. The job is charged for the data when it requests it.
-  void RecordReadAhead(JobId job, Duration device_time);
-  // Charges a slice when it is submitted, read-ahead included. Returns the cost for ServiceReceipt::cost.
-  uint64_t Charge(JobId job, bool is_write, uint64_t bytes, Duration device_time);
+  // Returns true if work of `job` that needs no disk time may be served now.
+  bool IsDue(JobId job);
+  // Charges a slice when it is submitted. Returns the cost for ServiceReceipt::cost.
+  uint64_t Charge(JobId job, const Slice& slice);
+  const TurnCounters& counters() const { return counters_; }
 
-  // For DiskReport::load.
-  DiskLoad GetLoad();
-  // For AdmissionController.
-  ServiceForecast ForecastService(JobId job);
-  void RecordDeferral(const RequestTag& tag);
-  // Call when a client's request succeeds, `server_time` after its admission. Returns
-  // ServiceReceipt::completion_delay.
-  Duration PaceCompletion(const RequestTag& tag, uint64_t bytes, Duration server_time);
+  // For AdmissionController. Returns the queue behind which the request would wait for `wait_seconds`.
+  ByteAllowance ComputeAllowance(const RequestTag& tag, bool is_write, uint64_t bytes, double wait_seconds);
+  // Counts `bytes` as queued until they arrive or the round ends. A negative value takes that back.
+  void ReserveBytes(JobId job, bool is_write, int64_t bytes);
+  void RecordDeferral(JobId job, Duration retry_delay);
+  // Returns the disk time of all queued requests.
+  double GetQueuedSeconds() const { return queued_seconds_; }
+  // Returns the disk time that the disk has recently shown that it can take on.
+  double GetCapacitySeconds() const;
 
   // For CounterExchange. `weights` must outlive this object.
   void SetJobWeights(const JobWeights& weights) { weights_ = &weights; }
-  UsageList GetUsage();
+  // Ends the round and returns its usage.
+  UsageList CloseRound();
   void SetClusterUsage(const UsageList& usage, uint32_t cluster_disk_count);
+  // For DiskReport::load.
+  DiskLoad GetLoad() const;
+  size_t GetActiveJobCount() const { return active_flows_.size(); }
 
  private:
   struct Turn {
     Flow* flow = nullptr;
-    TurnReason reason = TurnReason::kWeight;
+    TurnReason reason = TurnReason::kTag;
     Duration remaining_time{};
   };
 
-  // Returns the flow of `job` and marks it as active.
+  // Returns the flow of `job` and adds it to the active flows.
+  Flow& ListFlow(JobId job, TimePoint now);
+  // The same for activity on this disk.
   Flow& TouchFlow(JobId job, TimePoint now);
-  bool HasCounters(TimePoint now) const;
-  Flow* FindBurstingFlow(TimePoint now) const;
-  bool ShouldAnticipate(TimePoint now) const;
-  Turn ChooseTurn(TimePoint now);
-  Flow* FindOldestOperation(const Flow& first, TimePoint now) const;
+  bool HasCounters(TimePoint now) const { return now < usage_expiry_time_; }
+  bool IsLocal(const Flow& flow) const;
+  double EstimateCost(bool is_write, double bytes, double request_count) const;
+  void RecordRequestSize(Flow& flow, bool is_write, uint64_t bytes) const;
+  void UpdateQueuedTime(Flow& flow);
   Duration ComputeQuantum(const Flow& flow, TurnReason reason) const;
-  double SumBackloggedWeights(const Flow& flow) const;
-  void AdvanceTags(Flow& flow, double cost, double seconds);
-  // These take cluster-wide cost, which is negative for a refund. The first returns the part of `cost` that
-  // the bound on debt let through.
-  double MoveWeightTag(Flow& flow, double cost) const;
-  static void MoveRateTags(Flow& flow, double cost, TimePoint now);
-  double ComputeMaxDebt(const Flow& flow) const;
-  void ClampCredit(Flow& flow) const;
-  ServiceForecast ForecastShare(const Flow& flow, double pooling_factor, TimePoint now) const;
-  // Updates the averages and entitlements, if they are older than the refresh interval.
-  void Refresh(TimePoint now);
-  void RefreshMultiplier(Flow& flow, TimePoint now, Duration elapsed);
-  // Adds `cluster_cost` to the uncharged cost, and moves the fraction `gain` of that into the tags.
-  void CorrectTags(Flow& flow, double cluster_cost, double gain, TimePoint now) const;
-  void RefreshEntitlement(Flow& flow) const;
-  void RefreshFloors(Duration elapsed);
+  double ComputePenaltySeconds(const Flow& flow, uint64_t write_bytes) const;
+  QueueHead BuildHead(Flow& flow, const Backlog& backlog) const;
+  double ComputeFloorCostPerSecond(const Flow& flow, double weight, double cost_per_s) const;
+  void UpdateEntitlement(Flow& flow, TimePoint now);
+  void UpdateAllocation(TimePoint now);
+  void RemoveIdleFlows(TimePoint now);
 
   Executor& executor_;
   const SchedulerOptions options_;
@@ -120,23 +130,30 @@ class FairQueue {
   Task wake_;
   DiskCosts costs_;
   double streamed_seconds_ = 0;  // The disk time from which the caller could learn the streaming rate.
-  std::map<JobId, Flow> flows_;
-  std::vector<Flow*> backlogged_flows_;
+  double served_seconds_ = 0;    // Since the start.
+  TagQueue tags_;
+  absl::node_hash_map<JobId, Flow> flows_;
+  std::vector<Flow*> active_flows_;  // Those with recent activity on any disk.
+  double queued_seconds_ = 0;
+  double utilization_ = 0;
+  double excess_wait_s_ = 0;  // See DiskLoad.
   Turn turn_;
-  JobId anticipated_job_;
+  const Flow* preempting_flow_ = nullptr;  // As of the latest PickNext.
+  const Flow* anticipated_flow_ = nullptr;
   TimePoint anticipation_end_time_;
-  const Flow* bursting_flow_ = nullptr;  // As of the latest PickNext.
-  double virtual_time_ = 0;              // The lowest weight tag at the start of a turn; never decreases.
-  double floor_time_ = 0;                // Disk time per weight under per-server fairness.
+  TurnCounters counters_;
 
-  TimePoint refresh_time_;
-  TimePoint round_start_time_ = refresh_time_;
-  Duration reported_round_time_ = 1ms;
+  TimePoint round_start_time_;
+  TimePoint removal_time_ = round_start_time_;
+  Duration closed_round_time_ = kRoundTime;
   TimePoint usage_expiry_time_ = TimePoint::min();
   uint32_t cluster_disk_count_ = 1;
   // The multiplier that makes a job compete with this disk's other jobs by weight alone.
   double typical_multiplier_ = 1;
   MaxMinAllocation allocation_;
+  // Sums over the jobs that would use more of this disk.
+  double claimed_weight_ = 0;
+  double claimed_weight_per_disk_ = 0;
 };
 
 }  // namespace fairfs

@@ -3,7 +3,6 @@
 
 #include "common/test_support.h"
 #include "scheduler/admission_controller.h"
-#include "scheduler/tuning.h"
 
 namespace fairfs {
 namespace {
@@ -12,6 +11,7 @@ constexpr JobId kFirst = MakeJobId("first");
 constexpr JobId kSecond = MakeJobId("second");
 constexpr uint64_t kSliceSize = 256 * kKiB;
 constexpr Duration kSliceTime = 2ms;
+constexpr Slice kWriteSlice{.is_write = true, .bytes = kSliceSize, .device_time = kSliceTime};
 
 class FairQueueTest : public testing::Test {
  protected:
@@ -19,6 +19,7 @@ class FairQueueTest : public testing::Test {
     queue_.SetDiskCosts(
         {.streaming_bytes_per_s = kSliceSize / ConvertToSeconds(kSliceTime), .seek_time = 4ms});
     queue_.SetJobWeights(weights_);
+    executor_.SchedulePeriodically(100ms, [this] { queue_.SetClusterUsage(queue_.CloseRound(), 1); });
   }
 
   // Serves write slices of `jobs`, which stay backlogged, and returns the count for each.
@@ -27,7 +28,7 @@ class FairQueueTest : public testing::Test {
     for (int slice = 0; slice < count; ++slice) {
       for (const JobId job : jobs) queue_.SetBacklog(job, Backlog{executor_.GetTime()});
       if (const std::optional<JobId> job = queue_.PickNext().job) {
-        queue_.Charge(*job, /*is_write=*/true, kSliceSize, kSliceTime);
+        queue_.Charge(*job, kWriteSlice);
         ++counts[*job];
       }
       executor_.RunFor(kSliceTime);
@@ -57,7 +58,7 @@ TEST_F(FairQueueTest, ShortBacklogPreemptsAndTheTurnContinues) {
   ServeSlices({kFirst}, 505);
   queue_.SetBacklog(kSecond, Backlog{.oldest_arrival_time = executor_.GetTime(), .is_short = true});
   EXPECT_EQ(queue_.PickNext().job, kSecond);
-  EXPECT_EQ(queue_.PickNext().reason, TurnReason::kBurst);
+  EXPECT_EQ(queue_.PickNext().reason, TurnReason::kPreemption);
   queue_.SetBacklog(kSecond, std::nullopt);
   EXPECT_EQ(queue_.PickNext().job, kFirst);
 }
@@ -68,10 +69,10 @@ TEST_F(FairQueueTest, LightJobGetsItsShareWhileTheDominantWritersQueueIsShort) {
   for (int slice = 0; slice < 15000; ++slice) {
     const bool is_queue_long = slice / 50 % 2 == 0;
     queue_.SetBacklog(kFirst, Backlog{.oldest_arrival_time = executor_.GetTime(),
-                                      .write_time = is_queue_long ? 50ms : 1ms});
+                                      .write_bytes = is_queue_long ? 25 * kSliceSize : kSliceSize / 2});
     queue_.SetBacklog(kSecond, Backlog{executor_.GetTime()});
     const JobId job = queue_.PickNext().job.value();
-    queue_.Charge(job, /*is_write=*/true, kSliceSize, kSliceTime);
+    queue_.Charge(job, kWriteSlice);
     if (job == kSecond && slice >= 5000) ++light_counts[is_queue_long];
     executor_.RunFor(kSliceTime);
   }
@@ -80,9 +81,15 @@ TEST_F(FairQueueTest, LightJobGetsItsShareWhileTheDominantWritersQueueIsShort) {
 }
 
 TEST_F(FairQueueTest, SeekBoundReadCostsItsDiscountedTime) {
-  EXPECT_NEAR(queue_.Charge(kFirst, /*is_write=*/false, 4 * kKiB, 4ms), kSliceSize / 2.0, 1);
-  EXPECT_EQ(queue_.Charge(kFirst, /*is_write=*/false, kSliceSize, 6ms), kSliceSize);
-  EXPECT_EQ(queue_.Charge(kFirst, /*is_write=*/true, 4 * kKiB, 4ms), 4 * kKiB);
+  EXPECT_NEAR(queue_.Charge(kFirst, {false, 4 * kKiB, 4ms}), kSliceSize / 2.0, 1);
+  EXPECT_EQ(queue_.Charge(kSecond, {false, kSliceSize, 6ms}), kSliceSize);
+  EXPECT_EQ(queue_.Charge(kFirst, {true, 4 * kKiB, 4ms}), 4 * kKiB);
+}
+
+TEST_F(FairQueueTest, SlicesOfOneReadCostNoMoreThanTheWholeRead) {
+  const uint64_t first_cost = queue_.Charge(kFirst, {false, kSliceSize / 4, 4500us});
+  EXPECT_GT(first_cost, kSliceSize / 2);
+  EXPECT_NEAR(first_cost + queue_.Charge(kFirst, {false, kSliceSize, kSliceTime}), 1.25 * kSliceSize, 2);
 }
 
 TEST_F(FairQueueTest, LimitLeavesTheDiskIdleUntilTheRetryTime) {
@@ -90,29 +97,42 @@ TEST_F(FairQueueTest, LimitLeavesTheDiskIdleUntilTheRetryTime) {
   ServeSlices({kFirst}, 1000);
   // Each slice is one of two copies.
   EXPECT_NEAR(ServeSlices({kFirst}, 5000)[kFirst], 200, 5);
-  while (queue_.PickNext().job) queue_.Charge(kFirst, /*is_write=*/true, kSliceSize, kSliceTime);
+  while (queue_.PickNext().job) queue_.Charge(kFirst, kWriteSlice);
   EXPECT_LE(queue_.PickNext().retry_time, executor_.GetTime() + 100ms);
 }
 
 TEST_F(FairQueueTest, OverdueRequestOvertakesHeavierJob) {
   weights_.SetTable({.jobs = {{.name = "second", .weight = 1000}}});
   ServeSlices({kFirst, kSecond}, 100);
-  queue_.SetBacklog(kFirst, Backlog{executor_.GetTime() - kDeadline});
+  queue_.SetBacklog(kFirst, Backlog{executor_.GetTime() - 1700ms});
   EXPECT_GT(ServeSlices({kSecond}, 40)[kFirst], 0);
 }
 
-TEST_F(FairQueueTest, ClientWaitCountsTowardsTheDeadlineOnlyWithinTheShare) {
-  for (const auto& [outstanding_bytes, expected_reason] :
-       {std::pair(kMiB, TurnReason::kDeadline), std::pair(kTiB, TurnReason::kWeight)}) {
+TEST_F(FairQueueTest, WaitInTheClientCountsAsAge) {
+  for (const auto& [delayed, other] : {std::pair(kFirst, kSecond), std::pair(kSecond, kFirst)}) {
     FairQueue queue(executor_);
-    queue.RecordArrival({.job = kFirst});
-    queue.SetClusterUsage(
-        {{.job = kFirst, .disk_count = 1, .outstanding_bytes = static_cast<float>(outstanding_bytes)}}, 1);
-    queue.RecordArrival({.job = kFirst, .client_wait = 1s});
-    queue.SetBacklog(kFirst, Backlog{executor_.GetTime()});
-    executor_.RunFor(kDeadline - 1s);
-    EXPECT_EQ(queue.PickNext().reason, expected_reason);
+    queue.SetBacklog(other, Backlog{executor_.GetTime() - 200ms});
+    queue.RecordArrival({.job = delayed, .client_wait = 400ms}, /*is_write=*/true, kSliceSize);
+    queue.SetBacklog(delayed, Backlog{executor_.GetTime()});
+    EXPECT_EQ(queue.PickNext().job, delayed);
   }
+}
+
+TEST_F(FairQueueTest, RoundsDoNotVisitIdleJobs) {
+  for (uint64_t job = 1; job <= 5000; ++job) queue_.Charge({job}, {true, 512, 4us});
+  EXPECT_EQ(queue_.GetActiveJobCount(), 5000);
+  ServeSlices({kFirst}, 1500);
+  EXPECT_EQ(queue_.GetActiveJobCount(), 1);
+}
+
+TEST_F(FairQueueTest, HeavyJobsShareEvenlyAfterAVeryLightOneHasAdvancedTheVirtualTime) {
+  weights_.SetTable({.jobs = {{.name = "first", .weight = 1e8},
+                              {.name = "second", .weight = 3e8},
+                              {.name = "light", .weight = 1e-6}}});
+  ServeSlices({MakeJobId("light")}, 5000);
+  queue_.SetBacklog(MakeJobId("light"), std::nullopt);
+  ServeSlices({kFirst, kSecond}, 500);
+  EXPECT_NEAR(ServeSlices({kFirst, kSecond}, 2000)[kFirst], 500, 50);
 }
 
 TEST_F(FairQueueTest, StreamingRateIsReportedOnlyAfterASecondOfTransfers) {
@@ -131,44 +151,69 @@ TEST_F(FairQueueTest, OlderStripedOperationGoesFirst) {
   }
 }
 
-TEST_F(FairQueueTest, AdmissionDefersTheExcessAndTakesOlderRequestsFirst) {
-  AdmissionController admission(executor_, queue_);
-  const auto admit = [&](Duration age) {
-    return admission.Admit({.job = kFirst, .ordering_key = executor_.GetWallTime() - age, .client_wait = age},
-                           4 * kMiB);
-  };
-  int admitted_count = 0;
-  while (!admit(0s)) ++admitted_count;
-  EXPECT_NEAR(admitted_count * 4.0 * kMiB / kSliceSize * ConvertToSeconds(kSliceTime),
-              ConvertToSeconds(kAdmittedWait), 0.1);
-  EXPECT_GT(admit(1s).value_or(ServiceReceipt()).retry_delay, 0s);
-
-  admission.Release(kFirst, 4 * kMiB);
-  EXPECT_TRUE(admit(0s).has_value());
-  EXPECT_FALSE(admit(1s).has_value());
-}
-
-TEST_F(FairQueueTest, AdmissionBoundsMemoryAndKeepsRoomForNewJobs) {
-  AdmissionController admission(executor_, queue_, /*max_admitted_bytes=*/64 * kMiB);
-  uint64_t admitted_bytes = 0;
-  for (uint64_t job = 1; job <= 100; ++job) {
-    const uint64_t previous_bytes = admitted_bytes;
-    while (!admission.Admit({.job = {job}}, kMiB)) admitted_bytes += kMiB;
-    if (job <= 16) {
-      EXPECT_GT(admitted_bytes, previous_bytes);
-    }
+class AdmissionTest : public FairQueueTest {
+ protected:
+  std::optional<ServiceReceipt> Admit(JobId job, Duration age = 0s) {
+    return admission_.Admit({.job = job, .ordering_key = executor_.GetWallTime() - age, .client_wait = age},
+                            /*is_write=*/true, kSliceSize);
   }
-  EXPECT_EQ(admitted_bytes, 64 * kMiB);
+
+  // Returns the disk time of the writes that `job` can have admitted.
+  Duration FillAllowance(JobId job) {
+    Duration time{};
+    while (!Admit(job)) time += kSliceTime;
+    return time;
+  }
+
+  AdmissionController admission_{executor_, queue_};
+};
+
+TEST_F(AdmissionTest, LoneJobGetsUnderASecondOfTheDisk) {
+  ServeSlices({kFirst}, 1000);
+  const Duration time = FillAllowance(kFirst);
+  EXPECT_GT(time, 500ms);
+  EXPECT_LT(time, 1s);
 }
 
-TEST(NoteLedgerTest, CountsDuplicatedAndReorderedNotesOnce) {
-  NoteLedger ledger;
-  EXPECT_EQ(ledger.ConsumeNote({{1}, 100, 100ms}), 100);
-  EXPECT_EQ(ledger.ConsumeNote({{1}, 300, 200ms}), 200);
-  EXPECT_EQ(ledger.ConsumeNote({{1}, 300, 200ms}), 0);
-  EXPECT_EQ(ledger.ConsumeNote({{1}, 200, 150ms}), 0);
-  // A disk that meets a client late counts half a second of its history.
-  EXPECT_EQ(ledger.ConsumeNote({{2}, 60000, 60s}), 500);
+TEST_F(AdmissionTest, AllowancesFollowTheWeights) {
+  weights_.SetTable({.jobs = {{.name = "second", .weight = 9}}});
+  ServeSlices({kFirst, kSecond}, 2000);
+  const auto get_drain_rate = [&](JobId job) {
+    return queue_.ComputeAllowance({.job = job}, /*is_write=*/true, kSliceSize, /*wait_seconds=*/1)
+        .bytes_per_s;
+  };
+  EXPECT_NEAR(get_drain_rate(kSecond) / get_drain_rate(kFirst), 9, 0.1);
+}
+
+TEST_F(AdmissionTest, OlderDeferredRequestsGoFirst) {
+  ServeSlices({kFirst}, 1000);
+  FillAllowance(kFirst);
+  while (!Admit(kFirst, 1s)) {
+  }
+  for (int index = 0; index < 100; ++index) EXPECT_GT(Admit(kFirst, 0s).value().retry_delay, 0s);
+  for (int index = 0; index < 100; ++index) ASSERT_TRUE(Admit(kFirst, 1s).has_value());
+  EXPECT_TRUE(Admit(kFirst, 0s).has_value());
+  admission_.CancelWrite(kFirst, kSliceSize);
+  EXPECT_TRUE(Admit(kFirst, 0s).has_value());
+  EXPECT_FALSE(Admit(kFirst, 1s).has_value());
+}
+
+TEST_F(AdmissionTest, ThousandJobsTogetherGetLessThanTheDiskCanFinishInTime) {
+  Duration time{};
+  for (uint64_t job = 1; job <= 1000; ++job) time += FillAllowance({job});
+  EXPECT_LT(time, 1s);
+}
+
+TEST_F(AdmissionTest, MemoryIsBoundedAndAJobWithCreditFindsRoom) {
+  ServeSlices({kFirst}, 1000);
+  AdmissionController admission(executor_, queue_, /*max_admitted_bytes=*/16 * kMiB);
+  uint64_t admitted_bytes = 0;
+  while (!admission.Admit({.job = kFirst}, /*is_write=*/true, 64 * kKiB)) admitted_bytes += 64 * kKiB;
+  EXPECT_FALSE(admission.Admit({.job = kSecond}, /*is_write=*/true, 64 * kKiB));
+  for (uint64_t job = 1; job <= 100; ++job) {
+    while (!admission.Admit({.job = {job}}, /*is_write=*/true, 64 * kKiB)) admitted_bytes += 64 * kKiB;
+  }
+  EXPECT_LT(admitted_bytes, 16 * kMiB);
 }
 
 TEST(MaxMinAllocationTest, EntitlementIncludesWhatOthersLeave) {

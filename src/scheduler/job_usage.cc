@@ -15,10 +15,8 @@ UsageList MergeUsage(const UsageList& left, const UsageList& right) {
     sum.cost_per_s += other->cost_per_s;
     sum.bytes_per_s += other->bytes_per_s;
     sum.entitled_cost_per_s += other->entitled_cost_per_s;
-    sum.outstanding_bytes += other->outstanding_bytes;
+    sum.wait_cost_per_s += other->wait_cost_per_s;
     sum.disk_count += other->disk_count;
-    sum.completed_bytes_per_s += other->completed_bytes_per_s;
-    sum.paced_fraction = std::max(sum.paced_fraction, other->paced_fraction);
     ++other;
   }
   merged.insert(merged.end(), other, right.end());

@@ -14,11 +14,8 @@ struct JobUsage {
   float bytes_per_s = 0;
   // What the disks at which the job is backlogged owe it, plus what it uses at the others.
   float entitled_cost_per_s = 0;
-  uint32_t disk_count = 0;  // The disks at which the job is active.
-  // For JobPacer.
-  float completed_bytes_per_s = 0;
-  float outstanding_bytes = 0;  // By Little's law, from the latencies of the completed requests.
-  float paced_fraction = 0;     // The highest that any disk asks for.
+  float wait_cost_per_s = 0;  // `cost_per_s` weighted by the wait, in seconds, of the job's oldest request.
+  uint32_t disk_count = 0;    // The disks at which the job is active.
 };
 
 // In increasing order of job id.

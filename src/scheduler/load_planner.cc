@@ -14,10 +14,14 @@ namespace {
 // A job that has allocated no segment for this long overwrites, or writes too slowly to be steered.
 constexpr Duration kWriterTimeout = 15s;
 constexpr size_t kMaxWriterCount = 4096;
-// A plan lives long enough that planning takes a few percent of the caller's time.
+// A plan lives long enough that planning takes a small part of one core.
 constexpr Duration kMinPlanLifetime = 100ms;
-constexpr Duration kPlanLifetimePerEntry = 16us;
-constexpr Duration kPlanLifetimePerDisk = 600us;
+constexpr Duration kPlanLifetimePerEntry = 4us;
+constexpr Duration kPlanLifetimePerDisk = 150us;
+// A plan covers this many pairs of a job and a disk. The jobs that use the least of each disk count as
+// immovable.
+constexpr size_t kMaxJobLoadCount = 65536;
+constexpr size_t kMinJobLoadsPerDisk = 2;
 // A disk's learned bandwidth counts as the median if it is within this fraction of it.
 constexpr double kBandwidthTolerance = 0.25;
 // A wide reader whose busiest disk has at most this many times its mean load counts as even.
@@ -26,12 +30,9 @@ constexpr size_t kMinEvenReadDiskCount = 8;
 // An imaginary writer of this size may use every disk. It reveals the idle time when no real job would take
 // it.
 constexpr double kProbeFraction = 0.01;
-// Faster writers make up for the outdated layouts of slow ones. See journal/pacing.md.
-constexpr double kSegmentBytesPerDisk = 8 * kMiB;  // At least.
-constexpr double kMinCommittedSeconds = 0.5;
-constexpr double kCommittedFractionPerSecond = 0.175;
-constexpr double kMaxCommittedFraction = 0.7;
-constexpr double kMaxTotalCommittedFraction = 0.25;
+// The plan is open-loop, so its errors would accumulate as waits. A disk's preference falls by this fraction
+// for each second of DiskLoad::excess_wait_s.
+constexpr double kWaitGain = 0.5;
 
 // The sum of one job's load reports.
 struct JobTotals {
@@ -42,7 +43,6 @@ struct JobTotals {
   double max_backlog_fraction = 0;
   double write_bandwidth = 0;
   bool is_limited = false;
-  Duration allocation_age{};  // Of the job's latest segment; 0 if it allocates none.
   std::vector<std::pair<size_t, double>> write_fractions;
   std::vector<std::pair<size_t, double>> read_fractions;
 
@@ -51,15 +51,6 @@ struct JobTotals {
   JobDemand GetDemand() const {
     const bool is_waiting = max_backlog_fraction > 0.85 || backlog_time > std::max(1.0, 2 * time);
     return {.current_level = cost_per_s / weight, .is_backlogged = is_waiting && !is_limited};
-  }
-
-  // Returns the part of a writer's load that counts as immovable, because its segments last for seconds.
-  double GetCommittedFraction() const {
-    // The first reports of a fast writer understate its rate, but its allocations follow each other quickly.
-    const double segment_seconds = std::min(kSegmentBytesPerDisk * write_fractions.size() / cost_per_s,
-                                            2 * ConvertToSeconds(allocation_age));
-    return std::clamp(kCommittedFractionPerSecond * (segment_seconds - kMinCommittedSeconds), 0.0,
-                      kMaxCommittedFraction);
   }
 };
 
@@ -71,15 +62,28 @@ bool IsValid(const JobLoad& load) {
          load.cost_per_s > 0;
 }
 
+// The jobs of `load` are in decreasing order of their time.
+DiskLoad CopyBusiestJobs(const DiskLoad& load, size_t max_job_count) {
+  const auto end = load.jobs.begin() + std::min(max_job_count, load.jobs.size());
+  DiskLoad copy{load.utilization,
+                load.streaming_bytes_per_s,
+                {load.jobs.begin(), end},
+                load.other_fraction,
+                std::isfinite(load.excess_wait_s) ? load.excess_wait_s : 0};
+  for (const JobLoad& job : std::span(end, load.jobs.end()))
+    copy.other_fraction += job.read_fraction + job.write_fraction;
+  return copy;
+}
+
 // Fills the per-disk fields of `problem` and returns the jobs' totals.
-absl::btree_map<JobId, JobTotals> SumLoads(std::span<const DiskLoad* const> loads, LevelProblem& problem) {
-  for (const DiskLoad* load : loads) problem.bandwidths.push_back(load->streaming_bytes_per_s);
+absl::btree_map<JobId, JobTotals> SumLoads(std::span<const DiskLoad> loads, LevelProblem& problem) {
+  for (const DiskLoad& load : loads) problem.bandwidths.push_back(load.streaming_bytes_per_s);
   problem.bandwidths = DivideByMedian(std::move(problem.bandwidths), kBandwidthTolerance);
   absl::btree_map<JobId, JobTotals> jobs;
   for (size_t disk = 0; disk < loads.size(); ++disk) {
-    const float other_fraction = loads[disk]->other_fraction;
+    const float other_fraction = loads[disk].other_fraction;
     problem.background_fractions.push_back(other_fraction > 0 ? std::min(other_fraction, 0.9F) : 0);
-    for (const JobLoad& load : loads[disk]->jobs) {
+    for (const JobLoad& load : loads[disk].jobs) {
       if (!IsValid(load)) continue;
       JobTotals& job = jobs[load.job];
       job.weight = load.weight;
@@ -96,18 +100,6 @@ absl::btree_map<JobId, JobTotals> SumLoads(std::span<const DiskLoad* const> load
   return jobs;
 }
 
-// Slow writers follow the same plan, so they would overcorrect if most of the load counted as immovable.
-double ComputeCommitmentScale(const absl::btree_map<JobId, JobTotals>& jobs) {
-  double bandwidth = 0;
-  double committed_bandwidth = 0;
-  for (const auto& [id, job] : jobs) {
-    bandwidth += job.write_bandwidth;
-    committed_bandwidth += job.write_bandwidth * job.GetCommittedFraction();
-  }
-  return committed_bandwidth > 0 ? std::min(1.0, kMaxTotalCommittedFraction * bandwidth / committed_bandwidth)
-                                 : 0;
-}
-
 // Reads of a striped file move among its disks from second to second, and a segment outlives that.
 std::vector<std::pair<size_t, double>> RemoveReadNoise(std::vector<std::pair<size_t, double>> fractions) {
   if (fractions.size() < kMinEvenReadDiskCount) return fractions;
@@ -120,17 +112,33 @@ std::vector<std::pair<size_t, double>> RemoveReadNoise(std::vector<std::pair<siz
   return fractions;
 }
 
-std::vector<size_t> SelectDisks(const std::vector<const DiskInfo*>& disks,
-                                const std::vector<ServerId>& servers) {
+// Only the policy of a job's latest file is known, and its other files may lie elsewhere.
+bool WritesMostlyTo(const JobTotals& job, const std::vector<ServerId>& disks,
+                    const std::vector<ServerId>& servers) {
+  double balance = 0;
+  for (const auto& [disk, fraction] : job.write_fractions)
+    balance += servers.empty() || std::ranges::binary_search(servers, disks[disk]) ? fraction : -fraction;
+  return balance > 0;
+}
+
+std::vector<size_t> SelectDisks(const std::vector<ServerId>& disks, const std::vector<ServerId>& servers) {
   std::vector<size_t> indexes;
   for (size_t index = 0; index < disks.size(); ++index) {
-    if (servers.empty() || std::ranges::binary_search(servers, disks[index]->server))
-      indexes.push_back(index);
+    if (servers.empty() || std::ranges::binary_search(servers, disks[index])) indexes.push_back(index);
   }
   return indexes;
 }
 
 }  // namespace
+
+struct LoadPlanner::Input {
+  size_t disk_count = 0;
+  // For each disk that can take new segments.
+  std::vector<DiskId> ids;
+  std::vector<ServerId> servers;
+  std::vector<DiskLoad> loads;
+  absl::btree_map<JobId, Writer> writers;
+};
 
 void LoadPlanner::RecordAllocation(JobId job, const LayoutPolicy& policy, TimePoint now) {
   if (writers_.size() >= kMaxWriterCount && !writers_.contains(job)) return;
@@ -141,45 +149,48 @@ void LoadPlanner::RecordAllocation(JobId job, const LayoutPolicy& policy, TimePo
 
 std::span<const double> LoadPlanner::GetPreferences(const ClusterMap& map,
                                                     std::span<const PlacementDisk> statuses, TimePoint now) {
-  if (now < expiry_time_ && preferences_.size() == map.disks.size()) return preferences_;
+  CollectPlan();
+  const bool is_current = plan_.preferences.size() == map.disks.size() && now < start_time_ + plan_.lifetime;
+  if (is_current || next_plan_.valid()) return plan_.preferences;
   absl::erase_if(writers_,
                  [now](const auto& entry) { return now - entry.second.allocation_time > kWriterTimeout; });
   const PlacementDisk unreported_status;
-  std::vector<const DiskInfo*> disks;
-  std::vector<const DiskLoad*> loads;
+  Input input{.disk_count = map.disks.size(), .writers = writers_};
+  const size_t max_job_count = std::max(kMinJobLoadsPerDisk, kMaxJobLoadCount / (map.disks.size() + 1));
   for (const DiskInfo& disk : map.disks) {
     const PlacementDisk& status =
         disk.id.value < statuses.size() ? statuses[disk.id.value] : unreported_status;
     if (!disk.IsPlaceable() || status.IsFull()) continue;
-    disks.push_back(&disk);
-    loads.push_back(&status.load);
+    input.ids.push_back(disk.id);
+    input.servers.push_back(disk.server);
+    input.loads.push_back(CopyBusiestJobs(status.load, max_job_count));
   }
+  start_time_ = now;
+  next_plan_ =
+      std::async(uses_thread_ ? std::launch::async : std::launch::deferred, ComputePlan, std::move(input));
+  CollectPlan();
+  return plan_.preferences;
+}
 
+void LoadPlanner::CollectPlan() {
+  if (next_plan_.valid() && next_plan_.wait_for(0s) != std::future_status::timeout) plan_ = next_plan_.get();
+}
+
+LoadPlanner::Plan LoadPlanner::ComputePlan(const Input& input) {
   LevelProblem problem;
   std::map<std::vector<ServerId>, WriterClass> classes;
   double total_time = 0;
   double weighted_log_level = 0;
   size_t entry_count = 0;
-  absl::btree_map<JobId, JobTotals> jobs = SumLoads(loads, problem);
-  for (const auto& [id, writer] : writers_) {
-    if (const auto job = jobs.find(id); job != jobs.end())
-      job->second.allocation_age = now - writer.allocation_time;
-  }
-  const double commitment_scale = ComputeCommitmentScale(jobs);
+  absl::btree_map<JobId, JobTotals> jobs = SumLoads(input.loads, problem);
   for (auto& [id, job] : jobs) {
     const JobDemand demand = job.GetDemand();
     total_time += job.time;
     weighted_log_level += job.time * std::log(demand.current_level);
-    const auto writer = writers_.find(id);
-    if (job.write_bandwidth > 0 && writer != writers_.end()) {
-      const double committed_fraction = commitment_scale * job.GetCommittedFraction();
-      classes[writer->second.servers].jobs.emplace_back(demand,
-                                                        (1 - committed_fraction) * job.write_bandwidth);
-      if (committed_fraction > 0) {
-        for (auto& [disk, fraction] : job.write_fractions) fraction *= committed_fraction;
-        entry_count += job.write_fractions.size();
-        problem.fixed_jobs.push_back({demand, std::move(job.write_fractions)});
-      }
+    const auto writer = input.writers.find(id);
+    if (job.write_bandwidth > 0 && writer != input.writers.end() &&
+        WritesMostlyTo(job, input.servers, writer->second.servers)) {
+      classes[writer->second.servers].jobs.emplace_back(demand, job.write_bandwidth);
     } else if (job.write_bandwidth > 0) {
       // The fair queues move an overwriting job's service among its disks. Treating its present proportions
       // as fixed would make other writers avoid a disk just because they have left time on it.
@@ -196,18 +207,20 @@ std::span<const double> LoadPlanner::GetPreferences(const ClusterMap& map,
   const double total_bandwidth = std::accumulate(problem.bandwidths.begin(), problem.bandwidths.end(), 0.0);
   classes[{}].jobs.emplace_back(JobDemand{problem.typical_level, true}, kProbeFraction * total_bandwidth);
   for (auto& [servers, writers] : classes) {
-    writers.disks = SelectDisks(disks, servers);
+    writers.disks = SelectDisks(input.servers, servers);
     entry_count += 4 * writers.disks.size();
     if (!writers.disks.empty()) problem.writer_classes.push_back(std::move(writers));
   }
 
   const std::vector<double> preferences = SolvePreferences(problem);
-  preferences_.assign(map.disks.size(), 0);
-  for (size_t index = 0; index < disks.size(); ++index)
-    preferences_[disks[index]->id.value] = preferences[index];
-  expiry_time_ = now + std::max<Duration>(kMinPlanLifetime, entry_count * kPlanLifetimePerEntry +
-                                                                disks.size() * kPlanLifetimePerDisk);
-  return preferences_;
+  Plan plan{std::vector<double>(input.disk_count),
+            std::max<Duration>(kMinPlanLifetime, entry_count * kPlanLifetimePerEntry +
+                                                     input.ids.size() * kPlanLifetimePerDisk)};
+  for (size_t index = 0; index < input.ids.size(); ++index)
+    plan.preferences[input.ids[index].value] =
+        preferences[index] *
+        std::exp(-kWaitGain * std::clamp<double>(input.loads[index].excess_wait_s, -1, 2));
+  return plan;
 }
 
 }  // namespace fairfs

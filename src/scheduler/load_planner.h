@@ -3,6 +3,8 @@
 
 #include <absl/container/btree_map.h>
 
+#include <future>
+
 #include "scheduler/placement.h"
 
 namespace fairfs {
@@ -11,11 +13,15 @@ namespace fairfs {
 // Not thread-safe.
 class LoadPlanner {
  public:
+  // With `uses_thread`, plans are computed in the background, and the caller only copies their input.
+  explicit LoadPlanner(bool uses_thread = false) : uses_thread_(uses_thread) {}
+
+  bool uses_thread() const { return uses_thread_; }
   // Records that `job` allocates segments under `policy`, so its writes can be moved among those servers.
   void RecordAllocation(JobId job, const LayoutPolicy& policy, TimePoint now);
 
-  // Returns PlacementRequest::disk_preferences, valid until the next call. Recomputes them a few times a
-  // second. `statuses` is as in PlaceSegment.
+  // Returns PlacementRequest::disk_preferences, valid until the next call. Starts a new plan if the last one
+  // has expired. The result is empty until the first plan is ready. `statuses` is as in PlaceSegment.
   std::span<const double> GetPreferences(const ClusterMap& map, std::span<const PlacementDisk> statuses,
                                          TimePoint now);
 
@@ -24,10 +30,20 @@ class LoadPlanner {
     std::vector<ServerId> servers;  // Sorted; empty means all.
     TimePoint allocation_time;
   };
+  struct Input;
+  struct Plan {
+    std::vector<double> preferences;
+    Duration lifetime{};
+  };
 
+  static Plan ComputePlan(const Input& input);
+  void CollectPlan();
+
+  const bool uses_thread_;
   absl::btree_map<JobId, Writer> writers_;
-  std::vector<double> preferences_;
-  TimePoint expiry_time_ = TimePoint::min();
+  Plan plan_;
+  std::future<Plan> next_plan_;
+  TimePoint start_time_ = TimePoint::min();  // Of the latest plan.
 };
 
 }  // namespace fairfs

@@ -14,12 +14,13 @@ struct SchedulerOptions {
   SchedulingPolicy policy = SchedulingPolicy::kGlobal;
   // A read costs max(bytes, disk time * streaming rate / seek_discount). At least 1; may be infinite.
   double seek_discount = 4;
+  // These exist to measure each mechanism alone; see journal/one-tag-rule.md.
   bool is_notes_enabled = true;
   bool is_counters_enabled = true;
-  bool is_placement_enabled = true;  // If false, layouts ignore load.
   bool is_coordination_enabled = true;
   bool is_burst_enabled = true;
-  bool is_pacing_enabled = true;
+  bool is_aging_enabled = true;
+  bool is_admission_enabled = true;
 };
 
 }  // namespace fairfs

@@ -1,24 +1,27 @@
-// The time constants that the fair queue's source files share. journal/dmclock.md has the measurements.
+// The constants that the scheduler's source files share. journal/one-tag-rule.md says what each follows from.
 #pragma once
+
+#include <cmath>
 
 #include "common/units.h"
 
 namespace fairfs {
 
-// A job that returns from idleness is ahead of the others by at most this much of its share.
-inline constexpr Duration kMaxCredit = 400ms;
-// Every backlogged job gets this fraction of what per-server fairness would give it.
-inline constexpr double kFloorFraction = 0.15;
-inline constexpr Duration kMinQuantum = 4ms;
-// Admission aims at this wait. A request that has waited for kDeadline is served ahead of its job's share.
-inline constexpr Duration kAdmittedWait = 1250ms;
-inline constexpr Duration kDeadline = 1550ms;
-// Each second that a request waits counts as this many seconds of credit. That keeps a job's requests from
-// gathering at one disk, and buys no rate because the wait is bounded.
-inline constexpr double kAgingFactor = 0.6;
-// A job that is this far ahead of its share is not admitted, so the deadline cannot raise its rate.
-inline constexpr Duration kAdmittedDebt = 1100ms;
-// A flow without activity for this long is left out of the counters.
-inline constexpr Duration kActivityTimeout = 1s;
+// The period of the counters, and of everything that the scheduler recomputes.
+inline constexpr Duration kRoundTime = 100ms;
+// The time constant of the averages. A job without activity for this long is idle.
+inline constexpr Duration kAverageTime = 1s;
+// Admission accepts a request whose predicted wait is at most this long, and at most this much work in all.
+// Both together stay below the promised 2 s.
+inline constexpr double kAdmittedSeconds = 0.8;
+// The part of a request's wait in its client that counts as age.
+inline constexpr Duration kMaxClientAge = 1300ms;
+// Tags that differ by less than this time at a job's share are as good as equal.
+inline constexpr double kTagToleranceSeconds = 0.25;
+
+// Returns the factor by which an exponential average with `time_constant` decays in `elapsed`.
+inline double ComputeDecay(Duration elapsed, Duration time_constant) {
+  return std::exp(-ConvertToSeconds(elapsed) / ConvertToSeconds(time_constant));
+}
 
 }  // namespace fairfs

@@ -12,6 +12,8 @@ constexpr Duration kMaxPathLatency = 1ms;
 constexpr Duration kMaxLeadTime = 2ms;
 // Without small reads to delay, the lead may cover the tail of the timers' lateness too.
 constexpr Duration kMaxBulkLeadTime = 6ms;
+constexpr Duration kPreemptionTimeout = 10s;
+constexpr Duration kMinSliceTime = 250us;  // Each slice costs a system call and a timer.
 constexpr uint64_t kMinSliceLength = 64 * kKiB;
 constexpr uint64_t kMaxSliceLength = kMiB;
 // Slice sizes, commit sizes and placement follow the averages, so their noise costs bandwidth.
@@ -139,7 +141,13 @@ uint64_t DevicePipeline::GetTransferBytes(Duration duration) const {
   return static_cast<uint64_t>(ConvertToSeconds(duration) / std::max(GetSecondsPerByte(), 1e-12));
 }
 
+void DevicePipeline::ExpectPreemption() { preemption_end_time_ = executor_.GetTime() + kPreemptionTimeout; }
+
+bool DevicePipeline::IsPreemptionLikely() const { return executor_.GetTime() < preemption_end_time_; }
+
 uint64_t DevicePipeline::GetSliceLength(Duration slice_time) const {
+  // A short request should not wait much longer than its own access takes.
+  if (IsPreemptionLikely()) slice_time = std::min(slice_time, std::max(2 * GetSeekTime(), kMinSliceTime));
   return AlignDown(std::clamp(GetTransferBytes(slice_time), kMinSliceLength, kMaxSliceLength),
                    BlockDevice::kBlockSize);
 }

@@ -52,6 +52,9 @@ class DevicePipeline {
   uint64_t GetTransferBytes(Duration duration) const;
   // Returns the length of a preemptible operation: about `slice_time` of transfer, in whole blocks.
   uint64_t GetSliceLength(Duration slice_time) const;
+  // Reports a short request. For some time the device then gets short slices, and no more work than it needs.
+  void ExpectPreemption();
+  bool IsPreemptionLikely() const;
   // Only the fields about device operations are set.
   const DiskCounters& counters() const { return counters_; }
 
@@ -84,6 +87,7 @@ class DevicePipeline {
   TimePoint predicted_end_time_;
   TimePoint last_completion_time_;
   Duration timer_lateness_{};
+  TimePoint preemption_end_time_ = TimePoint::min();
   DiskCounters counters_;
 
   // Moving averages. They start at those of a fast device, since an underestimate only costs latency.

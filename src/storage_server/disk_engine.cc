@@ -7,8 +7,6 @@ constexpr Duration kExpiryInterval = 500ms;
 // The recent device time covers about two intervals, so this is a load of a fifth.
 constexpr Duration kMaxSpareDiskTime = 2 * kExpiryInterval / 5;
 constexpr Duration kJobTimeout = 10min;
-// For this long after a short read, the device gets no more work than it needs to stay busy.
-constexpr Duration kPreemptionTimeout = 10s;
 // A record without data still takes log space and CPU time.
 constexpr uint64_t kMinWriteSize = 512;
 // A job that reads and writes changes direction after this many seek times.
@@ -38,6 +36,7 @@ DiskEngine::DiskEngine(Executor& executor, BlockDevice& device, Store& store, Fa
       reader_(executor, device, store, pipeline_, options_, [this] { RequestDispatch(); }),
       direct_writer_(device, pipeline_, options_, [this] { RequestDispatch(); }) {
   executor_.SchedulePeriodically(kExpiryInterval, [this] { RemoveIdleState(); });
+  executor_.SchedulePeriodically(kJobTimeout / 10, [this] { RemoveOldJobs(); });
   fair_queue_.SetWakeCallback([this] { RequestDispatch(); });
   store_.Start(*this);
 }
@@ -75,7 +74,7 @@ void DiskEngine::SubmitWrite(const RequestTag& tag, bool is_replica, Record reco
   write->record = std::move(record);
   write->payload = std::move(payload);
   write->done = std::move(done);
-  fair_queue_.RecordArrival(tag);
+  fair_queue_.RecordArrival(tag, /*is_write=*/true, write->size);
   JobState& job = GetJob(tag.job);
   writer_.Submit(job, std::move(write));
   UpdateBacklog(job);
@@ -84,11 +83,11 @@ void DiskEngine::SubmitWrite(const RequestTag& tag, bool is_replica, Record reco
 
 void DiskEngine::SubmitRead(const RequestTag& tag, ReadPlan plan, uint32_t streaming_unit,
                             Callback<ServedRead> done) {
-  fair_queue_.RecordArrival(tag);
+  fair_queue_.RecordArrival(tag, /*is_write=*/false, plan.length);
   JobState& job = GetJob(tag.job);
   const bool is_throttled = recent_device_time_ - job.recent_device_time > job.recent_device_time / 4;
   reader_.SubmitRead(job, tag, std::move(plan), streaming_unit, is_throttled, std::move(done));
-  if (HasOnlyShortReads(job)) preemption_time_ = executor_.GetTime();
+  if (HasOnlyShortReads(job)) pipeline_.ExpectPreemption();
   UpdateBacklog(job);
   RequestDispatch();
 }
@@ -153,7 +152,7 @@ void DiskEngine::UpdateBacklog(JobState& job) {
   std::optional<Backlog> backlog;
   if (job.reads.HasChunks()) {
     // Read-ahead alone has no age: nothing waits for it.
-    backlog = {.oldest_arrival_time = executor_.GetTime(), .is_short = HasOnlyShortReads(job)};
+    backlog = {.oldest_arrival_time = executor_.GetTime()};
     if (const Chunk* chunk = job.reads.GetOldestDemand(); chunk != nullptr && !chunk->waiters.empty()) {
       backlog->oldest_arrival_time = job.reads.GetOldestDemandTime();
       backlog->ordering_key = chunk->waiters.front()->ordering_key;
@@ -163,36 +162,36 @@ void DiskEngine::UpdateBacklog(JobState& job) {
   if (!job.cache_hits.empty() &&
       (!backlog || job.cache_hits.front()->arrival_time <= backlog->oldest_arrival_time)) {
     const PendingRead& read = *job.cache_hits.front();
-    backlog = {read.arrival_time, read.ordering_key, read.fragment_count, HasOnlyShortReads(job)};
+    backlog = {read.arrival_time, read.ordering_key, read.fragment_count};
   }
   if (writer_.CanServe(job) &&
       (!backlog || job.writes.GetOldestArrivalTime() <= backlog->oldest_arrival_time)) {
     const QueuedWrite& write = job.writes.GetLowestKeyWrite();
     backlog = {job.writes.GetOldestArrivalTime(), write.ordering_key, write.fragment_count};
-    backlog->write_time = pipeline_.GetTransferTime(job.writes.queued_bytes());
   }
   if (!backlog && !job.direct_writes.empty())
     backlog = {.oldest_arrival_time = job.direct_writes.front()->arrival_time};
-  if (backlog) backlog->is_cached = !job.cache_hits.empty();
+  if (backlog) {
+    backlog->write_bytes = writer_.CanServe(job) ? job.writes.queued_bytes() : 0;
+    backlog->read_bytes = job.pending_read_bytes;
+    backlog->read_count = job.pending_read_count;
+    backlog->is_short = job.direct_writes.empty() && job.writes.queued_bytes() <= kMaxShortReadBytes &&
+                        HasOnlyShortReads(job);
+  }
   if (backlog || job.is_backlogged) fair_queue_.SetBacklog(job.id, backlog);
   job.is_backlogged = backlog.has_value();
 }
 
 bool DiskEngine::HasOnlyShortReads(const JobState& job) const {
-  if (!job.writes.empty() || job.reads.size() + job.cache_hits.size() > kMaxShortReadCount) return false;
+  if (job.reads.size() + job.cache_hits.size() > kMaxShortReadCount) return false;
   uint64_t bytes = job.reads.queued_bytes();
   for (const PendingRead* read : job.cache_hits) bytes += read->unpaid_bytes;
   return bytes <= kMaxShortReadBytes;
 }
 
-bool DiskEngine::ServeCacheHits() {
-  if (!reader_.HasCacheHits()) return false;
-  const std::optional<JobId> id = fair_queue_.PickCachedJob();
-  if (!id) return false;
-  JobState& job = jobs_.at(*id);
-  if (job.cache_hits.empty()) return false;
-  ChargeJob(job, /*is_write=*/false, reader_.ServeCacheHits(job));
-  return true;
+void DiskEngine::ServeDueCacheHits(JobState& job) {
+  while (!job.cache_hits.empty() && fair_queue_.IsDue(job.id))
+    ChargeJob(job, /*is_write=*/false, reader_.ServeCacheHits(job));
 }
 
 std::optional<TimePoint> DiskEngine::SubmitNextOperation() {
@@ -207,8 +206,12 @@ std::optional<TimePoint> DiskEngine::SubmitNextOperation() {
   }
 
   JobState& job = jobs_.at(*pick.job);
-  if (!job.cache_hits.empty()) return std::nullopt;  // Dispatch serves them next.
+  if (!job.cache_hits.empty()) {
+    ChargeJob(job, /*is_write=*/false, reader_.ServeCacheHits(job));
+    return std::nullopt;
+  }
   job.turn_reason = pick.reason;
+  if (pick.is_interrupting_reads) pipeline_.ExpectPreemption();
   if (!job.direct_writes.empty()) {
     if (writer_.MustCommitBeforeRead(/*is_short=*/false)) {
       writer_.ContinueCommit();
@@ -229,20 +232,16 @@ std::optional<TimePoint> DiskEngine::SubmitNextOperation() {
 }
 
 void DiskEngine::ChargeJob(JobState& job, bool is_write, const Service& service) {
-  fair_queue_.SetDiskCosts({static_cast<double>(pipeline_.GetTransferBytes(1s)), pipeline_.GetSeekTime()});
-  if (service.bytes != 0) {
-    job.direction_time += service.device_time;
-    job.recent_device_time += service.device_time;
-    recent_device_time_ += service.device_time;
-    const uint64_t cost = fair_queue_.Charge(job.id, is_write, service.bytes, service.device_time);
-    if (is_write) {
-      job.write_cost_per_byte = static_cast<double>(cost) / static_cast<double>(service.bytes);
-    } else {
-      job.last_read_cost = cost;
-      job.unreported_read_cost = std::min(job.unreported_read_cost + cost, options_.cache_bytes);
-    }
-  } else if (!is_write) {
-    fair_queue_.RecordReadAhead(job.id, service.device_time);
+  fair_queue_.SetDiskCosts({static_cast<double>(pipeline_.GetTransferBytes(1s)), pipeline_.GetSeekTime(),
+                            pipeline_.GetTransferTime(pipeline_.GetSliceLength(options_.slice_time))});
+  job.direction_time += service.device_time;
+  job.recent_device_time += service.device_time;
+  recent_device_time_ += service.device_time;
+  if (!std::exchange(job.is_recent, true)) recent_jobs_.push_back(&job);
+  const uint64_t cost = fair_queue_.Charge(job.id, {is_write, service.bytes, service.device_time});
+  if (!is_write && cost != 0) {
+    job.last_read_cost = cost;
+    job.unreported_read_cost = std::min(job.unreported_read_cost + cost, options_.cache_bytes);
   }
   UpdateBacklog(job);
 }
@@ -259,12 +258,13 @@ void DiskEngine::Dispatch() {
   if (std::exchange(is_log_changed_, false)) {
     for (const JobId id : writer_.UnblockJobs()) UpdateBacklog(GetJob(id));
   }
-  for (JobState* job : reader_.TakeChangedJobs()) UpdateBacklog(*job);
+  for (JobState* job : reader_.TakeChangedJobs()) {
+    UpdateBacklog(*job);
+    ServeDueCacheHits(*job);
+  }
   std::optional<TimePoint> wake_time;
   while (!wake_time) {
-    if (ServeCacheHits()) continue;
-    const TimePoint submit_time =
-        pipeline_.GetSubmitTime(executor_.GetTime() < preemption_time_ + kPreemptionTimeout);
+    const TimePoint submit_time = pipeline_.GetSubmitTime(pipeline_.IsPreemptionLikely());
     wake_time = submit_time > executor_.GetTime() ? submit_time : SubmitNextOperation();
   }
   SetTimer(*wake_time);
@@ -301,11 +301,18 @@ void DiskEngine::RemoveIdleState() {
   const Duration cleaning_time = cleaner == jobs_.end() ? 0s : cleaner->second.recent_device_time;
   store_.SetSpareTime(recent_device_time_ - cleaning_time < kMaxSpareDiskTime);
   recent_device_time_ /= 2;
-  for (auto& [id, job] : jobs_) job.recent_device_time /= 2;
+  std::erase_if(recent_jobs_, [](JobState* job) {
+    job->recent_device_time /= 2;
+    job->is_recent = job->recent_device_time > 0s;
+    return !job->is_recent;
+  });
+}
+
+void DiskEngine::RemoveOldJobs() {
   std::erase_if(jobs_, [now = executor_.GetTime()](const auto& entry) {
     const JobState& job = entry.second;
     return now - job.submit_time > kJobTimeout && job.reference_count == 0 && !job.is_backlogged &&
-           job.writes.empty();
+           job.writes.empty() && !job.is_recent;
   });
 }
 

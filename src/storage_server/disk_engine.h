@@ -30,6 +30,7 @@ class DiskEngine final : public ReplicaStorage, public StoreScheduler {
   // Returns the transfer time of the queued writes of a job.
   Duration GetWriteBacklog(JobId job_id) const;
   uint64_t GetPendingWriteCount() const { return writer_.GetPendingCount(); }
+  const TurnCounters& GetTurnCounters() const { return fair_queue_.counters(); }
   const DevicePipeline& pipeline() const { return pipeline_; }
   void SetSlowdownHandler(Task handler) { pipeline_.SetSlowdownHandler(std::move(handler)); }
 
@@ -52,14 +53,15 @@ class DiskEngine final : public ReplicaStorage, public StoreScheduler {
   // Tells the fair queue whether the job has work that can be served.
   void UpdateBacklog(JobState& job);
   bool HasOnlyShortReads(const JobState& job) const;
+  void RemoveOldJobs();
   // Dispatches after the current task, so that requests which arrive together are sorted and merged.
   void RequestDispatch();
   void Dispatch();
   // Submits the next operation. If there is none, returns the time to try again, or TimePoint::max().
   std::optional<TimePoint> SubmitNextOperation();
   bool ChooseReading(JobState& job);
-  // Serves the next job's cache hits, which need not wait for the device. Returns false if it has none.
-  bool ServeCacheHits();
+  // Serves the cache hits that are within the job's share, which need not wait for the device.
+  void ServeDueCacheHits(JobState& job);
   void ChargeJob(JobState& job, bool is_write, const Service& service);
   void SetTimer(TimePoint time);
   void RemoveIdleState();
@@ -69,12 +71,12 @@ class DiskEngine final : public ReplicaStorage, public StoreScheduler {
   FairQueue& fair_queue_;
   const DiskEngineOptions options_;
   std::map<JobId, JobState> jobs_;
+  std::vector<JobState*> recent_jobs_;  // Those that have `recent_device_time`.
   DevicePipeline pipeline_;
   DiskWriter writer_;
   DiskReader reader_;
   DirectWriter direct_writer_;
-  Duration recent_device_time_{};                 // The sum over `jobs_`. Halved at each expiry.
-  TimePoint preemption_time_ = TimePoint::min();  // The arrival of the latest short read.
+  Duration recent_device_time_{};  // The sum over `jobs_`. Halved at each expiry.
   bool is_dispatch_posted_ = false;
   bool is_log_changed_ = false;
   TimerId timer_ = 0;

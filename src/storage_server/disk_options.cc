@@ -10,7 +10,6 @@ DiskOptions BuildDiskOptions(const SchedulerConfig& config) {
   options.scheduler.seek_discount = config.seek_discount;
   options.scheduler.is_notes_enabled = config.use_service_notes;
   options.scheduler.is_counters_enabled = config.use_job_counters;
-  options.scheduler.is_pacing_enabled = config.use_pacing;
   options.scheduler.is_burst_enabled = config.use_burst_credit;
   options.scheduler.is_coordination_enabled = config.use_ordering_keys;
 

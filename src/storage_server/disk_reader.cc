@@ -79,6 +79,8 @@ uint64_t DiskReader::GetMaxChunkLength() const {
 
 bool DiskReader::StartRequest(PendingRead& request, bool is_private) {
   const uint64_t max_chunk_length = GetMaxChunkLength();
+  ++request.job->pending_read_count;
+  request.job->pending_read_bytes += request.plan.length;
   bool is_new = false;
   for (const PlannedExtent& planned : request.plan.extents) {
     if (!planned.extent.is_hole && planned.blocks.length != 0) {
@@ -157,11 +159,7 @@ void DiskReader::CompleteDeviceRead(const ChunkList& batch, DiskRange range, Tim
   }
   cache_.Unpin(batch);
   for (PendingRead* request : completed_requests) {
-    if (QueueIfUnpaid(*request)) {
-      changed_jobs_.push_back(request->job);
-    } else {
-      CompleteRequest(*request);
-    }
+    if (!QueueIfUnpaid(*request)) CompleteRequest(*request);
   }
 }
 
@@ -169,7 +167,7 @@ bool DiskReader::QueueIfUnpaid(PendingRead& request) {
   if (request.unpaid_bytes == 0) return false;
   std::deque<PendingRead*>& hits = request.job->cache_hits;
   hits.insert(std::ranges::upper_bound(hits, request.arrival_time, {}, &PendingRead::arrival_time), &request);
-  ++queued_hit_count_;
+  changed_jobs_.push_back(request.job);
   return true;
 }
 
@@ -179,13 +177,10 @@ Service DiskReader::ServeCacheHits(JobState& job) {
   while (!job.cache_hits.empty() && service.bytes < max_bytes) {
     PendingRead& request = *job.cache_hits.front();
     job.cache_hits.pop_front();
-    --queued_hit_count_;
     service.bytes += request.unpaid_bytes;
     request.dispatch_time = executor_.GetTime();
     executor_.Post([this, &request] { CompleteRequest(request); });
   }
-  // The fair queue's quanta and floor are in time, so a hit counts as a transfer without a seek.
-  service.device_time = pipeline_.GetTransferTime(service.bytes);
   return service;
 }
 
@@ -233,6 +228,8 @@ Result<Buffer> DiskReader::AssembleData(const PendingRead& request) {
 void DiskReader::CompleteRequest(PendingRead& request) {
   Result<Buffer> data = AssembleData(request);
   JobState& job = *request.job;
+  --job.pending_read_count;
+  job.pending_read_bytes -= request.plan.length;
   // Read-ahead is charged before its requests arrive, so receipts report the job's charges gradually.
   const uint64_t cost = std::min(job.unreported_read_cost, request.plan.length + job.last_read_cost);
   job.unreported_read_cost -= cost;

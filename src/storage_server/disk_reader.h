@@ -40,9 +40,8 @@ class DiskReader {
   Service ServeJob(JobState& job);
   // Completes about one slice of `job.cache_hits`, which must not be empty.
   Service ServeCacheHits(JobState& job);
-  // Returns the jobs whose `cache_hits` have grown at the completion of a device read.
+  // Returns the jobs whose `cache_hits` have grown.
   std::vector<JobState*> TakeChangedJobs() { return std::exchange(changed_jobs_, {}); }
-  bool HasCacheHits() const { return queued_hit_count_ != 0; }
 
   ReadCache& cache() { return cache_; }
   ReadAhead& read_ahead() { return read_ahead_; }
@@ -71,7 +70,6 @@ class DiskReader {
   std::list<PendingRead> requests_;
   JobState* submitting_job_ = nullptr;  // The job that read-ahead works for.
   std::vector<JobState*> changed_jobs_;
-  uint64_t queued_hit_count_ = 0;
   uint64_t error_count_ = 0;
   uint64_t hit_count_ = 0;
 };

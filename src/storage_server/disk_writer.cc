@@ -92,8 +92,6 @@ void DiskWriter::AppendRecord(JobState& job, QueuedWrite& write) {
                     ++(is_replica ? job.counters.replica_write_count : job.counters.write_count);
                     (is_replica ? job.counters.replica_write_bytes : job.counters.write_bytes) += length;
                     job.AddQueueTime(receipt.queue_time);
-                    receipt.cost =
-                        static_cast<uint64_t>(static_cast<double>(receipt.cost) * job.write_cost_per_byte);
                     receipt.disk_time = executor_.GetTime() - dispatch_time;
                     done(receipt);
                   } else {

@@ -27,16 +27,19 @@ struct JobState {
   std::list<std::shared_ptr<DirectWrite>> direct_writes;
   // Requests whose data is in memory but has not been charged. In order of arrival. They use no device time.
   std::deque<PendingRead*> cache_hits;
+  // The reads that have not completed.
+  uint64_t pending_read_count = 0;
+  uint64_t pending_read_bytes = 0;
   JobCounters counters;
   uint64_t reference_count = 0;  // The requests and device operations that point to this state.
   TimePoint submit_time;         // Of the latest request.
   bool is_backlogged = false;    // As last reported to the fair queue.
   // A job with both reads and writes alternates between them.
   bool is_reading = false;
-  Duration direction_time{};                     // The device time since `is_reading` changed.
-  TurnReason turn_reason = TurnReason::kWeight;  // Of its latest turn.
-  Duration recent_device_time{};
-  double write_cost_per_byte = 1;
+  Duration direction_time{};                  // The device time since `is_reading` changed.
+  TurnReason turn_reason = TurnReason::kTag;  // Of its latest turn.
+  Duration recent_device_time{};  // Halved at each expiry, while the job is in DiskEngine::recent_jobs_.
+  bool is_recent = false;
   uint64_t unreported_read_cost = 0;  // Charged for reads, and not yet in a receipt.
   uint64_t last_read_cost = 0;
 

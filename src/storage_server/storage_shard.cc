@@ -54,27 +54,6 @@ void RelayRequest(Transport& transport, const ClusterMap& map, const Request& re
               std::move(done));
 }
 
-// Returns the callback for an admitted request, or replies that it is deferred and returns null.
-template <typename Reply>
-Callback<WithPayload<Reply>> AdmitRequest(ServedDisk& disk, RequestRecorder& recorder, const RequestTag& tag,
-                                          uint64_t size, Callback<WithPayload<Reply>> done) {
-  if (const std::optional<ServiceReceipt> deferral = disk.admission().Admit(tag, size)) {
-    done(WithPayload<Reply>{{.receipt = *deferral}});
-    return nullptr;
-  }
-  return [&disk, &recorder, tag, size, admission_time = recorder.GetTime(),
-          done = std::move(done)](Result<WithPayload<Reply>> reply) mutable {
-    const uint64_t credit_bytes = disk.admission().Release(tag.job, size);
-    if (reply) {
-      reply->body.receipt.credit_bytes = credit_bytes;
-      reply->body.receipt.completion_delay =
-          disk.queue().PaceCompletion(tag, size, recorder.GetTime() - admission_time);
-      recorder.RecordRequest(tag.job, size, tag.client_wait, admission_time, reply->body.receipt);
-    }
-    done(std::move(reply));
-  };
-}
-
 }  // namespace
 
 StorageShard::StorageShard(Executor& executor, Transport& transport, ShardOptions options,
@@ -180,18 +159,13 @@ void StorageShard::RegisterClientHandlers() {
           return replica.Write(std::move(request), std::move(payload), OmitPayload(std::move(done)));
         DiskContext& context = replica.context()->disk;
         context.growth.RecordWrite(context.GetStore(), request, payload.size(), executor_.GetTime());
-        if (auto admitted = AdmitRequest(disk, recorder_, request.tag, payload.size(), std::move(done))) {
-          replica.Write(std::move(request), std::move(payload), OmitPayload(std::move(admitted)));
-        }
+        admitter_.AdmitWrite(disk, replica, std::move(request), std::move(payload), std::move(done));
       });
   RegisterGroupHandler<ReadRequest>(
       [this](ServedDisk& disk, GroupReplica& replica, const ReadRequest& request, const Buffer&, auto done) {
         // Otherwise the request could wait for admission at both replicas.
         if (replica.ShouldRedirect(request)) return done(WithPayload<ReadReply>{{.is_redirected = true}});
-        if (auto admitted = AdmitRequest(disk, recorder_, request.tag,
-                                         std::min(request.length, kMaxStripeUnit), std::move(done))) {
-          replica.Read(request, std::move(admitted));
-        }
+        admitter_.AdmitRead(disk, replica, request, std::move(done));
       });
   RegisterGroupHandler<DataEndRequest>(
       [](ServedDisk&, GroupReplica& replica, const auto& request, const Buffer&, auto done) {
@@ -266,6 +240,12 @@ void StorageShard::RegisterDiskHandlers() {
   });
   dispatcher_.Register<GetShardStatisticsRequest>(
       [this](const Peer&, auto, auto done) { done(BuildStatistics()); });
+  dispatcher_.Register<AdmitCopyRequest>(
+      [this](const Peer&, const AdmitCopyRequest& request, Callback<ServiceReceipt> done) {
+        const Result<ServedDisk*> disk = FindDisk(request.disk);
+        if (!disk) return done(ForwardError(disk));
+        done((*disk)->admission().AdmitCopy(request.tag, request.size).value_or(ServiceReceipt{}));
+      });
   dispatcher_.Register<LeaseRequest>(
       [this](const Peer&, const LeaseRequest& request, Callback<LeaseReply> done) {
         const Result<ServedDisk*> disk = FindDisk(request.disk);

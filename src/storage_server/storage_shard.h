@@ -8,7 +8,7 @@
 #include "scheduler/counter_exchange.h"
 #include "security/capability_key.h"
 #include "storage_server/heartbeat_sender.h"
-#include "storage_server/request_recorder.h"
+#include "storage_server/request_admitter.h"
 #include "storage_server/served_disk.h"
 
 namespace fairfs {
@@ -64,6 +64,7 @@ class StorageShard final : private HeartbeatSender::Listener {
   HeartbeatSender heartbeats_;
   CounterExchange counters_;
   RequestRecorder recorder_{executor_};
+  RequestAdmitter admitter_{executor_, transport_, recorder_};
   std::vector<std::unique_ptr<ServedDisk>> disks_;
   std::map<uint32_t, std::string> open_failures_;
 };

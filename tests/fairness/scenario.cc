@@ -7,8 +7,8 @@
 namespace fairfs {
 namespace {
 
-constexpr DiskCosts kDiskProfiles[] = {
-    {60.0 * kMiB, 12ms}, kReferenceDisk, {250.0 * kMiB, 4ms}, {500.0 * kMiB, 100us}};
+constexpr DiskModel kDiskProfiles[] = {
+    {60 * kMiB, 12ms, 2ms}, kReferenceDisk, {250 * kMiB, 4ms, 1ms}, {500 * kMiB, 100us, 50us}};
 
 // The constraint that the load which must lie on some range of disks puts on the level (bytes per weight).
 struct Bottleneck {
@@ -34,6 +34,15 @@ double CountForcedCopies(const JobSpec& job, size_t begin, size_t end) {
   const size_t inside_count =
       std::clamp(job_end, begin, end) - std::clamp<size_t>(job.first_disk, begin, end);
   return 2 - std::min<size_t>(job.disk_count - inside_count, 2);
+}
+
+bool ReadsFromRange(const JobSpec& job, size_t begin, size_t end) {
+  const std::vector<double> fractions = job.ComputeReadFractions();
+  for (size_t disk = std::max<size_t>(begin, job.first_disk);
+       disk < std::min<size_t>(end, job.first_disk + job.disk_count); ++disk) {
+    if (fractions[disk - job.first_disk] > 0) return true;
+  }
+  return false;
 }
 
 // The jobs' disks are ranges, so this checks Hall's condition for each range of disks. Ignoring other sets of
@@ -77,12 +86,29 @@ Bottleneck FindBottleneck(const std::vector<JobSpec>& jobs, const std::vector<do
 
 }  // namespace
 
-std::vector<double> JobSpec::ComputeReadFractions() const {
+std::vector<double> JobSpec::ComputeFileFractions() const {
   std::vector<double> fractions;
-  for (uint32_t rank = 1; rank <= disk_count; ++rank) fractions.push_back(std::pow(rank, -zipf_exponent));
+  for (uint32_t rank = 1; rank <= (zipf_exponent == 0 ? 1 : disk_count / 2); ++rank)
+    fractions.push_back(std::pow(rank, -zipf_exponent));
   const double sum = std::accumulate(fractions.begin(), fractions.end(), 0.0);
   for (double& fraction : fractions) fraction /= sum;
   std::ranges::shuffle(fractions, std::mt19937_64(MakeJobId(settings.name).value));
+  return fractions;
+}
+
+std::pair<uint32_t, uint32_t> JobSpec::GetFileDisks(size_t file_index) const {
+  const bool is_last = zipf_exponent == 0 || file_index + 1 == disk_count / 2;
+  return {first_disk + 2 * file_index, is_last ? disk_count - 2 * file_index : 2};
+}
+
+std::vector<double> JobSpec::ComputeReadFractions() const {
+  if (!measured_read_fractions.empty()) return measured_read_fractions;
+  const std::vector<double> file_fractions = ComputeFileFractions();
+  std::vector<double> fractions;
+  for (size_t index = 0; index < file_fractions.size(); ++index) {
+    const uint32_t count = GetFileDisks(index).second;
+    fractions.insert(fractions.end(), count, file_fractions[index] / count);
+  }
   return fractions;
 }
 
@@ -93,12 +119,10 @@ std::vector<double> ComputeIdealRates(const std::vector<JobSpec>& jobs,
     const Bottleneck bottleneck = FindBottleneck(jobs, rates, capacities);
     for (size_t index = 0; index < jobs.size(); ++index) {
       const JobSpec& job = jobs[index];
-      const size_t begin = job.first_disk;
-      const size_t end = begin + job.disk_count;
+      if (rates[index] > 0) continue;
       const bool is_bound = job.IsWriter() ? CountForcedCopies(job, bottleneck.begin, bottleneck.end) > 0
-                                           : begin < bottleneck.end && end > bottleneck.begin;
-      if (is_bound && rates[index] == 0)
-        rates[index] = std::max(bottleneck.level * job.settings.weight, 1e-9);
+                                           : ReadsFromRange(job, bottleneck.begin, bottleneck.end);
+      if (is_bound) rates[index] = std::max(bottleneck.level * job.settings.weight, 1e-9);
     }
   }
   return rates;
@@ -111,7 +135,7 @@ Scenario GenerateMix(uint64_t seed, const MixLimits& limits) {
     return low * std::pow(high / low, draw_uniform());
   };
 
-  Scenario scenario{.seed = seed};
+  Scenario scenario{.seed = seed, .has_late_timers = true};
   const uint32_t disk_count = std::lround(draw_log_uniform(limits.min_disk_count, limits.max_disk_count));
   scenario.disks.assign(disk_count, kDiskProfiles[random() % std::size(kDiskProfiles)]);
   const double max_weight = std::pow(10, random() % 4);
@@ -128,7 +152,7 @@ Scenario GenerateMix(uint64_t seed, const MixLimits& limits) {
 
   // Each job is backlogged: it keeps between 0.3 and 3 seconds of its share in flight.
   const std::vector<double> rates = ComputeIdealRates(
-      scenario.jobs, std::vector<double>(disk_count, scenario.disks[0].streaming_bytes_per_s));
+      scenario.jobs, std::vector<double>(disk_count, scenario.disks[0].bandwidth_bytes_per_s));
   for (size_t index = 0; index < job_count; ++index) {
     JobSpec& job = scenario.jobs[index];
     job.request_size = (job.IsWriter() ? 64 * kKiB : 256 * kKiB) << random() % 3;

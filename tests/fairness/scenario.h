@@ -4,16 +4,17 @@
 #include <string>
 #include <vector>
 
+#include "disk/modelled_device.h"
 #include "protocol/scheduling_messages.h"
-#include "scheduler/fair_queue.h"
+#include "scheduler/scheduler_options.h"
 
 namespace fairfs {
 
 enum class AccessPattern {
-  kStripedWrite,  // Appends to a file whose segments come from PlaceSegment.
-  kPinnedWrite,   // Each process overwrites a file on one pair of neighbouring disks.
-  kStreamRead,    // Reads a fixed layout; only a change of job costs a seek.
-  kRandomRead,    // Each request costs a seek.
+  kStripedWrite,  // The processes write interleaved pieces of one file, each at its own pace.
+  kPinnedWrite,   // Each process writes its own file on one pair of neighbouring disks.
+  kStreamRead,    // Reads a prepared file sequentially, and starts over at its end.
+  kRandomRead,    // Reads a prepared file at random offsets.
 };
 
 enum class NoteFault { kNone, kZero, kStale, kAbsurd };
@@ -24,15 +25,21 @@ struct JobSpec {
   // The job uses the disks [first_disk, first_disk + disk_count). A count of 0 means all.
   uint32_t first_disk = 0;
   uint32_t disk_count = 0;
-  double zipf_exponent = 0;  // Skews the reads over those disks.
+  // If not 0, a reader has one file on each pair of those disks, and prefers some files with this skew.
+  double zipf_exponent = 0;
   uint32_t process_count = 64;
   uint64_t request_size = 256 * kKiB;
   double requests_per_s = 0;  // If not 0, Poisson arrivals replace the closed loop.
   NoteFault note_fault = NoteFault::kNone;
+  std::vector<double> measured_read_fractions;  // If not empty, the result of ComputeReadFractions.
 
   bool IsWriter() const {
     return pattern == AccessPattern::kStripedWrite || pattern == AccessPattern::kPinnedWrite;
   }
+  // Returns the fraction of the reads that goes to each input file.
+  std::vector<double> ComputeFileFractions() const;
+  // Returns the first disk and the disk count of an input file.
+  std::pair<uint32_t, uint32_t> GetFileDisks(size_t file_index) const;
   // Returns the fraction of the reads that goes to each of the job's disks.
   std::vector<double> ComputeReadFractions() const;
 };
@@ -41,12 +48,14 @@ struct JobSpec {
 struct Scenario {
   uint64_t seed = 1;
   SchedulerOptions options;
-  std::vector<DiskCosts> disks;
+  bool is_placement_load_aware = true;
+  bool has_late_timers = false;
+  std::vector<DiskModel> disks;
   std::vector<JobSpec> jobs;
   std::vector<AccountSettings> accounts;
 };
 
-inline constexpr DiskCosts kReferenceDisk{.streaming_bytes_per_s = 128.0 * kMiB, .seek_time = 4500us};
+inline constexpr DiskModel kReferenceDisk;
 
 // Returns the weighted max-min allocation in bytes per second, for backlogged jobs on disks that transfer
 // `capacities` bytes per second. A striped writer may spread freely over its disks; a reader may not.

@@ -5,9 +5,13 @@
 namespace fairfs {
 namespace {
 
-constexpr double kDiskRate = kReferenceDisk.streaming_bytes_per_s;
+// The run time of a simulation is proportional to its bytes, so most tests use a quarter of the reference
+// disk's bandwidth.
+constexpr DiskModel kDisk{.bandwidth_bytes_per_s = 32 * kMiB};
+// A backlogged log is flushed after 20 flush times of transfer.
+constexpr double kDiskRate = kDisk.bandwidth_bytes_per_s * 20.0 / 21;
 
-JobSpec MakeWriter(std::string name, double weight, uint32_t process_count = 256) {
+JobSpec MakeWriter(std::string name, double weight, uint32_t process_count = 64) {
   return {.settings = {.name = std::move(name), .weight = weight}, .process_count = process_count};
 }
 
@@ -17,24 +21,28 @@ JobSpec MakeSmallReader(std::string name) {
 }
 
 Scenario MakeScenario(size_t disk_count, std::vector<JobSpec> jobs) {
-  return {.disks = std::vector<DiskCosts>(disk_count, kReferenceDisk), .jobs = std::move(jobs)};
+  return {.disks = std::vector<DiskModel>(disk_count, kDisk), .jobs = std::move(jobs)};
 }
 
-// Job 0 has each process on one pair of 16 disks, and job 1 has the first 8. Each is owed 4 disks' bandwidth.
+// Job 0 has each process on one pair of 8 disks, and job 1 has the first 4. Each is owed 2 disks' bandwidth.
+constexpr double kPartitionedShare = 2 * kDiskRate;
+
 Scenario MakePartitionedScenario() {
-  Scenario scenario = MakeScenario(16, {MakeWriter("wide", 1), MakeWriter("half", 1)});
+  Scenario scenario = MakeScenario(8, {MakeWriter("wide", 1), MakeWriter("half", 1)});
+  for (JobSpec& job : scenario.jobs) job.request_size = 128 * kKiB;
   scenario.jobs[0].pattern = AccessPattern::kPinnedWrite;
-  scenario.jobs[1].disk_count = 8;
+  scenario.jobs[1].disk_count = 4;
   return scenario;
 }
 
 // Checks both jobs of the partitioned scenario in each 2 s window from a second after `resume_time` on.
-void ExpectEqualSharesAfter(Simulation& simulation, Duration resume_time) {
+void ExpectEqualSharesAfter(Simulation& simulation, Duration resume_time, double min_share = 0.8) {
   simulation.RunFor(8s);
   for (Duration begin = resume_time + 1s; begin <= resume_time + 6s; begin += Simulation::kBinTime) {
     for (size_t job = 0; job < 2; ++job) {
-      ASSERT_NEAR(simulation.GetRate(job, begin, begin + 2s) / (4 * kDiskRate), 1.025, 0.225)
-          << "job " << job << " at " << ConvertToSeconds(begin) << " s";
+      const double share = simulation.GetRate(job, begin, begin + 2s) / kPartitionedShare;
+      ASSERT_TRUE(share >= min_share && share <= 1.25)
+          << "job " << job << " has " << share << " at " << ConvertToSeconds(begin) << " s";
     }
   }
 }
@@ -55,7 +63,7 @@ TEST(FairnessTest, CountersEqualizePartitionedProcessesWhereBaselinesDoNot) {
     scenario.options = options;
     Simulation baseline(scenario);
     baseline.RunFor(6s);
-    EXPECT_LT(baseline.GetRate(1, 2s, 6s), 0.75 * 4 * kDiskRate);
+    EXPECT_LT(baseline.GetRate(1, 2s, 6s), 0.75 * kPartitionedShare);
   }
 }
 
@@ -69,13 +77,20 @@ TEST(FairnessTest, NotesAloneEqualizeStripedJobs) {
 }
 
 TEST(FairnessTest, SharesRecoverAfterServerRestarts) {
-  for (const size_t server_count : {1, 16}) {
+  for (const uint32_t server_count : {1, 8}) {
     Simulation simulation(MakePartitionedScenario());
     simulation.RunFor(3s);
-    for (size_t index = 0; index < server_count; ++index) simulation.StopServer(index);
+    for (uint32_t index = 0; index < server_count; ++index) simulation.cluster().StopServer({index});
     simulation.RunFor(2s);
-    for (size_t index = 0; index < server_count; ++index) simulation.StartServer(index);
-    ExpectEqualSharesAfter(simulation, 5s);
+    for (uint32_t index = 0; index < server_count; ++index) simulation.cluster().StartServer({index});
+    // Service resumes when the leases of the old processes have expired.
+    do {
+      simulation.RunFor(Simulation::kBinTime);
+      ASSERT_LT(simulation.GetElapsedTime(), 15s);
+    } while (simulation.GetRate(1, simulation.GetElapsedTime() - Simulation::kBinTime,
+                                simulation.GetElapsedTime()) == 0);
+    // One server has missed writes, and their repair takes a share too.
+    ExpectEqualSharesAfter(simulation, simulation.GetElapsedTime(), server_count == 1 ? 0 : 0.8);
   }
 }
 
@@ -92,7 +107,7 @@ TEST(FairnessTest, IdleJobBanksNoCredit) {
   }
 }
 
-TEST(FairnessTest, BadNotesChangeNothingWhileCountersWork) {
+TEST(FairnessTest, StaleAndFalseNotesDoNotChangeTheShares) {
   for (const NoteFault fault : {NoteFault::kZero, NoteFault::kStale, NoteFault::kAbsurd}) {
     Scenario scenario = MakePartitionedScenario();
     scenario.jobs[1].note_fault = fault;
@@ -107,13 +122,13 @@ TEST(FairnessTest, AbsurdNotesWithoutCountersDoNotStarve) {
   scenario.options.is_counters_enabled = false;
   Simulation simulation(scenario);
   simulation.RunFor(10s);
-  // The floor is 15% of the per-server share, less the rounding to whole turns.
+  // The floor is an eighth of the other job's rate, which is 22% of the job's share.
   EXPECT_GT(simulation.GetRate(0, 5s, 10s), 0.145 * 2 * kDiskRate);
   EXPECT_LT(simulation.GetMaxQueueTime(), 2s);
 }
 
 TEST(FairnessTest, PlacementSteersWideWriterAroundNarrowWriter) {
-  Scenario scenario = MakeScenario(32, {MakeWriter("wide", 1, 512), MakeWriter("narrow", 1, 64)});
+  Scenario scenario = MakeScenario(32, {MakeWriter("wide", 1, 256), MakeWriter("narrow", 1, 32)});
   scenario.jobs[1].disk_count = 3;
   Simulation simulation(scenario);
   simulation.StopJob(1);
@@ -126,7 +141,7 @@ TEST(FairnessTest, PlacementSteersWideWriterAroundNarrowWriter) {
 }
 
 TEST(FairnessTest, MoreProcessesBuyNoShare) {
-  Simulation simulation(MakeScenario(8, {MakeWriter("modest", 4, 256), MakeWriter("flood", 1, 20000)}));
+  Simulation simulation(MakeScenario(8, {MakeWriter("modest", 4), MakeWriter("flood", 1, 5000)}));
   simulation.RunFor(14s);
   EXPECT_NEAR(simulation.GetRate(0, 4s, 14s) / simulation.GetRate(1, 4s, 14s), 4, 0.3);
   EXPECT_LT(simulation.GetMaxQueueTime(), 2s);
@@ -141,7 +156,7 @@ TEST(FairnessTest, SmallReadsWaitForOneSlice) {
 }
 
 TEST(FairnessTest, NarrowSmallReadsStayFastWhileWideWriterMovesAway) {
-  Scenario scenario = MakeScenario(32, {MakeWriter("checkpoint", 8, 512), MakeSmallReader("stations")});
+  Scenario scenario = MakeScenario(32, {MakeWriter("checkpoint", 8, 256), MakeSmallReader("stations")});
   scenario.jobs[1].disk_count = 3;
   scenario.jobs[1].requests_per_s = 300;
   Simulation simulation(scenario);
@@ -158,7 +173,7 @@ TEST(FairnessTest, NarrowSmallReadsStayFastWhileWideWriterMovesAway) {
 TEST(FairnessTest, RandomReaderGetsSeekDiscountTimesItsWeightedTime) {
   Simulation simulation(MakeScenario(8, {MakeWriter("checkpoint", 8), MakeSmallReader("scan")}));
   simulation.RunFor(12s);
-  const double read_cost = (ConvertToSeconds(kReferenceDisk.seek_time) * kDiskRate + 4 * kKiB) / 4;
+  const double read_cost = (ConvertToSeconds(kDisk.seek_time) * kDisk.bandwidth_bytes_per_s + 4 * kKiB) / 4;
   const double scan_cost_per_s = simulation.GetRate(1, 2s, 12s) / (4 * kKiB) * read_cost;
   EXPECT_NEAR(simulation.GetRate(0, 2s, 12s) / scan_cost_per_s, 8, 0.8);
   EXPECT_GT(simulation.GetRate(0, 2s, 12s), 0.72 * 4 * kDiskRate);
@@ -167,21 +182,21 @@ TEST(FairnessTest, RandomReaderGetsSeekDiscountTimesItsWeightedTime) {
 TEST(FairnessTest, ReservationAndLimitAreClusterWide) {
   Scenario scenario =
       MakeScenario(16, {MakeWriter("heavy", 100), MakeWriter("reserved", 1), MakeWriter("limited", 100)});
-  scenario.jobs[1].settings.reservation_bytes_per_s = 300 * kMiB;
-  scenario.jobs[2].settings.limit_bytes_per_s = 20 * kMiB;
+  scenario.jobs[1].settings.reservation_bytes_per_s = 75 * kMiB;
+  scenario.jobs[2].settings.limit_bytes_per_s = 5 * kMiB;
   Simulation simulation(scenario);
   simulation.RunFor(13s);
 
-  EXPECT_NEAR(simulation.GetRate(1, 3s, 13s) / kMiB, 300, 20);
-  EXPECT_NEAR(simulation.GetRate(2, 3s, 13s) / kMiB, 20, 2);
-  EXPECT_GT(simulation.GetRate(0, 3s, 13s) / kMiB, 660);
+  EXPECT_NEAR(simulation.GetRate(1, 3s, 13s) / kMiB, 75, 5);
+  EXPECT_NEAR(simulation.GetRate(2, 3s, 13s) / kMiB, 5, 0.5);
+  EXPECT_GT(simulation.GetRate(0, 3s, 13s), 0.93 * (8 * kDiskRate - 80 * kMiB));
   EXPECT_LT(simulation.GetMaxQueueTime(), 2s);
 }
 
 TEST(FairnessTest, WeightChangeTakesEffectWithinOneSecond) {
   Simulation simulation(MakeScenario(8, {MakeWriter("first", 1), MakeWriter("second", 1)}));
   simulation.RunFor(3s);
-  simulation.UpdateSettings(0, {.name = "first", .weight = 4});
+  simulation.UpdateSettings({.name = "first", .weight = 4});
   simulation.RunFor(3s);
   EXPECT_NEAR(simulation.GetRate(0, 4s, 6s) / (4 * kDiskRate), 0.8, 0.04);
   EXPECT_NEAR(simulation.GetRate(1, 4s, 6s) / (4 * kDiskRate), 0.2, 0.04);
@@ -191,7 +206,7 @@ TEST(FairnessTest, SplittingAnAccountIntoJobsGainsNothing) {
   Scenario scenario = MakeScenario(8, {MakeWriter("single", 2)});
   scenario.accounts = {{.name = "team", .weight = 2}};
   for (int index = 0; index < 6; ++index) {
-    scenario.jobs.push_back(MakeWriter(fmt::format("part-{}", index), index == 0 ? 5 : 1, 64));
+    scenario.jobs.push_back(MakeWriter(fmt::format("part-{}", index), index == 0 ? 5 : 1, 16));
     scenario.jobs.back().settings.account = "team";
   }
   Simulation simulation(scenario);
@@ -207,10 +222,10 @@ TEST(FairnessTest, EveryShardKnowsTheSharesWhileAnotherIsDown) {
     job.disk_count = 20;
   }
   Simulation simulation(scenario);
-  simulation.StopServer(0);
+  simulation.cluster().StopServer({0});
   simulation.RunFor(8s);
-  for (size_t index = 1; index < 21; ++index) {
-    const std::vector<JobStatistics> statistics = simulation.GetServer(index).exchange().GetJobStatistics();
+  for (uint32_t index = 1; index < 21; ++index) {
+    const std::vector<JobStatistics> statistics = simulation.FetchStatistics(index).shares;
     ASSERT_EQ(statistics.size(), 2);
     for (const JobStatistics& job : statistics) {
       EXPECT_NEAR(job.bytes_per_s / (10 * kDiskRate), job.weight / 4, 0.04);
@@ -225,8 +240,7 @@ Scenario MakeTwentyJobScenario() {
   // Weight, first disk and disk count.
   constexpr std::array<uint32_t, 3> kKinds[] = {{1, 0, 16}, {2, 0, 16}, {4, 0, 16},
                                                 {2, 0, 8},  {1, 4, 8},  {3, 8, 8}};
-  Scenario scenario = MakeScenario(16, {});
-
+  Scenario scenario{.disks = std::vector<DiskModel>(16, kReferenceDisk)};
   for (size_t index = 0; index < 20; ++index) {
     const auto [weight, first_disk, disk_count] = kKinds[index < 17 ? (index + 3) % std::size(kKinds) : 1];
     JobSpec& job = scenario.jobs.emplace_back(MakeWriter(fmt::format("job-{}", index), weight, 64));
@@ -249,26 +263,70 @@ Duration GetMaxLatency(const Simulation& simulation) {
 
 TEST(FairnessTest, TwentyJobsOfDifferentWidthsGetTheirShares) {
   Simulation simulation(MakeTwentyJobScenario());
-  EXPECT_GE(MeasureMix(simulation, 2s, 28s, 0).min_share, 0.95);
+  EXPECT_GE(MeasureMix(simulation, 2s, 12s, 0).min_share, 0.95);
   EXPECT_LT(GetMaxLatency(simulation), 2s);
 }
 
-TEST(FairnessTest, PacingBoundsTheLatencyBehindOneContendedDisk) {
-  for (const bool is_pacing_enabled : {true, false}) {
-    // The first two disks limit both readers. Each has about 0.5 s of its share outstanding.
-    Scenario scenario = MakeScenario(16, {MakeWriter("wide", 1, 384), MakeWriter("narrow", 1, 384)});
-    for (JobSpec& job : scenario.jobs) job.pattern = AccessPattern::kStreamRead;
-    scenario.jobs[1].disk_count = 2;
-    scenario.options.is_pacing_enabled = is_pacing_enabled;
-    Simulation simulation(scenario);
-    const MixResult result = MeasureMix(simulation, 20s, 10s, 0);
-    EXPECT_GT(result.min_share, 0.95);
-    EXPECT_EQ(GetMaxLatency(simulation) < 2s, is_pacing_enabled);
-  }
+// All requests of the wide reader gather at the first two disks, so its end-to-end wait conflicts with the
+// shares.
+TEST(FairnessTest, SharesAndAdmittedWaitHoldBehindTwoContendedDisks) {
+  Scenario scenario = MakeScenario(16, {MakeWriter("wide", 1, 96), MakeWriter("narrow", 1, 96)});
+  for (JobSpec& job : scenario.jobs) job.pattern = AccessPattern::kStreamRead;
+  scenario.jobs[1].disk_count = 2;
+  Simulation simulation(scenario);
+  const MixResult result = MeasureMix(simulation, 10s, 10s, 0);
+  EXPECT_GT(result.min_share, 0.95);
+  EXPECT_LT(result.max_queue_time, 2s);
 }
 
-TEST(FairnessTest, WriterThatHasLeftContendedDisksIsNotPaced) {
-  Scenario scenario = MakeScenario(10, {MakeWriter("wide", 1, 1024), MakeWriter("narrow", 100)});
+TEST(FairnessTest, AdmittedWaitHoldsWhenAHeavyJobArrives) {
+  Simulation simulation(MakeScenario(4, {MakeWriter("light", 1, 1000), MakeWriter("heavy", 1000, 1000)}));
+  simulation.StopJob(1);
+  simulation.RunFor(3s);
+  simulation.StartJob(1);
+  simulation.RunFor(10s);
+  EXPECT_GT(simulation.GetRate(1, 3s, 13s), 0.8 * 2 * kDiskRate);
+  EXPECT_LT(simulation.GetMaxQueueTime(), 2s);
+}
+
+TEST(FairnessTest, AdmittedWaitHoldsWhenHundredsOfJobsStartAtOnce) {
+  Scenario scenario = MakeScenario(4, {});
+  for (int index = 0; index < 300; ++index) {
+    JobSpec& job = scenario.jobs.emplace_back(MakeWriter(fmt::format("job-{}", index), 1 + index % 3, 4));
+    if (index % 4 == 0) job.pattern = AccessPattern::kStreamRead;
+  }
+  Simulation simulation(scenario);
+  simulation.RunFor(6s);
+  EXPECT_LT(simulation.GetMaxQueueTime(), 2s);
+}
+
+// The heavy job uses only disks 1 and 2, so many writes of the light one have one idle and one contended
+// disk.
+TEST(FairnessTest, BothDisksOfAWriteMustAdmitIt) {
+  Scenario scenario = MakeScenario(4, {MakeWriter("light", 1, 1000), MakeWriter("heavy", 50, 100)});
+  scenario.jobs[0].pattern = AccessPattern::kPinnedWrite;
+  scenario.jobs[1].first_disk = 1;
+  scenario.jobs[1].disk_count = 2;
+  Simulation simulation(scenario);
+  const MixResult result = MeasureMix(simulation, 3s, 10s, 0);
+  EXPECT_GT(simulation.GetRate(1, 3s, 13s), 0.9 * kDiskRate);
+  EXPECT_LT(result.max_queue_time, 2s);
+}
+
+TEST(FairnessTest, BlockingWriterUnderItsShareWaitsForOneSliceOnFlash) {
+  Scenario scenario = MakeScenario(2, {MakeWriter("reader", 4), MakeWriter("journal", 1, 1)});
+  scenario.disks.assign(2, {500 * kMiB, 100us, 50us});
+  scenario.jobs[0].pattern = AccessPattern::kStreamRead;
+  scenario.jobs[1].request_size = 32 * kKiB;
+  Simulation simulation(scenario);
+  simulation.RunFor(1s);
+  simulation.ResetStatistics();
+  simulation.RunFor(1s);
+  EXPECT_LT(simulation.GetLatencyPercentile(1, 0.99), 2ms);
+}
+
+TEST(FairnessTest, WriterThatHasLeftContendedDisksKeepsItsShare) {
+  Scenario scenario = MakeScenario(10, {MakeWriter("wide", 1, 256), MakeWriter("narrow", 100)});
   scenario.jobs[1].disk_count = 3;
   Simulation simulation(scenario);
   EXPECT_GT(MeasureMix(simulation, 9s, 10s).min_share, 0.9);
@@ -277,27 +335,24 @@ TEST(FairnessTest, WriterThatHasLeftContendedDisksIsNotPaced) {
 TEST(FairnessTest, DeepQueuesLeaveMemoryForOtherJobsOnFastDisks) {
   Scenario scenario = MakeScenario(
       2, {MakeWriter("first", 1, 2000), MakeWriter("second", 1, 2000), MakeWriter("reader", 1, 64)});
-  scenario.disks.assign(2, {500.0 * kMiB, 100us});
+  scenario.disks.assign(2, {500 * kMiB, 100us, 50us});
   scenario.jobs[2].pattern = AccessPattern::kStreamRead;
   scenario.jobs[2].request_size = kMiB;
   Simulation simulation(scenario);
   EXPECT_GT(MeasureMix(simulation, 3s, 10s).min_share, 0.9);
 }
 
-// The goal is 0.8 in every mix, which some miss; docs/fairness.md has the distribution.
-TEST(FairnessTest, RandomMixesAreNearTheIdeal) {
-  std::vector<double> shares;
-  for (uint64_t seed = 1; seed <= 9; ++seed) {
-    Simulation simulation(GenerateMix(seed, {.max_disk_count = 12, .max_job_count = 20}));
-    const MixResult result = MeasureMix(simulation, 9s, 11s);
-    shares.push_back(result.min_share);
-    EXPECT_GT(result.throughput_ratio, 0.9) << "seed " << seed;
-    EXPECT_LT(result.max_queue_time, 2s) << "seed " << seed;
-  }
-  std::ranges::sort(shares);
-  EXPECT_GT(shares.front(), 0.6);
-  EXPECT_GT(shares[shares.size() / 2], 0.85);
+class RandomMixTest : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(RandomMixTest, KeepsThePromises) {
+  Simulation simulation(GenerateMix(GetParam(), {.max_disk_count = 6, .max_job_count = 20}));
+  const MixResult result = MeasureMix(simulation, 6s, 11s);
+  EXPECT_GE(result.min_share, 0.8);
+  EXPECT_GT(result.throughput_ratio, 0.9);
+  EXPECT_LT(result.max_queue_time, 2s);
 }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomMixTest, testing::Range<uint64_t>(1, 10));
 
 }  // namespace
 }  // namespace fairfs

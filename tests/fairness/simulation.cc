@@ -1,248 +1,181 @@
 #include "fairness/simulation.h"
 
-#include <numeric>
+#include <spdlog/spdlog.h>
 
-#include "protocol/cluster_messages.h"
+#include <numeric>
 
 namespace fairfs {
 namespace {
 
-constexpr Duration kRoundTripTime = 200us;
-constexpr Duration kReconnectDelay = 100ms;
+constexpr uint64_t kDiskSize = 256 * kGiB;
+constexpr Duration kRegistrationTime = 10s;
 constexpr Duration kShareWindow = 10s;
-constexpr double kMinMeasuredRequestCount = 50;
+constexpr double kMinJudgedRequestCount = 50;
+// An input file must not be read from the caches. So it is either too large for them, or lasts this long.
+constexpr uint64_t kMaxInputBytesPerDisk = 128 * kMiB;
+constexpr double kInputSeconds = 15;
+
+// Returns the sets of jobs whose rates are judged together.
+std::vector<std::vector<size_t>> GroupJobs(const std::vector<JobSpec>& jobs,
+                                           const std::vector<double>& rates) {
+  std::vector<size_t> indexes(jobs.size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  std::ranges::stable_sort(indexes, {}, [&](size_t index) { return jobs[index].settings.weight; });
+  const auto count_requests = [&](size_t index) {
+    return rates[index] * ConvertToSeconds(kShareWindow) / jobs[index].request_size;
+  };
+  std::vector<std::vector<size_t>> groups;
+  // A group spans at most a factor of two in weight, unless it is owed too few requests.
+  double request_count = 0;
+  for (const size_t index : indexes) {
+    if (count_requests(index) >= kMinJudgedRequestCount) continue;
+    if (groups.empty() || (request_count >= kMinJudgedRequestCount &&
+                           jobs[index].settings.weight > 2 * jobs[groups.back().front()].settings.weight)) {
+      groups.emplace_back();
+      request_count = 0;
+    }
+    groups.back().push_back(index);
+    request_count += count_requests(index);
+  }
+  if (groups.size() > 1 && request_count < kMinJudgedRequestCount) {
+    std::ranges::copy(groups.back(), std::back_inserter(groups[groups.size() - 2]));
+    groups.pop_back();
+  }
+  for (const size_t index : indexes) {
+    if (count_requests(index) >= kMinJudgedRequestCount) groups.push_back({index});
+  }
+  return groups;
+}
 
 }  // namespace
 
 Simulation::Simulation(Scenario scenario)
     : scenario_(std::move(scenario)),
       executor_(scenario_.seed),
-      start_time_(executor_.GetTime()),
-      random_(scenario_.seed),
-      placement_disks_(scenario_.disks.size()),
-      servers_(scenario_.disks.size()),
-      jobs_(scenario_.jobs.size()) {
-  for (uint32_t index = 0; index < servers_.size(); ++index) {
-    const std::string host = fmt::format("server-{}", index);
-    map_.disks.push_back(
-        {.id = {index}, .server = {index}, .failure_domain = host, .address = host + ":1", .is_up = true});
+      cluster_(executor_, executor_,
+               {.has_late_timers = scenario_.has_late_timers,
+                .disk = {.scheduler = scenario_.options},
+                .is_placement_load_aware = scenario_.is_placement_load_aware}) {
+  spdlog::set_level(spdlog::level::err);
+  for (const DiskModel& model : scenario_.disks) cluster_.AddServer(1, 1, kDiskSize, model);
+  executor_.RunFor(kRegistrationTime);
+  for (JobSpec& spec : scenario_.jobs) {
+    if (spec.disk_count == 0) spec.disk_count = scenario_.disks.size();
+    jobs_.emplace_back(executor_, cluster_, spec, scenario_.disks.size());
   }
-  for (size_t index = 0; index < servers_.size(); ++index) StartServer(index);
-  PublishJobTable();
-  executor_.SchedulePeriodically(kHeartbeatInterval, [this] {
-    for (size_t index = 0; index < servers_.size(); ++index)
-      placement_disks_[index].load = servers_[index]->queue().GetLoad();
-  });
+  PrepareInputs();
+  for (const AccountSettings& account : scenario_.accounts) {
+    administrator_.CallMetadata(SetAccountRequest{.name = account.name, .weight = account.weight}, {},
+                                [](const Result<EmptyReply>& reply) { FAIRFS_CHECK(reply); });
+  }
+  executor_.RunFor(1s);
+  for (const JobSpec& spec : scenario_.jobs) UpdateSettings(spec.settings);
+  executor_.RunFor(4s);
+  start_time_ = executor_.GetTime();
+  ResetStatistics();
+  for (SimulatedJob& job : jobs_) job.Start(start_time_);
+}
+
+void Simulation::PrepareInputs() {
+  std::vector<double> bandwidths;
+  for (const DiskModel& model : scenario_.disks) bandwidths.push_back(model.bandwidth_bytes_per_s);
+  const std::vector<double> rates = ComputeIdealRates(scenario_.jobs, bandwidths);
   for (size_t index = 0; index < jobs_.size(); ++index) {
-    JobSpec& spec = scenario_.jobs[index];
-    if (spec.disk_count == 0) spec.disk_count = servers_.size();
-    const std::vector<double> fractions = spec.ComputeReadFractions();
-    jobs_[index].read_disks = {fractions.begin(), fractions.end()};
-    StartJob(index);
+    const JobSpec& spec = scenario_.jobs[index];
+    if (spec.IsWriter()) continue;
+    const uint64_t size = rates[index] * kInputSeconds + 2 * spec.process_count * spec.request_size;
+    jobs_[index].PrepareInput(std::min(size, kMaxInputBytesPerDisk * spec.disk_count));
+    FAIRFS_CHECK(executor_.RunUntil([&] { return jobs_[index].IsIdle(); }, 1h));
   }
 }
 
-void Simulation::StartServer(size_t disk_index) {
-  std::unique_ptr<SimulatedServer>& server = servers_[disk_index];
-  if (server) stopped_servers_.push_back(std::move(server));
-  server = std::make_unique<SimulatedServer>(executor_, network_, map_, map_.disks[disk_index].id,
-                                             scenario_.disks[disk_index], scenario_.options);
-  server->exchange().SetJobTable(job_table_);
-}
-
-void Simulation::UpdateSettings(size_t job_index, const JobSettings& settings) {
-  scenario_.jobs[job_index].settings = settings;
-  PublishJobTable();
-}
-
-void Simulation::PublishJobTable() {
-  job_table_ = {.accounts = scenario_.accounts};
-  for (const JobSpec& job : scenario_.jobs) job_table_.jobs.push_back(job.settings);
-  for (const auto& server : servers_) server->exchange().SetJobTable(job_table_);
+void Simulation::UpdateSettings(const JobSettings& settings) {
+  administrator_.CallMetadata(SetJobRequest{.name = settings.name,
+                                            .weight = settings.weight,
+                                            .reservation_bytes_per_s = settings.reservation_bytes_per_s,
+                                            .limit_bytes_per_s = settings.limit_bytes_per_s,
+                                            .account = settings.account},
+                              {}, [](const Result<JobSettings>& reply) { FAIRFS_CHECK(reply); });
 }
 
 void Simulation::RotateFiles() {
-  for (Job& job : jobs_) job.next_offset = 0;
+  for (SimulatedJob& job : jobs_) job.RotateFile();
 }
 
-void Simulation::StopJob(size_t job_index) { ++jobs_[job_index].run_index; }
-
-void Simulation::StartJob(size_t job_index) {
-  const JobSpec& spec = scenario_.jobs[job_index];
-  if (spec.requests_per_s > 0) return ScheduleArrival(job_index, jobs_[job_index].run_index);
-  for (uint32_t rank = 0; rank < spec.process_count; ++rank) StartProcess(job_index, rank);
+ShardStatistics Simulation::FetchStatistics(uint32_t disk_index) {
+  std::optional<ShardStatistics> statistics;
+  SendRequest(*transport_, fmt::format("storage{}:1", disk_index), GetShardStatisticsRequest{}, 1s,
+              [&](Result<ShardStatistics> reply) { statistics = reply.value(); });
+  executor_.RunUntil([&] { return statistics.has_value(); });
+  return statistics.value();
 }
 
-void Simulation::StartProcess(size_t job_index, uint32_t rank) {
-  auto process =
-      std::make_shared<Process>(Process{.job_index = job_index,
-                                        .run_index = jobs_[job_index].run_index,
-                                        .rank = rank,
-                                        .notes = NoteTracker(ClientId{random_()}, executor_.GetTime())});
-  executor_.ScheduleAfter(random_() % 1000 * 10us, [this, process] { StartRequest(process); });
+const DiskEngine& Simulation::GetEngine(uint32_t disk_index) const {
+  return *cluster_.GetShard({disk_index}).disks().front()->engine();
 }
 
-void Simulation::ScheduleArrival(size_t job_index, uint64_t run_index) {
-  const double seconds =
-      std::exponential_distribution<double>(scenario_.jobs[job_index].requests_per_s)(random_);
-  executor_.ScheduleAfter(ConvertFromSeconds(seconds), [this, job_index, run_index] {
-    if (run_index != jobs_[job_index].run_index) return;
-    StartProcess(job_index, 0);
-    ScheduleArrival(job_index, run_index);
-  });
-}
-
-void Simulation::PlaceNextSegment(size_t job_index, uint64_t segment_index) {
-  const JobSpec& spec = scenario_.jobs[job_index];
-  Job& job = jobs_[job_index];
-  PlacementRequest request{
-      .segment_index = segment_index, .file_seed = job_index, .job = MakeJobId(spec.settings.name)};
-  for (uint32_t index = 0; index < spec.disk_count && spec.disk_count < servers_.size(); ++index) {
-    request.policy.servers.push_back({spec.first_disk + index});
+Duration Simulation::GetMaxQueueTime() const {
+  Duration max_time{};
+  for (uint32_t disk = 0; disk < scenario_.disks.size(); ++disk) {
+    for (const auto& [job, counters] : GetEngine(disk).GetJobCounters())
+      max_time = std::max(max_time, counters.max_queue_time);
   }
-  if (scenario_.options.is_placement_enabled) {
-    planner_.RecordAllocation(MakeJobId(spec.settings.name), request.policy, executor_.GetTime());
-    request.disk_preferences = planner_.GetPreferences(map_, placement_disks_, executor_.GetTime());
-  }
-  if (job.segment_size == 0) job.segment_size = ChooseSegmentSize(map_, request.policy);
-  job.segment_index = segment_index;
-  job.pairs = PlaceSegment(map_, placement_disks_, request).value();
-  SegmentLayout layout{.stripe_unit = static_cast<uint32_t>(spec.request_size), .seed = random_()};
-  for (uint32_t index = 0; index < job.pairs.size(); ++index)
-    layout.targets.push_back({{index}, job.pairs[index].weight});
-  job.stripe_map.emplace(std::move(layout));
+  return max_time;
 }
 
-std::vector<uint32_t> Simulation::ChooseDisks(const Process& process) {
-  const JobSpec& spec = scenario_.jobs[process.job_index];
-  Job& job = jobs_[process.job_index];
-  if (!spec.IsWriter()) return {spec.first_disk + job.read_disks(random_)};
-  if (spec.pattern == AccessPattern::kPinnedWrite) {
-    const uint32_t primary = spec.first_disk + process.rank % (spec.disk_count / 2) * 2;
-    return {primary, primary + 1};
-  }
-  if (job.segment_size == 0) PlaceNextSegment(process.job_index, 0);
-  const uint64_t offset = std::exchange(job.next_offset, job.next_offset + spec.request_size);
-  const uint64_t segment_index = GetSegmentIndex(offset, job.segment_size);
-  if (segment_index != job.segment_index) PlaceNextSegment(process.job_index, segment_index);
-  const WeightedPair& pair = job.pairs[job.stripe_map.value().GetGroup(offset).value];
-  return {pair.primary.value, pair.secondary.value};
-}
-
-void Simulation::StartRequest(const ProcessPointer& process) {
-  if (process->run_index != jobs_[process->job_index].run_index) return;
-  process->disks = ChooseDisks(*process);
-  process->start_time = executor_.GetTime();
-  process->ordering_key = executor_.GetWallTime();
-  SendAttempt(process);
-}
-
-uint32_t Simulation::GetStripeWidth(size_t job_index) const {
-  const JobSpec& spec = scenario_.jobs[job_index];
-  if (spec.pattern == AccessPattern::kPinnedWrite) return 1;
-  return spec.IsWriter() ? jobs_[job_index].pairs.size() : DivideRoundingUp(spec.disk_count, 2);
-}
-
-RequestTag Simulation::BuildTag(const Process& process) {
-  const JobSpec& spec = scenario_.jobs[process.job_index];
-  RequestTag tag{.job = MakeJobId(spec.settings.name),
-                 .ordering_key = process.ordering_key,
-                 .client_wait = executor_.GetTime() - process.start_time,
-                 .note = process.notes.BuildNote(executor_.GetTime()),
-                 .stripe_width = GetStripeWidth(process.job_index)};
-  if (spec.note_fault == NoteFault::kZero) tag.note = {};
-  if (spec.note_fault == NoteFault::kStale) tag.note.total_cost = random_() % (tag.note.total_cost + 1);
-  if (spec.note_fault == NoteFault::kAbsurd) tag.note = {{random_()}, random_(), Duration(random_())};
-  return tag;
-}
-
-void Simulation::SendAttempt(const ProcessPointer& process) {
-  if (process->run_index != jobs_[process->job_index].run_index) return;
-  const auto retry_after = [this, process](Duration delay) {
-    executor_.ScheduleAfter(delay, [this, process] { SendAttempt(process); });
-  };
-  if (std::ranges::any_of(process->disks, [&](uint32_t disk) { return servers_[disk]->IsStopped(); })) {
-    return retry_after(kReconnectDelay);
-  }
-  const JobSpec& spec = scenario_.jobs[process->job_index];
-  const RequestTag tag = BuildTag(*process);
-  AdmissionController& admission = servers_[process->disks[0]]->admission();
-  if (const auto deferral = admission.Admit(tag, spec.request_size))
-    return retry_after(deferral->retry_delay);
-
-  process->pending_count = process->disks.size();
-  process->cost = 0;
-  const auto finish_copy = [this, process, retry_after, &admission, &spec,
-                            job = tag.job](std::optional<uint64_t> cost) {
-    if (process->cost) process->cost = cost;
-    if (--process->pending_count > 0) return;
-    admission.Release(job, spec.request_size);
-    process->cost ? PaceRequest(process, *process->cost) : retry_after(kReconnectDelay);
-  };
-  for (const uint32_t disk : process->disks) {
-    servers_[disk]->Submit({.tag = tag,
-                            .is_write = spec.IsWriter(),
-                            .is_random = spec.pattern == AccessPattern::kRandomRead,
-                            .size = spec.request_size,
-                            .done = finish_copy});
-  }
-}
-
-void Simulation::PaceRequest(const ProcessPointer& process, uint64_t cost) {
-  const JobSpec& spec = scenario_.jobs[process->job_index];
-  // The tag's client_wait already covers the time in the server.
-  const Duration delay =
-      servers_[process->disks[0]]->queue().PaceCompletion(BuildTag(*process), spec.request_size, 0s);
-  if (delay == 0s) return FinishRequest(process, cost);
-  executor_.ScheduleAfter(delay, [this, process, cost] { FinishRequest(process, cost); });
-}
-
-void Simulation::FinishRequest(const ProcessPointer& process, uint64_t cost) {
-  const JobSpec& spec = scenario_.jobs[process->job_index];
-  Job& job = jobs_[process->job_index];
-  process->notes.RecordReceipt({.cost = cost});
-  const size_t bin = (executor_.GetTime() - start_time_) / kBinTime;
-  job.binned_bytes.resize(bin + 1);
-  job.binned_bytes[bin] += spec.request_size;
-  job.latencies.push_back(executor_.GetTime() - process->start_time);
-  if (spec.requests_per_s == 0)
-    executor_.ScheduleAfter(kRoundTripTime, [this, process] { StartRequest(process); });
-}
-
-double Simulation::GetRate(size_t job_index, Duration begin, Duration end) const {
-  const std::vector<uint64_t>& bins = jobs_[job_index].binned_bytes;
-  const auto find_bin = [&](Duration time) {
-    return bins.begin() + std::min<ptrdiff_t>(time / kBinTime, bins.size());
-  };
-  return std::accumulate(find_bin(begin), find_bin(end), 0.0) / ConvertToSeconds(end - begin);
+void Simulation::ResetStatistics() {
+  for (SimulatedJob& job : jobs_) job.latencies().clear();
+  initial_totals_.clear();
+  for (uint32_t disk = 0; disk < scenario_.disks.size(); ++disk)
+    initial_totals_.push_back({GetEngine(disk).GetDiskCounters().busy_time, GetEngine(disk).GetTurnCounters(),
+                               GetEngine(disk).GetJobCounters()});
 }
 
 Duration Simulation::GetLatencyPercentile(size_t job_index, double fraction) const {
-  std::vector<Duration> latencies = jobs_[job_index].latencies;
+  std::vector<Duration> latencies = jobs_[job_index].latencies();
   std::ranges::sort(latencies);
   return latencies.empty() ? Duration::max()
                            : latencies[static_cast<size_t>(fraction * (latencies.size() - 1))];
 }
 
-void Simulation::ResetStatistics() {
-  for (Job& job : jobs_) job.latencies.clear();
-  for (const auto& server : servers_) server->totals() = {};
-}
-
-Duration Simulation::GetMaxQueueTime() const {
-  Duration max_time{};
-  for (const auto& server : servers_) max_time = std::max(max_time, server->totals().max_queue_time);
-  return max_time;
-}
-
-std::vector<double> Simulation::GetCapacities() const {
-  std::vector<double> capacities;
-  for (size_t index = 0; index < servers_.size(); ++index) {
-    const DiskTotals& totals = servers_[index]->totals();
-    capacities.push_back(totals.bytes == 0 ? scenario_.disks[index].streaming_bytes_per_s
-                                           : totals.bytes / ConvertToSeconds(totals.busy_time));
+double Simulation::GetDeadlineFraction() const {
+  double turn_count = 1;
+  double deadline_turn_count = 0;
+  for (uint32_t disk = 0; disk < scenario_.disks.size(); ++disk) {
+    const TurnCounters& turns = GetEngine(disk).GetTurnCounters();
+    turn_count += turns.turn_count - initial_totals_[disk].turns.turn_count;
+    deadline_turn_count += turns.deadline_turn_count - initial_totals_[disk].turns.deadline_turn_count;
   }
-  return capacities;
+  return deadline_turn_count / turn_count;
+}
+
+Duration Simulation::GetBusyTime(uint32_t disk_index) const {
+  return GetEngine(disk_index).GetDiskCounters().busy_time - initial_totals_[disk_index].busy_time;
+}
+
+std::vector<double> Simulation::ComputeMeasuredIdealRates() const {
+  std::vector<double> capacities;
+  absl::flat_hash_map<std::pair<JobId, uint32_t>, double> read_bytes;
+  absl::flat_hash_map<JobId, double> total_read_bytes;
+  for (uint32_t disk = 0; disk < scenario_.disks.size(); ++disk) {
+    double bytes = 0;
+    for (const auto& [job, counters] : GetEngine(disk).GetJobCounters()) {
+      const auto entry = initial_totals_[disk].jobs.find(job);
+      const JobCounters initial = entry == initial_totals_[disk].jobs.end() ? JobCounters{} : entry->second;
+      total_read_bytes[job] += read_bytes[{job, disk}] = counters.read_bytes - initial.read_bytes;
+      bytes += counters.read_bytes + counters.write_bytes + counters.replica_write_bytes -
+               (initial.read_bytes + initial.write_bytes + initial.replica_write_bytes);
+    }
+    const double bandwidth = scenario_.disks[disk].bandwidth_bytes_per_s;
+    capacities.push_back(GetBusyTime(disk) < 1s ? bandwidth : bytes / ConvertToSeconds(GetBusyTime(disk)));
+  }
+  std::vector<JobSpec> jobs = scenario_.jobs;
+  for (JobSpec& job : jobs) {
+    const JobId id = MakeJobId(job.settings.name);
+    for (uint32_t index = 0; index < job.disk_count && total_read_bytes[id] > 0; ++index)
+      job.measured_read_fractions.push_back(read_bytes[{id, job.first_disk + index}] / total_read_bytes[id]);
+  }
+  return ComputeIdealRates(jobs, capacities);
 }
 
 MixResult MeasureMix(Simulation& simulation, Duration warmup, Duration duration, int rotation_count) {
@@ -254,22 +187,40 @@ MixResult MeasureMix(Simulation& simulation, Duration warmup, Duration duration,
   simulation.RunFor(duration);
   const Duration end = warmup + duration;
   const std::vector<JobSpec>& jobs = simulation.scenario().jobs;
-  const std::vector<double> ideal_rates = ComputeIdealRates(jobs, simulation.GetCapacities());
-  const double ideal_total = std::accumulate(ideal_rates.begin(), ideal_rates.end(), 0.0);
+  const std::vector<double> ideal_rates = simulation.ComputeMeasuredIdealRates();
   MixResult result{.min_share = std::numeric_limits<double>::infinity(),
-                   .max_queue_time = simulation.GetMaxQueueTime()};
+                   .min_promised_share = std::numeric_limits<double>::infinity(),
+                   .max_queue_time = simulation.GetMaxQueueTime(),
+                   .deadline_fraction = simulation.GetDeadlineFraction()};
+  double total_rate = 0;
+  double total_weight = 0;
   for (size_t index = 0; index < jobs.size(); ++index) {
-    result.throughput_ratio += simulation.GetRate(index, warmup, end) / ideal_total;
-    if (ideal_rates[index] * ConvertToSeconds(kShareWindow) <
-        kMinMeasuredRequestCount * jobs[index].request_size) {
-      ++result.unmeasured_job_count;
-      continue;
+    total_rate += simulation.GetRate(index, warmup, end);
+    total_weight += jobs[index].settings.weight;
+    if (jobs[index].process_count * jobs[index].request_size <= ideal_rates[index])
+      result.max_latency = std::max(result.max_latency, simulation.GetLatencyPercentile(index, 1));
+  }
+  result.throughput_ratio = total_rate / std::accumulate(ideal_rates.begin(), ideal_rates.end(), 0.0);
+
+  for (const std::vector<size_t>& group : GroupJobs(jobs, ideal_rates)) {
+    double ideal_rate = 0;
+    double promised_rate = 0;
+    double request_size = 0;
+    for (const size_t index : group) {
+      ideal_rate += ideal_rates[index];
+      promised_rate += std::min(ideal_rates[index], total_rate * jobs[index].settings.weight / total_weight);
+      request_size = std::max<double>(request_size, jobs[index].request_size);
     }
+    // If all such jobs together are owed too few requests, the one that is in progress counts too.
+    const double rounding_rate = request_size / ConvertToSeconds(kShareWindow);
+    const bool is_coarse = ideal_rate < kMinJudgedRequestCount * rounding_rate;
     for (Duration begin = warmup; begin + kShareWindow <= end; begin += Simulation::kBinTime) {
-      const double share = simulation.GetRate(index, begin, begin + kShareWindow) / ideal_rates[index];
-      if (share >= result.min_share) continue;
-      result.min_share = share;
-      result.worst_job_index = index;
+      double rate = is_coarse ? rounding_rate : 0;
+      for (const size_t index : group) rate += simulation.GetRate(index, begin, begin + kShareWindow);
+      result.min_promised_share = std::min(result.min_promised_share, rate / promised_rate);
+      if (rate / ideal_rate >= result.min_share) continue;
+      result.min_share = rate / ideal_rate;
+      result.worst_job_index = group.front();
     }
   }
   return result;

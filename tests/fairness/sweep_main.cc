@@ -8,19 +8,21 @@ namespace {
 
 void PrintJobs(Simulation& simulation, Duration begin, Duration end) {
   const std::vector<JobSpec>& jobs = simulation.scenario().jobs;
-  const std::vector<double> ideal_rates = ComputeIdealRates(jobs, simulation.GetCapacities());
+  const std::vector<double> ideal_rates = simulation.ComputeMeasuredIdealRates();
   for (size_t index = 0; index < jobs.size(); ++index) {
     const JobSpec& job = jobs[index];
-    fmt::print("# {} {} weight {:.1f} disks {}+{} zipf {} {}x{} KiB: {:.2f} of {:.2f} MiB/s, p50 {:.3f} s\n",
-               index, job.IsWriter() ? "write" : "read", job.settings.weight, job.first_disk, job.disk_count,
-               job.zipf_exponent, job.process_count, job.request_size / kKiB,
-               simulation.GetRate(index, begin, end) / ideal_rates[index], ideal_rates[index] / kMiB,
-               ConvertToSeconds(simulation.GetLatencyPercentile(index, 0.5)));
+    fmt::print(
+        "# {} {} weight {:.1f} disks {}+{} zipf {} {}x{} KiB: {:.2f} of {:.2f} MiB/s, p50 {:.2f} s, slowest "
+        "{:.2f} s\n",
+        index, job.IsWriter() ? "write" : "read", job.settings.weight, job.first_disk, job.disk_count,
+        job.zipf_exponent, job.process_count, job.request_size / kKiB,
+        simulation.GetRate(index, begin, end) / ideal_rates[index], ideal_rates[index] / kMiB,
+        ConvertToSeconds(simulation.GetLatencyPercentile(index, 0.5)),
+        ConvertToSeconds(simulation.GetLatencyPercentile(index, 1)));
   }
   fmt::print("# utilization");
   for (size_t index = 0; index < simulation.scenario().disks.size(); ++index) {
-    fmt::print(" {:.2f}", ConvertToSeconds(simulation.GetServer(index).totals().busy_time) /
-                              ConvertToSeconds(end - begin));
+    fmt::print(" {:.2f}", ConvertToSeconds(simulation.GetBusyTime(index)) / ConvertToSeconds(end - begin));
   }
   fmt::print("\n");
 }
@@ -38,6 +40,7 @@ int main(int argc, char** argv) {
   MixLimits limits;
   SchedulerOptions options;
   bool is_per_server = false;
+  bool is_placement_load_aware = true;
   bool is_verbose = false;
   CLI::App app("Compares the scheduler with the weighted max-min allocation on random mixes of jobs.");
   app.add_option("--first-seed", first_seed);
@@ -51,22 +54,27 @@ int main(int argc, char** argv) {
   app.add_flag("--per-server", is_per_server);
   app.add_flag("!--no-notes", options.is_notes_enabled);
   app.add_flag("!--no-counters", options.is_counters_enabled);
-  app.add_flag("!--no-placement", options.is_placement_enabled);
-  app.add_flag("!--no-pacing", options.is_pacing_enabled);
+  app.add_flag("!--no-placement", is_placement_load_aware);
+  app.add_flag("!--no-aging", options.is_aging_enabled);
+  app.add_flag("!--no-admission", options.is_admission_enabled);
   app.add_flag("--verbose", is_verbose, "Print each job");
   CLI11_PARSE(app, argc, argv);
   if (is_per_server) options.policy = SchedulingPolicy::kPerServer;
 
-  fmt::print("seed,disks,disk_mib_s,jobs,unmeasured_jobs,min_share,worst_job,throughput_ratio,max_queue_s\n");
+  fmt::print(
+      "seed,disks,disk_mib_s,jobs,min_promised_share,min_share,worst_job,throughput_ratio,max_queue_s,max_"
+      "latency_s,deadline_fraction\n");
   for (uint64_t seed = first_seed; seed < first_seed + count; ++seed) {
     Scenario scenario = GenerateMix(seed, limits);
     scenario.options = options;
+    scenario.is_placement_load_aware = is_placement_load_aware;
     Simulation simulation(scenario);
     const MixResult result = MeasureMix(simulation, warmup_s * 1s, duration_s * 1s, rotation_count);
-    fmt::print("{},{},{:.0f},{},{},{:.3f},{},{:.3f},{:.2f}\n", seed, scenario.disks.size(),
-               scenario.disks[0].streaming_bytes_per_s / kMiB, scenario.jobs.size(),
-               result.unmeasured_job_count, result.min_share, result.worst_job_index, result.throughput_ratio,
-               ConvertToSeconds(result.max_queue_time));
+    fmt::print("{},{},{},{},{:.3f},{:.3f},{},{:.3f},{:.2f},{:.2f},{:.4f}\n", seed, scenario.disks.size(),
+               scenario.disks[0].bandwidth_bytes_per_s / kMiB, scenario.jobs.size(),
+               result.min_promised_share, result.min_share, result.worst_job_index, result.throughput_ratio,
+               ConvertToSeconds(result.max_queue_time), ConvertToSeconds(result.max_latency),
+               result.deadline_fraction);
     if (is_verbose) PrintJobs(simulation, warmup_s * 1s, (warmup_s + duration_s) * 1s);
     std::fflush(stdout);
   }

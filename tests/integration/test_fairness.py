@@ -33,21 +33,54 @@ stripe_unit = "128KiB"
 prepare = {{ pattern = "interleaved", processes = 16, request_size = "256KiB" }}
 """
 
+# Jobs of equal weight on eight servers. Each process of `wide` uses one pair of them, `narrow` uses the first four, and
+# `reader` all. Fairness on each server by itself gives `narrow` half of its share.
+UNEQUAL_JOBS = """
+[[job]]
+name = "wide"
+processes = 128
+operation = "write"
+pattern = "random"
+request_size = "128KiB"
+file_size = "512KiB"
+files = "per_process"
+stripe_count = 1
+
+[[job]]
+name = "narrow"
+processes = 96
+operation = "write"
+pattern = "interleaved"
+request_size = "128KiB"
+file_size = "96MiB"
+servers = [0, 1, 2, 3]
+
+[[job]]
+name = "reader"
+processes = 48
+operation = "read"
+pattern = "random"
+request_size = "256KiB"
+file_size = "256MiB"
+"""
+
+
+def format_jobs(weights):
+    """Return backlogged jobs, given a weight for each name. Each has more processes than any heavier job."""
+    return "".join(
+        JOB_TEMPLATE.format(name=name, weight=weight, process_count=48 + 48 // weight)
+        for name, weight in weights.items()
+    )
+
 
 class Load:
-    """Backlogged jobs, given as a weight for each name. Each has more processes than any heavier job."""
+    """A benchmark run of the given [[job]] tables."""
 
-    def __init__(self, cluster, directory, weights):
+    def __init__(self, cluster, directory, jobs):
         self.directory = directory
         workload = directory / "workload.toml"
-        header = f'name = "fairness"\nduration_s = {DURATION_S}\n[cluster]\nservers = 4\n'
-        workload.write_text(
-            header
-            + "".join(
-                JOB_TEMPLATE.format(name=name, weight=weight, process_count=48 + 48 // weight)
-                for name, weight in weights.items()
-            )
-        )
+        header = f'name = "fairness"\nduration_s = {DURATION_S}\n'
+        workload.write_text(header + jobs)
         self.command = [BINARY, "bench", "run", workload, "-o", directory, "--cluster", cluster.config_path]
         self.window_start_time = None
 
@@ -96,20 +129,31 @@ def check_shares(rates, weights):
         assert rates[name] >= MIN_SHARE_FRACTION * expected_rate, f"{name} in {dict(rates)}"
 
 
+def start_slow_cluster(start_cluster, server_count, policy="fair"):
+    settings = ["--set", "disk.bandwidth_mib_s=16", "--set", f"policy={policy}"]
+    return start_cluster("--servers", server_count, "--etcd-members", 1, "--disk-model", *settings)
+
+
 @pytest.fixture
 def slow_cluster(start_cluster):
-    """A cluster that takes at most 4 x 16 / 2 = 32 MiB/s of writes.
+    """A cluster that takes at most 4 x 16 / 2 = 32 MiB/s of writes."""
+    return start_slow_cluster(start_cluster, 4)
 
-    check_shares assumes that each job uses all disks equally. Load-aware placement would leave a disk that
-    stalls during the preparation out of a file's only wide segment.
-    """
-    settings = ["--set", "disk.bandwidth_mib_s=16", "--set", "load_aware_placement=false"]
-    return start_cluster("--servers", 4, "--etcd-members", 1, "--disk-model", *settings)
+
+@pytest.mark.parametrize("policy", ["fair", "per_server"])
+def test_jobs_of_unequal_width_get_their_shares_only_with_global_fairness(start_cluster, tmp_path, policy):
+    load = Load(start_slow_cluster(start_cluster, 8, policy), tmp_path, UNEQUAL_JOBS)
+    with load.run():
+        load.start_window()
+    weights = dict.fromkeys(["wide", "narrow", "reader"], 1)
+    expectation = pytest.raises(AssertionError, match="^narrow in") if policy == "per_server" else contextlib.nullcontext()
+    with expectation:
+        check_shares(load.compute_rates(), weights)
 
 
 def test_jobs_get_their_weighted_shares(slow_cluster, tmp_path):
     weights = {"light": 1, "medium": 2, "heavy": 4}
-    load = Load(slow_cluster, tmp_path, weights)
+    load = Load(slow_cluster, tmp_path, format_jobs(weights))
     with load.run():
         load.start_window()
     check_shares(load.compute_rates(), weights)
@@ -117,7 +161,7 @@ def test_jobs_get_their_weighted_shares(slow_cluster, tmp_path):
 
 def test_shares_hold_with_every_metadata_server_stopped(slow_cluster, tmp_path):
     weights = {"light": 1, "heavy": 3}
-    load = Load(slow_cluster, tmp_path, weights)
+    load = Load(slow_cluster, tmp_path, format_jobs(weights))
     pids = [
         slow_cluster.get_pid(f"metadata-{index}")
         for index in range(len(slow_cluster.load_config()["metadata"]))
@@ -135,7 +179,7 @@ def test_shares_hold_with_every_metadata_server_stopped(slow_cluster, tmp_path):
 
 
 def test_weight_change_takes_effect_on_running_jobs(slow_cluster, tmp_path):
-    load = Load(slow_cluster, tmp_path, {"promoted": 1, "other": 2})
+    load = Load(slow_cluster, tmp_path, format_jobs({"promoted": 1, "other": 2}))
     with load.run():
         slow_cluster.run("job", "set", "promoted", "--weight", 6)
         load.start_window()
@@ -143,7 +187,7 @@ def test_weight_change_takes_effect_on_running_jobs(slow_cluster, tmp_path):
 
 
 def test_limit_holds_across_servers(slow_cluster, tmp_path):
-    load = Load(slow_cluster, tmp_path, {"limited": 4, "other": 1})
+    load = Load(slow_cluster, tmp_path, format_jobs({"limited": 4, "other": 1}))
     with load.run():
         slow_cluster.run("job", "set", "limited", "--limit", "4MiB/s")
         load.start_window()
@@ -154,7 +198,7 @@ def test_limit_holds_across_servers(slow_cluster, tmp_path):
 
 def test_jobs_of_one_account_share_its_weight(slow_cluster, tmp_path):
     members = ["part-0", "part-1", "part-2"]
-    load = Load(slow_cluster, tmp_path, dict.fromkeys([*members, "single"], 1))
+    load = Load(slow_cluster, tmp_path, format_jobs(dict.fromkeys([*members, "single"], 1)))
     slow_cluster.run("account", "set", "group", "--weight", 1)
     with load.run():
         for name in members:

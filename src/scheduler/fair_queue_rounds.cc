@@ -1,0 +1,241 @@
+// The periodic part of FairQueue: counters, averages, entitlements and load reports. It visits only active
+// jobs.
+#include <algorithm>
+
+#include "scheduler/fair_queue.h"
+
+namespace fairfs {
+namespace {
+
+// A job's reads move among its disks from second to second, and a segment outlives that.
+constexpr Duration kLongAverageTime = 4s;
+constexpr Duration kFlowTimeout = 60s;
+// A job that waits for more than this part of the time would use more.
+constexpr double kMinBackloggedFraction = 0.5;
+// A job gets at least this fraction of what an even spread of its share puts on this disk.
+constexpr double kFloorFraction = 0.125;
+// A writer that is this much wider than its competitors keeps this fraction of its recent rate.
+constexpr double kMinDisplacedWidthRatio = 4;
+constexpr double kDisplacedFraction = 0.6;
+// The first estimates of the streaming rate are several times too high. Placement would overload the disks
+// whose reports are the oldest.
+constexpr double kMinStreamedSeconds = 1;
+constexpr size_t kMaxReportedJobCount = 128;
+constexpr double kMinReportedFraction = 0.0002;
+
+bool IsActiveHere(const Flow& flow, TimePoint now) {
+  return flow.head() || now < flow.active_time + kAverageTime;
+}
+
+bool IsClaimingMore(const Flow& flow) {
+  return flow.average.backlog_seconds > kMinBackloggedFraction && flow.share().limit_bytes_per_s == 0 &&
+         !IsSystemJob(flow.job());
+}
+
+TimeClaim BuildClaim(const Flow& flow, double weight) {
+  return {.weight = flow.GetTimeWeight(weight), .demand = IsClaimingMore(flow) ? 1 : flow.average.seconds};
+}
+
+}  // namespace
+
+// Background work is local to its disk, so it competes by weight alone.
+bool FairQueue::IsLocal(const Flow& flow) const {
+  return options_.policy != SchedulingPolicy::kGlobal || IsSystemJob(flow.job());
+}
+
+Flow& FairQueue::ListFlow(JobId job, TimePoint now) {
+  const auto [entry, is_new] = flows_.try_emplace(job, job);
+  Flow& flow = entry->second;
+  const Duration idle_time = is_new ? 0s : now - flow.cluster_active_time;
+  flow.cluster_active_time = now;
+  if (std::exchange(flow.is_listed, true)) return flow;
+  active_flows_.push_back(&flow);
+  if (is_new)
+    RecordRequestSize(flow, /*is_write=*/true,
+                      costs_.streaming_bytes_per_s * ConvertToSeconds(costs_.slice_time));
+  flow.average = flow.long_average = {};
+  flow.estimator.Restart(typical_multiplier_);
+  UpdateEntitlement(flow, now);
+  tags_.RestartJob(flow, idle_time, now);
+  return flow;
+}
+
+Flow& FairQueue::TouchFlow(JobId job, TimePoint now) {
+  Flow& flow = ListFlow(job, now);
+  flow.active_time = now;
+  return flow;
+}
+
+// When narrow jobs arrive, a wide writer still has data to write to this disk. Pushing it down to its final
+// share at once would slow it on all its disks, so its floor decays from its present rate while placement
+// moves it away.
+double FairQueue::ComputeFloorCostPerSecond(const Flow& flow, double weight, double cost_per_s) const {
+  const double disk_count = flow.estimator.disk_count();
+  const double floor_cost_per_s = kFloorFraction * cost_per_s / disk_count;
+  const double own_weight = IsClaimingMore(flow) ? weight : 0;
+  const double other_weight = claimed_weight_ - own_weight;
+  const double other_weight_per_disk = claimed_weight_per_disk_ - own_weight / disk_count;
+  if (flow.is_reading || other_weight <= weight * 1e-6 ||
+      disk_count * other_weight_per_disk < kMinDisplacedWidthRatio * other_weight)
+    return floor_cost_per_s;
+  const double per_server_fraction = weight / (weight + other_weight);
+  const double fraction = std::clamp(kDisplacedFraction * flow.average.seconds,
+                                     kFloorFraction / 2 * per_server_fraction, per_server_fraction);
+  return std::max(floor_cost_per_s, fraction / flow.GetSecondsPerCost());
+}
+
+void FairQueue::UpdateEntitlement(Flow& flow, TimePoint now) {
+  const JobShare share = weights_->GetShare(flow.job());
+  TimeClaim claim = BuildClaim(flow, share.weight);
+  // Spare time on a disk that the job has hardly used does not mean that its other disks have as much.
+  const double spread = std::max(1.0, flow.estimator.GetMultiplier() / flow.estimator.disk_count());
+  claim.weight *= spread;
+  flow.entitled_fraction = allocation_.ComputeEntitlement(claim);
+  const double cost_per_s = share.weight * flow.entitled_fraction / claim.weight;
+  tags_.SetEntitlement(flow,
+                       {.share = share,
+                        .cost_per_s = cost_per_s,
+                        .floor_cost_per_s = ComputeFloorCostPerSecond(flow, share.weight, cost_per_s),
+                        .bytes_per_cost = flow.average.cost > 1 ? flow.average.bytes / flow.average.cost : 1,
+                        .request_cost = flow.request_cost},
+                       now);
+}
+
+UsageList FairQueue::CloseRound() {
+  const TimePoint now = executor_.GetTime();
+  closed_round_time_ = std::max<Duration>(now - std::exchange(round_start_time_, now), 1ms);
+  const double seconds = ConvertToSeconds(closed_round_time_);
+  const double decay = ComputeDecay(closed_round_time_, kAverageTime);
+  const double long_decay = ComputeDecay(closed_round_time_, kLongAverageTime);
+  UsageList usage;
+  queued_seconds_ = 0;
+  for (Flow* flow : active_flows_) {
+    FlowUse round = std::exchange(flow->round, {});
+    if (flow->head()) round.backlog_seconds += ConvertToSeconds(now - std::exchange(flow->backlog_time, now));
+    // The allocation must know of a new backlogged job after its first round.
+    const bool is_starting = flow->average.sample_weight == 0 && flow->head();
+    if (is_starting || flow->deferral_end_time > now - closed_round_time_) round.backlog_seconds = seconds;
+    flow->average.AddRound(round, seconds, decay);
+    flow->long_average.AddRound(round, seconds, long_decay);
+    flow->reserved_cost = flow->queued_seconds = 0;
+    UpdateQueuedTime(*flow);
+
+    double confirmed_cost = flow->estimator.CloseRound();
+    if (IsLocal(*flow))
+      confirmed_cost += flow->estimator.ApplyCounters(round.cost * typical_multiplier_, typical_multiplier_);
+    tags_.UpdateService(*flow, confirmed_cost, flow->estimator.GetEstimatedCost(), now);
+    if (!IsActiveHere(*flow, now)) continue;
+    const double entitled_cost_per_s =
+        IsClaimingMore(*flow) ? flow->entitled_fraction / flow->GetSecondsPerCost() : round.cost / seconds;
+    usage.push_back({.job = flow->job(),
+                     .cost_per_s = static_cast<float>(round.cost / seconds),
+                     .bytes_per_s = static_cast<float>(round.bytes / seconds),
+                     .entitled_cost_per_s = static_cast<float>(entitled_cost_per_s),
+                     .wait_cost_per_s = static_cast<float>(std::exchange(flow->round_wait_cost, 0) / seconds),
+                     .disk_count = 1});
+  }
+  RemoveIdleFlows(now);
+  UpdateAllocation(now);
+  std::ranges::sort(usage, {}, &JobUsage::job);
+  return usage;
+}
+
+void FairQueue::UpdateAllocation(TimePoint now) {
+  std::vector<TimeClaim> claims;
+  // A disk with little load assumes that a new job is as wide as the cluster.
+  double client_seconds = 0.01;
+  double weighted_multiplier =
+      client_seconds * (options_.policy == SchedulingPolicy::kGlobal ? cluster_disk_count_ : 1);
+  bool needs_rebase = false;
+  utilization_ = claimed_weight_ = claimed_weight_per_disk_ = 0;
+  double excess_wait_s = 0;
+  for (const Flow* flow : active_flows_) {
+    const double weight = weights_->GetShare(flow->job()).weight;
+    if (flow->average.seconds > 0 || IsClaimingMore(*flow)) claims.push_back(BuildClaim(*flow, weight));
+    if (IsClaimingMore(*flow)) {
+      claimed_weight_ += weight;
+      claimed_weight_per_disk_ += weight / flow->estimator.disk_count();
+    }
+    utilization_ = std::min(1.0, utilization_ + flow->average.seconds);
+    needs_rebase = needs_rebase || tags_.NeedsRebase(*flow);
+    if (IsLocal(*flow) || !IsActiveHere(*flow, now)) continue;
+    client_seconds += flow->average.seconds;
+    excess_wait_s += flow->average.seconds * (flow->GetWaitSeconds(now) - flow->GetMeanWaitSeconds());
+    weighted_multiplier += flow->average.seconds * flow->estimator.GetMultiplier();
+  }
+  excess_wait_s_ += (1 - ComputeDecay(closed_round_time_, kAverageTime)) * (excess_wait_s - excess_wait_s_);
+  typical_multiplier_ = weighted_multiplier / client_seconds;
+  allocation_ = MaxMinAllocation(std::move(claims));
+  if (needs_rebase) {
+    for (auto& [job, flow] : flows_) tags_.RebaseJob(flow);
+    tags_.FinishRebase();
+  }
+  tags_.StartRound(now);
+  for (Flow* flow : active_flows_) UpdateEntitlement(*flow, now);
+}
+
+void FairQueue::RemoveIdleFlows(TimePoint now) {
+  std::erase_if(active_flows_, [&](Flow* flow) {
+    flow->is_listed = flow->head() || now < flow->cluster_active_time + kAverageTime;
+    return !flow->is_listed;
+  });
+  if (now - removal_time_ < kFlowTimeout) return;
+  removal_time_ = now;
+  absl::erase_if(flows_, [&](const auto& entry) {
+    const Flow& flow = entry.second;
+    return !flow.is_listed && now - flow.cluster_active_time > kFlowTimeout &&
+           !TagQueue::IsAtLimit(flow, now) && turn_.flow != &flow;
+  });
+}
+
+void FairQueue::SetClusterUsage(const UsageList& usage, uint32_t cluster_disk_count) {
+  const TimePoint now = executor_.GetTime();
+  cluster_disk_count_ = std::max(cluster_disk_count, 1U);
+  if (!options_.is_counters_enabled) return;
+  usage_expiry_time_ = now + 2 * kRoundTime;
+  const double decay = ComputeDecay(closed_round_time_, kAverageTime);
+  // A job whose requests are rare must not find a new credit on each disk, so its tags start before they
+  // arrive.
+  for (const JobUsage& entry : usage) {
+    Flow& flow = ListFlow(entry.job, now);
+    if (IsLocal(flow)) continue;
+    const double cost = entry.cost_per_s * ConvertToSeconds(closed_round_time_);
+    const double confirmed_cost = flow.estimator.ApplyCounters(cost, entry.disk_count);
+    flow.cluster_cost = flow.cluster_cost * decay + entry.cost_per_s;
+    flow.cluster_wait_cost = flow.cluster_wait_cost * decay + entry.wait_cost_per_s;
+    tags_.ForgiveDebt(flow, flow.GetMeanWaitSeconds(), now);
+    tags_.UpdateService(flow, confirmed_cost, flow.estimator.GetEstimatedCost(), now);
+  }
+  // A changed limit may have made a job eligible.
+  if (wake_ && turn_.flow == nullptr && tags_.FindOldestJob() != nullptr) wake_();
+}
+
+DiskLoad FairQueue::GetLoad() const {
+  const bool is_rate_known = streamed_seconds_ >= kMinStreamedSeconds;
+  DiskLoad load{.streaming_bytes_per_s =
+                    is_rate_known ? static_cast<float>(costs_.streaming_bytes_per_s) : 0};
+  for (const Flow* flow : active_flows_) {
+    const bool is_reader = flow->average.read_seconds > flow->average.seconds / 2;
+    const FlowAverage& average = is_reader ? flow->long_average : flow->average;
+    load.utilization += flow->average.seconds;
+    if (average.seconds < kMinReportedFraction || IsSystemJob(flow->job())) continue;
+    load.jobs.push_back(
+        {.job = flow->job(),
+         .weight = static_cast<float>(flow->share().weight),
+         .cost_per_s = static_cast<float>(average.cost),
+         .read_fraction = static_cast<float>(average.read_seconds + average.displaced_seconds),
+         .write_fraction = static_cast<float>(std::max(0.0, average.seconds - average.read_seconds)),
+         .backlog_fraction = static_cast<float>(average.backlog_seconds),
+         .is_limited = flow->share().limit_bytes_per_s > 0});
+  }
+  load.excess_wait_s = static_cast<float>(excess_wait_s_);
+  load.utilization = std::min(load.utilization, 1.0F);
+  const auto get_time_fraction = [](const JobLoad& job) { return job.read_fraction + job.write_fraction; };
+  std::ranges::stable_sort(load.jobs, std::greater<>(), get_time_fraction);
+  for (; load.jobs.size() > kMaxReportedJobCount; load.jobs.pop_back()) {
+    load.other_fraction += get_time_fraction(load.jobs.back());
+  }
+  return load;
+}
+
+}  // namespace fairfs

@@ -1,0 +1,242 @@
+#include "scheduler/tag_queue.h"
+
+#include <algorithm>
+
+#include "scheduler/tuning.h"
+
+namespace fairfs {
+namespace {
+
+// Credit and debt are in seconds of the job's share. Each second of a request's wait is worth this much
+// credit.
+constexpr double kAgingFactor = 0.5;
+// A job that returns from idleness has half of this.
+constexpr double kMaxCreditSeconds = 0.6;
+// A job may also be this many requests in debt, however long its share takes to repay them.
+constexpr double kBurstRequestCount = 2;
+// A job may exceed its share on a disk by this fraction while its debt there is larger than on its other
+// disks.
+constexpr double kForgivenFraction = 0.15;
+// Service that a job receives after a request's admission can put off that request until it has waited this
+// long.
+constexpr double kMaxPutOffSeconds = 1.25;
+constexpr Duration kDeadlineWait = 1600ms;
+// These keep the tags within the range and precision of their types.
+constexpr double kMaxRateStepSeconds = 3600;
+constexpr double kMaxVirtualSeconds = 1e6;
+
+TimePoint AdvanceRateTag(TimePoint tag, double bytes, double bytes_per_s) {
+  return tag + ConvertFromSeconds(std::min(bytes / bytes_per_s, kMaxRateStepSeconds));
+}
+
+}  // namespace
+
+// Admission accepts no request of a job at this bound, except through its floor.
+double JobTags::GetMaxDebt() const {
+  const double seconds =
+      (1 + kAgingFactor) * kAdmittedSeconds + kAgingFactor * ConvertToSeconds(kMaxClientAge);
+  return std::max((seconds + kTagToleranceSeconds) * tag_per_s_, burst_debt_);
+}
+
+double TagQueue::GetAgedTag(const JobTags& job, TimePoint now) const {
+  const QueueHead& head = *job.head_;
+  const double tag = GetTag(job) + head.penalty_seconds * job.tag_per_s_;
+  if (!head.is_aging) return tag;
+  const double wait = ConvertToSeconds(now - head.arrival_time);
+  const double total_wait = wait + ConvertToSeconds(head.client_wait);
+  const double max_lead_seconds =
+      (1 + kAgingFactor) * kMaxPutOffSeconds - (head.is_client_wait_bounded ? total_wait : wait);
+  return std::min(tag, virtual_time_ + max_lead_seconds * job.tag_per_s_) -
+         kAgingFactor * total_wait * job.tag_per_s_;
+}
+
+void TagQueue::UnindexJob(JobTags& job) {
+  if (!job.head_) return;
+  if (job.indexed_limit_time_) by_limit_.erase({*job.indexed_limit_time_, job.job_});
+  if (job.indexed_reservation_time_) by_reservation_.erase({*job.indexed_reservation_time_, job.job_});
+  if (job.indexed_key_) by_tag_.erase({*job.indexed_key_, job.job_});
+  if (job.head_->can_preempt) preempting_.erase({job.head_->arrival_time, job.job_});
+  if (job.head_->ordering_key) by_ordering_key_.erase({*job.head_->ordering_key, job.job_});
+  job.indexed_key_.reset();
+  job.indexed_limit_time_ = job.indexed_reservation_time_ = std::nullopt;
+}
+
+void TagQueue::IndexJob(JobTags& job, TimePoint now) {
+  if (!job.head_) return;
+  const double estimated_bytes = job.estimated_cost_ * job.bytes_per_cost_;
+  if (IsAtLimit(job, now)) {
+    job.indexed_limit_time_ = AdvanceRateTag(job.limit_tag_, estimated_bytes, job.share_.limit_bytes_per_s);
+    by_limit_[{*job.indexed_limit_time_, job.job_}] = &job;
+    return;
+  }
+  if (const double rate = job.share_.reservation_bytes_per_s; rate > 0) {
+    job.indexed_reservation_time_ = AdvanceRateTag(job.reservation_tag_, estimated_bytes, rate);
+    by_reservation_[{*job.indexed_reservation_time_, job.job_}] = &job;
+  }
+  job.indexed_key_ = GetAgedTag(job, aging_time_);
+  by_tag_[{*job.indexed_key_, job.job_}] = &job;
+  if (job.head_->ordering_key) by_ordering_key_[{*job.head_->ordering_key, job.job_}] = &job;
+  // Without a round's worth of credit, a backlog of small requests is served in batches.
+  if (job.head_->can_preempt &&
+      job.GetWeightTag() + ConvertToSeconds(kRoundTime) * job.tag_per_s_ <= virtual_time_)
+    preempting_[{job.head_->arrival_time, job.job_}] = &job;
+}
+
+void TagQueue::SetEntitlement(JobTags& job, const Entitlement& entitlement, TimePoint now) {
+  UnindexJob(job);
+  const JobShare& share = entitlement.share;
+  if (share.limit_bytes_per_s != job.share_.limit_bytes_per_s) job.limit_tag_ = std::min(job.limit_tag_, now);
+  const double tag_per_s = entitlement.cost_per_s / share.weight;
+  const double floor_multiplier = entitlement.cost_per_s / entitlement.floor_cost_per_s;
+  // Credit and debt keep their length in seconds. A debt from a time of plenty would otherwise last for long.
+  if (job.tag_per_s_ > 0) {
+    const auto rescale = [&](double tag) {
+      return virtual_time_ + (tag - virtual_time_) * tag_per_s / job.tag_per_s_;
+    };
+    job.weight_tag_ = rescale(job.GetWeightTag()) - job.estimated_cost_ / share.weight;
+    job.floor_tag_ = virtual_time_ + (rescale(job.floor_tag_) - virtual_time_) *
+                                         std::min(1.0, floor_multiplier / job.floor_multiplier_);
+  }
+  job.share_ = share;
+  job.tag_per_s_ = tag_per_s;
+  job.floor_multiplier_ = floor_multiplier;
+  job.bytes_per_cost_ = entitlement.bytes_per_cost;
+  job.burst_debt_ = kBurstRequestCount * entitlement.request_cost / share.weight;
+
+  job.weight_tag_ = std::clamp(job.weight_tag_, virtual_time_ - kMaxCreditSeconds * tag_per_s,
+                               virtual_time_ + job.GetMaxDebt());
+  job.floor_tag_ = std::max(job.floor_tag_, virtual_time_);
+  const Duration slack = ConvertFromSeconds(kMaxCreditSeconds);
+  job.limit_tag_ = std::max(job.limit_tag_, now - slack / 2);
+  job.reservation_tag_ = std::clamp(job.reservation_tag_, now - slack / 2, now + 2 * slack);
+  IndexJob(job, now);
+}
+
+void TagQueue::RestartJob(JobTags& job, Duration idle_time, TimePoint now) {
+  UnindexJob(job);
+  job.weight_tag_ = std::max(job.weight_tag_ - ConvertToSeconds(idle_time) * job.tag_per_s_,
+                             virtual_time_ - kMaxCreditSeconds / 2 * job.tag_per_s_);
+  IndexJob(job, now);
+}
+
+void TagQueue::SetHead(JobTags& job, const std::optional<QueueHead>& head, TimePoint now) {
+  UnindexJob(job);
+  if (job.head_) by_arrival_.erase({job.head_->arrival_time, job.job_});
+  job.head_ = head;
+  if (head) by_arrival_[{head->arrival_time, job.job_}] = &job;
+  IndexJob(job, now);
+}
+
+void TagQueue::UpdateService(JobTags& job, double confirmed_cost, double estimated_cost, TimePoint now) {
+  UnindexJob(job);
+  job.estimated_cost_ = estimated_cost;
+  job.weight_tag_ += confirmed_cost / job.share_.weight;
+  const double bytes = confirmed_cost * job.bytes_per_cost_;
+  if (const double rate = job.share_.reservation_bytes_per_s; rate > 0)
+    job.reservation_tag_ = AdvanceRateTag(job.reservation_tag_, bytes, rate);
+  if (const double rate = job.share_.limit_bytes_per_s; rate > 0)
+    job.limit_tag_ = AdvanceRateTag(job.limit_tag_, bytes, rate);
+  IndexJob(job, now);
+}
+
+void TagQueue::ForgiveDebt(JobTags& job, double mean_wait_seconds, TimePoint now) {
+  UnindexJob(job);
+  const double excess_seconds =
+      (job.weight_tag_ - virtual_time_ - job.burst_debt_) / job.tag_per_s_ - kAgingFactor * mean_wait_seconds;
+  job.weight_tag_ -= kForgivenFraction * std::clamp(excess_seconds / kTagToleranceSeconds, 0.0, 1.0) *
+                     ConvertToSeconds(kRoundTime) * job.tag_per_s_;
+  IndexJob(job, now);
+}
+
+void TagQueue::AdvanceFloor(JobTags& job, double local_cost, TimePoint now) {
+  UnindexJob(job);
+  // Service above the floor is not held against it later.
+  const double step = local_cost * job.floor_multiplier_ / job.share_.weight;
+  job.floor_tag_ = std::min(job.floor_tag_ + step, virtual_time_ + std::max(step, job.GetMaxDebt()));
+  IndexJob(job, now);
+}
+
+bool TagQueue::IsAtLimit(const JobTags& job, TimePoint now) {
+  const double rate = job.share_.limit_bytes_per_s;
+  return rate > 0 && AdvanceRateTag(job.limit_tag_, job.estimated_cost_ * job.bytes_per_cost_, rate) > now;
+}
+
+TagChoice TagQueue::ChooseJob(TimePoint now) {
+  while (!by_limit_.empty() && by_limit_.begin()->first.first <= now) {
+    JobTags& job = *by_limit_.begin()->second;
+    UnindexJob(job);
+    IndexJob(job, now);
+  }
+  JobTags* first = by_tag_.empty() ? nullptr : by_tag_.begin()->second;
+  if (JobTags* oldest = FindOldestJob(); oldest && oldest->head_->arrival_time + kDeadlineWait <= now)
+    return {oldest, TurnReason::kDeadline};
+  if (!by_reservation_.empty() && by_reservation_.begin()->first.first <= now)
+    return {by_reservation_.begin()->second, TurnReason::kReservation};
+  if (first && first->head_->ordering_key) {
+    JobTags* oldest = by_ordering_key_.begin()->second;
+    const bool is_near = GetTag(*oldest) <= virtual_time_ + kTagToleranceSeconds * oldest->tag_per_s_;
+    return {is_near ? oldest : first, TurnReason::kOrderingKey};
+  }
+  return {first, TurnReason::kTag};
+}
+
+void TagQueue::StartTurn(TimePoint now) {
+  if (!by_tag_.empty()) virtual_time_ = std::max(virtual_time_, GetAgedTag(*by_tag_.begin()->second, now));
+}
+
+JobTags* TagQueue::FindPreemptingJob() const {
+  return preempting_.empty() ? nullptr : preempting_.begin()->second;
+}
+
+TimePoint TagQueue::GetRetryTime() const {
+  if (by_limit_.empty()) return TimePoint::max();
+  return std::min(by_limit_.begin()->first.first, by_arrival_.begin()->first.first + kDeadlineWait);
+}
+
+bool TagQueue::IsDue(const JobTags& job, TimePoint now) const {
+  return job.indexed_key_ && GetAgedTag(job, now) <= virtual_time_;
+}
+
+bool TagQueue::WouldPrecede(const JobTags& job, double penalty_seconds, const JobTags& other,
+                            TimePoint now) const {
+  return !IsAtLimit(job, now) && GetTag(job) + penalty_seconds * job.tag_per_s_ < GetAgedTag(other, now);
+}
+
+Allowance TagQueue::ComputeAllowance(const JobTags& job, const AllowanceQuery& query, TimePoint now) const {
+  // While the request waits, the virtual time advances and the request ages.
+  const double tag_seconds =
+      (1 + kAgingFactor) * query.wait_seconds + kAgingFactor * ConvertToSeconds(query.client_wait);
+  const auto compute_tag_allowance = [&](double tag, double tag_multiplier) {
+    const double cost_per_s = job.GetShareCostPerSecond() / tag_multiplier;
+    const double seconds = tag_seconds - (tag - virtual_time_) / job.tag_per_s_;
+    // A full disk prefers requests that are a small part of their job's share.
+    return Allowance{seconds * cost_per_s - std::min(query.request_cost, kTagToleranceSeconds * cost_per_s),
+                     cost_per_s};
+  };
+  const auto compute_rate_allowance = [&](TimePoint tag, double bytes_per_s) {
+    const double cost_per_s = bytes_per_s / job.bytes_per_cost_ / query.multiplier;
+    const TimePoint time = AdvanceRateTag(tag, job.estimated_cost_ * job.bytes_per_cost_, bytes_per_s);
+    return Allowance{(query.wait_seconds - ConvertToSeconds(time - now)) * cost_per_s, cost_per_s};
+  };
+  Allowance allowance = compute_tag_allowance(job.GetWeightTag(), query.multiplier);
+  if (const Allowance floor = compute_tag_allowance(job.floor_tag_, job.floor_multiplier_); floor.cost >= 0)
+    allowance = std::ranges::max(allowance, floor, {}, &Allowance::cost);
+  if (const double rate = job.share_.reservation_bytes_per_s; rate > 0)
+    allowance =
+        std::ranges::max(allowance, compute_rate_allowance(job.reservation_tag_, rate), {}, &Allowance::cost);
+  if (const double rate = job.share_.limit_bytes_per_s; rate > 0)
+    allowance =
+        std::ranges::min(allowance, compute_rate_allowance(job.limit_tag_, rate), {}, &Allowance::cost);
+  return allowance;
+}
+
+bool TagQueue::NeedsRebase(const JobTags& job) const {
+  return virtual_time_ > kMaxVirtualSeconds * job.tag_per_s_;
+}
+
+void TagQueue::RebaseJob(JobTags& job) const {
+  job.weight_tag_ -= virtual_time_;
+  job.floor_tag_ -= virtual_time_;
+}
+
+}  // namespace fairfs
