@@ -208,16 +208,16 @@ TEST_F(LeaseTest, ReaderOfSequentialWriterSeesNoGap) {
 
 TEST_F(LeaseTest, OneChangeRevokesLeasesOfFourThousandHolders) {
   std::deque<RecordingCache> caches(4000);
-  std::deque<TestClient> clients;
-  for (RecordingCache& other : caches)
-    clients.emplace_back(*this, fmt::format("node{}", clients.size()))
-        .core.GetLeaseClient()
-        .StartCaching(other);
+  std::deque<ClientCore> clients;
+  for (RecordingCache& other : caches) {
+    clients.emplace_back(executor, second.transport, ClientCoreOptions{{kMetadataAddress}});
+    clients.back().GetLeaseClient().StartCaching(other);
+  }
   executor.RunFor(100ms);
-  for (TestClient& client : clients) {
-    const LeaseEpoch epoch = client.core.GetLeaseClient().CreateTicket().epoch;
-    client.core.CallMetadata(LookUpRequest{.epoch = epoch, .base = kRootDirectory, .name = "file"}, {},
-                             [](const Result<LookUpReply>&) {});
+  for (ClientCore& client : clients) {
+    const LeaseEpoch epoch = client.GetLeaseClient().CreateTicket().epoch;
+    client.CallMetadata(LookUpRequest{.epoch = epoch, .base = kRootDirectory, .name = "file"}, {},
+                        [](const Result<LookUpReply>&) {});
   }
   executor.RunFor(100ms);
   EXPECT_LT(MeasureModeChange(), 100ms);

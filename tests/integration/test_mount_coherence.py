@@ -2,6 +2,7 @@
 import contextlib
 import errno
 import fcntl
+import json
 import mmap
 import os
 import random
@@ -395,3 +396,22 @@ def test_mapping_is_readable_while_metadata_servers_are_down(cluster: Cluster, m
         assert last_read.result() == b"x" * 100
         (mounts[0] / "f").write_bytes(b"y" * 256 * PAGE)
         wait_until(lambda: mapping[0] == ord("y"))
+
+
+def test_new_leader_waits_for_paused_holder(cluster: Cluster, mounts: list[Path]) -> None:
+    """The failover is shorter than the lease, so the paused mount would resume with a valid one."""
+    (mounts[1] / "f").write_bytes(b"old")
+    status = json.loads(cluster.run("status", "--json", "--wait", 120).stdout)
+    leader_index = [server["is_leader"] for server in status["metadata_servers"]].index(True)
+    time.sleep(1.1)  # A contended inode is leased again after a second.
+    directory = os.open(mounts[0], os.O_PATH)
+    assert os.stat("f", dir_fd=directory).st_size == 3
+    with ThreadPoolExecutor() as pool:
+        with pause_processes(find_mount_process(mounts[0].parent)):
+            cluster.control("kill", "--metadata", leader_index)
+            cluster.run("rm", f"/{mounts[0].name}/f")
+            result = pool.submit(os.stat, "f", dir_fd=directory)
+            time.sleep(0.05)
+        assert isinstance(result.exception(), FileNotFoundError)
+    os.close(directory)
+    cluster.control("up")
