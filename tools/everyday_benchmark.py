@@ -180,7 +180,9 @@ def remove_files(root: Path, rank: int, file_count: int) -> None:
 
 def main() -> None:
     rows = ["import", "netcdf", "listing", "tar", "mdtest"]
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
     parser.add_argument("--rows", nargs="+", choices=rows, default=rows)
     parser.add_argument("--scale", type=float, default=1, help="multiplies the file counts")
     arguments = parser.parse_args()

@@ -17,6 +17,11 @@ AccessRecorder::AccessRecorder(ClientContext& context, const OpenRequest& reques
   }
 }
 
+void AccessRecorder::RecordAttributes(const FileAttributes& attributes) {
+  if (next_update_time_ != TimePoint::max() && IsAccessTimeStale(attributes, context_.executor.GetWallTime()))
+    next_update_time_ = context_.executor.GetTime();
+}
+
 void AccessRecorder::RecordRead(const HandleState& handle) {
   const TimePoint now = context_.executor.GetTime();
   if (now < next_update_time_) return;

@@ -11,6 +11,8 @@ class AccessRecorder {
   // `attributes` are those of the open.
   AccessRecorder(ClientContext& context, const OpenRequest& request, const FileAttributes& attributes);
 
+  // Makes the next read update the access time if it is stale in `attributes`, which are newer.
+  void RecordAttributes(const FileAttributes& attributes);
   // Updates a stale access time in the background. The read does not wait.
   void RecordRead(const HandleState& handle);
 

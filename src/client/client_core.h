@@ -40,6 +40,8 @@ class FileHandle {
 
   // Updates a stale access time, as each read does. For a caller that serves reads from a cache.
   virtual void RecordRead() = 0;
+  // For a caller that uses this handle for another open, at which the file has `attributes`.
+  virtual void RecordReuse(const FileAttributes& attributes) = 0;
   // The caller is about to set the modification time, so that of the writes so far is never reported.
   virtual void DiscardModificationTime() = 0;
   // Returns the number of bytes read, which is less than `data.size()` only at the end of the file.

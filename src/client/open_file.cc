@@ -36,6 +36,9 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
   FileStatistics GetStatistics() const override { return access_.handle->source().statistics; }
 
   void DiscardModificationTime() override { access_.handle->DiscardModificationTime(); }
+  void RecordReuse(const FileAttributes& attributes) override {
+    access_recorder_.RecordAttributes(attributes);
+  }
   void RecordRead() override { access_recorder_.RecordRead(*access_.handle); }
 
   void Read(uint64_t offset, std::span<char> data, const CallOptions& options,

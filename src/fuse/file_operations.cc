@@ -58,7 +58,7 @@ uint64_t ChooseWriteBehindBytes(const MountState& mount, const FileHandle& file,
 
 std::shared_ptr<MountHandle> BuildHandle(const KernelRequest& request, std::shared_ptr<FileHandle> file,
                                          int flags) {
-  const auto handle = std::make_shared<MountHandle>();
+  auto handle = std::make_shared<MountHandle>();
   handle->id = FileId{file->GetAttributes().inode};
   handle->opener = {request.GetThreadId(), fuse_req_ctx(request.get())->uid};
   handle->file = std::move(file);
@@ -103,14 +103,12 @@ void ReplyOpened(const KernelRequest& request, const std::shared_ptr<MountHandle
 void OpenExisting(const KernelRequest& request, FileId file, int flags, const ProcessSettings& settings) {
   MountState& mount = request.mount();
   const OpenRequest open = BuildOpenRequest(request, {file}, flags & ~O_EXCL, settings);
-  // The kernel has checked the permissions. A kept handle would not know that the access time needs an
-  // update.
+  // The kernel has checked the permissions.
   const std::shared_ptr<CachedInode> inode = open.is_writable ? nullptr : mount.metadata.Find(file);
-  if (inode && (open.keeps_access_time || !IsAccessTimeStale(inode->attributes, mount.loop.GetWallTime()))) {
-    if (std::shared_ptr<FileHandle> kept = mount.read_cache.FindHandle(open)) {
-      return ReplyOpened(request, BuildHandle(request, std::move(kept), flags), inode->attributes,
-                         mount.read_cache.GetGrantNumber(file));
-    }
+  if (std::shared_ptr<FileHandle> kept = inode ? mount.read_cache.FindHandle(open) : nullptr) {
+    kept->RecordReuse(inode->attributes);
+    return ReplyOpened(request, BuildHandle(request, std::move(kept), flags), inode->attributes,
+                       mount.read_cache.GetGrantNumber(file));
   }
   OpenHandle(request, open, flags, settings,
              [open, erasure_count = mount.read_cache.GetErasureCount(file)](

@@ -179,7 +179,7 @@ class AgentProcess {
 // The kernel raises the size to the end of stored data. One byte at the end of a page leaves that page
 // invalid.
 bool SetUnboundedSize(int device, NodeId node) {
-  if (!Notify(device, FUSE_NOTIFY_STORE, fuse_notify_store_out{node, kUnboundedSize - 1, 1}, {"", 1}))
+  if (!Notify(device, FUSE_NOTIFY_STORE, fuse_notify_store_out{node, kUnboundedSize - 1, 1}, "x"))
     return false;
   InvalidatePages(device, node, kUnboundedSize - 1, 1);
   return true;

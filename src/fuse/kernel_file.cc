@@ -4,17 +4,12 @@
 
 #include <bit>
 
-#include "fuse/process_inspector.h"
-
 namespace fairfs {
 namespace {
 
 constexpr Duration kRetryInterval = 100ms;
 // A lease that was used within this time is kept through a notice, because taking it again costs more.
 constexpr Duration kMinLeaseIdleTime = 20ms;
-// A thread has left the system call of its reply once it blocks or has run for this long.
-constexpr Duration kSizeAccessCpuTime = 5ms;
-constexpr Duration kMaxSizeAccessTime = 1500ms;
 constexpr Duration kFirstProbeTimeout = 500us;
 constexpr uint32_t kMaxProbeCount = 1000;
 // How long a page is kept that was read without a lease, while no metadata server answered.
@@ -112,7 +107,7 @@ void KernelFile::UpdateWatch() {
 }
 
 void KernelFile::WaitUntilExact(uint32_t thread_id, const CallOptions& options, Task done) {
-  size_accesses_.erase(thread_id);
+  size_accesses_->RecordRequest(thread_id);
   use_time_ = context_.executor.GetTime();
   if (MayReadPages()) return done();
   exact_waiters_.emplace_back(options, std::move(done));
@@ -309,34 +304,15 @@ void KernelFile::SendProbe(const std::shared_ptr<SizeProbe>& probe) {
 
 void KernelFile::WaitForProbes(Task done) {
   // After an expiry, a probe may wait for a page read that waits for the caller.
-  if (running_probe_count_ == 0 || context_.executor.GetTime() - probe_time_ > kMaxSizeAccessTime)
-    return done();
+  if (running_probe_count_ == 0 || context_.executor.GetTime() - probe_time_ > kMaxReplyDelay) return done();
   context_.executor.ScheduleAfter(kFirstProbeTimeout,
                                   [self = shared_from_this(), done = std::move(done)]() mutable {
                                     self->WaitForProbes(std::move(done));
                                   });
 }
 
-void KernelFile::RecordSizeAccess(uint32_t thread_id) {
-  const TimePoint now = context_.executor.GetTime();
-  std::erase_if(size_accesses_,
-                [&](const auto& entry) { return now - entry.second.reply_time > kMaxSizeAccessTime; });
-  size_accesses_[thread_id] = {now};
-}
-
 void KernelFile::WaitForSizeAccesses(Task done) {
-  for (auto entry = size_accesses_.begin(); entry != size_accesses_.end();) {
-    SizeAccess& access = entry->second;
-    const std::optional<Duration> cpu_time = ReadCpuTimeIfRunnable(entry->first);
-    if (!access.cpu_time) access.cpu_time = cpu_time;
-    const bool has_ended = !cpu_time || *cpu_time - access.cpu_time.value_or(0s) > kSizeAccessCpuTime ||
-                           context_.executor.GetTime() - access.reply_time > kMaxSizeAccessTime;
-    entry = has_ended ? size_accesses_.erase(entry) : std::next(entry);
-  }
-  if (size_accesses_.empty()) return done();
-  context_.executor.ScheduleAfter(1ms, [self = shared_from_this(), done = std::move(done)]() mutable {
-    self->WaitForSizeAccesses(std::move(done));
-  });
+  size_accesses_->WaitUntilApplied([self = shared_from_this(), done = std::move(done)]() mutable { done(); });
 }
 
 FileAttributes KernelFile::AdjustAttributes(uint32_t thread_id, FileAttributes attributes) {
@@ -348,7 +324,7 @@ FileAttributes KernelFile::AdjustAttributes(uint32_t thread_id, FileAttributes a
 
 void KernelFile::PrepareAttributeReply(uint32_t thread_id, const CallOptions& options, uint64_t size,
                                        bool is_seek, Task send_reply) {
-  size_accesses_.erase(thread_id);
+  size_accesses_->RecordRequest(thread_id);
   Task finish = [this, self = shared_from_this(), thread_id, size, is_seek,
                  send_reply = std::move(send_reply)]() mutable {
     if (IsExact() && !write_ends_.empty() && size <= *write_ends_.rbegin()) size_ = std::max(size_, size);
@@ -418,7 +394,7 @@ bool KernelFile::EndPageRead(uint32_t thread_id, uint64_t lease_generation, uint
 }
 
 KernelFile::Write KernelFile::BeginWrite(uint32_t thread_id, uint64_t offset, uint64_t length) {
-  size_accesses_.erase(thread_id);
+  size_accesses_->RecordRequest(thread_id);
   const uint64_t end = offset + length;
   if (offset < kUnboundedSize) write_ends_.insert(end);
   if (IsExact() && end > size_ && !is_busy_ && CountWritableHandles() > 1 &&
@@ -432,7 +408,7 @@ KernelFile::Write KernelFile::BeginWrite(uint32_t thread_id, uint64_t offset, ui
 
 bool KernelFile::MayBeStaleAppend(uint64_t offset) const {
   if (!IsUnbounded()) return is_shared_ || !IsExact();
-  return offset <= last_exact_size_ && context_.executor.GetTime() - size_change_time_ < kMaxSizeAccessTime;
+  return offset <= last_exact_size_ && context_.executor.GetTime() - size_change_time_ < kMaxReplyDelay;
 }
 
 void KernelFile::EndWrite(const Write& write, std::optional<uint64_t> offset, Task done) {

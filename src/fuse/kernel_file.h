@@ -5,7 +5,6 @@
 // which makes the kernel ask about every byte. An unbounded size also lets extending writes run in parallel.
 #pragma once
 
-#include <map>
 #include <memory>
 #include <set>
 
@@ -13,6 +12,7 @@
 #include "fuse/kernel_agent.h"
 #include "fuse/original_pages.h"
 #include "fuse/read_cache.h"
+#include "fuse/reply_tracker.h"
 
 namespace fairfs {
 
@@ -73,7 +73,7 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   void PrepareAttributeReply(uint32_t thread_id, const CallOptions& options, uint64_t size, bool is_seek,
                              Task send_reply);
   // The thread sets or reads the kernel's size after its reply, so that must not change meanwhile.
-  void RecordSizeAccess(uint32_t thread_id);
+  void RecordSizeAccess(uint32_t thread_id) { size_accesses_->RecordReply(thread_id); }
   // A lookup that applies a size goes on to zero and drop the cached bytes past it, at any later time. This
   // runs `done` once such lookups have ended, so that the file may grow.
   void WaitForProbes(Task done);
@@ -182,11 +182,7 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   std::vector<NoticeCallback> step_notices_;
   std::vector<Task> current_step_waiters_;
 
-  struct SizeAccess {
-    TimePoint reply_time;
-    std::optional<Duration> cpu_time;
-  };
-  std::map<uint32_t, SizeAccess> size_accesses_;  // By thread.
+  const std::shared_ptr<ReplyTracker> size_accesses_ = std::make_shared<ReplyTracker>(context_.executor);
   uint32_t running_probe_count_ = 0;
   TimePoint probe_time_;        // Of the last one.
   TimePoint size_change_time_;  // Between an exact and an unbounded size.

@@ -115,7 +115,7 @@ Result<void> RunMount(const MountOptions& options, Task on_ready) {
   const Result<Session> mounted = MountSession(options, config->name, state);
   FAIRFS_RETURN_IF_ERROR(mounted);
   fuse_session* session = mounted->get();
-  if (const Result<void> started = state.agent.Start(fuse_session_fd(session), options.directory); !started) {
+  if (Result<void> started = state.agent.Start(fuse_session_fd(session), options.directory); !started) {
     fuse_session_unmount(session);
     return started;
   }

@@ -9,13 +9,15 @@ namespace {
 constexpr size_t kMinDirectoryEntrySize = 32;
 
 // Without a timeout no caller sees the size, and the kernel's size matters only while the file is open.
-void ReplyNode(const KernelRequest& request, NodeId node, const FileAttributes& attributes) {
+void ReplyNode(const KernelRequest& request, NodeId node, const FileAttributes& attributes,
+               Duration entry_timeout = 0s) {
   const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(FileId{node});
   fuse_entry_param entry =
       BuildEntry(node, kernel ? kernel->AdjustAttributes(request.GetThreadId(), attributes) : attributes);
   const Duration timeout =
       node == attributes.inode ? request.mount().files.GetAttributeTimeout(attributes) : 0s;
   entry.attr_timeout = ConvertToSeconds(timeout);
+  entry.entry_timeout = ConvertToSeconds(entry_timeout);
   if (timeout != 0s) request.walk().RecordReportedSize(node, attributes.size);
   fuse_reply_entry(request.get(), &entry);
 }
@@ -91,9 +93,12 @@ class Lookup : public std::enable_shared_from_this<Lookup> {
 
   void SendReply() {
     RecordDirectory(FileId{attributes_.type == FileType::kDirectory ? attributes_.inode : 0});
-    ReplyNode(request_,
-              request_.walk().FinishLookup(request_.GetThreadId(), name_, attributes_.inode, attributes_),
-              attributes_);
+    const uint32_t thread_id = request_.GetThreadId();
+    const NodeId node = request_.walk().FinishLookup(thread_id, name_, attributes_.inode, attributes_);
+    ReplyNode(request_, node, attributes_,
+              node == attributes_.inode
+                  ? request_.mount().files.GrantEntryTimeout(thread_id, name_, attributes_)
+                  : 0s);
   }
 
   const KernelRequest request_;

@@ -8,10 +8,14 @@
 namespace fairfs {
 namespace {
 
-// Long enough for the permission check or stat that follows a lookup. Names are not cached in the kernel,
-// because dropping one needs the lock of its directory.
-constexpr Duration kAttributeTimeout = 10ms;
-constexpr Duration kMaxAttributeLifetime = 4 * kAttributeTimeout;  // The kernel counts in timer ticks.
+// Long enough for the permission check or stat that follows a lookup, and for a burst of calls in one
+// directory.
+constexpr Duration kKernelTimeout = 10ms;
+constexpr Duration kMaxKernelLifetime =
+    3 * kKernelTimeout;  // The kernel counts in timer ticks of up to 10 ms.
+// Dropping a kernel entry needs the lock of its directory, so a change waits for the timeout instead. Only
+// the subdirectories of a directory that has not changed for this long get one, which makes such waits rare.
+constexpr Duration kMinStableTime = 5s;
 constexpr uint64_t kPageCheckIntervalBytes = 16 * kMiB;
 
 uint64_t GetOriginalPageLimit() { return static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * getpagesize() / 8; }
@@ -26,6 +30,9 @@ OpenFileTable::OpenFileTable(Executor& executor, ClientCore& client, KernelAgent
   read_cache.SetOpenPredicate([this](FileId file) { return files_.contains(file); });
   executor.SchedulePeriodically(1s, [this] {
     unbounded_files_[1] = std::exchange(unbounded_files_[0], {});
+    std::erase_if(entry_replies_,
+                  [oldest_time = context_.executor.GetTime() - kMaxReplyDelay - kMaxKernelLifetime](
+                      const auto& entry) { return entry.second->last_reply_time() < oldest_time; });
     std::erase_if(delayed_acknowledgements_, [](const auto& entry) { return entry.second.expired(); });
   });
 }
@@ -69,8 +76,40 @@ Duration OpenFileTable::GetAttributeTimeout(const FileAttributes& attributes) {
   const std::shared_ptr<CachedInode> inode = metadata_.Find(file);
   const bool is_leased = inode && inode->attributes.is_size_exact && !files_.contains(file) &&
                          Encode(inode->attributes) == Encode(attributes) &&
-                         context_.client.GetLeaseClient().GetRemainingTime() > kMaxAttributeLifetime;
-  return is_leased ? kAttributeTimeout : 0s;
+                         context_.client.GetLeaseClient().GetRemainingTime() > kMaxKernelLifetime;
+  return is_leased ? kKernelTimeout : 0s;
+}
+
+Duration OpenFileTable::GrantEntryTimeout(uint32_t thread_id, const PathReference& name,
+                                          const FileAttributes& attributes) {
+  if (attributes.type != FileType::kDirectory) return 0s;
+  const std::shared_ptr<CachedInode> directory = metadata_.Find(name.base);
+  if (!directory || context_.executor.GetWallTime() - directory->attributes.change_time < kMinStableTime ||
+      context_.client.GetLeaseClient().GetRemainingTime() <= kMaxKernelLifetime) {
+    return 0s;
+  }
+  const auto entry = directory->names.find(name.path);
+  if (entry == directory->names.end() || entry->second.value != attributes.inode) return 0s;
+  std::shared_ptr<ReplyTracker>& replies = entry_replies_[name.base];
+  if (!replies) replies = std::make_shared<ReplyTracker>(context_.executor);
+  replies->RecordReply(thread_id);
+  return kKernelTimeout;
+}
+
+void OpenFileTable::WaitForEntryTimeouts(FileId directory, Task done) {
+  const auto entry = entry_replies_.find(directory);
+  if (entry == entry_replies_.end()) return done();
+  const std::shared_ptr<ReplyTracker> replies = entry->second;
+  replies->WaitUntilApplied(
+      [this, directory, time = replies->last_reply_time(), done = std::move(done)]() mutable {
+        context_.executor.ScheduleAfter(
+            kMaxKernelLifetime, [this, directory, time, done = std::move(done)]() mutable {
+              const auto current = entry_replies_.find(directory);
+              if (current != entry_replies_.end() && current->second->last_reply_time() == time)
+                entry_replies_.erase(current);
+              done();
+            });
+      });
 }
 
 void OpenFileTable::EvictUnlessLinked(FileId file) {
@@ -116,9 +155,11 @@ void OpenFileTable::HandleNotice(const LeaseNotice& notice, NoticeCallback done)
   metadata_.Erase(notice.file);
   InvalidateAttributes(context_.agent.device(), notice.file.value);
   EvictUnlessLinked(notice.file);
-  const auto entry = delayed_acknowledgements_.find(notice.file);
-  const auto delayed = entry == delayed_acknowledgements_.end() ? nullptr : entry->second.lock();
-  delayed ? delayed->callbacks.push_back(std::move(done)) : done(false);
+  WaitForEntryTimeouts(notice.file, [this, file = notice.file, done = std::move(done)]() mutable {
+    const auto entry = delayed_acknowledgements_.find(file);
+    const auto delayed = entry == delayed_acknowledgements_.end() ? nullptr : entry->second.lock();
+    delayed ? delayed->callbacks.push_back(std::move(done)) : done(false);
+  });
 }
 
 void OpenFileTable::HandleRenewal(TimePoint expiry_time) {
@@ -139,7 +180,7 @@ void OpenFileTable::HandleExpiry(Task done) {
       [this, done = std::move(done)](const Result<void>&) mutable {
         context_.agent.Send({.kind = AgentCommand::Kind::kExpire},
                             [this, done = std::move(done)](int64_t) mutable {
-                              context_.executor.ScheduleAfter(kMaxAttributeLifetime, std::move(done));
+                              context_.executor.ScheduleAfter(kMaxKernelLifetime, std::move(done));
                             });
       });
 }

@@ -44,6 +44,8 @@ class OpenFileTable final : public LeaseCache {
 
   // Returns how long the kernel may keep `attributes`.
   Duration GetAttributeTimeout(const FileAttributes& attributes);
+  // The same for the entry `name` of `directory`, in a reply to the thread that must be sent in this task.
+  Duration GrantEntryTimeout(uint32_t thread_id, const PathReference& name, const FileAttributes& attributes);
 
   // Whether this mount has all of the file's writable handles, as far as the cache knows.
   bool IsOnlyWriter(FileId file);
@@ -65,6 +67,8 @@ class OpenFileTable final : public LeaseCache {
     std::vector<NoticeCallback> callbacks;
   };
 
+  // Runs `done` once the kernel has no valid entry of the directory.
+  void WaitForEntryTimeouts(FileId directory, Task done);
   // A kept handle must not keep a removed file alive.
   void EvictUnlessLinked(FileId file);
 
@@ -74,6 +78,7 @@ class OpenFileTable final : public LeaseCache {
   // Closed in this period or the previous one with an unbounded size, which the kernel may still have.
   std::array<absl::flat_hash_set<FileId>, 2> unbounded_files_;
   std::map<FileId, std::weak_ptr<DelayedAcknowledgements>> delayed_acknowledgements_;
+  std::map<FileId, std::shared_ptr<ReplyTracker>> entry_replies_;  // With timeouts, by directory.
   uint64_t unchecked_page_bytes_ = 0;
 };
 

@@ -65,7 +65,8 @@ def test_cached_tree_needs_no_server_and_shows_change(
 def test_cached_file_is_refused_to_other_user_after_chmod(mounts: list[Path]) -> None:
     run_shell("mkdir d; echo text > d/f", mounts[1])
     script = "cat d/f || echo denied"
-    for change, expected in [("true", "text"), ("chmod 600 d/f", "denied"), ("chmod 644 d/f; chmod 700 d", "denied")]:
+    outputs = {"true": "text", "chmod 600 d/f": "denied", "chmod 644 d/f; chmod 700 d": "denied"}
+    for change, expected in outputs.items():
         wait_until_cached(mounts[0], script)
         run_shell(change, mounts[1])
         assert run_shell(script, mounts[0], user=NOBODY, group=NOBODY).strip() == expected
@@ -130,6 +131,18 @@ def test_time_set_before_close_is_kept(mounts: list[Path]) -> None:
     wait_until_cached(mounts[1], "stat f")
     result = (mounts[1] / "f").stat()
     assert (result.st_size, result.st_mtime) == (4, 7)
+
+
+@pytest.mark.parametrize("changer_index", [0, 1])
+def test_rename_of_directory_waits_for_kernel_entries(mounts: list[Path], changer_index: int) -> None:
+    """The kernel keeps entries only in directories that have not changed for 5 s."""
+    for index in range(20):
+        (mounts[1] / f"{index}/old").mkdir(parents=True)
+    time.sleep(5.1)
+    for index in range(20):
+        assert (mounts[0] / f"{index}/old").exists()
+        (mounts[changer_index] / f"{index}/old").rename(mounts[changer_index] / f"{index}/new")
+        assert not (mounts[0] / f"{index}/old").exists()
 
 
 def test_hard_links_share_one_kernel_inode(mounts: list[Path]) -> None:

@@ -41,7 +41,9 @@ def pause_processes(*pids: int) -> Iterator[None]:
 
 @pytest.mark.parametrize("reader_mode", ["rb", "r+b", "a+b"])
 @pytest.mark.parametrize("read_path", READ_PATHS)
-def test_open_descriptor_sees_each_change_of_other_mount(mounts: list[Path], read_path: str, reader_mode: str) -> None:
+def test_open_descriptor_sees_each_change_of_other_mount(
+    mounts: list[Path], read_path: str, reader_mode: str
+) -> None:
     generator = random.Random(1)
     expected = bytearray(b"old")
     (mounts[0] / "f").write_bytes(expected)
@@ -57,7 +59,8 @@ def test_open_descriptor_sees_each_change_of_other_mount(mounts: list[Path], rea
                     data = generator.randbytes(generator.randrange(1, 20_000))
                     expected[offset : offset + len(data)] = data
                     os.pwrite(writer.fileno(), data, offset)
-                assert READ_PATHS[read_path](reader.fileno(), offset, 50_000) == expected[offset : offset + 50_000]
+                actual = READ_PATHS[read_path](reader.fileno(), offset, 50_000)
+                assert actual == expected[offset : offset + 50_000]
 
 
 def test_existing_mapping_sees_write_of_other_mount(mounts: list[Path]) -> None:
@@ -71,7 +74,9 @@ def test_existing_mapping_sees_write_of_other_mount(mounts: list[Path]) -> None:
 
 @pytest.mark.parametrize("writer_index", [0, 1])
 @pytest.mark.parametrize("is_dirty_first", [False, True])
-def test_write_back_keeps_other_bytes_of_page(mounts: list[Path], writer_index: int, is_dirty_first: bool) -> None:
+def test_write_back_keeps_other_bytes_of_page(
+    mounts: list[Path], writer_index: int, is_dirty_first: bool
+) -> None:
     (mounts[0] / "f").write_bytes(b"." * 10)
     with open(mounts[0] / "f", "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
         assert mapping[:] == b"." * 10
@@ -116,7 +121,7 @@ def test_mapped_array_of_small_integers_is_written_back(mounts: list[Path]) -> N
 
 
 @pytest.mark.parametrize("reader_index", [0, 1])
-@pytest.mark.parametrize("environment", [{}, {"FAIRFS_WRITE_BEHIND": "8MiB"}], ids=["blocking", "write-behind"])
+@pytest.mark.parametrize("environment", [{}, {"FAIRFS_WRITE_BEHIND": "8MiB"}], ids=["blocking", "buffered"])
 def test_follower_of_sequential_writer_sees_no_zeros(
     mounts: list[Path], reader_index: int, environment: dict[str, str]
 ) -> None:
@@ -386,13 +391,14 @@ def test_lost_mount_delays_writer_briefly_and_serves_nothing_stale(
 
 def test_mapping_is_readable_while_metadata_servers_are_down(cluster: Cluster, mounts: list[Path]) -> None:
     (mounts[0] / "f").write_bytes(b"x" * 256 * PAGE)
-    with open(mounts[1] / "f", "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as mapping, ThreadPoolExecutor() as pool:
+    with open(mounts[1] / "f", "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as mapping:
         cluster.control("kill", "--metadata", "all")
         time.sleep(2.5)  # Longer than the lease.
         assert mapping[0] == ord("x")
-        last_read = pool.submit(READ_PATHS["splice"], file.fileno(), 256 * PAGE - 100, 400)
-        time.sleep(0.2)
-        cluster.control("up")
+        with ThreadPoolExecutor() as pool:
+            last_read = pool.submit(READ_PATHS["splice"], file.fileno(), 256 * PAGE - 100, 400)
+            time.sleep(0.2)
+            cluster.control("up")
         assert last_read.result() == b"x" * 100
         (mounts[0] / "f").write_bytes(b"y" * 256 * PAGE)
         wait_until(lambda: mapping[0] == ord("y"))

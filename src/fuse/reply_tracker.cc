@@ -1,0 +1,36 @@
+#include "fuse/reply_tracker.h"
+
+#include "fuse/process_inspector.h"
+
+namespace fairfs {
+namespace {
+
+// A thread has applied its reply once it blocks or has run for this long.
+constexpr Duration kMaxApplyCpuTime = 5ms;
+constexpr Duration kCheckInterval = 1ms;
+
+}  // namespace
+
+void ReplyTracker::RecordReply(uint32_t thread_id) {
+  last_reply_time_ = executor_.GetTime();
+  if (!replies_.insert_or_assign(thread_id, Reply{last_reply_time_}).second) return;
+  std::erase_if(replies_,
+                [&](const auto& entry) { return last_reply_time_ - entry.second.time > kMaxReplyDelay; });
+}
+
+void ReplyTracker::WaitUntilApplied(Task done) {
+  for (auto entry = replies_.begin(); entry != replies_.end();) {
+    Reply& reply = entry->second;
+    std::optional<Duration> cpu_time;
+    if (executor_.GetTime() - reply.time <= kMaxReplyDelay) cpu_time = ReadCpuTimeIfRunnable(entry->first);
+    if (!reply.cpu_time) reply.cpu_time = cpu_time;
+    const bool is_applied = !cpu_time || *cpu_time - reply.cpu_time.value_or(0s) > kMaxApplyCpuTime;
+    entry = is_applied ? replies_.erase(entry) : std::next(entry);
+  }
+  if (replies_.empty()) return done();
+  executor_.ScheduleAfter(kCheckInterval, [self = shared_from_this(), done = std::move(done)]() mutable {
+    self->WaitUntilApplied(std::move(done));
+  });
+}
+
+}  // namespace fairfs

@@ -1,0 +1,39 @@
+// The kernel applies a reply in the thread that waited for it, whenever that thread next runs. This tracks
+// the threads that may not have done so yet.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "common/executor.h"
+
+namespace fairfs {
+
+// A thread is assumed to have run within this time.
+inline constexpr Duration kMaxReplyDelay = 1500ms;
+
+class ReplyTracker : public std::enable_shared_from_this<ReplyTracker> {
+ public:
+  explicit ReplyTracker(Executor& executor) : executor_(executor) {}
+
+  // The reply must be sent in the same task.
+  void RecordReply(uint32_t thread_id);
+  // The thread has sent another request, so it has applied the last reply.
+  void RecordRequest(uint32_t thread_id) { replies_.erase(thread_id); }
+  TimePoint last_reply_time() const { return last_reply_time_; }
+  // Runs `done` once every recorded reply has been applied; at once if that is so now.
+  void WaitUntilApplied(Task done);
+
+ private:
+  struct Reply {
+    TimePoint time;
+    std::optional<Duration> cpu_time;  // Of the thread, at the first check.
+  };
+
+  Executor& executor_;
+  std::map<uint32_t, Reply> replies_;  // By thread.
+  TimePoint last_reply_time_;
+};
+
+}  // namespace fairfs
