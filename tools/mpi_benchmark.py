@@ -5,6 +5,7 @@ Prints MiB/s and the fraction of the disks' limit. A restart has another rank co
 """
 import argparse
 import json
+import mmap
 import os
 import re
 import signal
@@ -12,6 +13,7 @@ import subprocess
 import tempfile
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
@@ -46,6 +48,12 @@ ROWS = {
 }
 
 
+def populate_file(path: Path) -> None:
+    """Touch every page, because in a virtual machine the first touch can be slower than the modelled disk."""
+    with path.open("rb") as file:
+        mmap.mmap(file.fileno(), 0, mmap.MAP_SHARED | mmap.MAP_POPULATE, mmap.PROT_READ).close()
+
+
 class Benchmark:
     def __init__(self, options: argparse.Namespace, stack: ExitStack) -> None:
         self.options = options
@@ -59,6 +67,8 @@ class Benchmark:
         disk_size = f"{max(options.fields * FIELD_SIZE_MIB, 1024)}MiB"
         disks = ["--servers", DISK_COUNT, "--disk-model", "--disk-size", disk_size]
         self.run_fairfs("cluster", "up", "--dir", directory / "cluster", *disks)
+        with ThreadPoolExecutor(DISK_COUNT) as pool:
+            list(pool.map(populate_file, directory.glob("cluster/storage-*/disk-0")))
         self.run_fairfs("job", "set", "model", "--weight", 8)
         self.mounts = [directory / f"mount-{index}" for index in range(MOUNT_COUNT)]
         for mount in self.mounts:

@@ -35,6 +35,30 @@ void ReadPages(const KernelRequest& request, MountHandle& handle, uint64_t offse
   });
 }
 
+// An open keeps its lease only if the kernel's size is known, which it is not on a node that has just written
+// the file. A regular reader therefore acquires it in the background, unless that would slow a writer.
+void CacheForReadAhead(const KernelRequest& request, MountHandle& handle) {
+  MountState& mount = request.mount();
+  if (handle.has_tried_to_cache || !handle.read_sequence.predictor.IsRegular() ||
+      !handle.file->GetAttributes().is_size_exact || mount.read_cache.GetGrantNumber(handle.id) != 0) {
+    return;
+  }
+  handle.has_tried_to_cache = true;
+  const std::shared_ptr<KernelFile> kernel = mount.files.FindKernelFile(handle.id);
+  if (kernel->CountWritableHandles() != 0) return;
+  kernel->WaitUntilExact(
+      request.GetThreadId(), {kNoTimeout, std::make_shared<CancellationToken>()},
+      [&mount, weak_kernel = std::weak_ptr(kernel), weak_handle = handle.weak_from_this()] {
+        const std::shared_ptr<KernelFile> leased = weak_kernel.lock();
+        const std::shared_ptr<MountHandle> reader = weak_handle.lock();
+        if (!leased || !reader || !leased->IsExact() || leased->IsShared() ||
+            leased->CountWritableHandles() != 0)
+          return;
+        mount.read_cache.InsertLeasedFile(reader->id, leased->size(), leased->grant_number());
+        reader->has_tried_to_cache = false;
+      });
+}
+
 void Read(fuse_req_t raw_request, fuse_ino_t, size_t size, off_t offset, fuse_file_info* info) {
   const KernelRequest request(raw_request);
   MountHandle& handle = GetHandle(info);
@@ -43,6 +67,7 @@ void Read(fuse_req_t raw_request, fuse_ino_t, size_t size, off_t offset, fuse_fi
   Callback<Buffer> reply = request.MakeContinuation<Buffer>(ReplyData);
   if ((info->flags & O_DIRECT) != 0)
     return ReadUncached(*handle.file, offset, size, request.options(), std::move(reply));
+  CacheForReadAhead(request, handle);
   request.mount().read_cache.Read(*handle.file, offset, size, &handle.read_sequence, request.options(),
                                   std::move(reply));
 }

@@ -27,7 +27,8 @@ struct MountHandle : std::enable_shared_from_this<MountHandle> {
   bool has_write_behind = false;
   bool has_read_pages = false;
   ReadSequence read_sequence;
-  bool is_dirty = false;  // Written since the last Sync began.
+  bool has_tried_to_cache = false;  // An attempt to get the lease for read-ahead is running or has failed.
+  bool is_dirty = false;            // Written since the last Sync began.
   uint32_t running_sync_count = 0;
   std::optional<Error> sync_error;  // From a Sync on behalf of another caller; kept for fsync or close.
 };
@@ -61,6 +62,7 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   // Whether another client may be writing although the size is exact.
   bool IsShared() const { return is_shared_; }
   uint64_t size() const { return size_; }
+  uint64_t grant_number() const { return grant_number_; }
   // Runs `done` once IsExact holds or `options` is cancelled, or no client can change the file because
   // no leader can be reached. `thread_id` waits for a reply meanwhile.
   void WaitUntilExact(uint32_t thread_id, const CallOptions& options, Task done);

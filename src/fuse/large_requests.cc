@@ -10,6 +10,7 @@
 namespace fairfs {
 namespace {
 
+constexpr std::string_view kDefaultPageLimit = "256\n";
 constexpr const char* kPageLimitPath = "/proc/sys/fs/fuse/max_pages_limit";
 // Smaller writes are copied, so that they do not each hold a whole receive buffer.
 constexpr size_t kMinRetainedSize = kMaxRequestDataSize / 4;
@@ -26,7 +27,7 @@ RaisedPageLimit::RaisedPageLimit() : setting_(open(kPageLimitPath, O_RDWR | O_CL
       pread(setting_.get(), value.data(), value.size() - 1, 0) <= 0)
     return;
   const size_t page_count = kMaxRequestDataSize / getpagesize();
-  if (std::strtoul(value.data(), nullptr, 10) < page_count &&
+  if (std::string_view(value.data()) == kDefaultPageLimit &&
       WriteSetting(setting_, std::to_string(page_count))) {
     original_value_ = value.data();
   }

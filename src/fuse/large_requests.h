@@ -18,8 +18,9 @@ inline constexpr size_t kMaxRequestDataSize = 32 * kMiB;
 // With its headers. The kernel refuses to read a request into a smaller buffer.
 inline constexpr size_t kMaxRequestSize = kMaxRequestDataSize + 4 * kKiB;
 
-// Raises fs.fuse.max_pages_limit (Linux 6.13) for its own lifetime, if this process may. A FUSE connection
-// keeps the limit at the time of its mount, so later mounts of other file systems see the site's value again.
+// Raises fs.fuse.max_pages_limit (Linux 6.13) for its own lifetime, if it has the kernel's default and this
+// process may. A FUSE connection keeps the limit at the time of its mount, so later mounts of other file
+// systems see the site's value again.
 class RaisedPageLimit {
  public:
   RaisedPageLimit();

@@ -3,15 +3,21 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <cstring>
 
 namespace fairfs {
 namespace {
 
-constexpr uint64_t kBlockSize = kMinStripeUnit;
+constexpr uint64_t kBlockSize = kReadCacheBlockSize;
 // Reading such a file whole costs little more than the seeks of a few separate reads.
 constexpr uint64_t kMaxWholeFileSize = 2 * kMiB;
-constexpr uint64_t kMaxReadAheadBytes = kMaxStripeUnit;
+constexpr uint64_t kMaxChunkSize = kMaxStripeUnit;
+constexpr uint64_t kReadAheadBytes = 32 * kMiB;  // Of one file, divided among its readers.
+constexpr uint64_t kMinReaderWindow = 2 * kMiB;
+// A block must outlast the windows of all readers, and the slower readers that share it.
+constexpr uint64_t kRetainedWindowCount = 3;
+// The readers that wait for a chunk then read by themselves, without a deadline.
+constexpr Duration kFetchTimeout = 30s;
+constexpr Duration kCancellationPollInterval = 100ms;
 constexpr uint64_t kMaxByteCount = kGiB;
 // Each kept handle is a record at the metadata servers.
 constexpr size_t kMaxFileCount = 8192;
@@ -19,6 +25,16 @@ constexpr size_t kMaxHandlesPerFile = 4;
 constexpr Duration kMaxIdleTime = 5min;
 
 }  // namespace
+
+struct ReadCache::PendingRead {
+  FileHandle& file;
+  std::shared_ptr<CachedFile> cached;
+  ByteRange range;
+  size_t length = 0;  // As requested; `range` stops at the end of the file.
+  CallOptions options;
+  std::vector<std::shared_ptr<Chunk>> chunks;
+  Callback<Buffer> done;  // Null once it has been invoked.
+};
 
 std::shared_ptr<FileHandle> ReadCache::CloseWithLastOwner(std::shared_ptr<FileHandle> file) const {
   FileHandle* const address = file.get();
@@ -61,6 +77,22 @@ uint64_t ReadCache::GetGrantNumber(FileId file) const {
   return entry == files_.end() || !leases_.IsValid() ? 0 : entry->second->grant_number;
 }
 
+ReadCache::CachedFile& ReadCache::AddFile(FileId file, uint64_t size, uint64_t grant_number) {
+  std::shared_ptr<CachedFile>& cached = files_[file];
+  if (!cached) {
+    cached = std::make_shared<CachedFile>(CachedFile{.size = size});
+    cached->position = use_order_.insert(use_order_.end(), file);
+  }
+  cached->grant_number = grant_number;
+  Find(file);
+  return *cached;
+}
+
+void ReadCache::InsertLeasedFile(FileId file, uint64_t size, uint64_t grant_number) {
+  AddFile(file, size, grant_number);
+  EnforceLimits();
+}
+
 void ReadCache::Insert(const OpenRequest& open, uint64_t erasure_count,
                        const std::shared_ptr<FileHandle>& file) {
   const FileAttributes& attributes = file->GetAttributes();
@@ -68,16 +100,10 @@ void ReadCache::Insert(const OpenRequest& open, uint64_t erasure_count,
   if (file->GetContentsGrantNumber() == 0 || !attributes.is_size_exact || attributes.link_count == 0 ||
       erasure_count != GetErasureCount(id))
     return;
-  std::shared_ptr<CachedFile>& cached = files_[id];
-  if (!cached) {
-    cached = std::make_shared<CachedFile>(CachedFile{.size = attributes.size});
-    cached->position = use_order_.insert(use_order_.end(), id);
-  }
-  cached->grant_number = file->GetContentsGrantNumber();
-  std::erase_if(cached->handles, [&](const KeptHandle& handle) { return Matches(handle, open); });
-  if (cached->handles.size() == kMaxHandlesPerFile) cached->handles.erase(cached->handles.begin());
-  cached->handles.push_back({open.context.credentials.uid, open.context.job, open.keeps_access_time, file});
-  Find(id);
+  std::vector<KeptHandle>& handles = AddFile(id, attributes.size, file->GetContentsGrantNumber()).handles;
+  std::erase_if(handles, [&](const KeptHandle& handle) { return Matches(handle, open); });
+  if (handles.size() == kMaxHandlesPerFile) handles.erase(handles.begin());
+  handles.push_back({open.context.credentials.uid, open.context.job, open.keeps_access_time, file});
   EnforceLimits();
 }
 
@@ -117,73 +143,151 @@ void ReadCache::EnforceLimits() {
   }
 }
 
-std::optional<Buffer> ReadCache::CopyBlocks(const CachedFile& file, uint64_t offset, uint64_t end) {
-  for (uint64_t position = offset; position < end; position = AlignDown(position, kBlockSize) + kBlockSize) {
-    if (!file.blocks.contains(position / kBlockSize)) return std::nullopt;
+std::vector<std::shared_ptr<ReadCache::Chunk>> ReadCache::FindChunks(const CachedFile& cached,
+                                                                     ByteRange range) {
+  std::vector<std::shared_ptr<Chunk>> chunks;
+  for (uint64_t position = range.begin; position < range.end; position = chunks.back()->range.end) {
+    const auto block = cached.blocks.find(position / kBlockSize);
+    if (block == cached.blocks.end()) return {};
+    chunks.push_back(block->second);
   }
-  if (offset / kBlockSize == (end - 1) / kBlockSize)
-    return file.blocks.at(offset / kBlockSize).Slice(offset % kBlockSize, end - offset);
-  const Buffer data = Buffer::Allocate(end - offset);
-  for (uint64_t position = offset; position < end;) {
-    const std::string_view part =
-        file.blocks.at(position / kBlockSize).view().substr(position % kBlockSize, end - position);
-    std::memcpy(data.data() + (position - offset), part.data(), part.size());
-    position += part.size();
-  }
-  return data;
+  return chunks;
 }
 
-void ReadCache::InsertBlocks(CachedFile& file, uint64_t offset, const Buffer& data) {
-  // One large file must not displace all the others.
-  if (file.byte_count > max_byte_count_ / 4) {
-    file.blocks.clear();
-    byte_count_ -= std::exchange(file.byte_count, 0);
+void ReadCache::RemoveBlocks(CachedFile& cached, const Chunk& chunk) {
+  for (uint64_t position = chunk.range.begin; position < chunk.range.end; position += kBlockSize) {
+    const auto block = cached.blocks.find(position / kBlockSize);
+    if (block != cached.blocks.end() && block->second.get() == &chunk) cached.blocks.erase(block);
   }
-  // The blocks share `data`, so all of it counts.
-  for (uint64_t position = 0; position < data.size(); position += kBlockSize)
-    file.blocks[(offset + position) / kBlockSize] =
-        data.Slice(position, std::min(kBlockSize, data.size() - position));
-  file.byte_count += data.size();
-  byte_count_ += data.size();
-  EnforceLimits();
+}
+
+uint64_t ReadCache::GetReadAheadBytes(const CachedFile& cached) const {
+  const uint64_t reader_count = cached.reader_token.use_count() - 1;
+  return std::min(std::max(kReadAheadBytes, reader_count * kMinReaderWindow),
+                  GetMaxFileBytes() / kRetainedWindowCount);
+}
+
+void ReadCache::FetchChunk(FileHandle& file, const std::shared_ptr<CachedFile>& cached, ByteRange range) {
+  const auto chunk = std::make_shared<Chunk>(Chunk{range});
+  for (uint64_t position = range.begin; position < range.end; position += kBlockSize)
+    cached->blocks[position / kBlockSize] = chunk;
+  cached->chunks.push_back(chunk);
+  cached->byte_count += range.end - range.begin;
+  byte_count_ += range.end - range.begin;
+  // A file that cannot be kept whole keeps only what read-ahead needs, so that its buffers are reused.
+  const bool is_streamed = cached->size > GetMaxFileBytes() && cached->reader_token.use_count() > 1;
+  const uint64_t max_bytes =
+      is_streamed ? kRetainedWindowCount * GetReadAheadBytes(*cached) : GetMaxFileBytes();
+  for (; cached->byte_count > max_bytes; cached->chunks.pop_front()) {
+    const Chunk& oldest = *cached->chunks.front();
+    RemoveBlocks(*cached, oldest);
+    cached->byte_count -= oldest.range.end - oldest.range.begin;
+    byte_count_ -= oldest.range.end - oldest.range.begin;
+  }
+  ReadUncached(file, range.begin, range.end - range.begin, {kFetchTimeout},
+               lifetime_.Guard([chunk, weak_cached = std::weak_ptr(cached)](Result<Buffer> data) {
+                 chunk->is_pending = false;
+                 if (data && data->size() == chunk->range.end - chunk->range.begin) {
+                   chunk->data = std::move(*data);
+                 } else if (const std::shared_ptr<CachedFile> owner = weak_cached.lock()) {
+                   RemoveBlocks(*owner, *chunk);
+                 }
+                 for (Task& waiter : std::exchange(chunk->waiters, {})) waiter();
+               }));
+}
+
+void ReadCache::FetchBlocks(FileHandle& file, const std::shared_ptr<CachedFile>& cached, ByteRange range) {
+  if (range.begin >= std::min(range.end, cached->size)) return;
+  const uint64_t end = std::min(range.end, cached->size);
+  for (uint64_t position = AlignDown(range.begin, kBlockSize); position < end;) {
+    const uint64_t begin = position;
+    const uint64_t chunk_end = std::min(end, AlignDown(begin, kMaxChunkSize) + kMaxChunkSize);
+    while (position < chunk_end && !cached->blocks.contains(position / kBlockSize)) position += kBlockSize;
+    if (position == begin) {
+      position += kBlockSize;
+    } else {
+      FetchChunk(file, cached, {begin, std::min(position, cached->size)});
+    }
+  }
+}
+
+void ReadCache::ReadAhead(FileHandle& file, const std::shared_ptr<CachedFile>& cached,
+                          ReadSequence& sequence) {
+  if (!sequence.predictor.IsRegular()) return;
+  sequence.file_token = cached->reader_token;
+  sequence.mount_token = reader_token_;
+  const uint64_t max_bytes =
+      std::min(GetReadAheadBytes(*cached) / (cached->reader_token.use_count() - 1),
+               max_byte_count_ / kRetainedWindowCount / (reader_token_.use_count() - 1));
+  for (const ByteRange& range : sequence.predictor.TakePredictions(max_bytes))
+    FetchBlocks(file, cached, range);
+}
+
+void ReadCache::ContinueRead(const std::shared_ptr<PendingRead>& read) {
+  if (!read->done) return;
+  const auto pending =
+      std::ranges::find_if(read->chunks, [](const auto& chunk) { return chunk->is_pending; });
+  if (pending != read->chunks.end())
+    return (*pending)->waiters.push_back([this, read] { ContinueRead(read); });
+  Callback<Buffer> done = std::exchange(read->done, nullptr);
+  const auto [begin, end] = read->range;
+  // The file has changed meanwhile, or a block outside the requested range is damaged.
+  if (Find(FileId{read->file.GetAttributes().inode}) != read->cached || read->chunks.empty() ||
+      std::ranges::any_of(read->chunks, [](const auto& chunk) { return chunk->data.empty(); })) {
+    return ReadUncached(read->file, begin, read->length, read->options, std::move(done));
+  }
+  if (const Chunk& first = *read->chunks.front(); read->chunks.size() == 1)
+    return done(first.data.Slice(begin - first.range.begin, end - begin));
+  const Buffer data = Buffer::Allocate(end - begin);
+  uint64_t position = begin;
+  for (const std::shared_ptr<Chunk>& chunk : read->chunks)
+    position += chunk->data.view().copy(data.data() + (position - begin), end - position,
+                                        position - chunk->range.begin);
+  done(data);
+}
+
+void ReadCache::PollCancellation(const std::weak_ptr<PendingRead>& weak_read) {
+  executor_.ScheduleAfter(kCancellationPollInterval, lifetime_.Guard([this, weak_read] {
+    const std::shared_ptr<PendingRead> read = weak_read.lock();
+    if (!read || !read->done) return;
+    if (!read->options.cancellation->IsCancelled()) return PollCancellation(read);
+    std::exchange(read->done, nullptr)(MakeError(ErrorCode::kCancelled, "the read was cancelled"));
+  }));
 }
 
 void ReadCache::Read(FileHandle& file, uint64_t offset, size_t length, ReadSequence* sequence,
                      const CallOptions& options, Callback<Buffer> done) {
-  const FileId id{file.GetAttributes().inode};
-  const std::shared_ptr<CachedFile> cached = Find(id);
-  uint64_t read_ahead_bytes = 0;
-  if (sequence != nullptr) {
-    read_ahead_bytes = sequence->end == offset ? sequence->length : 0;
-    *sequence = {offset + length, read_ahead_bytes + length};
-  }
-  const uint64_t end = cached ? std::min(offset + length, cached->size) : 0;
-  if (cached) {
-    file.RecordRead();
-    if (offset >= end) return done(Buffer());
-    if (std::optional<Buffer> data = CopyBlocks(*cached, offset, end)) return done(std::move(*data));
-  }
-  ++miss_count_;
-  // Scattered reads of a large file are not enlarged, and large reads need no help.
-  const bool is_small_file = cached && cached->size <= kMaxWholeFileSize;
-  if (!cached || (!is_small_file && sequence != nullptr &&
-                  (read_ahead_bytes < kBlockSize || length >= kMaxReadAheadBytes)))
+  if (sequence != nullptr) sequence->predictor.RecordRead(offset, length);
+  const std::shared_ptr<CachedFile> cached = Find(FileId{file.GetAttributes().inode});
+  if (!cached) {
+    ++miss_count_;
     return ReadUncached(file, offset, length, options, std::move(done));
-
-  const uint64_t fetch_offset = is_small_file ? 0 : AlignDown(offset, kBlockSize);
-  const uint64_t ahead_end =
-      std::min(end + read_ahead_bytes, AlignDown(end - 1, kMaxReadAheadBytes) + kMaxReadAheadBytes);
-  const uint64_t fetch_end =
-      is_small_file ? cached->size
-                    : std::min(DivideRoundingUp(ahead_end, kBlockSize) * kBlockSize, cached->size);
-  ReadUncached(file, fetch_offset, fetch_end - fetch_offset, options,
-               [=, this, &file, done = std::move(done)](Result<Buffer> data) mutable {
-                 // The file has changed meanwhile, or a block outside the requested range is damaged.
-                 if (!data || Find(id) != cached || data->size() != fetch_end - fetch_offset)
-                   return ReadUncached(file, offset, length, options, std::move(done));
-                 InsertBlocks(*cached, fetch_offset, *data);
-                 done(data->Slice(offset - fetch_offset, end - offset));
-               });
+  }
+  file.RecordRead();
+  const ByteRange range{offset, std::min(offset + length, cached->size)};
+  if (range.begin >= range.end) return done(Buffer());
+  std::vector<std::shared_ptr<Chunk>> chunks = FindChunks(*cached, range);
+  if (chunks.empty()) {
+    ++miss_count_;
+    const uint64_t preceding_length = sequence == nullptr ? 0 : sequence->predictor.preceding_length();
+    if (cached->size <= kMaxWholeFileSize) {
+      FetchBlocks(file, cached, {0, cached->size});
+    } else if (sequence == nullptr || sequence->predictor.IsRegular() ||
+               (preceding_length >= kBlockSize && length < kMaxChunkSize)) {
+      const uint64_t chunk_end = AlignDown(range.end - 1, kMaxChunkSize) + kMaxChunkSize;
+      FetchBlocks(file, cached, {offset, std::min(range.end + preceding_length, chunk_end)});
+    } else {
+      return ReadUncached(file, offset, length, options,
+                          std::move(done));  // Scattered reads are not enlarged.
+    }
+    chunks = FindChunks(*cached, range);
+  }
+  if (sequence != nullptr) ReadAhead(file, cached, *sequence);
+  EnforceLimits();
+  const auto read = std::make_shared<PendingRead>(
+      PendingRead{file, cached, range, length, options, std::move(chunks), std::move(done)});
+  ContinueRead(read);
+  if (read->done && options.cancellation) PollCancellation(read);
 }
 
 }  // namespace fairfs

@@ -4,17 +4,24 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <array>
+#include <deque>
 #include <list>
 
 #include "client/client_core.h"
 #include "common/lifetime.h"
+#include "fuse/read_predictor.h"
 
 namespace fairfs {
 
+inline constexpr uint64_t kReadCacheBlockSize = kMinStripeUnit;
+
 // How one descriptor has been reading.
 struct ReadSequence {
-  uint64_t end = 0;
-  uint64_t length = 0;  // Of the consecutive reads up to `end`.
+  ReadPredictor predictor{kReadCacheBlockSize};
+  // Copies of the file's and the cache's tokens, whose use counts are the numbers of descriptors that read
+  // ahead.
+  std::shared_ptr<const bool> file_token;
+  std::shared_ptr<const bool> mount_token;
 };
 
 class ReadCache {
@@ -28,6 +35,8 @@ class ReadCache {
   uint64_t GetErasureCount(FileId file) const { return erasure_counts_[file.value % erasure_counts_.size()]; }
   // Keeps `file`, the result of `open`, if that came with the lease and the file has no writer.
   void Insert(const OpenRequest& open, uint64_t erasure_count, const std::shared_ptr<FileHandle>& file);
+  // Caches the data of a file that nobody writes, whose lease the caller has acquired after the open.
+  void InsertLeasedFile(FileId file, uint64_t size, uint64_t grant_number);
   // Returns a kept handle that serves as the result of `open`, or null.
   std::shared_ptr<FileHandle> FindHandle(const OpenRequest& open);
   // Zero unless the file is cached.
@@ -54,11 +63,22 @@ class ReadCache {
     std::shared_ptr<FileHandle> file;
   };
 
+  // Whole blocks that one read fetches. It may outlive its eviction.
+  struct Chunk {
+    ByteRange range;
+    bool is_pending = true;
+    Buffer data;  // Empty while pending, and after a failure.
+    std::vector<Task> waiters;
+  };
+  struct PendingRead;
+
   struct CachedFile {
     uint64_t size = 0;
     uint64_t grant_number = 0;
     std::vector<KeptHandle> handles;
-    absl::flat_hash_map<uint64_t, Buffer> blocks;  // By index.
+    absl::flat_hash_map<uint64_t, std::shared_ptr<Chunk>> blocks;  // By index.
+    std::deque<std::shared_ptr<Chunk>> chunks;                     // The oldest is first.
+    std::shared_ptr<const bool> reader_token = std::make_shared<bool>();
     uint64_t byte_count = 0;
     TimePoint use_time;
     std::list<FileId>::iterator position;
@@ -66,8 +86,20 @@ class ReadCache {
 
   static bool Matches(const KeptHandle& handle, const OpenRequest& open);
   std::shared_ptr<CachedFile> Find(FileId file);
-  static std::optional<Buffer> CopyBlocks(const CachedFile& file, uint64_t offset, uint64_t end);
-  void InsertBlocks(CachedFile& file, uint64_t offset, const Buffer& data);
+  CachedFile& AddFile(FileId file, uint64_t size, uint64_t grant_number);
+  // One large file must not displace all the others.
+  uint64_t GetMaxFileBytes() const { return max_byte_count_ / 4; }
+  // Returns the sum of the windows of the file's readers.
+  uint64_t GetReadAheadBytes(const CachedFile& cached) const;
+  // Returns the chunks that cover `range`, or none if a block is missing.
+  static std::vector<std::shared_ptr<Chunk>> FindChunks(const CachedFile& cached, ByteRange range);
+  // Starts to read the blocks of `range` that are neither cached nor pending.
+  void FetchBlocks(FileHandle& file, const std::shared_ptr<CachedFile>& cached, ByteRange range);
+  void FetchChunk(FileHandle& file, const std::shared_ptr<CachedFile>& cached, ByteRange range);
+  static void RemoveBlocks(CachedFile& cached, const Chunk& chunk);
+  void ReadAhead(FileHandle& file, const std::shared_ptr<CachedFile>& cached, ReadSequence& sequence);
+  void ContinueRead(const std::shared_ptr<PendingRead>& read);
+  void PollCancellation(const std::weak_ptr<PendingRead>& weak_read);
   void EnforceLimits();
 
   Executor& executor_;
@@ -78,6 +110,7 @@ class ReadCache {
   std::list<FileId> use_order_;  // The least recently used is first.
   uint64_t byte_count_ = 0;
   uint64_t miss_count_ = 0;
+  const std::shared_ptr<const bool> reader_token_ = std::make_shared<bool>();
   std::array<uint64_t, 1021> erasure_counts_{};  // Files share these.
   Lifetime lifetime_;
 };

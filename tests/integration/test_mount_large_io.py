@@ -1,11 +1,15 @@
 """Large calls, write-behind settings and read-ahead through the mount."""
+import fcntl
 import os
 import random
 import select
+import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
+from conftest import wait_until
 from mount_support import mount_cluster, start_python
 from test_mount_caches import count_requests
 from test_mount_coherence import pause_processes
@@ -15,8 +19,18 @@ PAGE_LIMIT = Path("/proc/sys/fs/fuse/max_pages_limit")
 WRITE_BEHIND_ATTRIBUTE = "user.fairfs.write_behind"
 
 
-@pytest.mark.skipif(not os.access(PAGE_LIMIT, os.W_OK), reason="needs root and Linux 6.13")
+def read_page_limit() -> int:
+    with PAGE_LIMIT.open() as setting:
+        fcntl.flock(setting, fcntl.LOCK_SH)  # Another test may be mounting.
+        return int(setting.read())
+
+
+@pytest.mark.skipif(
+    not os.access(PAGE_LIMIT, os.W_OK) or read_page_limit() != 256,
+    reason="needs root, and Linux 6.13 with its default limit",
+)
 def test_large_call_takes_few_kernel_requests(mounts):
+    assert read_page_limit() == 256
     data = random.Random(1).randbytes(60 * MIB + 5)
     with open(mounts[0] / "f", "wb", 0) as writer, open(mounts[1] / "f", "rb", 0) as reader:
         with count_requests(mounts[0]) as write_counts, count_requests(mounts[1]) as read_counts:
@@ -61,3 +75,54 @@ def test_write_behind_comes_from_the_process_then_the_file_then_the_mount(cluste
             assert not is_written_behind(cluster, path, variables, timeout_s=0.3), path
     refused = cluster.run("mount", tmp_path / "mount", "-o", "write_behind=much", check=False)
     assert refused.returncode == 1 and "write_behind" in refused.stderr
+
+
+def list_block_rows(plane_count: int) -> list[int]:
+    """Return the offsets of one rank's rows of 5,000 bytes in a 3D array."""
+    return [(plane * 100 + row) * 20_000 + 5000 for plane in range(plane_count) for row in range(25, 50)]
+
+
+@pytest.mark.parametrize("was_written_here", [False, True])
+def test_strided_reads_are_fetched_ahead_and_never_stale(mounts, was_written_here):
+    data = random.Random(1).randbytes(24_000_000)
+    offsets = list_block_rows(12)
+
+    def read_with_few_misses() -> bool:
+        """A lease that expires on a loaded machine makes one attempt fail."""
+        with open(mounts[0] / "f", "wb", 0) as writer:
+            if was_written_here:
+                with open(mounts[1] / "f", "r+b", 0) as second_writer:
+                    second_writer.write(data[:100])
+            writer.write(data)
+        with open(mounts[1] / "f", "rb", 0) as reader, count_requests(mounts[1]) as counts:
+            for offset in offsets:
+                assert os.pread(reader.fileno(), 5000, offset) == data[offset : offset + 5000]
+        return counts["read"] < len(offsets) / 4
+
+    wait_until(read_with_few_misses)
+    (mounts[0] / "g").write_bytes(data)
+    with open(mounts[1] / "g", "rb", 0) as reader:
+        for offset in offsets[:100]:
+            assert os.pread(reader.fileno(), 5000, offset) == data[offset : offset + 5000]
+        with open(mounts[0] / "g", "r+b", 0) as writer:
+            for offset in offsets[100:110]:
+                os.pwrite(writer.fileno(), b"new", offset)
+                assert os.pread(reader.fileno(), 5000, offset) == b"new" + data[offset + 3 : offset + 5000]
+
+
+def test_reader_that_waits_for_read_ahead_can_be_killed(cluster, mounts):
+    (mounts[0] / "f").write_bytes(bytes(40 * MIB))
+    source = """
+        with open(sys.argv[1], "rb", 0) as file:
+            for index in range(400):
+                if index == 5:
+                    print(flush=True)
+                    input()
+                file.read(100_000)"""
+    with start_python(source, mounts[1] / "f", stdin=subprocess.PIPE, stdout=subprocess.PIPE) as reader:
+        reader.stdout.readline()
+        with pause_processes(*(cluster.get_pid(f"storage-{index}") for index in range(4))):
+            print(file=reader.stdin, flush=True)
+            time.sleep(0.3)
+            reader.kill()
+            assert reader.wait(20) == -signal.SIGKILL
