@@ -1,6 +1,7 @@
 #include "admin/sampler.h"
 
 #include "admin/consensus_health.h"
+#include "admin/releases.h"
 
 namespace fairfs {
 namespace {
@@ -50,7 +51,9 @@ void Sampler::QueryJobActivity(Interval& interval) {
 Json Sampler::DescribeCluster(const Result<ClusterStatus>& status,
                               const std::vector<ShardObservation>& shards) {
   Json health = DescribeHealth(client_.config(), status, shards);
-  AddConsensusHealth(ObserveConsensus(client_), health);
+  const ConsensusState consensus = ObserveConsensus(client_);
+  AddConsensusHealth(consensus, health);
+  health["releases"] = DescribeReleases(consensus.releases, shards);
   health["time"] = GetUnixTime();
   return health;
 }

@@ -2,5 +2,4 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_executable(fairfs ${sources})
 target_link_libraries(fairfs fairfs_allocator fairfs_bench fairfs_fuse fairfs_metadata fairfs_storage_server)
-set_source_files_properties(command_line.cc PROPERTIES COMPILE_OPTIONS -O0
-                            COMPILE_DEFINITIONS FAIRFS_VERSION="${PROJECT_VERSION}")
+set_source_files_properties(command_line.cc PROPERTIES COMPILE_OPTIONS -O0)

@@ -5,6 +5,7 @@
 
 #include "cli/commands.h"
 #include "common/log_formatter.h"
+#include "common/release.h"
 
 namespace fairfs {
 namespace {
@@ -73,7 +74,7 @@ int RunCommandLine(int argument_count, char** arguments) {
   });
   GlobalOptions options;
   app.fallthrough();
-  app.set_version_flag("--version", "fairfs " FAIRFS_VERSION);
+  app.set_version_flag("--version", "fairfs " + GetRelease());
   app.add_option("--config", options.config_path, "The cluster file")->envname("FAIRFS_CONFIG");
   app.add_option("--job", options.job, "The job that requests are charged to")->envname("FAIRFS_JOB");
   for (const auto register_commands : GetRegistry().functions) register_commands(Command(app));

@@ -1,6 +1,7 @@
 // fairfs status and df.
 #include <thread>
 
+#include "admin/releases.h"
 #include "admin/sampler.h"
 #include "cli/commands.h"
 #include "cli/path_text.h"
@@ -39,6 +40,7 @@ void PrintSummary(const Json& sample) {
   const Json& usage = sample["usage"];
   fmt::print("\nspace             {} of {} free, {} files\n", FormatSize(usage["free_bytes"]),
              FormatSize(usage["capacity_bytes"]), usage["file_count"].dump());
+  fmt::print("release           {}\n", EscapeText(FormatReleases(sample["releases"])));
 }
 
 Result<void> ShowStatus(AdminClient& client, const StatusArguments& arguments) {

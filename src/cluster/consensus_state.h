@@ -19,6 +19,7 @@ struct ConsensusState {
   bool may_have_metadata = false;  // A server that answers holds some state, or may replay it.
   uint64_t witnessed_index = 0;
   std::vector<uint32_t> map_holders;  // As in ConsensusStatus.
+  std::vector<std::string> releases;  // Of each metadata server; empty if it does not answer.
 
   std::vector<std::string> ListProblems() const;
 };

@@ -9,3 +9,4 @@ pkg_check_modules(toml REQUIRED IMPORTED_TARGET GLOBAL tomlplusplus)
 fairfs_add_component(common
   DEPENDS absl::any_invocable absl::btree absl::flat_hash_map absl::flat_hash_set absl::strings
           Boost::headers fmt::fmt spdlog::spdlog Threads::Threads PkgConfig::isal PkgConfig::toml)
+set_source_files_properties(release.cc PROPERTIES COMPILE_DEFINITIONS FAIRFS_VERSION="${PROJECT_VERSION}")

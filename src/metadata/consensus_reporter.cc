@@ -1,5 +1,7 @@
 #include "metadata/consensus_reporter.h"
 
+#include "common/release.h"
+
 namespace fairfs {
 namespace {
 
@@ -36,7 +38,8 @@ void ConsensusReporter::RecordHeartbeat(const HeartbeatRequest& heartbeat) {
 ConsensusStatus ConsensusReporter::BuildStatus() const {
   ConsensusStatus status{.replica = replica_.GetStatus(),
                          .is_loss_accepted = replica_.IsLossAccepted(),
-                         .is_log_full = trimmer_.IsLogFull()};
+                         .is_log_full = trimmer_.IsLogFull(),
+                         .release = GetRelease()};
   const TimePoint now = executor_.GetTime();
   for (const auto& [index, member] : waiting_members_) {
     if (now - member.report_time < kMaxReportAge) status.waiting_members.push_back(member.report);

@@ -38,6 +38,8 @@ struct SetAccountRequest {
 };
 
 struct JobInfo {
+  static constexpr size_t kRequiredFieldCount = 4;
+
   JobSettings settings;
   bool is_configured = false;  // False if the job is known only from its requests and has the defaults.
   std::optional<uint32_t> owner_uid;
@@ -77,6 +79,8 @@ struct GetPathUsageRequest {
 };
 
 struct DiskHealth {
+  static constexpr size_t kRequiredFieldCount = 7;
+
   DiskId disk;
   uint64_t free_bytes = 0;
   DiskLoad load;
@@ -87,6 +91,8 @@ struct DiskHealth {
 };
 
 struct MetadataServerStatus {
+  static constexpr size_t kRequiredFieldCount = 5;
+
   Address address;
   bool is_leader = false;
   bool is_up = false;
@@ -152,6 +158,8 @@ struct QuotaId {
 
 // Bytes are file sizes, holes included, and the sizes of attributes. Each name counts as a file.
 struct QuotaStatus {
+  static constexpr size_t kRequiredFieldCount = 5;
+
   QuotaId id;
   uint64_t byte_limit = 0;  // 0 is unlimited.
   uint64_t file_limit = 0;  // 0 is unlimited.

@@ -75,6 +75,8 @@ struct GroupInfo {
 
 // The entries that changed after some version of the map, in order of id.
 struct ClusterMapUpdate {
+  static constexpr size_t kRequiredFieldCount = 3;
+
   uint64_t version = 0;
   std::vector<DiskInfo> disks;
   std::vector<GroupInfo> groups;
@@ -84,6 +86,8 @@ struct ClusterMapUpdate {
 
 // Entries are never deleted, and an id is the index of its entry.
 struct ClusterMap {
+  static constexpr size_t kRequiredFieldCount = 3;
+
   uint64_t version = 0;
   std::vector<DiskInfo> disks;
   std::vector<GroupInfo> groups;

@@ -19,18 +19,24 @@ struct GroupEpoch {
 };
 
 struct StoredGroup {
+  static constexpr size_t kRequiredFieldCount = 3;
+
   GroupId group;
   Epoch complete_epoch;     // See CompleteEpochRecord.
   uint64_t byte_count = 0;  // Of its data on this disk; may be a few seconds old.
 };
 
 struct SilentPeer {
+  static constexpr size_t kRequiredFieldCount = 3;
+
   DiskId disk;
   Duration silence{};
   bool is_refused = false;  // The last request failed at once, as it does when a process has died.
 };
 
 struct DiskReport {
+  static constexpr size_t kRequiredFieldCount = 20;
+
   uint64_t uuid = 0;
   uint32_t slot = 0;
   uint64_t incarnation = 0;

@@ -26,6 +26,8 @@ enum class ReplicaState : uint8_t {
 };
 
 struct ReplicaStatus {
+  static constexpr size_t kRequiredFieldCount = 5;
+
   ReplicaState state = ReplicaState::kNoLog;
   uint64_t applied_index = 0;
   // The server would recover at least this index after a power loss. Zero if its state is unusable.
@@ -36,6 +38,8 @@ struct ReplicaStatus {
 
 // Describes an etcd member that is not serving yet.
 struct EtcdMemberReport {
+  static constexpr size_t kRequiredFieldCount = 6;
+
   uint32_t index = 0;
   bool has_log = false;      // The directory holds a Raft log that etcd can open.
   bool is_original = false;  // No file-level copy or restore has produced the directory.
@@ -52,6 +56,7 @@ struct ConsensusStatus {
   std::vector<std::string> member_failures;
   bool is_log_full = false;           // Changes are refused until the log is trimmed.
   std::vector<uint32_t> map_holders;  // The running storage servers that have received a cluster map.
+  std::string release;
 };
 
 // The reply describes probes of the etcd members that began after the request arrived.

@@ -22,6 +22,8 @@ inline constexpr Duration kSessionTimeout = 20s;
 // A consistent view of a regular file. A layout may name a group that is newer than the client's cluster
 // map; the client then fetches the map.
 struct FileView {
+  static constexpr size_t kRequiredFieldCount = 5;
+
   FileAttributes attributes;
   uint64_t generation = 0;
   uint64_t segment_size = 0;
@@ -92,6 +94,8 @@ struct FindDataRangesRequest {
 
 // What a handle has written.
 struct WriteReport {
+  static constexpr size_t kRequiredFieldCount = 4;
+
   uint64_t generation = 0;  // `data_end` is ignored unless this is the file's generation.
   uint64_t data_end = 0;    // The highest WriteReply::data_end seen in `generation`.
   // The time of the last write. Ignored if the modification time was set explicitly after it.

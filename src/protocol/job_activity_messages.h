@@ -7,6 +7,8 @@
 namespace fairfs {
 
 struct JobActivity {
+  static constexpr size_t kRequiredFieldCount = 5;
+
   std::string name;
   uint32_t uid = 0;  // Of the last request.
   uint32_t node_count = 0;

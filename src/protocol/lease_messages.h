@@ -34,6 +34,8 @@ inline constexpr size_t kLeaseKindCount = 3;
 using LeaseEpoch = uint64_t;
 
 struct LeaseGrant {
+  static constexpr size_t kRequiredFieldCount = 4;
+
   uint64_t number = 0;  // A release names it, so that a delayed release does not end a later lease.
   bool has_contents = false;
   bool has_write = false;
@@ -50,17 +52,23 @@ enum class NoticeKind : uint8_t {
 };
 
 struct LeaseNotice {
+  static constexpr size_t kRequiredFieldCount = 3;
+
   uint64_t sequence = 0;  // From 1 in each epoch.
   FileId file;
   NoticeKind kind = NoticeKind::kRevokeInode;
 };
 
 struct NoticeAcknowledgement {
+  static constexpr size_t kRequiredFieldCount = 2;
+
   uint64_t sequence = 0;
   bool is_retained = false;
 };
 
 struct LeaseRelease {
+  static constexpr size_t kRequiredFieldCount = 3;
+
   FileId file;
   LeaseKind kind = LeaseKind::kInode;
   uint64_t grant_number = 0;
@@ -110,6 +118,8 @@ struct DrainWritesRequest {
 };
 
 struct InodeLease {
+  static constexpr size_t kRequiredFieldCount = 3;
+
   FileId file;
   uint32_t writer_count = 0;             // Writable handles of all clients.
   bool has_extended_attributes = false;  // ACLs count.
@@ -117,6 +127,8 @@ struct InodeLease {
 
 // The kInode leases that come with a reply. An inode that other clients keep changing gets none.
 struct InodeLeases {
+  static constexpr size_t kRequiredFieldCount = 2;
+
   uint64_t grant_number = 0;
   std::vector<InodeLease> files;
 };

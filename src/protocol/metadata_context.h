@@ -21,12 +21,16 @@ inline constexpr uint64_t kMaxMetadataRequestWindow = 65536;
 
 // Only a peer that holds the cluster key may claim a uid other than its own.
 struct Credentials {
+  static constexpr size_t kRequiredFieldCount = 3;
+
   uint32_t uid = 0;
   uint32_t gid = 0;
   std::vector<uint32_t> groups;
 };
 
 struct RequestContext {
+  static constexpr size_t kRequiredFieldCount = 4;
+
   Credentials credentials;
   std::string job;  // The name of the job that is charged; its id is MakeJobId(job). Empty: "user.<uid>".
   // Needed by requests with `kIsMutation`; the others need only `id.client`. A client's first mutation
@@ -39,6 +43,8 @@ struct RequestContext {
 // one means `base` itself, which may then have any type (kStaleHandle if it has been deleted).
 // Symlinks in all components but the last are followed.
 struct PathReference {
+  static constexpr size_t kRequiredFieldCount = 2;
+
   FileId base = kRootDirectory;
   std::string path;
 };

@@ -93,6 +93,8 @@ struct SetAttributesRequest {
 };
 
 struct ListReply {
+  static constexpr size_t kRequiredFieldCount = 4;
+
   FileId directory;
   FileId parent;
   std::vector<DirectoryEntry> entries;  // In order of cookie, not of name; without "." and "..".

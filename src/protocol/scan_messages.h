@@ -15,6 +15,7 @@ inline constexpr size_t kMaxScanRangeCount = 64;
 inline constexpr uint64_t kEndCookie = uint64_t{1} << 63;
 
 // An entry matches if it meets every condition. Ages are measured on the leader's clock.
+// Not extensible: a leader that skipped a condition would remove too many files.
 struct EntryFilter {
   std::optional<Duration> min_unused_age;  // Since any access, modification or change. An open file has none.
   std::optional<Duration> min_access_age;
@@ -50,11 +51,15 @@ struct ScanParameters {
 };
 
 struct ScanMatch {
+  static constexpr size_t kRequiredFieldCount = 2;
+
   std::string name;
   std::optional<FileAttributes> attributes;  // Only for kList.
 };
 
 struct ScannedDirectory {
+  static constexpr size_t kRequiredFieldCount = 3;
+
   std::string name;
   FileId id;
   uint64_t entry_count = 0;
@@ -66,6 +71,8 @@ struct ScanFailure {
 };
 
 struct ScannedRange {
+  static constexpr size_t kRequiredFieldCount = 4;
+
   uint64_t next_cookie = 0;  // The range is complete if this is its `end_cookie`.
   std::vector<ScanMatch> matches;
   std::vector<ScannedDirectory> subdirectories;

@@ -54,6 +54,8 @@ struct AccountSettings {
 
 // Jobs and accounts that are not listed have the default settings.
 struct JobTable {
+  static constexpr size_t kRequiredFieldCount = 3;
+
   uint64_t version = 0;
   std::vector<JobSettings> jobs;
   std::vector<AccountSettings> accounts;
@@ -61,6 +63,8 @@ struct JobTable {
 
 // The load of one job on one disk, averaged over about a second.
 struct JobLoad {
+  static constexpr size_t kRequiredFieldCount = 8;
+
   JobId job;
   float weight = 1;
   float cost_per_s = 0;
@@ -74,6 +78,8 @@ struct JobLoad {
 
 // What placement knows about the load on a disk.
 struct DiskLoad {
+  static constexpr size_t kRequiredFieldCount = 5;
+
   float utilization = 0;
   float streaming_bytes_per_s = 0;  // Zero until the disk has streamed for a second.
   std::vector<JobLoad> jobs;        // The busiest client jobs.

@@ -23,6 +23,8 @@ inline double GetBucketLimitSeconds(size_t bucket) { return 10e-6 * std::exp2(bu
 
 // Totals of the client requests that a shard has completed for a job since the job was last idle.
 struct JobTotals {
+  static constexpr size_t kRequiredFieldCount = 9;
+
   JobId job;
   WallTime start_time;  // Changes whenever the totals restart from zero.
   uint64_t bytes = 0;
@@ -36,6 +38,8 @@ struct JobTotals {
 
 // Cluster-wide, averaged over about a second.
 struct JobStatistics {
+  static constexpr size_t kRequiredFieldCount = 8;
+
   JobId job;
   double weight = 1;  // After the division of its account's weight.
   double bytes_per_s = 0;
@@ -48,6 +52,8 @@ struct JobStatistics {
 };
 
 struct SlotStatistics {
+  static constexpr size_t kRequiredFieldCount = 4;
+
   uint32_t slot = 0;
   uint64_t incarnation = 0;
   std::string failure;  // Also for a disk that could not be opened, which is in no heartbeat.
@@ -58,6 +64,7 @@ struct ShardStatistics {
   std::vector<JobTotals> totals;
   std::vector<JobStatistics> shares;
   std::vector<SlotStatistics> slots;
+  std::string release;
 };
 
 struct GetShardStatisticsRequest {

@@ -116,6 +116,8 @@ struct SealObjectRequest {
 };
 
 struct GrowingObject {
+  static constexpr size_t kRequiredFieldCount = 3;
+
   ObjectId object;
   JobId job;
   uint64_t data_bytes = 0;
@@ -152,6 +154,8 @@ enum class ObjectDamage : uint8_t {
 };
 
 struct ObjectSummary {
+  static constexpr size_t kRequiredFieldCount = 6;
+
   ObjectId object;
   uint64_t generation = 0;
   uint64_t data_end = 0;

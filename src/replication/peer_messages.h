@@ -49,6 +49,8 @@ struct MergeRequest {
 };
 
 struct LeaseEntry {
+  static constexpr size_t kRequiredFieldCount = 3;
+
   GroupId group;
   Epoch epoch;
   // Nonzero if the sender is the primary and the epoch is active. Every write of this epoch with a lower

@@ -9,6 +9,8 @@ namespace fairfs {
 
 // The recent rates of one job on some set of disks. Each copy of a write counts half.
 struct JobUsage {
+  static constexpr size_t kRequiredFieldCount = 6;
+
   JobId job;
   float cost_per_s = 0;
   float bytes_per_s = 0;

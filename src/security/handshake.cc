@@ -15,43 +15,31 @@ struct Identity {
   AuthenticationOptions options;
 };
 
-enum class Role : uint8_t { kClient, kServer };
-
-// What each proof covers. The nonces prevent replay, the role reflection, and the address relaying.
-struct Transcript {
-  PublicKey server_key{};
-  Address server_address;
-  ClientHello hello;
-  HandshakeNonce server_nonce{};
-
-  std::string EncodeFor(Role role) const { return "fairfs handshake" + Encode(role) + Encode(*this); }
-};
-
 class ClientHandshake final : public Handshake {
  public:
   ClientHandshake(std::shared_ptr<const Identity> identity, const Address& server_address)
       : identity_(std::move(identity)),
-        transcript_{identity_->server_key,
-                    server_address,
-                    {identity_->key.has_value(), geteuid(), getegid(), GenerateRandomBytes()}} {}
+        transcript_{
+            identity_->server_key, server_address,
+            Encode(ClientHello{identity_->key.has_value(), geteuid(), getegid(), GenerateRandomBytes()})} {}
 
   bool MayBlock() const override { return step_count_ == 1 && !identity_->key; }
   bool IsComplete() const override { return step_count_ == 3; }
 
   Result<std::string> Advance(std::string_view input) override {
     ++step_count_;
-    if (step_count_ == 1) return Encode(transcript_.hello);
+    if (step_count_ == 1) return transcript_.hello;
     if (step_count_ == 2) return AnswerChallenge(input);
     return std::string();
   }
 
  private:
   Result<std::string> AnswerChallenge(std::string_view input) {
-    const Result<ServerChallenge> challenge = Decode<ServerChallenge>(input);
+    const Result<ServerChallenge> challenge = DecodeMessage<ServerChallenge>(input);
     if (!challenge) return ForwardError(challenge);
     transcript_.server_nonce = challenge->nonce;
-    const std::string server_text = transcript_.EncodeFor(Role::kServer);
-    const std::string client_text = transcript_.EncodeFor(Role::kClient);
+    const std::string server_text = transcript_.EncodeFor(HandshakeRole::kServer);
+    const std::string client_text = transcript_.EncodeFor(HandshakeRole::kClient);
     if (const std::optional<ClusterKey>& cluster_key = identity_->key; cluster_key.has_value()) {
       const SecretKey key = cluster_key->DeriveKey(KeyPurpose::kHandshake);
       const auto* mac = std::get_if<MessageAuthenticationCode>(&challenge->proof);
@@ -68,7 +56,7 @@ class ClientHandshake final : public Handshake {
   }
 
   std::shared_ptr<const Identity> identity_;
-  Transcript transcript_;
+  HandshakeTranscript transcript_;
   int step_count_ = 0;
 };
 
@@ -78,7 +66,7 @@ class ServerHandshake final : public Handshake {
       : identity_(std::move(identity)),
         transcript_{identity_->server_key, server_address, {}, GenerateRandomBytes()} {}
 
-  bool MayBlock() const override { return has_hello_ && !transcript_.hello.has_cluster_key; }
+  bool MayBlock() const override { return has_hello_ && !hello_.has_cluster_key; }
   bool IsComplete() const override { return peer_.has_value(); }
   Peer GetPeer() const override { return peer_.value_or(Peer{.uid = UINT32_MAX, .gid = UINT32_MAX}); }
 
@@ -86,7 +74,7 @@ class ServerHandshake final : public Handshake {
     const std::optional<ClusterKey>& key = identity_->key;
     if (!key) return MakeError(ErrorCode::kUnavailable, "the server has no cluster key");
     if (!std::exchange(has_hello_, true)) return AnswerHello(*key, input);
-    Result<Peer> peer = transcript_.hello.has_cluster_key ? VerifyKeyHolder(*key, input) : VerifyUser(input);
+    Result<Peer> peer = hello_.has_cluster_key ? VerifyKeyHolder(*key, input) : VerifyUser(input);
     if (!peer) return ForwardError(peer);
     peer_ = std::move(*peer);
     return std::string();
@@ -94,10 +82,11 @@ class ServerHandshake final : public Handshake {
 
  private:
   Result<std::string> AnswerHello(const ClusterKey& key, std::string_view input) {
-    const Result<ClientHello> hello = Decode<ClientHello>(input);
+    const Result<ClientHello> hello = DecodeMessage<ClientHello>(input);
     if (!hello) return ForwardError(hello);
-    transcript_.hello = *hello;
-    const std::string text = transcript_.EncodeFor(Role::kServer);
+    hello_ = *hello;
+    transcript_.hello = input;
+    const std::string text = transcript_.EncodeFor(HandshakeRole::kServer);
     if (!hello->has_cluster_key)
       return Encode(ServerChallenge{transcript_.server_nonce, key.SignAsServer(text)});
     return Encode(
@@ -106,18 +95,18 @@ class ServerHandshake final : public Handshake {
 
   Result<Peer> VerifyKeyHolder(const ClusterKey& key, std::string_view input) const {
     const auto mac = Decode<MessageAuthenticationCode>(input);
-    if (!mac ||
-        !VerifyMac(key.DeriveKey(KeyPurpose::kHandshake), transcript_.EncodeFor(Role::kClient), *mac)) {
+    if (!mac || !VerifyMac(key.DeriveKey(KeyPurpose::kHandshake),
+                           transcript_.EncodeFor(HandshakeRole::kClient), *mac)) {
       return MakeError(ErrorCode::kPermissionDenied, "the client's proof of the cluster key is wrong");
     }
-    return Peer{.is_server = true, .uid = transcript_.hello.uid, .gid = transcript_.hello.gid};
+    return Peer{.is_server = true, .uid = hello_.uid, .gid = hello_.gid};
   }
 
   Result<Peer> VerifyUser(std::string_view input) const {
     const auto credential = DecodeMungeCredential(identity_->options.munge_socket, std::string(input));
     if (!credential)
       return MakeError(credential.error().code, "on the server: {}", credential.error().message);
-    if (credential->payload != transcript_.EncodeFor(Role::kClient)) {
+    if (credential->payload != transcript_.EncodeFor(HandshakeRole::kClient)) {
       return MakeError(ErrorCode::kPermissionDenied,
                        "the MUNGE credential of uid {} is for another connection", credential->uid);
     }
@@ -130,8 +119,9 @@ class ServerHandshake final : public Handshake {
   }
 
   std::shared_ptr<const Identity> identity_;
-  Transcript transcript_;
+  HandshakeTranscript transcript_;
   bool has_hello_ = false;
+  ClientHello hello_;
   std::optional<Peer> peer_;
 };
 

@@ -4,6 +4,7 @@
 
 #include <variant>
 
+#include "common/codec.h"
 #include "security/cluster_key.h"
 
 namespace fairfs {
@@ -21,6 +22,20 @@ struct ClientHello {
 struct ServerChallenge {
   HandshakeNonce nonce{};
   std::variant<MessageAuthenticationCode, Signature> proof;  // A signature for a client without the key.
+};
+
+enum class HandshakeRole : uint8_t { kClient, kServer };
+
+// What each proof covers. The nonces prevent replay, the role reflection, and the address relaying.
+struct HandshakeTranscript {
+  PublicKey server_key{};
+  std::string server_address;
+  std::string hello;  // As sent, so the proofs also cover the fields that the server does not know.
+  HandshakeNonce server_nonce{};
+
+  std::string EncodeFor(HandshakeRole role) const {
+    return "fairfs handshake" + Encode(role) + Encode(*this);
+  }
 };
 
 }  // namespace fairfs

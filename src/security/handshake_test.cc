@@ -145,6 +145,21 @@ TEST_F(HandshakeTest, ServerProofIsNotValidAsClientProof) {
                ErrorCode::kPermissionDenied);
 }
 
+TEST_F(HandshakeTest, ServerAcceptsAndAuthenticatesUnknownFieldsOfTheHello) {
+  const auto server = key_holder_->StartServerHandshake(kServerAddress);
+  HandshakeTranscript transcript{key_.public_key(), kServerAddress, Encode(ClientHello{true}) + "unknown"};
+  transcript.server_nonce = Decode<ServerChallenge>(server->Advance(transcript.hello).value()).value().nonce;
+  EXPECT_OK(server->Advance(Encode(
+      ComputeMac(key_.DeriveKey(KeyPurpose::kHandshake), transcript.EncodeFor(HandshakeRole::kClient)))));
+}
+
+TEST_F(HandshakeTest, ClientSkipsUnknownFieldsOfTheChallenge) {
+  const auto client = key_holder_->StartClientHandshake(kServerAddress);
+  const auto server = key_holder_->StartServerHandshake(kServerAddress);
+  const std::string challenge = server->Advance(client->Advance("").value()).value();
+  EXPECT_OK(server->Advance(client->Advance(challenge + "unknown").value()));
+}
+
 TEST_F(HandshakeTest, HandshakeCannotBeRelayedToAnotherAddress) {
   for (const auto& authenticator : {key_holder_, user_}) {
     const Result<std::string> proof = GetClientProof(*authenticator->StartClientHandshake("127.0.0.1:7001"),

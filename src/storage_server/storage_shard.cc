@@ -1,5 +1,6 @@
 #include "storage_server/storage_shard.h"
 
+#include "common/release.h"
 #include "replication/copy_source.h"
 #include "replication/repair.h"
 
@@ -224,7 +225,7 @@ void StorageShard::RegisterMemberHandlers() {
 }
 
 ShardStatistics StorageShard::BuildStatistics() const {
-  ShardStatistics statistics{recorder_.ListTotals(), counters_.GetJobStatistics()};
+  ShardStatistics statistics{recorder_.ListTotals(), counters_.GetJobStatistics(), {}, GetRelease()};
   for (const auto& disk : disks_) {
     statistics.slots.push_back(
         {disk->slot(), disk->incarnation(), disk->failure() ? disk->failure()->message : "",

@@ -44,10 +44,13 @@ def repeat_in_background(action):
 
 def test_status_names_dead_server_and_recovers(start_cluster):
     cluster = start_cluster("--servers", 3)
-    assert "healthy" in cluster.run("status").stdout
+    release = cluster.run("--version").stdout.split()[-1]
+    summary = cluster.run("status").stdout
+    assert "healthy" in summary and summary.split()[-2:] == ["release", release]
     cluster.control("kill", "--server", 1)
     status = json.loads(cluster.run("status", "--json").stdout)
     assert status["health"] == "degraded" and "storage server 1 does not answer" in status["problems"][0]
+    assert status["releases"] == {release: {"metadata": [0, 1, 2], "storage": [0, 2]}}
     cluster.control("restart", "--server", 1)
     cluster.run("status", "--wait", 60)
     cluster.control("kill", "--server", "all")
