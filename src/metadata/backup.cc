@@ -1,5 +1,5 @@
-// A backup file is kMagic and a sequence of frames. Each frame is a FrameHeader and a change set. An empty
-// frame ends the file.
+// A backup file is kMagic and a sequence of frames. Each frame is a BackupFrameHeader and a change set. An
+// empty frame ends the file.
 #include "metadata/backup.h"
 
 #include <fcntl.h>
@@ -12,6 +12,7 @@
 #include "common/file_io.h"
 #include "metadata/etcd_log.h"
 #include "metadata/issued_numbers.h"
+#include "metadata/log_format.h"
 #include "metadata/metadata_server.h"
 #include "metadata/rocksdb_store.h"
 #include "metadata/schema.h"
@@ -27,11 +28,6 @@ constexpr std::string_view kMagicPrefix = "fairfs metadata backup ";
 constexpr size_t kMaxFrameSize = 2 * kMaxMessageBodySize;
 constexpr int kAttemptCount = 50;
 constexpr Duration kRetryDelay = 200ms;
-
-struct FrameHeader {
-  uint32_t size = 0;
-  uint32_t checksum = 0;
-};
 
 using File = std::unique_ptr<FILE, decltype(&fclose)>;
 
@@ -66,14 +62,14 @@ Result<void> WriteBytes(FILE* file, std::string_view bytes, const std::string& p
 }
 
 Result<void> WriteFrame(FILE* file, std::string_view changes, const std::string& path) {
-  const FrameHeader header{static_cast<uint32_t>(changes.size()), ComputeChecksum(changes)};
+  const BackupFrameHeader header{static_cast<uint32_t>(changes.size()), ComputeChecksum(changes)};
   FAIRFS_RETURN_IF_ERROR(WriteBytes(file, Encode(header), path));
   return WriteBytes(file, changes, path);
 }
 
 Result<std::string> ReadFrame(FILE* file, const std::string& path) {
   const long offset = ftell(file);
-  FrameHeader header;
+  BackupFrameHeader header;
   if (fread(&header, sizeof(header), 1, file) == 1 && header.size <= kMaxFrameSize) {
     std::string changes(header.size, '\0');
     if (fread(changes.data(), 1, header.size, file) == header.size &&

@@ -13,6 +13,7 @@ namespace fairfs {
 inline constexpr size_t kMaxLogEntrySize = kMiB + 64;  // etcd refuses requests above 1.5 MiB.
 
 // Describes the last entry. The default value describes an empty log.
+// Not extensible: an append compares the stored head with this encoding.
 struct LogHead {
   uint64_t log_id = 0;  // Random; identifies the file system.
   uint64_t index = 0;   // The first entry has index 1.

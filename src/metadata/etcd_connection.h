@@ -1,4 +1,4 @@
-// Blocking calls to one etcd member, and the keys of the log.
+// Blocking calls to one etcd member.
 #pragma once
 
 #include <grpcpp/grpcpp.h>
@@ -7,22 +7,12 @@
 
 #include "etcd.grpc.pb.h"
 #include "metadata/consensus_log.h"
+#include "metadata/log_format.h"
 #include "security/etcd_certificates.h"
 
 namespace fairfs {
 
 inline constexpr uint64_t kEtcdPageEntryCount = 32;
-
-class EtcdKeys {
- public:
-  explicit EtcdKeys(std::string_view cluster_name) : prefix_(fmt::format("/fairfs/{}/", cluster_name)) {}
-
-  std::string GetHeadKey() const { return prefix_ + "head"; }
-  std::string GetEntryKey(uint64_t index) const { return fmt::format("{}log/{:020}", prefix_, index); }
-
- private:
-  std::string prefix_;
-};
 
 // Decodes the result of a read of the head key. A missing key is an empty log.
 Result<LogHead> DecodeHead(const Result<etcdserverpb::RangeResponse>& response);

@@ -9,6 +9,7 @@
 #include "common/checksum.h"
 #include "common/codec.h"
 #include "metadata/etcd_maintenance.h"
+#include "metadata/log_format.h"
 #include "metadata/log_witness.h"
 
 namespace fairfs {
@@ -26,16 +27,6 @@ constexpr int kMaxTimeoutDoublingCount = 3;
 constexpr Duration kTrimTimeout = 10s;
 constexpr uint64_t kTrimStepEntryCount = 256;  // etcd delays appends while it deletes a range.
 
-struct StoredEntry {
-  static constexpr size_t kRequiredFieldCount = 3;
-
-  uint32_t size = 0;
-  uint32_t checksum = 0;  // Of the uncompressed entry.
-  std::string compressed;
-  uint64_t term = 0;
-  uint64_t previous_term = 0;
-};
-
 std::string CompressEntry(std::string_view entry, uint64_t term, uint64_t previous_term) {
   const auto size = static_cast<int>(entry.size());
   StoredEntry stored{static_cast<uint32_t>(size), ComputeChecksum(entry),
@@ -46,7 +37,7 @@ std::string CompressEntry(std::string_view entry, uint64_t term, uint64_t previo
 }
 
 Result<LogEntry> DecompressEntry(const etcdserverpb::KeyValue& pair) {
-  const Result<StoredEntry> stored = Decode<StoredEntry>(pair.value());
+  const Result<StoredEntry> stored = Decode<StoredEntry>(pair.value(), UnknownFields::kSkip);
   if (stored && stored->size <= kMaxLogEntrySize) {
     std::string entry(stored->size, 0);
     const auto size = static_cast<int>(stored->size);

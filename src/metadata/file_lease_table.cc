@@ -269,7 +269,7 @@ void FileLeaseTable::HandleInodeWrite(FileId id, const std::optional<std::string
   const auto entry = files_.find(id);
   if (entry == files_.end()) return;
   LeasedFile& file = entry->second;
-  const Inode inode = value ? Decode<Inode>(*value).value() : Inode();
+  const Inode inode = value ? Decode<Inode>(*value, UnknownFields::kSkip).value() : Inode();
   const size_t inode_digest = ComputeInodeDigest(inode);
   const size_t contents_digest = ComputeContentsDigest(inode);
   if (std::exchange(file.inode_digest, inode_digest) != inode_digest) RevokeInodeLeases(id);

@@ -36,10 +36,11 @@ Result<void> RaiseNumber(Number& number, WallTime now, uint64_t numbers_per_s) {
 
 template <typename Record, typename Update>
 Result<std::string> UpdateRecord(std::string_view value, Update update) {
-  Result<Record> record = Decode<Record>(value);
-  if (!record) return ForwardError(record);
-  FAIRFS_RETURN_IF_ERROR(update(*record));
-  return Encode(*record);
+  Record record;
+  if (const size_t size = value.size(); !ConsumeKnownFields(value, record))
+    return MakeError(ErrorCode::kProtocolError, "a metadata record of {} bytes is malformed", size);
+  FAIRFS_RETURN_IF_ERROR(update(record));
+  return Encode(record).append(value);  // The rest of `value` is the fields of a later release.
 }
 
 }  // namespace

@@ -157,7 +157,9 @@ void LogReplica::HandlePage(LogPage page, const PeerEvidence& evidence) {
     read_term_ = term;
     const auto kind = static_cast<LogEntryKind>(entry.empty() ? '\0' : entry[0]);
     if (kind != LogEntryKind::kNewTerm && kind != LogEntryKind::kPartial && kind != LogEntryKind::kFinal) {
-      return Stop({ErrorCode::kCorrupt, fmt::format("log entry {} has an unknown kind", read_index_)});
+      return Stop({ErrorCode::kUnsupported, fmt::format("log entry {} has the unknown kind {}, so a later "
+                                                        "release wrote it; upgrade this metadata server",
+                                                        read_index_, static_cast<int>(kind))});
     }
     if (kind == LogEntryKind::kNewTerm) partial_changes_.clear();
     partial_changes_.append(entry, 1);

@@ -6,23 +6,18 @@
 
 #include "common/checksum.h"
 #include "common/file_io.h"
+#include "metadata/log_format.h"
 
 namespace fairfs {
 namespace {
 
 constexpr Duration kFlushInterval = 250ms;
 
-struct WitnessRecord {
-  static constexpr size_t kRequiredFieldCount = 2;
-
-  LogMark mark;
-  uint32_t checksum = 0;  // Of the encoded mark.
-};
-
 std::string EncodeMark(LogMark mark) { return Encode(WitnessRecord{mark, ComputeChecksum(Encode(mark))}); }
 
 LogMark LoadMark(const std::string& path) {
-  const Result<WitnessRecord> record = Decode<WitnessRecord>(ReadSmallFile(path, kKiB).value_or(""));
+  const Result<WitnessRecord> record =
+      Decode<WitnessRecord>(ReadSmallFile(path, kKiB).value_or(""), UnknownFields::kSkip);
   return record && record->checksum == ComputeChecksum(Encode(record->mark)) ? record->mark : LogMark();
 }
 
