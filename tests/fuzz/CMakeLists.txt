@@ -2,14 +2,15 @@
 # seeded driver. ctest runs it briefly. For a long run with coverage feedback:
 #   CXX=clang++ CC=clang cmake -B build-fuzz -DFAIRFS_SANITIZE=address,undefined,fuzzer-no-link
 file(GLOB fuzzer_sources CONFIGURE_DEPENDS *_fuzzer.cc)
-file(GLOB message_headers CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/*/*messages.h)
-list(APPEND message_headers ${PROJECT_SOURCE_DIR}/src/scheduler/counter_exchange.h)
+file(GLOB message_headers CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/*/*.h)
 
 add_custom_command(
   OUTPUT request_list.h
   COMMAND ${CMAKE_COMMAND} "-DHEADERS=${message_headers}" -P ${CMAKE_CURRENT_SOURCE_DIR}/ListRequests.cmake
   DEPENDS ${message_headers} ListRequests.cmake
   VERBATIM)
+add_library(fairfs_request_list INTERFACE request_list.h)
+target_include_directories(fairfs_request_list INTERFACE ${CMAKE_CURRENT_BINARY_DIR})
 
 foreach(source IN LISTS fuzzer_sources)
   get_filename_component(name ${source} NAME_WE)
@@ -26,8 +27,7 @@ foreach(source IN LISTS fuzzer_sources)
   set_tests_properties(${name} PROPERTIES LABELS fuzz TIMEOUT 900)
 endforeach()
 
-target_sources(message_fuzzer PRIVATE request_list.h)
-target_include_directories(message_fuzzer PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
+target_link_libraries(message_fuzzer fairfs_request_list)
 target_link_libraries(etcd_wal_fuzzer fairfs_metadata)
 target_link_libraries(store_recovery_fuzzer fairfs_store GTest::gtest)
 target_link_libraries(acl_fuzzer fairfs_metadata)

@@ -1,12 +1,14 @@
-# Writes request_list.h, which names every request struct in HEADERS, so that none can be left unfuzzed.
+# Writes request_list.h, which names every request struct in HEADERS, so that none can be left unfuzzed or unpinned.
 set(includes "")
 set(requests "")
 foreach(header IN LISTS HEADERS)
   file(READ ${header} text)
   string(REGEX MATCHALL "\nstruct [A-Za-z]+ {\n +(static constexpr MessageType|FAIRFS_METADATA_REQUEST)" matches "${text}")
   list(TRANSFORM matches REPLACE "\nstruct ([A-Za-z]+) .*" "fairfs::\\1")
-  list(APPEND requests ${matches})
-  string(APPEND includes "#include \"${header}\"\n")
+  if(matches)
+    list(APPEND requests ${matches})
+    string(APPEND includes "#include \"${header}\"\n")
+  endif()
 endforeach()
 list(JOIN requests ",\n    " requests)
-file(WRITE request_list.h "#pragma once\n#include <tuple>\n${includes}using RequestList = std::tuple<\n    ${requests}>;\n")
+file(CONFIGURE OUTPUT request_list.h CONTENT "#pragma once\n#include <tuple>\n${includes}using RequestList = std::tuple<\n    ${requests}>;\n")

@@ -249,15 +249,15 @@ std::vector<std::string> SimulatedCluster::ListViolations() const {
 
 void SimulatedCluster::ObserveHeartbeat(const InterceptedCall& call) {
   if (call.request.type != HeartbeatRequest::kType) return;
-  HeartbeatRequest heartbeat = Decode<HeartbeatRequest>(call.request.body).value();
+  HeartbeatRequest heartbeat = DecodeMessage<HeartbeatRequest>(call.request.body).value();
   storage_hosts_.at(heartbeat.server.value).reports() = std::move(heartbeat.disks);
 }
 
 void SimulatedCluster::ObserveWrite(const InterceptedCall& call) {
   if (call.request.type != WriteRequest::kType) return;
-  call.done = [this, offset = Decode<WriteRequest>(call.request.body).value().offset,
+  call.done = [this, offset = DecodeMessage<WriteRequest>(call.request.body).value().offset,
                payload = call.request.payload, done = std::move(call.done)](Result<Message> reply) mutable {
-    if (reply && Decode<WriteReply>(reply->body).value().receipt.is_admitted)
+    if (reply && DecodeMessage<WriteReply>(reply->body).value().receipt.is_admitted)
       CheckDurability(offset, payload.view());
     done(std::move(reply));
   };

@@ -22,7 +22,8 @@ bool RunInterceptors(const std::vector<Interceptor>& interceptors, const Interce
 
 bool IsRefusal(const Result<Message>& reply) {
   if (!reply) return ClassifyError(reply.error().code) == ErrorClass::kRetryable;
-  return reply->type == WriteRequest::kType && !Decode<WriteReply>(reply->body).value().receipt.is_admitted;
+  return reply->type == WriteRequest::kType &&
+         !DecodeMessage<WriteReply>(reply->body).value().receipt.is_admitted;
 }
 
 void TraceCall(const Address& address, const Message& request, uint64_t call_id, Callback<Message>& done) {
