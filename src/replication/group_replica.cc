@@ -166,10 +166,14 @@ bool GroupReplica::ShouldRedirect(const ReadRequest& request) const {
   if (request.may_redirect && is_slower_replica_) return true;
   if (!request.may_redirect || request.streaming_unit == 0 || !replica_index_) return false;
   Store& store = group_->disk.GetStore();
-  const std::optional<ReadPlan> plan = store.PlanRead(request.target.object, request.offset, 1);
-  if (!plan || plan->extents.empty() || plan->extents.front().extent.is_hole) return false;
-  return FindStreamingReplica(store, plan->object, plan->extents.front().extent, request.streaming_unit) !=
-         *replica_index_;
+  const std::optional<ReadPlan> plan =
+      store.PlanRead(request.target.object, request.offset, request.length, /*max_extent_count=*/2);
+  if (!plan || plan->extents.empty()) return false;
+  const Extent& extent = plan->extents.front().extent;
+  if (extent.is_hole || extent.offset != request.offset) return false;
+  return (IsWholeExtent(*plan)
+              ? ComputeStreamingReplica(extent.version.sequence)
+              : FindStreamingReplica(store, plan->object, extent, request.streaming_unit)) != *replica_index_;
 }
 
 void GroupReplica::Read(const ReadRequest& request, ReplyCallback<ReadRequest> done) {

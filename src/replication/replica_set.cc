@@ -6,6 +6,7 @@ namespace fairfs {
 
 ReplicaSet::ReplicaSet(DiskContext context, uint64_t incarnation, TimePoint start_time)
     : disk_(std::move(context)), incarnation_(incarnation), leases_(start_time) {
+  disk_.run_clock = ReplicaRunClock(disk_.map.disks.at(disk_.disk.value).server);
   disk_.executor.SchedulePeriodically(kLeaseRenewalInterval, [this] {
     RenewLeases(/*is_periodic=*/true);
     DropObsoleteGroups();

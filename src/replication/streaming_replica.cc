@@ -25,6 +25,13 @@ uint32_t FindStreamingReplica(Store& store, const ObjectId& object, const Extent
   return ComputeStreamingReplica(version.sequence);
 }
 
+bool IsWholeExtent(const ReadPlan& plan) {
+  return plan.extents.size() == 1 && plan.extents.front().extent.length == plan.length &&
+         plan.extents.front().blocks.length == plan.length;
+}
+
+ReplicaRunClock::ReplicaRunClock(ServerId server) : sequence_(server.value % 2 * kRunSequenceCount) {}
+
 void ReplicaRunClock::RecordReplicaWrite(uint64_t primary_sequence, uint64_t payload_size) {
   constexpr uint64_t kPeriod = 2 * kRunSequenceCount;
   const uint64_t primary_lead = (primary_sequence % kPeriod + kPeriod - sequence_ % kPeriod) % kPeriod;

@@ -18,12 +18,21 @@ uint32_t ComputeStreamingReplica(uint64_t sequence);
 uint32_t FindStreamingReplica(Store& store, const ObjectId& object, const Extent& extent,
                               uint32_t stripe_unit);
 
+// Returns true if `plan` reads what one write stored. Such a request goes to the member that streams that
+// write, whichever has the rest of the stripe unit: unaligned records in one unit may lie far apart in the
+// log.
+bool IsWholeExtent(const ReadPlan& plan);
+
 // The source of sequences for all groups whose primary is one disk. The groups of a disk are interleaved in
 // its log, so it reads long ranges only if its runs in all of them coincide. Hence the clock advances with
 // every write in the log, and converges to one run's distance from the clocks of the disk's primaries. That
 // is possible for all disks if the pairs form a bipartite graph. See journal/restart-reads.md.
 class ReplicaRunClock {
  public:
+  ReplicaRunClock() = default;
+  // Starts in the phase to which the clocks converge if even servers pair with odd ones, as they usually do.
+  explicit ReplicaRunClock(ServerId server);
+
   // Never decreases.
   uint64_t sequence() const { return sequence_; }
 

@@ -8,7 +8,8 @@ namespace {
 
 constexpr uint64_t kMaxSmallChunkLength = 32 * kKiB;
 
-bool IsSmall(const Chunk& chunk) { return chunk.range.length <= kMaxSmallChunkLength; }
+// A short chunk of a long read would keep the whole buffer in memory.
+bool IsSmall(const Chunk& chunk) { return chunk.buffer->data.size() <= kMaxSmallChunkLength; }
 
 }  // namespace
 

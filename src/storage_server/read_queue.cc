@@ -4,7 +4,8 @@ namespace fairfs {
 namespace {
 
 // The sweep restarts if a chunk behind it has been demanded for this long, but not more often than this.
-constexpr Duration kRestartAge = 50ms;
+// Readers that begin another pass early thus wait for the others, with which they share the log.
+constexpr Duration kRestartAge = 700ms;
 // Likewise, it jumps to a chunk ahead of it. A stream at lower addresses could hold it back indefinitely.
 constexpr Duration kJumpAge = 300ms;
 // Processes that read back what they wrote concurrently advance through the log together, as long as the

@@ -28,9 +28,9 @@ struct QueuedWrite {
   std::optional<GroupId> GetGroup() const;
 };
 
-// Serves the file with the oldest operation, and in it the lowest offset. Every disk thus favours the
-// ranks that lag, so they stay together, and the log is nearly in file order. There are two exceptions:
-// the fragments of wide operations go in order of their key, and an overdue write goes first.
+// Serves the file with the oldest operation, and in it the lowest offset from the preceding segment on. Every
+// disk thus favours the ranks that lag, so they stay together, and the log is nearly in file order. There are
+// two exceptions: the fragments of wide operations go in order of their key, and an overdue write goes first.
 class WriteQueue {
  public:
   bool empty() const { return writes_.empty(); }
@@ -47,7 +47,7 @@ class WriteQueue {
   std::vector<std::unique_ptr<QueuedWrite>> RemoveGroup(GroupId group, TimePoint now);
 
  private:
-  using Position = std::tuple<FileId, uint64_t, uint64_t>;  // File, offset and sequence.
+  using Position = std::tuple<FileId, uint32_t, uint64_t, uint64_t>;  // File, segment, offset and sequence.
 
   static std::optional<Position> GetPosition(const QueuedWrite& write, uint64_t sequence);
 
