@@ -26,9 +26,7 @@ constexpr Duration kReviewIntervalPerGroup = 500us;
 constexpr Duration kReviewIntervalAfterMove = 500ms;
 constexpr Duration kReviewIntervalIfComplete = 3s;
 constexpr Duration kReviewStateLifetime = 1s;
-// A mild overload must last this long, doubled for each earlier move, so that no segment chases noise for
-// long.
-constexpr Duration kMildOverloadTime = 600ms;
+// Each earlier move doubles Overload::min_age, so that no segment chases noise for long.
 constexpr size_t kMaxDoublingCount = 4;
 constexpr size_t kMaxQueuedReviewCount = 16384;
 constexpr size_t kReviewsPerSlice = 8;
@@ -265,8 +263,7 @@ void SegmentMover::ReviewSegment(const GrowingObject& growing) {
     const TimePoint time = earlier_times.try_emplace(overload.disk, now).first->second;
     state.overload_times[overload.disk] = time;
     search_end_time_ = now + kSearchTime;
-    is_due |= overload.is_severe ||
-              now - time >= kMildOverloadTime * (1 << std::min(layout->moves.size(), kMaxDoublingCount));
+    is_due |= now - time >= overload.min_age * (1 << std::min(layout->moves.size(), kMaxDoublingCount));
   }
   if (!is_due) return;
   std::optional<MovePlan> plan = PlanSegmentMove(problem, *inode, *layout);

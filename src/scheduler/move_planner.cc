@@ -17,6 +17,12 @@ constexpr double kMaxUnsealedRatio = 1.05;
 constexpr double kNarrowToleranceFactor = 2;
 constexpr double kMinRelativeShareToReceive = 0.75;
 constexpr double kMinBacklogFraction = 0.8;
+// A queue is long if the job needs this time to drain it at its present share of the disk, or if it is
+// this multiple of the job's median queue.
+constexpr double kMinDrainSeconds = 0.25;
+constexpr double kMinBacklogRatio = 4;
+constexpr Duration kMinAgeWithLongQueue = 600ms;
+constexpr Duration kMinAgeWithShortQueue = 3s;
 // The moved share is spread over this many distant pairs for each sealed group, which adds about 3% to each.
 constexpr size_t kDistantPairsPerSealedGroup = 16;
 // New partners for more disks than this are not worth their seals if the overloaded groups have a small
@@ -57,10 +63,31 @@ bool HasMemberIn(const MoveProblem& problem, GroupId group, const DiskSet& disks
                              [&](const GroupMember& member) { return disks.contains(member.disk); });
 }
 
-bool IsBacklogged(const PlacementDisk& status, JobId job) {
-  const auto load = std::ranges::find(status.load.jobs, job, &JobLoad::job);
-  return load != status.load.jobs.end() &&
-         std::max(load->backlog_fraction, load->write_fraction) >= kMinBacklogFraction;
+JobLoad GetJobLoad(const MoveProblem& problem, DiskId disk) {
+  const std::vector<JobLoad>& jobs = GetStatus(problem, disk).load.jobs;
+  const auto load = std::ranges::find(jobs, problem.job, &JobLoad::job);
+  return load == jobs.end() ? JobLoad{} : *load;
+}
+
+// The median over the disks with a positive entry in `shares`.
+double ComputeMedianBacklog(const MoveProblem& problem, const std::vector<double>& shares) {
+  std::vector<float> backlogs;
+  for (const DiskInfo& disk : problem.map.disks) {
+    if (shares[disk.id.value] > 0) backlogs.push_back(GetJobLoad(problem, disk.id).write_backlog_s);
+  }
+  std::erase_if(backlogs, [](float backlog_s) { return std::isnan(backlog_s); });
+  std::ranges::sort(backlogs);
+  return backlogs.empty() ? 0 : backlogs[(backlogs.size() - 1) / 2];
+}
+
+// Returns Overload::min_age for a disk that has `share_ratio` times its desired share, or std::nullopt if the
+// job does not wait for that disk.
+std::optional<Duration> ChooseMinAge(const JobLoad& load, double median_backlog_s, double share_ratio) {
+  if (std::max(load.backlog_fraction, load.write_fraction) < kMinBacklogFraction) return std::nullopt;
+  if (load.write_backlog_s <=
+      std::min(kMinDrainSeconds * load.write_fraction, kMinBacklogRatio * median_backlog_s))
+    return kMinAgeWithShortQueue;
+  return share_ratio > kSevereShareRatio ? Duration{} : kMinAgeWithLongQueue;
 }
 
 // Replaces each group on `overloaded` disks by one pair, preferably on disks that the segment does not use.
@@ -205,6 +232,7 @@ std::vector<Overload> FindOverloads(const MoveProblem& problem) {
     for (const GroupMember& member : GetMembers(problem, group)) shares[member.disk.value] += share;
   }
   std::vector<Overload> overloads;
+  std::optional<double> median_backlog_s;
   for (const DiskInfo& disk : problem.map.disks) {
     const double share = shares[disk.id.value];
     // A narrow segment has no desired share of any disk, so it leaves only the much weaker ones.
@@ -213,8 +241,13 @@ std::vector<Overload> FindOverloads(const MoveProblem& problem) {
                           : problem.desired.GetShare(disk.id);
     if (share <= kMaxShareRatio * desired_share) continue;
     const PlacementDisk& status = GetStatus(problem, disk.id);
-    if (status.IsFull() || !disk.IsPlaceable() || disk.is_slow || IsBacklogged(status, problem.job))
-      overloads.push_back({disk.id, share > kSevereShareRatio * desired_share});
+    if (!median_backlog_s) median_backlog_s = ComputeMedianBacklog(problem, shares);
+    const std::optional<Duration> min_age =
+        status.IsFull() || !disk.IsPlaceable() || disk.is_slow
+            ? Duration{}
+            : ChooseMinAge(GetJobLoad(problem, disk.id), *median_backlog_s,
+                           share / std::max(desired_share, 1e-9));
+    if (min_age) overloads.push_back({disk.id, *min_age});
   }
   return overloads;
 }

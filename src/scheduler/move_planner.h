@@ -51,7 +51,8 @@ bool HasLowShare(const DesiredPlacement& desired, DiskId disk);
 
 struct Overload {
   DiskId disk;
-  bool is_severe = false;  // Otherwise it may be noise in the load reports.
+  // How long it must last before a move, because a weak sign may be noise in the load reports.
+  Duration min_age{};
 };
 
 // A segment overloads a disk that is full, draining or slow, and one on which the job's writes queue and

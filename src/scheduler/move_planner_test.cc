@@ -109,6 +109,23 @@ TEST_F(MovePlannerTest, OnlyFullAndDrainingDisksMoveAJobThatDoesNotWait) {
   ExpectDesiredShares();
 }
 
+TEST_F(MovePlannerTest, OnlyALargeExcessWithALongQueueMovesAtOnce) {
+  BuildCluster(8, 1);
+  for (PlacementDisk& status : statuses_) status.load.jobs[0].write_backlog_s = 0.02;
+  const auto get_min_age = [&](double preference, float write_backlog_s) {
+    preferences_[0] = preference;
+    statuses_[0].load.jobs = {
+        {.job = kJob, .write_fraction = 0.5, .backlog_fraction = 1, .write_backlog_s = write_backlog_s}};
+    return FindOverloads({map_, statuses_, DesiredPlacement(PlacePairs()), ComputeGroupShares(layout_), kJob})
+        .at(0)
+        .min_age;
+  };
+  EXPECT_EQ(get_min_age(0.2, 0.5), 0s);
+  EXPECT_EQ(get_min_age(0.2, 0.1), 0s);
+  EXPECT_GT(get_min_age(0.6, 0.5), 0s);
+  EXPECT_GT(get_min_age(0.2, 0.05), get_min_age(0.6, 0.5));
+}
+
 TEST_F(MovePlannerTest, GroupWithASilentMemberIsNotSealed) {
   BuildCluster(8, 1);
   statuses_[3].is_report_overdue = true;

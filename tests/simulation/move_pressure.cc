@@ -23,7 +23,8 @@ void ForgeLoads(SimulatedCluster& cluster, const InterceptedCall& call) {
     report.load.jobs.push_back({.job = MakeJobId("job0"),
                                 .cost_per_s = report.load.streaming_bytes_per_s / 2,
                                 .write_fraction = 1,
-                                .backlog_fraction = 1});
+                                .backlog_fraction = 1,
+                                .write_backlog_s = 1});
   }
   call.request.body = Encode(heartbeat);
 }

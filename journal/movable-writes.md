@@ -1,0 +1,87 @@
+# Movable writes
+
+## Problem
+
+A layout bound data that was not written yet. When each rank writes its own region, all segments are placed in the first
+second, and one disk then sets the pace: at c1e1159, in virtual time, `narrow-late-segmented` got 28% of its limit with
+writes of 6.4 s, and `slow-disk-at-peak` 29% with writes of 4.7 s. A placed file also got `ENOSPC` when two of eight
+servers were full.
+
+## Options
+
+- **Sealing** (chosen; [docs/moves.md](../docs/moves.md)). Freeze what some objects hold, and place the rest again.
+- **Small extents** (`experiments/small-extents.patch`). Place 2 MiB on up to eight groups as each writer advances. It needs
+  no new protocol, and never moves anything.
+- **Another member for new writes** (not built). A group would hold different data on different members, which breaks
+  "any synced member serves reads", the digests of catch-up and whole-group repair. It also cannot serve two jobs that
+  need different disks.
+
+Virtual time, one run each, with the scheduler before 69639da. `experiments/move-measurements.patch` has the hooks.
+
+| | Fixed layouts | Sealing | Extents of 2 MiB |
+| --- | --- | --- | --- |
+| `slow-disk-at-peak`, 12 s: MiB/s; slowest write | 277; 5.5 s | **759; 2.6 s** | 492; 4.2 s |
+| The same: layout requests; segments allocated | | 805; 107, and 39 moves that logged 19 kB | 3,672; 3,728 |
+| `narrow-late-segmented`, 8 s: wide job; narrow job; slowest write | 634; 134; 4.1 s | **1,258; 170; 0.7 s** | 1,260; 142; 0.8 s |
+| `main-job-small`, 8 s: MiB/s; layout requests | 425 | **425**, no move; 226 | 415; 2,492 |
+| Read-back of 1 MiB writes, interleaved, MiB/s | 1,020 | 912 | 921 |
+| Read-back of 64 KiB writes, by regions, MiB/s | 159 | 150 | 154 |
+
+For read-back, one disk of 16 was slow while the file was written, and had recovered. Moves cost up to 11%; we expect about
+half of that from the disk that holds less, and did not find the rest. The last row is seek-bound in every design.
+We did not tune the extents, nor find out why they do badly with a slow disk; the layouts that clients fetch ahead are a suspect.
+
+### At the lab's size
+
+`scale_model` with 1,536 disks and 2,000 ranks, which fill 582 segments of a 40 TB file at 67 GB/s. CPU times are of an
+`-O1` build on an overloaded machine, without sockets, etcd or RocksDB. Virtual time does not wait for them, so a real
+leader needs about these times for the moves.
+
+| | Leader CPU | Requests | Metadata |
+| --- | --- | --- | --- |
+| Sealing, steady | 9-16% of a core, heartbeats included | No seal | 582 layouts |
+| Sealing, one disk turns slow | 1.8 s more | 9,000 seals | 582 moves; the new layouts total 3.7 MB |
+| Sealing, three servers turn slow | 2.4 s more | 40,500 seals | 582 moves; 5.6 MB |
+| Extents of 8 MiB, steady | 84-121% of a core | 7,900 allocations/s | 4.8 million layouts for each checkpoint (computed) |
+
+Nearly all seals were sent in the first 0.5 s. With interleaved ranks, small extents would also need a layout request for almost every write.
+
+## What made sealing small
+
+The first plan stored a frozen set in each object and logged three steps that a new leader would resume. Neither is needed.
+
+- A seal only raises the object's generation, which truncation already made durable, replicated and merged. So the disk format
+  is unchanged. The held set lives in the layout, and any superset is correct: a few ranges for each segment.
+- A seal without its move does no harm, so a leader that fails, an object that does not answer, and a truncation all just abandon it.
+- A seal does not wait for the queue of the disk that it relieves. It counts the queued writes as held.
+
+## What failed
+
+| Attempt | Result | Now |
+| --- | --- | --- |
+| The disk's rate as an average of 128 transfers | Slowest write 3.7-4.5 s: the whole job had queued there before the plan changed | Six deviant transfers replace the average and send a heartbeat. With eight and no extra heartbeat: 2.6-3.2 s; now 1.6-2.4 s at four times of the fault |
+| That rule on CPU-starved servers | 214 moves in 20 s on real processes, against 6 without it | It is off while timers are late |
+| A slow disk keeps its proportional share | Its backlog never drained: 647 MiB/s over 12 s | No share while it is stalled or listed as slow: 745 |
+| Move whenever the plan differs | `ensemble-day`: 260 moves in 14 s, and 1% less throughput | The same disk must stay overloaded: 20 moves |
+| Move at once for any large excess | `main-job`: 28 moves in 7 s, and 2,813 MiB/s against 2,996. Real processes lost 5% | The steadier plan of 69639da cut that to 0-3 moves in 4 s. A move at once now also needs a long queue |
+| The reserve of a full disk for any write near stored data | `ENOSPC` at 63% full | Only for stripe units that hold data |
+| Ask only the overloaded disk for its growing objects | By calculation, a rank with 1 MiB units reaches each of 1,536 disks once in 23 s | After a first finding, other disks are asked too |
+
+## Filling a cluster
+
+Five disks of 64 to 256 MiB, a narrow writer, and a checkpoint of 1 to 100 ranks with writes of 47 kB to 1.5 MiB: in 19 of 20
+combinations the first `ENOSPC` came at 95.2% to 99.7% of the capacity. With 24 ranks and 1.5 MiB it came at 91.3%, because
+half-written 1 MiB units used up a reserve of under 4 MiB.
+
+## Faults
+
+`fairfs_simulate --move-pressure` passed 1,000 seeds of the first version and 1,500 of a later one. Of 100 seeds, this many detect
+each mutation of the code:
+
+| Mutation | Seeds |
+| --- | --- |
+| The size query ignores the new groups | 50 |
+| A stale client may read a hole | 35 |
+| Clients get the new generation before step 3 | 22 |
+| A seal omits the writes in progress | 2 |
+| Step 3 ignores a truncation | 1 |
