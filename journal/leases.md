@@ -30,8 +30,9 @@ notification. I rejected a short read and the reply to `lseek`'s own request, be
 touched the inode meanwhile, and then returns zeros or 2^62. So the agent looks the file up through the mount and checks the result.
 
 A write is announced after it is durable, not before. A holder can then refresh and keep its lease, and a writer never drains.
-Write leases do not expire, because overwrites must continue without metadata servers. That leaves the case of a client
-that is cut off from all three but not from storage. Closing it needs either a fence at the storage servers or a wait of 20 s.
+Overwrites must continue without metadata servers, so at first write leases did not expire, and a writer that was cut off from all
+three left other mounts' pages stale. Now they expire like the others, and such a writer asks storage servers whether they hear a leader.
+That costs one poll every 1.1 s for each library client that is writing, which is over 100,000 a second at 128,000 clients; I have not measured that.
 
 ## Names
 

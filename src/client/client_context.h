@@ -24,7 +24,7 @@ struct ClientContext {
         storage(executor, transport, map_cache, metadata.client_id()),
         session(executor, metadata),
         leases(
-            executor, metadata,
+            executor, transport, metadata, map_cache,
             [this](const LeaseNotice& notice, NoticeCallback done) {
               HandleWriteNotice(notice, std::move(done));
             },

@@ -2,13 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/cluster_messages.h"
+
 namespace fairfs {
 namespace {
 
 constexpr Duration kTicketLifetime = 10s;
 constexpr Duration kTickInterval = 500ms;
-// After a longer gap between two ticks, a notice may have gone unanswered for kLeaseExpiryTime.
-constexpr Duration kMaxTickGap = 2s;
 
 template <typename T>
 std::vector<T> TakePollItems(std::vector<T>& items) {
@@ -20,10 +20,12 @@ std::vector<T> TakePollItems(std::vector<T>& items) {
 
 }  // namespace
 
-LeaseClient::LeaseClient(Executor& executor, MetadataClient& metadata, NoticeHandler handle_write_notice,
+LeaseClient::LeaseClient(Executor& executor, Transport& transport, MetadataClient& metadata,
+                         const ClusterMapCache& map_cache, NoticeHandler handle_write_notice,
                          Task handle_registration)
     : executor_(executor),
       metadata_(metadata),
+      witness_(executor, transport, map_cache),
       handle_write_notice_(std::move(handle_write_notice)),
       handle_registration_(std::move(handle_registration)) {}
 
@@ -35,7 +37,6 @@ void LeaseClient::StartCaching(LeaseCache& cache) {
 void LeaseClient::AddUser() {
   ++user_count_;
   if (std::exchange(is_polling_, true)) return;
-  tick_time_ = executor_.GetTime();
   failure_count_ = 0;
   ScheduleTick();
   SendPoll();
@@ -46,15 +47,29 @@ bool LeaseClient::Stop() {
   return std::exchange(epoch_, 0) != 0;
 }
 
-bool LeaseClient::IsPaused() const { return executor_.GetTime() - tick_time_ > kMaxTickGap; }
-
 bool LeaseClient::IsLeaderUnreachable() const {
-  return is_stopped_ || (failure_count_ != 0 && !IsPaused() &&
-                         executor_.GetTime() - first_failure_time_ >= kLeaderUnreachableTime);
+  return is_stopped_ ||
+         (failure_count_ != 0 && executor_.GetTime() - first_failure_time_ >= kLeaderUnreachableTime);
 }
 
-bool LeaseClient::IsWriteGenerationCurrent(uint64_t generation) const {
-  return generation == write_generation_ && !IsPaused();
+bool LeaseClient::HaveAllLeasesExpired() {
+  const std::optional<LeaderWitness::Outage> outage = witness_.FindOutage();
+  return outage && outage->length >= kLeaseExpiryTime + kHeartbeatInterval;
+}
+
+bool LeaseClient::MayWriteWithoutLeader(uint64_t generation) {
+  const std::optional<LeaderWitness::Outage> outage = witness_.FindOutage();
+  // A leader that stopped before it could give up on this writer has granted no conflicting lease.
+  return is_stopped_ || HaveAllLeasesExpired() ||
+         (outage && generation == write_generation_ && outage->start_time < confirmed_until_);
+}
+
+void LeaseClient::ConfirmWriteLeases() {
+  if (cache_ != nullptr || epoch_ == 0 || confirmed_until_ - executor_.GetTime() > kFileLeaseDuration / 2 ||
+      std::exchange(is_confirming_, true)) {
+    return;
+  }
+  SchedulePoll();
 }
 
 void LeaseClient::WaitForRegistration(Task done) {
@@ -87,11 +102,6 @@ void LeaseClient::Release(const LeaseRelease& release) {
 void LeaseClient::ScheduleTick() {
   if (!is_polling_ || is_stopped_ || std::exchange(is_tick_scheduled_, true)) return;
   executor_.ScheduleAfter(kTickInterval, [this] {
-    if (IsPaused()) {
-      ++write_generation_;
-      first_failure_time_ = executor_.GetTime();
-    }
-    tick_time_ = executor_.GetTime();
     is_tick_scheduled_ = false;
     ScheduleTick();
     RunRegistrationWaiters();
@@ -113,11 +123,14 @@ void LeaseClient::SendPoll() {
                             .epoch = epoch_,
                             .incarnation = incarnation_,
                             .is_caching = cache_ != nullptr,
+                            .is_urgent = is_confirming_,
                             .received_sequence = received_sequence_,
                             .acknowledgements = TakePollItems(acknowledgements_),
                             .releases = TakePollItems(releases_)};
   if (!acknowledgements_.empty() || !releases_.empty()) SchedulePoll();
-  const Duration poll_time = epoch_ == 0 ? 0s : cache_ != nullptr ? kCachingPollTime : kWriterPollTime;
+  const Duration poll_time = epoch_ == 0 || is_confirming_ ? 0s
+                             : cache_ != nullptr           ? kCachingPollTime
+                                                           : kWriterPollTime;
   auto handle_reply = [this, request, number = ++poll_number_,
                        send_time = executor_.GetTime()](Result<PollLeasesReply> reply) {
     if (is_stopped_ || request.incarnation != incarnation_ || request.epoch != epoch_) return;
@@ -155,6 +168,9 @@ void LeaseClient::HandlePollReply(const PollLeasesRequest& request, TimePoint se
   for (const LeaseNotice& notice : reply.notices) {
     if (notice.sequence > received_sequence_) HandleNotice(notice);
   }
+  // After the notices, which may end some of the leases.
+  confirmed_until_ = std::max(confirmed_until_, send_time + reply.duration);
+  if (request.is_urgent) is_confirming_ = false;
   RunRegistrationWaiters();
 }
 

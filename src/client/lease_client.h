@@ -6,13 +6,13 @@
 #include <array>
 #include <deque>
 
+#include "client/leader_witness.h"
 #include "client/metadata_client.h"
 #include "protocol/lease_messages.h"
 
 namespace fairfs {
 
-// A client stops waiting for a lease once no leader has answered for this long. If the metadata servers are
-// down, every lease has expired by then.
+// A client stops waiting for its registration once no leader has answered for this long.
 inline constexpr Duration kLeaderUnreachableTime = 5s;
 
 // The argument says whether the holder retains a kContents lease.
@@ -44,8 +44,8 @@ class LeaseClient {
  public:
   // `handle_write_notice` gets kRevokeWrite and kDrainWrites. `handle_registration` runs at the start of each
   // epoch.
-  LeaseClient(Executor& executor, MetadataClient& metadata, NoticeHandler handle_write_notice,
-              Task handle_registration);
+  LeaseClient(Executor& executor, Transport& transport, MetadataClient& metadata,
+              const ClusterMapCache& map_cache, NoticeHandler handle_write_notice, Task handle_registration);
 
   // Registers as a caching holder. Must precede all other calls.
   void StartCaching(LeaseCache& cache);
@@ -58,7 +58,10 @@ class LeaseClient {
   // Whether the kInode and kContents leases of the current epoch may be used now.
   bool IsValid() const { return epoch_ != 0 && !has_expired_ && executor_.GetTime() < expiry_time_; }
   Duration GetRemainingTime() const { return IsValid() ? expiry_time_ - executor_.GetTime() : 0s; }
+  bool IsPollFailing() const { return failure_count_ != 0; }
   bool IsLeaderUnreachable() const;
+  // Whether the cluster has had no leader for so long that no client has a lease. False at the first call.
+  bool HaveAllLeasesExpired();
   // Runs `done` once IsValid or IsLeaderUnreachable holds; at once if it does now.
   void WaitForRegistration(Task done);
 
@@ -66,9 +69,15 @@ class LeaseClient {
   // Whether a grant in the reply to the request of `ticket` is still in force. `kind` is the notice that
   // would have ended it.
   bool IsGrantCurrent(const LeaseTicket& ticket, FileId file, NoticeKind kind) const;
-  // A kWrite lease does not expire, so that writes continue while the metadata servers are down. It ends
-  // when the leader may have stopped waiting for this client.
-  bool IsWriteGenerationCurrent(uint64_t generation) const;
+  // Whether a kWrite lease that was granted in `generation` may be used now.
+  bool IsWriteLeaseValid(uint64_t generation) const {
+    return generation == write_generation_ && executor_.GetTime() < confirmed_until_;
+  }
+  // Whether no other client can have a kContents lease, because the cluster has no leader. Writes then
+  // continue.
+  bool MayWriteWithoutLeader(uint64_t generation);
+  // Renews the kWrite leases early. A client without a cache polls too seldom for that while it is idle.
+  void ConfirmWriteLeases();
 
   // Sent with the next poll.
   void Release(const LeaseRelease& release);
@@ -83,10 +92,10 @@ class LeaseClient {
   void EndEpoch();
   void RunRegistrationWaiters();
   void ScheduleTick();
-  bool IsPaused() const;
 
   Executor& executor_;
   MetadataClient& metadata_;
+  LeaderWitness witness_;
   NoticeHandler handle_write_notice_;
   Task handle_registration_;
   LeaseCache* cache_ = nullptr;
@@ -98,6 +107,8 @@ class LeaseClient {
   uint64_t incarnation_ = 0;
   uint64_t write_generation_ = 1;
   TimePoint expiry_time_;
+  TimePoint confirmed_until_;  // The leader waits for this holder until then.
+  bool is_confirming_ = false;
   TimerId expiry_timer_{};
   bool has_expired_ = false;
   bool is_emptying_cache_ = false;
@@ -107,7 +118,6 @@ class LeaseClient {
   bool is_poll_scheduled_ = false;
   uint32_t failure_count_ = 0;
   TimePoint first_failure_time_;
-  TimePoint tick_time_;
   bool is_tick_scheduled_ = false;
 
   uint64_t received_sequence_ = 0;

@@ -176,17 +176,33 @@ TEST_F(LeaseTest, IsolatedWriterDelaysContentsLeaseByUnderThreeSeconds) {
   EXPECT_LT(executor.GetTime() - start_time, 3s);
 }
 
-TEST_F(LeaseTest, ReturningWriterAnnouncesWhatItWroteWhileCutOff) {
+TEST_F(LeaseTest, WriterThatIsCutOffAcknowledgesOnlyAfterItsNotice) {
   const auto writer = Open(first);
   const auto reader = OpenForReading(second);
+  ASSERT_OK(Write(*writer, 0, "old"));
   drop_message = [](const Envelope& envelope) {
     return std::set{envelope.source, envelope.destination} == std::set<std::string_view>{"first", "metadata"};
   };
   ASSERT_TRUE(AcquireContentsLease(*reader));
-  ASSERT_OK(Write(*writer, 0, "data"));
+  std::optional<size_t> notice_count;
+  writer->Write(0, std::string_view("new"), {}, [&](const Result<void>& written) {
+    EXPECT_OK(written);
+    notice_count = cache.notices.size();
+  });
+  executor.RunFor(15s);
+  EXPECT_FALSE(notice_count);
   drop_message = nullptr;
   executor.RunFor(7s);
-  EXPECT_EQ(cache.notices, std::vector{NoticeKind::kContentsChanged});
+  EXPECT_GE(notice_count.value_or(0), 1);
+}
+
+TEST_F(LeaseTest, ActiveWriterContinuesThroughOutageOfMetadataServers) {
+  const auto writer = Open(first);
+  for (int index = 0; index < 100; ++index) {
+    if (index == 30) isolated_hosts.insert("metadata");
+    ASSERT_OK(Write(*writer, 0, "data", {.timeout = 500ms}));
+    executor.RunFor(100ms);
+  }
 }
 
 TEST_F(LeaseTest, ReaderOfSequentialWriterSeesNoGap) {

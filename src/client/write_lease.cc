@@ -5,7 +5,8 @@
 namespace fairfs {
 namespace {
 
-constexpr Duration kReachabilityCheckInterval = 250ms;
+constexpr Duration kOutageCheckInterval = 10ms;
+constexpr Duration kUsualAnnouncementTime = 100ms;
 
 }  // namespace
 
@@ -42,6 +43,11 @@ void WriteLease::Reclaim() {
   Announce();
 }
 
+uint64_t WriteLease::BeginWrite() {
+  context_.leases.ConfirmWriteLeases();
+  return writes_.Allocate();
+}
+
 void WriteLease::EndWrite(uint64_t sequence) {
   if (!IsHeld()) {
     ++ended_count_;
@@ -70,6 +76,7 @@ void WriteLease::WaitForAnnouncement(const Deadline& deadline, Callback<void> do
 
 void WriteLease::Announce() {
   if (IsAnnounced() || handles_.empty() || std::exchange(is_announcing_, true)) return;
+  announcement_time_ = context_.executor.GetTime();
   const LeaseTicket ticket = context_.leases.CreateTicket();
   const std::shared_ptr<HandleState> handle = handles_.back();
   handle->CallWithHandle(
@@ -88,14 +95,20 @@ void WriteLease::Announce() {
 }
 
 void WriteLease::RunAnnouncementWaiters() {
-  while (!announcement_waiters_.empty() && (announcement_waiters_.front().first <= announced_count_ ||
-                                            context_.leases.IsLeaderUnreachable() || handles_.empty())) {
+  // An announcement normally ends soon, and the storage servers need not be asked.
+  const bool is_overdue =
+      context_.leases.IsPollFailing() ||
+      (is_announcing_ && context_.executor.GetTime() - announcement_time_ >= kUsualAnnouncementTime);
+  const bool is_waived =
+      handles_.empty() || IsHeld() || (is_overdue && context_.leases.MayWriteWithoutLeader(generation_));
+  while (!announcement_waiters_.empty() &&
+         (is_waived || announcement_waiters_.front().first <= announced_count_)) {
     Callback<void> done = std::move(announcement_waiters_.front().second);
     announcement_waiters_.pop_front();
     done({});
   }
   if (announcement_waiters_.empty() || std::exchange(is_check_scheduled_, true)) return;
-  context_.executor.ScheduleAfter(kReachabilityCheckInterval, [this, self = shared_from_this()] {
+  context_.executor.ScheduleAfter(kOutageCheckInterval, [this, self = shared_from_this()] {
     is_check_scheduled_ = false;
     RunAnnouncementWaiters();
   });

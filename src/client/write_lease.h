@@ -23,21 +23,21 @@ class WriteLease : public std::enable_shared_from_this<WriteLease> {
   void Reclaim();
 
   // Returns the sequence for EndWrite.
-  uint64_t BeginWrite() { return writes_.Allocate(); }
+  uint64_t BeginWrite();
   // Starts the announcement, unless the lease is held.
   void EndWrite(uint64_t sequence);
   // Runs `done` once the writes that have begun have ended.
   void WaitForWrites(Task done);
 
   bool IsAnnounced() const { return announced_count_ == ended_count_; }
-  // Invokes `done` once the writes that have ended are announced, or no leader can be reached.
+  // Invokes `done` once the writes that have ended are announced, or the cluster has no leader.
   void WaitForAnnouncement(const Deadline& deadline, Callback<void> done);
 
   void DiscardWaiters();
 
  private:
   void RecordGrant(const LeaseTicket& ticket, const LeaseGrant& grant);
-  bool IsHeld() const { return context_.leases.IsWriteGenerationCurrent(generation_); }
+  bool IsHeld() const { return context_.leases.IsWriteLeaseValid(generation_); }
   void Announce();
   void RunAnnouncementWaiters();
 
@@ -54,6 +54,7 @@ class WriteLease : public std::enable_shared_from_this<WriteLease> {
   uint64_t ended_count_ = 0;  // Of writes that ended without the lease.
   uint64_t announced_count_ = 0;
   bool is_announcing_ = false;
+  TimePoint announcement_time_;
   bool is_check_scheduled_ = false;
   std::deque<std::pair<uint64_t, Callback<void>>> announcement_waiters_;
 };

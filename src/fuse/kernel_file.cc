@@ -373,7 +373,7 @@ bool KernelFile::EndPageRead(uint32_t thread_id, uint64_t lease_generation, uint
   const bool is_short = data->size() < length;
   if (lease_generation != 0 && (lease_generation != lease_generation_ || !IsExact())) return false;
   // Only an exact size ends a splice before the zeros that follow a short read.
-  if (lease_generation == 0 && !is_handle_lost_ && (is_short || !leases_.IsLeaderUnreachable())) return false;
+  if (lease_generation == 0 && !is_handle_lost_ && (is_short || IsExact() || !MayReadPages())) return false;
   if (is_short) RecordSizeAccess(thread_id);
   if (lease_generation == 0 && !std::exchange(is_invalidation_scheduled_, true)) {
     context_.executor.ScheduleAfter(kUnleasedPageLifetime, [this, self = shared_from_this()] {

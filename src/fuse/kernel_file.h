@@ -64,7 +64,7 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   uint64_t size() const { return size_; }
   uint64_t grant_number() const { return grant_number_; }
   // Runs `done` once IsExact holds or `options` is cancelled, or no client can change the file because
-  // no leader can be reached. `thread_id` waits for a reply meanwhile.
+  // the cluster has no leader. `thread_id` waits for a reply meanwhile.
   void WaitUntilExact(uint32_t thread_id, const CallOptions& options, Task done);
 
   // Returns `attributes` with the size for a reply that the kernel applies and no caller sees.
@@ -130,7 +130,10 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
 
   bool HasLease() const { return grant_number_ != 0 && leases_.IsValid(); }
   bool HasHandle(bool (*predicate)(const MountHandle&)) const;
-  bool MayReadPages() const { return IsExact() || (had_no_other_writer_ && leases_.IsLeaderUnreachable()); }
+  bool MayReadPages() const {
+    return IsExact() ||
+           (had_no_other_writer_ && leases_.IsLeaderUnreachable() && leases_.HaveAllLeasesExpired());
+  }
   bool NeedsSize() const;
   bool NeedsLease() const;
   void MakeUnbounded(bool is_applied_by_agent = false);

@@ -12,8 +12,9 @@ constexpr size_t kMaxLeaseCount = 32'000'000;
 // A writer and its reader, which may have a writable handle too. More writers write in no order.
 constexpr size_t kMaxDrainedWriterCount = 2;
 constexpr Duration kContentionPeriod = 500ms;
-// By then each writer has noticed the new leader, also if the old one was paused during its poll.
-constexpr Duration kWriterGraceTime = kWriterPollTime + kPollReplyTimeout + 500ms;
+// By then no writer relies on a lease of the old leader, or on a storage server's word that there is no
+// leader.
+constexpr Duration kWriterGraceTime = kLeaseExpiryTime;
 
 // Opening a file for reading changes only `handle_count`, which no holder caches.
 size_t ComputeInodeDigest(Inode inode) {

@@ -81,6 +81,7 @@ void LeaseHolders::HandlePoll(const Peer& peer, const PollLeasesRequest& request
   AnswerPoll(*holder);
   holder->poll_time = executor_.GetTime();
   holder->poll = std::move(done);
+  if (request.is_urgent) AnswerPoll(*holder);
   ScheduleTimer(*holder);
 }
 

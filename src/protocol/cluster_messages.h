@@ -102,4 +102,15 @@ struct FindDeletedFilesRequest {
   std::vector<FileId> files;
 };
 
+struct LeaderSilence {
+  Duration duration{};
+};
+
+// Asks a storage shard how long ago a leader last answered its heartbeat, or else the shard started.
+struct GetLeaderSilenceRequest {
+  static constexpr MessageType kType = 120;
+  static constexpr Access kAccess = Access::kAnyPeer;
+  using Reply = LeaderSilence;
+};
+
 }  // namespace fairfs

@@ -8,7 +8,7 @@
 
 namespace fairfs {
 
-// From the time at which a caching holder sends a poll, on its own clock.
+// From the time at which a holder sends a poll, on its own clock.
 inline constexpr Duration kFileLeaseDuration = 2200ms;
 // The longest wait of the leader for a holder. Allows for clock rates that differ by 20%.
 inline constexpr Duration kLeaseExpiryTime = kFileLeaseDuration * 6 / 5;
@@ -89,6 +89,7 @@ struct PollLeasesRequest {
   LeaseEpoch epoch = 0;      // Zero registers the holder, and states that it caches nothing.
   uint64_t incarnation = 0;  // Increases with each registration.
   bool is_caching = false;   // False for a client that holds only kWrite leases.
+  bool is_urgent = false;    // Answered at once.
   uint64_t received_sequence = 0;
   std::vector<NoticeAcknowledgement> acknowledgements;
   std::vector<LeaseRelease> releases;

@@ -29,6 +29,7 @@ void HeartbeatSender::SendHeartbeat() {
   request.disks = listener_.BuildDiskReports();
   leader_.Send(request, kLeaderTimeout, [this](Result<HeartbeatReply> reply) {
     if (!reply) return;
+    reply_time_ = executor_.GetTime();
     ApplyUpdate(reply->map_update);
     if (reply->job_table && reply->job_table->version > job_table_version_) {
       job_table_version_ = reply->job_table->version;

@@ -30,6 +30,8 @@ class HeartbeatSender {
 
   const ClusterMap& map() const { return map_; }
 
+  LeaderSilence GetLeaderSilence() const { return {executor_.GetTime() - reply_time_}; }
+
   bool CanWaitForRefresh() const;
   // Fetches the map ahead of the next heartbeat, then runs `task`, whether or not that succeeded.
   void RunAfterRefresh(Task task);
@@ -43,6 +45,7 @@ class HeartbeatSender {
   Listener& listener_;
   HeartbeatRequest identity_;
   ClusterMap map_;
+  TimePoint reply_time_ = executor_.GetTime();
   uint64_t job_table_version_ = 0;
   std::vector<Task> refresh_tasks_;
   bool is_refreshing_ = false;

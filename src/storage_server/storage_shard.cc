@@ -239,6 +239,8 @@ void StorageShard::RegisterDiskHandlers() {
   dispatcher_.Register<GetClusterMapRequest>([this](const Peer&, GetClusterMapRequest request, auto done) {
     done(map().GetChangesSince(request.known_version));
   });
+  dispatcher_.Register<GetLeaderSilenceRequest>(
+      [this](const Peer&, const auto&, auto done) { done(heartbeats_.GetLeaderSilence()); });
   dispatcher_.Register<GetShardStatisticsRequest>(
       [this](const Peer&, auto, auto done) { done(BuildStatistics()); });
   dispatcher_.Register<AdmitCopyRequest>(
