@@ -1,7 +1,7 @@
 """The commands, links and configuration files of the manual.
 
-A block fenced `sh` is run. One fenced `bash` takes too long, so only its scripts, files and options
-are checked.
+A block fenced `sh` is run. One fenced `bash` takes too long or requires a failed cluster, so only its
+scripts, files and options are checked.
 """
 import os
 import re
