@@ -5,11 +5,17 @@
 #include <openssl/pem.h>
 
 #include <csignal>
+#include <cstdlib>
 
 #include "common/parse.h"
 
 namespace fairfs {
 namespace {
+
+// Makes gRPC resolve host names with getaddrinfo, as all other connections do. Its default resolver, c-ares,
+// bypasses NSS and queries DNS even for a name in /etc/hosts, which can outlast the timeout of a request.
+// gRPC has no API for this setting, and setenv is safe only before the first thread starts.
+[[gnu::constructor]] void SelectSystemResolver() { setenv("GRPC_DNS_RESOLVER", "native", /*replace=*/0); }
 
 template <typename T, void (*Free)(T*)>
 std::unique_ptr<T, void (*)(T*)> ParsePem(const std::string& text,
