@@ -83,7 +83,8 @@ class Benchmark:
     def run_stream(self) -> Iterator[None]:
         with ExitStack() as stack:
             for index in range(STREAM_PROCESS_COUNT):
-                command = ["sh", "-c", STREAM_SCRIPT, str(self.mounts[index % MOUNT_COUNT] / f"stream-{index}")]
+                path = self.mounts[index % MOUNT_COUNT] / f"stream-{index}"
+                command = ["sh", "-c", STREAM_SCRIPT, str(path)]
                 environment = os.environ | {"FAIRFS_JOB": "stream"}
                 process = stack.enter_context(subprocess.Popen(command, env=environment, process_group=0))
                 stack.callback(os.killpg, process.pid, signal.SIGKILL)
@@ -95,8 +96,8 @@ class Benchmark:
         for name, value in (MPI_PARAMETERS | {"io": self.options.implementation}).items():
             command += ["--mca", name, value]
         for mount in self.mounts:
-            command += ["-n", str(rank_count // MOUNT_COUNT), "--wdir", str(mount), *self.options.wrapper.split()]
-            command += [str(self.workload), action, row.interface, "checkpoint"]
+            command += ["-n", str(rank_count // MOUNT_COUNT), "--wdir", str(mount)]
+            command += [*self.options.wrapper.split(), str(self.workload), action, row.interface, "checkpoint"]
             command += [str(self.options.fields), str(row.aggregator_count), ":"]
         variables = {"FAIRFS_JOB": "model", "FAIRFS_WRITE_BEHIND": row.write_behind}
         return float(subprocess.check_output(command[:-1], env=os.environ | variables, text=True))
@@ -122,10 +123,10 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--program", default=str(ROOT / "build/bin/fairfs"), help="of any release")
     parser.add_argument("--rows", default="", help=f"a regular expression; the rows are {', '.join(ROWS)}")
-    parser.add_argument("--fields", type=int, default=8, help=f"the checkpoint's size, in {FIELD_SIZE_MIB} MiB")
+    parser.add_argument("--fields", type=int, default=8, help=f"each has {FIELD_SIZE_MIB} MiB")
     parser.add_argument("--implementation", choices=["ompio", "romio321"], default="ompio")
     parser.add_argument("--mount-option", action="append", default=[])
-    parser.add_argument("--wrapper", default="", help="a command that runs each rank, such as `env NAME=VALUE`")
+    parser.add_argument("--wrapper", default="", help="a command that runs each rank, such as strace")
     options = parser.parse_args()
     with ExitStack() as stack:
         benchmark = Benchmark(options, stack)

@@ -1,8 +1,9 @@
 /* Writes or verifies a checkpoint and prints its MiB/s, from the open to the end of the close.
  * Usage: mpi_workload write|read mpi-io|pnetcdf|hdf5|rows|pieces PATH FIELD_COUNT AGGREGATOR_COUNT
  *
- * The first four use 3D fields, with the ranks on a 2D grid; `rows` uses independent MPI-IO. `pieces` interleaves
- * the ranks' pieces with pwrite, as IOR's hard test does, and a restart reads those of the opposite rank. */
+ * The first four use 3D fields, with the ranks on a 2D grid; `rows` uses independent MPI-IO. `pieces`
+ * interleaves the ranks' pieces with pwrite, as IOR's hard test does, and a restart reads those of the
+ * opposite rank. */
 #include <fcntl.h>
 #include <hdf5.h>
 #include <mpi.h>
@@ -50,8 +51,9 @@ static void DivideFields(Workload* work) {
     work->start[axis + 1] = position[axis] * length / grid[axis];
     work->count[axis + 1] = (position[axis] + 1) * length / grid[axis] - work->start[axis + 1];
   }
-  work->value_count = work->is_pieces ? CountFieldValues() / work->rank_count / kValuesPerPiece * kValuesPerPiece
-                                      : (size_t)work->count[0] * work->count[1] * work->count[2];
+  work->value_count = work->is_pieces
+                          ? CountFieldValues() / work->rank_count / kValuesPerPiece * kValuesPerPiece
+                          : (size_t)work->count[0] * work->count[1] * work->count[2];
 }
 
 /* Returns the position in the checkpoint of this rank's value number `index`, which is also its value. */
@@ -79,10 +81,11 @@ static void TransferPieces(const Workload* work) {
 static void TransferWithMpiIo(const Workload* work, bool is_collective) {
   MPI_File_set_errhandler(MPI_FILE_NULL, MPI_ERRORS_ARE_FATAL);
   MPI_File file = MPI_FILE_NULL;
-  MPI_File_open(MPI_COMM_WORLD, work->path, work->is_write ? MPI_MODE_WRONLY | MPI_MODE_CREATE : MPI_MODE_RDONLY,
-                work->hints, &file);
+  MPI_File_open(MPI_COMM_WORLD, work->path,
+                work->is_write ? MPI_MODE_WRONLY | MPI_MODE_CREATE : MPI_MODE_RDONLY, work->hints, &file);
   MPI_Datatype block = MPI_DATATYPE_NULL;
-  MPI_Type_create_subarray(kDimensionCount, kFieldShape, work->count, work->start, MPI_ORDER_C, MPI_DOUBLE, &block);
+  MPI_Type_create_subarray(kDimensionCount, kFieldShape, work->count, work->start, MPI_ORDER_C, MPI_DOUBLE,
+                           &block);
   MPI_Type_commit(&block);
   if (is_collective) MPI_File_set_view(file, 0, MPI_DOUBLE, block, "native", work->hints);
   const int count = is_collective ? (int)work->value_count : work->count[2];
@@ -90,9 +93,11 @@ static void TransferWithMpiIo(const Workload* work, bool is_collective) {
     double* values = &work->values[index];
     const MPI_Offset offset = (MPI_Offset)(is_collective ? index : GetPosition(work, index) * sizeof(double));
     if (work->is_write) {
-      (is_collective ? MPI_File_write_at_all : MPI_File_write_at)(file, offset, values, count, MPI_DOUBLE, MPI_STATUS_IGNORE);
+      (is_collective ? MPI_File_write_at_all : MPI_File_write_at)(file, offset, values, count, MPI_DOUBLE,
+                                                                  MPI_STATUS_IGNORE);
     } else {
-      (is_collective ? MPI_File_read_at_all : MPI_File_read_at)(file, offset, values, count, MPI_DOUBLE, MPI_STATUS_IGNORE);
+      (is_collective ? MPI_File_read_at_all : MPI_File_read_at)(file, offset, values, count, MPI_DOUBLE,
+                                                                MPI_STATUS_IGNORE);
     }
   }
   MPI_Type_free(&block);
@@ -106,7 +111,8 @@ static void TransferWithPnetcdf(const Workload* work) {
     int dimensions[kDimensionCount];
     CHECK(ncmpi_create(MPI_COMM_WORLD, work->path, NC_64BIT_DATA, work->hints, &file) == NC_NOERR);
     for (int axis = 0; axis < kDimensionCount; ++axis) {
-      CHECK(ncmpi_def_dim(file, (char[]){"zyx"[axis], '\0'}, kFieldShape[axis], &dimensions[axis]) == NC_NOERR);
+      CHECK(ncmpi_def_dim(file, (char[]){"zyx"[axis], '\0'}, kFieldShape[axis], &dimensions[axis]) ==
+            NC_NOERR);
     }
     for (int field = 0, variable = 0; field < work->field_count; ++field) {
       char name[32];
@@ -144,11 +150,12 @@ static void TransferWithHdf5(const Workload* work) {
     char name[32];
     snprintf(name, sizeof(name), "field%d", field);
     double* values = &work->values[field * work->value_count];
-    const hid_t dataset = work->is_write
-                              ? H5Dcreate2(file, name, H5T_NATIVE_DOUBLE, file_space, H5P_DEFAULT, H5P_DEFAULT, H5P_DEFAULT)
-                              : H5Dopen2(file, name, H5P_DEFAULT);
-    CHECK((work->is_write ? H5Dwrite(dataset, H5T_NATIVE_DOUBLE, memory_space, file_space, transfer, values)
-                          : H5Dread(dataset, H5T_NATIVE_DOUBLE, memory_space, file_space, transfer, values)) >= 0);
+    const hid_t dataset = work->is_write ? H5Dcreate2(file, name, H5T_NATIVE_DOUBLE, file_space, H5P_DEFAULT,
+                                                      H5P_DEFAULT, H5P_DEFAULT)
+                                         : H5Dopen2(file, name, H5P_DEFAULT);
+    CHECK((work->is_write
+               ? H5Dwrite(dataset, H5T_NATIVE_DOUBLE, memory_space, file_space, transfer, values)
+               : H5Dread(dataset, H5T_NATIVE_DOUBLE, memory_space, file_space, transfer, values)) >= 0);
     CHECK(H5Dclose(dataset) >= 0);
   }
   CHECK((!work->is_write || H5Fflush(file, H5F_SCOPE_GLOBAL) >= 0) && H5Fclose(file) >= 0 && H5close() >= 0);
@@ -166,7 +173,8 @@ int main(int argument_count, char** arguments) {
   MPI_Comm_size(MPI_COMM_WORLD, &work.rank_count);
   MPI_Info_create(&work.hints);
   MPI_Info_set(work.hints, "cb_nodes", arguments[5]);
-  MPI_Info_set(work.hints, "cb_config_list", "*:*"); /* ROMIO otherwise allows one aggregator for each host. */
+  MPI_Info_set(work.hints, "cb_config_list",
+               "*:*"); /* ROMIO otherwise allows one aggregator for each host. */
   DivideFields(&work);
   const size_t value_count = work.field_count * work.value_count;
   work.values = malloc(value_count * sizeof(double));
