@@ -18,8 +18,10 @@ constexpr uint64_t kPairCountAtMaxBytes = 1024;
 constexpr size_t kMaxPairCount = 4096;
 // This many files with consecutive seeds take their pairs from one matching, so that they cover it evenly.
 constexpr uint64_t kNarrowFilesPerMatching = 64;
-// Each segment of a wide file takes the next matching, so that all partners of a disk share its repair. This
-// prime exceeds the size of any block, so consecutive files begin with different matchings.
+// A wide file takes the next matching after this many segments, so that all partners of a disk share its
+// repair. While its writers span a change, each disk commits with two partners (journal/repair-placement.md).
+constexpr uint64_t kSegmentsPerMatching = 16;
+// This prime exceeds the size of any block, so consecutive files begin with different matchings.
 constexpr uint64_t kMatchingsPerFile = 53;
 // A disk's weight falls once the job's backlog there exceeds both this time and this multiple of its mean
 // backlog, and is zero at twice that. See journal/scale.md.
@@ -135,8 +137,9 @@ Result<std::vector<WeightedPair>> PairAllowedDisks(const ClusterMap& map,
   if (!request.disk_preferences.empty()) ReduceStalledWeights(disk_statuses, request, disks);
 
   const size_t stripe_count = request.segment_index == 0 ? 1 : request.policy.stripe_count;
-  const uint64_t seed = stripe_count == 0 ? request.file_seed * kMatchingsPerFile + request.segment_index
-                                          : request.file_seed / kNarrowFilesPerMatching;
+  const uint64_t seed =
+      stripe_count == 0 ? request.file_seed * kMatchingsPerFile + request.segment_index / kSegmentsPerMatching
+                        : request.file_seed / kNarrowFilesPerMatching;
   std::vector<WeightedPair> pairs = PairDisks(disks, seed);
   if (pairs.empty()) {
     // The only disks of a second domain are slow, overloaded or nearly full, but the data needs them.

@@ -89,7 +89,10 @@ TEST_F(PlacementTest, EqualDisksFormPerfectMatchingsFromBoundedGroups) {
 
 TEST_F(PlacementTest, SegmentsOfOneFileGiveEachDiskEachPartnerInTurn) {
   BuildCluster(64);
-  for (uint64_t index = 1; index <= 31; ++index) PlaceAndSum({.segment_index = index, .file_seed = 5});
+  for (uint64_t index = 1; index < 16; ++index) PlaceAndSum({.segment_index = index, .file_seed = 5});
+  EXPECT_EQ(groups_.size(), 64 / 2);
+  for (uint64_t index = 16; index < uint64_t{31} * 16; ++index)
+    PlaceAndSum({.segment_index = index, .file_seed = 5});
   EXPECT_EQ(groups_.size(), 64 * 31 / 2);
 }
 
