@@ -10,14 +10,13 @@ so one pair of disks worked at a time.
 
 | One fio writer, three runs | MiB/s |
 | --- | --- |
-| Requests of 1 MiB, as before | 82, 77, 80 |
+| Calls of 16 MiB in serial requests of 1 MiB, as before | 99, 91, 87 |
 | Calls of 16 MiB in one request (chosen) | 265, 278, 287 |
 | Calls of 32 MiB in one request | 254, 287, 261 |
-| Calls of 16 MiB through `io_submit` with `O_DIRECT` | 262, 288, 275 |
+| Calls of 16 MiB through `io_submit` with `O_DIRECT`, in parallel requests of 1 MiB | 239, 269, 245 |
 
-The last row is the call that a preload library would make. It ran on the new mount, so it shows only that this path is no faster; whether it
-reaches the same rate on a kernel before 6.13, by splitting the call into parallel requests, was not measured, and no library was built. It would
-miss static programs and need a change to every job script. Such kernels have write-behind, which is now also a setting of a mount or directory.
+The last row is the call that a preload library would make, so one would give kernels before 6.13 most of the gain. None was built: it would miss
+static programs and need a change to every job script. Such kernels have write-behind, which is now also a setting of a mount or directory.
 
 A blocking call cannot reach the limit: 16 MiB take 31 ms on the disks, which idle while the call is copied and sent and while the reply returns.
 The aggregator's calls took 50 to 58 ms.

@@ -97,8 +97,8 @@ class Benchmark:
             command += ["--mca", name, value]
         for mount in self.mounts:
             command += ["-n", str(rank_count // MOUNT_COUNT), "--wdir", str(mount)]
-            command += [*self.options.wrapper.split(), str(self.workload), action, row.interface, "checkpoint"]
-            command += [str(self.options.fields), str(row.aggregator_count), ":"]
+            command += [*self.options.wrapper.split(), str(self.workload), action, row.interface]
+            command += ["checkpoint", str(self.options.fields), str(row.aggregator_count), ":"]
         variables = {"FAIRFS_JOB": "model", "FAIRFS_WRITE_BEHIND": row.write_behind}
         return float(subprocess.check_output(command[:-1], env=os.environ | variables, text=True))
 
