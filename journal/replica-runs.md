@@ -38,7 +38,7 @@ the disk's costs, which were not measured apart.
   dense sweeps lets the readers drift apart, which makes later sweeps sparser. With weaker aging `drift-10ms` fell to 39.
 - **Always returning to the lowest address** starved the last readers of a pass once the first had started over (75 for 82).
 - **One matching of disks for all files**, so that a disk's log has one group: `file-per-process` gave 49 to 52 and was unstable. Its
-  read-ahead is for each file, so memory fills with pieces far ahead of the sweep. Reading ahead by log position might reach 70; it is not built.
+  read-ahead is for each file, so memory fills with pieces far ahead of the sweep. Reading ahead by log position came later: see [restart-reads.md](restart-reads.md).
 
 With 160 segmented readers, 56 MiB is about 1 MiB for each stream, and the writers' drift scatters that over several MiB of log.
 Only more memory, or rewriting the file in order, would help.

@@ -32,7 +32,8 @@ TEST(ReplicaRunClockTest, DiskStreamsTheSameLogRangesForAllItsGroups) {
     for (size_t index = 1; index < log.size(); ++index) change_count += log[index] != log[index - 1] ? 1 : 0;
     // Independent sequences for each group would change at every other write.
     EXPECT_LT(change_count, log.size() / 10);
-    EXPECT_NEAR(std::ranges::count(log, true), log.size() / 2, log.size() / 20);
+    EXPECT_NEAR(static_cast<double>(std::ranges::count(log, true)) / static_cast<double>(log.size()), 0.5,
+                0.05);
   }
 }
 
