@@ -25,6 +25,16 @@ tried: the largest share sets the time. We expected segments with different matc
 | `64 4096 30 4` | 1.0 GiB | 0.8 s | 10.4 |
 | `64 16384 30 4` | 4.1 GiB | 1.6 s | 20.7 |
 
+That held only in virtual time and on few disks. On real processes `main-job` (64 disks) lost about 1% with a matching for each segment, and its
+small reads missed their p99. A file now keeps a matching for 16 segments, so a disk needs more data before all 31 partners share its repair.
+Three alternating runs on a quiet 32-core machine:
+
+| | Each segment (69639da) | Every 16 segments |
+| --- | --- | --- |
+| Checkpoint, MiB/s | 2,911, 2,946, 2,952 | 2,976, 2,953, 2,982 |
+| Worst small-read p99, ms | 16.6, 16.7, 19.1 | 14.0, 14.2, 14.5 |
+| Slowest request of any job, s | 2.0, 1.9, 2.0 | 2.9, 2.3, 2.8 |
+
 The costs: 4.4 times as many groups; 14,800 control messages/s on a server of 24 disks, where the last published figure was 4,400; and a second
 disk failure during the repair is 4.4 times as likely to hit a partner, though the repair is shorter by the same factor.
 
