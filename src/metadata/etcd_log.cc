@@ -1,12 +1,10 @@
 #include "metadata/etcd_log.h"
 
 #include <absl/strings/numbers.h>
-#include <lz4.h>
 #include <spdlog/spdlog.h>
 
 #include <atomic>
 
-#include "common/checksum.h"
 #include "common/codec.h"
 #include "metadata/etcd_maintenance.h"
 #include "metadata/log_format.h"
@@ -26,29 +24,6 @@ constexpr Duration kMinCallTimeout = 400ms;
 constexpr int kMaxTimeoutDoublingCount = 3;
 constexpr Duration kTrimTimeout = 10s;
 constexpr uint64_t kTrimStepEntryCount = 256;  // etcd delays appends while it deletes a range.
-
-std::string CompressEntry(std::string_view entry, uint64_t term, uint64_t previous_term) {
-  const auto size = static_cast<int>(entry.size());
-  StoredEntry stored{static_cast<uint32_t>(size), ComputeChecksum(entry),
-                     std::string(LZ4_compressBound(size), 0), term, previous_term};
-  stored.compressed.resize(
-      LZ4_compress_default(entry.data(), stored.compressed.data(), size, LZ4_compressBound(size)));
-  return Encode(stored);
-}
-
-Result<LogEntry> DecompressEntry(const etcdserverpb::KeyValue& pair) {
-  const Result<StoredEntry> stored = Decode<StoredEntry>(pair.value(), UnknownFields::kSkip);
-  if (stored && stored->size <= kMaxLogEntrySize) {
-    std::string entry(stored->size, 0);
-    const auto size = static_cast<int>(stored->size);
-    if (LZ4_decompress_safe(stored->compressed.data(), entry.data(),
-                            static_cast<int>(stored->compressed.size()), size) == size &&
-        ComputeChecksum(entry) == stored->checksum) {
-      return LogEntry{std::move(entry), stored->term, stored->previous_term};
-    }
-  }
-  return MakeError(ErrorCode::kCorrupt, "the value of etcd key {} is damaged", pair.key());
-}
 
 // An empty `value` requires the key to be missing.
 void RequireValue(TxnRequest& request, const std::string& key, std::string value) {
@@ -197,7 +172,7 @@ class EtcdLog final : public ConsensusLog {
       const std::string expected_key = keys_.GetEntryKey(first_index + page.entries.size());
       if (pair.key() != expected_key)
         return MakeError(ErrorCode::kCorrupt, "etcd key {} is missing", expected_key);
-      Result<LogEntry> entry = DecompressEntry(pair);
+      Result<LogEntry> entry = DecompressEntry(pair.key(), pair.value());
       if (!entry) return ForwardError(entry);
       page.entries.push_back(std::move(*entry));
     }

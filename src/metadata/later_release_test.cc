@@ -1,6 +1,7 @@
 // Records, snapshots and log entries that a later release has written.
 #include <gmock/gmock.h>
 
+#include "metadata/log_format.h"
 #include "metadata/schema.h"
 #include "metadata/snapshot_transfer.h"
 #include "metadata/test_cluster.h"
@@ -94,6 +95,14 @@ TEST_F(LaterReleaseTest, StoreOfALaterFormatIsRefusedUnchanged) {
   PausableExecutor executor(cluster.executor);
   EXPECT_ERROR(TestCluster::Server(cluster, executor, 0).service.Start(), ErrorCode::kUnsupported);
   EXPECT_TRUE(cluster.images[0] == image);
+}
+
+TEST(StoredEntryTest, UnknownFieldsAreSkipped) {
+  const std::string value = CompressEntry("entry", /*term=*/2, /*previous_term=*/1).append(kUnknownFields);
+  const Result<LogEntry> entry = DecompressEntry("key", value);
+  ASSERT_OK(entry);
+  EXPECT_EQ(entry->bytes, "entry");
+  EXPECT_EQ(entry->previous_term, 1);
 }
 
 }  // namespace

@@ -7,6 +7,7 @@
 #include <string>
 #include <string_view>
 
+#include "metadata/consensus_log.h"
 #include "protocol/consensus_messages.h"
 
 namespace fairfs {
@@ -32,6 +33,11 @@ struct StoredEntry {
   uint64_t term = 0;
   uint64_t previous_term = 0;
 };
+
+// Returns an encoded StoredEntry.
+std::string CompressEntry(std::string_view entry, uint64_t term, uint64_t previous_term);
+// The inverse of CompressEntry. Fails with kCorrupt, and names `key`, if `value` is damaged.
+Result<LogEntry> DecompressEntry(std::string_view key, std::string_view value);
 
 // The contents of the file `witness`.
 struct WitnessRecord {
