@@ -36,7 +36,8 @@ void FormatPins::AddEnum(const std::string& name, std::span<const char* const> s
 
 void FormatPins::ExpectFileMatches(std::string_view format, uint32_t version) const {
   std::set<std::string> actual_lines;
-  for (const auto& [name, text] : pins_) actual_lines.insert(name + (text.empty() ? ":" : ": ") + text);
+  for (const auto& [name, text] : pins_)
+    actual_lines.insert(fmt::format("{}:{}{}", name, text.empty() ? "" : " ", text));
   const std::string path = fmt::format("{}/{}-{}.txt", FAIRFS_PINS_DIRECTORY, format, version);
   if (std::getenv("FAIRFS_REWRITE_PINS") != nullptr)
     std::ofstream(path) << fmt::format("{}\n", fmt::join(actual_lines, "\n"));
