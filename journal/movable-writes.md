@@ -67,6 +67,13 @@ The first plan stored a frozen set in each object and logged three steps that a 
 | The reserve of a full disk for any write near stored data | `ENOSPC` at 63% full | Only for stripe units that hold data |
 | Ask only the overloaded disk for its growing objects | By calculation, a rank with 1 MiB units reaches each of 1,536 disks once in 23 s | After a first finding, other disks are asked too |
 
+## Open
+
+With the scheduler of 69639da, `narrow-stream` (9 s, virtual time) gives 3,407 MiB/s with moves and 2,981 without, but its slowest
+write takes 2.3 s (2.8 s without) against a target of 2 s. The slow writes start up to 2 s after the narrow job. We suspect the
+holes that drifting ranks leave: closing gaps keeps them in place, and a segment that is 80% full is not moved. A bitmap of the held
+units would free them, at one bit for each unit of the segment.
+
 ## Filling a cluster
 
 Five disks of 64 to 256 MiB, a narrow writer, and a checkpoint of 1 to 100 ranks with writes of 47 kB to 1.5 MiB: in 19 of 20
