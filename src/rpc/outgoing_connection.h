@@ -23,6 +23,10 @@ class OutgoingConnection final : public Connection {
   void Start();
   bool AcceptsCalls() const { return !is_retired_ && !is_closed(); }
   bool IsIdle() const { return calls_.empty(); }
+  // Whether no call has started and no byte has arrived after `time`.
+  bool IsSilentSince(TimePoint time) const {
+    return receive_time() <= time && (calls_.empty() || calls_.rbegin()->second.start_time <= time);
+  }
   bool HasDescriptor() const { return connect_watch_ != nullptr || is_attached(); }
   // See Transport::Call.
   void Call(Message request, Duration timeout, Callback<Message> done);

@@ -14,6 +14,7 @@ namespace {
 constexpr int kMaxAcceptCountPerTurn = 64;
 constexpr Duration kAcceptRetryDelay = 100ms;
 constexpr Duration kMinLogInterval = 1s;
+constexpr Duration kMinSilentTimeBeforeReclaim = 250ms;
 
 class TcpTransport final : public Transport, private ConnectionOwner {
  public:
@@ -85,12 +86,27 @@ class TcpTransport final : public Transport, private ConnectionOwner {
       is_transient = true;
       if (connection->IsIdle()) idle_connections.push_back(connection);
     }
+    if (idle_connections.empty() && CloseSilentControlConnection(shortage)) return {};
     if (idle_connections.empty())
       return tl::unexpected(Error{is_transient ? ErrorCode::kUnavailable : shortage.code, shortage.message});
     std::ranges::stable_sort(idle_connections, {}, &OutgoingConnection::receive_time);
     idle_connections.resize((idle_connections.size() + 1) / 2);
     for (const auto& connection : idle_connections) connection->Close(shortage);
     return {};
+  }
+
+  // A connection with a long poll never becomes idle, so it would otherwise keep its descriptor forever.
+  // Returns whether a connection was closed. Its calls fail with retryable errors.
+  bool CloseSilentControlConnection(const Error& shortage) {
+    const TimePoint cutoff_time = reactor_.GetTime() - kMinSilentTimeBeforeReclaim;
+    const auto& routes = routes_[static_cast<size_t>(Lane::kControl)];
+    const auto route = std::ranges::find_if(routes, [&](const auto& entry) {
+      return entry.second != nullptr && entry.second->HasDescriptor() &&
+             entry.second->IsSilentSince(cutoff_time);
+    });
+    if (route == routes.end()) return false;
+    route->second->shared_from_this()->Close({ErrorCode::kUnavailable, shortage.message});
+    return true;
   }
 
   void AcceptConnections(Listener& listener) {
