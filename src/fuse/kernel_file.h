@@ -38,7 +38,7 @@ struct KernelFileContext {
   Executor& executor;
   ClientCore& client;
   KernelAgent& agent;
-  ReadCache& read_cache;  // Shares the kContents leases.
+  MountReadCache& read_cache;  // Shares the kContents leases.
   // The agent reaches open files as "ID-NUMBER" in this unlisted directory below the root. Unlike the root,
   // it is never locked by a call that waits for the agent.
   std::string probe_directory;

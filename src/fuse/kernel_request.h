@@ -19,7 +19,7 @@ struct MountState {
   uint64_t write_behind_bytes = 0;  // For the files and processes that have no setting.
   KernelAgent agent{loop};
   MetadataCache metadata{loop, client};
-  ReadCache read_cache{loop, client.GetLeaseClient()};
+  MountReadCache read_cache{loop, client.GetLeaseClient()};
   OpenFileTable files{loop, client, agent, metadata, read_cache};
   DirectoryTracker directories{loop, client, agent};
   ProcessInspector inspector{loop};

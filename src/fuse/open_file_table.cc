@@ -23,7 +23,7 @@ uint64_t GetOriginalPageLimit() { return static_cast<uint64_t>(sysconf(_SC_PHYS_
 }  // namespace
 
 OpenFileTable::OpenFileTable(Executor& executor, ClientCore& client, KernelAgent& agent,
-                             MetadataCache& metadata, ReadCache& read_cache)
+                             MetadataCache& metadata, MountReadCache& read_cache)
     : context_{executor, client, agent, read_cache,
                fmt::format(".fairfs-{:016x}", executor.GenerateRandom())},
       metadata_(metadata) {

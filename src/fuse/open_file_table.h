@@ -30,7 +30,7 @@ struct MountFile {
 class OpenFileTable final : public LeaseCache {
  public:
   OpenFileTable(Executor& executor, ClientCore& client, KernelAgent& agent, MetadataCache& metadata,
-                ReadCache& read_cache);
+                MountReadCache& read_cache);
 
   // These return null if the file is not open.
   MountFile* Find(FileId file);

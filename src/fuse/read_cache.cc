@@ -26,7 +26,7 @@ constexpr Duration kMaxIdleTime = 5min;
 
 }  // namespace
 
-struct ReadCache::PendingRead {
+struct MountReadCache::PendingRead {
   FileHandle& file;
   std::shared_ptr<CachedFile> cached;
   ByteRange range;
@@ -36,7 +36,7 @@ struct ReadCache::PendingRead {
   Callback<Buffer> done;  // Null once it has been invoked.
 };
 
-std::shared_ptr<FileHandle> ReadCache::CloseWithLastOwner(std::shared_ptr<FileHandle> file) const {
+std::shared_ptr<FileHandle> MountReadCache::CloseWithLastOwner(std::shared_ptr<FileHandle> file) const {
   FileHandle* const address = file.get();
   return {address, lifetime_.Guard([file = std::move(file)](FileHandle*) {
             file->Close({kNoTimeout}, [](const Result<void>&) {});
@@ -52,19 +52,19 @@ void ReadUncached(FileHandle& file, uint64_t offset, size_t length, const CallOp
             });
 }
 
-ReadCache::ReadCache(Executor& executor, LeaseClient& leases)
+MountReadCache::MountReadCache(Executor& executor, LeaseClient& leases)
     : executor_(executor),
       leases_(leases),
       max_byte_count_(std::min<uint64_t>(kMaxByteCount, sysconf(_SC_PHYS_PAGES) / 32 * getpagesize())) {
   executor_.SchedulePeriodically(10s, [this] { EnforceLimits(); });
 }
 
-bool ReadCache::Matches(const KeptHandle& handle, const OpenRequest& open) {
+bool MountReadCache::Matches(const KeptHandle& handle, const OpenRequest& open) {
   return handle.uid == open.context.credentials.uid && handle.job == open.context.job &&
          handle.keeps_access_time == open.keeps_access_time;
 }
 
-std::shared_ptr<ReadCache::CachedFile> ReadCache::Find(FileId file) {
+std::shared_ptr<MountReadCache::CachedFile> MountReadCache::Find(FileId file) {
   const auto entry = files_.find(file);
   if (entry == files_.end() || !leases_.IsValid()) return nullptr;
   entry->second->use_time = executor_.GetTime();
@@ -72,12 +72,12 @@ std::shared_ptr<ReadCache::CachedFile> ReadCache::Find(FileId file) {
   return entry->second;
 }
 
-uint64_t ReadCache::GetGrantNumber(FileId file) const {
+uint64_t MountReadCache::GetGrantNumber(FileId file) const {
   const auto entry = files_.find(file);
   return entry == files_.end() || !leases_.IsValid() ? 0 : entry->second->grant_number;
 }
 
-ReadCache::CachedFile& ReadCache::AddFile(FileId file, uint64_t size, uint64_t grant_number) {
+MountReadCache::CachedFile& MountReadCache::AddFile(FileId file, uint64_t size, uint64_t grant_number) {
   std::shared_ptr<CachedFile>& cached = files_[file];
   if (!cached) {
     cached = std::make_shared<CachedFile>(CachedFile{.size = size});
@@ -88,13 +88,13 @@ ReadCache::CachedFile& ReadCache::AddFile(FileId file, uint64_t size, uint64_t g
   return *cached;
 }
 
-void ReadCache::InsertLeasedFile(FileId file, uint64_t size, uint64_t grant_number) {
+void MountReadCache::InsertLeasedFile(FileId file, uint64_t size, uint64_t grant_number) {
   AddFile(file, size, grant_number);
   EnforceLimits();
 }
 
-void ReadCache::Insert(const OpenRequest& open, uint64_t erasure_count,
-                       const std::shared_ptr<FileHandle>& file) {
+void MountReadCache::Insert(const OpenRequest& open, uint64_t erasure_count,
+                            const std::shared_ptr<FileHandle>& file) {
   const FileAttributes& attributes = file->GetAttributes();
   const FileId id{attributes.inode};
   if (file->GetContentsGrantNumber() == 0 || !attributes.is_size_exact || attributes.link_count == 0 ||
@@ -107,7 +107,7 @@ void ReadCache::Insert(const OpenRequest& open, uint64_t erasure_count,
   EnforceLimits();
 }
 
-std::shared_ptr<FileHandle> ReadCache::FindHandle(const OpenRequest& open) {
+std::shared_ptr<FileHandle> MountReadCache::FindHandle(const OpenRequest& open) {
   const std::shared_ptr<CachedFile> cached = Find(open.path.base);
   if (!cached) return nullptr;
   const auto handle =
@@ -117,7 +117,7 @@ std::shared_ptr<FileHandle> ReadCache::FindHandle(const OpenRequest& open) {
   return cached->size <= kMaxWholeFileSize || handle->file.use_count() == 1 ? handle->file : nullptr;
 }
 
-void ReadCache::Erase(FileId file) {
+void MountReadCache::Erase(FileId file) {
   ++erasure_counts_[file.value % erasure_counts_.size()];
   const auto node = files_.extract(file);
   if (node.empty()) return;
@@ -126,16 +126,16 @@ void ReadCache::Erase(FileId file) {
   node.mapped()->handles.clear();
 }
 
-void ReadCache::Clear() {
+void MountReadCache::Clear() {
   while (!use_order_.empty()) Erase(use_order_.front());
 }
 
-void ReadCache::Evict(FileId file) {
+void MountReadCache::Evict(FileId file) {
   if (!is_open_(file)) leases_.Release({file, LeaseKind::kContents, GetGrantNumber(file)});
   Erase(file);
 }
 
-void ReadCache::EnforceLimits() {
+void MountReadCache::EnforceLimits() {
   while (!use_order_.empty() &&
          (byte_count_ > max_byte_count_ || files_.size() > kMaxFileCount ||
           executor_.GetTime() - files_.at(use_order_.front())->use_time > kMaxIdleTime)) {
@@ -143,8 +143,8 @@ void ReadCache::EnforceLimits() {
   }
 }
 
-std::vector<std::shared_ptr<ReadCache::Chunk>> ReadCache::FindChunks(const CachedFile& cached,
-                                                                     ByteRange range) {
+std::vector<std::shared_ptr<MountReadCache::Chunk>> MountReadCache::FindChunks(const CachedFile& cached,
+                                                                               ByteRange range) {
   std::vector<std::shared_ptr<Chunk>> chunks;
   for (uint64_t position = range.begin; position < range.end; position = chunks.back()->range.end) {
     const auto block = cached.blocks.find(position / kBlockSize);
@@ -154,20 +154,21 @@ std::vector<std::shared_ptr<ReadCache::Chunk>> ReadCache::FindChunks(const Cache
   return chunks;
 }
 
-void ReadCache::RemoveBlocks(CachedFile& cached, const Chunk& chunk) {
+void MountReadCache::RemoveBlocks(CachedFile& cached, const Chunk& chunk) {
   for (uint64_t position = chunk.range.begin; position < chunk.range.end; position += kBlockSize) {
     const auto block = cached.blocks.find(position / kBlockSize);
     if (block != cached.blocks.end() && block->second.get() == &chunk) cached.blocks.erase(block);
   }
 }
 
-uint64_t ReadCache::GetReadAheadBytes(const CachedFile& cached) const {
+uint64_t MountReadCache::GetReadAheadBytes(const CachedFile& cached) const {
   const uint64_t reader_count = cached.reader_token.use_count() - 1;
   return std::min(std::max(kReadAheadBytes, reader_count * kMinReaderWindow),
                   GetMaxFileBytes() / kRetainedWindowCount);
 }
 
-void ReadCache::FetchChunk(FileHandle& file, const std::shared_ptr<CachedFile>& cached, ByteRange range) {
+void MountReadCache::FetchChunk(FileHandle& file, const std::shared_ptr<CachedFile>& cached,
+                                ByteRange range) {
   const auto chunk = std::make_shared<Chunk>(Chunk{range});
   for (uint64_t position = range.begin; position < range.end; position += kBlockSize)
     cached->blocks[position / kBlockSize] = chunk;
@@ -196,7 +197,8 @@ void ReadCache::FetchChunk(FileHandle& file, const std::shared_ptr<CachedFile>& 
                }));
 }
 
-void ReadCache::FetchBlocks(FileHandle& file, const std::shared_ptr<CachedFile>& cached, ByteRange range) {
+void MountReadCache::FetchBlocks(FileHandle& file, const std::shared_ptr<CachedFile>& cached,
+                                 ByteRange range) {
   if (range.begin >= std::min(range.end, cached->size)) return;
   const uint64_t end = std::min(range.end, cached->size);
   for (uint64_t position = AlignDown(range.begin, kBlockSize); position < end;) {
@@ -211,8 +213,8 @@ void ReadCache::FetchBlocks(FileHandle& file, const std::shared_ptr<CachedFile>&
   }
 }
 
-void ReadCache::ReadAhead(FileHandle& file, const std::shared_ptr<CachedFile>& cached,
-                          ReadSequence& sequence) {
+void MountReadCache::ReadAhead(FileHandle& file, const std::shared_ptr<CachedFile>& cached,
+                               ReadSequence& sequence) {
   if (!sequence.predictor.IsRegular()) return;
   sequence.file_token = cached->reader_token;
   sequence.mount_token = reader_token_;
@@ -223,7 +225,7 @@ void ReadCache::ReadAhead(FileHandle& file, const std::shared_ptr<CachedFile>& c
     FetchBlocks(file, cached, range);
 }
 
-void ReadCache::ContinueRead(const std::shared_ptr<PendingRead>& read) {
+void MountReadCache::ContinueRead(const std::shared_ptr<PendingRead>& read) {
   if (!read->done) return;
   const auto pending =
       std::ranges::find_if(read->chunks, [](const auto& chunk) { return chunk->is_pending; });
@@ -246,7 +248,7 @@ void ReadCache::ContinueRead(const std::shared_ptr<PendingRead>& read) {
   done(data);
 }
 
-void ReadCache::PollCancellation(const std::weak_ptr<PendingRead>& weak_read) {
+void MountReadCache::PollCancellation(const std::weak_ptr<PendingRead>& weak_read) {
   executor_.ScheduleAfter(kCancellationPollInterval, lifetime_.Guard([this, weak_read] {
     const std::shared_ptr<PendingRead> read = weak_read.lock();
     if (!read || !read->done) return;
@@ -255,8 +257,8 @@ void ReadCache::PollCancellation(const std::weak_ptr<PendingRead>& weak_read) {
   }));
 }
 
-void ReadCache::Read(FileHandle& file, uint64_t offset, size_t length, ReadSequence* sequence,
-                     const CallOptions& options, Callback<Buffer> done) {
+void MountReadCache::Read(FileHandle& file, uint64_t offset, size_t length, ReadSequence* sequence,
+                          const CallOptions& options, Callback<Buffer> done) {
   if (sequence != nullptr) sequence->predictor.RecordRead(offset, length);
   const std::shared_ptr<CachedFile> cached = Find(FileId{file.GetAttributes().inode});
   if (!cached) {

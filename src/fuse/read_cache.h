@@ -24,9 +24,9 @@ struct ReadSequence {
   std::shared_ptr<const bool> mount_token;
 };
 
-class ReadCache {
+class MountReadCache {
  public:
-  ReadCache(Executor& executor, LeaseClient& leases);
+  MountReadCache(Executor& executor, LeaseClient& leases);
 
   // Returns an owner of `file` that closes it when the last copy is destroyed.
   std::shared_ptr<FileHandle> CloseWithLastOwner(std::shared_ptr<FileHandle> file) const;
