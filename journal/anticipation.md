@@ -1,5 +1,7 @@
 # The checkpoint among other jobs: anticipation and placement margin
 
+This describes the design of commit c1e1159. [one-tag-rule.md](one-tag-rule.md) says what replaced it.
+
 ## Problem
 
 The first real runs of `main-job.toml` gave the checkpoint 68 to 79% of its limit. The two light backlogged

@@ -1,5 +1,7 @@
 # Global fairness: what is taken from dmClock and what is changed
 
+This describes the design of commit c1e1159. [one-tag-rule.md](one-tag-rule.md) says what replaced it.
+
 Sources of the figures: `fairness_sweep` (production scheduler and placement on idealized disks), `workload_model`
 (all production code in virtual time), and single real runs on a shared, busy 32-core machine. "Share" is the
 lowest ratio of any job's rate to its ideal in any 10 s window.

@@ -1,5 +1,7 @@
 # Shares and the 2 s bound together
 
+This describes the design of commit c1e1159. [one-tag-rule.md](one-tag-rule.md) says what replaced it.
+
 ## Problem
 
 A closed-loop striped job piles all its requests up at its slowest disk. The first design forced them through at the

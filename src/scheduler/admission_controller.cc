@@ -6,7 +6,7 @@ namespace fairfs {
 namespace {
 
 constexpr Duration kMinRetryDelay = 20ms;
-constexpr Duration kMaxRetryDelay = 200ms;
+constexpr Duration kMaxRetryDelay = 150ms;
 constexpr size_t kMaxCohortCount = 128;
 // The threshold falls from its maximum to zero over this last part of the disk's capacity.
 constexpr double kPressureFraction = 0.25;

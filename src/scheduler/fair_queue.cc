@@ -9,7 +9,7 @@ namespace {
 // Writers share the log, but a reader's turn costs a seek out and a seek back.
 constexpr double kMinReadQuantumSeekCount = 4;
 // A quantum is the job's part of the disk's time, applied to this many seek times.
-constexpr double kQuantumSeekCount = 16;
+constexpr double kQuantumSeekCount = 20;
 constexpr uint32_t kMinStripedFragmentCount = 4;
 // A preempting read costs the interrupted job the seek back, and about as much again because its replica on
 // another disk waits too. Placement that overloads such a disk slows a blocking writer on all disks.
@@ -20,9 +20,7 @@ constexpr double kMinDominantFraction = 0.5;
 constexpr Duration kAnticipationTime = 8ms;
 // A job with little in flight may queue up to this multiple of its usual part on one disk.
 constexpr double kMaxPoolingFactor = 4;
-constexpr double kPoolingSeconds = 0.8;
-constexpr double kShallowSeconds = 0;
-constexpr double kPenaltySeconds = 0.25;
+
 // The most that one slice implies about service on other disks, in seconds of the job's share.
 constexpr double kMaxPredictedSeconds = 0.02;
 // The part of kAdmittedSeconds that an idle disk accepts at once. Its jobs' costs and shares are not known
@@ -85,7 +83,7 @@ void FairQueue::RecordArrival(const RequestTag& tag, bool is_write, uint64_t byt
 double FairQueue::ComputePenaltySeconds(const Flow& flow, uint64_t write_bytes) const {
   if (flow.is_reading || flow.average.seconds < kMinDominantFraction) return 0;
   const double queue_seconds = static_cast<double>(write_bytes) / costs_.streaming_bytes_per_s;
-  return kPenaltySeconds * std::max(0.0, 1 - queue_seconds / ConvertToSeconds(kAnticipationTime));
+  return kTagToleranceSeconds * std::max(0.0, 1 - queue_seconds / ConvertToSeconds(kAnticipationTime));
 }
 
 QueueHead FairQueue::BuildHead(Flow& flow, const Backlog& backlog) const {
@@ -102,7 +100,7 @@ QueueHead FairQueue::BuildHead(Flow& flow, const Backlog& backlog) const {
       .arrival_time = arrival_time,
       .client_wait = flow.GetClientWait(arrival_time),
       .penalty_seconds = ComputePenaltySeconds(flow, backlog.write_bytes),
-      .is_client_wait_bounded = flow.GetMeanWaitSeconds() < kShallowSeconds,
+
       .can_preempt = options_.is_burst_enabled && is_seek_paid && (backlog.is_short || is_seek_bound),
       .is_aging = options_.is_aging_enabled};
   if (options_.is_coordination_enabled && backlog.fragment_count >= kMinStripedFragmentCount)
@@ -230,9 +228,10 @@ ByteAllowance FairQueue::ComputeAllowance(const RequestTag& tag, bool is_write, 
   if (options_.policy != SchedulingPolicy::kArrivalOrder) {
     const double disk_count = flow.estimator.disk_count();
     // The prediction assumes a like queue on the job's other disks, which a short mean wait rules out.
-    const double depth = flow.cluster_cost > 0 ? std::clamp(flow.GetMeanWaitSeconds() / kPoolingSeconds,
-                                                            1 / kMaxPoolingFactor, 1.0)
-                                               : 1;
+    const double depth =
+        flow.cluster_cost > 0
+            ? std::clamp(flow.GetMeanWaitSeconds() / (2 * kAdmittedSeconds), 1 / kMaxPoolingFactor, 1.0)
+            : 1;
     allowance =
         tags_.ComputeAllowance(flow,
                                {.wait_seconds = wait_seconds,

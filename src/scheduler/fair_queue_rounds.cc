@@ -7,13 +7,11 @@
 namespace fairfs {
 namespace {
 
-// A job's reads move among its disks from second to second, and a segment outlives that.
-constexpr Duration kLongAverageTime = 4s;
 constexpr Duration kFlowTimeout = 60s;
 // A job that waits for more than this part of the time would use more.
 constexpr double kMinBackloggedFraction = 0.5;
 // A job gets at least this fraction of what an even spread of its share puts on this disk.
-constexpr double kFloorFraction = 0.125;
+constexpr double kFloorFraction = 0.1;
 // A writer that is this much wider than its competitors keeps this fraction of its recent rate.
 constexpr double kMinDisplacedWidthRatio = 4;
 constexpr double kDisplacedFraction = 0.6;
@@ -53,7 +51,7 @@ Flow& FairQueue::ListFlow(JobId job, TimePoint now) {
   if (is_new)
     RecordRequestSize(flow, /*is_write=*/true,
                       costs_.streaming_bytes_per_s * ConvertToSeconds(costs_.slice_time));
-  flow.average = flow.long_average = {};
+  flow.average = {};
   flow.estimator.Restart(typical_multiplier_);
   UpdateEntitlement(flow, now);
   tags_.RestartJob(flow, idle_time, now);
@@ -106,7 +104,7 @@ UsageList FairQueue::CloseRound() {
   closed_round_time_ = std::max<Duration>(now - std::exchange(round_start_time_, now), 1ms);
   const double seconds = ConvertToSeconds(closed_round_time_);
   const double decay = ComputeDecay(closed_round_time_, kAverageTime);
-  const double long_decay = ComputeDecay(closed_round_time_, kLongAverageTime);
+
   UsageList usage;
   queued_seconds_ = 0;
   for (Flow* flow : active_flows_) {
@@ -116,7 +114,7 @@ UsageList FairQueue::CloseRound() {
     const bool is_starting = flow->average.sample_weight == 0 && flow->head();
     if (is_starting || flow->deferral_end_time > now - closed_round_time_) round.backlog_seconds = seconds;
     flow->average.AddRound(round, seconds, decay);
-    flow->long_average.AddRound(round, seconds, long_decay);
+
     flow->reserved_cost = flow->queued_seconds = 0;
     UpdateQueuedTime(*flow);
 
@@ -215,8 +213,7 @@ DiskLoad FairQueue::GetLoad() const {
   DiskLoad load{.streaming_bytes_per_s =
                     is_rate_known ? static_cast<float>(costs_.streaming_bytes_per_s) : 0};
   for (const Flow* flow : active_flows_) {
-    const bool is_reader = flow->average.read_seconds > flow->average.seconds / 2;
-    const FlowAverage& average = is_reader ? flow->long_average : flow->average;
+    const FlowAverage& average = flow->average;
     load.utilization += flow->average.seconds;
     if (average.seconds < kMinReportedFraction || IsSystemJob(flow->job())) continue;
     load.jobs.push_back(

@@ -59,7 +59,6 @@ struct Flow : JobTags {
 
   FlowUse round;
   FlowAverage average;
-  FlowAverage long_average;      // For the placement of writers around this job, if it reads.
   double entitled_fraction = 1;  // Of the disk's time, if the job is backlogged.
 
   // Returns by how much the start of the oldest queued request precedes `arrival_time`.

@@ -32,7 +32,7 @@ constexpr size_t kMinEvenReadDiskCount = 8;
 constexpr double kProbeFraction = 0.01;
 // The plan is open-loop, so its errors would accumulate as waits. A disk's preference falls by this fraction
 // for each second of DiskLoad::excess_wait_s.
-constexpr double kWaitGain = 0.5;
+constexpr double kWaitGain = 0.75;
 
 // The sum of one job's load reports.
 struct JobTotals {

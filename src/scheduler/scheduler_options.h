@@ -5,7 +5,7 @@ namespace fairfs {
 
 enum class SchedulingPolicy {
   kGlobal,  // Weighted fairness across the cluster.
-  // Baselines for comparisons; see journal/dmclock.md.
+  // Baselines for comparisons; see journal/one-tag-rule.md.
   kArrivalOrder,  // The oldest request first, without weights, reservations or limits.
   kPerServer,     // Weighted fairness on each disk by itself.
 };

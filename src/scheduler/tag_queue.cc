@@ -19,8 +19,8 @@ constexpr double kBurstRequestCount = 2;
 constexpr double kForgivenFraction = 0.15;
 // Service that a job receives after a request's admission can put off that request until it has waited this
 // long.
-constexpr double kMaxPutOffSeconds = 1.25;
-constexpr Duration kDeadlineWait = 1600ms;
+constexpr double kMaxPutOffSeconds = 1.15;
+constexpr Duration kDeadlineWait = 1500ms;
 // These keep the tags within the range and precision of their types.
 constexpr double kMaxRateStepSeconds = 3600;
 constexpr double kMaxVirtualSeconds = 1e6;
@@ -44,8 +44,7 @@ double TagQueue::GetAgedTag(const JobTags& job, TimePoint now) const {
   if (!head.is_aging) return tag;
   const double wait = ConvertToSeconds(now - head.arrival_time);
   const double total_wait = wait + ConvertToSeconds(head.client_wait);
-  const double max_lead_seconds =
-      (1 + kAgingFactor) * kMaxPutOffSeconds - (head.is_client_wait_bounded ? total_wait : wait);
+  const double max_lead_seconds = (1 + kAgingFactor) * kMaxPutOffSeconds - wait;
   return std::min(tag, virtual_time_ + max_lead_seconds * job.tag_per_s_) -
          kAgingFactor * total_wait * job.tag_per_s_;
 }

@@ -17,7 +17,7 @@ struct QueueHead {
   // The wait of that request in its client. It counts as age, but not towards the deadline.
   Duration client_wait{};
   double penalty_seconds = 0;  // Added to the tag, in seconds of the job's share.
-  bool is_client_wait_bounded = false;
+
   // Present if the next request is a fragment of an operation that spans many disks.
   std::optional<WallTime> ordering_key;
   bool can_preempt = false;

@@ -15,7 +15,7 @@ inline constexpr Duration kAverageTime = 1s;
 // Both together stay below the promised 2 s.
 inline constexpr double kAdmittedSeconds = 0.8;
 // The part of a request's wait in its client that counts as age.
-inline constexpr Duration kMaxClientAge = 1300ms;
+inline constexpr Duration kMaxClientAge = 1200ms;
 // Tags that differ by less than this time at a job's share are as good as equal.
 inline constexpr double kTagToleranceSeconds = 0.25;
 

@@ -189,6 +189,7 @@ MixResult MeasureMix(Simulation& simulation, Duration warmup, Duration duration,
   const std::vector<JobSpec>& jobs = simulation.scenario().jobs;
   const std::vector<double> ideal_rates = simulation.ComputeMeasuredIdealRates();
   MixResult result{.min_share = std::numeric_limits<double>::infinity(),
+                   .min_individual_share = std::numeric_limits<double>::infinity(),
                    .min_promised_share = std::numeric_limits<double>::infinity(),
                    .max_queue_time = simulation.GetMaxQueueTime(),
                    .deadline_fraction = simulation.GetDeadlineFraction()};
@@ -218,6 +219,8 @@ MixResult MeasureMix(Simulation& simulation, Duration warmup, Duration duration,
       double rate = is_coarse ? rounding_rate : 0;
       for (const size_t index : group) rate += simulation.GetRate(index, begin, begin + kShareWindow);
       result.min_promised_share = std::min(result.min_promised_share, rate / promised_rate);
+      if (group.size() == 1 && !is_coarse)
+        result.min_individual_share = std::min(result.min_individual_share, rate / ideal_rate);
       if (rate / ideal_rate >= result.min_share) continue;
       result.min_share = rate / ideal_rate;
       result.worst_job_index = group.front();

@@ -66,6 +66,7 @@ struct MixResult {
   // requests in a window are judged together with the next such jobs in the order of weights.
   double min_share = 0;
   size_t worst_job_index = 0;
+  double min_individual_share = 0;  // Without those jobs.
   // The same for the smaller of the max-min share and the weighted share of the delivered bandwidth.
   double min_promised_share = 0;
   double throughput_ratio = 0;  // Of all jobs, to the ideal.

@@ -63,18 +63,18 @@ int main(int argc, char** argv) {
 
   fmt::print(
       "seed,disks,disk_mib_s,jobs,min_promised_share,min_share,worst_job,throughput_ratio,max_queue_s,max_"
-      "latency_s,deadline_fraction\n");
+      "latency_s,deadline_fraction,min_individual_share\n");
   for (uint64_t seed = first_seed; seed < first_seed + count; ++seed) {
     Scenario scenario = GenerateMix(seed, limits);
     scenario.options = options;
     scenario.is_placement_load_aware = is_placement_load_aware;
     Simulation simulation(scenario);
     const MixResult result = MeasureMix(simulation, warmup_s * 1s, duration_s * 1s, rotation_count);
-    fmt::print("{},{},{},{},{:.3f},{:.3f},{},{:.3f},{:.2f},{:.2f},{:.4f}\n", seed, scenario.disks.size(),
-               scenario.disks[0].bandwidth_bytes_per_s / kMiB, scenario.jobs.size(),
+    fmt::print("{},{},{},{},{:.3f},{:.3f},{},{:.3f},{:.2f},{:.2f},{:.4f},{:.3f}\n", seed,
+               scenario.disks.size(), scenario.disks[0].bandwidth_bytes_per_s / kMiB, scenario.jobs.size(),
                result.min_promised_share, result.min_share, result.worst_job_index, result.throughput_ratio,
                ConvertToSeconds(result.max_queue_time), ConvertToSeconds(result.max_latency),
-               result.deadline_fraction);
+               result.deadline_fraction, result.min_individual_share);
     if (is_verbose) PrintJobs(simulation, warmup_s * 1s, (warmup_s + duration_s) * 1s);
     std::fflush(stdout);
   }
