@@ -128,7 +128,7 @@ TEST(FairnessTest, AbsurdNotesWithoutCountersDoNotStarve) {
 }
 
 TEST(FairnessTest, PlacementSteersWideWriterAroundNarrowWriter) {
-  Scenario scenario = MakeScenario(32, {MakeWriter("wide", 1, 256), MakeWriter("narrow", 1, 32)});
+  Scenario scenario = MakeScenario(32, {MakeWriter("wide", 1, 256), MakeWriter("narrow", 1, 64)});
   scenario.jobs[1].disk_count = 3;
   Simulation simulation(scenario);
   simulation.StopJob(1);

@@ -33,8 +33,8 @@ stripe_unit = "128KiB"
 prepare = {{ pattern = "interleaved", processes = 16, request_size = "256KiB" }}
 """
 
-# Jobs of equal weight on eight servers. Each process of `wide` uses one pair of them, `narrow` uses the first four, and
-# `reader` all. Fairness on each server by itself gives `narrow` half of its share.
+# Jobs of equal weight on eight servers. Each process of `wide` uses one pair of them, `narrow` uses the first
+# four, and `reader` all. Fairness on each server by itself gives `narrow` half of its share.
 UNEQUAL_JOBS = """
 [[job]]
 name = "wide"
@@ -146,8 +146,8 @@ def test_jobs_of_unequal_width_get_their_shares_only_with_global_fairness(start_
     with load.run():
         load.start_window()
     weights = dict.fromkeys(["wide", "narrow", "reader"], 1)
-    expectation = pytest.raises(AssertionError, match="^narrow in") if policy == "per_server" else contextlib.nullcontext()
-    with expectation:
+    is_fair = policy == "fair"
+    with contextlib.nullcontext() if is_fair else pytest.raises(AssertionError, match="^narrow in"):
         check_shares(load.compute_rates(), weights)
 
 

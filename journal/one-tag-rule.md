@@ -1,0 +1,59 @@
+# One tag rule
+
+## Problem
+
+The scheduler of commit c1e1159 had nine selection rules and about 130 constants ([dmclock](dmclock.md), [pacing](pacing.md),
+[anticipation](anticipation.md)). Its sweep ran on a toy server. On the production engine, 15 of 40 small mixes had a job below 0.8 of its share, and
+19 had an admitted request that waited over 2 s. A blocking writer on flash got 0.9 MiB/s, with a p99 of 65 ms.
+
+All figures here are from virtual time. "Mixes" is `fairness_sweep`, "20 jobs" is `weights.toml`, and "checkpoint" is the main job at a quarter of its size.
+Effects are fitted from three batches of 1,100 to 1,700 runs, in which each parameter was at a random one of two or three levels.
+
+## Design
+
+[docs/fairness.md](../docs/fairness.md) has the rule. `TagQueue` and `ServiceEstimator` have no clock and are tested alone.
+
+- **Bounds apply only to confirmed service.** If the debt bound cut an estimate and the counters then refunded all of it, a false note would buy credit.
+- **Tags are in seconds of a job's entitlement**, from the max-min division of the disk's time. We did not use the measured rate of the virtual time, which
+  stalls while a heavy newcomer spends its credit.
+- **Admission is a threshold on the predicted wait** that falls as the disk fills. That gives tag order without a sorted list of deferred jobs.
+- **The primary asks the secondary.** A credit in the secondary's reply would arrive a whole wait too late, and a refusal of the copy would come after the primary has started.
+
+## What became of the old special cases
+
+| Old mechanism | Measured alone in the new design | Now |
+| --- | --- | --- |
+| Deadline that counts the client's wait | 20 jobs: slowest -0.1 s. Mixes: longest admitted wait +0.14 s | Deleted |
+| Pacing | Not ported. The old design's slowest request of the 20 jobs is 1.7 s, the new one's 1.7 to 2.8 s | Deleted |
+| Pooled allowance | 20 jobs: slowest -0.2 s | Kept, from the mean wait |
+| Queue credit of the dominant writer | Checkpoint +2.4%, but -17 points of share in `overlapping-checkpoints` | A penalty for a short queue: +0.8%, at no cost in share |
+| Anticipation | Checkpoint -0.5%; its slowest request -0.5 s, read p99 -0.3 ms | Kept |
+| Transition floor for a wide writer | Without it a checkpoint on 24 servers got 718 MiB/s, with writes of 8 s; with it 1,156 and 1.1 s. The old design: 1,259 and 0.8 s | Kept, as a decaying floor |
+| Slow writers' load counts as immovable | No effect, now that segments move | Deleted |
+| A 5 s average of readers' load | Checkpoint -0.7% at 4 s against 1 s | Deleted |
+| Drain probes, a slow start by request count, a second floor for striped jobs, preemption without credit | Not ported, and not measured alone | Deleted |
+
+## Constants
+
+| Constant | Follows from |
+| --- | --- |
+| 0.8 s admitted, 1.15 s until the debt is paid off, 1.5 s deadline | The 2 s promise. Admitting 0.15 s more costs the mixes 1.5 points, and shortens the slowest request of the 20 jobs by 0.24 s |
+| Aging of 0.5; 1.2 s of the client's wait | Their product with the longest wait is a one-time error of about a tenth of a 10 s window. Aging of 1 costs 1.9 points |
+| Credit of 0.6 s; tolerance of 0.25 s | The 1.25 bound after an idle time. Two rounds of unconfirmed service must fit in the tolerance |
+| Debt | Computed: just beyond the end of admission |
+| Forgiveness of 0.15 | 20 jobs: slowest -0.3 s. At 0.4 the mixes lose 7.7 points |
+| Floor of 0.1 | It is the most that displaced jobs take from a disk's owners |
+| Quanta of 4 and 20 seek times | A reader's turn transfers for at least as long as it seeks |
+| Placement gain of 0.75 for each second of excess wait | Mixes +0.8 points. At 1.5 the layouts oscillate, and the 20 jobs lose 5% |
+
+The queue, the estimator and admission have 39 named constants, of which 9 only bound memory or precision. The aim was 25.
+
+## Failures and wrong guesses
+
+- A debt survived idleness, because the virtual time stood still too. A reader that had just written its input waited 0.5 s.
+- A system job of weight 1,000 that was backlogged for one round shrank all entitlements to nothing, and requests were deferred on an idle disk.
+- A fresh disk believed that it was ten times as fast as it was, and admitted 4 s of work. Its capacity now starts at 25 ms.
+- We blamed forgiveness, the floor and aging for swings between 0.7 and 1.3 of two jobs' shares. The planner had assumed that all files of a job have its latest layout policy.
+- We took the slowest requests of the 20 jobs for debt. But aging relative to the job's mean wait, twice the aging, and a bank of unused forgiveness all left them as they were.
+  A capacity of 1 s shortened them from 2.7 to 2.0 s in two runs. Our explanation is that one disk is briefly overloaded for all jobs, which no order of service cures.
+- Without a prediction from local service, the checkpoint's light jobs lose 2 points of share, so notes alone are too late within a round.
