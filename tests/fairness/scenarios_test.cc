@@ -128,15 +128,18 @@ TEST(FairnessTest, AbsurdNotesWithoutCountersDoNotStarve) {
 }
 
 TEST(FairnessTest, PlacementSteersWideWriterAroundNarrowWriter) {
-  Scenario scenario = MakeScenario(32, {MakeWriter("wide", 1, 256), MakeWriter("narrow", 1, 64)});
+  Scenario scenario = MakeScenario(16, {MakeWriter("wide", 1, 256), MakeWriter("narrow", 1, 64)});
+  // The time to finish what is left of a segment depends on the bandwidth.
+  scenario.disks.assign(16, kReferenceDisk);
+  const double disk_rate = kDiskRate * kReferenceDisk.bandwidth_bytes_per_s / kDisk.bandwidth_bytes_per_s;
   scenario.jobs[1].disk_count = 3;
   Simulation simulation(scenario);
   simulation.StopJob(1);
   simulation.RunFor(2s);
   simulation.StartJob(1);
   simulation.RunFor(8s);
-  EXPECT_GT(simulation.GetRate(0, 5s, 10s), 0.95 * 29 * kDiskRate / 2);
-  EXPECT_GT(simulation.GetRate(1, 5s, 10s), 0.95 * 3 * kDiskRate / 2);
+  EXPECT_GT(simulation.GetRate(0, 5s, 10s), 0.95 * 13 * disk_rate / 2);
+  EXPECT_GT(simulation.GetRate(1, 5s, 10s), 0.95 * 3 * disk_rate / 2);
   EXPECT_LT(simulation.GetMaxQueueTime(), 2s);
 }
 
