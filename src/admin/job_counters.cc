@@ -72,7 +72,7 @@ void AddShares(const std::vector<ShardObservation>& shards, Interval& interval) 
 
 }  // namespace
 
-void JobCounters::AddShardCounters(const std::vector<ShardObservation>& shards, Interval& interval) {
+void JobCounterTracker::AddShardCounters(const std::vector<ShardObservation>& shards, Interval& interval) {
   shard_totals_.resize(shards.size());
   const JobTotals zero_totals;
   for (size_t index = 0; index < shards.size(); ++index) {
@@ -94,7 +94,7 @@ void JobCounters::AddShardCounters(const std::vector<ShardObservation>& shards, 
   AddShares(shards, interval);
 }
 
-void JobCounters::AddLeaderCounters(const std::vector<JobActivity>& jobs, Interval& interval) {
+void JobCounterTracker::AddLeaderCounters(const std::vector<JobActivity>& jobs, Interval& interval) {
   for (const JobActivity& current : jobs) {
     const JobId id = MakeJobId(current.name);
     const JobActivity previous = std::exchange(activities_[id], current);
@@ -114,9 +114,9 @@ void JobCounters::AddLeaderCounters(const std::vector<JobActivity>& jobs, Interv
   });
 }
 
-void JobCounters::AddJobName(const std::string& name) { activities_[MakeJobId(name)].name = name; }
+void JobCounterTracker::AddJobName(const std::string& name) { activities_[MakeJobId(name)].name = name; }
 
-bool JobCounters::IdentifyJobs(Interval& interval) {
+bool JobCounterTracker::IdentifyJobs(Interval& interval) {
   bool are_names_known = true;
   for (auto& [id, job] : interval.jobs) {
     if (const auto activity = activities_.find(id); activity != activities_.end()) {
@@ -132,7 +132,7 @@ bool JobCounters::IdentifyJobs(Interval& interval) {
   return are_names_known;
 }
 
-const std::string& JobCounters::FindUserName(uint32_t uid) {
+const std::string& JobCounterTracker::FindUserName(uint32_t uid) {
   std::string& name = user_names_[uid];
   if (name.empty()) name = GetUserName(uid);
   return name;

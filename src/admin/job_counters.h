@@ -6,7 +6,7 @@
 
 namespace fairfs {
 
-class JobCounters {
+class JobCounterTracker {
  public:
   // Adds the increase since each shard's last reply, and the current shares, to `interval`, whose duration
   // must be set. `shards` has the same order in each call.

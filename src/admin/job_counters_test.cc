@@ -8,7 +8,7 @@ namespace {
 constexpr JobId kJob = MakeJobId("ocean");
 
 TEST(JobCountersTest, CountsAcrossAPauseAndARestartOfAShard) {
-  JobCounters counters;
+  JobCounterTracker counters;
   const auto add_reply = [&](Result<ShardStatistics> statistics) {
     Interval interval{.duration_s = 1};
     counters.AddShardCounters({{.statistics = std::move(statistics)}}, interval);
@@ -27,7 +27,7 @@ TEST(JobCountersTest, CountsAcrossAPauseAndARestartOfAShard) {
 }
 
 TEST(JobCountersTest, CountsMetadataRequestsAcrossAChangeOfLeader) {
-  JobCounters counters;
+  JobCounterTracker counters;
   const auto add_reply = [&](Duration start_time, uint64_t count) {
     Interval interval{.duration_s = 1};
     counters.AddLeaderCounters(

@@ -27,7 +27,7 @@ class Sampler {
   void QueryJobActivity(Interval& interval);
 
   AdminClient& client_;
-  JobCounters counters_;
+  JobCounterTracker counters_;
   std::optional<TimePoint> sample_time_;
   std::optional<TimePoint> activity_time_;
 };
