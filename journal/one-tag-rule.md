@@ -7,7 +7,7 @@ The scheduler of commit c1e1159 had nine selection rules and about 130 constants
 19 had an admitted request that waited over 2 s. A blocking writer on flash got 0.9 MiB/s, with a p99 of 65 ms.
 
 All figures here are from virtual time. "Mixes" is `fairness_sweep`, "20 jobs" is `weights.toml`, and "checkpoint" is the main job at a quarter of its size.
-Effects are fitted from three batches of 1,100 to 1,700 runs, in which each parameter was at a random one of two or three levels.
+Effects are fitted from three batches of 1,200 to 2,100 runs, in which each parameter was at a random one of two or three levels.
 
 ## Design
 
@@ -19,12 +19,33 @@ Effects are fitted from three batches of 1,100 to 1,700 runs, in which each para
 - **Admission is a threshold on the predicted wait** that falls as the disk fills. That gives tag order without a sorted list of deferred jobs.
 - **The primary asks the secondary.** A credit in the secondary's reply would arrive a whole wait too late, and a refusal of the copy would come after the primary has started.
 
+## What each mechanism gains
+
+`fairness_sweep --first-seed 31001 --count 24 --max-disks 8 --max-jobs 40 --duration-s 12`, with one flag each.
+
+| Variant | Median of the worst share | Mixes below 0.8 | Mixes with an admitted wait over 2 s | Turns that the deadline decides |
+| --- | --- | --- | --- | --- |
+| Everything | 0.93 | 1 | 0 | 0% |
+| No notes | 0.92 | 2 | 0 | 0% |
+| No counters | 0.69 | 16 | 0 | 0% |
+| Neither | 0.56 | 21 | 0 | 0% |
+| No aging | 0.91 | 7 | 2 | 17% |
+| No admission | 0.50 | 18 | 16 | 32% |
+| No load-aware placement | 0.76 | 14 | 0 | 0% |
+| Per-server fairness | 0.58 | 21 | 0 | 0% |
+| No new files in the warm-up | 0.93 | 1 | 0 | 0.003% |
+
+Notes alone gain 13 points, but beside the counters their gain is within the noise. Ordering keys take the p99 of `striped-operations.toml` from 133-140 ms to 85-104 ms (three seeds).
+
+On seeds 30001 to 30100 of the sweep in docs/fairness.md, the old scheduler had 49 of 98 mixes below 0.8 and 52 with an admitted wait over 2 s (at worst 8.7 s). The new one has 23 of 100,
+and 5 (2.3 s); it also ran with an hour's other changes to placement and reads. With only the scheduler changed, the checkpoint went from 754 to 758 MiB/s, and from 710 to 714 with late timers.
+
 ## What became of the old special cases
 
 | Old mechanism | Measured alone in the new design | Now |
 | --- | --- | --- |
 | Deadline that counts the client's wait | 20 jobs: slowest -0.1 s. Mixes: longest admitted wait +0.14 s | Deleted |
-| Pacing | Not ported. The old design's slowest request of the 20 jobs is 1.7 s, the new one's 1.7 to 2.8 s | Deleted |
+| Pacing | Not ported. The old design's slowest request of the 20 jobs is 1.7 s, the new one's 1.6 to 2.9 s | Deleted |
 | Pooled allowance | 20 jobs: slowest -0.2 s | Kept, from the mean wait |
 | Queue credit of the dominant writer | Checkpoint +2.4%, but -17 points of share in `overlapping-checkpoints` | A penalty for a short queue: +0.8%, at no cost in share |
 | Anticipation | Checkpoint -0.5%; its slowest request -0.5 s, read p99 -0.3 ms | Kept |
@@ -46,7 +67,7 @@ Effects are fitted from three batches of 1,100 to 1,700 runs, in which each para
 | Quanta of 4 and 20 seek times | A reader's turn transfers for at least as long as it seeks |
 | Placement gain of 0.75 for each second of excess wait | Mixes +0.8 points. At 1.5 the layouts oscillate, and the 20 jobs lose 5% |
 
-The queue, the estimator and admission have 39 named constants, of which 9 only bound memory or precision. The aim was 25.
+The queue, the estimator and admission have 39 named constants, of which 8 only bound memory or precision. The aim was 25.
 
 ## Failures and wrong guesses
 
@@ -55,5 +76,11 @@ The queue, the estimator and admission have 39 named constants, of which 9 only 
 - A fresh disk believed that it was ten times as fast as it was, and admitted 4 s of work. Its capacity now starts at 25 ms.
 - We blamed forgiveness, the floor and aging for swings between 0.7 and 1.3 of two jobs' shares. The planner had assumed that all files of a job have its latest layout policy.
 - We took the slowest requests of the 20 jobs for debt. But aging relative to the job's mean wait, twice the aging, and a bank of unused forgiveness all left them as they were.
-  A capacity of 1 s shortened them from 2.7 to 2.0 s in two runs. Our explanation is that one disk is briefly overloaded for all jobs, which no order of service cures.
+  Admitting 1 s shortened them from 2.7 to 2.0 s in two runs. Our explanation is that one disk is briefly overloaded for all jobs, which no order of service cures.
 - Without a prediction from local service, the checkpoint's light jobs lose 2 points of share, so notes alone are too late within a round.
+
+## Open
+
+- With hundreds of jobs, those that are owed under 4 requests in a window get theirs during the warm-up, and those that are owed 4 to 16 get up to 1.45 times their share. Small readers miss most often.
+- The slowest request of the 20 jobs takes 2.6 to 2.9 s in 30 s runs, and that of the main job's light jobs 2.3 to 2.9 s on real processes. The old design kept the first under 2 s in most runs.
+- In 8 s runs of the main job with late timers, small reads have a p99 of 15 to 22 ms, and once 56 ms. We suspect the first rounds after the start.
