@@ -132,5 +132,24 @@ TEST(IntervalTest, NamesTheCauseOfAShortfall) {
             "limit");
 }
 
+TEST(IntervalTest, OneStallIsNoBacklog) {
+  const auto get_cause = [](const std::vector<double>& queue_times_s) {
+    Interval total;
+    for (const double queue_time_s : queue_times_s) {
+      const JobInterval job{.queue_time_s = queue_time_s,
+                            .server_bytes = {9, 0},
+                            .delivered_cost = 10,
+                            .entitled_cost = 10,
+                            .weighted_cost = 50};
+      Interval sample{.duration_s = 1, .total_cost = 100, .jobs = {{JobId{1}, job}}};
+      sample.ComputeExcessQueueTimes();
+      total.Append(sample);
+    }
+    return DescribeJob(total, JobId{1})["shortfall_cause"];
+  };
+  EXPECT_EQ(get_cause({0.1, 20, 0.1, 0.1}), "in_flight");
+  EXPECT_EQ(get_cause({5, 5, 5, 5}), "layout");
+}
+
 }  // namespace
 }  // namespace fairfs

@@ -11,6 +11,7 @@ namespace fairfs {
 namespace {
 
 constexpr double kPromisedShareFraction = 0.8;
+constexpr double kMinBackloggedTimeFraction = 0.8;
 
 double Divide(double dividend, double divisor) { return divisor > 0 ? dividend / divisor : 0; }
 
@@ -28,6 +29,11 @@ double ComputeP99Milliseconds(const JobInterval& job) {
   return 0;
 }
 
+// By Little's law, this total queue time means one queued request for each of the job's disks.
+double ComputeBacklogQueueTime(const JobInterval& job, double duration_s) {
+  return duration_s * std::max(job.disk_count, 1U);
+}
+
 // Returns why `job` receives less than its weight would give it, or an empty string if it does not.
 std::string_view ExplainShortfall(const JobInterval& job, double duration_s) {
   if (job.delivered_cost >= kPromisedShareFraction * job.weighted_cost) return "";
@@ -37,8 +43,9 @@ std::string_view ExplainShortfall(const JobInterval& job, double duration_s) {
       job.delivered_cost < kPromisedShareFraction * job.entitled_cost) {
     return "below_entitlement";
   }
-  // By Little's law, the total queue time over the duration is the mean number of queued requests.
-  const bool is_backlogged = job.queue_time_s >= duration_s * std::max(job.disk_count, 1U);
+  // Without the excess, one stall of a server does not count as a backlog throughout the interval.
+  const bool is_backlogged = job.queue_time_s - job.excess_queue_time_s >=
+                             kMinBackloggedTimeFraction * ComputeBacklogQueueTime(job, duration_s);
   const bool has_unused_server = std::ranges::count(job.server_bytes, 0) != 0;
   return is_backlogged && has_unused_server ? "layout" : "in_flight";
 }
@@ -63,12 +70,18 @@ void JobInterval::Append(const JobInterval& later) {
   overdue_count += later.overdue_count;
   client_wait_s += later.client_wait_s;
   queue_time_s += later.queue_time_s;
+  excess_queue_time_s += later.excess_queue_time_s;
   disk_time_s += later.disk_time_s;
   server_bytes.resize(std::max(server_bytes.size(), later.server_bytes.size()));
   std::ranges::transform(later.server_bytes, server_bytes, server_bytes.begin(), std::plus());
   delivered_cost += later.delivered_cost;
   entitled_cost += later.entitled_cost;
   weighted_cost += later.weighted_cost;
+}
+
+void Interval::ComputeExcessQueueTimes() {
+  for (auto& [id, job] : jobs)
+    job.excess_queue_time_s = std::max(0.0, job.queue_time_s - ComputeBacklogQueueTime(job, duration_s));
 }
 
 void Interval::Append(const Interval& later) {

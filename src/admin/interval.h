@@ -24,6 +24,7 @@ struct JobInterval {
   uint64_t overdue_count = 0;
   double client_wait_s = 0;
   double queue_time_s = 0;
+  double excess_queue_time_s = 0;  // The part beyond one queued request for each disk, sample by sample.
   double disk_time_s = 0;
   std::vector<uint64_t> server_bytes;
   // Parts of Interval::total_cost.
@@ -41,6 +42,8 @@ struct Interval {
   std::map<JobId, JobInterval> jobs;
 
   double GetStartTime() const { return end_time - duration_s; }
+  // Sets each job's `excess_queue_time_s`. Must be called on each sample before it is merged.
+  void ComputeExcessQueueTimes();
   void Append(const Interval& later);
 };
 

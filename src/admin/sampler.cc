@@ -25,6 +25,7 @@ JobSample Sampler::TakeJobSample() {
                     .duration_s = ConvertToSeconds(time - sample_time_.value_or(time))};
   const std::vector<ShardObservation> shards = ObserveShards();
   counters_.AddShardCounters(shards, interval);
+  interval.ComputeExcessQueueTimes();
   if (status) QueryJobActivity(interval);
   if (!sample_time_) interval.jobs.clear();
   sample_time_ = time;
