@@ -104,7 +104,7 @@ TEST_F(FairQueueTest, LimitLeavesTheDiskIdleUntilTheRetryTime) {
 TEST_F(FairQueueTest, OverdueRequestOvertakesHeavierJob) {
   weights_.SetTable({.jobs = {{.name = "second", .weight = 1000}}});
   ServeSlices({kFirst, kSecond}, 100);
-  queue_.SetBacklog(kFirst, Backlog{executor_.GetTime() - 1700ms});
+  queue_.SetBacklog(kFirst, Backlog{executor_.GetTime() - 1500ms});
   EXPECT_GT(ServeSlices({kSecond}, 40)[kFirst], 0);
 }
 

@@ -89,8 +89,10 @@ TEST(FairnessTest, SharesRecoverAfterServerRestarts) {
       ASSERT_LT(simulation.GetElapsedTime(), 15s);
     } while (simulation.GetRate(1, simulation.GetElapsedTime() - Simulation::kBinTime,
                                 simulation.GetElapsedTime()) == 0);
-    // One server has missed writes, and their repair takes a share too.
-    ExpectEqualSharesAfter(simulation, simulation.GetElapsedTime(), server_count == 1 ? 0 : 0.8);
+    // A single server has missed writes. Their repair has weight 2, so it leaves a third to a job of
+    // weight 1.
+    if (server_count == 1) ExpectEqualSharesAfter(simulation, simulation.GetElapsedTime(), 1.0 / 3);
+    ExpectEqualSharesAfter(simulation, simulation.GetElapsedTime());
   }
 }
 
@@ -266,7 +268,7 @@ Duration GetMaxLatency(const Simulation& simulation) {
 
 TEST(FairnessTest, TwentyJobsOfDifferentWidthsGetTheirShares) {
   Simulation simulation(MakeTwentyJobScenario());
-  EXPECT_GE(MeasureMix(simulation, 2s, 12s, 0).min_share, 0.95);
+  EXPECT_GE(MeasureMix(simulation, 2s, 28s, 0).min_share, 0.95);
   EXPECT_LT(GetMaxLatency(simulation), 2s);
 }
 

@@ -142,7 +142,8 @@ TEST_F(FileTrapTest, Trap14EachServerHasSeveralPartnersButNotAll) {
   }
   EXPECT_EQ(partners.size(), kHostCount);
   for (const auto& [server, server_partners] : partners) {
-    EXPECT_GE(server_partners.size(), 2) << "server " << server.value;
+    // A repair at 16 times the bandwidth of one disk needs more than 16 sources.
+    EXPECT_GT(server_partners.size(), 16) << "server " << server.value;
     EXPECT_LE(server_partners.size(), kHostCount / 2 - 1) << "server " << server.value;
   }
 }
