@@ -429,7 +429,12 @@ void KernelFile::EndWrite(const Write& write, std::optional<uint64_t> offset, Ta
   }
   Task finish = [this, self = shared_from_this(), write, offset, done = std::move(done)]() mutable {
     write_ends_.erase(write_ends_.find(write.end));
-    if (!offset) return done();
+    if (!offset) {
+      // Any part of a failed write may have taken effect, so it counts as another client's change.
+      needs_refresh_ = is_shared_ = true;
+      Advance();
+      return done();
+    }
     written_end_ = std::max(written_end_, write.end);
     size_ = std::max(size_, write.end);
     if (*offset != write.offset && HasLease()) {

@@ -318,3 +318,25 @@ def test_seek_to_the_end_of_a_growing_file_returns_a_real_size(mounted_cluster):
             time.sleep(0.002)
         for seeker in seekers:
             seeker.result()
+
+
+def read_sequentially(file):
+    file.seek(0)
+    return sum(len(data) for data in iter(lambda: file.read(MIB // 4), b""))
+
+
+def test_read_ahead_reaches_the_end_of_a_partly_failed_write(mounted_cluster):
+    _, roots = mounted_cluster
+    path = roots[0] / "file"
+    path.write_bytes(bytes(4 * MIB))
+    path.stat()
+    with path.open("rb", 0) as reader:
+        assert READ_PATHS["sendfile"](reader.fileno(), 0, 1) == b"\0"  # Acquires the contents lease.
+        with path.open("r+b", 0) as writer, pytest.raises(OSError) as error:
+            writer.seek(0, os.SEEK_END)
+            while True:
+                writer.write(b"x" * 30 * MIB)
+        assert error.value.errno == errno.ENOSPC
+        time.sleep(0.5)  # The kernel releases the writer's handle asynchronously.
+        read_size = read_sequentially(reader)
+        assert read_size == (roots[1] / "file").stat().st_size
