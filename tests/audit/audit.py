@@ -26,8 +26,23 @@ from audit_checker import find_violations  # noqa: E402
 from audit_faults import COMPOUND_FAULTS, FAULTS, SINGLE_FAULTS  # noqa: E402
 from audit_faults import SERVER_COUNT, Cluster, FaultInjector  # noqa: E402
 from audit_interfaces import INTERFACE_NAMES  # noqa: E402
+from stream_model import MIB, StreamModel  # noqa: E402
 
 STOP_TIMEOUT_S = 120
+# The maximum size and the write-behind of each file. The largest does not fit a mount's cache.
+STREAM_FILES = [(3 * MIB, b"0"), (64 * MIB, b"0"), (64 * MIB, b"64MiB"), (400 * MIB, b"8MiB")]
+
+
+def run_stream_model(directory, index, seed):
+    max_size, write_behind = STREAM_FILES[index]
+    paths = [directory / name / f"stream-{index}" / "file" for name in INTERFACE_NAMES[1:]]
+    paths[0].parent.mkdir()
+    os.setxattr(paths[0].parent, "user.fairfs.write_behind", write_behind)
+    model = StreamModel(paths, max_size, seed * len(STREAM_FILES) + index)
+    model.run_clients((directory / "stop").exists)
+    print(f"stream-{index}: {dict(model.call_counts)}", *model.violations[:10], sep="\n", flush=True)
+    if model.violations:
+        sys.exit(f"stream-{index}: {len(model.violations)} violations")
 
 
 def inject_faults(directory, arguments):
@@ -66,6 +81,11 @@ def record_calls(cluster, arguments, cleanup):
         start_process(str(client), audit_workloads.run_client, index, arguments.seed)
         for index, client in enumerate(audit_workloads.CLIENTS)
     ]
+    if arguments.streams:
+        clients += [
+            start_process(f"stream-{index}", run_stream_model, index, arguments.seed)
+            for index in range(len(STREAM_FILES))
+        ]
     time.sleep(2)
     yield from wait_for_processes(
         [start_process("faults", inject_faults, arguments)], arguments.duration + 3 * STOP_TIMEOUT_S
@@ -104,12 +124,16 @@ def check_record(directory):
         for path in (directory / "record").iterdir()
         for line in path.read_text().splitlines()
     ]
-    durations = collections.defaultdict(list)
+    calls_by_workload = collections.defaultdict(list)
     for call in record:
-        durations[call["workload"]].append(call["end"] - call["start"])
-    for workload, values in sorted(durations.items()):
-        print(f"{workload}: {len(values)} calls, longest {max(values):.1f} s")
-    missing_workloads = audit_workloads.WORKLOADS.keys() - durations.keys()
+        calls_by_workload[call["workload"]].append(call)
+    for workload, calls in sorted(calls_by_workload.items()):
+        longest = max(calls, key=lambda call: call["end"] - call["start"])
+        print(
+            f"{workload}: {len(calls)} calls, longest {longest['end'] - longest['start']:.1f} s "
+            f"({longest['operation']} through {longest['interface']} from {longest['start']:.1f})"
+        )
+    missing_workloads = audit_workloads.WORKLOADS.keys() - calls_by_workload.keys()
     return find_violations(record) + [f"{workload}: no call completed" for workload in missing_workloads]
 
 
@@ -131,6 +155,9 @@ def main():
         action="store_const",
         const=list(COMPOUND_FAULTS),
         help="select the faults that combine damage, power losses and staggered restarts",
+    )
+    parser.add_argument(
+        "--streams", action="store_true", help="add large writes, and readers that the mounts read ahead for"
     )
     parser.add_argument("--disk-size", default="512MiB", help="small disks make the cleaner run")
     parser.add_argument("--check", type=Path, metavar="DIRECTORY", help="only check a kept record")
