@@ -1,5 +1,7 @@
 #include "simulation/simulated_disk.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <cstring>
 
@@ -29,7 +31,6 @@ class SimulatedDisk::ObservedDevice final : public BlockDevice {
   }
 
   void Write(uint64_t offset, Buffer data, Callback<void> done) override {
-    // A superblock could separate the halves of a word that spans two writes to the log.
     if (offset >= store::kFirstZoneAddress && disk_.failing_operation_ != DiskOperation::kWrite) {
       disk_.writes_.push_back({get_true_time_(), offset, data.size(), disk_.written_bytes_.size()});
       disk_.written_bytes_.append(data.view());
@@ -81,10 +82,19 @@ void SimulatedDisk::ReplaceImage(const MemoryImage& image) {
 }
 
 bool SimulatedDisk::HasPersisted(std::string_view bytes, TimePoint since) const {
-  const auto first = std::ranges::lower_bound(writes_, since, {}, &LoggedWrite::time);
-  if (first == writes_.end() || first->position >= durable_length_) return false;
-  return memmem(&written_bytes_[first->position], durable_length_ - first->position, bytes.data(),
-                bytes.size()) != nullptr;
+  // `bytes` can span two writes to adjacent addresses, with writes to other zones between them in time.
+  const size_t overlap_length = bytes.size() - 1;
+  absl::flat_hash_map<uint64_t, std::string_view> suffix_by_end_offset;
+  for (auto write = std::ranges::lower_bound(writes_, since, {}, &LoggedWrite::time);
+       write != writes_.end() && write->position < durable_length_; ++write) {
+    const std::string_view data = std::string_view(written_bytes_).substr(write->position, write->length);
+    if (memmem(data.data(), data.size(), bytes.data(), bytes.size()) != nullptr) return true;
+    std::string boundary(suffix_by_end_offset[write->offset]);
+    boundary.append(data.substr(0, overlap_length));
+    if (boundary.find(bytes) != std::string::npos) return true;
+    suffix_by_end_offset[write->offset + write->length] = data.substr(data.size() - overlap_length);
+  }
+  return false;
 }
 
 std::vector<uint64_t> SimulatedDisk::ListWrittenBlocks() const {

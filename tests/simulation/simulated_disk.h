@@ -36,7 +36,8 @@ class SimulatedDisk {
   void ReplaceImage(const MemoryImage& image);
   void Wipe() { ReplaceImage(MemoryImage(options_.size)); }
 
-  // True if `bytes` were written at or after `since` and have been durable, even if destroyed later.
+  // True if `bytes` (at most one block) were written to consecutive addresses at or after `since` and have
+  // been durable, even if destroyed later.
   bool HasPersisted(std::string_view bytes, TimePoint since) const;
   // Returns the addresses of the blocks that have been written, in order of writing.
   std::vector<uint64_t> ListWrittenBlocks() const;
