@@ -96,3 +96,16 @@ One later run of seeds 1 to 100,000 on a single version (57.7 million operations
 no verdict: five reached the checker's state limit (6592, 11781, 38015, 86492, 90785), and two the time limit (14828,
 which was in the checker when replayed, and 42350). The 540
 faults on real processes ran before the fix of the store's queued work.
+
+## Two defects of the checks
+
+Both were found at 3d5f1a2. Neither fix changes the events of its seed.
+
+- **Seed 4501959 with `--move-pressure`** reported a write as durable on one server. On the secondary, the first byte of
+  its first word ended one flushed write to the log, and the other seven began the next, at the adjacent address. A
+  4 KiB write to another zone lay between them in time, and the check searched the writes concatenated in order of time.
+  It now joins only writes to adjacent addresses, which suffices because a checksum block never crosses a zone boundary.
+- **Seed 4081709** did not end within 90 s. Its file had about 200 truncations with an unknown outcome, and the unit checker
+  tried subsets of them in which a later truncation covers an earlier one that no read has observed. It now skips such
+  orders, and the seed passes in 0.7 s of CPU time. The state limit did not end the search, because each state is compared
+  with all earlier ones that differ only in their optional truncations.

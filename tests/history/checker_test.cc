@@ -204,6 +204,25 @@ TEST_F(CheckerTest, UnknownTruncationTakesEffectAtMostOnce) {
   EXPECT_THAT(Check(), Contains(kNotLinearizable));
 }
 
+// Each read needs the one remaining truncation to its exact size, so no earlier read may consume that.
+TEST_F(CheckerTest, AssignsManyUnknownTruncationsToTheReadsThatNeedThem) {
+  constexpr uint64_t kTruncationCount = 60;
+  constexpr uint64_t kLength = (kTruncationCount + 1) * kWordSize;
+  for (uint64_t size = kWordSize; size < kLength; size += kWordSize) {
+    Fail(Begin(kTruncate, size), ErrorCode::kOutcomeUnknown);
+  }
+  for (uint64_t size = kWordSize; size < kLength; size += kWordSize) {
+    const OperationId write = Write(0, kLength);
+    Read(0, kLength, {{write, size}});
+  }
+  EXPECT_THAT(Check(), IsEmpty());
+
+  const OperationId write = Write(0, kLength);
+  Read(0, kLength, {{write, kWordSize}});
+  EXPECT_THAT(CheckHistory(history_),
+              Contains(testing::Field(&Violation::description, testing::HasSubstr("no order"))));
+}
+
 TEST_F(CheckerTest, UnlinkedFileReturnsItsDataOrAnErrorButNotZeros) {
   const OperationId write = Write(0, 64);
   Complete(Begin(kUnlink));
@@ -254,6 +273,7 @@ struct GeneratorOptions {
   uint64_t word_count = 0;
   uint32_t unknown_period = 0;     // About one change in this many has an unknown outcome.
   uint32_t stale_read_period = 0;  // If not 0, about one read in this many uses the previous content.
+  uint32_t truncation_weight = 1;  // Of 16 operations, this many are truncations, and 8 are reads.
 };
 
 // Runs concurrent clients against a file in memory.
@@ -275,7 +295,7 @@ History GenerateHistory(uint64_t seed, const GeneratorOptions& options) {
       const uint64_t first = random() % options.word_count;
       const uint64_t count = 1 + random() % (options.word_count - first);
       const uint64_t choice = random() % 16;
-      const OperationKind kind = choice == 0 ? kTruncate : choice < 8 ? kWrite : kRead;
+      const OperationKind kind = choice < options.truncation_weight ? kTruncate : choice < 8 ? kWrite : kRead;
       client.id = history.Begin({.kind = kind, .offset = first * kWordSize, .length = count * kWordSize}, {});
       continue;
     }
@@ -321,14 +341,10 @@ bool FindOrder(const std::vector<const Operation*>& remaining, const std::string
   });
 }
 
-TEST(UnitCheckerTest, AgreesWithExhaustiveSearch) {
+void ExpectAgreementWithExhaustiveSearch(const GeneratorOptions& options) {
   size_t rejected_count = 0;
   for (uint64_t seed = 0; seed < 10'000; ++seed) {
-    const History history = GenerateHistory(seed, {.operation_count = 12,
-                                                   .client_count = 3,
-                                                   .word_count = 4,
-                                                   .unknown_period = 8,
-                                                   .stale_read_period = 2});
+    const History history = GenerateHistory(seed, options);
     std::vector<const Operation*> operations;
     for (const Operation& operation : history.operations()) operations.push_back(&operation);
     const bool is_rejected = CheckUnit(0, operations).has_value();
@@ -336,6 +352,23 @@ TEST(UnitCheckerTest, AgreesWithExhaustiveSearch) {
     rejected_count += is_rejected ? 1 : 0;
   }
   EXPECT_GT(rejected_count, 500);
+}
+
+TEST(UnitCheckerTest, AgreesWithExhaustiveSearch) {
+  ExpectAgreementWithExhaustiveSearch({.operation_count = 12,
+                                       .client_count = 3,
+                                       .word_count = 4,
+                                       .unknown_period = 8,
+                                       .stale_read_period = 2});
+}
+
+TEST(UnitCheckerTest, AgreesWithExhaustiveSearchOnUnknownTruncations) {
+  ExpectAgreementWithExhaustiveSearch({.operation_count = 12,
+                                       .client_count = 2,
+                                       .word_count = 4,
+                                       .unknown_period = 2,
+                                       .stale_read_period = 1,
+                                       .truncation_weight = 4});
 }
 
 TEST(LongHistoryTest, AcceptsCorrectHistory) {

@@ -5,6 +5,7 @@
 // - Under that rule, two states with the same linearized operations differ only in which bytes are zero.
 // - A write with an unknown outcome is dropped if no read saw it; otherwise it precedes those reads.
 // - A truncation with an unknown outcome is optional. A state is skipped if it has been reached with fewer.
+// - No truncation covers an optional one whose zeros no read has seen: the order without that is equivalent.
 // - A write waits for those that a read proves to be older.
 // - Only the writes that conflict with the most urgent access are tried; the others can wait.
 #include "history/unit_checker.h"
@@ -142,6 +143,7 @@ class UnitSearch {
   void RollBack(size_t order_size);
   bool HidesExpectedData(const Content& content, const DataRun& written) const;
   bool MayRevealZeros(Content content, const DataRun& truncated) const;
+  bool CoversUnobservedTruncation(const DataRun& written) const;
   void KeepConflicting(std::vector<size_t>& eligible) const;
   bool MarkVisited(const Content& content);
   void EnterState(Content content);
@@ -202,6 +204,7 @@ std::optional<Violation> UnitSearch::Run() {
     const auto is_linearized = [&](OperationId id) { return accesses_[indexes_.at(id)].is_linearized; };
     if (!std::ranges::all_of(accesses_[index].older_writes, is_linearized)) continue;
     if (HidesExpectedData(frame.content, written)) continue;
+    if (CoversUnobservedTruncation(written)) continue;
     if (accesses_[index].deadline == TimePoint::max() && !MayRevealZeros(frame.content, written)) continue;
     Linearize(index);
     EnterState(Overwrite(frame.content, written));
@@ -290,6 +293,29 @@ bool UnitSearch::MayRevealZeros(Content content, const DataRun& truncated) const
     for (const DataRun& seen : access.content) {
       const auto is_seen = [&](const DataRun& run) { return is_changed(run) && HaveOverlap(run, seen); };
       if (seen.source == kNoWrite && std::ranges::any_of(content, is_seen)) return true;
+    }
+  }
+  return false;
+}
+
+// Returns true if `written` is a truncation that covers an optional truncation in `order_`, and no read since
+// has seen zeros in the range of that one. An order with the fewest optional truncations has no such pair.
+// Without this rule, the search tries every subset of the optional truncations in descending order of size.
+bool UnitSearch::CoversUnobservedTruncation(const DataRun& written) const {
+  if (written.source != kNoWrite || used_optional_.empty()) return false;
+  uint64_t observed_zeros_end = 0;
+  for (auto index = order_.rbegin(); index != order_.rend(); ++index) {
+    const Access& access = accesses_[*index];
+    if (access.IsRead()) {
+      for (const DataRun& run : access.content) {
+        if (run.source == kNoWrite) observed_zeros_end = std::max(observed_zeros_end, run.end);
+      }
+    } else if (access.operation->kind == OperationKind::kTruncate) {
+      const uint64_t begin = access.GetRange().begin;
+      if (access.deadline == TimePoint::max() && begin >= std::max(written.begin, observed_zeros_end))
+        return true;
+      // That truncation has passed the same test for all earlier ones that `written` covers.
+      if (begin <= written.begin) return false;
     }
   }
   return false;
