@@ -235,7 +235,7 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
       return context_.PostResult(std::move(done), checked);
     is_closing_ = true;
     done = context_.deadlines.Guard(MakeDeadline(options), true, "closing the file", std::move(done));
-    RunWhenDrained([this, self = shared_from_this(), done = std::move(done)]() mutable {
+    RunWhenDrained([this, done = std::move(done)]() mutable {
       HandleState& handle = *access_.handle;
       context_.session.RemoveHandle(session_key_);
       if (handle.is_writable()) access_.file->write_lease->RemoveHandle(handle);
@@ -304,18 +304,19 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
     while (!barriers_.empty() && barriers_.front().first <= operations_.completed_below()) {
       Task task = std::move(barriers_.front().second);
       barriers_.pop_front();
-      access_.file->write_behind.Flush(access_.file, std::move(task));
+      access_.file->write_behind.Flush(
+          access_.file, [self = shared_from_this(), task = std::move(task)]() mutable {
+            if (!self->access_.handle->is_writable()) return task();
+            self->access_.file->write_lease->WaitForAnnouncement(
+                {}, [self, task = std::move(task)](Result<void>) mutable { task(); });
+          });
     }
   }
 
   // Runs `task` once the operations that have been started, and their buffered writes, have ended and are
-  // announced.
+  // announced. Keeps this handle alive until then; a `task` that owned it would form a reference cycle.
   void RunWhenDrained(Task task) {
-    barriers_.emplace_back(operations_.next_sequence(), [access = access_, task = std::move(task)]() mutable {
-      if (!access.handle->is_writable()) return task();
-      access.file->write_lease->WaitForAnnouncement(
-          {}, [task = std::move(task)](Result<void>) mutable { task(); });
-    });
+    barriers_.emplace_back(operations_.next_sequence(), std::move(task));
     EndOperation(operations_.Allocate());
   }
 

@@ -26,6 +26,12 @@ GroupReplica::GroupReplica(DiskContext& disk, const GroupInfo& info, LeaseTable&
       leases_(leases),
       on_active_(std::move(on_active)) {}
 
+GroupReplica::~GroupReplica() {
+  if (!pipeline_) return;
+  group_->is_retired = true;
+  pipeline_->DiscardWrites();
+}
+
 void GroupReplica::Start() {
   UpdateInfo(group_->info);
   group_->disk.space.AddGroup(group_->info.id);

@@ -19,6 +19,7 @@ class GroupReplica : public std::enable_shared_from_this<GroupReplica> {
  public:
   // `on_active` is invoked when the replica becomes active.
   GroupReplica(DiskContext& disk, const GroupInfo& info, LeaseTable& leases, Task on_active);
+  ~GroupReplica();
 
   void Start();
   void Retire();

@@ -250,6 +250,12 @@ void WritePipeline::AbandonWrites() {
   }
 }
 
+void WritePipeline::DiscardWrites() {
+  sequence_by_request_.clear();
+  busy_objects_.clear();
+  writes_.clear();
+}
+
 Result<void> WritePipeline::CheckRedundancy() const {
   const std::vector<DiskInfo>& disks = group_->disk.map.disks;
   for (const GroupMember& member : group_->info.members) {

@@ -48,6 +48,9 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
 
   // Fails the writes in progress with kOutcomeUnknown. The epoch must have been retired.
   void AbandonWrites();
+  // Destroys the callbacks of the writes in progress without running them, as at shutdown. Those of the
+  // defragmenter own this pipeline. The epoch must have been retired.
+  void DiscardWrites();
 
  private:
   struct PendingWrite {
