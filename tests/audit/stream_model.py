@@ -92,17 +92,13 @@ class StreamModel:
             flags |= os.O_APPEND
         call_size -= call_size % PAGE_SIZE
         self._last_change = f"write {self._write_count} of pages {first_page}:{end_page}, {flags=:#o}, {path}"
-        descriptor = os.open(path, flags)
-        try:
-            with history.add_version(version):
-                for position in range(0, len(data), call_size):
-                    piece = data[position : position + call_size]
-                    assert os.pwrite(descriptor, piece, first_page * PAGE_SIZE + position) == len(piece)
-                    self.call_counts["write"] += 1
-                if not flags & os.O_DSYNC:
-                    os.fsync(descriptor)
-        finally:
-            os.close(descriptor)
+        with open(os.open(path, flags), "wb", 0) as file, history.add_version(version):
+            for position in range(0, len(data), call_size):
+                piece = data[position : position + call_size]
+                assert os.pwrite(file.fileno(), piece, first_page * PAGE_SIZE + position) == len(piece)
+                self.call_counts["write"] += 1
+            if not flags & os.O_DSYNC:
+                self._random.choice([file.close, lambda: os.fsync(file)])()  # Each acknowledges write-behind.
 
     def _change_file(self) -> None:
         path = self._random.choice(self._paths)

@@ -16,6 +16,7 @@ from audit_faults import Cluster
 from audit_interfaces import INTERFACE_NAMES
 from descriptor_model import DescriptorModel
 from read_paths import READ_PATHS
+from stream_model import StreamModel
 
 import fairfs  # isort: skip (`audit` adds it to the path)
 
@@ -318,6 +319,13 @@ def test_seek_to_the_end_of_a_growing_file_returns_a_real_size(mounted_cluster):
             time.sleep(0.002)
         for seeker in seekers:
             seeker.result()
+
+
+def test_sequential_and_strided_readers_see_each_acknowledged_change(mounted_cluster):
+    _, roots = mounted_cluster
+    model = StreamModel([root / "file" for root in roots], 3 * MIB, seed=1)
+    model.run_clients(lambda: bool(model.violations) or model.call_counts["write"] >= 100)
+    assert not model.violations
 
 
 def read_sequentially(file):
