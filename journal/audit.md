@@ -222,3 +222,33 @@ an `mmap` call emptied the page cache before the `sendfile`.
 - A full etcd, `metadata accept-loss`, locked or blocking disks, a shortage of descriptors, and the released cluster's files.
 - Network partitions other than finding 5, clock drift, write-behind during faults, a killed mount, several disks on a
   server, and a real power loss of etcd and RocksDB.
+
+## Fourth audit
+
+A fourth auditor, who wrote none of the product, had 25 minutes for the new scheduler, 32 MiB FUSE requests, both kinds of
+read-ahead, inherited write-behind and the cut-off writer. `--streams` adds four files of up to 400 MiB. Each has a writer that
+overwrites, extends, truncates and replaces it, and four sequential or strided readers on two mounts. Its checker finds a planted
+bug (a cache that ignores notices) in 6 s.
+
+| Run | Faults | Calls | Violations | Code |
+| --- | --- | --- | --- | --- |
+| Seed 201 | 26 | 94,437 | 0 | 3d5f1a2 |
+| 202 and 204, compound faults | 8 | 58,416 | 0 | 3d5f1a2 |
+| 203, `--streams` | 16 | 46,599 | 0 | 3d5f1a2 |
+| 205, `--compound --streams --disk-size 1GiB` | 6 | 26,724 | Findings 4 and 5 | 8351cee |
+| 206 and 207, `--streams`, kills and pauses | 66 | 210,598 | 0 | 8351cee |
+| 208, storage kills and pauses | 16 | 69,861 | 2, both finding 6 | 8351cee |
+| A one-off script: a library writer whose connections to the metadata servers are refused, alone and during 7 other faults | 9 | 12,064 | 0 | 3d5f1a2 |
+
+The machine's load average was 60 to 100.
+
+| | Finding | Found by | State |
+| --- | --- | --- | --- |
+| 1 | **`read` returned the end of the file at 34 of 64 MiB** after a large write on the same mount had failed partway. Read-ahead cached the size from before that write. | Reading, then a scenario | Fixed |
+| 2 | A process was killed in a write of 12 MiB while the storage servers were paused. A sequential reader on another mount still saw 4 MiB 2 s later, and the writer's mount saw 12 MiB. The pieces probably landed after the announcement. | A one-off script, 1 of 6 attempts | Open |
+| 3 | One read of a whole sparse file of 25 MiB through a mount usually takes under 1 s, but took 15 s with only etcd pauses, 32 s in seed 206 and 163 s in seed 205. | The record's longest calls | Open; cause unknown |
+| 4 | A follower read 256 KiB of zeros inside a write that was in flight during compound faults. A reader stops waiting for a writer after 5 s, which is the probable cause and is not documented. | Seed 205 | Open |
+| 5 | **A size query returned the end of a write that nine truncations had removed**, after a server had returned with an image from about the time of that write. The first new write to that segment was in flight. Probably the image restored a deleted object, and the new layout chose its group again. | Seed 205 | Open |
+| 6 | Two `sendfile` calls returned exactly 16 pages, each about 20 ms after their process had closed an io_uring. Its teardown probably interrupted them. | Seed 208 | Taken for a fault of the checker, which now continues after a short count |
+
+Not checked: shares and waiting times under the new scheduler, a mount that is cut off, and a partition that drops packets silently.

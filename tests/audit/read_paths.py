@@ -48,7 +48,11 @@ def _read_after_seek(descriptor: int, offset: int, length: int) -> bytes:
 
 def _read_with_sendfile(descriptor: int, offset: int, length: int) -> bytes:
     with open(os.memfd_create("copy"), "rb", 0) as copy:
-        count = os.sendfile(copy.fileno(), descriptor, offset, length)
+        # The teardown of an earlier io_uring interrupts the thread, which shortens a sendfile.
+        while (count := copy.tell()) < length and os.sendfile(
+            copy.fileno(), descriptor, offset + count, length - count
+        ):
+            continue
         return os.pread(copy.fileno(), count, 0)
 
 
