@@ -14,6 +14,9 @@ constexpr double kAgingFactor = 0.5;
 constexpr double kMaxCreditSeconds = 0.6;
 // A job may also be this many requests in debt, however long its share takes to repay them.
 constexpr double kBurstRequestCount = 2;
+// A share that rises by more than this factor in one round does not rescale a debt. The factor exceeds the
+// noise of the share's estimate, because a threshold within the noise would steadily forgive debt.
+constexpr double kMaxDebtScaleGrowth = 2;
 // A job may exceed its share on a disk by this fraction while its debt there is larger than on its other
 // disks.
 constexpr double kForgivenFraction = 0.15;
@@ -88,13 +91,22 @@ void TagQueue::SetEntitlement(JobTags& job, const Entitlement& entitlement, Time
   const double tag_per_s = entitlement.cost_per_s / share.weight;
   const double floor_multiplier = entitlement.cost_per_s / entitlement.floor_cost_per_s;
   // Credit and debt keep their length in seconds. A debt from a time of plenty would otherwise last for long.
+  // But after a sharp rise a debt keeps its cost until `debt_scale_` reaches the share. Each disk's estimate
+  // drops and overshoots when jobs start, and would multiply the debt by a different factor on each disk.
   if (job.tag_per_s_ > 0) {
+    const double max_debt_scale = kMaxDebtScaleGrowth * job.debt_scale_;
+    const bool is_sharp_rise = tag_per_s > max_debt_scale || job.debt_scale_ < job.tag_per_s_;
+    const double debt_factor = std::min(tag_per_s / job.debt_scale_, is_sharp_rise ? 1 : kMaxDebtScaleGrowth);
+    job.debt_scale_ = std::min(tag_per_s, max_debt_scale);
     const auto rescale = [&](double tag) {
-      return virtual_time_ + (tag - virtual_time_) * tag_per_s / job.tag_per_s_;
+      const double factor = tag > virtual_time_ ? debt_factor : tag_per_s / job.tag_per_s_;
+      return virtual_time_ + (tag - virtual_time_) * factor;
     };
     job.weight_tag_ = rescale(job.GetWeightTag()) - job.estimated_cost_ / share.weight;
     job.floor_tag_ = virtual_time_ + (rescale(job.floor_tag_) - virtual_time_) *
                                          std::min(1.0, floor_multiplier / job.floor_multiplier_);
+  } else {
+    job.debt_scale_ = tag_per_s;
   }
   job.share_ = share;
   job.tag_per_s_ = tag_per_s;

@@ -44,6 +44,7 @@ class JobTags {
   const JobId job_;
   JobShare share_;
   double tag_per_s_ = 0;
+  double debt_scale_ = 0;  // Follows `tag_per_s_` down at once, and up by a bounded factor in each round.
   double floor_multiplier_ =
       1;  // The cluster-wide cost for each unit of cost here, as the floor tag counts it.
   double bytes_per_cost_ = 1;

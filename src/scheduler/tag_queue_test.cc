@@ -69,6 +69,28 @@ TEST_F(TagQueueTest, DebtIsAtMostThreeSecondsAndStaysThatLongWhenTheShareChanges
   EXPECT_GT(GetAllowedSeconds(job), -2);
 }
 
+TEST_F(TagQueueTest, DebtKeepsItsCostWhenTheShareDropsAndOvershoots) {
+  JobTags& steady_job = AddJob();
+  JobTags& job = AddJob();
+  SetShare(job, {}, kShareCostPerSecond / 7);
+  Serve(job, 0.2);
+  SetShare(job, {}, kShareCostPerSecond * 4);
+  for (int round = 0; round < 20; ++round) SetShare(job, {}, kShareCostPerSecond);
+  Serve(steady_job, 0.2);
+  EXPECT_NEAR(GetAllowedSeconds(job), GetAllowedSeconds(steady_job), 0.02);
+}
+
+TEST_F(TagQueueTest, NoiseInTheShareForgivesNoDebt) {
+  JobTags& job = AddJob();
+  Serve(job, 0.5);
+  const double expected_seconds = GetAllowedSeconds(job);
+  for (int round = 0; round < 100; ++round) {
+    SetShare(job, {}, 0.9 * kShareCostPerSecond);
+    SetShare(job, {}, kShareCostPerSecond);
+  }
+  EXPECT_NEAR(GetAllowedSeconds(job), expected_seconds, 1e-3);
+}
+
 TEST_F(TagQueueTest, IdlenessRepaysDebtAndBanksUnderHalfASecond) {
   JobTags& job = AddJob();
   const double allowed_seconds = GetAllowedSeconds(job);
