@@ -79,6 +79,27 @@ The queue, the estimator and admission have 39 named constants, of which 8 only 
   Admitting 1 s shortened them from 2.7 to 2.0 s in two runs. Our explanation is that one disk is briefly overloaded for all jobs, which no order of service cures.
 - Without a prediction from local service, the checkpoint's light jobs lose 2 points of share, so notes alone are too late within a round.
 
+## Debt after a sharp rise of the share
+
+In the main job, the reads of `postprocess` on one disk waited 2 to 4 s. A log of each round's tags showed the cause. In the second round after the start, that disk's estimate of
+a light job's share fell from 164 to 23 MiB/s, and then returned to 154. Rescaling multiplied the cost of that round by seven. The job's other disks kept serving it, so the excess
+debt on this disk faded only by forgiveness, and admission deferred its reads meanwhile. Now a debt keeps its cost if the share more than doubles in a round.
+
+The main job with `duration_s=8 late_timers=true`; the mixes are those of `RandomMixTest`:
+
+| Variant | Slowest request for seeds 1 to 4, s | Checkpoint, MiB/s | Remarks |
+| --- | --- | --- | --- |
+| Before | 2.67, 2.10, 2.16, 1.19 | 2,885 to 2,901 | Small reads' p99 14.1 to 14.7 ms |
+| A debt keeps its cost through a rise of over 2 and the fall after it (chosen) | 1.19, 1.16, 2.20, 1.21 | 2,883 to 2,909 | Small reads' p99 14.0 to 14.7 ms |
+| An earlier form of that, with a threshold of 1.25 | 1.13, 1.29, 2.09, 1.06 | 2,892 to 2,908 | One mix at 0.79 of its share |
+| A debt grows by at most 1.25 in a round | 1.09, 1.14, 3.09, not run | 2,865 to 2,896 | One mix at 0.76. The fall after an overshoot forgives debt on some disks only |
+| A lower share applies one round later | 1.24, 1.26, 4.34, 1.71 | 2,801 to 2,878 | |
+| A read that is deferred after 0.3 s tries the other replica | 2.29, not run, 2.02, not run | 2,892 to 2,901 | No gain for the 20 jobs |
+
+The threshold of 2 was chosen after 1.25 had failed that mix, so the test is no independent evidence for it. On 11 mixes from seeds 31001 to 31012, the mean of the worst share went from 0.948 to 0.942.
+With seed 3 the reader gets idle disks before the checkpoint starts, and repays that debt. The 20 jobs keep their shares and throughput, but their slowest request did not improve: with late timers and seeds 1 to 4 it went from
+2.06, 2.71, 2.54 and 2.80 s to 3.33, 3.15, 2.56 and 2.88 s. All their requests over 2 s are reads, most of which start 5 to 8 s into the run. That cause is not known.
+
 ## Open
 
 - With hundreds of jobs, those that are owed under 4 requests in a window get theirs during the warm-up, and those that are owed 4 to 16 get up to 1.45 times their share. Small readers miss most often.
