@@ -248,7 +248,15 @@ The machine's load average was 60 to 100.
 | 2 | A process was killed in a write of 12 MiB while the storage servers were paused. A sequential reader on another mount still saw 4 MiB 2 s later, and the writer's mount saw 12 MiB. The pieces probably landed after the announcement. | A one-off script, 1 of 6 attempts | Open |
 | 3 | One read of a whole sparse file of 25 MiB through a mount usually takes under 1 s, but took 15 s with only etcd pauses, 32 s in seed 206 and 163 s in seed 205. | The record's longest calls | Open; cause unknown |
 | 4 | A follower read 256 KiB of zeros inside a write that was in flight during compound faults. A reader stops waiting for a writer after 5 s, which is the probable cause and is not documented. | Seed 205 | Open |
-| 5 | **A size query returned the end of a write that nine truncations had removed**, after a server had returned with an image from about the time of that write. The first new write to that segment was in flight. Probably the image restored a deleted object, and the new layout chose its group again. | Seed 205 | Open |
+| 5 | **A size query returned the end of a write that nine truncations had removed**, after a server had returned with an image from about the time of that write. The first new write to that segment was in flight. | Seed 205 | Fixed; see below |
 | 6 | Two `sendfile` calls returned exactly 16 pages, each about 20 ms after their process had closed an io_uring. Its teardown probably interrupted them. | Seed 208 | Taken for a fault of the checker, which now continues after a short count |
+
+Finding 5 was an acknowledged truncation with one copy. The primary stored it while the secondary was dead, and in the next epoch
+acknowledged the retry because the object already had that generation, without sending it to the replacement. The old image removed
+that copy before the backfill had reached it, and the merge kept the write. Later truncations visited only the groups of later
+layouts, until one layout chose this group again. The record fits: the first truncation after the write spanned the failover of
+server 4, and the power failed about 1 s later. The disks' records were not examined. `TruncationRetriedAfterFailoverSurvivesAnOldImage`
+reproduces the sequence, and shows that `read` returned the removed data too. A retried truncation is now written to all members
+with its first version, like a retried write. Ignoring objects of an older generation in size queries would have left the data readable.
 
 Not checked: shares and waiting times under the new scheduler, a mount that is cut off, and a partition that drops packets silently.

@@ -174,10 +174,33 @@ void WritePipeline::Truncate(const TruncateObjectRequest& request, Callback<Empt
   const ObjectId object = request.target.object;
   if (IsBeingFenced(object)) return done(MakeFencingError(object, ErrorCode::kUnavailable));
   const std::optional<ObjectSummary> summary = group_->disk.GetStore().FindObject(object);
-  if ((summary ? summary->generation : 0) >= request.target.generation) return done(EmptyReply{});
-  if (const Result<void> checked = CheckRedundancy(); !checked) return done(ForwardError(checked));
+  const uint64_t generation = summary ? summary->generation : 0;
+  if (generation < request.target.generation)
+    return StartTruncation(request, {group_->info.epoch, next_sequence_}, std::move(done));
+  if (generation > request.target.generation) return done(EmptyReply{});
 
-  const Extent hole{request.size, kMaxFileSize - request.size, {group_->info.epoch, next_sequence_}, true};
+  // An attempt of an earlier epoch may be on this disk only. Like a retried write, it is written again with
+  // its first version, which is that of the object's last hole, so later writes keep their data.
+  PlanRange(group_->disk, object, kMaxFileSize - 1, 1,
+            [this, self = shared_from_this(), request,
+             done = std::move(done)](const Result<ReadPlan>& plan) mutable {
+              if (group_->is_retired) return done(group_->MakeRetiredError());
+              if (!plan && plan.error().code != ErrorCode::kCorrupt) return done(ForwardError(plan));
+              // A lost index page has no version to repeat, and must not block the truncation.
+              if (!plan || plan->extents.empty()) return done(EmptyReply{});
+              if (const Result<void> checked = CheckGeneration(request.target); !checked)
+                return done(ForwardError(checked));
+              const Extent& last = plan->extents.front().extent;
+              if (!last.is_hole || last.version.epoch == group_->info.epoch) return done(EmptyReply{});
+              StartTruncation(request, last.version, std::move(done));
+            });
+}
+
+void WritePipeline::StartTruncation(const TruncateObjectRequest& request, Version version,
+                                    Callback<EmptyReply> done) {
+  if (const Result<void> checked = CheckRedundancy(); !checked) return done(ForwardError(checked));
+  const ObjectId object = request.target.object;
+  const Extent hole{request.size, kMaxFileSize - request.size, version, true};
   StartWrite(group_->MakeTag(kUrgentJob),
              {.object = object, .generation = request.target.generation, .pieces = {{hole}}}, Buffer(),
              [done = std::move(done)](Result<WriteReply> reply) mutable {

@@ -91,6 +91,7 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
   bool IsBeingFenced(const ObjectId& object) const;
   Result<void> CheckRedundancy() const;
   void WriteWhenReserved(WriteRequest request, Buffer payload, Callback<WriteReply> done);
+  void StartTruncation(const TruncateObjectRequest& request, Version version, Callback<EmptyReply> done);
   void StartWrite(const RequestTag& tag, WriteRecord record, Buffer payload, Callback<WriteReply> done);
   void WriteCopy(uint64_t sequence, DiskId member, uint32_t attempt);
   void HandleCopyResult(uint64_t sequence, DiskId member, uint32_t attempt, bool is_durable);

@@ -134,6 +134,41 @@ TEST_F(RestartTest, ImageFromBeforeTheRepairWaitsForTheFormerMember) {
   ExpectEqualReplicas();
 }
 
+// The first attempt reaches only the primary, so the retry must copy the truncation to the replacement.
+TEST_F(RestartTest, TruncationRetriedAfterFailoverSurvivesAnOldImage) {
+  StartCluster();
+  const MemoryImage image = CopyImage(*primary_);
+  DropMessages(ListObjectsRequest::kType, /*is_reply=*/false, *primary_);  // Blocks the backfill.
+  secondary_->Kill();
+  Run(0, MakeTruncation(0));
+  ASSERT_EQ(GetGroup().CountSyncedMembers(), 1);
+  KillServers();
+  primary_->disks().front().ReplaceImage(image);
+  HealNetwork();
+  for (SimulatedHost* host : cluster_->hosts()) host->Start();
+  EXPECT_THAT(Run(1, MakeRead()).runs, testing::IsEmpty());
+  ExpectEqualReplicas();
+}
+
+TEST_F(RestartTest, TruncationRepeatedInALaterEpochKeepsLaterWrites) {
+  StartCluster();
+  TruncateObjectRequest request;
+  cluster_->network().InterceptOutgoing([&request](const InterceptedCall& call) {
+    if (call.request.type == TruncateObjectRequest::kType)
+      request = Decode<TruncateObjectRequest>(call.request.body).value();
+  });
+  Run(0, MakeTruncation(0));
+  Run(0, MakeWrite());
+  secondary_->Kill();
+  const OperationId write = Run(0, MakeWrite()).id;
+  const ClusterMap map = cluster_->GetStatus().value().map;
+  request.target.epoch = map.FindGroup(group_)->epoch;
+  EXPECT_OK(cluster_->CallServer(map.FindDisk(request.target.disk)->address, request));
+  ExpectData(1, write);
+  secondary_->Start();
+  ExpectEqualReplicas();
+}
+
 TEST_F(RestartTest, ForkedImageWithHigherSequenceIsNotTrusted) {
   StartCluster({.storage_host_count = 2});
   MemoryImage image = CopyImage(*primary_);
