@@ -1,6 +1,6 @@
 # The speed of put, get, fsck and repair
 
-The current figures are in [docs/performance.md](../docs/performance.md#commands). None of these commands had been timed.
+The figures are in [performance-0.1.0.md](performance-0.1.0.md#commands). None of these commands had been timed.
 Each figure below is one run on a busy machine with 8 servers, on modelled disks unless stated.
 
 | Gap | Cause | Change | Before | After |
