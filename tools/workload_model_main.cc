@@ -24,8 +24,7 @@ namespace {
 // Adds the servers of `workload` to `cluster`, and returns their description.
 ClusterConfig AddServers(const Workload& workload, ModelCluster& cluster) {
   const DiskModelConfig disk = workload.disk_model.value_or(DiskModelConfig{});
-  const DiskModel model{static_cast<uint64_t>(disk.bandwidth_mib_s * kMiB),
-                        ConvertFromSeconds(disk.seek_ms / 1000), ConvertFromSeconds(disk.flush_ms / 1000)};
+  const DiskModel model = BuildDiskModel(disk);
   const std::vector<uint64_t> disk_sizes = ChooseDiskSizes(workload, kTiB).value();
   ClusterConfig config;
   for (const uint64_t disk_size : disk_sizes) {
