@@ -157,7 +157,7 @@ def plot_latencies(figure: Figure, runs: list[Run]) -> None:
 class Comparison:
     name: str  # Of the workload file and of the image.
     title: str
-    baselines: list[list[str]]  # Each is a list of [scheduler] settings.
+    baselines: list[list[str]]  # Each is a list of [baseline] settings.
     measure: Callable[[Run], Metrics]
     plot: Callable[[Figure, list[Run]], None]
 

@@ -29,6 +29,26 @@ constexpr std::pair<std::string_view, bool SchedulerConfig::*> kSwitches[] = {
     {"read_ahead", &SchedulerConfig::use_read_ahead},
 };
 
+void ReadBaselineKeys(const TomlTable& table, SchedulerConfig& config) {
+  table.ReadEnum("policy", config.policy, kPolicyNames);
+  table.ReadEnum("waiting", config.waiting, kWaitingNames);
+  for (const auto& [key, member] : kSwitches) table.ReadBool(key, config.*member);
+}
+
+// Returns the [baseline] table, or an empty string if every key has its default.
+std::string FormatBaseline(const SchedulerConfig& config) {
+  const SchedulerConfig defaults;
+  std::string text;
+  if (config.policy != defaults.policy)
+    text += fmt::format("policy = \"{}\"\n", kPolicyNames.at(static_cast<size_t>(config.policy)));
+  if (config.waiting != defaults.waiting)
+    text += fmt::format("waiting = \"{}\"\n", kWaitingNames.at(static_cast<size_t>(config.waiting)));
+  for (const auto& [key, member] : kSwitches) {
+    if (config.*member != defaults.*member) text += fmt::format("{} = {}\n", key, config.*member);
+  }
+  return text.empty() ? text : "\n[baseline]\n" + text;
+}
+
 // Reads the sections of one file, and rejects a port or path that two of them use on the same host.
 class ConfigReader {
  public:
@@ -141,7 +161,9 @@ Result<ClusterConfig> ReadClusterConfig(const Result<TomlTable>& root, const std
   for (const TomlTable& table : root->GetTableList("storage", kMaxServerCount)) {
     config.storage_servers.push_back(reader.ReadStorageServer(table, config.storage_servers.size()));
   }
+  // Cluster files of release 0.1.0 have the keys of [baseline] in [scheduler].
   ReadSchedulerConfig(root->GetTable("scheduler"), config.scheduler);
+  ReadBaselineKeys(root->GetTable("baseline"), config.scheduler);
   config.security = ReadSecurityConfig(root->GetTable("security"))
                         .ResolvePaths(std::filesystem::absolute(path).parent_path());
   FAIRFS_RETURN_IF_ERROR(root->Finish());
@@ -213,14 +235,7 @@ std::string FormatClusterConfig(const ClusterConfig& config, const std::string& 
   const SchedulerConfig& scheduler = config.scheduler;
   std::string text = fmt::format("name = {}\n\n[scheduler]\nseek_discount = {}\n",
                                  QuoteTomlString(config.name), scheduler.seek_discount);
-  if (scheduler.policy != SchedulerConfig().policy)
-    text += fmt::format("policy = \"{}\"\n", kPolicyNames.at(static_cast<size_t>(scheduler.policy)));
-  if (scheduler.waiting != SchedulerConfig().waiting)
-    text += fmt::format("waiting = \"{}\"\n", kWaitingNames.at(static_cast<size_t>(scheduler.waiting)));
-  for (const auto& [key, member] : kSwitches) {
-    if (scheduler.*member != SchedulerConfig().*member)
-      text += fmt::format("{} = {}\n", key, scheduler.*member);
-  }
+  text += FormatBaseline(scheduler);
   text += FormatSecurity(config.security, directory);
   for (const EtcdMemberConfig& member : config.etcd_members) {
     text += fmt::format("\n[[etcd]]\nclient_address = {}\npeer_address = {}\ndirectory = {}\n",
@@ -238,10 +253,8 @@ std::string FormatClusterConfig(const ClusterConfig& config, const std::string& 
 }
 
 void ReadSchedulerConfig(const TomlTable& table, SchedulerConfig& config) {
-  table.ReadEnum("policy", config.policy, kPolicyNames);
   table.ReadNumber("seek_discount", config.seek_discount, 1, std::numeric_limits<double>::infinity());
-  table.ReadEnum("waiting", config.waiting, kWaitingNames);
-  for (const auto& [key, member] : kSwitches) table.ReadBool(key, config.*member);
+  ReadBaselineKeys(table, config);
   bool use_pacing = true;  // Released cluster files may have this key, which has no effect.
   table.ReadBool("pacing", use_pacing);
 }

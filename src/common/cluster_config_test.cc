@@ -47,6 +47,16 @@ TEST(ClusterConfigTest, ReadsHandWrittenFile) {
   EXPECT_EQ(config->storage_servers[1].GetFailureDomain(), "r1");
 }
 
+TEST(ClusterConfigTest, WritesBaselinesOutsideTheSchedulerTable) {
+  Result<ClusterConfig> config = ParseClusterConfig(kText, kPath);
+  ASSERT_OK(config);
+  EXPECT_THAT(
+      FormatClusterConfig(*config, "/"),
+      testing::HasSubstr("[scheduler]\nseek_discount = inf\n\n[baseline]\npolicy = \"per_server\"\n"));
+  config->scheduler = {};
+  EXPECT_THAT(FormatClusterConfig(*config, "/"), testing::Not(testing::HasSubstr("baseline")));
+}
+
 TEST(ClusterConfigTest, FormattedFileReadsBackEqual) {
   Result<ClusterConfig> config = ParseClusterConfig(kText, kPath);
   ASSERT_OK(config);
