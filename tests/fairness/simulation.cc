@@ -123,6 +123,14 @@ Duration Simulation::GetMaxQueueTime() const {
   return max_time;
 }
 
+Duration Simulation::GetMaxQueueTime(size_t job_index) const {
+  const JobId job = MakeJobId(scenario_.jobs[job_index].settings.name);
+  Duration max_time{};
+  for (uint32_t disk = 0; disk < scenario_.disks.size(); ++disk)
+    max_time = std::max(max_time, GetEngine(disk).GetJobCounters()[job].max_queue_time);
+  return max_time;
+}
+
 void Simulation::ResetStatistics() {
   for (SimulatedJob& job : jobs_) job.latencies().clear();
   initial_totals_.clear();

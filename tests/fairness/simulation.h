@@ -32,6 +32,7 @@ class Simulation {
   const DiskEngine& GetEngine(uint32_t disk_index) const;
   // Returns the longest time that an admitted request, or a copy of it, has waited for a disk.
   Duration GetMaxQueueTime() const;
+  Duration GetMaxQueueTime(size_t job_index) const;
 
   // The rest covers the time since the latest call of ResetStatistics, and requires that no server restarts.
   void ResetStatistics();

@@ -11,14 +11,18 @@ void PrintJobs(Simulation& simulation, Duration begin, Duration end) {
   const std::vector<double> ideal_rates = simulation.ComputeMeasuredIdealRates();
   for (size_t index = 0; index < jobs.size(); ++index) {
     const JobSpec& job = jobs[index];
+    std::vector<double> shares;
+    for (Duration time = 0s; time + 3s <= end; time += 3s)
+      shares.push_back(simulation.GetRate(index, time, time + 3s) / ideal_rates[index]);
     fmt::print(
         "# {} {} weight {:.1f} disks {}+{} zipf {} {}x{} KiB: {:.2f} of {:.2f} MiB/s, p50 {:.2f} s, slowest "
-        "{:.2f} s\n",
+        "{:.2f} s, admitted {:.2f} s, each 3 s {:.2f}\n",
         index, job.IsWriter() ? "write" : "read", job.settings.weight, job.first_disk, job.disk_count,
         job.zipf_exponent, job.process_count, job.request_size / kKiB,
         simulation.GetRate(index, begin, end) / ideal_rates[index], ideal_rates[index] / kMiB,
         ConvertToSeconds(simulation.GetLatencyPercentile(index, 0.5)),
-        ConvertToSeconds(simulation.GetLatencyPercentile(index, 1)));
+        ConvertToSeconds(simulation.GetLatencyPercentile(index, 1)),
+        ConvertToSeconds(simulation.GetMaxQueueTime(index)), fmt::join(shares, " "));
   }
   fmt::print("# utilization");
   for (size_t index = 0; index < simulation.scenario().disks.size(); ++index) {
