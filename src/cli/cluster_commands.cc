@@ -31,6 +31,7 @@ struct SelectionArguments {
   std::vector<std::string> storage_servers;
   std::vector<std::string> metadata_servers;
   std::vector<std::string> etcd_members;
+  bool skips_wait = false;
 };
 
 Result<void> ApplyCount(std::string_view option, std::optional<uint32_t> value, uint32_t minimum,
@@ -161,7 +162,10 @@ Result<void> KillDaemons(const SelectionArguments& arguments, bool is_restart) {
   const Result<std::vector<DaemonId>> daemons = SelectDaemons(*cluster, arguments);
   if (!daemons) return ForwardError(daemons);
   FAIRFS_RETURN_IF_ERROR(cluster->Kill(*daemons));
-  return is_restart ? cluster->Start(*daemons) : Result<void>();
+  if (!is_restart) return {};
+  if (!arguments.skips_wait) return cluster->Start(*daemons);
+  FAIRFS_RETURN_IF_ERROR(cluster->Launch(*daemons));
+  return {};
 }
 
 void RegisterKillCommand(Command command, bool is_restart) {
@@ -173,6 +177,7 @@ void RegisterKillCommand(Command command, bool is_restart) {
       .AddOption("--etcd", arguments->etcd_members, "An etcd member's index, or 'all'")
       .SetAction(
           [arguments, is_restart](const GlobalOptions&) { return KillDaemons(*arguments, is_restart); });
+  if (is_restart) command.AddOption("--no-wait", arguments->skips_wait, "Return before the daemons serve");
 }
 
 void RegisterCommands(Command root) {

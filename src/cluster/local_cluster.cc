@@ -33,6 +33,7 @@ using Clock = std::chrono::steady_clock;
 
 constexpr std::array kKindsInStopOrder = {DaemonKind::kMetadata, DaemonKind::kStorage, DaemonKind::kEtcd};
 constexpr Duration kStartTimeout = 120s;
+constexpr Duration kMergeTimeout = 60s;
 constexpr Duration kStatusTimeout = 1s;
 constexpr Duration kDoubtTimeout = 5s;  // Daemons that start together resolve their doubts sooner.
 constexpr Duration kTerminationTimeout = 5s;
@@ -110,6 +111,17 @@ Result<void> CheckCaughtUp(const ConsensusState& consensus, std::span<const Daem
     return MakeError(ErrorCode::kUnavailable, "{}", absl::StrJoin(consensus.ListProblems(), "; "));
   }
   return {};
+}
+
+// A timeout is only a warning, because the other groups serve and the daemons must stay up for a diagnosis.
+void WaitForMerges(AdminClient& client, std::span<const ServerId> servers) {
+  for (const TimePoint deadline = Clock::now() + kMergeTimeout;; std::this_thread::sleep_for(kPollInterval)) {
+    const Result<ClusterStatus> status = client.CallLeader(GetClusterStatusRequest{}, kStatusTimeout);
+    const Result<void> merged = status ? CheckGroupsMerged(status->map, servers) : ForwardError(status);
+    if (merged) return;
+    if (Clock::now() < deadline) continue;
+    return spdlog::warn("{} s after the disks came up: {}", kMergeTimeout / 1s, merged.error().message);
+  }
 }
 
 std::string ReadLogTail(const std::string& path) {
@@ -301,6 +313,7 @@ Result<void> LocalCluster::WaitUntilReady(std::span<const DaemonId> daemons, boo
         const Duration max_heartbeat_age = Clock::now() - start_time;
         const Result<ClusterStatus> status = client.CallLeader(GetClusterStatusRequest{}, kStatusTimeout);
         ready = status ? CheckDisksUp(config_, *status, servers, max_heartbeat_age) : ForwardError(status);
+        if (ready && !CheckGroupsMerged(status->map, servers)) WaitForMerges(client, servers);
       }
     }
     if (ready) return {};

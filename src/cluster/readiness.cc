@@ -2,9 +2,27 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <map>
 
+#include "replication/attachment.h"
+#include "replication/group_recovery.h"
+
 namespace fairfs {
+namespace {
+
+bool HasPendingMerge(const ClusterMap& map, const GroupInfo& group) {
+  if (IsDetached(group)) return false;
+  if (!IsWaiting(map.disks, group)) return group.is_merging;
+  // The map has no complete epochs. A merge that is possible with the lowest one is possible with any.
+  std::vector<OnlineCopy> copies;
+  for (const DiskId id : ListHolders(group)) {
+    if (const DiskInfo& disk = map.disks[id.value]; disk.is_up) copies.push_back({id, disk.incarnation});
+  }
+  return PlanMerge(group, std::move(copies)).has_value();
+}
+
+}  // namespace
 
 Result<void> CheckDisksUp(const ClusterConfig& config, const ClusterStatus& status,
                           std::span<const ServerId> servers, Duration max_heartbeat_age) {
@@ -30,6 +48,17 @@ Result<void> CheckDisksUp(const ClusterConfig& config, const ClusterStatus& stat
     }
   }
   for (const std::string& warning : warnings) spdlog::warn("{}", warning);
+  return {};
+}
+
+Result<void> CheckGroupsMerged(const ClusterMap& map, std::span<const ServerId> servers) {
+  const auto is_selected = [&](const GroupMember& member) {
+    return std::ranges::count(servers, map.disks[member.disk.value].server) != 0;
+  };
+  for (const GroupInfo& group : map.groups) {
+    if (std::ranges::any_of(group.members, is_selected) && HasPendingMerge(map, group))
+      return MakeError(ErrorCode::kUnavailable, "group {} has not merged its copies", group.id);
+  }
   return {};
 }
 

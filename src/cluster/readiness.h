@@ -13,4 +13,8 @@ namespace fairfs {
 Result<void> CheckDisksUp(const ClusterConfig& config, const ClusterStatus& status,
                           std::span<const ServerId> servers, Duration max_heartbeat_age);
 
+// Returns kUnavailable if a group with a member on `servers` is merging its copies, or is about to. Ignores
+// groups that wait for an offline disk or for the administrator.
+Result<void> CheckGroupsMerged(const ClusterMap& map, std::span<const ServerId> servers);
+
 }  // namespace fairfs

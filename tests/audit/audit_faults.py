@@ -39,8 +39,9 @@ class Cluster:
     def kill_daemon(self, kind, index):
         self.run_command("cluster", "kill", "--dir", self.directory, _OPTIONS_BY_KIND[kind], index)
 
-    def start_daemon(self, kind, index):
-        self.run_command("cluster", "restart", "--dir", self.directory, _OPTIONS_BY_KIND[kind], index)
+    def start_daemon(self, kind, index, *options):
+        arguments = ["--dir", self.directory, _OPTIONS_BY_KIND[kind], index, *options]
+        self.run_command("cluster", "restart", *arguments)
 
     @contextlib.contextmanager
     def run_in_background(self, *arguments):
@@ -250,7 +251,9 @@ class FaultInjector:
             for position, daemon in enumerate(daemons):
                 if position >= len(daemons) - 2:
                     self._wait_for_outage()
-                starts.append(executor.submit(self._cluster.start_daemon, *daemon))
+                # The last start does not wait, so the following kill can interrupt the merges.
+                options = ["--no-wait"] if position == len(daemons) - 1 else []
+                starts.append(executor.submit(self._cluster.start_daemon, *daemon, *options))
             for start in starts:
                 start.result()
         time.sleep(self._random.random())

@@ -1,6 +1,8 @@
 """fairfs cluster and fairfs daemon."""
+import json
 import os
 import shutil
+import signal
 import socket
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -46,6 +48,22 @@ def test_data_survives_down_and_kill(start_cluster):
 
     cluster.control("restart", "--server", "all")
     assert (get_file(cluster, "first"), get_file(cluster, "second")) == (first, second)
+
+
+def test_restart_of_both_copies_returns_after_the_merge(start_cluster):
+    cluster = start_cluster("--servers", 2)
+    put_random_file(cluster, "file")
+    for _ in range(3):
+        cluster.control("restart", "--server", 0, "--server", 1)
+        assert json.loads(cluster.run("status", "--json").stdout)["groups"]["unavailable"] == 0
+
+
+def test_restart_without_wait_returns_while_there_is_no_leader(start_cluster):
+    cluster = start_cluster("--servers", 2, "--metadata-servers", 1, "--etcd-members", 1)
+    os.kill(cluster.get_pid("metadata-0"), signal.SIGSTOP)
+    cluster.control("restart", "--server", 0, "--no-wait")
+    os.kill(cluster.get_pid("metadata-0"), signal.SIGCONT)
+    cluster.run("status", "--wait", 60)
 
 
 def test_metadata_servers_reconnect_after_an_outage_of_etcd(start_cluster):
