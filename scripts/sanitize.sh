@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# Builds and runs the unit tests with sanitizers: `address,undefined` or `thread`.
+# Builds and runs the unit tests with sanitizers: `address,undefined` or `thread`. A second argument,
+# --build-only, skips running them.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 sanitizers=${1:?expected address,undefined or thread}
@@ -10,10 +11,11 @@ cmake -S . -B "$directory" -G Ninja -DFAIRFS_SANITIZE="$sanitizers" -DCMAKE_BUIL
 selection=(--label-regex unit)
 # These run on one thread in virtual time, or on gRPC and RocksDB, whose locks the sanitizer cannot see
 # (journal/flaky-tests.md).
-[[ $sanitizers == thread ]] && selection+=(--exclude-regex '^(fairness|history|metadata|simulation|storage_server|store)_test$')
-mapfile -t tests < <(ctest --test-dir "$directory" --show-only "${selection[@]}" 2>/dev/null |
-  awk '$1 == "Test" && $2 ~ /^#/ { print $3 }')
-cmake --build "$directory" --target "${tests[@]}"
+[[ $sanitizers == thread ]] && selection+=(--exclude-regex '^(fairness|history|metadata|simulation|storage_server|store)_test(/|$)')
+mapfile -t programs < <(ctest --test-dir "$directory" --show-only "${selection[@]}" 2>/dev/null |
+  awk '$1 == "Test" && $2 ~ /^#/ { sub("/.*", "", $3); print $3 }' | sort -u)
+cmake --build "$directory" --target "${programs[@]}"
+[[ ${2:-} == --build-only ]] && exit 0
 # The sanitizer runtimes of g++ 12 fail at random under the address space randomization of recent kernels.
 setarch --addr-no-randomize \
   ctest --test-dir "$directory" "${selection[@]}" --parallel "$(nproc)" --output-on-failure --no-tests=error

@@ -1,12 +1,11 @@
-fairfs_add_component(fairness DEPENDS fairfs_client fairfs_metadata fairfs_storage_server TEST_DEPENDS fairfs_allocator)
+# The scenarios move hundreds of gigabytes, so a sanitized build runs only the short ones.
+if(FAIRFS_SANITIZE)
+  set(filter "*Restarts:*Absurd*:*WeightChange*:*Admit*:*OnFlash:*Limit*")
+endif()
+fairfs_add_component(fairness DEPENDS fairfs_client fairfs_metadata fairfs_storage_server
+  TEST_DEPENDS fairfs_allocator TEST_SHARD_COUNT 12 TEST_FILTER ${filter})
 target_include_directories(fairfs_fairness PUBLIC ${PROJECT_SOURCE_DIR}/tools)
 find_package(CLI11 REQUIRED)
 
 add_executable(fairness_sweep sweep_main.cc)
 target_link_libraries(fairness_sweep fairfs_fairness fairfs_allocator CLI11::CLI11)
-
-# The scenarios move hundreds of gigabytes, so a sanitized build runs only the short ones.
-if(FAIRFS_SANITIZE)
-  set_tests_properties(fairness_test PROPERTIES ENVIRONMENT
-                       "GTEST_FILTER=*Restarts:*Absurd*:*WeightChange*:*Admit*:*OnFlash:*Limit*")
-endif()

@@ -6,8 +6,7 @@ endforeach()
 add_executable(formats_test released_disk_test.cc)
 target_link_libraries(formats_test fairfs_store GTest::gtest_main)
 target_compile_definitions(formats_test PRIVATE FAIRFS_RELEASED_DISKS="${CMAKE_CURRENT_BINARY_DIR}/released")
-add_test(NAME formats_test COMMAND formats_test)
-set_tests_properties(formats_test PROPERTIES LABELS unit TIMEOUT 900)
+fairfs_add_test(formats_test)
 
 add_executable(format_pins_test format_pins.cc disk_pins_test.cc metadata_pins_test.cc wire_pins_test.cc)
 target_link_libraries(format_pins_test fairfs_metadata fairfs_store fairfs_request_list GTest::gtest_main)
@@ -18,10 +17,8 @@ add_custom_target(rewrite_format_pins COMMAND ${CMAKE_COMMAND} -E env FAIRFS_REW
 add_executable(later_release_test later_release_test.cc)
 target_link_libraries(later_release_test fairfs_simulation fairfs_request_list GTest::gmock GTest::gtest_main)
 
-foreach(name format_pins_test later_release_test)
-  add_test(NAME ${name} COMMAND ${name})
-  set_tests_properties(${name} PROPERTIES LABELS unit TIMEOUT 900)
-endforeach()
+fairfs_add_test(format_pins_test)
+fairfs_add_test(later_release_test)
 
 add_executable(write_disk_image write_disk_image_main.cc)
 target_link_libraries(write_disk_image fairfs_store GTest::gtest)
