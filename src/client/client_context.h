@@ -21,14 +21,14 @@ struct ClientContext {
         deadlines(executor),
         metadata(executor, transport, options.metadata_addresses, options.timeout),
         map_cache(executor, transport, metadata),
-        storage(executor, transport, map_cache, metadata.client_id()),
         session(executor, metadata),
         leases(
             executor, transport, metadata, map_cache,
             [this](const LeaseNotice& notice, NoticeCallback done) {
               HandleWriteNotice(notice, std::move(done));
             },
-            [this] { ReclaimWriteLeases(); }) {}
+            [this] { ReclaimWriteLeases(); }),
+        storage(executor, transport, map_cache, leases, metadata.client_id()) {}
 
   void HandleWriteNotice(const LeaseNotice& notice, NoticeCallback done);
   void ReclaimWriteLeases();
@@ -47,9 +47,9 @@ struct ClientContext {
   DeadlineMonitor deadlines;
   MetadataClient metadata;
   ClusterMapCache map_cache;
-  StorageClient storage;
   Session session;
   LeaseClient leases;
+  StorageClient storage;
   std::map<FileId, std::shared_ptr<SharedFile>> open_files;
 };
 

@@ -64,12 +64,25 @@ bool LeaseClient::MayWriteWithoutLeader(uint64_t generation) {
          (outage && generation == write_generation_ && outage->start_time < confirmed_until_);
 }
 
-void LeaseClient::ConfirmWriteLeases() {
-  if (cache_ != nullptr || epoch_ == 0 || confirmed_until_ - executor_.GetTime() > kFileLeaseDuration / 2 ||
-      std::exchange(is_confirming_, true)) {
-    return;
+bool LeaseClient::IsWriteLeaseValid(uint64_t generation) const {
+  return generation == write_generation_ &&
+         (cache_ == nullptr ? !has_unconfirmed_write_ : executor_.GetTime() < confirmed_until_);
+}
+
+void LeaseClient::RecordWriterStamp(TimePoint send_time, const WriterStamp& stamp) {
+  if (cache_ != nullptr || epoch_ == 0) return;
+  const TimePoint now = executor_.GetTime();
+  if (stamp.term == term_) {
+    RecordConfirmation(std::min(send_time - stamp.age + kWriterStampDuration, stamp_end_time_));
+    // This write was durable when it was stamped, however long it took.
+    if (stamp.age < kWriterStampDuration && now < stamp_end_time_) return;
   }
-  SchedulePoll();
+  if (now >= confirmed_until_ && !std::exchange(has_unconfirmed_write_, true)) SchedulePoll();
+}
+
+void LeaseClient::RecordConfirmation(TimePoint end_time) {
+  confirmed_until_ = std::max(confirmed_until_, end_time);
+  if (executor_.GetTime() < confirmed_until_) has_unconfirmed_write_ = false;
 }
 
 void LeaseClient::WaitForRegistration(Task done) {
@@ -119,18 +132,16 @@ void LeaseClient::SchedulePoll() {
 void LeaseClient::SendPoll() {
   if (is_stopped_ || (epoch_ == 0 && is_emptying_cache_)) return;
   if (epoch_ == 0) ++incarnation_;
-  PollLeasesRequest request{.context = {.id = {metadata_.client_id()}},
-                            .epoch = epoch_,
-                            .incarnation = incarnation_,
-                            .is_caching = cache_ != nullptr,
-                            .is_urgent = is_confirming_,
-                            .received_sequence = received_sequence_,
-                            .acknowledgements = TakePollItems(acknowledgements_),
-                            .releases = TakePollItems(releases_)};
+  PollLeasesRequest request{
+      .context = {.id = {metadata_.client_id()}},
+      .epoch = epoch_,
+      .incarnation = incarnation_,
+      .is_caching = cache_ != nullptr,
+      .wait_time = epoch_ == 0 || has_unconfirmed_write_ || IsPollFailing() ? 0s : wait_time_,
+      .received_sequence = received_sequence_,
+      .acknowledgements = TakePollItems(acknowledgements_),
+      .releases = TakePollItems(releases_)};
   if (!acknowledgements_.empty() || !releases_.empty()) SchedulePoll();
-  const Duration poll_time = epoch_ == 0 || is_confirming_ ? 0s
-                             : cache_ != nullptr           ? kCachingPollTime
-                                                           : kWriterPollTime;
   auto handle_reply = [this, request, number = ++poll_number_,
                        send_time = executor_.GetTime()](Result<PollLeasesReply> reply) {
     if (is_stopped_ || request.incarnation != incarnation_ || request.epoch != epoch_) return;
@@ -152,7 +163,7 @@ void LeaseClient::SendPoll() {
       if (latest == poll_number_ && is_polling_) SendPoll();
     });
   };
-  metadata_.SendOnce(request, poll_time + kPollReplyTimeout, std::move(handle_reply));
+  metadata_.SendOnce(request, request.wait_time + kPollReplyTimeout, std::move(handle_reply));
 }
 
 void LeaseClient::HandlePollReply(const PollLeasesRequest& request, TimePoint send_time,
@@ -164,13 +175,15 @@ void LeaseClient::HandlePollReply(const PollLeasesRequest& request, TimePoint se
   }
   if (reply.epoch != 0 && cache_ != nullptr) Renew(send_time + reply.duration);
   if (reply.epoch == 0 || !IsValid()) return EndEpoch();
+  term_ = reply.term;
+  wait_time_ = reply.next_wait_time;
   if (request.epoch == 0) handle_registration_();
   for (const LeaseNotice& notice : reply.notices) {
     if (notice.sequence > received_sequence_) HandleNotice(notice);
   }
   // After the notices, which may end some of the leases.
-  confirmed_until_ = std::max(confirmed_until_, send_time + reply.duration);
-  if (request.is_urgent) is_confirming_ = false;
+  stamp_end_time_ = std::max(stamp_end_time_, send_time + reply.stamp_duration);
+  RecordConfirmation(send_time + reply.duration);
   RunRegistrationWaiters();
 }
 
@@ -218,6 +231,7 @@ void LeaseClient::EndEpoch() {
   ExpireCache();
   epoch_ = 0;
   ++write_generation_;
+  stamp_end_time_ = confirmed_until_ = {};
   received_sequence_ = 0;
   acknowledgements_.clear();
   releases_.clear();

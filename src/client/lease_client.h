@@ -9,6 +9,7 @@
 #include "client/leader_witness.h"
 #include "client/metadata_client.h"
 #include "protocol/lease_messages.h"
+#include "protocol/writer_stamp.h"
 
 namespace fairfs {
 
@@ -69,15 +70,13 @@ class LeaseClient {
   // Whether a grant in the reply to the request of `ticket` is still in force. `kind` is the notice that
   // would have ended it.
   bool IsGrantCurrent(const LeaseTicket& ticket, FileId file, NoticeKind kind) const;
-  // Whether a kWrite lease that was granted in `generation` may be used now.
-  bool IsWriteLeaseValid(uint64_t generation) const {
-    return generation == write_generation_ && executor_.GetTime() < confirmed_until_;
-  }
+  // Whether a kWrite lease that was granted in `generation` covers the writes that have succeeded so far.
+  bool IsWriteLeaseValid(uint64_t generation) const;
   // Whether no other client can have a kContents lease, because the cluster has no leader. Writes then
   // continue.
   bool MayWriteWithoutLeader(uint64_t generation);
-  // Renews the kWrite leases early. A client without a cache polls too seldom for that while it is idle.
-  void ConfirmWriteLeases();
+  // Takes the stamp of each successful write request, which was sent at `send_time`.
+  void RecordWriterStamp(TimePoint send_time, const WriterStamp& stamp);
 
   // Sent with the next poll.
   void Release(const LeaseRelease& release);
@@ -87,6 +86,7 @@ class LeaseClient {
   void SchedulePoll();
   void HandlePollReply(const PollLeasesRequest& request, TimePoint send_time, PollLeasesReply reply);
   void HandleNotice(const LeaseNotice& notice);
+  void RecordConfirmation(TimePoint end_time);
   void Renew(TimePoint expiry_time);
   void ExpireCache();
   void EndEpoch();
@@ -108,7 +108,10 @@ class LeaseClient {
   uint64_t write_generation_ = 1;
   TimePoint expiry_time_;
   TimePoint confirmed_until_;  // The leader waits for this holder until then.
-  bool is_confirming_ = false;
+  uint64_t term_ = 0;
+  TimePoint stamp_end_time_;
+  bool has_unconfirmed_write_ = false;  // It had no current stamp, and ended after `confirmed_until_`.
+  Duration wait_time_{};
   TimerId expiry_timer_{};
   bool has_expired_ = false;
   bool is_emptying_cache_ = false;

@@ -196,6 +196,65 @@ TEST_F(LeaseTest, WriterThatIsCutOffAcknowledgesOnlyAfterItsNotice) {
   EXPECT_GE(notice_count.value_or(0), 1);
 }
 
+TEST_F(LeaseTest, WritesAddNoRequestsToLeader) {
+  const auto writer = Open(first);
+  const auto count_requests = [&](Duration write_interval) {
+    first.transport.call_counts.clear();
+    for (const TimePoint end_time = executor.GetTime() + 60s; executor.GetTime() < end_time;) {
+      EXPECT_OK(Write(*writer, 0, "data"));
+      executor.RunFor(write_interval);
+    }
+    return first.transport.call_counts[PollLeasesRequest::kType] +
+           first.transport.call_counts[AcquireLeaseRequest::kType];
+  };
+  for (const Duration write_interval : {100ms, 3000ms, 20'000ms})
+    EXPECT_LE(count_requests(write_interval), 60s / kKeepAliveInterval + 1);
+}
+
+TEST_F(LeaseTest, ActiveWriterThatIsCutOffStopsBeforeContentsLeaseIsGranted) {
+  const auto writer = Open(first);
+  const auto reader = OpenForReading(second);
+  drop_message = [](const Envelope& envelope) {
+    return std::set{envelope.source, envelope.destination} == std::set<std::string_view>{"first", "metadata"};
+  };
+  bool is_granted = false;
+  reader->AcquireContentsLease(leases.CreateTicket().epoch, {}, [&](const Result<LeaseGrant>& grant) {
+    is_granted = grant.value().has_contents;
+  });
+  while (Write(*writer, 0, "data", {.timeout = 50ms})) {
+    ASSERT_FALSE(is_granted);
+    executor.RunFor(50ms);
+  }
+  // The stamps, the writer's registration and its session end in turn.
+  for (int count = 0; count < 60; ++count) EXPECT_FALSE(Write(*writer, 0, "data", {.timeout = 1s}));
+  EXPECT_TRUE(is_granted);
+  drop_message = nullptr;
+  EXPECT_OK(Write(*writer, 0, "data"));
+}
+
+TEST_F(LeaseTest, RenewalRateIsBoundedWithManyWriters) {
+  constexpr size_t kWriterCount = 8000;
+  std::deque<ClientCore> clients;
+  std::vector<std::shared_ptr<FileHandle>> files;
+  for (size_t index = 0; index < kWriterCount; ++index) {
+    clients.emplace_back(executor, first.transport, ClientCoreOptions{{kMetadataAddress}})
+        .Open({.path = {.path = "file"}, .is_writable = true}, 0, {},
+              [&](Result<std::shared_ptr<FileHandle>> file) { files.push_back(file.value()); });
+  }
+  executor.RunFor(6s);
+  ASSERT_EQ(files.size(), kWriterCount);
+  first.transport.call_counts.clear();
+  executor.RunFor(24s);
+  EXPECT_LE(first.transport.call_counts[PollLeasesRequest::kType], 24'000);
+  EXPECT_LE(first.transport.call_counts[KeepAliveRequest::kType], 24'000);
+  // No session has expired, and every writer still gets its notice at once.
+  EXPECT_EQ(Call(second, GetClusterStatusRequest()).value().session_count, kWriterCount + 1);
+  const auto reader = OpenForReading(second);
+  const TimePoint start_time = executor.GetTime();
+  EXPECT_TRUE(AcquireContentsLease(*reader));
+  EXPECT_LT(executor.GetTime() - start_time, 100ms);
+}
+
 TEST_F(LeaseTest, ActiveWriterContinuesThroughOutageOfMetadataServers) {
   const auto writer = Open(first);
   for (int index = 0; index < 100; ++index) {

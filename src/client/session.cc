@@ -23,7 +23,7 @@ void Session::Close(bool has_leases, const Deadline& deadline, Callback<void> do
 
 void Session::ScheduleKeepAlive() {
   if (handles_.empty() || std::exchange(is_keep_alive_pending_, true)) return;
-  executor_.ScheduleAfter(kKeepAliveInterval, [this] { SendKeepAlive(); });
+  executor_.ScheduleAfter(interval_, [this] { SendKeepAlive(); });
 }
 
 void Session::SendKeepAlive() {
@@ -34,6 +34,7 @@ void Session::SendKeepAlive() {
   metadata_.Call(KeepAliveRequest{{.credentials = metadata_.last_credentials()}},
                  {executor_.GetTime() + kSessionTimeout}, [this](Result<KeepAliveReply> reply) {
                    is_keep_alive_pending_ = false;
+                   interval_ = std::max(reply ? reply->interval : 0s, kKeepAliveInterval);
                    ScheduleKeepAlive();
                    if (!reply) return;
                    const bool has_expired =

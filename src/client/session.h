@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "client/metadata_client.h"
+#include "protocol/file_messages.h"
 
 namespace fairfs {
 
@@ -30,6 +31,7 @@ class Session {
   uint64_t last_key_ = 0;
   std::map<uint64_t, std::shared_ptr<HandleState>> handles_;
   uint32_t expiry_count_ = 0;
+  Duration interval_ = kKeepAliveInterval;
   bool is_keep_alive_pending_ = false;
 };
 

@@ -32,8 +32,12 @@ bool IsSmallRead(const StorageRequest& request) {
 }  // namespace
 
 StorageClient::StorageClient(Executor& executor, Transport& transport, ClusterMapCache& map_cache,
-                             ClientId client_id)
-    : executor_(executor), transport_(transport), map_cache_(map_cache), client_id_(client_id) {
+                             LeaseClient& leases, ClientId client_id)
+    : executor_(executor),
+      transport_(transport),
+      map_cache_(map_cache),
+      leases_(leases),
+      client_id_(client_id) {
   map_cache_.SetChangeHandler([this] { HandleMapChange(); });
 }
 
@@ -176,6 +180,7 @@ void StorageClient::SendWrite(const Address& address, const PendingRequest& pend
       transport_, address, Lane::kData, message, request.payload, kAttemptTimeout,
       [this, attempt](Result<WithPayload<WriteReply>> reply) {
         if (!reply) return HandleAttemptResult(attempt, ForwardError(reply));
+        if (reply->body.receipt.is_admitted) leases_.RecordWriterStamp(attempt.send_time, reply->body.stamp);
         HandleAttemptResult(attempt, AttemptReply{reply->body.receipt, {.data_end = reply->body.data_end}});
       });
 }

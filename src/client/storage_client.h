@@ -7,6 +7,7 @@
 
 #include "client/cluster_map_cache.h"
 #include "client/hedging_policy.h"
+#include "client/lease_client.h"
 #include "client/replica_selector.h"
 #include "client/shard_prober.h"
 #include "scheduler/note_tracker.h"
@@ -55,7 +56,8 @@ using StorageCallback = absl::AnyInvocable<void(const StorageRequest&, Result<St
 
 class StorageClient {
  public:
-  StorageClient(Executor& executor, Transport& transport, ClusterMapCache& map_cache, ClientId client_id);
+  StorageClient(Executor& executor, Transport& transport, ClusterMapCache& map_cache, LeaseClient& leases,
+                ClientId client_id);
 
   // A write's sequence must be released once the write will not be submitted again.
   WriteIdentity BeginWrite() { return {write_sequences_.Allocate()}; }
@@ -152,6 +154,7 @@ class StorageClient {
   Executor& executor_;
   Transport& transport_;
   ClusterMapCache& map_cache_;
+  LeaseClient& leases_;
   const ClientId client_id_;
   ReplicaSelector selector_;
   ShardProber prober_{executor_, transport_};

@@ -43,10 +43,7 @@ void WriteLease::Reclaim() {
   Announce();
 }
 
-uint64_t WriteLease::BeginWrite() {
-  context_.leases.ConfirmWriteLeases();
-  return writes_.Allocate();
-}
+uint64_t WriteLease::BeginWrite() { return writes_.Allocate(); }
 
 void WriteLease::EndWrite(uint64_t sequence) {
   if (!IsHeld()) {

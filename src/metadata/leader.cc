@@ -85,9 +85,17 @@ Leader::Leader(Executor& executor, Transport& transport, KeyValueStore& store, L
 
 HeartbeatReply Leader::HandleHeartbeat(const HeartbeatRequest& request) {
   cluster_.HandleHeartbeat(request);
-  HeartbeatReply reply{.map_update = cluster_.committed_map().GetChangesSince(request.map_version)};
+  HeartbeatReply reply{.map_update = cluster_.committed_map().GetChangesSince(request.map_version),
+                       .suspensions = leases_.holders().GetSuspensions(request.suspension_version)};
   if (jobs_.GetVersion() > request.job_table_version) reply.job_table = jobs_.GetTable();
   return reply;
+}
+
+void Leader::PollLeases(const Peer& peer, const PollLeasesRequest& request, Callback<PollLeasesReply> done) {
+  // The expiry of a session ends its write leases without a notice, so the session must outlast the holder.
+  if (const Result<void> renewed = sessions_.Renew(request.context.id.client, peer); !renewed)
+    return done(ForwardError(renewed));
+  leases_.holders().HandlePoll(peer, request, sessions_.renewal_interval(), std::move(done));
 }
 
 void Leader::FindDeletedFiles(const FindDeletedFilesRequest& request, Callback<FindDeletedFilesReply> done) {

@@ -30,9 +30,7 @@ class Leader {
 
   void FindDeletedFiles(const FindDeletedFilesRequest& request, Callback<FindDeletedFilesReply> done);
 
-  void PollLeases(const Peer& peer, const PollLeasesRequest& request, Callback<PollLeasesReply> done) {
-    leases_.holders().HandlePoll(peer, request, std::move(done));
-  }
+  void PollLeases(const Peer& peer, const PollLeasesRequest& request, Callback<PollLeasesReply> done);
 
   // Answers every waiting request with an error. Called before destruction at the end of the term.
   void FailRequests();

@@ -4,8 +4,8 @@ namespace fairfs {
 namespace {
 
 constexpr size_t kMaxHolderCount = 2'000'000;
-// A holder without caches delays nobody by being silent, so it is kept through a missed poll.
-constexpr Duration kWriterIdleTimeout = 3 * kWriterPollTime;
+// A holder without caches is suspended once a notice has been unacknowledged for this long.
+constexpr Duration kSuspensionDelay = kLeaseExpiryTime - kWriterStampExpiryTime;
 
 bool MayActFor(const Peer& peer, const LeaseHolder& holder) {
   return peer.is_server || peer.uid == holder.record.peer_uid;
@@ -17,10 +17,34 @@ TimePoint GetRenewalTime(const LeaseHolder& holder) {
   return std::min(holder.poll_time, holder.notices.begin()->second.creation_time);
 }
 
+// Covers this poll and the next one.
+Duration GetStampDuration(const LeaseHolder& holder) {
+  return holder.wait_time + holder.next_wait_time + kFileLeaseDuration;
+}
+
+void RecordPoll(LeaseHolder& holder, TimePoint time, Duration wait_time, Duration next_wait_time) {
+  holder.poll_time = time;
+  holder.wait_time =
+      std::clamp<Duration>(wait_time, 0s, holder.is_caching ? kCachingPollTime : holder.next_wait_time);
+  holder.next_wait_time = holder.is_caching ? kCachingPollTime : next_wait_time;
+  holder.stamp_end_time = std::max(holder.stamp_end_time, time + GetStampDuration(holder) * 6 / 5);
+}
+
+TimePoint GetAnswerTime(const LeaseHolder& holder) {
+  const bool has_new_notice = holder.last_sequence > holder.received_sequence;
+  return holder.poll_time + (has_new_notice ? 0s : holder.wait_time);
+}
+
+TimePoint GetSuspensionTime(const LeaseHolder& holder) {
+  if (holder.is_caching || holder.notices.empty()) return TimePoint::max();
+  return holder.notices.begin()->second.creation_time + kSuspensionDelay;
+}
+
 TimePoint GetExpiryTime(const LeaseHolder& holder) {
   if (holder.is_caching) return GetRenewalTime(holder) + kLeaseExpiryTime;
-  if (holder.notices.empty()) return holder.poll_time + kWriterIdleTimeout;
-  return holder.notices.begin()->second.creation_time + kLeaseExpiryTime;
+  if (!holder.suspension_time) return holder.stamp_end_time;
+  return std::min(holder.stamp_end_time,
+                  std::max(*holder.suspension_time, GetSuspensionTime(holder)) + kWriterStampExpiryTime);
 }
 
 }  // namespace
@@ -64,13 +88,13 @@ void LeaseHolders::Close(const Peer& peer, ClientId client) {
   if (entry != holders_.end() && MayActFor(peer, entry->second)) Remove(entry->second);
 }
 
-void LeaseHolders::HandlePoll(const Peer& peer, const PollLeasesRequest& request,
+void LeaseHolders::HandlePoll(const Peer& peer, const PollLeasesRequest& request, Duration next_wait_time,
                               Callback<PollLeasesReply> done) {
   if (std::max(request.acknowledgements.size(), request.releases.size()) > kMaxPollItemCount) {
     return done(MakeError(ErrorCode::kLimitExceeded, "{} acknowledgements or {} releases exceed {}",
                           request.acknowledgements.size(), request.releases.size(), kMaxPollItemCount));
   }
-  if (request.epoch == 0) return Register(peer, request, std::move(done));
+  if (request.epoch == 0) return Register(peer, request, next_wait_time, std::move(done));
   LeaseHolder* holder = Find(peer, request.context.id.client, request.epoch);
   if (holder == nullptr) return SendReply(0, {}, std::move(done));
   holder->received_sequence =
@@ -79,13 +103,14 @@ void LeaseHolders::HandlePoll(const Peer& peer, const PollLeasesRequest& request
     Acknowledge(*holder, acknowledgement);
   for (const LeaseRelease& release : request.releases) observer_.HandleRelease(*holder, release);
   AnswerPoll(*holder);
-  holder->poll_time = executor_.GetTime();
+  RecordPoll(*holder, executor_.GetTime(), request.wait_time, next_wait_time);
+  UpdateSuspension(*holder);
   holder->poll = std::move(done);
-  if (request.is_urgent) AnswerPoll(*holder);
+  if (holder->wait_time == 0s) AnswerPoll(*holder);
   ScheduleTimer(*holder);
 }
 
-void LeaseHolders::Register(const Peer& peer, const PollLeasesRequest& request,
+void LeaseHolders::Register(const Peer& peer, const PollLeasesRequest& request, Duration next_wait_time,
                             Callback<PollLeasesReply> done) {
   const ClientId client = request.context.id.client;
   if (const auto entry = holders_.find(client); entry != holders_.end()) {
@@ -103,13 +128,14 @@ void LeaseHolders::Register(const Peer& peer, const PollLeasesRequest& request,
   holder = {.client = client,
             .record = {.peer_uid = peer.uid, .incarnation = request.incarnation},
             .epoch = executor_.GenerateRandom() | 1,
-            .is_caching = request.is_caching,
-            .poll_time = executor_.GetTime()};
+            .is_caching = request.is_caching};
+  RecordPoll(holder, executor_.GetTime(), /*wait_time=*/0s, next_wait_time);
+  suspended_writers_.Resume(client);
   ScheduleTimer(holder);
   Transaction transaction(state_);
   if (holder.is_caching) transaction.Put(MakeKey(Table::kLeaseHolder, client), holder.record);
   transaction.Submit();
-  SendReply(transaction.required_batch(), {holder.epoch, kFileLeaseDuration}, std::move(done));
+  SendReply(transaction.required_batch(), BuildReply(holder), std::move(done));
 }
 
 void LeaseHolders::Acknowledge(LeaseHolder& holder, const NoticeAcknowledgement& acknowledgement) {
@@ -137,14 +163,21 @@ void LeaseHolders::AddBarrier(LeaseHolder& holder, uint64_t sequence,
   barrier->AddNotice();
 }
 
-void LeaseHolders::AnswerPoll(LeaseHolder& holder) {
-  if (!holder.poll) return;
-  PollLeasesReply reply{holder.epoch, kFileLeaseDuration - (holder.poll_time - GetRenewalTime(holder))};
+PollLeasesReply LeaseHolders::BuildReply(const LeaseHolder& holder) const {
+  PollLeasesReply reply{.epoch = holder.epoch,
+                        .duration = kFileLeaseDuration - (holder.poll_time - GetRenewalTime(holder)),
+                        .term = suspended_writers_.term(),
+                        .stamp_duration = GetStampDuration(holder),
+                        .next_wait_time = holder.next_wait_time};
   for (auto entry = holder.notices.upper_bound(holder.received_sequence);
        entry != holder.notices.end() && reply.notices.size() < kMaxPollItemCount; ++entry) {
     reply.notices.push_back(entry->second.notice);
   }
-  SendReply(0, std::move(reply), std::exchange(holder.poll, nullptr));
+  return reply;
+}
+
+void LeaseHolders::AnswerPoll(LeaseHolder& holder) {
+  if (holder.poll) SendReply(0, BuildReply(holder), std::exchange(holder.poll, nullptr));
 }
 
 // Only a server that is still the leader may renew leases.
@@ -171,17 +204,24 @@ void LeaseHolders::Remove(LeaseHolder& holder) {
   }
 }
 
+void LeaseHolders::UpdateSuspension(LeaseHolder& holder) {
+  if (executor_.GetTime() >= GetSuspensionTime(holder)) {
+    if (!holder.suspension_time) holder.suspension_time = executor_.GetTime();
+    suspended_writers_.Suspend(holder.client, holder.stamp_end_time);
+  } else if (std::exchange(holder.suspension_time, std::nullopt)) {
+    suspended_writers_.Resume(holder.client);
+  }
+}
+
 void LeaseHolders::ScheduleTimer(LeaseHolder& holder) {
   TimePoint time = GetExpiryTime(holder);
-  if (holder.poll) {
-    const Duration poll_time = holder.is_caching ? kCachingPollTime : kWriterPollTime;
-    const bool has_new_notice = holder.last_sequence > holder.received_sequence;
-    time = std::min(time, has_new_notice ? executor_.GetTime() : holder.poll_time + poll_time);
-  }
+  if (!holder.suspension_time) time = std::min(time, GetSuspensionTime(holder));
+  if (holder.poll) time = std::min(time, GetAnswerTime(holder));
   executor_.CancelTimer(holder.timer);
   holder.timer = executor_.ScheduleAt(time, lifetime_.Guard([this, &holder] {
     if (executor_.GetTime() >= GetExpiryTime(holder)) return Remove(holder);
-    AnswerPoll(holder);
+    UpdateSuspension(holder);
+    if (executor_.GetTime() >= GetAnswerTime(holder)) AnswerPoll(holder);
     ScheduleTimer(holder);
   }));
 }

@@ -6,6 +6,7 @@
 
 #include <map>
 
+#include "metadata/suspended_writers.h"
 #include "metadata/transaction.h"
 
 namespace fairfs {
@@ -42,7 +43,12 @@ struct LeaseHolder {
   uint64_t last_sequence = 0;
   uint64_t received_sequence = 0;
   TimePoint poll_time;
+  Duration wait_time{};
   Callback<PollLeasesReply> poll;
+  // These three apply to a holder without caches.
+  Duration next_wait_time{};
+  TimePoint stamp_end_time;  // It relies on no stamp after this time.
+  std::optional<TimePoint> suspension_time;
   TimerId timer{};
 };
 
@@ -60,7 +66,10 @@ class LeaseHolders {
 
   LeaseHolders(SpeculativeState& state, Observer& observer);
 
-  void HandlePoll(const Peer& peer, const PollLeasesRequest& request, Callback<PollLeasesReply> done);
+  // `next_wait_time` is for a holder without caches.
+  void HandlePoll(const Peer& peer, const PollLeasesRequest& request, Duration next_wait_time,
+                  Callback<PollLeasesReply> done);
+  SuspensionList GetSuspensions(uint64_t known_version) { return suspended_writers_.GetList(known_version); }
   // Returns null unless the client is registered in `epoch`, and `peer` may act for it.
   LeaseHolder* Find(const Peer& peer, ClientId client, LeaseEpoch epoch);
   // Removes the client's registration, if `peer` may act for it.
@@ -78,17 +87,21 @@ class LeaseHolders {
   void FailRequests(const Error& error);
 
  private:
-  void Register(const Peer& peer, const PollLeasesRequest& request, Callback<PollLeasesReply> done);
+  void Register(const Peer& peer, const PollLeasesRequest& request, Duration next_wait_time,
+                Callback<PollLeasesReply> done);
   void Acknowledge(LeaseHolder& holder, const NoticeAcknowledgement& acknowledgement);
+  PollLeasesReply BuildReply(const LeaseHolder& holder) const;
   void AnswerPoll(LeaseHolder& holder);
   void SendReply(uint64_t required_batch, PollLeasesReply reply, Callback<PollLeasesReply> done);
   void Remove(LeaseHolder& holder);
+  void UpdateSuspension(LeaseHolder& holder);
   void ScheduleTimer(LeaseHolder& holder);
 
   SpeculativeState& state_;
   Executor& executor_;
   Observer& observer_;
   std::map<ClientId, LeaseHolder> holders_;
+  SuspendedWriters suspended_writers_{executor_};
   const std::shared_ptr<NoticeBarrier> previous_term_barrier_ = std::make_shared<NoticeBarrier>();
   Lifetime lifetime_;
 };

@@ -11,6 +11,14 @@ constexpr size_t kReleasePagesPerStep = 32;
 constexpr Duration kCheckInterval = 1s;
 // Long enough to refuse delayed duplicates of a closed session's requests.
 constexpr Duration kClosedSessionRetention = 2min;
+// Each session adds this to the renewal interval, which limits the leader to 1,000 renewals of each kind a
+// second.
+constexpr Duration kIntervalPerSession = 1ms;
+
+// Exceeds the lifetime of a lease holder that has been given `interval` twice.
+constexpr Duration ComputeSessionTimeout(Duration interval) {
+  return kSessionTimeout + (interval - kKeepAliveInterval) * 5 / 2;
+}
 
 bool IsReleasing(SessionState state) {
   return state == SessionState::kExpiring || state == SessionState::kClosing;
@@ -19,7 +27,10 @@ bool IsReleasing(SessionState state) {
 }  // namespace
 
 SessionTable::SessionTable(SpeculativeState& state)
-    : state_(state), check_time_(state.executor().GetTime()), available_since_(check_time_) {
+    : state_(state),
+      check_time_(state.executor().GetTime()),
+      available_since_(check_time_),
+      period_start_time_(check_time_) {
   Transaction transaction(state_);
   for (const auto& [key, record] :
        transaction.Scan<SessionRecord>(MakePrefixRange(MakeKey(Table::kSession)))) {
@@ -27,6 +38,8 @@ SessionTable::SessionTable(SpeculativeState& state)
     sessions_.emplace_hint(sessions_.end(), client, Session{.record = record, .request_time = check_time_});
     if (IsReleasing(record.state)) releasing_clients_.push_back(client);
   }
+  UpdateRenewalInterval(
+      sessions_.size());  // The previous leader may have counted those that have ended since.
   lifetime_.SchedulePeriodically(state_.executor(), kCheckInterval, [this] { ExpireSessions(); });
   lifetime_.SchedulePeriodically(state_.executor(), 20ms, [this] { ContinueReleases(); });
 }
@@ -133,12 +146,23 @@ bool SessionTable::Close(ClientId client) {
   return true;
 }
 
+void SessionTable::UpdateRenewalInterval(size_t session_count) {
+  renewal_interval_ = std::clamp(kIntervalPerSession * static_cast<int64_t>(session_count),
+                                 kKeepAliveInterval, kMaxKeepAliveInterval);
+  if (check_time_ - period_start_time_ >= ComputeSessionTimeout(kMaxKeepAliveInterval)) {
+    period_start_time_ = check_time_;
+    longest_intervals_ = {0s, longest_intervals_[0]};
+  }
+  longest_intervals_[0] = std::max(longest_intervals_[0], renewal_interval_);
+}
+
 void SessionTable::ExpireSessions() {
   const TimePoint now = state_.executor().GetTime();
   if (now - std::exchange(check_time_, now) > 2 * kCheckInterval || !state_.IsConfirmed(0)) {
     available_since_ = now;
   }
   overdue_clients_.clear();
+  size_t active_count = 0;
   Transaction transaction(state_);
   for (auto entry = sessions_.begin(); entry != sessions_.end();) {
     auto& [client, session] = *entry;
@@ -152,14 +176,17 @@ void SessionTable::ExpireSessions() {
       continue;
     }
     if (IsOverdue(session)) overdue_clients_.push_back(client);
+    if (state == SessionState::kActive) ++active_count;
     ++entry;
   }
+  UpdateRenewalInterval(active_count);
   transaction.Submit();
 }
 
 bool SessionTable::IsOverdue(const Session& session) const {
   return session.record.state == SessionState::kActive &&
-         check_time_ - std::max(session.request_time, available_since_) > kSessionTimeout;
+         check_time_ - std::max(session.request_time, available_since_) >
+             ComputeSessionTimeout(std::ranges::max(longest_intervals_));
 }
 
 void SessionTable::ContinueReleases() {

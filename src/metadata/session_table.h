@@ -3,6 +3,8 @@
 
 #include <absl/container/btree_set.h>
 
+#include <array>
+
 #include "metadata/transaction.h"
 
 namespace fairfs {
@@ -12,6 +14,8 @@ class SessionTable {
   explicit SessionTable(SpeculativeState& state);
 
   size_t CountActiveSessions() const;
+  // The time between a client's keep-alives or lease polls. It grows with the number of sessions.
+  Duration renewal_interval() const { return renewal_interval_; }
   uint32_t GetExpiryCount(ClientId client) const;
 
   // Renews the client's session, if it has one. Returns kNotPermitted if it belongs to another user.
@@ -35,6 +39,7 @@ class SessionTable {
   absl::btree_set<uint64_t>& GetReplySequences(Transaction& transaction, ClientId client, Session& session);
   void EraseReplies(Transaction& transaction, ClientId client, Session& session, uint64_t end_sequence);
   bool IsOverdue(const Session& session) const;
+  void UpdateRenewalInterval(size_t session_count);
   void ExpireSessions();
   void ReleasePage(ClientId client);
   void ContinueReleases();
@@ -45,6 +50,10 @@ class SessionTable {
   std::deque<ClientId> releasing_clients_;
   TimePoint check_time_;
   TimePoint available_since_;  // Clients have been able to reach this leader since then.
+  Duration renewal_interval_{};
+  // The longest `renewal_interval_` of this period and of the previous one, which clients may still use.
+  std::array<Duration, 2> longest_intervals_{};
+  TimePoint period_start_time_;
   Lifetime lifetime_;
 };
 

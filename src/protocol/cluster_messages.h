@@ -7,6 +7,7 @@
 
 #include "protocol/cluster_map.h"
 #include "protocol/scheduling_messages.h"
+#include "protocol/writer_stamp.h"
 #include "rpc/typed_rpc.h"
 
 namespace fairfs {
@@ -64,6 +65,7 @@ struct DiskReport {
 struct HeartbeatReply {
   ClusterMapUpdate map_update;
   std::optional<JobTable> job_table;  // Present if newer than `job_table_version`.
+  SuspensionList suspensions;
 };
 
 // Sent by each storage shard every kHeartbeatInterval. Also registers its disks.
@@ -78,6 +80,7 @@ struct HeartbeatRequest {
   uint64_t map_version = 0;
   uint64_t job_table_version = 0;
   std::vector<DiskReport> disks;
+  uint64_t suspension_version = 0;
 };
 
 // Storage shards answer this too, from their copy.

@@ -16,6 +16,7 @@ namespace fairfs {
 
 inline constexpr uint32_t kMaxSegmentsPerRequest = 64;
 inline constexpr Duration kKeepAliveInterval = 4s;
+inline constexpr Duration kMaxKeepAliveInterval = 55s;
 // A session expires after this long without any request. Time without a leader does not count.
 inline constexpr Duration kSessionTimeout = 20s;
 
@@ -197,9 +198,10 @@ struct TestLockRequest {
 struct KeepAliveReply {
   // Increases whenever the session loses handles or locks by expiring.
   uint32_t expiry_count = 0;
+  Duration interval{};  // Until the next request. Above kKeepAliveInterval if the leader has many sessions.
 };
 
-// Sent every kKeepAliveInterval by a client that has handles or locks.
+// Sent periodically by a client that has handles or locks.
 struct KeepAliveRequest {
   FAIRFS_METADATA_REQUEST(557, KeepAliveReply, false);
 

@@ -12,10 +12,8 @@ namespace fairfs {
 inline constexpr Duration kFileLeaseDuration = 2200ms;
 // The longest wait of the leader for a holder. Allows for clock rates that differ by 20%.
 inline constexpr Duration kLeaseExpiryTime = kFileLeaseDuration * 6 / 5;
-// The leader answers a poll without notices after this time.
-inline constexpr Duration kCachingPollTime = 500ms;
-inline constexpr Duration kWriterPollTime = 4s;
-inline constexpr Duration kPollReplyTimeout = 1500ms;  // In addition to the poll time.
+inline constexpr Duration kCachingPollTime = 500ms;    // The `wait_time` of a holder with caches.
+inline constexpr Duration kPollReplyTimeout = 1500ms;  // In addition to `wait_time`.
 inline constexpr size_t kMaxLeaseCountPerHolder = 1 << 18;
 inline constexpr size_t kMaxPollItemCount = 2048;  // Of each list in a poll or its reply.
 
@@ -79,6 +77,11 @@ struct PollLeasesReply {
   LeaseEpoch epoch = 0;
   Duration duration{};  // Less than kFileLeaseDuration while a notice is unacknowledged.
   std::vector<LeaseNotice> notices;
+  // For a holder without caches: until `stamp_duration` after the poll was sent, a current WriterStamp of
+  // `term` confirms its leases.
+  uint64_t term = 0;
+  Duration stamp_duration{};
+  Duration next_wait_time{};
 };
 
 // Idempotent. A poll makes the leader answer the holder's previous one.
@@ -89,7 +92,7 @@ struct PollLeasesRequest {
   LeaseEpoch epoch = 0;      // Zero registers the holder, and states that it caches nothing.
   uint64_t incarnation = 0;  // Increases with each registration.
   bool is_caching = false;   // False for a client that holds only kWrite leases.
-  bool is_urgent = false;    // Answered at once.
+  Duration wait_time{};      // The leader answers after this time if it has no notices.
   uint64_t received_sequence = 0;
   std::vector<NoticeAcknowledgement> acknowledgements;
   std::vector<LeaseRelease> releases;

@@ -6,6 +6,7 @@
 #include "protocol/capability.h"
 #include "protocol/layout.h"
 #include "protocol/scheduling_messages.h"
+#include "protocol/writer_stamp.h"
 #include "rpc/typed_rpc.h"
 
 namespace fairfs {
@@ -27,6 +28,7 @@ struct ObjectTarget {
 struct WriteReply {
   ServiceReceipt receipt;
   uint64_t data_end = 0;  // The end of the object's committed data, which bounds the file size from below.
+  WriterStamp stamp;
 };
 
 // Writes the payload, which lies inside one stripe unit, at `offset`. Sent to the primary.

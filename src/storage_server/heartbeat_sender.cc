@@ -1,5 +1,7 @@
 #include "storage_server/heartbeat_sender.h"
 
+#include <algorithm>
+
 namespace fairfs {
 namespace {
 
@@ -27,15 +29,30 @@ void HeartbeatSender::SendHeartbeat() {
   request.map_version = map_.version;
   request.job_table_version = job_table_version_;
   request.disks = listener_.BuildDiskReports();
-  leader_.Send(request, kLeaderTimeout, [this](Result<HeartbeatReply> reply) {
-    if (!reply) return;
-    reply_time_ = executor_.GetTime();
-    ApplyUpdate(reply->map_update);
-    if (reply->job_table && reply->job_table->version > job_table_version_) {
-      job_table_version_ = reply->job_table->version;
-      listener_.HandleJobTable(*reply->job_table);
-    }
-  });
+  request.suspension_version = suspensions_.version;
+  leader_.Send(request, kLeaderTimeout,
+               [this, send_time = executor_.GetTime()](Result<HeartbeatReply> reply) {
+                 if (!reply) return;
+                 RecordSuspensions(send_time, std::move(reply->suspensions));
+                 reply_time_ = executor_.GetTime();
+                 ApplyUpdate(reply->map_update);
+                 if (reply->job_table && reply->job_table->version > job_table_version_) {
+                   job_table_version_ = reply->job_table->version;
+                   listener_.HandleJobTable(*reply->job_table);
+                 }
+               });
+}
+
+void HeartbeatSender::RecordSuspensions(TimePoint send_time, SuspensionList list) {
+  if (send_time < suspensions_time_ || (!list.buckets && list.version != suspensions_.version)) return;
+  suspensions_time_ = send_time;
+  if (list.buckets) suspensions_ = std::move(list);
+}
+
+WriterStamp HeartbeatSender::GetWriterStamp(ClientId client) const {
+  if (!suspensions_.buckets || std::ranges::binary_search(*suspensions_.buckets, GetSuspensionBucket(client)))
+    return {};
+  return {suspensions_.term, executor_.GetTime() - suspensions_time_};
 }
 
 void HeartbeatSender::RefreshMap() {

@@ -31,18 +31,22 @@ class HeartbeatSender {
   const ClusterMap& map() const { return map_; }
 
   LeaderSilence GetLeaderSilence() const { return {executor_.GetTime() - reply_time_}; }
+  WriterStamp GetWriterStamp(ClientId client) const;
 
   bool CanWaitForRefresh() const;
   // Fetches the map ahead of the next heartbeat, then runs `task`, whether or not that succeeded.
   void RunAfterRefresh(Task task);
 
  private:
+  void RecordSuspensions(TimePoint send_time, SuspensionList list);
   void RefreshMap();
   void ApplyUpdate(const ClusterMapUpdate& update);
 
   Executor& executor_;
   LeaderClient& leader_;
   Listener& listener_;
+  SuspensionList suspensions_;
+  TimePoint suspensions_time_;  // When the last heartbeat that confirmed `suspensions_` was sent.
   HeartbeatRequest identity_;
   ClusterMap map_;
   TimePoint reply_time_ = executor_.GetTime();

@@ -155,6 +155,11 @@ void StorageShard::RouteToReplica(Handler handler, bool may_refresh, Request req
 void StorageShard::RegisterClientHandlers() {
   RegisterGroupHandler<WriteRequest>(
       [this](ServedDisk& disk, GroupReplica& replica, WriteRequest request, Buffer payload, auto done) {
+        done = [this, client = request.id.client,
+                done = std::move(done)](Result<WithPayload<WriteReply>> reply) mutable {
+          if (reply) reply->body.stamp = heartbeats_.GetWriterStamp(client);
+          done(std::move(reply));
+        };
         // The writer must learn of a move at once, also if this disk admits nothing.
         if (replica.IsStale(request.target))
           return replica.Write(std::move(request), std::move(payload), OmitPayload(std::move(done)));
