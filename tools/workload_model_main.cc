@@ -74,7 +74,7 @@ class ModelJob {
       for (uint32_t slot = 0; slot < spec_.queue_depth; ++slot) PlanRequest(process);
     }
   }
-  bool IsIdle() const { return pending_count_ == 0; }
+  bool IsIdle() const { return pending_count_ == rotation_waiters_.size(); }
   const JobMeasurements& totals() const { return totals_; }
 
  private:
@@ -108,13 +108,21 @@ class ModelJob {
   void OpenFile(Process& process, const PlannedRequest& request, TimePoint time) {
     if (process.handle && process.file_index == request.file_index)
       return IssueRequest(process, request, time);
+    if (process.handle) CloseFile(process);
+    // As in FileSeries, a writer waits while too many older files are incomplete.
+    if (!spec_.has_file_per_process &&
+        request.file_index >= completed_file_count_ + spec_.GetRotationWindow()) {
+      return rotation_waiters_.push_back([this, &process, request, time] {
+        totals_.rotation_wait_us += (executor_.GetTime() - time) / 1us;
+        OpenFile(process, request, executor_.GetTime());
+      });
+    }
     OpenRequest open{.context = {.job = spec_.name}, .path = GetPath(process, request.file_index)};
     open.is_writable = open.create = spec_.operation != OperationMix::kRead;
     open.policy = {spec_.layout.stripe_unit, spec_.layout.stripe_count};
     for (const uint32_t server : spec_.layout.servers) open.policy->servers.push_back(ServerId{server});
     process.client->Open(open, 0, {},
                          [this, &process, request, time](Result<std::shared_ptr<FileHandle>> handle) {
-                           if (process.handle) CloseFile(process);
                            process.handle = handle.value();
                            process.file_index = request.file_index;
                            IssueRequest(process, request, time);
@@ -123,10 +131,13 @@ class ModelJob {
 
   // The last writer to leave a file deletes its predecessor.
   void CloseFile(Process& process) {
-    process.handle->Close({}, [](const Result<void>&) {});
+    std::exchange(process.handle, nullptr)->Close({}, [](const Result<void>&) {});
     const uint32_t file_index = process.file_index;
     const bool is_last = spec_.has_file_per_process || ++close_counts_[file_index] == spec_.process_count;
-    if (!is_last || file_index == 0) return;
+    if (!is_last) return;
+    ++completed_file_count_;
+    for (Task& waiter : std::exchange(rotation_waiters_, {})) executor_.Post(std::move(waiter));
+    if (file_index == 0) return;
     process.client->CallMetadata(RemoveRequest{{}, GetPath(process, file_index - 1)}, {},
                                  [](const Result<EmptyReply>&) {});
   }
@@ -162,6 +173,8 @@ class ModelJob {
   std::vector<char> zeros_;
   std::vector<Process> processes_;
   std::map<uint32_t, uint32_t> close_counts_;
+  uint32_t completed_file_count_ = 0;
+  std::vector<Task> rotation_waiters_;
   std::vector<TraceRow>* rows_ = nullptr;
   JobMeasurements totals_;
   TimePoint start_time_;
@@ -232,6 +245,11 @@ Result<void> RunModel(const std::string& path, const std::string& directory,
                    .seeks_per_disk_s = (last.seeks_per_disk_s - first.seeks_per_disk_s) / seconds,
                    .flushes_per_disk_s = (last.flushes_per_disk_s - first.flushes_per_disk_s) / seconds};
   executor.RunUntil([&] { return std::ranges::all_of(jobs, &ModelJob::IsIdle); });
+  std::optional<Result<ClusterStatus>> status;
+  administrator.CallMetadata(GetClusterStatusRequest(), {},
+                             [&](Result<ClusterStatus> reply) { status = std::move(reply); });
+  executor.RunUntil([&] { return status.has_value(); });
+  results.segment_move_count = status.value().value().segment_move_count;
   for (const ModelJob& job : jobs) results.totals.push_back(job.totals());
   results.limits = ComputePhysicalLimits(*workload, config);
   std::filesystem::create_directories(directory);

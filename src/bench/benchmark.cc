@@ -187,7 +187,10 @@ Result<RunResults> Benchmark::Run(WorkerId worker, std::optional<WallTime> start
     if (!totals) return ForwardError(totals);
     results.totals[job_indexes[index]] = std::move(*totals);
   }
-  if (history) results.dashboard = RenderReportPage(workload_, results, std::move(*history));
+  if (history) {
+    results.segment_move_count = history->health().value("segment_move_count", uint64_t{0});
+    results.dashboard = RenderReportPage(workload_, results, std::move(*history));
+  }
   return results;
 }
 

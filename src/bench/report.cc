@@ -106,6 +106,7 @@ Json BuildReport(const Workload& workload, const RunResults& results) {
                  {"worker_count", results.worker_count},
                  {"start_unix_us", results.start_unix_us},
                  {"mib_s", Divide(all_bytes, ConvertToSeconds(workload.duration)) / kMiB}};
+  report["segment_move_count"] = results.segment_move_count;
   if (results.usage) report["usage"] = *results.usage;
   for (size_t index = 0; index < summaries.size(); ++index) {
     Json job = BuildJobReport(workload.jobs[index], summaries[index], results.totals[index], all_bytes);

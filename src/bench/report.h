@@ -12,8 +12,9 @@ struct RunResults {
   std::vector<JobMeasurements> totals;  // Parallel to Workload::jobs.
   std::vector<double> limits;           // Parallel too, or empty. See ComputePhysicalLimits.
   std::optional<ResourceUsage> usage;
-  std::string cluster_failure;  // If not empty, a daemon exited although no fault stopped it.
-  std::string dashboard;        // The page report.html; empty for workers.
+  uint64_t segment_move_count = 0;  // Since the metadata leader was elected; zero for workers.
+  std::string cluster_failure;      // If not empty, a daemon exited although no fault stopped it.
+  std::string dashboard;            // The page report.html; empty for workers.
   uint32_t worker_index = 0;
   uint32_t worker_count = 1;
   int64_t start_unix_us = 0;

@@ -46,6 +46,7 @@ void PrintSummary(const Workload& workload, const RunResults& results, const Jso
                  100 * usage->disk_busy_fraction, usage->seeks_per_disk_s, usage->flushes_per_disk_s);
     }
   }
+  if (results.segment_move_count != 0) fmt::print("Segment moves: {}\n", results.segment_move_count);
   for (size_t index = 0; index < workload.jobs.size(); ++index) {
     const JobSpec& job = workload.jobs[index];
     const JobMeasurements& totals = results.totals[index];
