@@ -6,6 +6,7 @@
 
 #include "common/codec.h"
 #include "store/index.h"
+#include "store/page_parity.h"
 #include "store/store_harness.h"
 
 namespace fairfs {
@@ -176,10 +177,12 @@ uint64_t WriteSyntheticCheckpoint(const Settings& settings, MemoryImage& image) 
     const auto zone = static_cast<uint32_t>(index * settings.object_size / geometry.zone_size);
     const ObjectId object{GroupId{static_cast<uint32_t>(index * kGroupCount / object_count)},
                           FileId{index / 1000}, static_cast<uint32_t>(index % 1000)};
+    store::BlobAddress page{{{geometry.GetZoneAddress(zone), page_size}}};
+    page.AppendParityRanges({{{geometry.GetZoneAddress(zone), store::GetParitySize(page_size)}}});
     chunk.objects.push_back(
         {object, store::DirectoryEntry{.data_bytes = settings.object_size,
                                        .zones = {{zone, half_size}, {zone + 1, half_size}},
-                                       .base = {{{geometry.GetZoneAddress(zone), page_size}}}}});
+                                       .base = std::move(page)}});
     if (chunk.objects.size() < 8192 && index + 1 < object_count) continue;
     manifest.chunks.push_back(write_blob(geometry.GetZoneAddress(manifest.chunks.size() + 1), Encode(chunk)));
     chunk.objects.clear();

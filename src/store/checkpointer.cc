@@ -4,6 +4,7 @@
 
 #include "common/checksum.h"
 #include "common/codec.h"
+#include "store/page_parity.h"
 
 namespace fairfs::store {
 namespace {
@@ -67,16 +68,28 @@ void Checkpointer::StartCheckpoint(bool is_full, Task done) {
 }
 
 void Checkpointer::EnqueuePages(Snapshot& snapshot) {
+  std::vector<std::shared_ptr<std::string>> parities;
   for (EncodedPage& page : index_.objects().TakeDirtyPages()) {
-    EnqueueBlob(std::make_shared<std::string>(std::move(page.bytes)),
-                [&snapshot, object = page.object, is_delta = page.is_delta](BlobAddress address) {
-                  auto& rows = snapshot.rows.objects;
-                  auto& entry =
-                      std::ranges::lower_bound(rows, object, {}, &ObjectIndex::Directory::Row::key)->value;
-                  FAIRFS_CHECK(entry.has_value());
-                  (is_delta ? entry->delta : entry->base) = address;
-                  snapshot.pages.push_back({object, is_delta, std::move(address)});
-                });
+    const size_t index = parities.size();
+    parities.push_back(std::make_shared<std::string>(GetParitySize(page.bytes.size()), '\0'));
+    snapshot.pages.push_back({page.object, page.is_delta});
+    EnqueueBlob(
+        std::make_shared<std::string>(std::move(page.bytes)),
+        [&snapshot, index](BlobAddress address) { snapshot.pages[index].address = std::move(address); },
+        parities.back());
+  }
+  if (!parities.empty()) EnqueuePadding();
+  for (size_t index = 0; index < parities.size(); ++index) {
+    EnqueueBlob(std::move(parities[index]), [&snapshot, index](const BlobAddress& parity) {
+      WrittenPage& page = snapshot.pages[index];
+      // An empty delta has no parity.
+      if (!parity.ranges.empty()) page.address.AppendParityRanges(parity.ranges);
+      auto& entry =
+          std::ranges::lower_bound(snapshot.rows.objects, page.object, {}, &ObjectIndex::Directory::Row::key)
+              ->value;
+      FAIRFS_CHECK(entry.has_value());
+      (page.is_delta ? entry->delta : entry->base) = page.address;
+    });
   }
 }
 
@@ -114,9 +127,14 @@ void Checkpointer::AwaitDurability(Snapshot& snapshot) {
 }
 
 void Checkpointer::EnqueueBlob(std::shared_ptr<const std::string> bytes,
-                               absl::AnyInvocable<void(BlobAddress)> on_appended) {
+                               absl::AnyInvocable<void(BlobAddress)> on_appended,
+                               std::shared_ptr<std::string> parity) {
   if (bytes) queued_bytes_ += bytes->size();
-  queued_blobs_.push_back({std::move(bytes), std::move(on_appended)});
+  queued_blobs_.push_back({std::move(bytes), std::move(on_appended), std::move(parity)});
+}
+
+void Checkpointer::EnqueuePadding() {
+  EnqueueBlob(std::make_shared<std::string>(kBlockSize, '\0'), [](const BlobAddress&) {});
 }
 
 void Checkpointer::EnqueueTask(Task task) {
@@ -137,8 +155,7 @@ void Checkpointer::EnqueueMirroredBlobs(std::vector<std::string> contents, std::
     }
   };
   enqueue_copies(&MirroredBlob::first);
-  // The copies must not share a disk block.
-  EnqueueBlob(std::make_shared<std::string>(kBlockSize, '\0'), [](const BlobAddress&) {});
+  EnqueuePadding();
   enqueue_copies(&MirroredBlob::second);
 }
 
@@ -158,6 +175,7 @@ void Checkpointer::AppendBlobs() {
       if (!frame) return log_.SetFailure(frame.error());
       blob.address.ranges.insert(blob.address.ranges.end(), frame->ranges.begin(), frame->ranges.end());
       blob.address.checksum = ComputeChecksum(part, blob.address.checksum);
+      if (blob.parity) AddToParity(*blob.bytes, blob.appended_length, part.size(), *blob.parity);
       blob.appended_length += part.size();
       queued_bytes_ -= part.size();
       if (blob.appended_length < blob.bytes->size()) continue;

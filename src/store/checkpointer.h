@@ -53,12 +53,16 @@ class Checkpointer {
   struct QueuedBlob {
     std::shared_ptr<const std::string> bytes;
     absl::AnyInvocable<void(BlobAddress)> on_appended;
+    std::shared_ptr<std::string> parity;  // If not null, is computed as the bytes are appended.
     uint64_t appended_length = 0;
     BlobAddress address;
   };
 
   void EnqueueBlob(std::shared_ptr<const std::string> bytes,
-                   absl::AnyInvocable<void(BlobAddress)> on_appended);
+                   absl::AnyInvocable<void(BlobAddress)> on_appended,
+                   std::shared_ptr<std::string> parity = nullptr);
+  // Keeps the blobs before it and those after it from sharing a disk block.
+  void EnqueuePadding();
   // Runs `task` once the blobs that are queued now have been appended.
   void EnqueueTask(Task task);
   // Stores the addresses in `blobs`, which has an element for each of `contents`.

@@ -1,12 +1,10 @@
 #include "store/cleaner.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 #include <cstring>
 
 #include "common/checksum.h"
-#include "common/concurrent_loop.h"
+#include "store/blob_reader.h"
 
 namespace fairfs::store {
 namespace {
@@ -146,7 +144,7 @@ void Cleaner::ReadMoves(std::span<ObjectMove> moves) {
       for (ObjectMove& element : moves) ReadMoves({&element, 1});
       return;
     }
-    if (!data) return ReadDeviceBlocks(moves.front());
+    if (!data) return SalvageMove(moves.front());
     for (ObjectMove& element : moves) {
       element.data = data->Slice(element.move.source_address - range.address, element.move.length);
     }
@@ -156,34 +154,14 @@ void Cleaner::ReadMoves(std::span<ObjectMove> moves) {
   context_.scheduler->ScheduleRead(controller_.GetCleanerJob(), range, context_.lifetime.Guard(on_read));
 }
 
-void Cleaner::ReadDeviceBlocks(ObjectMove& element) {
-  const uint64_t begin = element.move.source_address;
-  const uint64_t end = begin + element.move.length;
-  // The original checksums make reads of the remaining zeros fail until they are repaired.
-  element.data = Buffer::Allocate(end - begin);
-  std::memset(element.data.data(), 0, end - begin);
+void Cleaner::SalvageMove(ObjectMove& element) {
   ++pending_read_count_;
-  // One at a time, or the scheduler would merge the reads again.
-  RunConcurrentLoop(
-      DivideRoundingUp(end, kBlockSize) - begin / kBlockSize, 1,
-      [this, &element, begin, end](size_t index, Callback<void> done) {
-        const uint64_t block_address = AlignDown(begin, kBlockSize) + index * kBlockSize;
-        const uint64_t address = std::max(begin, block_address);
-        context_.scheduler->ScheduleRead(
-            controller_.GetCleanerJob(), {address, std::min(end, block_address + kBlockSize) - address},
-            context_.lifetime.Guard(
-                [&element, begin, address, done = std::move(done)](Result<Buffer> data) mutable {
-                  if (data) {
-                    std::ranges::copy(data->view(), element.data.data() + (address - begin));
-                  } else {
-                    spdlog::error("cleaner lost the block at address {}: {}", address, data.error().message);
-                  }
-                  done({});
-                }));
-      },
-      [this](const Result<void>&) {
-        if (--pending_read_count_ == 0) WriteBatch();
-      });
+  // The original checksums make reads of the unreadable blocks fail until they are repaired.
+  SalvageRange(context_, controller_.GetCleanerJob(), {element.move.source_address, element.move.length},
+               [this, &element](Result<Buffer> data) {
+                 element.data = std::move(*data);
+                 if (--pending_read_count_ == 0) WriteBatch();
+               });
 }
 
 void Cleaner::WriteBatch() {

@@ -59,7 +59,7 @@ class Cleaner {
   // Reads `moves`, which are in order of source address, with one request.
   void ReadMoves(std::span<ObjectMove> moves);
   // Reads a move that has an unreadable block, and keeps its other blocks.
-  void ReadDeviceBlocks(ObjectMove& element);
+  void SalvageMove(ObjectMove& element);
   void WriteBatch();
   // Without `destination_address`, the frames carry the data.
   void AppendBatch(std::optional<uint64_t> destination_address, std::string_view data);

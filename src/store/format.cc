@@ -116,6 +116,20 @@ Result<Geometry> ComputeGeometry(uint64_t disk_size, uint64_t zone_size) {
   return Geometry{zone_size, static_cast<uint32_t>(usable_size / zone_size)};
 }
 
+std::span<const DiskRange> BlobAddress::GetContentRanges() const {
+  return {ranges.begin(), std::ranges::find(ranges, 0, &DiskRange::length)};
+}
+
+std::span<const DiskRange> BlobAddress::GetParityRanges() const {
+  return std::span(ranges).subspan(std::min(GetContentRanges().size() + 1, ranges.size()));
+}
+
+void BlobAddress::AppendParityRanges(std::span<const DiskRange> parity_ranges) {
+  ranges.reserve(ranges.size() + 1 + parity_ranges.size());
+  ranges.push_back({parity_ranges.front().address, 0});
+  ranges.insert(ranges.end(), parity_ranges.begin(), parity_ranges.end());
+}
+
 uint64_t BlobAddress::GetSize() const {
   uint64_t size = 0;
   for (const DiskRange& range : ranges) size += range.length;
@@ -123,8 +137,14 @@ uint64_t BlobAddress::GetSize() const {
 }
 
 bool BlobAddress::IsValid(const Geometry& geometry) const {
-  return std::ranges::all_of(ranges, [&](DiskRange range) { return geometry.IsValidRange(range); }) &&
-         GetSize() <= geometry.GetTotalBytes();
+  const auto is_valid = [&](DiskRange range) { return geometry.IsValidRange(range); };
+  const std::span<const DiskRange> content = GetContentRanges();
+  const std::span<const DiskRange> parity = GetParityRanges();
+  const bool has_valid_separator =
+      content.size() == ranges.size() ||
+      (!content.empty() && !parity.empty() && ranges[content.size()].address == parity.front().address);
+  return has_valid_separator && std::ranges::all_of(content, is_valid) &&
+         std::ranges::all_of(parity, is_valid) && GetSize() <= geometry.GetTotalBytes();
 }
 
 bool BlobAddress::OverlapsZone(const Geometry& geometry, uint32_t zone) const {

@@ -12,7 +12,7 @@
 namespace fairfs::store {
 
 inline constexpr uint32_t kFormatVersion = 2;
-// Each format since this one has only added record kinds and appended fields. Open writes kFormatVersion.
+// Each format since this one has only added record kinds, fields and parity. Open writes kFormatVersion.
 inline constexpr uint32_t kOldestFormatVersion = 1;
 inline constexpr uint64_t kBlockSize = BlockDevice::kBlockSize;
 inline constexpr uint32_t kSuperblockCount = 2;
@@ -37,10 +37,15 @@ Result<Geometry> ComputeGeometry(uint64_t disk_size, uint64_t zone_size);
 
 // The location of an index page, a table chunk or a manifest.
 struct BlobAddress {
+  // Those of the content. A page's are followed by an empty range and those of its parity, except in
+  // format 1.
   std::vector<DiskRange> ranges;
-  uint32_t checksum = 0;
+  uint32_t checksum = 0;  // Of the content.
 
-  uint64_t GetSize() const;
+  std::span<const DiskRange> GetContentRanges() const;
+  std::span<const DiskRange> GetParityRanges() const;
+  void AppendParityRanges(std::span<const DiskRange> parity_ranges);
+  uint64_t GetSize() const;  // Including the parity.
   bool IsValid(const Geometry& geometry) const;
   bool OverlapsZone(const Geometry& geometry, uint32_t zone) const;
 

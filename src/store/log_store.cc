@@ -89,6 +89,7 @@ std::vector<ObjectSummary> LogStore::ListObjects(const ObjectId& first, size_t m
 
 void LogStore::LoadObject(const ObjectId& object, Callback<void> done) {
   index_.objects().LoadPage(object, [this, object, done = std::move(done)]() mutable {
+    space_manager_.ScheduleUpdate();  // The load may have made the page dirty.
     done(index_.objects().CheckIntact(object));
   });
 }

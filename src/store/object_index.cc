@@ -6,18 +6,22 @@
 
 #include "common/checksum.h"
 #include "store/blob_reader.h"
+#include "store/page_parity.h"
 
 namespace fairfs::store {
 namespace {
 
 constexpr uint64_t kPageMemoryOverhead = 192;
 constexpr uint64_t kEncodedKeySize = 17;
-constexpr uint64_t kEncodedEntrySize = 89;
+constexpr uint64_t kEncodedEntrySize = 57;  // Without zones and ranges.
+constexpr uint64_t kTypicalPageRangeCount = 3;
 constexpr double kMaxReplayLoadCount = 1024;  // About 5 s of seeks.
 constexpr double kMaxDirtyCacheFraction = 0.75;
 // With a lower limit, the fixed cost of the checkpoints would exceed what the cleaner frees.
 constexpr double kMinDirtyLimit = 256 * kKiB;
 constexpr uint64_t kMinBaseToDeltaRatio = 4;
+constexpr uint64_t kIndexReserveFactor =
+    8;  // Covers the reserves for checkpoints, once all pages have parity.
 constexpr size_t kMaxLargePageCount = 2;
 constexpr Duration kLargePageTimeout = 10s;
 
@@ -60,14 +64,14 @@ Coroutine ObjectIndex::RunLoad(ObjectId object) {
       for (const DiskRange& range : blob->ranges)
         pins.push_back(zones_.GetPin(context_.geometry.GetZone(range.address)));
     }
-    Result<ExtentMap> extents =
-        co_await AwaitCallback<ExtentMap>([&](auto resume) { ReadPage(entry, std::move(resume)); });
+    Result<LoadedPage> loaded =
+        co_await AwaitCallback<LoadedPage>([&](auto resume) { ReadPage(entry, std::move(resume)); });
     // The object may have been dropped, and even created again, during the reads.
     DirectoryEntry* current = NeedsLoad(object) ? &directory_.rows().at(object) : nullptr;
     if (current != nullptr && current->base == entry.base && current->delta == entry.delta) {
-      InstallPage(object, *current, std::move(extents));
-    } else if (extents) {
-      DestroyExtents(std::move(*extents));
+      InstallPage(object, *current, std::move(loaded));
+    } else if (loaded) {
+      DestroyExtents(std::move(loaded->extents));
     }
   }
   FinishLoad(object);
@@ -81,33 +85,43 @@ void ObjectIndex::FinishLoad(const ObjectId& object) {
   EvictPages();
 }
 
-void ObjectIndex::InstallPage(const ObjectId& object, DirectoryEntry& entry, Result<ExtentMap> extents) {
-  if (extents) {
+void ObjectIndex::InstallPage(const ObjectId& object, DirectoryEntry& entry, Result<LoadedPage> loaded) {
+  if (loaded) {
     Page& page = pages_[object];
-    page.extents = std::move(*extents);
+    page.extents = std::move(loaded->extents);
     page.base_bytes = entry.base.GetSize();
     page.lru_position = clean_pages_.insert(clean_pages_.end(), object);
     UpdateCacheTotals(page, 1);
+    if (loaded->is_restored) {
+      spdlog::warn("restored the index page of group {} file {} segment {} from its parity", object.group,
+                   object.file, object.segment);
+      has_restored_pages_ = true;
+    }
+    // A page of format 1 gains its parity now, unless that would use the reserves of a full disk.
+    const bool should_add_parity = entry.base.GetParityRanges().empty() &&
+                                   data_bytes_ + kIndexReserveFactor * (page_bytes_ + GetDirectoryBytes()) <
+                                       context_.geometry.GetTotalBytes();
+    if (loaded->is_restored || should_add_parity) RewritePage(object, /*is_base_included=*/true);
     return;
   }
   spdlog::error("lost the index page of group {} file {} segment {}: {}", object.group, object.file,
-                object.segment, extents.error().message);
+                object.segment, loaded.error().message);
   ReleaseObject(object, entry);
   entry.damage = ObjectDamage::kLostPage;
 }
 
-Coroutine ObjectIndex::ReadPage(DirectoryEntry entry, Callback<ExtentMap> done) {
-  const Result<std::string> base = co_await AwaitCallback<std::string>(
+Coroutine ObjectIndex::ReadPage(DirectoryEntry entry, Callback<LoadedPage> done) {
+  const Result<BlobContents> base = co_await AwaitCallback<BlobContents>(
       [&](auto resume) { ReadBlob(context_, entry.base, std::move(resume)); });
   if (!base) co_return done(ForwardError(base));
-  const Result<std::string> delta = co_await AwaitCallback<std::string>(
+  const Result<BlobContents> delta = co_await AwaitCallback<BlobContents>(
       [&](auto resume) { ReadBlob(context_, entry.delta, std::move(resume)); });
   if (!delta) co_return done(ForwardError(delta));
   std::vector<ZoneUsage> zones;
   const auto add_usage = [&](uint64_t address, int64_t bytes) {
     AddZoneUsage(zones, context_.geometry.GetZone(address), bytes);
   };
-  ExtentMap::PageDecoder decoder(*base, *delta, context_.geometry);
+  ExtentMap::PageDecoder decoder(base->bytes, delta->bytes, context_.geometry);
   while (true) {
     const Result<bool> is_complete = decoder.DecodeSomeExtents(add_usage);
     if (!is_complete) co_return done(ForwardError(is_complete));
@@ -118,7 +132,7 @@ Coroutine ObjectIndex::ReadPage(DirectoryEntry entry, Callback<ExtentMap> done) 
     co_return done(
         MakeError(ErrorCode::kCorrupt, "the digest or the zone usage differs from the directory entry"));
   }
-  done(std::move(decoder.map()));
+  done(LoadedPage{std::move(decoder.map()), base->is_restored || delta->is_restored});
 }
 
 void ObjectIndex::DestroyExtents(ExtentMap extents) {
@@ -237,11 +251,15 @@ void ObjectIndex::ApplyRelocation(const ObjectId& object, std::span<const Move> 
 }
 
 void ObjectIndex::MovePage(const ObjectId& object, uint32_t zone) {
-  DirectoryEntry& entry = directory_.rows().at(object);
+  const DirectoryEntry& entry = directory_.rows().at(object);
   const bool is_base_in_zone = entry.base.OverlapsZone(context_.geometry, zone);
-  if (!is_base_in_zone && !entry.delta.OverlapsZone(context_.geometry, zone)) return;
+  if (is_base_in_zone || entry.delta.OverlapsZone(context_.geometry, zone))
+    RewritePage(object, is_base_in_zone);
+}
+
+void ObjectIndex::RewritePage(const ObjectId& object, bool is_base_included) {
   FAIRFS_CHECK(ModifyObject(object, 0, [&](ExtentMap&, UsageObserver) {
-    if (is_base_in_zone) ReleaseBase(entry, pages_.at(object));
+    if (is_base_included) ReleaseBase(directory_.rows().at(object), pages_.at(object));
   }));
 }
 
@@ -284,6 +302,7 @@ void ObjectIndex::AddDataUsage(DirectoryEntry& entry, uint64_t address, int64_t 
 }
 
 void ObjectIndex::AddPageUsage(const BlobAddress& blob, int64_t sign) {
+  page_range_count_ += sign * blob.ranges.size();
   for (const DiskRange& range : blob.ranges) {
     zones_.AddLiveBytes(context_.geometry.GetZone(range.address), sign * static_cast<int64_t>(range.length));
     page_bytes_ += sign * range.length;
@@ -302,7 +321,8 @@ void ObjectIndex::UpdateCacheTotals(const Page& page, int64_t sign) {
   const uint64_t size = page.extents.GetMemoryBytes() + kPageMemoryOverhead;
   memory_bytes_ += sign * size;
   if (page.state == PageState::kDirty) dirty_memory_bytes_ += sign * size;
-  const uint64_t encoded_bytes = page.extents.GetEncodedBytes();
+  const uint64_t encoded_bytes =
+      page.extents.GetEncodedBytes() + GetParitySize(page.extents.GetEncodedBytes());
   if (page.state != PageState::kClean)
     page_bytes_ += sign * (encoded_bytes - std::min(encoded_bytes, page.base_bytes));
 }
@@ -382,6 +402,7 @@ std::vector<EncodedPage> ObjectIndex::TakeDirtyPages() {
   dirty_memory_bytes_ = 0;
   largest_dirty_page_bytes_ = 0;
   replay_load_count_ = 0;
+  has_restored_pages_ = false;
   return encoded_pages;
 }
 
@@ -436,7 +457,9 @@ Result<void> ObjectIndex::FinishRestore() {
 }
 
 uint64_t ObjectIndex::GetDirectoryBytes() const {
-  return directory_.rows().size() * (kEncodedKeySize + kEncodedEntrySize) +
+  const uint64_t range_count =
+      page_range_count_ + (pages_.size() - clean_pages_.size()) * kTypicalPageRangeCount;
+  return directory_.rows().size() * (kEncodedKeySize + kEncodedEntrySize) + range_count * sizeof(DiskRange) +
          zone_usage_count_ * sizeof(ZoneUsage) + directory_.GetChangedCount() * kEncodedKeySize;
 }
 

@@ -84,13 +84,16 @@ class ObjectIndex {
   // Returns the memory or the replay time that the dirty pages take, as a fraction of its limit.
   double GetDirtyFraction() const;
 
+  // True if a dirty page has been restored from its parity, so that its stored form has no redundancy left.
+  bool has_restored_pages() const { return has_restored_pages_; }
+
   Directory& directory() { return directory_; }
   const Directory& directory() const { return directory_; }
   // Validates the restored directory and adds its live bytes to the zones.
   Result<void> FinishRestore();
 
   uint64_t GetDataBytes() const { return data_bytes_; }  // In whole checksum blocks.
-  uint64_t GetPageBytes() const { return page_bytes_; }  // Of all pages, clean or not, when encoded.
+  uint64_t GetPageBytes() const { return page_bytes_; }  // Of all pages, clean or not, with parity.
   uint64_t GetDirectoryBytes() const;                    // When encoded.
 
  private:
@@ -104,9 +107,16 @@ class ObjectIndex {
     std::list<ObjectId>::iterator lru_position;  // Valid while the page is clean.
   };
 
+  struct LoadedPage {
+    ExtentMap extents;
+    bool is_restored = false;  // As in BlobContents.
+  };
+
   // Lets `change` modify the object's extents, and then updates the totals. Creates an absent object.
   Result<void> ModifyObject(const ObjectId& object, uint64_t generation,
                             absl::FunctionRef<void(ExtentMap&, UsageObserver)> change);
+  // Makes the next checkpoint write the delta again, or the whole page if `is_base_included`.
+  void RewritePage(const ObjectId& object, bool is_base_included);
   void AddDataUsage(DirectoryEntry& entry, uint64_t address, int64_t delta);
   void AddPageUsage(const BlobAddress& blob, int64_t sign);
   // The zones of `blob` are released only by a checkpoint that no longer refers to it.
@@ -118,8 +128,8 @@ class ObjectIndex {
   void ReleaseObject(const ObjectId& object, DirectoryEntry& entry);
   Coroutine RunLoad(ObjectId object);
   void FinishLoad(const ObjectId& object);
-  void InstallPage(const ObjectId& object, DirectoryEntry& entry, Result<ExtentMap> extents);
-  Coroutine ReadPage(DirectoryEntry entry, Callback<ExtentMap> done);
+  void InstallPage(const ObjectId& object, DirectoryEntry& entry, Result<LoadedPage> loaded);
+  Coroutine ReadPage(DirectoryEntry entry, Callback<LoadedPage> done);
   // Frees the memory of `extents` in several tasks.
   void DestroyExtents(ExtentMap extents);
   auto Yield();
@@ -136,9 +146,11 @@ class ObjectIndex {
   absl::btree_set<ObjectId> dirty_pages_;
   absl::flat_hash_map<ObjectId, std::vector<Task>> load_waiters_;
   bool is_notifying_waiters_ = false;
+  bool has_restored_pages_ = false;
 
   uint64_t data_bytes_ = 0;
   uint64_t page_bytes_ = 0;
+  uint64_t page_range_count_ = 0;
   uint64_t zone_usage_count_ = 0;
   uint64_t memory_bytes_ = 0;
   uint64_t dirty_memory_bytes_ = 0;

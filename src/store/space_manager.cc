@@ -8,7 +8,7 @@ namespace {
 constexpr uint64_t kFrameAllowance = 16 * kKiB;  // For a frame's header, entry and padding.
 constexpr uint64_t kMaxFrameSize = kMaxStripeUnit + 64 * kKiB;
 constexpr uint64_t kCheckpointOverhead = 32 * kKiB;
-constexpr uint64_t kEncodedPageOverhead = sizeof(FrameHeader) + 8;
+constexpr uint64_t kEncodedPageOverhead = 2 * (sizeof(FrameHeader) + 8);  // With the frame of its parity.
 constexpr uint64_t kMetadataReserve = 256 * kKiB;
 constexpr uint32_t kMaxUnproductiveCheckpointCount = 8;
 constexpr Duration kStallRetryInterval = 10s;
@@ -216,6 +216,7 @@ void SpaceManager::StartCheckpointIfNeeded() {
       replay_bytes >= interval_bytes_ && record_count_at_checkpoint_ != record_count_;
   const bool is_space_low = log_.GetAvailableBytes() < GetReserve(true) + batch_bytes_ / 2 + kMaxFrameSize;
   if (is_periodic_due || index_.objects().GetDirtyFraction() >= 1 ||
+      (index_.objects().has_restored_pages() && HasSpace(0)) ||
       (is_space_low && releasable_bytes >= batch_bytes_ / 2 && !IsStalled())) {
     StartCheckpoint(/*is_full=*/false);
   } else if (blocked_payload_size_ && !cleaner_.is_running() && index_.GetPendingCount() == 0 &&

@@ -47,9 +47,29 @@ class StoreDamageTest : public testing::Test, protected StoreHarness {
 
   store::Manifest ReadManifest() { return ReadBlob<store::Manifest>(ReadSuperblock().manifest.first); }
 
-  uint64_t GetPageAddress() {
-    const auto chunk = ReadBlob<store::TableChunk>(ReadManifest().chunks.at(0).first);
-    return chunk.objects.at(0).value.value_or(store::DirectoryEntry{}).base.ranges.at(0).address;
+  // Returns the entry of kObject in the stored checkpoint.
+  store::DirectoryEntry ReadDirectoryEntry() {
+    store::DirectoryEntry entry;
+    for (const store::MirroredBlob& chunk : ReadManifest().chunks) {
+      for (const auto& row : ReadBlob<store::TableChunk>(chunk.first).objects) {
+        if (row.key == kObject) entry = row.value.value_or(store::DirectoryEntry{});
+      }
+    }
+    return entry;
+  }
+
+  // Damages more than the parity can restore. A second call with the same `page` undoes that.
+  void CorruptPageAndParity(const store::BlobAddress& page) {
+    image->Corrupt(page.GetContentRanges().front().address + 10);
+    image->Corrupt(page.GetParityRanges().front().address + 10);
+  }
+
+  // Writes `count` extents of one byte in one record.
+  void WriteTinyExtents(uint64_t count, uint64_t sequence) {
+    std::vector<Extent> extents;
+    while (extents.size() < count) extents.push_back({2 * extents.size(), 1, {Epoch{1}, sequence}});
+    TestWrite write = MakeTestWrite(kObject, extents);
+    ASSERT_OK(Append(std::move(write.record), write.payload));
   }
 
   void CorruptBlock(uint64_t address) { image->Corrupt(AlignDown(address, kBlockSize), kBlockSize); }
@@ -196,12 +216,60 @@ TEST_F(StoreDamageTest, CleanerLosesOnlyTheUnreadableBlock) {
   EXPECT_OK(VerifyPlan(PlanRead(kObject, kPieceSize + kChecksumBlockSize)));
 }
 
-TEST_F(StoreDamageTest, DamagedPageFailsItsObjectUntilDropped) {
+TEST_F(StoreDamageTest, PageSurvivesAnyDamagedOrUnreadableBlock) {
+  // Pages of one segment, of about one row, of several rows, and across zones.
+  for (const uint64_t extent_count : {1, 105, 700, 4000}) {
+    for (uint64_t step = 0; step < 16; ++step) {
+      SCOPED_TRACE(fmt::format("{} extents, step {}", extent_count, step));
+      Close();
+      image->Wipe();
+      ASSERT_OK(Open());
+      WriteTinyExtents(extent_count, 1);
+      ASSERT_OK(Open());
+      WriteTinyExtents(DivideRoundingUp(extent_count, 10), 2);
+      // The last start moves the replay past the pages.
+      for (int restart = 0; restart < 3; ++restart) ASSERT_OK(Open());
+      const store::DirectoryEntry entry = ReadDirectoryEntry();
+      ASSERT_EQ(entry.delta.ranges.empty(), extent_count == 1);
+      const store::BlobAddress& blob = step % 4 == 3 && extent_count != 1 ? entry.delta : entry.base;
+      const DiskRange range = blob.ranges[MixBits(step) % blob.ranges.size()];
+      const uint64_t address = range.address + range.length * step / 16;
+      if (step % 2 == 0) {
+        CorruptBlock(address);
+      } else {
+        device->SetFaultInjector([address](DiskOperation, uint64_t offset, uint64_t length) {
+          return address >= offset && address < offset + length;
+        });
+      }
+      const Result<ReadPlan> plan = PlanRead(kObject);
+      ASSERT_OK(plan);
+      EXPECT_EQ(plan->extents.size(), extent_count);
+      device->SetFaultInjector([](DiskOperation, uint64_t, uint64_t) { return false; });
+      EXPECT_OK(VerifyPlan(plan));
+    }
+  }
+}
+
+TEST_F(StoreDamageTest, RestoredPageIsWrittenAgain) {
+  WritePieces(2);
+  for (int damage_count = 0; damage_count < 3; ++damage_count) {
+    ASSERT_OK(Open());
+    ASSERT_OK(Open());
+    const store::BlobAddress page = ReadDirectoryEntry().base;
+    image->Corrupt(page.GetContentRanges().front().address);
+    EXPECT_EQ(VerifyPlan(PlanRead(kObject)).value().size(), 2);
+    executor.RunFor(1s);
+    EXPECT_NE(ReadDirectoryEntry().base, page);
+    image->Corrupt(page.GetParityRanges().front().address);
+  }
+}
+
+TEST_F(StoreDamageTest, PageWithDamagedParityFailsItsObjectUntilDropped) {
   WritePieces(2);
   ASSERT_OK(Write(kOtherObject, MakePiece(0)));
   const uint64_t digest = store->FindObject(kObject).value_or(ObjectSummary{}).digest;
   ASSERT_OK(Open());
-  image->Corrupt(GetPageAddress() + 10);
+  CorruptPageAndParity(ReadDirectoryEntry().base);
   for (int restart = 0; restart < 2; ++restart) {
     ASSERT_OK(Open());
     EXPECT_ERROR(PlanRead(kObject), ErrorCode::kCorrupt);
@@ -219,11 +287,11 @@ TEST_F(StoreDamageTest, DamagedPageFailsItsObjectUntilDropped) {
 TEST_F(StoreDamageTest, PageThatFailsDuringReplayNeverServesOldData) {
   WritePieces(1);
   ASSERT_OK(Open());
-  const uint64_t address = GetPageAddress();
+  const store::BlobAddress page = ReadDirectoryEntry().base;
   ASSERT_OK(Write(kObject, MakePiece(1)));
-  image->Corrupt(address);
+  CorruptPageAndParity(page);
   ASSERT_OK(Open());
-  image->Corrupt(address);  // Restores the page, which lacks the second piece.
+  CorruptPageAndParity(page);  // Restores the page, which lacks the second piece.
   ASSERT_OK(Open());
   EXPECT_ERROR(PlanRead(kObject), ErrorCode::kCorrupt);
 }

@@ -45,6 +45,32 @@ TEST_P(ReleasedDiskTest, KeepsItsDataWhileEveryZoneIsCleaned) {
   EXPECT_EQ(describe_old_objects(), expected);
 }
 
+TEST_P(ReleasedDiskTest, PagesThatWereReadOnceNoLongerDependOnTheirOldBlocks) {
+  const std::string image = ReadReleasedFile(GetParam(), "img");
+  DescribeStore(harness_);
+  // Appends until a periodic checkpoint has been committed.
+  const auto read_superblock = [&] { return std::string(harness_.image->Read(0, store::kBlockSize).view()); };
+  const auto get_manifest = [&] {
+    return store::DecodeSuperblock(read_superblock(), kImageSize).value().manifest.first;
+  };
+  for (const store::BlobAddress manifest = get_manifest(); get_manifest() == manifest;)
+    ASSERT_OK(harness_.Append(RequestsRecord{GroupId{9}}));
+  const std::string expected = DescribeStore(harness_);
+  ASSERT_OK(harness_.Open());
+  const std::string page_header = Encode(uint64_t{0}) + Encode(kMaxFileSize);
+  const Buffer current_image = harness_.image->Read(0, kImageSize);
+  size_t page_count = 0;
+  for (size_t address = image.find(page_header); address != std::string::npos;
+       address = image.find(page_header, address + 1)) {
+    if (!current_image.view().substr(address).starts_with(page_header)) continue;  // The zone was reused.
+    harness_.image->Corrupt(address);
+    ++page_count;
+  }
+  ASSERT_GT(page_count, 0);
+  ASSERT_OK(harness_.Open());
+  EXPECT_EQ(DescribeStore(harness_), expected);
+}
+
 TEST_P(ReleasedDiskTest, OpeningRaisesTheVersionSoOlderProgramsRefuseIt) {
   const std::string expected = "fairfs-d" + Encode(store::kFormatVersion);
   for (uint32_t copy = 0; copy < store::kSuperblockCount; ++copy)

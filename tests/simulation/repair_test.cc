@@ -81,9 +81,13 @@ class RepairTest : public Scenario {
     return runs;
   }
 
-  // Damages the header of each index page with `extent_count` extents.
+  // Damages the header of each index page with `extent_count` extents, and the copy in its parity.
   static void CorruptIndexPage(StorageHost& host, uint64_t extent_count = 1) {
-    CorruptPattern(host, Encode(uint64_t{0}) + Encode(kMaxFileSize) + Encode(extent_count));
+    CorruptPattern(host, EncodePageHeader(extent_count));
+  }
+
+  static std::string EncodePageHeader(uint64_t extent_count) {
+    return Encode(uint64_t{0}) + Encode(kMaxFileSize) + Encode(extent_count);
   }
 
  private:
@@ -199,6 +203,18 @@ TEST_F(RepairTest, FormerMemberRestoresALostBlockBeforeItDeletesItsCopy) {
   secondary_->Start();
   RunFor(5s);
   ExpectData(1, write);
+  ExpectIntactReplicas();
+}
+
+TEST_F(RepairTest, DamagedBlockInAnIndexPageOfTheOnlyCopyCostsNothing) {
+  StartCluster();
+  EmptyCaches();
+  MemoryImage& image = primary_->disks().front().image();
+  const size_t address = image.Read(0, image.GetSize()).view().find(EncodePageHeader(1));
+  ASSERT_NE(address, std::string::npos);
+  image.Corrupt(address, BlockDevice::kBlockSize - address % BlockDevice::kBlockSize);
+  ReplaceDisk(*secondary_);
+  ExpectData(1, first_write_);
   ExpectIntactReplicas();
 }
 
