@@ -1,0 +1,6 @@
+#!/usr/bin/env bash
+# Runs the integration tests on a complete build/. Arguments are passed on to pytest.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+# Debian's Python modules are visible only to Debian's interpreter. Each worker runs clusters of its own.
+/usr/bin/python3 -m pytest tests --numprocesses "$((($(nproc) + 3) / 4))" --dist loadfile --durations 10 "$@"
