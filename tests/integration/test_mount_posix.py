@@ -159,14 +159,21 @@ def test_range_locks_conflict_only_where_they_overlap(mounts):
         fcntl.lockf(first, fcntl.LOCK_EX, 10, 0)
         fcntl.lockf(second, fcntl.LOCK_EX | fcntl.LOCK_NB, 10, 10)
         expect_errno(errno.EAGAIN, fcntl.lockf, second, fcntl.LOCK_SH | fcntl.LOCK_NB, 1, 9)
+        # The handler is explicit, because a shell's background job inherits SIGINT as ignored.
         waiter = start_python(
-            "import fcntl; fcntl.lockf(open(sys.argv[1], 'r+'), fcntl.LOCK_EX)",
+            """
+            import fcntl, signal
+            signal.signal(signal.SIGINT, lambda *_: sys.exit(3))
+            file = open(sys.argv[1], "r+")
+            print(flush=True)
+            fcntl.lockf(file, fcntl.LOCK_EX)""",
             mounts[1] / "f",
-            stderr=subprocess.DEVNULL,
+            stdout=subprocess.PIPE,
         )
+        waiter.stdout.readline()
         time.sleep(0.5)
         waiter.send_signal(signal.SIGINT)
-        assert waiter.wait(timeout=30) != 0
+        assert waiter.wait(timeout=30) == 3
 
 
 def test_appenders_on_two_mounts_beside_follower_and_listing(mounts):
