@@ -24,6 +24,23 @@ each hold the last bytes of one disk.
 
 `main-job-small` gives 420 MiB/s in virtual time with the reservations, as on real processes before them.
 
+## Filling a cluster
+
+`FillTest` fills five disks of 64 to 256 MiB with a checkpoint and a narrow job. We swept 1 to 100 ranks and writes of 47 kB to 2.5 MB.
+The first `ENOSPC` came early for two reasons: the rest of a half-written stripe unit could neither move nor fit in the reserve, and
+space was left on the last disk, which has no partner.
+
+| Cases below 95% full; the worst | One narrow rank (36 cases) | 4 and 16 narrow ranks (72) |
+| --- | --- | --- |
+| Before | 7; 84.9% | |
+| Members keep the remainders of partly written units | 1; 94.4% | |
+| Weights follow scarce space without tolerance | 0; 95.4% | 4; 59.1% |
+| **Both** | 0; 97.2% | 0; 97.6% |
+
+Two first versions failed. Letting the remainders share the reserve left no room for the growth of the index. Subtracting them from the reported
+free space made the leader answer `ENOSPC` at 94%, before they were written or abandoned; it now answers with a retryable error.
+Moving half a unit would need no accounting, but a write within one unit would no longer be atomic.
+
 ## Not covered
 
 The growth of the index, and a retried write that reaches a member which joined after its first attempt, are not

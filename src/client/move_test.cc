@@ -152,10 +152,24 @@ TEST_F(MoveTest, NewStripeUnitsLeaveTheReserveToPartlyWrittenOnes) {
   for (uint64_t region = 1; region <= kRegionCount; ++region) ASSERT_OK(Write(*file, region * kMiB, data));
 }
 
-TEST_F(MoveTest, CheckpointFillsUnevenDisksBesideNarrowFiles) {
+TEST_F(MoveTest, AbandonedStripeUnitsOnlyDelayOtherWrites) {
+  const auto file = Create("file", {.stripe_unit = kMiB, .servers = {ServerId{0}, ServerId{1}}});
+  const std::string data = GenerateBytes(kMiB / 8);
+  const Store& store = servers[0].shard.disks().front()->engine()->GetStore();
+  Result<void> written;
+  for (uint64_t offset = kMiB; written; offset += kMiB) written = Write(*file, offset, data);
+  EXPECT_ERROR(written, ErrorCode::kNoSpace);
+  EXPECT_LT(store.GetUsage().free_bytes, kMiB);
+}
+
+// The parameters are the write size and the narrow job's rank count.
+class FillTest : public MoveTest, public testing::WithParamInterface<std::tuple<uint64_t, uint64_t>> {};
+
+TEST_P(FillTest, CheckpointFillsUnevenDisksBesideNarrowFiles) {
+  const auto [write_size, narrow_rank_count] = GetParam();
   constexpr uint64_t kRankCount = 24;
   constexpr uint64_t kRegionSize = 24 * kMiB;
-  const std::string data = GenerateBytes(96 * kKiB);
+  const std::string data = GenerateBytes(write_size);
   const auto checkpoint = Open(first, "checkpoint");
   const auto narrow = Create("narrow", {.servers = {ServerId{0}, ServerId{3}}});
   size_t running_count = 0;
@@ -177,11 +191,16 @@ TEST_F(MoveTest, CheckpointFillsUnevenDisksBesideNarrowFiles) {
       used_fraction = 1 - free_bytes / capacity_bytes;
     });
   };
-  write_next(*narrow, 0);
+  for (uint64_t rank = 0; rank < narrow_rank_count; ++rank) write_next(*narrow, rank * 64 * kMiB);
   for (uint64_t rank = 0; rank < kRankCount; ++rank) write_next(*checkpoint, rank * kRegionSize);
   executor.RunUntil([&] { return running_count == 0; }, 10min);
   EXPECT_GE(used_fraction.value_or(0), 0.95);
 }
+
+INSTANTIATE_TEST_SUITE_P(Patterns, FillTest,
+                         testing::Values(std::tuple(96 * kKiB, 1), std::tuple(1536 * kKiB, 1),
+                                         std::tuple(700000, 4), std::tuple(700000, 16),
+                                         std::tuple(2500000, 4), std::tuple(2500000, 16)));
 
 }  // namespace
 }  // namespace fairfs

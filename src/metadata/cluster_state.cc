@@ -82,7 +82,8 @@ void ClusterState::RunController() {
   disk_statuses_.resize(map_.disks.size());
   for (const DiskInfo& disk : map_.disks) {
     if (const DiskReport* report = controller_.FindReport(disk)) {
-      disk_statuses_[disk.id.value] = {report->free_bytes, report->load, !controller_.HasRecentReport(disk)};
+      disk_statuses_[disk.id.value] = {report->free_bytes, report->load, !controller_.HasRecentReport(disk),
+                                       report->remainder_bytes};
     }
   }
   // An allocation does not wait for the thread, so the first one after a pause needs a recent plan to exist.

@@ -60,6 +60,7 @@ struct DiskReport {
   Duration stall_time{};                      // The age of the oldest device operation in progress.
   std::vector<StoredGroup> stored_groups;     // In order of id.
   bool is_retired = false;                    // It has seen a cluster map in which it was DiskMode::kRemoved.
+  uint64_t remainder_bytes = 0;  // The part of `free_bytes` that is kept for partly written stripe units.
 };
 
 struct HeartbeatReply {

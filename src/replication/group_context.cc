@@ -17,7 +17,9 @@ tl::unexpected<Error> GroupContext::MakeRetiredError() const {
 void GroupContext::AppendRecord(JobId job, Record record, Buffer payload, Callback<void> done) const {
   if (is_retired) return done(MakeRetiredError());
   const uint64_t size = payload.size();
-  if (const Result<void> acquired = disk.space.AcquireRepairSpace(size, disk.GetFreeBytes()); !acquired)
+  if (const Result<void> acquired =
+          disk.space.AcquireRepairSpace(size, disk.GetStore().GetUsage().free_bytes);
+      !acquired)
     return done(acquired);
   disk.storage.SubmitWrite(
       MakeTag(job), /*is_replica=*/false, std::move(record), std::move(payload),

@@ -29,10 +29,9 @@ struct DiskContext {
   ReplicaRunClock run_clock;
 
   Store& GetStore() const { return storage.GetStore(); }
-  uint64_t GetFreeBytes() const { return GetStore().GetUsage().free_bytes; }
+  uint64_t GetFreeBytes() const { return space.AdjustUsage(GetStore().GetUsage()).free_bytes; }
   Result<ReserveSpaceReply> ReserveSpace(const ReserveSpaceRequest& request) {
-    const StoreUsage usage = GetStore().GetUsage();
-    return space.ReserveSpace(request, usage.free_bytes, usage.overwrite_bytes);
+    return space.ReserveSpace(request, GetStore().GetUsage());
   }
 };
 

@@ -160,6 +160,7 @@ struct ReserveSpaceRequest {
   uint64_t credit_bytes = 0;     // Credit from earlier replies that the primary keeps.
   uint64_t waiting_bytes = 0;    // Of writes that wait for credit.
   uint64_t immovable_bytes = 0;  // The part of `waiting_bytes` that may use StoreUsage::overwrite_bytes.
+  uint64_t remainder_bytes = 0;  // See PartialUnits.
 };
 
 }  // namespace fairfs

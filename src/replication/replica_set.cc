@@ -73,6 +73,7 @@ LeaseReply ReplicaSet::HandleLeaseRequest(const LeaseRequest& request) {
 }
 
 void ReplicaSet::FillReport(DiskReport& report) const {
+  report.remainder_bytes = report.free_bytes - std::min(report.free_bytes, disk_.GetFreeBytes());
   for (const auto& [group, replica] : replicas_) {
     const GroupEpoch group_epoch{group, replica->context()->info.epoch};
     const auto damaged = disk_.damaged_objects.lower_bound({group});

@@ -25,10 +25,20 @@ void SpaceCredit::WaitForCredit(uint64_t size, bool is_immovable, Callback<void>
   UpdateReservations();
 }
 
-void SpaceCredit::RecordWriteStart(uint64_t size) {
+void SpaceCredit::TakeCredit(uint64_t size) {
   started_bytes_ += size;
-  pending_bytes_ += size;
   for (Member& member : members_) member.credit_bytes -= std::min(member.credit_bytes, size);
+}
+
+void SpaceCredit::RecordUnitWrite(const PartialUnits::Key& unit, uint64_t size,
+                                  uint64_t new_remainder_bytes) {
+  partial_units_.RecordWrite(unit, size, new_remainder_bytes, group_->disk.executor.GetTime());
+  TakeCredit(new_remainder_bytes);
+}
+
+void SpaceCredit::RecordWriteStart(uint64_t size) {
+  pending_bytes_ += size;
+  TakeCredit(size);
   UpdateReservations();
 }
 
@@ -42,6 +52,7 @@ void SpaceCredit::SetStandingCredit(DiskId peer, uint64_t standing_credit) {
   for (Member& member : members_) {
     if (member.disk == peer) member.standing_credit = standing_credit;
   }
+  partial_units_.RemoveExpiredUnits(group_->disk.executor.GetTime());
   UpdateReservations();
 }
 
@@ -56,19 +67,25 @@ void SpaceCredit::UpdateReservations() {
     const uint64_t useful_credit = std::max(member.standing_credit, waiting_bytes_);
     const bool has_excess = member.reserved_bytes > pending_bytes_ + 2 * useful_credit;
     if (has_excess) member.credit_bytes = std::min(member.credit_bytes, useful_credit);
-    if (has_excess || member.credit_bytes < std::max(member.standing_credit / 2, waiting_bytes_))
+    const auto [low_bytes, high_bytes] =
+        std::minmax({member.remainder_bytes, partial_units_.remainder_bytes()});
+    const bool has_old_remainder = high_bytes - low_bytes > member.standing_credit / 2;
+    if (has_excess || has_old_remainder ||
+        member.credit_bytes < std::max(member.standing_credit / 2, waiting_bytes_))
       SendReservation(member);
   }
 }
 
 void SpaceCredit::SendReservation(Member& member) {
   member.is_request_pending = true;
+  member.remainder_bytes = partial_units_.remainder_bytes();
   const ReserveSpaceRequest request{group_->MakeTarget(member.disk),
                                     ++request_count_,
                                     pending_bytes_,
                                     member.credit_bytes,
                                     waiting_bytes_,
-                                    immovable_bytes_};
+                                    immovable_bytes_,
+                                    member.remainder_bytes};
   auto handle_reply = [this, self = shared_from_this(), &member, request,
                        started_bytes = started_bytes_](const Result<ReserveSpaceReply>& reply) {
     if (group_->is_retired) return;

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "replication/group_context.h"
+#include "replication/partial_units.h"
 
 namespace fairfs {
 
@@ -19,6 +20,9 @@ class SpaceCredit : public std::enable_shared_from_this<SpaceCredit> {
   // with a retryable error if other writes have reserved that space, a member does not answer or the epoch
   // ends. If `is_immovable`, StoreUsage::overwrite_bytes counts as free.
   void WaitForCredit(uint64_t size, bool is_immovable, Callback<void> done);
+  bool IsPartial(const PartialUnits::Key& unit) const { return partial_units_.Contains(unit); }
+  // As PartialUnits::RecordWrite. Must precede RecordWriteStart, and takes credit for `new_remainder_bytes`.
+  void RecordUnitWrite(const PartialUnits::Key& unit, uint64_t size, uint64_t new_remainder_bytes);
   void RecordWriteStart(uint64_t size);
   void RecordWriteCommit(uint64_t size);
 
@@ -32,7 +36,8 @@ class SpaceCredit : public std::enable_shared_from_this<SpaceCredit> {
     DiskId disk;
     uint64_t credit_bytes = 0;
     uint64_t standing_credit = 0;
-    uint64_t reserved_bytes = 0;  // An upper bound of the group's entry in the member's ledger.
+    uint64_t reserved_bytes = 0;   // An upper bound of the group's entry in the member's ledger.
+    uint64_t remainder_bytes = 0;  // In the last request.
     bool is_request_pending = false;
   };
 
@@ -42,6 +47,7 @@ class SpaceCredit : public std::enable_shared_from_this<SpaceCredit> {
     Callback<void> done;
   };
 
+  void TakeCredit(uint64_t size);
   void UpdateReservations();
   void SendReservation(Member& member);
   void HandleGrant(Member& member, const ReserveSpaceRequest& request, const ReserveSpaceReply& reply,
@@ -55,6 +61,7 @@ class SpaceCredit : public std::enable_shared_from_this<SpaceCredit> {
   uint64_t request_count_ = 0;
   uint64_t started_bytes_ = 0;
   uint64_t pending_bytes_ = 0;  // Started and not committed.
+  PartialUnits partial_units_;
   std::deque<Waiter> waiters_;
   uint64_t waiting_bytes_ = 0;
   uint64_t immovable_bytes_ = 0;  // A part of `waiting_bytes_`.

@@ -4,11 +4,12 @@
 #include <map>
 
 #include "replication/peer_messages.h"
+#include "store/store.h"
 
 namespace fairfs {
 
 // A write cannot be withdrawn once any member has it, so it starts only if every member has reserved its
-// space. Each `free_bytes` parameter is the store's free space. Performs no I/O.
+// space. Performs no I/O.
 class SpaceLedger {
  public:
   // Called at the start and at the end of each epoch of a group on this disk.
@@ -16,9 +17,11 @@ class SpaceLedger {
   void RemoveGroup(GroupId group);
 
   // Replaces the reservation of a group that has been added. Refuses a reordered or duplicated request.
-  Result<ReserveSpaceReply> ReserveSpace(const ReserveSpaceRequest& request, uint64_t free_bytes,
-                                         uint64_t overwrite_bytes = 0);
+  Result<ReserveSpaceReply> ReserveSpace(const ReserveSpaceRequest& request, const StoreUsage& store_usage);
+  // Moves the space for the groups' PartialUnits from `free_bytes` to `overwrite_bytes`.
+  StoreUsage AdjustUsage(StoreUsage store_usage) const;
   // Returns the credit that each group may hold for future writes. It is zero on a nearly full disk.
+  // `free_bytes` is from AdjustUsage.
   uint64_t GetStandingCredit(uint64_t free_bytes) const;
 
   // For backfills and repairs. They may exceed `free_bytes`, by the store's reserve, unless a group holds a
@@ -30,10 +33,13 @@ class SpaceLedger {
   struct Reservation {
     uint64_t number = 0;
     uint64_t byte_count = 0;
+    uint64_t remainder_bytes = 0;
   };
 
   std::map<GroupId, Reservation> reservations_;
-  uint64_t reserved_bytes_ = 0;  // The sum over `reservations_`.
+  // The sums over `reservations_`.
+  uint64_t reserved_bytes_ = 0;
+  uint64_t remainder_bytes_ = 0;
   uint64_t repair_bytes_ = 0;
 };
 

@@ -15,11 +15,21 @@ class SpaceLedgerTest : public testing::Test {
 
   Result<ReserveSpaceReply> ReserveSpace(uint32_t group, ReserveSpaceRequest request) {
     request.target.group = GroupId{group};
-    return ledger.ReserveSpace(request, kFreeBytes);
+    return ledger.ReserveSpace(request, {.capacity_bytes = 8 * kMiB, .free_bytes = kFreeBytes});
   }
 
   SpaceLedger ledger;
 };
+
+TEST_F(SpaceLedgerTest, RemaindersAreKeptForImmovableWritesUpToALimit) {
+  EXPECT_EQ(ReserveSpace(0, {.number = 1, .remainder_bytes = kMiB})->free_bytes, 2 * kMiB);
+  EXPECT_EQ(ReserveSpace(0, {.number = 2, .remainder_bytes = kGiB})->free_bytes, kMiB);
+  EXPECT_EQ(ReserveSpace(1, {.number = 1, .waiting_bytes = kGiB})->credit_bytes, kMiB);
+  EXPECT_EQ(ReserveSpace(1, {.number = 2, .waiting_bytes = kGiB, .immovable_bytes = kGiB})->credit_bytes,
+            kFreeBytes);
+  ledger.RemoveGroup(GroupId{0});
+  EXPECT_EQ(ReserveSpace(1, {.number = 3})->free_bytes, kFreeBytes);
+}
 
 TEST_F(SpaceLedgerTest, GroupsTogetherGetAtMostTheFreeSpace) {
   EXPECT_EQ(ReserveSpace(0, {.number = 1, .waiting_bytes = 2 * kMiB})->credit_bytes, 2 * kMiB);

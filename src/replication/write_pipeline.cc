@@ -14,8 +14,14 @@ constexpr Duration kReplicateTimeout = 4s;
 constexpr uint32_t kMaxBackoffExponent = 5;
 constexpr Duration kFirstRetryDelay = 10ms;
 constexpr size_t kExtentsPerTask = 4096;
+constexpr uint64_t kMaxWritesPerUnit = 16;
 
 bool HaveOverlap(ByteRange left, ByteRange right) { return left.begin < right.end && right.begin < left.end; }
+
+ByteRange GetUnitRange(const WriteRequest& request) {
+  const uint64_t begin = AlignDown(request.offset, request.target.stripe_unit);
+  return {begin, begin + request.target.stripe_unit};
+}
 
 tl::unexpected<Error> MakeFencingError(const ObjectId& object, ErrorCode code) {
   return MakeError(code, "segment {} of file {} is being truncated or sealed", object.segment, object.file);
@@ -86,8 +92,10 @@ void WritePipeline::Write(WriteRequest request, Buffer payload, Callback<WriteRe
   if (!checked && checked.error().code == ErrorCode::kStaleGeneration && status.version) checked = {};
   if (checked) checked = CheckRedundancy();
   if (!checked) return done(ForwardError(checked));
-  if (!status.version && !space_->HasCredit(payload.size())) {
-    return WriteWhenReserved(std::move(request), std::move(payload), std::move(done));
+  const uint64_t remainder_bytes = status.version ? 0 : ComputeNewRemainder(request, payload.size());
+  if (const uint64_t credit_bytes = payload.size() + remainder_bytes;
+      !status.version && !space_->HasCredit(credit_bytes)) {
+    return WriteWhenReserved(std::move(request), std::move(payload), credit_bytes, std::move(done));
   }
 
   const ByteRange range{request.offset, request.offset + payload.size()};
@@ -100,6 +108,8 @@ void WritePipeline::Write(WriteRequest request, Buffer payload, Callback<WriteRe
     }
   }
 
+  if (!status.version)
+    space_->RecordUnitWrite({object, GetUnitRange(request).begin}, payload.size(), remainder_bytes);
   next_sequence_ = std::max(next_sequence_, group_->disk.run_clock.sequence());
   group_->disk.run_clock.RecordPrimaryWrite(payload.size());
   // A retry is written again with its first version: that changes nothing on a member that has it, and
@@ -288,12 +298,23 @@ Result<void> WritePipeline::CheckRedundancy() const {
                    group_->info.id);
 }
 
-void WritePipeline::WriteWhenReserved(WriteRequest request, Buffer payload, Callback<WriteReply> done) {
-  const uint64_t size = payload.size();
-  const uint64_t unit_begin = AlignDown(request.offset, request.target.stripe_unit);
-  const bool is_immovable =
-      MayHoldData(request.target.object, {unit_begin, unit_begin + request.target.stripe_unit});
-  space_->WaitForCredit(size, is_immovable,
+uint64_t WritePipeline::ComputeNewRemainder(const WriteRequest& request, uint64_t size) const {
+  const ObjectId& object = request.target.object;
+  const ByteRange unit = GetUnitRange(request);
+  // Most files never fill their first segment, and scattered small writes never fill their units.
+  const bool is_small =
+      request.tag.fragment_count <= 1 && size < request.target.stripe_unit / kMaxWritesPerUnit;
+  if (size >= request.target.stripe_unit || object.segment == 0 || is_small ||
+      space_->IsPartial({object, unit.begin}) || MayHoldData(object, unit)) {
+    return 0;
+  }
+  return request.target.stripe_unit - size;
+}
+
+void WritePipeline::WriteWhenReserved(WriteRequest request, Buffer payload, uint64_t credit_bytes,
+                                      Callback<WriteReply> done) {
+  const bool is_immovable = MayHoldData(request.target.object, GetUnitRange(request));
+  space_->WaitForCredit(credit_bytes, is_immovable,
                         [this, request = std::move(request), payload = std::move(payload),
                          done = std::move(done)](Result<void> reserved) mutable {
                           if (!reserved) return done(ForwardError(reserved));

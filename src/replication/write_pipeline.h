@@ -90,7 +90,11 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
   void WriteIfEmpty(WriteRequest request, Buffer payload, Callback<WriteReply> done);
   bool IsBeingFenced(const ObjectId& object) const;
   Result<void> CheckRedundancy() const;
-  void WriteWhenReserved(WriteRequest request, Buffer payload, Callback<WriteReply> done);
+  // Returns the bytes that a write of `size` bytes leaves unwritten in its stripe unit, or zero if it is not
+  // the unit's first or the unit is unlikely to be completed.
+  uint64_t ComputeNewRemainder(const WriteRequest& request, uint64_t size) const;
+  void WriteWhenReserved(WriteRequest request, Buffer payload, uint64_t credit_bytes,
+                         Callback<WriteReply> done);
   void StartTruncation(const TruncateObjectRequest& request, Version version, Callback<EmptyReply> done);
   void StartWrite(const RequestTag& tag, WriteRecord record, Buffer payload, Callback<WriteReply> done);
   void WriteCopy(uint64_t sequence, DiskId member, uint32_t attempt);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "scheduler/level_solver.h"
 
@@ -18,6 +19,11 @@ constexpr double kMinEvenFraction = 0.8;
 constexpr double kUnevenTolerance = 0.04;
 // An empty disk among full ones fills up gradually, and does not become the bottleneck of every writer.
 constexpr double kMaxFreeSpaceFactor = 1.25;
+// Space on the last disk is useless, because each write needs two. So if space is scarce and one disk has
+// this fraction of it, weights follow it without tolerance. With three disks, twice the typical weight puts a
+// disk in every pair.
+constexpr double kDominantSpaceFraction = 1.0 / 3;
+constexpr double kMaxScarceSpaceFactor = 2;
 // A disk with less than this fraction of the nominal weight is left out: its queue would delay the writer
 // more than its bandwidth helps.
 constexpr double kMinWeightFraction = 0.08;
@@ -36,6 +42,21 @@ double FindTypicalShare(std::vector<double> shares) {
   return 1;
 }
 
+std::vector<double> ComputeSpaceFactors(std::vector<double> free_bytes, bool is_space_scarce) {
+  const double total_bytes = std::reduce(free_bytes.begin(), free_bytes.end());
+  const bool is_exact = is_space_scarce && total_bytes > 0 &&
+                        std::ranges::max(free_bytes) > kDominantSpaceFraction * total_bytes;
+  std::vector<double> factors = DivideByMedian(std::move(free_bytes), 0);
+  for (double& factor : factors) {
+    // A jump at the edge of the tolerance would cost a striped writer that much bandwidth.
+    factor = is_exact
+                 ? std::min(factor, kMaxScarceSpaceFactor)
+                 : std::min(factor / std::clamp(factor, 1 - kFreeSpaceTolerance, 1 + kFreeSpaceTolerance),
+                            kMaxFreeSpaceFactor);
+  }
+  return factors;
+}
+
 }  // namespace
 
 std::vector<double> DivideByMedian(std::vector<double> values, double tolerance) {
@@ -49,12 +70,10 @@ std::vector<double> DivideByMedian(std::vector<double> values, double tolerance)
   return values;
 }
 
-std::vector<uint32_t> ComputeDiskWeights(std::vector<double> preferences, std::vector<double> free_bytes) {
+std::vector<uint32_t> ComputeDiskWeights(std::vector<double> preferences, std::vector<double> free_bytes,
+                                         bool is_space_scarce) {
   std::vector<double> shares = DivideByMedian(std::move(preferences), 0);
-  std::vector<double> space_factors = DivideByMedian(std::move(free_bytes), 0);
-  // A jump at the edge of the tolerance would cost a striped writer that much bandwidth.
-  for (double& factor : space_factors)
-    factor /= std::clamp(factor, 1 - kFreeSpaceTolerance, 1 + kFreeSpaceTolerance);
+  const std::vector<double> space_factors = ComputeSpaceFactors(std::move(free_bytes), is_space_scarce);
   NormalizeCopyShares(shares);
   const double typical_preference = FindTypicalShare(shares);
   const auto even_count = std::ranges::count_if(
@@ -64,7 +83,7 @@ std::vector<uint32_t> ComputeDiskWeights(std::vector<double> preferences, std::v
     const double ratio = shares[index] / typical_preference;
     // Too low a weight wastes part of one disk, but too high a weight slows down the whole striped writer.
     const bool is_noise = ratio >= 1 - tolerance && ratio <= 1 + kEvenTolerance;
-    shares[index] = (is_noise ? 1 : ratio) * std::min(space_factors[index], kMaxFreeSpaceFactor);
+    shares[index] = (is_noise ? 1 : ratio) * space_factors[index];
   }
   NormalizeCopyShares(shares);
   const double typical_share = FindTypicalShare(shares);

@@ -15,6 +15,8 @@ std::vector<double> DivideByMedian(std::vector<double> values, double tolerance)
 
 // Returns one weight for each disk, in proportion to its preference and its free space; a value of 0 is
 // unknown. Disks that differ only by measurement noise get equal weights. Some weights may be 0.
-std::vector<uint32_t> ComputeDiskWeights(std::vector<double> preferences, std::vector<double> free_bytes);
+// With `is_space_scarce`, they fill up together even at a cost in bandwidth.
+std::vector<uint32_t> ComputeDiskWeights(std::vector<double> preferences, std::vector<double> free_bytes,
+                                         bool is_space_scarce = false);
 
 }  // namespace fairfs

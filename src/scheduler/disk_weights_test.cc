@@ -10,5 +10,12 @@ TEST(DiskWeightsTest, UnevenLoadLowersWeightsButIgnoresSmallExcess) {
               testing::ElementsAre(32, 32, 32, 32, 16, 28, 32, 48));
 }
 
+TEST(DiskWeightsTest, ScarceSpaceIsFollowedOnlyIfOneDiskHasMuchOfIt) {
+  EXPECT_THAT(ComputeDiskWeights({1, 1, 1}, {8, 8, 10}), testing::ElementsAre(32, 32, 32));
+  EXPECT_THAT(ComputeDiskWeights({1, 1, 1}, {8, 8, 10}, /*is_space_scarce=*/true),
+              testing::ElementsAre(32, 32, 40));
+  EXPECT_THAT(ComputeDiskWeights({1, 1, 1, 1}, {8, 8, 8, 10}, /*is_space_scarce=*/true), testing::Each(32));
+}
+
 }  // namespace
 }  // namespace fairfs

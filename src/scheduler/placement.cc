@@ -27,6 +27,8 @@ constexpr uint64_t kMatchingsPerFile = 53;
 // backlog, and is zero at twice that. See journal/scale.md.
 constexpr double kMinToleratedBacklogSeconds = 0.25;
 constexpr double kToleratedBacklogRatio = 2;
+// Space is scarce once one of the allowed disks has less than this fraction free.
+constexpr double kScarceFreeFraction = 0.15;
 constexpr uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
 
 bool IsAllowed(const DiskInfo& disk, const LayoutPolicy& policy) {
@@ -45,7 +47,14 @@ bool HasTwoDomains(const ClusterMap& map, const LayoutPolicy& policy, Predicate 
   });
 }
 
-tl::unexpected<Error> ExplainFailure(const ClusterMap& map, const LayoutPolicy& policy) {
+tl::unexpected<Error> ExplainFailure(const ClusterMap& map, std::span<const PlacementDisk> statuses,
+                                     const LayoutPolicy& policy) {
+  if (HasTwoDomains(map, policy, [&](const DiskInfo& disk) {
+        return disk.IsPlaceable() &&
+               (disk.id.value >= statuses.size() || !statuses[disk.id.value].IsFullOfData());
+      })) {
+    return MakeError(ErrorCode::kUnavailable, "the free space is kept for partly written stripe units");
+  }
   if (HasTwoDomains(map, policy, [](const DiskInfo& disk) { return disk.IsPlaceable(); })) {
     return MakeError(ErrorCode::kNoSpace, "fewer than two failure domains have a disk with free space");
   }
@@ -116,19 +125,23 @@ Result<std::vector<WeightedPair>> PairAllowedDisks(const ClusterMap& map,
   std::vector<const PlacementDisk*> disk_statuses;
   std::vector<double> preferences;
   std::vector<double> free_bytes;
+  bool is_space_scarce = false;
   for (const PairingDisk& disk : ListDisksByBlock(map)) {
     const DiskInfo& info = map.disks[disk.id.value];
     const PlacementDisk& status =
         disk.id.value < statuses.size() ? statuses[disk.id.value] : unreported_status;
 
-    if (!info.IsPlaceable() || !IsAllowed(info, request.policy) || status.IsFull()) continue;
+    if (!info.IsPlaceable() || !IsAllowed(info, request.policy)) continue;
+    is_space_scarce |= status.free_bytes && *status.free_bytes < kScarceFreeFraction * info.capacity_bytes;
+    if (status.IsFull()) continue;
     disks.push_back(disk);
     disk_statuses.push_back(&status);
     preferences.push_back(
         disk.id.value < request.disk_preferences.size() ? request.disk_preferences[disk.id.value] : 0);
     free_bytes.push_back(status.free_bytes.value_or(0));
   }
-  const std::vector<uint32_t> weights = ComputeDiskWeights(std::move(preferences), std::move(free_bytes));
+  const std::vector<uint32_t> weights =
+      ComputeDiskWeights(std::move(preferences), std::move(free_bytes), is_space_scarce);
   for (size_t index = 0; index < disks.size(); ++index) {
     // A slow disk would add little bandwidth, and the longest waits.
     const bool is_avoided = !request.disk_preferences.empty() && map.disks[disks[index].id.value].is_slow;
@@ -146,7 +159,7 @@ Result<std::vector<WeightedPair>> PairAllowedDisks(const ClusterMap& map,
     for (PairingDisk& disk : disks) disk.weight = kNominalDiskWeight;
     pairs = PairDisks(disks, seed);
   }
-  if (pairs.empty()) return ExplainFailure(map, request.policy);
+  if (pairs.empty()) return ExplainFailure(map, statuses, request.policy);
   return pairs;
 }
 

@@ -15,8 +15,11 @@ struct PlacementDisk {
   std::optional<uint64_t> free_bytes;  // Absent until the first report; the disk then counts as empty.
   DiskLoad load;
   bool is_report_overdue = false;  // The disk may have failed, but is not yet marked as down.
+  uint64_t remainder_bytes = 0;
 
-  bool IsFull() const { return free_bytes && *free_bytes < kFirstSegmentSize; }
+  bool IsFull() const { return free_bytes && *free_bytes < kFirstSegmentSize + remainder_bytes; }
+  // True if the disk stays full even if writers abandon their partly written stripe units.
+  bool IsFullOfData() const { return free_bytes && *free_bytes < kFirstSegmentSize; }
 };
 
 struct PlacementRequest {
