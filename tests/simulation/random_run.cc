@@ -45,11 +45,13 @@ Result<void> WaitForClients(SimulatedCluster& cluster) {
 }
 
 // A lost message has its last effect when its call times out, which can be long after the fault has ended.
-Result<void> CheckLatencies(SimulatedCluster& cluster, TimePoint settle_time) {
+Result<void> CheckLatencies(SimulatedCluster& cluster, TimePoint settle_time, Duration& max_latency) {
   const TimePoint healthy_time = cluster.network().GetLastTimeoutOfCallsBefore(settle_time);
   for (const Operation& operation : cluster.history().operations()) {
     const Duration latency = operation.end_time - std::max(operation.start_time, healthy_time);
-    if (operation.start_time < settle_time || latency <= kMaxHealthyLatency) continue;
+    if (operation.start_time < settle_time) continue;
+    max_latency = std::max(max_latency, latency);
+    if (latency <= kMaxHealthyLatency) continue;
     return MakeError(ErrorCode::kDeadlineExceeded, "an operation stalled in a healthy cluster\n  {}",
                      DescribeOperation(operation));
   }
@@ -73,7 +75,7 @@ Result<void> WaitForEqualReplicas(SimulatedCluster& cluster) {
 }
 
 Result<void> RunPhases(SimulatedCluster& cluster, const OperationMix& mix, OperationGenerator& generator,
-                       FaultSchedule& faults) {
+                       FaultSchedule& faults, Duration& max_healthy_latency) {
   Random& random = cluster.random();
   FAIRFS_RETURN_IF_ERROR(cluster.WaitUntilSettled());
   for (uint32_t file = 0; file < mix.file_count; ++file) FAIRFS_RETURN_IF_ERROR(cluster.CreateFile(file));
@@ -101,7 +103,7 @@ Result<void> RunPhases(SimulatedCluster& cluster, const OperationMix& mix, Opera
   FAIRFS_RETURN_IF_ERROR(WaitForClients(cluster));
   for (const Operation& read : generator.ListFinalReads()) cluster.client_hosts().back().Submit(read);
   FAIRFS_RETURN_IF_ERROR(WaitForClients(cluster));
-  FAIRFS_RETURN_IF_ERROR(CheckLatencies(cluster, settle_time));
+  FAIRFS_RETURN_IF_ERROR(CheckLatencies(cluster, settle_time, max_healthy_latency));
   return WaitForEqualReplicas(cluster);
 }
 
@@ -117,12 +119,14 @@ RunReport RunSimulation(uint64_t seed, PlantedBug bug, bool has_move_pressure) {
   const std::unique_ptr<SimulatedCluster> cluster = CreateCluster(seed, options, bug);
   if (has_move_pressure) ApplyMovePressure(*cluster);
   FaultSchedule faults(*cluster);
-  const Result<void> result = RunPhases(*cluster, mix, generator, faults);
+  Duration max_healthy_latency{};
+  const Result<void> result = RunPhases(*cluster, mix, generator, faults, max_healthy_latency);
   RunReport report{.violations = cluster->ListViolations(),
                    .digest = cluster->scheduler().digest(),
                    .operation_count = cluster->history().operations().size(),
                    .event_count = cluster->scheduler().event_count(),
                    .virtual_time = cluster->scheduler().GetTime().time_since_epoch(),
+                   .max_healthy_latency = max_healthy_latency,
                    .fault_counts = faults.counts()};
   if (!result) report.violations.push_back(result.error().message);
   return report;

@@ -12,6 +12,7 @@ struct RunReport {
   uint64_t operation_count = 0;
   uint64_t event_count = 0;
   Duration virtual_time{};
+  Duration max_healthy_latency{};  // Of the operations that began after the last fault.
   FaultCounts fault_counts{};
 };
 

@@ -35,6 +35,8 @@ struct Progress {
   std::atomic<uint64_t> virtual_ms;
   std::array<std::atomic<uint64_t>, kFaultNames.size()> fault_counts;
   std::array<std::atomic<uint64_t>, kMaxJobCount> running_seeds;
+  // For each worker, the highest RunReport::max_healthy_latency and its seed.
+  std::array<std::pair<Duration, uint64_t>, kMaxJobCount> slowest_runs;
 };
 
 void ReportFailure(Progress& progress, uint64_t seed, std::string_view description) {
@@ -55,6 +57,8 @@ void RunWorker(const Options& options, uint32_t worker_index, Progress& progress
     }
     if (!report.violations.empty())
       ReportFailure(progress, seed, fmt::to_string(fmt::join(report.violations, "\n")));
+    auto& slowest_run = progress.slowest_runs[worker_index];
+    slowest_run = std::max(slowest_run, {report.max_healthy_latency, seed});
     progress.operation_count += report.operation_count;
     progress.event_count += report.event_count;
     progress.virtual_ms += report.virtual_time / 1ms;
@@ -102,7 +106,8 @@ int RunSeeds(const Options& options) {
   for (size_t kind = 0; kind < kFaultNames.size(); ++kind) {
     fmt::print(" {} {}", kFaultNames[kind], progress.fault_counts[kind].load());
   }
-  fmt::print("\n");
+  const auto [latency, seed] = std::ranges::max(progress.slowest_runs);
+  fmt::print("\nthe slowest operation in a healthy cluster took {} ms, with seed {}\n", latency / 1ms, seed);
   return progress.failed_count == 0 ? 0 : 1;
 }
 
