@@ -42,6 +42,18 @@ whole run. Each job's file has one wide segment, and placement avoids a disk tha
 layouts were not recorded, but in 32 more runs two had uneven disks (12 against 27 MiB in the run with the slowest heavy job). The
 expected shares assume that every job uses all disks, so the tests now turn load-aware placement off: 0 of 32 layouts were uneven.
 
+## fsck after a restart of all servers
+
+`test_placed_file_grows_after_two_servers_fill` failed once with "fewer than two full copies online". The full disks were the first
+suspect, and had no part in it. `cluster up` and `cluster restart` returned when the disks were up, and the groups finished merging
+0.2 to 0.5 s later: 10 of 12 restarts returned while `status` said unavailable. The test usually passed because it reads 50 MiB first.
+
+| Option | Verdict |
+| --- | --- |
+| `status --wait` in the test | Leaves the race to users' scripts, and never succeeds with a disk that is nearly full |
+| Wait for two full copies | A repair can take hours, and may be impossible |
+| Wait for the merges of the started servers' groups | Chosen. The audit passes `--no-wait`, so it still kills servers during merges |
+
 ## Found by reading
 
 | Race | Fix |
