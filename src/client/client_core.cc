@@ -99,12 +99,8 @@ void ClientContext::HandleWriteNotice(const LeaseNotice& notice, NoticeCallback 
   const auto entry = open_files.find(notice.file);
   if (entry == open_files.end()) return done(false);
   WriteLease& lease = *entry->second->write_lease;
-  if (notice.kind == NoticeKind::kDrainWrites) {
-    Callback<void> finish = [done = std::move(done)](Result<void> drained) mutable { done(!drained); };
-    finish =
-        deadlines.Guard({executor.GetTime() + kFileLeaseDuration / 2}, false, "draining", std::move(finish));
-    return lease.WaitForWrites([finish = std::move(finish)]() mutable { finish({}); });
-  }
+  if (notice.kind == NoticeKind::kDrainWrites)
+    return lease.WaitForWrites([done = std::move(done)]() mutable { done(false); });
   lease.Revoke();
   done(false);
 }

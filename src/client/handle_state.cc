@@ -1,5 +1,7 @@
 #include "client/handle_state.h"
 
+#include "client/shared_file.h"
+
 namespace fairfs {
 
 HandleState::HandleState(ClientContext& context, const OpenRequest& request, const OpenReply& reply)
@@ -59,7 +61,11 @@ void HandleState::HandleReopenReply(Result<OpenReply> reply) {
   if (reply) {
     id_ = reply->handle;
     SetCapability(reply->file.capability);
-    if (is_closed_) Close([](Result<void>) {});
+    if (is_closed_) {
+      Close([](Result<void>) {});
+    } else if (is_writable()) {
+      context_.open_files.at(file())->write_lease->Reclaim();
+    }
   }
   for (Callback<void>& waiter : std::exchange(reopen_waiters_, {})) {
     waiter(reply ? Result<void>() : ForwardError(reply));
@@ -87,9 +93,21 @@ Result<void> HandleState::TakeDeferredError() {
   return tl::unexpected(std::move(*error));
 }
 
-void HandleState::SendReport(const Deadline& deadline, Callback<void> done) {
+void HandleState::ReportUnknownOutcome() {
+  report_.has_unknown_outcome = true;
+  if (unreported_outcome_count_++ != 0) return;
+  context_.metadata.Call(
+      CloseRequest{caller(), file(), id_, {.has_unknown_outcome = true}, /*keep_open=*/true}, {},
+      [self = shared_from_this()](const Result<EmptyReply>&) {
+        if (std::exchange(self->unreported_outcome_count_, 0) > 1) self->ReportUnknownOutcome();
+      });
+}
+
+void HandleState::SendReport(bool has_writes_in_flight, const Deadline& deadline, Callback<void> done) {
   if (reported_write_count_ == write_count_) return context_.PostResult(std::move(done), {});
-  context_.metadata.Call(CloseRequest{caller(), file(), id_, report_, /*keep_open=*/true}, deadline,
+  const WriteReport report{report_.generation, has_writes_in_flight ? 0 : report_.data_end,
+                           report_.modification_time};
+  context_.metadata.Call(CloseRequest{caller(), file(), id_, report, /*keep_open=*/true}, deadline,
                          [self = shared_from_this(), write_count = write_count_,
                           done = std::move(done)](Result<EmptyReply> reply) mutable {
                            if (!reply) return done(ForwardError(reply));

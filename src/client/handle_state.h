@@ -47,13 +47,15 @@ class HandleState : public std::enable_shared_from_this<HandleState> {
 
   void RecordWrite(uint64_t generation, uint64_t data_end);
   void DiscardModificationTime() { reported_write_count_ = write_count_; }
-  void RecordUnknownOutcome() { report_.has_unknown_outcome = true; }
+  // Tells the leader in the background that an abandoned write may still take effect.
+  void ReportUnknownOutcome();
   // Keeps the first write-behind error for the next Sync or Close.
   void RecordDeferredError(Error error);
   Result<void> TakeDeferredError();
 
   // Sends the size and the modification time, if anything has been written since they were last sent.
-  void SendReport(const Deadline& deadline, Callback<void> done);
+  // Readers take that size as settled, so it is left out if `has_writes_in_flight`.
+  void SendReport(bool has_writes_in_flight, const Deadline& deadline, Callback<void> done);
   // Sends them and releases the handle. Retries without a deadline.
   void Close(Callback<void> done);
 
@@ -75,6 +77,7 @@ class HandleState : public std::enable_shared_from_this<HandleState> {
   WriteReport report_;
   uint64_t write_count_ = 0;
   uint64_t reported_write_count_ = 0;
+  uint64_t unreported_outcome_count_ = 0;  // Not zero while a report of unknown outcomes is in flight.
   std::optional<Error> deferred_error_;
 };
 

@@ -192,7 +192,7 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
                              done = std::move(done)](Result<void> drained) mutable {
       const Result<void> written = drained ? access_.handle->TakeDeferredError() : drained;
       if (!written) return context_.PostResult(std::move(done), written);
-      access_.handle->SendReport(deadline, std::move(done));
+      access_.handle->SendReport(access_.file->write_lease->HasWritesInFlight(), deadline, std::move(done));
     };
     report = context_.deadlines.Guard(deadline, true, "waiting for earlier writes", std::move(report));
     RunWhenDrained([report = std::move(report)]() mutable { report({}); });
@@ -352,7 +352,7 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
     const ReadExtent last = extents.empty() ? ReadExtent{} : extents.back();
     const uint64_t stride = read_pattern_.RecordAccess(last.offset, last.data.size());
     const bool is_streaming = stride != 0 || last.data.size() >= kMinStripeUnit;
-    StartPrefixRead(access_, extents, is_streaming, std::move(deadline), std::move(done));
+    StartRead(access_, extents, is_streaming, std::move(deadline), std::move(done));
     if (!last.data.empty()) PrefetchLayouts(last.offset, stride, /*write_size=*/0);
   }
 

@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "client/layout_cache.h"
-#include "client/prefix_read.h"
+#include "client/settled_size.h"
 #include "client/size_query.h"
 #include "client/write_behind.h"
 #include "client/write_lease.h"

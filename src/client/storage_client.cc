@@ -165,6 +165,7 @@ void StorageClient::SendRead(const Address& address, const PendingRequest& pendi
                       .RecordLatency(executor_.GetTime() - attempt.send_time);
                 }
                 StorageReply data{.valid_length = reply->body.valid_length,
+                                  .hole_end = reply->body.hole_end,
                                   .payload = std::move(reply->payload)};
                 HandleAttemptResult(attempt, AttemptReply{reply->body.receipt, std::move(data),
                                                           reply->body.checksum, reply->body.is_redirected});

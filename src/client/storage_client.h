@@ -49,6 +49,7 @@ struct StorageRequest {
 struct StorageReply {
   uint64_t data_end = 0;
   uint32_t valid_length = 0;
+  uint32_t hole_end = 0;
   Buffer payload;  // Verified against its checksum.
 };
 

@@ -26,6 +26,7 @@ struct Piece {
   // Reads: the file had at least this size in this generation before the next attempt.
   uint64_t known_size = 0;
   uint64_t known_size_generation = 0;
+  uint64_t settled_size = 0;  // In `generation`, before the last attempt.
   // Writes: the identity and the group of an earlier attempt that may have taken effect.
   WriteIdentity write;
   GroupId written_group;
@@ -144,6 +145,8 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
       next.data += piece.length;
       next.length -= piece.length;
     }
+    piece.generation = layouts_.generation();
+    piece.settled_size = access_.file->settled_size->Get(piece.generation);
     ++active_count_;
     active_bytes_ += piece.length;
     return piece;
@@ -178,8 +181,7 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
       return ResolveLayout(TakePiece(GetSegmentRange(index, layouts_.segment_size()).end), index);
 
     const uint32_t unit = map->layout().stripe_unit;
-    Piece piece = TakePiece(AlignDown(offset, unit) + unit);
-    piece.generation = layouts_.generation();
+    const Piece piece = TakePiece(AlignDown(offset, unit) + unit);
     HandleState& handle = *access_.handle;
     SendPiece(piece, {.target = {.object = {map->GetGroup(offset), handle.file(), index},
                                  .generation = layouts_.GetTargetGeneration(*map),
@@ -244,41 +246,59 @@ class ReadTransfer final : public Transfer {
                                                      const StorageRequest& sent, Result<StorageReply> reply) {
       if (!reply) return HandleStorageError(piece, sent.target, std::move(reply.error()));
       RecordReply();
-      HandleData(piece, piece.generation, reply->valid_length, std::move(reply->payload));
+      HandleData(piece, std::move(*reply));
     });
   }
 
-  void HandleHole(Piece piece) override { HandleData(piece, access().file->layouts->generation(), 0, {}); }
+  void HandleHole(Piece piece) override {
+    const uint64_t generation = access().file->layouts->generation();
+    if (std::exchange(piece.generation, generation) != generation) piece.settled_size = 0;
+    HandleData(piece, {});
+  }
 
   // The data is valid up to any size that the file is known to have had when it was read. Within one
   // generation the size never falls, so if a later query finds no larger size, the file ended there.
   // Otherwise the bytes may have been written meanwhile, and are read again.
-  void HandleData(Piece piece, uint64_t generation, uint32_t valid_length, Buffer payload) {
-    uint64_t known_size = piece.known_size_generation == generation ? piece.known_size : 0;
-    if (valid_length != 0) known_size = std::max(known_size, piece.offset + valid_length);
-    if (known_size >= piece.GetEnd()) return DeliverData(piece, known_size, payload);
+  void HandleData(Piece piece, StorageReply reply) {
+    uint64_t known_size = piece.settled_size;
+    if (piece.known_size_generation == piece.generation) known_size = std::max(known_size, piece.known_size);
+    if (reply.valid_length != 0) known_size = std::max(known_size, piece.offset + reply.valid_length);
+    if (known_size >= piece.GetEnd()) return DeliverData(piece, known_size, reply);
     access().file->sizes->Query(access().handle->caller(), deadline(),
                                 [=, this, self = shared_from_this(),
-                                 payload = std::move(payload)](Result<SizeSnapshot> snapshot) mutable {
+                                 reply = std::move(reply)](Result<SizeSnapshot> snapshot) mutable {
                                   if (!snapshot) return FailPiece(piece, std::move(snapshot.error()));
                                   access().file->layouts->ObserveGeneration(snapshot->generation);
                                   const uint64_t size = snapshot->attributes.size;
-                                  if (size <= piece.offset) return DeliverData(piece, size, payload);
-                                  if (snapshot->generation == generation && size <= known_size)
-                                    return DeliverData(piece, known_size, payload);
+                                  if (size <= piece.offset) return DeliverData(piece, size, reply);
+                                  if (snapshot->generation == piece.generation && size <= known_size)
+                                    return DeliverData(piece, known_size, reply);
                                   piece.known_size = size;
                                   piece.known_size_generation = snapshot->generation;
                                   RetryPiece(piece);
                                 });
   }
 
-  // An empty `payload` is a hole.
-  void DeliverData(const Piece& piece, uint64_t file_size, const Buffer& payload) {
+  // A write in flight may be about to fill a hole in `piece`.
+  void RetryWhenSettled(const Piece& piece) {
+    SettledSize& settled_size = *access().file->settled_size;
+    if (settled_size.Get(piece.generation) > piece.settled_size) return RetryPiece(piece);
+    settled_size.Advance(access(), deadline(),
+                         [this, self = shared_from_this(), piece](Result<void> settled) {
+                           settled ? RetryPiece(piece) : FailPiece(piece, std::move(settled.error()));
+                         });
+  }
+
+  // An empty `reply.payload` is a hole.
+  void DeliverData(const Piece& piece, uint64_t file_size, const StorageReply& reply) {
     const uint64_t end = std::clamp(file_size, piece.offset, piece.GetEnd());
-    if (payload.empty()) {
+    const uint64_t hole_end =
+        end > piece.offset + reply.valid_length ? end : std::min(end, piece.offset + reply.hole_end);
+    if (hole_end > std::max(piece.offset, piece.settled_size)) return RetryWhenSettled(piece);
+    if (reply.payload.empty()) {
       std::memset(piece.data, 0, end - piece.offset);
     } else {
-      std::memcpy(piece.data, payload.data(), end - piece.offset);
+      std::memcpy(piece.data, reply.payload.data(), end - piece.offset);
     }
     ExtentResult& result = results_[piece.extent_index];
     if (end < piece.GetEnd() && end < result.end) {
@@ -374,7 +394,7 @@ class WriteTransfer final : public Transfer {
     if (!error()) return false;
     if (piece.write.sequence != 0) {
       context().storage.EndWrite(piece.write);
-      access().handle->RecordUnknownOutcome();
+      has_unknown_outcome_ = true;
       if (error()->code != ErrorCode::kStaleHandle) error()->code = ErrorCode::kOutcomeUnknown;
     }
     return true;
@@ -382,6 +402,7 @@ class WriteTransfer final : public Transfer {
 
   void Finish() override {
     if (!error()) return done_({});
+    if (has_unknown_outcome_) access().handle->ReportUnknownOutcome();
     const bool implies_no_effect =
         ClassifyError(error()->code) == ErrorClass::kRetryable || error()->code == ErrorCode::kAlreadyExists;
     if (has_taken_effect_ && implies_no_effect) {
@@ -393,6 +414,7 @@ class WriteTransfer final : public Transfer {
   const bool is_append_;
   Callback<void> done_;
   bool has_taken_effect_ = false;
+  bool has_unknown_outcome_ = false;
 };
 
 }  // namespace

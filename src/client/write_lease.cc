@@ -15,6 +15,9 @@ void WriteLease::AddHandle(std::shared_ptr<HandleState> handle, const LeaseTicke
   handles_.push_back(std::move(handle));
   context_.leases.AddUser();
   RecordGrant(ticket, grant);
+  // The open has missed the start of this epoch, so the leader may not know the handle.
+  if (const LeaseEpoch epoch = context_.leases.CreateTicket().epoch; epoch != 0 && epoch != ticket.epoch)
+    Reclaim();
 }
 
 void WriteLease::RemoveHandle(const HandleState& handle) {
@@ -39,6 +42,7 @@ void WriteLease::RecordGrant(const LeaseTicket& ticket, const LeaseGrant& grant)
 
 void WriteLease::Reclaim() {
   if (handles_.empty()) return;
+  needs_reclaim_ = true;
   ++ended_count_;
   Announce();
 }
@@ -59,7 +63,7 @@ void WriteLease::EndWrite(uint64_t sequence) {
 }
 
 void WriteLease::WaitForWrites(Task done) {
-  if (writes_.completed_below() == writes_.next_sequence()) return done();
+  if (!HasWritesInFlight()) return done();
   write_waiters_.emplace_back(writes_.next_sequence(), std::move(done));
 }
 
@@ -73,19 +77,20 @@ void WriteLease::WaitForAnnouncement(const Deadline& deadline, Callback<void> do
 
 void WriteLease::Announce() {
   if (IsAnnounced() || handles_.empty() || std::exchange(is_announcing_, true)) return;
+  needs_reclaim_ = false;
   announcement_time_ = context_.executor.GetTime();
   const LeaseTicket ticket = context_.leases.CreateTicket();
   const std::shared_ptr<HandleState> handle = handles_.back();
+  AcquireLeaseRequest request{.file = file_, .epoch = ticket.epoch, .kind = LeaseKind::kWrite};
+  for (const auto& writable : handles_) request.writable_handles.push_back(writable->id());
   handle->CallWithHandle(
-      AcquireLeaseRequest{.file = file_,
-                          .epoch = ticket.epoch,
-                          .kind = LeaseKind::kWrite,
-                          .writer_count = static_cast<uint32_t>(handles_.size())},
-      {}, [this, self = shared_from_this(), handle, ticket, count = ended_count_](Result<LeaseGrant> grant) {
+      std::move(request), {},
+      [this, self = shared_from_this(), handle, ticket, count = ended_count_](Result<LeaseGrant> grant) {
         is_announcing_ = false;
         if (grant) RecordGrant(ticket, *grant);
         // Any other failure is permanent: the file is gone, or this client may no longer open it.
-        if (grant || !handle->is_closed()) announced_count_ = IsHeld() ? ended_count_ : count;
+        if (grant || !handle->is_closed())
+          announced_count_ = IsHeld() && !needs_reclaim_ ? ended_count_ : count;
         Announce();
         RunAnnouncementWaiters();
       });

@@ -18,14 +18,15 @@ class WriteLease : public std::enable_shared_from_this<WriteLease> {
   void RemoveHandle(const HandleState& handle);
   size_t GetHandleCount() const { return handles_.size(); }
   void Revoke() { generation_ = 0; }
-  // For a new epoch: lists this writer at the leader, and announces what it wrote after that had given up on
-  // it.
+  // For a new epoch or handle id: lists this writer at the leader, and announces what it wrote after that had
+  // given up on it.
   void Reclaim();
 
   // Returns the sequence for EndWrite.
   uint64_t BeginWrite();
   // Starts the announcement, unless the lease is held.
   void EndWrite(uint64_t sequence);
+  bool HasWritesInFlight() const { return writes_.completed_below() != writes_.next_sequence(); }
   // Runs `done` once the writes that have begun have ended.
   void WaitForWrites(Task done);
 
@@ -54,6 +55,7 @@ class WriteLease : public std::enable_shared_from_this<WriteLease> {
   uint64_t ended_count_ = 0;  // Of writes that ended without the lease.
   uint64_t announced_count_ = 0;
   bool is_announcing_ = false;
+  bool needs_reclaim_ = false;  // No announcement has been sent since the last Reclaim.
   TimePoint announcement_time_;
   bool is_check_scheduled_ = false;
   std::deque<std::pair<uint64_t, Callback<void>>> announcement_waiters_;

@@ -13,6 +13,7 @@ struct Interruption : CancellationToken, std::enable_shared_from_this<Interrupti
   EventLoop* loop = nullptr;
   uint32_t thread_id = 0;
   bool is_interruptible = false;
+  Duration cancellation_delay{};
 };
 
 // The kernel reports only the first signal, and a fatal one may follow.
@@ -20,9 +21,12 @@ void CancelIfKilled(const std::weak_ptr<Interruption>& weak) {
   const std::shared_ptr<Interruption> interruption = weak.lock();
   if (!interruption) return;
   const ProcessStatus status = ReadProcessStatus(interruption->thread_id);
-  if (interruption->is_interruptible || status.is_being_killed || status.process_id == 0)
-    return interruption->Cancel();
-  interruption->loop->ScheduleAfter(kKillPollInterval, [weak] { CancelIfKilled(weak); });
+  Duration delay = kKillPollInterval;
+  if (interruption->is_interruptible || status.is_being_killed || status.process_id == 0) {
+    delay = std::exchange(interruption->cancellation_delay, 0s);
+    if (delay == 0s) return interruption->Cancel();
+  }
+  interruption->loop->ScheduleAfter(delay, [weak] { CancelIfKilled(weak); });
 }
 
 timespec ConvertToTimespec(FileTime time) {
@@ -46,6 +50,10 @@ KernelRequest::KernelRequest(fuse_req_t request, bool is_interruptible)
       request,
       [](fuse_req_t, void* data) { CancelIfKilled(static_cast<Interruption*>(data)->weak_from_this()); },
       interruption.get());
+}
+
+void KernelRequest::DelayCancellation(Duration delay) const {
+  static_cast<Interruption&>(*options_.cancellation).cancellation_delay = delay;
 }
 
 RequestContext KernelRequest::BuildContext() const {

@@ -36,6 +36,9 @@ class KernelRequest {
   // If `is_interruptible`, any signal cancels the request, as a wait for a lock requires.
   explicit KernelRequest(fuse_req_t request, bool is_interruptible = false);
 
+  // Lets the request run for `delay` after the signal that cancels it.
+  void DelayCancellation(Duration delay) const;
+
   fuse_req_t get() const { return request_; }
   MountState& mount() const { return mount_; }
   PathWalk& walk() const { return *walk_; }

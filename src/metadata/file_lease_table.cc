@@ -9,8 +9,9 @@ namespace fairfs {
 namespace {
 
 constexpr size_t kMaxLeaseCount = 32'000'000;
-// A writer and its reader, which may have a writable handle too. More writers write in no order.
-constexpr size_t kMaxDrainedWriterCount = 2;
+constexpr Duration kWatchInterval = 500ms;
+// Longer than a dead client's kernel keeps retransmitting, and than a disk may hang before it goes offline.
+constexpr Duration kAbandonedWriteLifetime = 2min;
 constexpr Duration kContentionPeriod = 500ms;
 // By then no writer relies on a lease of the old leader, or on a storage server's word that there is no
 // leader.
@@ -25,6 +26,7 @@ size_t ComputeInodeDigest(Inode inode) {
 // A writer that was lost or cut off may have made a write durable without sending its notice.
 size_t ComputeContentsDigest(const Inode& inode) {
   return absl::HashOf(inode.generation, inode.attributes.size, inode.has_lost_writer,
+                      inode.writer_loss_time.time_since_epoch().count(),
                       inode.attributes.modification_time.time_since_epoch().count());
 }
 
@@ -35,9 +37,10 @@ static_assert(GetLeaseKind(NoticeKind::kRevokeInode) == LeaseKind::kInode &&
 
 }  // namespace
 
-FileLeaseTable::FileLeaseTable(SpeculativeState& state, bool has_previous_sessions)
+FileLeaseTable::FileLeaseTable(SpeculativeState& state, const ClusterMap& map, bool has_previous_sessions)
     : executor_(state.executor()),
       writer_grace_end_time_(executor_.GetTime() + (has_previous_sessions ? kWriterGraceTime : 0s)),
+      disk_return_time_(executor_.GetTime()),
       holders_(state, *this) {
   state.SetMergeObserver(lifetime_.Guard([this](const WriteSet& writes) { HandleWrites(writes); }));
   state.SetReadObserver(lifetime_.Guard([this](std::string_view key) { HandleRead(key); }));
@@ -47,6 +50,18 @@ FileLeaseTable::FileLeaseTable(SpeculativeState& state, bool has_previous_sessio
     absl::erase_if(mutation_barriers_, is_complete);
     absl::erase_if(revocation_barriers_, is_complete);
   });
+  lifetime_.SchedulePeriodically(executor_, kWatchInterval, [this, &map] {
+    const size_t up_disk_count = std::ranges::count_if(map.disks, &DiskInfo::is_up);
+    if (std::exchange(up_disk_count_, up_disk_count) < up_disk_count) disk_return_time_ = executor_.GetTime();
+    for (const FileId id : std::exchange(watched_files_, {})) {
+      if (WatchWriters(id)) watched_files_.insert(id);
+    }
+  });
+}
+
+void FileLeaseTable::FailRequests(const Error& error) {
+  holders_.FailRequests(error);
+  writers_.FailRequests(error);
 }
 
 void FileLeaseTable::BeginRequest(MessageType type, const RequestId& id) {
@@ -86,7 +101,9 @@ Result<OpenReply> FileLeaseTable::Execute(Operation& operation, const OpenReques
               .writer_count = 1 + (previous != nullptr ? previous->writer_count : 0)});
   }
   grant.has_contents =
-      holder->is_caching && !HasOtherHolder(id, LeaseKind::kWrite) && !MayHaveUnknownWriter(*inode);
+      holder->is_caching && !HasOtherHolder(id, LeaseKind::kWrite) && !MayHaveUnknownWriter(*inode) &&
+      !HasOtherWriter(id, holder->client, inode->writer_count - (request.is_writable ? 1 : 0),
+                      inode->writer_loss_time);
   if (grant.has_contents) AddLease(*holder, *inode, LeaseKind::kContents, {grant.number});
   return reply;
 }
@@ -102,31 +119,40 @@ Result<LeaseGrant> FileLeaseTable::Execute(Operation& operation, const AcquireLe
   const Result<Inode> inode = LoadInode(operation.transaction, request.file);
   if (!inode) return ForwardError(inode);
   LeaseHolder* holder = FindHolder(operation, request.epoch);
+  const ClientId client = operation.context.id.client;
   if (is_write) {
+    for (const HandleId id : request.writable_handles) {
+      if (writers_.IsKnown(client, id)) continue;
+      const Result<HandleRecord> earlier = LoadHandle(operation, request.file, id);
+      if (earlier && earlier->is_writable) writers_.AddEarlierHandle(request.file, client, id);
+    }
     const bool has_readers = NotifyOthers(request.file, LeaseKind::kContents);
     if (holder == nullptr) return LeaseGrant();
     AddLease(*holder, *inode, request.kind,
              {.grant_number = ++last_grant_number_,
               .is_revoked = has_readers,
-              .writer_count = request.writer_count});
+              .writer_count = writers_.CountHandles(request.file, client)});
     return LeaseGrant{.number = last_grant_number_, .has_write = !has_readers};
   }
   FAIRFS_RETURN_IF_ERROR(operation.WaitForTruncation(*inode));
   if (holder == nullptr || !holder->is_caching || MayHaveUnknownWriter(*inode)) return LeaseGrant();
-  const bool has_other_writers = NotifyOthers(request.file, LeaseKind::kWrite);
+  const bool has_other_writers =
+      NotifyOthers(request.file, LeaseKind::kWrite) ||
+      HasOtherWriter(request.file, client, inode->writer_count, inode->writer_loss_time);
+  if (has_other_writers) watched_files_.insert(request.file);
   AddLease(*holder, *inode, request.kind, {++last_grant_number_});
   return LeaseGrant{
       .number = last_grant_number_, .has_contents = true, .has_other_writers = has_other_writers};
 }
 
-Result<EmptyReply> FileLeaseTable::Execute(Operation& operation, const DrainWritesRequest& request) {
-  FAIRFS_RETURN_IF_ERROR(LoadHandle(operation, request.file, request.handle));
-  const auto file = files_.find(request.file);
-  if (file == files_.end() || file->second[LeaseKind::kWrite].size() > kMaxDrainedWriterCount)
-    return EmptyReply();
-  for (const auto& [writer, lease] : file->second[LeaseKind::kWrite])
-    WaitForNotice(*writer, holders_.SendNotice(*writer, request.file, NoticeKind::kDrainWrites));
-  return EmptyReply();
+Result<DrainWritesReply> FileLeaseTable::Execute(Operation& operation, const DrainWritesRequest& request) {
+  const Result<Inode> inode = LoadReachableInode(operation, request.file);
+  if (!inode) return ForwardError(inode);
+  if (inode->writer_count == 0) return DrainWritesReply();
+  if (!writers_.IsTicketValid(request.ticket))
+    return DrainWritesReply{writers_.RequestRound(request.file, inode->writer_count)};
+  request_barrier_ = writers_.FindBarrier(request.file, request.ticket);
+  return DrainWritesReply();
 }
 
 Result<LookUpReply> FileLeaseTable::Execute(Operation& operation, const LookUpRequest& request) {
@@ -194,6 +220,35 @@ bool FileLeaseTable::MayHaveUnknownWriter(const Inode& inode) {
   return known_count < inode.writer_count;
 }
 
+bool FileLeaseTable::MayHaveAbandonedWrites(FileTime writer_loss_time) const {
+  // A paused storage server keeps the requests that it has received.
+  return writer_loss_time != FileTime() &&
+         (executor_.GetWallTime() - writer_loss_time < kAbandonedWriteLifetime ||
+          executor_.GetTime() - disk_return_time_ < kAbandonedWriteLifetime);
+}
+
+bool FileLeaseTable::HasOtherWriter(FileId id, ClientId client, uint32_t writer_count,
+                                    FileTime writer_loss_time) const {
+  return writer_count > writers_.CountHandles(id, client) || MayHaveAbandonedWrites(writer_loss_time);
+}
+
+bool FileLeaseTable::WatchWriters(FileId id) {
+  const auto entry = files_.find(id);
+  if (entry == files_.end()) return false;
+  LeasedFile& file = entry->second;
+  const auto has_other_writer = [&](const auto& lease) {
+    return HasOtherWriter(id, lease.first->client, file.writer_count, file.writer_loss_time);
+  };
+  if (std::ranges::none_of(file[LeaseKind::kContents], has_other_writer))
+    return !file[LeaseKind::kContents].empty() && file.writer_loss_time != FileTime();
+  if (MayHaveAbandonedWrites(file.writer_loss_time) || writers_.GetRoundAge(id) > kWatchInterval) {
+    NotifyOthers(id, LeaseKind::kContents);
+  } else {
+    writers_.RequestRound(id, file.writer_count);
+  }
+  return true;
+}
+
 void FileLeaseTable::AddLease(LeaseHolder& holder, const Inode& inode, LeaseKind kind, const Lease& lease) {
   const auto [file, is_new] = files_.try_emplace(inode.GetId());
   // Existing digests stay, so that the writes of this request are still compared with them.
@@ -201,7 +256,9 @@ void FileLeaseTable::AddLease(LeaseHolder& holder, const Inode& inode, LeaseKind
     file->second.inode_digest = ComputeInodeDigest(inode);
     file->second.contents_digest = ComputeContentsDigest(inode);
     file->second.writer_count = inode.writer_count;
+    file->second.writer_loss_time = inode.writer_loss_time;
   }
+  if (inode.writer_loss_time != FileTime()) watched_files_.insert(inode.GetId());
   if (file->second[kind].insert_or_assign(&holder, lease).second) ++lease_count_;
   holder.files.insert(inode.GetId());
 }
@@ -231,7 +288,7 @@ void FileLeaseTable::RemoveLease(LeaseHolder& holder, FileId id, LeaseKind kind)
 }
 
 void FileLeaseTable::HandleAcknowledgement(LeaseHolder& holder, const LeaseNotice& notice, bool is_retained) {
-  if (notice.kind == NoticeKind::kDrainWrites) return;
+  if (notice.kind == NoticeKind::kDrainWrites) return writers_.HandleAcknowledgement(holder, notice);
   const LeaseKind kind = GetLeaseKind(notice.kind);
   Lease* lease = FindLease(holder, notice.file, kind);
   if (lease == nullptr || lease->notice_sequence != notice.sequence) return;
@@ -256,6 +313,7 @@ void FileLeaseTable::HandleRemoval(LeaseHolder& holder) {
 }
 
 void FileLeaseTable::HandleWrites(const WriteSet& writes) {
+  writers_.HandleWrites(writes);
   for (const auto& [key, value] : writes) {
     const Table table = GetTable(key);
     if (table == Table::kInode) {
@@ -276,6 +334,8 @@ void FileLeaseTable::HandleInodeWrite(FileId id, const std::optional<std::string
   if (std::exchange(file.inode_digest, inode_digest) != inode_digest) RevokeInodeLeases(id);
   const bool have_contents_changed = std::exchange(file.contents_digest, contents_digest) != contents_digest;
   if (have_contents_changed && inode.handle_count != 0) NotifyOthers(id, LeaseKind::kContents);
+  if (std::exchange(file.writer_loss_time, inode.writer_loss_time) != inode.writer_loss_time)
+    watched_files_.insert(id);
 
   if (std::exchange(file.writer_count, inode.writer_count) > inode.writer_count && request_ &&
       executor_.GetTime() < writer_grace_end_time_) {
@@ -322,6 +382,7 @@ void FileLeaseTable::HandleRead(std::string_view key) {
 
 bool FileLeaseTable::NotifyOthers(FileId id, LeaseKind kind) {
   if (!HasOtherHolder(id, kind)) return false;
+  if (kind == LeaseKind::kContents) watched_files_.insert(id);
   for (auto& [holder, lease] : files_.at(id)[kind]) {
     if (!lease.is_revoked && (!request_ || holder->client != request_->client))
       Notify(*holder, id, kind, lease);

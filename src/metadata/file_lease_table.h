@@ -1,21 +1,26 @@
 // Which holders have leases on which files, and which replies wait for their notices. Exists for one term.
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <array>
 
 #include "metadata/lease_holders.h"
 #include "metadata/operation.h"
+#include "metadata/writer_tracker.h"
+#include "protocol/cluster_map.h"
 
 namespace fairfs {
 
 class FileLeaseTable final : private LeaseHolders::Observer {
  public:
   // `has_previous_sessions`: clients may hold kWrite leases of an earlier leader.
-  FileLeaseTable(SpeculativeState& state, bool has_previous_sessions);
+  FileLeaseTable(SpeculativeState& state, const ClusterMap& map, bool has_previous_sessions);
 
   LeaseHolders& holders() { return holders_; }
+  // Answers every waiting request with `error`.
+  void FailRequests(const Error& error);
 
   // These two bracket one execution of a client request. EndRequest returns the barrier that the reply must
   // wait for, or null. A retry of the mutation `id` gets the barrier of its first execution.
@@ -24,7 +29,7 @@ class FileLeaseTable final : private LeaseHolders::Observer {
 
   Result<OpenReply> Execute(Operation& operation, const OpenRequest& request);
   Result<LeaseGrant> Execute(Operation& operation, const AcquireLeaseRequest& request);
-  Result<EmptyReply> Execute(Operation& operation, const DrainWritesRequest& request);
+  Result<DrainWritesReply> Execute(Operation& operation, const DrainWritesRequest& request);
   Result<LookUpReply> Execute(Operation& operation, const LookUpRequest& request);
   Result<LeasedListReply> Execute(Operation& operation, const LeasedListRequest& request);
 
@@ -32,7 +37,7 @@ class FileLeaseTable final : private LeaseHolders::Observer {
   struct Lease {
     uint64_t grant_number = 0;
     uint64_t notice_sequence = 0;  // The last unacknowledged notice since the grant, or zero.
-    bool is_revoked = false;       // A writer stays listed without its kWrite lease, for kDrainWrites.
+    bool is_revoked = false;       // A writer stays listed without its kWrite lease.
     uint32_t writer_count = 0;     // With kWrite: at most the number of the holder's writable handles.
   };
 
@@ -47,6 +52,7 @@ class FileLeaseTable final : private LeaseHolders::Observer {
     size_t inode_digest = 0;
     size_t contents_digest = 0;
     uint32_t writer_count = 0;
+    FileTime writer_loss_time;
     std::array<absl::btree_map<LeaseHolder*, Lease, HolderOrder>, kLeaseKindCount> leases;
 
     auto& operator[](LeaseKind kind) { return leases[static_cast<size_t>(kind)]; }
@@ -71,12 +77,21 @@ class FileLeaseTable final : private LeaseHolders::Observer {
   Lease* FindLease(LeaseHolder& holder, FileId id, LeaseKind kind);
   bool HasOtherHolder(FileId id, LeaseKind kind);
   bool MayHaveUnknownWriter(const Inode& inode);
+  // Whether pieces of a write that nobody will announce may still become durable.
+  bool MayHaveAbandonedWrites(FileTime writer_loss_time) const;
+  // Whether the data may change other than by the writes of `client`. The counts and times are the inode's.
+  bool HasOtherWriter(FileId id, ClientId client, uint32_t writer_count, FileTime writer_loss_time) const;
+  // Sends the notices that a silent or lost writer does not. Returns false once the file can need none.
+  bool WatchWriters(FileId id);
   void AddLease(LeaseHolder& holder, const Inode& inode, LeaseKind kind, const Lease& lease);
   void GrantInodeLease(LeaseHolder* holder, const Inode& inode, InodeLeases& leases);
   void RemoveLease(LeaseHolder& holder, FileId id, LeaseKind kind);
 
   Executor& executor_;
   const TimePoint writer_grace_end_time_;
+  size_t up_disk_count_ = 0;
+  TimePoint disk_return_time_;
+  absl::btree_set<FileId> watched_files_;  // They have kContents leases, and other or lost writers.
   absl::flat_hash_map<FileId, LeasedFile> files_;
   size_t lease_count_ = 0;
   uint64_t last_grant_number_ = 0;
@@ -91,6 +106,7 @@ class FileLeaseTable final : private LeaseHolders::Observer {
   std::shared_ptr<NoticeBarrier> request_barrier_;
   absl::flat_hash_map<std::pair<ClientId, uint64_t>, std::shared_ptr<NoticeBarrier>> mutation_barriers_;
   LeaseHolders holders_;
+  WriterTracker writers_{executor_, holders_};
   Lifetime lifetime_;
 };
 

@@ -212,6 +212,7 @@ Result<EmptyReply> Execute(Operation& operation, const CloseRequest& request) {
       MarkModified(operation, *inode, *report.modification_time);
     }
     inode->has_lost_writer |= report.has_unknown_outcome;
+    if (report.has_unknown_outcome) inode->writer_loss_time = transaction.time();
   }
   if (request.keep_open) {
     StoreInode(transaction, *inode);

@@ -294,8 +294,7 @@ void Leader::FailRequests() {
     request->done(MakeError(ErrorCode::kOutcomeUnknown, "the metadata leader changed during the request"));
   }
   state_.FailWaiters();
-  leases_.holders().FailRequests(
-      {ErrorCode::kOutcomeUnknown, "the metadata leader changed during the request"});
+  leases_.FailRequests({ErrorCode::kOutcomeUnknown, "the metadata leader changed during the request"});
 }
 
 }  // namespace fairfs

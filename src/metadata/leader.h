@@ -69,7 +69,8 @@ class Leader {
   JobRegistry jobs_;
   JobActivityTable job_activity_{executor_};
   SessionTable sessions_;
-  FileLeaseTable leases_{state_, /*has_previous_sessions=*/sessions_.CountActiveSessions() != 0};
+  FileLeaseTable leases_{state_, cluster_.committed_map(),
+                         /*has_previous_sessions=*/sessions_.CountActiveSessions() != 0};
   ObjectReclaimer reclaimer_;
   SegmentMover mover_;
   QuotaRecounter quota_recounter_{state_};

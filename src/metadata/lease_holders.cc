@@ -11,10 +11,18 @@ bool MayActFor(const Peer& peer, const LeaseHolder& holder) {
   return peer.is_server || peer.uid == holder.record.peer_uid;
 }
 
+// Returns the oldest unacknowledged notice that affects a lease, or null.
+const PendingNotice* FindOldestLeaseNotice(const LeaseHolder& holder) {
+  for (const auto& [sequence, pending] : holder.notices) {
+    if (pending.notice.kind != NoticeKind::kDrainWrites) return &pending;
+  }
+  return nullptr;
+}
+
 // A holder that polls but does not acknowledge a notice is not renewed past that notice.
 TimePoint GetRenewalTime(const LeaseHolder& holder) {
-  if (holder.notices.empty()) return holder.poll_time;
-  return std::min(holder.poll_time, holder.notices.begin()->second.creation_time);
+  const PendingNotice* oldest = FindOldestLeaseNotice(holder);
+  return oldest == nullptr ? holder.poll_time : std::min(holder.poll_time, oldest->creation_time);
 }
 
 // Covers this poll and the next one.
@@ -36,8 +44,8 @@ TimePoint GetAnswerTime(const LeaseHolder& holder) {
 }
 
 TimePoint GetSuspensionTime(const LeaseHolder& holder) {
-  if (holder.is_caching || holder.notices.empty()) return TimePoint::max();
-  return holder.notices.begin()->second.creation_time + kSuspensionDelay;
+  const PendingNotice* oldest = holder.is_caching ? nullptr : FindOldestLeaseNotice(holder);
+  return oldest == nullptr ? TimePoint::max() : oldest->creation_time + kSuspensionDelay;
 }
 
 TimePoint GetExpiryTime(const LeaseHolder& holder) {
@@ -81,6 +89,11 @@ LeaseHolder* LeaseHolders::Find(const Peer& peer, ClientId client, LeaseEpoch ep
   if (entry == holders_.end() || entry->second.epoch != epoch || !MayActFor(peer, entry->second))
     return nullptr;
   return &entry->second;
+}
+
+LeaseHolder* LeaseHolders::FindRegistered(ClientId client) {
+  const auto entry = holders_.find(client);
+  return entry == holders_.end() || entry->second.epoch == 0 ? nullptr : &entry->second;
 }
 
 void LeaseHolders::Close(const Peer& peer, ClientId client) {
@@ -142,18 +155,15 @@ void LeaseHolders::Acknowledge(LeaseHolder& holder, const NoticeAcknowledgement&
   const auto node = holder.notices.extract(acknowledgement.sequence);
   if (node.empty()) return;
   observer_.HandleAcknowledgement(holder, node.mapped().notice, acknowledgement.is_retained);
-  for (const auto& barrier : node.mapped().barriers) {
-    if (node.mapped().notice.kind == NoticeKind::kDrainWrites && acknowledgement.is_retained)
-      barrier->Fail({ErrorCode::kWouldBlock, "a write is still in flight"});
-    barrier->CompleteNotice();
-  }
+  for (const auto& barrier : node.mapped().barriers) barrier->CompleteNotice();
 }
 
 uint64_t LeaseHolders::SendNotice(LeaseHolder& holder, FileId file, NoticeKind kind) {
   const uint64_t sequence = ++holder.last_sequence;
+  const bool is_first = sequence == holder.received_sequence + 1 || FindOldestLeaseNotice(holder) == nullptr;
   holder.notices.emplace_hint(holder.notices.end(), sequence,
                               PendingNotice{{sequence, file, kind}, executor_.GetTime()});
-  if (sequence == holder.received_sequence + 1) ScheduleTimer(holder);
+  if (is_first) ScheduleTimer(holder);
   return sequence;
 }
 

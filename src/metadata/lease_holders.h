@@ -72,6 +72,8 @@ class LeaseHolders {
   SuspensionList GetSuspensions(uint64_t known_version) { return suspended_writers_.GetList(known_version); }
   // Returns null unless the client is registered in `epoch`, and `peer` may act for it.
   LeaseHolder* Find(const Peer& peer, ClientId client, LeaseEpoch epoch);
+  // Returns null unless the client has registered with this leader.
+  LeaseHolder* FindRegistered(ClientId client);
   // Removes the client's registration, if `peer` may act for it.
   void Close(const Peer& peer, ClientId client);
 

@@ -90,6 +90,7 @@ struct Inode {
   FileId project;                         // The top directory of its project, or zero.
   Acl access_acl;                         // Empty if the mode says everything.
   Acl default_acl;
+  FileTime writer_loss_time;  // When a write was last abandoned, or a writer's session ended. Zero if never.
 
   // Truncations and moves draw from one sequence, because both are fenced by an object's generation.
   uint64_t GetNextGeneration() const { return std::max(generation, move_generation) + 1; }

@@ -220,7 +220,7 @@ void SessionTable::ReleasePage(ClientId client) {
     if (!inode) return state_.ReportDamage(inode.error());
     inode->has_lost_writer |= handle.is_writable;
     // The writer has not reported when it last wrote, and a purge must not take the file for unused.
-    if (handle.is_writable) inode->attributes.change_time = transaction.time();
+    if (handle.is_writable) inode->attributes.change_time = inode->writer_loss_time = transaction.time();
     ReleaseHandle(transaction, key, handle, *inode);
   }
   if (locked_files.size() == kReleasePageSize || handles.size() == kReleasePageSize) {

@@ -44,8 +44,8 @@ enum class NoticeKind : uint8_t {
   kRevokeInode,
   kContentsChanged,  // The holder may bring its cache up to date and retain the lease.
   kRevokeWrite,
-  // The holder acknowledges once the writes that it has in flight have ended, or as retained if they are
-  // slow.
+  // The holder acknowledges once the writes that it has in flight have ended. It ends no lease, so it may
+  // stay unacknowledged for any time.
   kDrainWrites,
 };
 
@@ -108,17 +108,21 @@ struct AcquireLeaseRequest {
   HandleId handle = 0;
   LeaseEpoch epoch = 0;  // With an unknown epoch nothing is granted, but notices are still sent.
   LeaseKind kind = LeaseKind::kContents;
-  uint32_t writer_count = 0;  // With kWrite: the client's writable handles.
+  std::vector<HandleId> writable_handles;  // With kWrite: all that the client has of the file.
 };
 
-// Unless many clients write the file, the reply is sent once their writes in flight have ended.
-// Returns kWouldBlock if they take long.
+struct DrainWritesReply {
+  uint64_t ticket = 0;  // Zero once the writes have ended. Otherwise the client repeats the request with it.
+};
+
+// Waits for the writes that any client has in flight. The ticket makes each retry wait for the same writes,
+// so that a writer that always has some in flight cannot starve the request.
 struct DrainWritesRequest {
-  FAIRFS_METADATA_REQUEST(572, EmptyReply, false);
+  FAIRFS_METADATA_REQUEST(572, DrainWritesReply, false);
 
   RequestContext context;
   FileId file;
-  HandleId handle = 0;
+  uint64_t ticket = 0;
 };
 
 struct InodeLease {

@@ -57,6 +57,7 @@ struct ReadReply {
   uint32_t checksum = 0;  // ComputeChecksum of the payload.
   // The other synced member streams this stripe unit, or this disk is slow. The rest of the reply is empty.
   bool is_redirected = false;
+  uint32_t hole_end = 0;  // In the payload: the end of the last hole within `valid_length`, or 0.
 };
 
 // Reads a range inside one stripe unit. Sent to any synced member; a secondary may return kUsePrimary.

@@ -19,6 +19,17 @@ constexpr Duration kBackfillRetryDelay = 200ms;
 // For this long, writes wait for the activation. A refused write would send its payload again and again.
 constexpr Duration kActivationWaitTimeout = 500ms;
 
+// Returns the start of the run of data that reaches `end`, which is `plan.offset` if no hole precedes `end`.
+uint64_t FindLastHoleEnd(const ReadPlan& plan, uint64_t end) {
+  for (auto planned = plan.extents.rbegin(); planned != plan.extents.rend(); ++planned) {
+    const Extent& extent = planned->extent;
+    if (extent.offset >= end) continue;
+    if (extent.is_hole || extent.end() < end) break;
+    end = std::max(extent.offset, plan.offset);
+  }
+  return end;
+}
+
 }  // namespace
 
 GroupReplica::GroupReplica(DiskContext& disk, const GroupInfo& info, LeaseTable& leases, Task on_active)
@@ -236,13 +247,16 @@ void GroupReplica::ServePlan(const ReadRequest& request, ReadPlan plan, bool is_
       data_length == request.length
           ? end
           : std::clamp(pipeline_->GetCommittedDataEnd(plan.object), request.offset, end);
+  const uint64_t hole_end = FindLastHoleEnd(plan, valid_end);
   ReadInBatches(
       group_->disk.storage, request.tag, std::move(plan), request.streaming_unit,
-      [self = shared_from_this(), request, is_repaired, valid_end,
+      [self = shared_from_this(), request, is_repaired, valid_end, hole_end,
        done = std::move(done)](Result<ServedRead> read) mutable {
         if (read) {
-          const ReadReply reply{read->receipt, static_cast<uint32_t>(valid_end - request.offset),
-                                ComputeChecksum(read->data.view())};
+          const ReadReply reply{.receipt = read->receipt,
+                                .valid_length = static_cast<uint32_t>(valid_end - request.offset),
+                                .checksum = ComputeChecksum(read->data.view()),
+                                .hole_end = static_cast<uint32_t>(hole_end - request.offset)};
           return done(WithPayload<ReadReply>{reply, std::move(read->data)});
         }
         if (read.error().code == ErrorCode::kCorrupt && !is_repaired)

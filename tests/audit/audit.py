@@ -129,9 +129,10 @@ def check_record(directory):
         calls_by_workload[call["workload"]].append(call)
     for workload, calls in sorted(calls_by_workload.items()):
         longest = max(calls, key=lambda call: call["end"] - call["start"])
+        operation = longest.get("read_path", longest["operation"])
         print(
             f"{workload}: {len(calls)} calls, longest {longest['end'] - longest['start']:.1f} s "
-            f"({longest['operation']} through {longest['interface']} from {longest['start']:.1f})"
+            f"({operation} through {longest['interface']} from {longest['start']:.1f})"
         )
     missing_workloads = audit_workloads.WORKLOADS.keys() - calls_by_workload.keys()
     return find_violations(record) + [f"{workload}: no call completed" for workload in missing_workloads]
@@ -160,6 +161,7 @@ def main():
         "--streams", action="store_true", help="add large writes, and readers that the mounts read ahead for"
     )
     parser.add_argument("--disk-size", default="512MiB", help="small disks make the cleaner run")
+    parser.add_argument("--keep", action="store_true", help="keep the record and the logs of a clean run too")
     parser.add_argument("--check", type=Path, metavar="DIRECTORY", help="only check a kept record")
     arguments = parser.parse_args()
     directory = arguments.check or Path(tempfile.mkdtemp(prefix="fairfs-audit-"))
@@ -168,7 +170,9 @@ def main():
     print(*violations[:40], f"seed {arguments.seed}: {len(violations)} violations", sep="\n")
     if violations:
         sys.exit(f"The record and the logs are in {directory}")
-    if not arguments.check:
+    if arguments.keep:
+        print(f"The record and the logs are in {directory}")
+    elif not arguments.check:
         shutil.rmtree(directory)
 
 

@@ -1,0 +1,114 @@
+#include "client/test_fixture.h"
+
+namespace fairfs {
+namespace {
+
+class RetainingCache final : public LeaseCache {
+ public:
+  void HandleNotice(const LeaseNotice&, NoticeCallback done) override {
+    ++notice_count;
+    done(/*is_retained=*/true);
+  }
+  void HandleRenewal(TimePoint) override {}
+  void HandleExpiry(Task done) override { done(); }
+
+  size_t notice_count = 0;
+};
+
+// `first` gives up a write or dies, and its request reaches the storage server much later.
+class LateWriteTest : public ClientTest {
+ protected:
+  void SetUp() override {
+    ClientTest::SetUp();
+    leases.StartCaching(cache);
+    writer = Open(first);
+    reader = OpenForReading();
+    first.transport.interceptor = [this](const Address& address, const Message& request,
+                                         Callback<Message>& done) {
+      if (request.type != WriteRequest::kType) return false;
+      held_request = {address, request};
+      held_callbacks.push_back(std::move(done));
+      return true;
+    };
+  }
+
+  std::shared_ptr<FileHandle> OpenForReading() {
+    return Wait<std::shared_ptr<FileHandle>>(
+               [&](auto done) { second.core.Open({.path = {.path = "file"}}, 0, {}, std::move(done)); })
+        .value();
+  }
+
+  bool HasOtherWriters() {
+    return Wait<LeaseGrant>([&](auto done) {
+             reader->AcquireContentsLease(leases.CreateTicket().epoch, {}, std::move(done));
+           })
+        .value()
+        .has_other_writers;
+  }
+
+  void ExpectNoticeAfterLateWrite() {
+    ASSERT_OK(Wait<Message>([&](auto done) {
+      second.transport.Call(held_request.first, Lane::kData, held_request.second, 1s, std::move(done));
+    }));
+    cache.notice_count = 0;
+    executor.RunFor(600ms);
+    EXPECT_NE(cache.notice_count, 0);
+    EXPECT_EQ(Read(*reader, 0, 10), "late");
+  }
+
+  void ExpectEndOfNotices() {
+    executor.RunFor(150s);
+    cache.notice_count = 0;
+    executor.RunFor(5s);
+    EXPECT_EQ(cache.notice_count, 0);
+    EXPECT_FALSE(HasOtherWriters());
+  }
+
+  RetainingCache cache;
+  LeaseClient& leases = second.core.GetLeaseClient();
+  std::shared_ptr<FileHandle> writer;
+  std::shared_ptr<FileHandle> reader;
+  std::pair<Address, Message> held_request;
+  std::vector<Callback<Message>> held_callbacks;
+};
+
+TEST_F(LateWriteTest, AbandonedWriteIsAnnouncedAfterTheClose) {
+  EXPECT_ERROR(Write(*writer, 0, "late", {100ms}), ErrorCode::kOutcomeUnknown);
+  ASSERT_OK(Close(*writer));
+  EXPECT_EQ(OpenForReading()->GetContentsGrantNumber(), 0);
+  EXPECT_TRUE(HasOtherWriters());
+  executor.RunFor(30s);
+  ExpectNoticeAfterLateWrite();
+  ExpectEndOfNotices();
+}
+
+TEST_F(LateWriteTest, AbandonedWriteIsAnnouncedWhileTheHandleIsOpen) {
+  EXPECT_ERROR(Write(*writer, 0, "late", {100ms}), ErrorCode::kOutcomeUnknown);
+  EXPECT_TRUE(HasOtherWriters());
+  executor.RunFor(5s);
+  ExpectNoticeAfterLateWrite();
+}
+
+class DeadWriterTest : public LateWriteTest, public testing::WithParamInterface<int> {};
+
+TEST_P(DeadWriterTest, WriteIsAnnounced) {
+  ASSERT_TRUE(HasOtherWriters());
+  writer->Write(0, std::string_view("late"), {kNoTimeout}, [](const Result<void>&) {});
+  isolated_hosts.insert("first");
+  executor.RunFor(1s * GetParam());
+  EXPECT_TRUE(HasOtherWriters());
+  ExpectNoticeAfterLateWrite();
+  ExpectEndOfNotices();
+}
+
+// Before the writer's leases expire, before its session expires, and after that.
+INSTANTIATE_TEST_SUITE_P(SecondsAfterDeath, DeadWriterTest, testing::Values(2, 16, 60));
+
+TEST_F(LateWriteTest, IdleWriterCausesNoNotices) {
+  ASSERT_TRUE(HasOtherWriters());
+  executor.RunFor(30s);
+  EXPECT_EQ(cache.notice_count, 0);
+}
+
+}  // namespace
+}  // namespace fairfs

@@ -1,0 +1,136 @@
+#include "client/test_fixture.h"
+
+namespace fairfs {
+namespace {
+
+constexpr size_t kRecordSize = 1000;
+
+// `first` writes two records in order, and the second one becomes durable before the first.
+class SettledSizeTest : public ClientTest {
+ protected:
+  void SetUp() override {
+    ClientTest::SetUp();
+    writer = Open(first);
+    reader = Open(second);
+  }
+
+  // Refuses the writes of `first` at the offsets for which `is_delayed` holds, so that it keeps retrying
+  // them.
+  void DelayWrites(std::function<bool(uint64_t offset)> is_delayed) {
+    first.transport.interceptor = [this, is_delayed = std::move(is_delayed)](
+                                      const Address&, const Message& request, Callback<Message>& done) {
+      if (request.type != WriteRequest::kType || !is_delayed(Decode<WriteRequest>(request.body)->offset))
+        return false;
+      executor.Post(
+          [done = std::move(done)]() mutable { done(MakeError(ErrorCode::kUnavailable, "delayed")); });
+      return true;
+    };
+  }
+
+  void StartWrite(uint64_t offset) {
+    writer->Write(offset, std::span(data).first(kRecordSize), {kNoTimeout}, [](const Result<void>&) {});
+  }
+
+  void CreateGap() {
+    DelayWrites([](uint64_t offset) { return offset == 0; });
+    StartWrite(0);
+    ASSERT_OK(Write(*writer, kRecordSize, std::string_view(data).substr(kRecordSize)));
+  }
+
+  void FillGapAfter(Duration delay) {
+    executor.ScheduleAfter(delay, [this] {
+      first.transport.interceptor = nullptr;
+      isolated_hosts.clear();
+    });
+  }
+
+  std::string ReadRecords(FileHandle& file) {
+    return TryRead(file, 0, data.size(), {kNoTimeout}).value_or("the read has failed");
+  }
+
+  const std::string data = std::string(2 * kRecordSize, 'x');
+  std::shared_ptr<FileHandle> writer;
+  std::shared_ptr<FileHandle> reader;
+};
+
+TEST_F(SettledSizeTest, ReaderWaitsForWriteThatTakesOneMinute) {
+  CreateGap();
+  FillGapAfter(60s);
+  EXPECT_EQ(ReadRecords(*reader), data);
+}
+
+TEST_F(SettledSizeTest, ReaderWaitsWhileManyClientsHaveWritableHandles) {
+  std::deque<TestClient> clients;
+  std::vector<std::shared_ptr<FileHandle>> handles;
+  for (int index = 0; index < 5; ++index)
+    handles.push_back(Open(clients.emplace_back(*this, fmt::format("idle{}", index))));
+  CreateGap();
+  FillGapAfter(1s);
+  EXPECT_EQ(ReadRecords(*reader), data);
+}
+
+TEST_F(SettledSizeTest, ReaderWaitsForWriterWhoseLeasesHaveExpired) {
+  CreateGap();
+  isolated_hosts.insert("first");
+  FillGapAfter(14s);
+  EXPECT_EQ(ReadRecords(*reader), data);
+}
+
+TEST_F(SettledSizeTest, ReaderWaitsForGapButNotForStoredZerosWithoutLeader) {
+  ASSERT_OK(Write(*writer, 2 * kRecordSize, std::string(kRecordSize, '\0')));
+  CreateGap();
+  isolated_hosts.insert("metadata");
+  FillGapAfter(10s);
+  EXPECT_OK(TryRead(*reader, kRecordSize, 2 * kRecordSize, {1s}));
+  EXPECT_EQ(ReadRecords(*reader), data);
+}
+
+TEST_F(SettledSizeTest, HoleOfDeadWriterIsReadOnceItsSessionHasExpired) {
+  CreateGap();
+  isolated_hosts.insert("first");
+  const TimePoint start_time = executor.GetTime();
+  EXPECT_EQ(ReadRecords(*reader), std::string(kRecordSize, '\0') + data.substr(kRecordSize));
+  EXPECT_LT(executor.GetTime() - start_time, kSessionTimeout + 3s);
+}
+
+TEST_F(SettledSizeTest, SyncDoesNotSettleTheGapOfALaterWrite) {
+  DelayWrites([this, start_time = executor.GetTime()](uint64_t offset) {
+    return offset == kRecordSize || (offset == 0 && executor.GetTime() < start_time + 1s);
+  });
+  StartWrite(0);
+  writer->Sync({}, [](const Result<void>& synced) { EXPECT_OK(synced); });
+  StartWrite(kRecordSize);
+  StartWrite(2 * kRecordSize);
+  executor.RunFor(2s);
+  TestClient third(*this, "third");
+  const auto late_reader = Open(third);
+  FillGapAfter(1s);
+  EXPECT_EQ(ReadRecords(*late_reader), data);
+}
+
+TEST_F(SettledSizeTest, WriterThatAlwaysHasSlowWritesInFlightDoesNotStarveReader) {
+  // One write starts each second and takes 3 s. The first record is a hole for good.
+  const TimePoint start_time = executor.GetTime();
+  DelayWrites(
+      [&](uint64_t offset) { return executor.GetTime() < start_time + 1s * (offset / kRecordSize + 3); });
+  for (uint64_t index = 1; index <= 60; ++index)
+    executor.ScheduleAfter(1s * index, [this, index] { StartWrite(index * kRecordSize); });
+  executor.RunFor(10s);
+  EXPECT_EQ(TryRead(*reader, 0, kRecordSize, {4s}).value_or("timeout"), std::string(kRecordSize, '\0'));
+}
+
+TEST_F(SettledSizeTest, HolesBelowSettledSizeNeedNoMetadataRequest) {
+  ASSERT_OK(Write(*writer, 0, "x"));
+  ASSERT_OK(Truncate(*writer, kMiB));
+  EXPECT_EQ(Read(*reader, 1, 1), std::string(1, '\0'));
+  const uint64_t call_count = second.core.GetMetadataCallCount();
+  const size_t read_count = second.transport.call_counts[ReadRequest::kType];
+  for (uint64_t index = 1; index <= 10; ++index)
+    ASSERT_EQ(Read(*reader, index * 4096, 4096), std::string(4096, '\0'));
+  EXPECT_EQ(second.core.GetMetadataCallCount(), call_count);
+  // A secondary refers a hole to the primary.
+  EXPECT_LE(second.transport.call_counts[ReadRequest::kType] - read_count, 20);
+}
+
+}  // namespace
+}  // namespace fairfs
