@@ -25,6 +25,8 @@ void SettledSize::DrainWrites(const DrainWritesRequest& request, uint64_t genera
   context_.metadata.Call(
       request, {},
       [this, self = shared_from_this(), request, generation, size](Result<DrainWritesReply> reply) {
+        if (!reply && reply.error().code == ErrorCode::kWouldBlock)
+          return DrainWrites(request, generation, size);
         if (!reply) return FinishRound(ForwardError(reply));
         if (reply->ticket != 0)
           return DrainWrites({request.context, request.file, reply->ticket}, generation, size);

@@ -119,6 +119,27 @@ TEST_F(SettledSizeTest, WriterThatAlwaysHasSlowWritesInFlightDoesNotStarveReader
   EXPECT_EQ(TryRead(*reader, 0, kRecordSize, {4s}).value_or("timeout"), std::string(kRecordSize, '\0'));
 }
 
+TEST_F(SettledSizeTest, AbandonedOpenThatArrivesLateLeavesNoWriter) {
+  // An earlier request is incomplete, so the leader cannot tell from the close that the open is abandoned.
+  std::map<MessageType, std::pair<Address, Message>> held_requests;
+  std::vector<Callback<Message>> held_callbacks;
+  first.transport.interceptor = [&](const Address& address, const Message& request, Callback<Message>& done) {
+    if (request.type != OpenRequest::kType && request.type != MakeNodeRequest::kType) return false;
+    held_requests[request.type] = {address, request};
+    held_callbacks.push_back(std::move(done));
+    return true;
+  };
+  first.core.CallMetadata(MakeNodeRequest{.path = {.path = "other"}}, {2s}, [](const auto&) {});
+  first.core.Open({.path = {.path = "file"}, .is_writable = true}, 0, {100ms}, [](const auto&) {});
+  executor.RunFor(1s);
+  const auto& [address, request] = held_requests.at(OpenRequest::kType);
+  second.transport.Call(address, Lane::kControl, request, 1s, [](const Result<Message>&) {});
+  executor.RunFor(3s);
+  ASSERT_OK(Close(*writer));
+  ASSERT_OK(Close(*reader));
+  EXPECT_TRUE(Call(second, StatRequest{.path = {.path = "file"}}).value().is_size_exact);
+}
+
 TEST_F(SettledSizeTest, HolesBelowSettledSizeNeedNoMetadataRequest) {
   ASSERT_OK(Write(*writer, 0, "x"));
   ASSERT_OK(Truncate(*writer, kMiB));

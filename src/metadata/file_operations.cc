@@ -198,6 +198,9 @@ Result<EmptyReply> Execute(Operation& operation, const CloseRequest& request) {
   Transaction& transaction = operation.transaction;
   const std::optional<HandleRecord> handle =
       transaction.Get<HandleRecord>(MakeKey(Table::kHandle, operation.context.id.client, request.handle));
+  // A delayed attempt of the abandoned open could still execute, and nobody would close its handle.
+  if (!handle && request.file == FileId{} && request.handle >= operation.context.id.completed_below)
+    return MakeError(ErrorCode::kUnavailable, "request {} is not yet below completed_below", request.handle);
   if (!handle || (request.file != FileId{} && request.file != handle->file)) return EmptyReply();
   Result<Inode> inode = LoadInode(transaction, handle->file);
   if (!inode) return ForwardError(inode);

@@ -5,7 +5,10 @@ namespace {
 
 // Limits the notices of one file to 10,000 a second, however many clients read and write it.
 constexpr Duration kRoundIntervalPerWriter = 100us;
-constexpr Duration kResendInterval = 200ms;
+// Shorter than a client's attempt, whose timeout would make it search for another leader.
+constexpr Duration kCheckInterval = 500ms;
+// Longer than any session timeout. A client that renews its session without registering is not writing.
+constexpr Duration kMaxRegistrationTime = 3min;
 
 }  // namespace
 
@@ -14,12 +17,16 @@ WriterTracker::WriterTracker(Executor& executor, LeaseHolders& holders)
       holders_(holders),
       ticket_base_(executor.GenerateRandom() / 2),
       last_ticket_(ticket_base_) {
-  lifetime_.SchedulePeriodically(executor_, kResendInterval, [this] {
+  lifetime_.SchedulePeriodically(executor_, kCheckInterval, [this] {
     std::erase_if(drains_, [now = executor_.GetTime()](const auto& entry) {
       const Drain& drain = entry.second;
       return !drain.running.barrier && !drain.next.barrier && now >= drain.next_start_time;
     });
-    for (auto& [file, drain] : drains_) SendNotices(file, drain);
+    for (auto& [file, drain] : drains_) {
+      SendNotices(file, drain);
+      Advance(file);
+    }
+    FailRequests({ErrorCode::kWouldBlock, "a write is still in flight"});
   });
 }
 
@@ -118,7 +125,12 @@ void WriterTracker::Advance(FileId file) {
   const auto writers = writers_.find(file);
   const uint32_t known_count = writers == writers_.end() ? 0 : writers->second.handle_count;
   if (drain.running.barrier) {
-    if (!drain.pending_writers.empty() || known_count < drain.writer_count) return;
+    const bool awaits_registrations = GetRoundAge(file) < kMaxRegistrationTime;
+    if (!awaits_registrations) {
+      absl::erase_if(drain.pending_writers,
+                     [&](const auto& writer) { return holders_.FindRegistered(writer.first) == nullptr; });
+    }
+    if (!drain.pending_writers.empty() || (awaits_registrations && known_count < drain.writer_count)) return;
     std::exchange(drain.running, {}).barrier->CompleteNotice();
   }
   if (drain.next.barrier && executor_.GetTime() >= drain.next_start_time) StartRound(file, drain);

@@ -115,8 +115,9 @@ struct DrainWritesReply {
   uint64_t ticket = 0;  // Zero once the writes have ended. Otherwise the client repeats the request with it.
 };
 
-// Waits for the writes that any client has in flight. The ticket makes each retry wait for the same writes,
-// so that a writer that always has some in flight cannot starve the request.
+// Waits for the writes that any client has in flight, and returns kWouldBlock if they take long. The ticket
+// makes each retry wait for the same writes, so that a writer that always has some in flight cannot starve
+// the request.
 struct DrainWritesRequest {
   FAIRFS_METADATA_REQUEST(572, DrainWritesReply, false);
 

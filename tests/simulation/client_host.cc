@@ -20,6 +20,7 @@ void ClientHost::StartComponents() {
 }
 
 void ClientHost::DestroyComponents() {
+  has_lost_handles_ |= !handles_.empty() || !pending_operations_.empty();
   handles_.clear();
   core_.reset();
   pending_operations_.clear();

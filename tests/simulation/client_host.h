@@ -34,6 +34,8 @@ class ClientHost final : public SimulatedHost {
   // Submits operations from `generator`, also after restarts, until StopLoad.
   void StartLoad(OperationGenerator& generator, const ClientLoad& load);
   void StopLoad() { generator_ = nullptr; }
+  // Whether a process has ended with a file open for writing.
+  bool has_lost_handles() const { return has_lost_handles_; }
   // Returns the operations of the running process that have not completed.
   const std::set<OperationId>& pending_operations() const { return pending_operations_; }
 
@@ -62,6 +64,7 @@ class ClientHost final : public SimulatedHost {
   std::optional<ClientCore> core_;
   std::map<uint32_t, std::shared_ptr<FileHandle>> handles_;
   std::set<OperationId> pending_operations_;
+  bool has_lost_handles_ = false;
 };
 
 }  // namespace fairfs
