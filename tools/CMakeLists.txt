@@ -21,3 +21,6 @@ target_link_libraries(connection_storm fairfs_client)
 
 add_executable(repair_model repair_model_main.cc)
 target_link_libraries(repair_model fairfs_client fairfs_metadata fairfs_storage_server fairfs_allocator)
+
+add_executable(shared_load shared_load_main.cc)
+target_link_libraries(shared_load fairfs_fuse fairfs_allocator)
