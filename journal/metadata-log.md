@@ -81,7 +81,7 @@ A tenth of that was page faults of the large block cache.
 
 - The second thread shows no gain for creates on 16 connections. For 2,000 new connections the leader's time for each
   fell from 96 to 140 us to 15 to 58 us, measured with all changes together.
-- Appending to etcd's leader, not to any member (`experiments/append-to-etcd-leader.patch`), gained nothing on loopback:
+- Appending to etcd's leader, not to any member (kept later; see everyday-speed.md), gained nothing on loopback:
   45,000 to 63,000 creates/s and a p99 of 18 to 23 ms in six runs. It saves a round trip, so try it on a real network.
 - The first write to each huge page of the ring stalls the leader for 10 ms on this virtual machine, until the ring has
   wrapped once. With small pages, six runs gave 30,000 to 53,000 creates/s and a p99 of 20 to 30 ms, and one first pass

@@ -56,7 +56,7 @@ class EtcdLog final : public ConsensusLog {
       : keys_(cluster_name),
         connections_(ConnectToMembers(endpoints, key)),
         witness_(witness),
-        maintenance_(loop, connections_, keys_),
+        maintenance_(loop, connections_, keys_, [this](size_t leader_index) { SelectLeader(leader_index); }),
         call_thread_(loop, 1),
         trim_thread_(loop, 1) {}
 
@@ -77,21 +77,26 @@ class EtcdLog final : public ConsensusLog {
   LogMark GetWitnessedMark() const override { return witness_ == nullptr ? LogMark() : witness_->GetMark(); }
 
  private:
+  // A follower would forward each append to the leader, which costs a round trip.
+  void SelectLeader(size_t index) {
+    if (member_index_.exchange(index) != index) spdlog::info("using etcd's leader, member {}", index);
+  }
+
   // Calls the current member, and moves to the next one after a failure.
   template <typename Request, typename Response>
   Result<Response> Call(EtcdConnection::Method<KV::Stub, Request, Response> method, const Request& request,
                         Duration min_timeout = kMinCallTimeout) {
-    size_t attempt = failure_count_;
+    size_t index = member_index_;
     const int doubling_count =
         std::min<int>(timeout_count_ / (2 * connections_.size()), kMaxTimeoutDoublingCount);
-    Result<Response> response = connections_[attempt % connections_.size()].Call(
-        method, request, min_timeout * (1 << doubling_count));
+    Result<Response> response =
+        connections_[index].Call(method, request, min_timeout * (1 << doubling_count));
     if (response) {
       timeout_count_ = 0;
       is_failing_ = false;
       return response;
     }
-    failure_count_.compare_exchange_strong(attempt, attempt + 1);
+    member_index_.compare_exchange_strong(index, (index + 1) % connections_.size());
     if (response.error().code == ErrorCode::kDeadlineExceeded) ++timeout_count_;
     if (!is_failing_.exchange(true)) spdlog::warn("{}", response.error().message);
     return MakeError(ErrorCode::kOutcomeUnknown, "{}", response.error().message);
@@ -197,15 +202,14 @@ class EtcdLog final : public ConsensusLog {
     etcdserverpb::CompactionRequest compaction;
     compaction.set_revision(response->header().revision());
     compaction.set_physical(true);
-    std::ignore =
-        connections_[failure_count_ % connections_.size()].Call(&KV::Stub::Compact, compaction, kTrimTimeout);
+    std::ignore = connections_[member_index_].Call(&KV::Stub::Compact, compaction, kTrimTimeout);
     return {};
   }
 
   const EtcdKeys keys_;
   const std::deque<EtcdConnection> connections_;
   LogWitness* const witness_;
-  std::atomic<size_t> failure_count_ = 0;  // Selects the member.
+  std::atomic<size_t> member_index_ = 0;   // Receives the calls.
   std::atomic<size_t> timeout_count_ = 0;  // Since the last success.
   std::atomic<bool> is_failing_ = false;
   EtcdMaintenance maintenance_;

@@ -17,9 +17,10 @@ constexpr double kDefragmentationThreshold = 0.9;  // The fraction of the databa
 }  // namespace
 
 EtcdMaintenance::EtcdMaintenance(EventLoop& loop, const std::deque<EtcdConnection>& connections,
-                                 EtcdKeys keys)
+                                 EtcdKeys keys, absl::AnyInvocable<void(size_t)> handle_leader)
     : connections_(connections),
       keys_(std::move(keys)),
+      handle_leader_(std::move(handle_leader)),
       quota_bytes_(connections.size()),
       probe_threads_(loop, connections.size()) {}
 
@@ -39,6 +40,7 @@ void EtcdMaintenance::StartRound() {
           if (usage) {
             round_health_.used_fraction = std::max(round_health_.used_fraction, usage->used_fraction);
             round_health_.is_out_of_space |= usage->is_out_of_space;
+            if (usage->is_leader) handle_leader_(index);
           } else {
             round_health_.member_failures[index] = usage.error().message;
           }
@@ -75,7 +77,8 @@ Result<EtcdMaintenance::MemberUsage> EtcdMaintenance::ProbeMember(size_t index) 
     return error.find("NOSPACE") != std::string::npos;
   };
   return MemberUsage{static_cast<double>(status->db_size_in_use()) / quota_bytes,
-                     std::ranges::any_of(status->errors(), is_space_alarm)};
+                     std::ranges::any_of(status->errors(), is_space_alarm),
+                     status->leader() == status->header().member_id()};
 }
 
 Result<void> EtcdMaintenance::ReclaimSpace() const {

@@ -10,7 +10,9 @@ namespace fairfs {
 
 class EtcdMaintenance {
  public:
-  EtcdMaintenance(EventLoop& loop, const std::deque<EtcdConnection>& connections, EtcdKeys keys);
+  // `handle_leader` receives the index of each member that a probe finds to be etcd's working leader.
+  EtcdMaintenance(EventLoop& loop, const std::deque<EtcdConnection>& connections, EtcdKeys keys,
+                  absl::AnyInvocable<void(size_t)> handle_leader);
 
   // Probes all members in parallel. Calls that arrive during a round share the next one.
   void Inspect(Callback<LogHealth> done);
@@ -21,6 +23,7 @@ class EtcdMaintenance {
   struct MemberUsage {
     double used_fraction = 0;
     bool is_out_of_space = false;
+    bool is_leader = false;
   };
 
   void StartRound();
@@ -29,6 +32,7 @@ class EtcdMaintenance {
 
   const std::deque<EtcdConnection>& connections_;
   const EtcdKeys keys_;
+  absl::AnyInvocable<void(size_t)> handle_leader_;
   std::vector<double> quota_bytes_;  // Zero if unknown. Each element is used by one probe at a time.
   std::vector<Callback<LogHealth>> round_callbacks_;
   std::vector<Callback<LogHealth>> next_round_callbacks_;

@@ -1,6 +1,9 @@
 // Tests with real etcd, RocksDB and TCP.
+#include <spdlog/spdlog.h>
+
 #include <thread>
 
+#include "common/file_io.h"
 #include "common/test_support.h"
 #include "metadata/backup.h"
 #include "metadata/etcd_log.h"
@@ -13,6 +16,9 @@ namespace fs = std::filesystem;
 
 class MetadataServerTest : public testing::Test {
  protected:
+  // The servers inherit the level, which other test suites raise.
+  static void SetUpTestSuite() { spdlog::set_level(spdlog::level::info); }
+
   template <typename Request>
   Result<typename Request::Reply> Call(Request request) {
     return CallAndWait(*loop, client, std::move(request));
@@ -69,6 +75,27 @@ class MetadataServerTest : public testing::Test {
   RetryingClient client{*loop, loop->CreateTransport({}), cluster.config().ListMetadataAddresses()};
   size_t directory_count = 0;
 };
+
+TEST_F(MetadataServerTest, CallsFollowEtcdLeader) {
+  const std::vector<Address> addresses = cluster.config().ListEtcdAddresses();
+  size_t move_count = 0;
+  WaitUntil([&] {
+    const std::string log = ReadSmallFile(cluster.directory() + "/metadata0.log", kMiB).value_or("");
+    if (log.find("etcd's leader, member 1") != std::string::npos &&
+        log.find("etcd's leader, member 2") != std::string::npos) {
+      return true;
+    }
+    // The second field of a status is the member id. A move that fails is repeated in a later round.
+    const std::string script = fmt::format(
+        "etcdctl --endpoints={} move-leader $(etcdctl --endpoints={} endpoint status | cut -d, -f2)",
+        fmt::join(addresses, ","), addresses[++move_count % addresses.size()]);
+    std::ignore = cluster.RunInChild([&]() -> Result<void> {
+      execlp("sh", "sh", "-c", script.c_str(), nullptr);
+      return MakeSystemError(errno, "cannot execute sh");
+    });
+    return false;
+  });
+}
 
 TEST_F(MetadataServerTest, SurvivesKillsAndOldOrEmptyDirectories) {
   MakeDirectories(20);
