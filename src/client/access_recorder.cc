@@ -26,8 +26,9 @@ void AccessRecorder::RecordRead(const HandleState& handle) {
   const TimePoint now = context_.executor.GetTime();
   if (now < next_update_time_) return;
   next_update_time_ = now + kAccessTimeResolution;
-  context_.metadata.Call(RecordAccessRequest{handle.caller(), handle.file(), handle.id()}, {},
-                         [](const Result<EmptyReply>&) {});
+  RecordAccessRequest request{handle.caller(), handle.file(), handle.id()};
+  request.context.is_background = true;
+  context_.metadata.Call(std::move(request), {}, [](const Result<EmptyReply>&) {});
 }
 
 void AccessRecorder::ClearSetIdBits(const HandleState& handle, const Deadline& deadline,

@@ -119,8 +119,9 @@ void HandleState::SendReport(bool has_writes_in_flight, const Deadline& deadline
 void HandleState::Close(Callback<void> done) {
   is_closed_ = true;
   if (reported_write_count_ == write_count_) report_.modification_time.reset();
-  context_.metadata.Call(CloseRequest{caller(), file(), id_, report_}, {},
-                         DiscardValue<EmptyReply>(std::move(done)));
+  CloseRequest request{caller(), file(), id_, report_};
+  request.context.is_background = !is_writable() || context_.options.closes_in_background;
+  context_.metadata.Call(std::move(request), {}, DiscardValue<EmptyReply>(std::move(done)));
 }
 
 }  // namespace fairfs

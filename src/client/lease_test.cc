@@ -127,6 +127,21 @@ TEST_F(LeaseTest, NoticeThatOvertakesGrantVoidsIt) {
   EXPECT_FALSE(leases.IsGrantCurrent(ticket, kRootDirectory, NoticeKind::kRevokeInode));
 }
 
+TEST_F(LeaseTest, BackgroundRequestSharesNextCommit) {
+  const auto count_commits = [&](Duration open_interval) {
+    const uint64_t start_index = log_state.head.index;
+    for (int count = 0; count < 100; ++count) {
+      const auto file = OpenForReading(first);
+      EXPECT_OK(Close(*file));
+      executor.RunFor(open_interval);
+    }
+    return log_state.head.index - start_index;
+  };
+  // The leader also renews its own lease with a commit every 150 ms.
+  EXPECT_LT(count_commits(/*open_interval=*/2ms), 120);
+  EXPECT_GE(count_commits(/*open_interval=*/10ms), 200);
+}
+
 TEST_F(LeaseTest, ParallelWritersSendNoLeaseRequests) {
   const std::vector files = {Open(first), Open(second), Open(first)};
   for (uint64_t index = 0; index < 30; ++index) ASSERT_OK(Write(*files[index % 3], index * 1000, "data"));

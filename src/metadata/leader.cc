@@ -177,7 +177,9 @@ void Leader::ExecuteRequests() {
       is_execution_scheduled_ = false;
       return;
     }
+    state_.SetDeferring(request->context.is_background);
     ExecuteRequest(std::move(request));
+    state_.SetDeferring(false);
   }
   // Unlike Post, a timer lets the event loop poll its sockets first.
   executor_.ScheduleAfter(0s, lifetime_.Guard([this] { ExecuteRequests(); }));

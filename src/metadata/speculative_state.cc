@@ -7,6 +7,7 @@ namespace {
 
 constexpr size_t kMaxPrefetchKeyCount = 32;
 constexpr size_t kCpuPrefetchDistance = 16;  // In writes.
+constexpr Duration kMaxDeferralTime = 5ms;
 
 // Replies and sessions are written often and seldom read.
 bool IsCached(Table table) { return table != Table::kReply && table != Table::kSession; }
@@ -118,7 +119,7 @@ size_t SpeculativeState::Merge(WriteSet& writes) {
   writes.clear();
   batch.byte_count += byte_count;
   pending_bytes_ += byte_count;
-  ScheduleAppend();
+  RequestAppend();
   return byte_count;
 }
 
@@ -127,7 +128,7 @@ void SpeculativeState::WaitUntilConfirmed(uint64_t required_batch, Callback<void
   // Without a lease, only an append that is sent from now on proves that this server is still the leader.
   const uint64_t number = replica_.HasLease() ? required_batch : GetOpenBatch();
   GetBatch(number).waiters.push_back(std::move(done));
-  ScheduleAppend();
+  if (number == GetOpenBatch()) RequestAppend();
 }
 
 void SpeculativeState::FailWaiters() {
@@ -141,6 +142,18 @@ void SpeculativeState::FailWaiters() {
 void SpeculativeState::ReportDamage(const Error& error) {
   is_damaged_ = true;
   executor_.Post([&replica = replica_, error] { replica.Stop(error); });
+}
+
+void SpeculativeState::RequestAppend() {
+  Batch& batch = batches_.back();
+  if (!is_deferring_) {
+    batch.is_due = true;
+    return ScheduleAppend();
+  }
+  if (batch.is_due || std::exchange(batch.has_deferral_timer, true)) return;
+  executor_.ScheduleAfter(kMaxDeferralTime, lifetime_.Guard([this, number = batch.number] {
+    if (number == GetOpenBatch()) RequestAppend();
+  }));
 }
 
 void SpeculativeState::ScheduleAppend() {
@@ -186,7 +199,7 @@ void SpeculativeState::RetireBatch() {
 void SpeculativeState::HandleCommit() {
   Batch& batch = GetBatch(++committed_batch_);
   // The next append starts before the replies are encoded and sent.
-  is_appending_ = batches_.back().byte_count != 0 || !batches_.back().waiters.empty();
+  is_appending_ = batches_.back().is_due;
   if (is_appending_) AppendOpenBatch();
   observer_(batch.observed_writes);
   for (Callback<void>& waiter : std::exchange(batch.waiters, {})) waiter({});

@@ -50,6 +50,10 @@ class SpeculativeState {
   // Moves `writes` to the open batch, which stays open until the current task ends. Returns their size.
   size_t Merge(WriteSet& writes);
 
+  // While set, Merge and WaitUntilConfirmed start an append only after kMaxDeferralTime. Only one append is
+  // in flight at a time, so starting it at once would delay the client's next request.
+  void SetDeferring(bool is_deferring) { is_deferring_ = is_deferring; }
+
   // Returns whether a result that was just computed from `required_batch` and earlier ones is linearizable.
   bool IsConfirmed(uint64_t required_batch) const {
     return required_batch <= committed_batch_ && replica_.HasLease();
@@ -66,6 +70,8 @@ class SpeculativeState {
     uint64_t number = 0;
     WriteSet observed_writes;
     size_t byte_count = 0;
+    bool is_due = false;
+    bool has_deferral_timer = false;
     std::vector<Callback<void>> waiters;
   };
 
@@ -76,6 +82,7 @@ class SpeculativeState {
 
   Batch& GetBatch(uint64_t number) { return batches_[number - batches_.front().number]; }
   void StartPrefetch();
+  void RequestAppend();
   void ScheduleAppend();
   void AppendOpenBatch();
   void HandleCommit();
@@ -96,6 +103,7 @@ class SpeculativeState {
   size_t pending_bytes_ = 0;
   uint64_t committed_batch_ = 0;
   bool is_appending_ = false;  // Also while the append is scheduled.
+  bool is_deferring_ = false;
   bool is_damaged_ = false;
   Lifetime lifetime_;
 };

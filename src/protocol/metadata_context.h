@@ -37,6 +37,9 @@ struct RequestContext {
   // starts its session. The sequence is independent of the one for writes to storage servers.
   RequestId id;
   uint64_t node_id = 0;  // The same for all clients on one machine. Used only to count a job's nodes.
+  // Nobody waits for the reply, so the commit may wait a few milliseconds for one that somebody does wait
+  // for.
+  bool is_background = false;
 };
 
 // A path relative to the directory `base`, as in openat. An absolute path starts at the root, and an empty
