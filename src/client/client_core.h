@@ -21,6 +21,7 @@ struct ClientCoreOptions {
   // Hands the caller's memory to the transport in place of a copy. Valid only for a transport that drops a
   // payload before the call completes and that implements Transport::DetachPayloads.
   bool is_zero_copy = false;
+  bool closes_in_background = false;  // No caller waits for FileHandle::Close.
 };
 
 // An open regular file. Buffers must stay valid until the callback runs, and are not touched afterwards.
@@ -47,6 +48,9 @@ class FileHandle {
   // Returns the number of bytes read, which is less than `data.size()` only at the end of the file.
   virtual void Read(uint64_t offset, std::span<char> data, const CallOptions& options,
                     Callback<size_t> done) = 0;
+  // As Read, but leaves the access time unchanged.
+  virtual void Prefetch(uint64_t offset, std::span<char> data, const CallOptions& options,
+                        Callback<size_t> done) = 0;
   virtual void ReadList(std::span<const ReadExtent> extents, const CallOptions& options,
                         Callback<std::vector<size_t>> done) = 0;
   virtual void Write(uint64_t offset, std::span<const char> data, const CallOptions& options,

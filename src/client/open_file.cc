@@ -43,17 +43,28 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
 
   void Read(uint64_t offset, std::span<char> data, const CallOptions& options,
             Callback<size_t> done) override {
+    if (CheckAccess(access_.handle->is_readable())) RecordRead();
+    Prefetch(offset, data, options, std::move(done));
+  }
+
+  void Prefetch(uint64_t offset, std::span<char> data, const CallOptions& options,
+                Callback<size_t> done) override {
     const ReadExtent extent{offset, data};
-    ReadList({&extent, 1}, options, [done = std::move(done)](Result<std::vector<size_t>> lengths) mutable {
+    ReadExtents({&extent, 1}, options, [done = std::move(done)](Result<std::vector<size_t>> lengths) mutable {
       done(lengths ? Result<size_t>(lengths->front()) : ForwardError(lengths));
     });
   }
 
   void ReadList(std::span<const ReadExtent> extents, const CallOptions& options,
                 Callback<std::vector<size_t>> done) override {
+    if (CheckAccess(access_.handle->is_readable())) RecordRead();
+    ReadExtents(extents, options, std::move(done));
+  }
+
+  void ReadExtents(std::span<const ReadExtent> extents, const CallOptions& options,
+                   Callback<std::vector<size_t>> done) {
     const Result<void> checked = CheckAccess(access_.handle->is_readable(), "reading", extents.size());
     if (!checked) return context_.PostResult(std::move(done), ForwardError(checked));
-    RecordRead();
     const uint64_t max_size = GetMaxFileSize(*access_.file);
     const auto is_in_range = [&](const ReadExtent& extent) {
       return extent.data.size() <= max_size - std::min(extent.offset, max_size);

@@ -103,6 +103,9 @@ void ReplyOpened(const KernelRequest& request, const std::shared_ptr<MountHandle
 void OpenExisting(const KernelRequest& request, FileId file, int flags, const ProcessSettings& settings) {
   MountState& mount = request.mount();
   const OpenRequest open = BuildOpenRequest(request, {file}, flags & ~O_EXCL, settings);
+  const PathReference* name = request.walk().FindLookupName(file.value);
+  if (name != nullptr && !open.is_writable && (flags & O_DIRECT) == 0)
+    mount.directory_read_ahead.RecordOpen(request.GetThreadId(), *name, open);
   // The kernel has checked the permissions.
   const std::shared_ptr<CachedInode> inode = open.is_writable ? nullptr : mount.metadata.Find(file);
   if (std::shared_ptr<FileHandle> kept = inode ? mount.read_cache.FindHandle(open) : nullptr) {

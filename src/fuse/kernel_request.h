@@ -4,6 +4,7 @@
 #include <fuse_lowlevel.h>
 
 #include "client/client_core.h"
+#include "fuse/directory_read_ahead.h"
 #include "fuse/directory_tracker.h"
 #include "fuse/large_requests.h"
 #include "fuse/open_file_table.h"
@@ -21,6 +22,7 @@ struct MountState {
   MetadataCache metadata{loop, client};
   MountReadCache read_cache{loop, client.GetLeaseClient()};
   OpenFileTable files{loop, client, agent, metadata, read_cache};
+  DirectoryReadAhead directory_read_ahead{loop, client, metadata, read_cache};
   DirectoryTracker directories{loop, client, agent};
   ProcessInspector inspector{loop};
   PathWalkTable walks{loop};

@@ -13,6 +13,9 @@ constexpr size_t kInodeOverheadBytes = 512;
 constexpr size_t kNameOverheadBytes = 64;
 // Bounds the memory that idle mounts take at the leader.
 constexpr Duration kMaxIdleTime = 10min;
+constexpr uint32_t kMinPrefetchMissCount = 8;
+constexpr uint64_t kPrefetchedEntriesPerMiss = 32;
+constexpr uint64_t kMaxPrefetchedEntryCount = kMaxInodeCount / 4;
 
 tl::unexpected<Error> MakeMissingNameError() { return MakeError(ErrorCode::kNotFound, "no such entry"); }
 tl::unexpected<Error> MakeMissingAttributeError() {
@@ -111,6 +114,27 @@ void MetadataCache::InsertName(CachedInode& directory, const std::string& name, 
     Charge(directory, name.size() + kNameOverheadBytes);
 }
 
+void MetadataCache::RecordMiss(const MetadataCaller& caller, const std::shared_ptr<CachedInode>& directory) {
+  const uint64_t entry_count = directory->attributes.size;
+  if (++directory->miss_count <
+          std::max<uint64_t>(kMinPrefetchMissCount, entry_count / kPrefetchedEntriesPerMiss) ||
+      entry_count > kMaxPrefetchedEntryCount || std::exchange(directory->is_prefetching, true)) {
+    return;
+  }
+  PrefetchListing(caller.build_context(), directory);
+}
+
+// A failure, as for a caller who may not read the directory, ends the attempts under this lease.
+void MetadataCache::PrefetchListing(const RequestContext& context,
+                                    const std::shared_ptr<CachedInode>& directory) {
+  const FileId id{directory->attributes.inode};
+  if (directory->is_listing_complete || Find(id) != directory) return;
+  List({[&] { return context; }, {kFileLeaseDuration}}, id, GetLastCookie(*directory), kMaxListPageSize,
+       [this, context, directory](const Result<std::span<const ListedName>>& names) {
+         if (names) PrefetchListing(context, directory);
+       });
+}
+
 void MetadataCache::LookUp(const MetadataCaller& caller, FileId base, const std::string& name,
                            Callback<FileAttributes> done) {
   if (const std::shared_ptr<CachedInode> inode = Find(base); inode && name.size() <= kMaxNameLength) {
@@ -123,6 +147,7 @@ void MetadataCache::LookUp(const MetadataCaller& caller, FileId base, const std:
     } else if (const std::shared_ptr<CachedInode> child = Find(entry->second)) {
       return done(child->attributes);
     }
+    RecordMiss(caller, inode);
   }
   const LeaseTicket ticket = leases_.CreateTicket();
   client_.CallMetadata(LookUpRequest{caller.build_context(), ticket.epoch, base, name}, caller.options,

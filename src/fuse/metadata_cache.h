@@ -26,6 +26,9 @@ struct CachedInode {
   absl::flat_hash_map<std::string, FileId> names;  // Zero for a missing name.
   std::vector<ListedName> listing;                 // Its beginning, with "." and "..".
   bool is_listing_complete = false;
+  std::vector<uint32_t> name_order;  // Indexes of `listing`, built on demand.
+  bool is_prefetching = false;
+  uint32_t miss_count = 0;  // Of lookups in this directory.
   std::optional<std::string> symlink_target;
   std::map<std::string, std::optional<std::string>> extended_attributes;
 
@@ -69,6 +72,9 @@ class MetadataCache {
   // Returns null unless `leases`, which are sorted, hold a lease on this inode that is still in force.
   std::shared_ptr<CachedInode> Insert(const LeaseTicket& ticket, const InodeLeases& leases,
                                       const FileAttributes& attributes);
+  // Lists a directory in the background once its lookups have cost about as much as that.
+  void RecordMiss(const MetadataCaller& caller, const std::shared_ptr<CachedInode>& directory);
+  void PrefetchListing(const RequestContext& context, const std::shared_ptr<CachedInode>& directory);
   void InsertName(CachedInode& directory, const std::string& name, FileId file);
   void Charge(CachedInode& inode, size_t byte_count);
   void Evict();

@@ -17,6 +17,9 @@ namespace {
 constexpr Duration kConnectTimeout = 15s;
 constexpr Duration kSessionCloseTimeout = 2s;
 constexpr unsigned kMaxBackgroundRequestCount = 1024;
+// A program that makes one call after another sends its next request within this time. Waking the loop for
+// each would take longer than most requests do (journal/everyday-speed.md).
+constexpr Duration kRequestPollTime = 250us;
 constexpr int kRequestsPerTurn = 16;           // Then replies and timers get their turn.
 constexpr uint32_t kAllowMmapFlag2 = 1U << 4;  // FUSE_DIRECT_IO_ALLOW_MMAP, since Linux 6.6.
 
@@ -104,9 +107,11 @@ Result<void> RunMount(const MountOptions& options, Task on_ready) {
   const std::unique_ptr<EventLoop> loop = EventLoop::Create();
   FAIRFS_RETURN_IF_ERROR(StopOnTerminationSignal(*loop));
   const std::unique_ptr<Transport> transport = loop->CreateTransport(*transport_options);
-  ClientCore client(
-      *loop, *transport,
-      {.metadata_addresses = config->ListMetadataAddresses(), .timeout = kNoTimeout, .is_zero_copy = true});
+  ClientCore client(*loop, *transport,
+                    {.metadata_addresses = config->ListMetadataAddresses(),
+                     .timeout = kNoTimeout,
+                     .is_zero_copy = true,
+                     .closes_in_background = true});
   FAIRFS_RETURN_IF_ERROR(RunUntilComplete<FileAttributes>(*loop, [&](auto done) {
     client.Stat({.context = {{geteuid(), getegid()}}}, {kConnectTimeout}, std::move(done));
   }));
@@ -122,11 +127,14 @@ Result<void> RunMount(const MountOptions& options, Task on_ready) {
   LeaseClient& leases = client.GetLeaseClient();
   leases.StartCaching(state.files);
   bool is_serving = true;
+  TimePoint request_time;
+  loop->SetIdlePolicy([&] { return IdlePolicy{.poll_end_time = request_time + kRequestPollTime}; });
   loop->WatchDescriptor(fuse_session_fd(session), [&] {
     for (int count = 0; is_serving && count < kRequestsPerTurn && state.receiver.ProcessRequest(session);
          ++count) {
       ++state.kernel_request_count;
     }
+    request_time = loop->GetTime();
     if (is_serving && fuse_session_exited(session) != 0) loop->Stop();
   });
   leases.WaitForRegistration(std::move(on_ready));

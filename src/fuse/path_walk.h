@@ -38,6 +38,11 @@ class PathWalk {
   // Returns the attributes of `node` if the current request directly follows its lookup.
   std::optional<FileAttributes> FindLookupAttributes(NodeId node) const;
 
+  // Returns the name of the last lookup if that found `node`, and otherwise null.
+  const PathReference* FindLookupName(NodeId node) const {
+    return node == last_node_ ? &last_name_ : nullptr;
+  }
+
   // Returns the errno for a request whose inode has been deleted. ESTALE makes the kernel repeat the walk
   // once.
   int HandleStaleInode();

@@ -185,16 +185,17 @@ void MountReadCache::FetchChunk(FileHandle& file, const std::shared_ptr<CachedFi
     cached->byte_count -= oldest.range.end - oldest.range.begin;
     byte_count_ -= oldest.range.end - oldest.range.begin;
   }
-  ReadUncached(file, range.begin, range.end - range.begin, {kFetchTimeout},
-               lifetime_.Guard([chunk, weak_cached = std::weak_ptr(cached)](Result<Buffer> data) {
-                 chunk->is_pending = false;
-                 if (data && data->size() == chunk->range.end - chunk->range.begin) {
-                   chunk->data = std::move(*data);
-                 } else if (const std::shared_ptr<CachedFile> owner = weak_cached.lock()) {
-                   RemoveBlocks(*owner, *chunk);
-                 }
-                 for (Task& waiter : std::exchange(chunk->waiters, {})) waiter();
-               }));
+  const Buffer data = Buffer::Allocate(range.end - range.begin);
+  file.Prefetch(range.begin, {data.data(), data.size()}, {kFetchTimeout},
+                lifetime_.Guard([chunk, data, weak_cached = std::weak_ptr(cached)](Result<size_t> length) {
+                  chunk->is_pending = false;
+                  if (length && *length == data.size()) {
+                    chunk->data = data;
+                  } else if (const std::shared_ptr<CachedFile> owner = weak_cached.lock()) {
+                    RemoveBlocks(*owner, *chunk);
+                  }
+                  for (Task& waiter : std::exchange(chunk->waiters, {})) waiter();
+                }));
 }
 
 void MountReadCache::FetchBlocks(FileHandle& file, const std::shared_ptr<CachedFile>& cached,
@@ -203,7 +204,10 @@ void MountReadCache::FetchBlocks(FileHandle& file, const std::shared_ptr<CachedF
   const uint64_t end = std::min(range.end, cached->size);
   for (uint64_t position = AlignDown(range.begin, kBlockSize); position < end;) {
     const uint64_t begin = position;
-    const uint64_t chunk_end = std::min(end, AlignDown(begin, kMaxChunkSize) + kMaxChunkSize);
+    // A small file is one chunk, so that no read of it needs a copy.
+    const uint64_t chunk_end = cached->size <= kMaxWholeFileSize
+                                   ? end
+                                   : std::min(end, AlignDown(begin, kMaxChunkSize) + kMaxChunkSize);
     while (position < chunk_end && !cached->blocks.contains(position / kBlockSize)) position += kBlockSize;
     if (position == begin) {
       position += kBlockSize;
@@ -257,6 +261,22 @@ void MountReadCache::PollCancellation(const std::weak_ptr<PendingRead>& weak_rea
   }));
 }
 
+bool MountReadCache::MayPrefetch(FileId file, uint64_t size) const {
+  return size <= kMaxWholeFileSize && !files_.contains(file) && !is_open_(file);
+}
+
+void MountReadCache::Prefetch(FileHandle& file) {
+  const std::shared_ptr<CachedFile> cached = Find(FileId{file.GetAttributes().inode});
+  if (!cached) return;
+  FetchBlocks(file, cached, {0, cached->size});
+  EnforceLimits();
+}
+
+bool MountReadCache::IsUnread(FileId file) const {
+  const auto entry = files_.find(file);
+  return entry != files_.end() && !entry->second->has_been_read && entry->second->size != 0;
+}
+
 void MountReadCache::Read(FileHandle& file, uint64_t offset, size_t length, ReadSequence* sequence,
                           const CallOptions& options, Callback<Buffer> done) {
   if (sequence != nullptr) sequence->predictor.RecordRead(offset, length);
@@ -266,6 +286,7 @@ void MountReadCache::Read(FileHandle& file, uint64_t offset, size_t length, Read
     return ReadUncached(file, offset, length, options, std::move(done));
   }
   file.RecordRead();
+  cached->has_been_read = true;
   const ByteRange range{offset, std::min(offset + length, cached->size)};
   if (range.begin >= range.end) return done(Buffer());
   std::vector<std::shared_ptr<Chunk>> chunks = FindChunks(*cached, range);

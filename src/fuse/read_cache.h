@@ -52,6 +52,12 @@ class MountReadCache {
   // mapping.
   void Read(FileHandle& file, uint64_t offset, size_t length, ReadSequence* sequence,
             const CallOptions& options, Callback<Buffer> done);
+  // Whether the file would be read whole, and is neither cached nor open.
+  bool MayPrefetch(FileId file, uint64_t size) const;
+  // Starts to read the whole file if it is cached. Leaves its access time unchanged.
+  void Prefetch(FileHandle& file);
+  // Whether the file is cached, and no Read has used it.
+  bool IsUnread(FileId file) const;
   // The reads that went to the storage servers.
   uint64_t miss_count() const { return miss_count_; }
 
@@ -80,6 +86,7 @@ class MountReadCache {
     std::deque<std::shared_ptr<Chunk>> chunks;                     // The oldest is first.
     std::shared_ptr<const bool> reader_token = std::make_shared<bool>();
     uint64_t byte_count = 0;
+    bool has_been_read = false;
     TimePoint use_time;
     std::list<FileId>::iterator position;
   };

@@ -2,6 +2,7 @@
 import contextlib
 import os
 import random
+import tempfile
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -111,6 +112,43 @@ def test_long_listing_takes_few_requests(mounts: list[Path]) -> None:
         return counts["metadata"] < 10
 
     wait_until(list_with_few_requests)
+
+
+def test_many_lookups_in_one_directory_take_few_requests(mounts: list[Path]) -> None:
+    def look_up_with_few_requests() -> bool:
+        directory = Path(tempfile.mkdtemp(dir=mounts[1])).name
+        run_shell("seq 200 | xargs touch", mounts[1] / directory)
+        time.sleep(1.1)
+        with count_requests(mounts[0]) as counts:
+            names = [index for index in range(400) if (mounts[0] / directory / str(index)).exists()]
+        assert names == list(range(1, 201))
+        return counts["metadata"] < 100
+
+    wait_until(look_up_with_few_requests)
+
+
+def test_files_that_are_read_in_order_are_read_ahead(mounts: list[Path]) -> None:
+    """The files that are only read ahead keep their access time, and show later changes."""
+    names = [f"{index:02}" for index in range(60)]
+
+    def read_with_few_misses() -> bool:
+        written = Path(tempfile.mkdtemp(dir=mounts[1]))
+        directory = mounts[0] / written.name
+        for name in random.Random(1).sample(names, len(names)):
+            (written / name).write_text(name)
+            os.utime(written / name, (0, 0))
+        wait_until_cached(mounts[0], f"ls {written.name}")
+        with count_requests(mounts[0]) as counts:
+            for name in names[:40]:
+                assert (directory / name).read_text() == name
+                time.sleep(0.02)
+        assert [(written / name).stat().st_atime for name in names[40:]] == [0] * 20
+        (written / "40").write_text("new")
+        (written / "42").rename(written / "41")
+        assert [(directory / name).read_text() for name in ["40", "41"]] == ["new", "42"]
+        return counts["read"] < 20
+
+    wait_until(read_with_few_misses)
 
 
 def test_create_takes_four_metadata_requests(mounts: list[Path]) -> None:
