@@ -45,6 +45,8 @@ class HandleState : public std::enable_shared_from_this<HandleState> {
   // the handle has survived an expiry of the session.
   void Maintain(bool has_session_expired);
 
+  // Counts a write when it starts. Returns the total length of the earlier ones.
+  uint64_t AddWrittenBytes(uint64_t length) { return std::exchange(written_bytes_, written_bytes_ + length); }
   void RecordWrite(uint64_t generation, uint64_t data_end);
   void DiscardModificationTime() { reported_write_count_ = write_count_; }
   // Tells the leader in the background that an abandoned write may still take effect.
@@ -75,6 +77,7 @@ class HandleState : public std::enable_shared_from_this<HandleState> {
   std::vector<Callback<void>> reopen_waiters_;
   RequestSource source_;
   WriteReport report_;
+  uint64_t written_bytes_ = 0;
   uint64_t write_count_ = 0;
   uint64_t reported_write_count_ = 0;
   uint64_t unreported_outcome_count_ = 0;  // Not zero while a report of unknown outcomes is in flight.

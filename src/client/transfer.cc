@@ -50,6 +50,7 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
   template <typename Extent>
   void Start(std::span<const Extent> extents) {
     uint64_t fragment_count = 0;
+    uint64_t length = 0;
     for (size_t index = extents.size(); index-- > 0;) {
       const Extent& extent = extents[index];
       if (extent.data.empty()) continue;
@@ -59,7 +60,9 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
                           .extent_index = static_cast<uint32_t>(index),
                           .extent_length = extent.data.size()});
       fragment_count += EstimateFragmentCount(waiting_.back());
+      length += extent.data.size();
     }
+    if (is_write_) tag_.written_bytes = access_.handle->AddWrittenBytes(length);
     tag_.fragment_count = std::min<uint64_t>(fragment_count, UINT32_MAX);
     if (waiting_.empty()) return context_.executor.Post([self = shared_from_this()] { self->Finish(); });
     StartPieces();

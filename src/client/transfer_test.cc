@@ -31,6 +31,23 @@ TEST_F(TransferTest, UnalignedWriteAcrossSegmentsIsVisibleToAnotherClient) {
   EXPECT_EQ(GetSize(second), 1001 + data.size());
 }
 
+TEST_F(TransferTest, WritesCarryTheEarlierBytesOfTheirOwnHandle) {
+  const auto writer = Open(first);
+  const auto other_writer = Open(first);
+  std::vector<uint64_t> written_bytes;
+  first.transport.interceptor = [&](const Address&, const Message& request, Callback<Message>&) {
+    if (request.type == WriteRequest::kType)
+      written_bytes.push_back(DecodeMessage<WriteRequest>(request.body)->tag.written_bytes);
+    return false;
+  };
+  ASSERT_OK(Write(*writer, 900, "abc"));
+  ASSERT_OK(Write(*other_writer, 500, "defgh"));
+  ASSERT_OK(Write(*writer, 100, "ij"));
+  ASSERT_OK(Write(*writer, 102, "k"));
+  first.transport.interceptor = nullptr;
+  EXPECT_EQ(written_bytes, (std::vector<uint64_t>{0, 0, 3, 5}));
+}
+
 TEST_F(TransferTest, StreamingReadsUseBothReplicasWithFewRedirections) {
   constexpr uint64_t kPieceSize = 64 * kKiB;
   constexpr uint64_t kPieceCount = 1536;

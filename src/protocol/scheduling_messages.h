@@ -24,6 +24,7 @@ struct RequestTag {
   uint32_t fragment_count = 1;  // The number of requests in the operation.
   Duration client_wait{};       // The time from the start of the operation to this attempt.
   ServiceNote note;
+  uint64_t written_bytes = 0;  // For a write: the total length of the earlier writes through its handle.
 };
 
 struct ServiceReceipt {

@@ -68,6 +68,7 @@ void DiskEngine::SubmitWrite(const RequestTag& tag, bool is_replica, Record reco
   auto write = std::make_unique<QueuedWrite>();
   write->ordering_key = tag.ordering_key;
   write->fragment_count = tag.fragment_count;
+  write->writer_progress = tag.written_bytes;
   write->is_replica = is_replica;
   write->arrival_time = executor_.GetTime();
   write->size = std::max(payload.size(), kMinWriteSize);

@@ -32,8 +32,7 @@ std::optional<GroupId> QueuedWrite::GetGroup() const {
 std::optional<WriteQueue::Position> WriteQueue::GetPosition(const QueuedWrite& write, uint64_t sequence) {
   const auto* record = std::get_if<WriteRecord>(&write.record);
   if (record == nullptr || record->pieces.empty()) return std::nullopt;
-  return Position{record->object.file, record->object.segment, record->pieces.front().extent.offset,
-                  sequence};
+  return Position{record->object.file, write.writer_progress, record->pieces.front().extent.offset, sequence};
 }
 
 void WriteQueue::Push(std::unique_ptr<QueuedWrite> write) {
@@ -55,10 +54,7 @@ uint64_t WriteQueue::ChooseNext(TimePoint now, bool is_sorted) const {
   const QueuedWrite& write = Get(sequence);
   const auto position = GetPosition(write, sequence);
   if (!position || write.fragment_count >= kMinWideFragmentCount) return sequence;
-  // Ranks that write regions of their own never catch up with each other, so distant offsets have no
-  // priority.
-  const uint32_t first_segment = std::max(std::get<1>(*position), 1U) - 1;
-  return std::get<3>(*by_position_.lower_bound({std::get<FileId>(*position), first_segment, 0, 0}));
+  return std::get<3>(*by_position_.lower_bound({std::get<FileId>(*position), 0, 0, 0}));
 }
 
 std::unique_ptr<QueuedWrite> WriteQueue::Remove(uint64_t sequence, TimePoint now) {

@@ -16,6 +16,7 @@ namespace fairfs {
 struct QueuedWrite {
   WallTime ordering_key;
   uint32_t fragment_count = 1;
+  uint64_t writer_progress = 0;  // RequestTag::written_bytes.
   bool is_replica = false;
   TimePoint arrival_time;
   uint64_t size = 0;  // The bytes that the job is charged.
@@ -28,9 +29,10 @@ struct QueuedWrite {
   std::optional<GroupId> GetGroup() const;
 };
 
-// Serves the file with the oldest operation, and in it the lowest offset from the preceding segment on. Every
-// disk thus favours the ranks that lag, so they stay together, and the log is nearly in file order. There are
-// two exceptions: the fragments of wide operations go in order of their key, and an overdue write goes first.
+// Serves the file with the oldest operation, and in it the writer that has written least, then the lowest
+// offset. Every disk thus favours the ranks that lag, so they stay together, and the log is nearly in the
+// order in which the same ranks would read. There are two exceptions: the fragments of wide operations go in
+// order of their key, and an overdue write goes first. See journal/write-order.md.
 class WriteQueue {
  public:
   bool empty() const { return writes_.empty(); }
@@ -47,7 +49,8 @@ class WriteQueue {
   std::vector<std::unique_ptr<QueuedWrite>> RemoveGroup(GroupId group, TimePoint now);
 
  private:
-  using Position = std::tuple<FileId, uint32_t, uint64_t, uint64_t>;  // File, segment, offset and sequence.
+  // File, writer's progress, offset and sequence.
+  using Position = std::tuple<FileId, uint64_t, uint64_t, uint64_t>;
 
   static std::optional<Position> GetPosition(const QueuedWrite& write, uint64_t sequence);
 

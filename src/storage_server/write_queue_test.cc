@@ -14,13 +14,13 @@ TEST(WriteQueueTest, StoreWorkOvertakesRecordsThatMayWaitForIt) {
   EXPECT_FALSE(queue.Remove(queue.ChooseNext(now, /*is_sorted=*/true), now)->append);
 }
 
-TEST(WriteQueueTest, LowOffsetsOvertakeOnlyFromThePrecedingSegment) {
+TEST(WriteQueueTest, WriterWithLeastProgressGoesFirstAndThenLowestOffset) {
   WriteQueue queue;
-  for (const uint32_t segment : {9, 2, 8}) {
+  for (const auto& [progress, segment] : {std::pair{7U, 9U}, {8, 1}, {3, 20}, {7, 2}}) {
     const WriteRecord record{.object = {GroupId{0}, FileId{1}, segment}, .pieces = {{{segment * kGiB, 1}}}};
-    queue.Push(std::make_unique<QueuedWrite>(QueuedWrite{.record = record}));
+    queue.Push(std::make_unique<QueuedWrite>(QueuedWrite{.writer_progress = progress, .record = record}));
   }
-  for (const uint32_t expected_segment : {8, 9, 2}) {
+  for (const uint32_t expected_segment : {20, 2, 9, 1}) {
     const auto write = queue.Remove(queue.ChooseNext({}, /*is_sorted=*/true), {});
     EXPECT_EQ(std::get<WriteRecord>(write->record).object.segment, expected_segment);
   }
