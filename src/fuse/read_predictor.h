@@ -7,8 +7,8 @@
 
 namespace fairfs {
 
-// Knows consecutive reads of any lengths, and reads of one length with one or two levels of strides, such as
-// the rows and planes of a rank's block of a 3D array. It looks ahead by no more than the pattern has lasted.
+// Knows consecutive reads of any lengths, and any short cycle of strides and lengths, such as the rows and
+// planes of one or several blocks of a 3D array. It looks ahead by no more than the pattern has lasted.
 class ReadPredictor {
  public:
   // `block_size` is the granularity in which the caller fetches.
@@ -18,7 +18,7 @@ class ReadPredictor {
   // The length of the consecutive reads that led up to the last one.
   uint64_t preceding_length() const { return preceding_length_; }
   // Whether the last read has continued a pattern.
-  bool IsRegular() const { return consecutive_count_ >= kMinRegularCount || read_count_ >= kMinRegularCount; }
+  bool IsRegular() const { return consecutive_count_ >= kMinRegularCount || !cycle_.empty(); }
   // Returns the ranges to fetch now, in order, so that about `max_bytes` or less are ahead. Each is returned
   // once, and they come in batches of half a window or more, so that neighbours merge.
   std::vector<ByteRange> TakePredictions(uint64_t max_bytes);
@@ -26,23 +26,45 @@ class ReadPredictor {
  private:
   static constexpr uint64_t kMinRegularCount = 3;
 
-  void RecordStride(uint64_t offset, uint64_t length);
-  uint64_t PredictOffset(uint64_t index) const;
+  // Leads from one read to the next.
+  struct Step {
+    int64_t gap = 0;  // From the end of the previous read.
+    uint64_t length = 0;
+
+    friend bool operator==(const Step&, const Step&) = default;
+  };
+  struct Run {
+    Step step;
+    uint64_t count = 0;
+  };
+  // A position in the endless repetition of `cycle_`.
+  struct Cursor {
+    size_t run_index = 0;
+    uint64_t step_count = 0;  // The steps of that run that have been taken.
+    uint64_t end = 0;         // Of the last read.
+    uint64_t read_count = 0;  // These two count from the choice of the cycle.
+    uint64_t fetched_bytes = 0;
+  };
+
+  Step Advance(Cursor& cursor) const;
+  // Finds the cycle that explains the most recent steps.
+  void ChooseCycle();
+  // Returns the number of recent steps that equal those `period` runs earlier.
+  uint64_t CountRepeatedSteps(size_t period) const;
 
   uint64_t block_size_;
   uint64_t end_ = 0;
+  uint64_t length_ = 0;
   uint64_t consecutive_count_ = 0;
   uint64_t preceding_length_ = 0;
   uint64_t predicted_end_ = 0;
 
-  // Read number i is at `origin_ + i / run_length_ * run_stride_ + i % run_length_ * stride_`.
-  uint64_t origin_ = 0;
-  uint64_t length_ = 0;
-  uint64_t stride_ = 0;
-  uint64_t run_length_ = UINT64_MAX;  // The reads in one run; unknown until the first run ends.
-  uint64_t run_stride_ = 0;
-  uint64_t read_count_ = 0;
-  uint64_t predicted_count_ = 0;
+  std::vector<Run> history_;     // The latest is last.
+  std::vector<Run> cycle_;       // Empty if there is no pattern.
+  bool has_gaps_ = false;        // In `cycle_`.
+  uint64_t evidence_count_ = 0;  // The reads that had followed `cycle_` when it was chosen.
+  Cursor actual_;
+  Cursor predicted_;
 };
 
 }  // namespace fairfs

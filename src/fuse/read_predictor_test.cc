@@ -70,6 +70,38 @@ TEST(ReadPredictorTest, PredictsTheRowsAndPlanesOfABlock) {
   EXPECT_LE(outcome.unused_block_count, outcome.used_block_count / 10);
 }
 
+// An MPI-IO aggregator reads the blocks of two ranks, and merges the rows that touch.
+TEST(ReadPredictorTest, PredictsTwoBlocksWithAMergedRow) {
+  std::vector<ByteRange> reads;
+  for (uint64_t plane = 0; plane < 100; ++plane) {
+    for (uint64_t row = 0; row < 192; ++row) {
+      const uint64_t offset = (plane * 384 + row) * 24 * kKiB + (row < 96 ? 16 * kKiB : 0);
+      if (row != 96) reads.push_back({offset});
+      reads.back().end = offset + 8 * kKiB;
+    }
+  }
+  const Outcome outcome = ReplayReads(reads);
+  EXPECT_LE(outcome.miss_count, 12);
+  EXPECT_LE(outcome.unused_block_count, outcome.used_block_count / 10);
+}
+
+TEST(ReadPredictorTest, PredictsAlternatingReadsOfTwoArrays) {
+  std::vector<ByteRange> reads;
+  for (uint64_t offset = 0; offset < 100 * kMiB; offset += 100'000) {
+    reads.push_back({offset, offset + 100'000});
+    reads.push_back({kGiB + offset, kGiB + offset + 100'000});
+  }
+  EXPECT_LE(ReplayReads(reads).miss_count, 12);
+}
+
+TEST(ReadPredictorTest, PollingIsNotRegular) {
+  ReadPredictor predictor(kBlockSize);
+  for (uint64_t index = 0; index < 100; ++index) {
+    predictor.RecordRead(index < 50 ? kMiB : kMiB + index % 2 * kMiB, 100);
+    EXPECT_FALSE(predictor.IsRegular()) << index;
+  }
+}
+
 TEST(ReadPredictorTest, PredictsNothingForRandomReads) {
   std::minstd_rand random(1);
   std::vector<ByteRange> reads;
