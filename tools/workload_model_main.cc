@@ -74,6 +74,11 @@ class ModelJob {
       for (uint32_t slot = 0; slot < spec_.queue_depth; ++slot) PlanRequest(process);
     }
   }
+  void CloseFiles() {
+    for (Process& process : processes_) {
+      if (process.handle) CloseFile(process);
+    }
+  }
   bool IsIdle() const { return pending_count_ == rotation_waiters_.size(); }
   const JobMeasurements& totals() const { return totals_; }
 
@@ -231,6 +236,7 @@ Result<void> RunModel(const std::string& path, const std::string& directory,
         preparations.emplace_back(executor, cluster, spec.BuildPreparation(), index, index);
     preparation.Start(24h, preparation_rows);
     executor.RunUntil([&] { return preparation.IsIdle(); }, 24h);
+    preparation.CloseFiles();
   }
   executor.RunFor(2s);
 
