@@ -9,6 +9,7 @@
 #include "bench/fault_injection.h"
 #include "bench/job_runner.h"
 #include "bench/report_page.h"
+#include "common/available_memory.h"
 #include "common/parse.h"
 
 namespace fairfs {

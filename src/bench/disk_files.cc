@@ -4,7 +4,6 @@
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <fstream>
 #include <numeric>
 
 #include "bench/task_pool.h"
@@ -93,14 +92,6 @@ std::vector<double> EstimateBytesPerDisk(const Workload& workload) {
   return disk_bytes;
 }
 
-// Returns the number after `label` in a file of labels and numbers, or UINT64_MAX.
-uint64_t ReadLabelledNumber(const std::string& path, std::string_view label) {
-  std::ifstream file(path);
-  for (std::string word; !label.empty() && file >> word && word != label;) continue;
-  uint64_t value = 0;
-  return file >> value ? value : UINT64_MAX;
-}
-
 Result<void> CreateBlankDisk(const DiskConfig& disk) {
   const FileDescriptor file(open(disk.path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
   struct stat status {};
@@ -156,12 +147,6 @@ Result<std::vector<uint64_t>> ChooseDiskSizes(const Workload& workload, uint64_t
 uint64_t CountBufferBytes(const JobSpec& job, uint32_t process_count) {
   constexpr uint64_t kBytesPerSlot = 2 * kKiB;
   return (job.request_size + kBytesPerSlot) * job.queue_depth * process_count;
-}
-
-uint64_t GetAvailableMemory() {
-  const uint64_t machine_bytes =
-      std::min(ReadLabelledNumber("/proc/meminfo", "MemAvailable:"), UINT64_MAX / kKiB) * kKiB;
-  return std::min(machine_bytes, ReadLabelledNumber("/sys/fs/cgroup/memory.max", ""));
 }
 
 Result<void> CreateBlankDisks(std::span<const DiskConfig> disks) {

@@ -12,9 +12,6 @@ Result<std::vector<uint64_t>> ChooseDiskSizes(const Workload& workload, uint64_t
 // Returns the memory of the processes' buffers.
 uint64_t CountBufferBytes(const JobSpec& job, uint32_t process_count);
 
-// Returns the memory that this process's machine and cgroup can still provide.
-uint64_t GetAvailableMemory();
-
 // Makes each disk a blank file. Unless it is sparse, every page is written, so that no later write pays for
 // the first touch of a page.
 Result<void> CreateBlankDisks(std::span<const DiskConfig> disks);

@@ -12,6 +12,7 @@
 
 #include "bench/disk_files.h"
 #include "bench/task_pool.h"
+#include "common/available_memory.h"
 #include "common/parse.h"
 
 namespace fairfs {

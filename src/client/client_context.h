@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "client/client_core.h"
+#include "client/contents_leases.h"
 #include "client/deadline_monitor.h"
 #include "client/lease_client.h"
 #include "client/session.h"
@@ -17,6 +18,7 @@ struct SharedFile;
 struct ClientContext {
   ClientContext(Executor& executor, Transport& transport, ClientCoreOptions core_options)
       : executor(executor),
+        transport(transport),
         options(std::move(core_options)),
         deadlines(executor),
         metadata(executor, transport, options.metadata_addresses, options.timeout),
@@ -43,6 +45,7 @@ struct ClientContext {
   }
 
   Executor& executor;
+  Transport& transport;
   const ClientCoreOptions options;
   DeadlineMonitor deadlines;
   MetadataClient metadata;
@@ -50,7 +53,11 @@ struct ClientContext {
   Session session;
   LeaseClient leases;
   StorageClient storage;
+  // The data that read-ahead holds for all files. Its buffers may outlive this object.
+  const std::shared_ptr<uint64_t> read_ahead_bytes = std::make_shared<uint64_t>();
   std::map<FileId, std::shared_ptr<SharedFile>> open_files;
+  // Destroyed first, so that the destruction of a file sends no request.
+  ContentsLeases contents_leases{executor, transport, options};
 };
 
 // Returns a callback that passes on only whether a request succeeded.

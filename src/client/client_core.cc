@@ -1,7 +1,11 @@
 #include "client/client_core.h"
 
+#include <cstdlib>
+
 #include "client/open_file.h"
 #include "client/shared_file.h"
+#include "common/available_memory.h"
+#include "common/parse.h"
 
 namespace fairfs {
 namespace {
@@ -91,6 +95,14 @@ void SendOpenRequest(ClientContext& context, const OpenRequest& request, uint64_
 
 }  // namespace
 
+Result<uint64_t> ChooseReadAheadBytes() {
+  const char* setting = std::getenv("FAIRFS_READ_AHEAD");
+  if (setting == nullptr || *setting == '\0') return GetAvailableMemory() / 4;
+  const Result<uint64_t> size = ParseSize(setting);
+  if (!size) return MakeError(ErrorCode::kInvalidArgument, "FAIRFS_READ_AHEAD: {}", size.error().message);
+  return *size;
+}
+
 void ClientContext::ReclaimWriteLeases() {
   for (const auto& [id, file] : open_files) file->write_lease->Reclaim();
 }
@@ -113,6 +125,7 @@ ClientCore::~ClientCore() {
   for (const auto& [id, file] : context_->open_files) {
     file->layouts->DiscardWaiters();
     file->sizes->DiscardWaiters();
+    file->log_order_reader->DiscardWaiters();
     file->settled_size->DiscardWaiters();
     file->write_lease->DiscardWaiters();
     file->write_behind = {};
@@ -168,7 +181,11 @@ void ClientCore::Truncate(TruncateRequest request, const CallOptions& options,
 }
 
 void ClientCore::CloseSession(const CallOptions& options, Callback<void> done) {
-  context_->session.Close(context_->leases.Stop(), context_->metadata.MakeDeadline(options), std::move(done));
+  context_->contents_leases.Close(options,
+                                  [&context = *context_, deadline = context_->metadata.MakeDeadline(options),
+                                   done = std::move(done)]() mutable {
+                                    context.session.Close(context.leases.Stop(), deadline, std::move(done));
+                                  });
 }
 
 }  // namespace fairfs

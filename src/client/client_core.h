@@ -21,8 +21,12 @@ struct ClientCoreOptions {
   // Hands the caller's memory to the transport in place of a copy. Valid only for a transport that drops a
   // payload before the call completes and that implements Transport::DetachPayloads.
   bool is_zero_copy = false;
+  uint64_t max_read_ahead_bytes = 8 * kGiB;  // For all files. Zero turns LogOrderReader off.
   bool closes_in_background = false;  // No caller waits for FileHandle::Close.
 };
+
+// Returns $FAIRFS_READ_AHEAD, or else a quarter of the available memory.
+Result<uint64_t> ChooseReadAheadBytes();
 
 // An open regular file. Buffers must stay valid until the callback runs, and are not touched afterwards.
 // The owner must call Close; operations keep the handle alive.

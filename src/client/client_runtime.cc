@@ -85,11 +85,13 @@ Result<std::shared_ptr<ClientRuntime>> ClientRuntime::Create(const ClientOptions
   Result<TransportOptions> transport_options = LoadClientTransportOptions(config->security);
   if (!transport_options) return ForwardError(transport_options);
   transport_options->polls_for_replies = true;
+  const Result<uint64_t> read_ahead_bytes = ChooseReadAheadBytes();
+  if (!read_ahead_bytes) return ForwardError(read_ahead_bytes);
 
   std::shared_ptr<ClientRuntime> runtime(new ClientRuntime(), &ClientRuntime::Destroy);
   runtime->caller_ = {.credentials = GetProcessCredentials(), .job = ChooseJob(options)};
   const ClientCoreOptions core_options{config->ListMetadataAddresses(), options.timeout,
-                                       /*is_zero_copy=*/true};
+                                       /*is_zero_copy=*/true, *read_ahead_bytes / options.thread_count};
   for (uint32_t index = 0; index < options.thread_count; ++index) {
     Result<std::unique_ptr<EventLoop>> loop = EventLoop::TryCreate();
     if (!loop) return ForwardError(loop);

@@ -249,6 +249,7 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
     RunWhenDrained([this, done = std::move(done)]() mutable {
       HandleState& handle = *access_.handle;
       context_.session.RemoveHandle(session_key_);
+      access_.file->log_order_reader->RemoveHandle(handle);
       if (handle.is_writable()) access_.file->write_lease->RemoveHandle(handle);
       if (--access_.file->handle_count == 0) context_.open_files.erase(handle.file());
       if (!handle.is_writable()) {
@@ -363,7 +364,10 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
     const ReadExtent last = extents.empty() ? ReadExtent{} : extents.back();
     const uint64_t stride = read_pattern_.RecordAccess(last.offset, last.data.size());
     const bool is_streaming = stride != 0 || last.data.size() >= kMinStripeUnit;
-    StartRead(access_, extents, is_streaming, std::move(deadline), std::move(done));
+    const bool is_read_ahead =
+        extents.size() == 1 && !access_.handle->is_writable() && attributes_.is_size_exact &&
+        access_.file->log_order_reader->TryRead(access_, last, attributes_.size, deadline, done);
+    if (!is_read_ahead) StartRead(access_, extents, is_streaming, std::move(deadline), std::move(done));
     if (!last.data.empty()) PrefetchLayouts(last.offset, stride, /*write_size=*/0);
   }
 

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "client/layout_cache.h"
+#include "client/log_order_reader.h"
 #include "client/settled_size.h"
 #include "client/size_query.h"
 #include "client/write_behind.h"
@@ -18,13 +19,15 @@ struct SharedFile {
         layouts(std::make_shared<LayoutCache>(context, segment_size)),
         sizes(std::make_shared<SizeQueryBatcher>(context, file)),
         settled_size(std::make_shared<SettledSize>(context)),
-        write_lease(std::make_shared<WriteLease>(context, file)) {}
+        write_lease(std::make_shared<WriteLease>(context, file)),
+        log_order_reader(std::make_shared<LogOrderReader>(context, layouts, file)) {}
 
   ClientContext& context;
   const std::shared_ptr<LayoutCache> layouts;
   const std::shared_ptr<SizeQueryBatcher> sizes;
   const std::shared_ptr<SettledSize> settled_size;
   const std::shared_ptr<WriteLease> write_lease;
+  const std::shared_ptr<LogOrderReader> log_order_reader;
   WriteBehindBuffer write_behind;
   std::deque<Task> append_queue;  // Starts each waiting append.
   bool is_appending = false;

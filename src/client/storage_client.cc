@@ -254,13 +254,8 @@ void StorageClient::HandleSuccess(PendingRequest& pending, const Attempt& attemp
     selector_.RecordReadReceipt(attempt.disk, result.receipt, executor_.GetTime());
   }
   if (request.source != nullptr) {
-    request.source->notes.RecordReceipt(result.receipt);
-    FileStatistics& statistics = request.source->statistics;
-    ++statistics.request_count;
-    statistics.retry_count += pending.attempt_count - pending.redirect_count - 1;
-    statistics.client_wait += request.tag.client_wait;
-    statistics.queue_time += result.receipt.queue_time;
-    statistics.disk_time += result.receipt.disk_time;
+    request.source->RecordReceipt(result.receipt, request.tag.client_wait);
+    request.source->statistics.retry_count += pending.attempt_count - pending.redirect_count - 1;
   }
   CompleteRequest(pending, std::move(result.reply));
 }

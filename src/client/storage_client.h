@@ -18,6 +18,14 @@ namespace fairfs {
 struct RequestSource {
   NoteTracker notes;
   FileStatistics statistics;
+
+  void RecordReceipt(const ServiceReceipt& receipt, Duration client_wait) {
+    notes.RecordReceipt(receipt);
+    ++statistics.request_count;
+    statistics.client_wait += client_wait;
+    statistics.queue_time += receipt.queue_time;
+    statistics.disk_time += receipt.disk_time;
+  }
 };
 
 // Survives the retries of one write.

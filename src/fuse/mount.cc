@@ -104,6 +104,8 @@ Result<void> RunMount(const MountOptions& options, Task on_ready) {
   FAIRFS_RETURN_IF_ERROR(config);
   const Result<TransportOptions> transport_options = LoadClientTransportOptions(config->security);
   FAIRFS_RETURN_IF_ERROR(transport_options);
+  const Result<uint64_t> read_ahead_bytes = ChooseReadAheadBytes();
+  FAIRFS_RETURN_IF_ERROR(read_ahead_bytes);
   const std::unique_ptr<EventLoop> loop = EventLoop::Create();
   FAIRFS_RETURN_IF_ERROR(StopOnTerminationSignal(*loop));
   const std::unique_ptr<Transport> transport = loop->CreateTransport(*transport_options);
@@ -111,6 +113,7 @@ Result<void> RunMount(const MountOptions& options, Task on_ready) {
                     {.metadata_addresses = config->ListMetadataAddresses(),
                      .timeout = kNoTimeout,
                      .is_zero_copy = true,
+                     .max_read_ahead_bytes = *read_ahead_bytes,
                      .closes_in_background = true});
   FAIRFS_RETURN_IF_ERROR(RunUntilComplete<FileAttributes>(*loop, [&](auto done) {
     client.Stat({.context = {{geteuid(), getegid()}}}, {kConnectTimeout}, std::move(done));

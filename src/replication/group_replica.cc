@@ -223,15 +223,16 @@ void GroupReplica::StartRead(const ReadRequest& request, bool is_repaired, Reply
                  });
 }
 
+bool GroupReplica::IsCommitted(Version version) const {
+  return pipeline_ ? pipeline_->IsCommitted(version)
+                   : version < Version{group_->info.epoch, committed_below_};
+}
+
 void GroupReplica::ServePlan(const ReadRequest& request, ReadPlan plan, bool is_repaired,
                              ReplyCallback<ReadRequest> done) {
   bool is_committed = true;
   const uint64_t data_length = CountDataBytes(plan);
-  for (const PlannedExtent& planned : plan.extents) {
-    const Version version = planned.extent.version;
-    is_committed &=
-        pipeline_ ? pipeline_->IsCommitted(version) : version < Version{group_->info.epoch, committed_below_};
-  }
+  for (const PlannedExtent& planned : plan.extents) is_committed &= IsCommitted(planned.extent.version);
   const uint64_t end = request.offset + request.length;
   if (!pipeline_ && (!is_committed || data_length != request.length)) {
     return done(MakeError(ErrorCode::kUsePrimary, "the range has a hole or a recent write"));

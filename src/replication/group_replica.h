@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "protocol/extent_messages.h"
 #include "replication/group_context.h"
 #include "replication/lease_table.h"
 #include "replication/write_pipeline.h"
@@ -39,6 +40,9 @@ class GroupReplica : public std::enable_shared_from_this<GroupReplica> {
   // Returns true if the other member is faster or streams the requested unit. Loads no index page.
   bool ShouldRedirect(const ReadRequest& request) const;
   void Read(const ReadRequest& request, ReplyCallback<ReadRequest> done);
+  void LocateExtents(const LocateExtentsRequest& request, Callback<LocateExtentsReply> done);
+  // `request` must be valid for ComputePayloadLength.
+  void ReadExtents(const ReadExtentsRequest& request, ReplyCallback<ReadExtentsRequest> done);
   Result<DataEndReply> GetDataEnd(const ObjectTarget& target) const;
 
   void Replicate(ReplicateRequest request, Buffer payload, Callback<EmptyReply> done);
@@ -55,6 +59,9 @@ class GroupReplica : public std::enable_shared_from_this<GroupReplica> {
   Result<void> CheckActive() const;
   Result<void> CheckActivePrimary() const;
   Result<void> CheckReadable(const ObjectTarget& target) const;
+  bool IsCommitted(Version version) const;
+  // Returns a plan whose result is the concatenated data of the request's ranges.
+  Result<ReadPlan> PlanCommittedRanges(const ReadExtentsRequest& request) const;
   void StartRead(const ReadRequest& request, bool is_repaired, ReplyCallback<ReadRequest> done);
   void ServePlan(const ReadRequest& request, ReadPlan plan, bool is_repaired,
                  ReplyCallback<ReadRequest> done);

@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "protocol/extent_messages.h"
 #include "scheduler/job_weights.h"
 
 namespace fairfs {
@@ -49,7 +50,8 @@ void DiskReader::SubmitRead(JobState& job, const RequestTag& tag, ReadPlan plan,
   const bool is_scrub = job.id == kScrubJob;
   const bool is_new = StartRequest(request, is_scrub);
   // Copying and scrubbing go through one object at a time, and not through a file.
-  if (options_.is_read_ahead_enabled && !IsSystemJob(job.id) && !request.chunks.empty()) {
+  if (options_.is_read_ahead_enabled && !IsSystemJob(job.id) && !request.chunks.empty() &&
+      streaming_unit != kNoReadAhead) {
     submitting_job_ = &job;
     read_ahead_.HandleRead(job.id, request.plan, streaming_unit, is_new, is_throttled);
   }

@@ -31,17 +31,32 @@ void RequestAdmitter::FinishRequest(ServedDisk& disk, const RequestTag& tag, boo
   recorder_.RecordRequest(tag.job, size, tag.client_wait, admission_time, *receipt);
 }
 
-void RequestAdmitter::AdmitRead(ServedDisk& disk, GroupReplica& replica, const ReadRequest& request,
-                                ReplyCallback<ReadRequest> done) {
-  const uint64_t size = std::min(request.length, kMaxStripeUnit);
-  if (const auto deferral = disk.admission().Admit(request.tag, /*is_write=*/false, size))
-    return done(WithPayload<ReadReply>{{.receipt = *deferral}});
-  replica.Read(request, [this, &disk, tag = request.tag, size, admission_time = executor_.GetTime(),
-                         done = std::move(done)](Result<WithPayload<ReadReply>> reply) mutable {
+ReplyCallback<ReadRequest> RequestAdmitter::BeginRead(ServedDisk& disk, const RequestTag& tag, uint64_t size,
+                                                      ReplyCallback<ReadRequest> done) {
+  if (const auto deferral = disk.admission().Admit(tag, /*is_write=*/false, size)) {
+    done(WithPayload<ReadReply>{{.receipt = *deferral}});
+    return nullptr;
+  }
+  return [this, &disk, tag, size, admission_time = executor_.GetTime(),
+          done = std::move(done)](Result<WithPayload<ReadReply>> reply) mutable {
     FinishRequest(disk, tag, /*is_write=*/false, size, admission_time,
                   reply ? &reply->body.receipt : nullptr);
     done(std::move(reply));
-  });
+  };
+}
+
+void RequestAdmitter::AdmitRead(ServedDisk& disk, GroupReplica& replica, const ReadRequest& request,
+                                ReplyCallback<ReadRequest> done) {
+  if (auto reply = BeginRead(disk, request.tag, std::min(request.length, kMaxStripeUnit), std::move(done)))
+    replica.Read(request, std::move(reply));
+}
+
+void RequestAdmitter::AdmitRead(ServedDisk& disk, GroupReplica& replica, const ReadExtentsRequest& request,
+                                ReplyCallback<ReadExtentsRequest> done) {
+  const Result<uint32_t> size = ComputePayloadLength(request);
+  if (!size) return done(ForwardError(size));
+  if (auto reply = BeginRead(disk, request.tag, *size, std::move(done)))
+    replica.ReadExtents(request, std::move(reply));
 }
 
 void RequestAdmitter::AdmitWrite(ServedDisk& disk, GroupReplica& replica, WriteRequest request,

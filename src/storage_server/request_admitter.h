@@ -31,6 +31,8 @@ class RequestAdmitter {
   // These pass the request to `replica`, or reply that it is deferred.
   void AdmitRead(ServedDisk& disk, GroupReplica& replica, const ReadRequest& request,
                  ReplyCallback<ReadRequest> done);
+  void AdmitRead(ServedDisk& disk, GroupReplica& replica, const ReadExtentsRequest& request,
+                 ReplyCallback<ReadExtentsRequest> done);
   void AdmitWrite(ServedDisk& disk, GroupReplica& replica, WriteRequest request, Buffer payload,
                   ReplyCallback<WriteRequest> done);
 
@@ -44,6 +46,9 @@ class RequestAdmitter {
     void Decay(TimePoint now);
   };
 
+  // Returns the callback for the replica's reply, or null if it has replied that the read is deferred.
+  ReplyCallback<ReadRequest> BeginRead(ServedDisk& disk, const RequestTag& tag, uint64_t size,
+                                       ReplyCallback<ReadRequest> done);
   void StartWrite(ServedDisk& disk, GroupReplica& replica, DiskId secondary, WriteRequest request,
                   Buffer payload, ReplyCallback<WriteRequest> done);
   void FinishRequest(ServedDisk& disk, const RequestTag& tag, bool is_write, uint64_t size,

@@ -29,6 +29,12 @@ AccessRequest GetAccessRequest(const WriteRequest& request) {
 AccessRequest GetAccessRequest(const ReadRequest& request) {
   return {request.target.object.file, FileAccess::kRead, request.tag.job};
 }
+AccessRequest GetAccessRequest(const ReadExtentsRequest& request) {
+  return {request.target.object.file, FileAccess::kRead, request.tag.job};
+}
+AccessRequest GetAccessRequest(const LocateExtentsRequest& request) {
+  return {request.target.object.file, FileAccess::kRead, request.target.capability.job};
+}
 AccessRequest GetAccessRequest(const DataEndRequest& request) {
   return {request.target.object.file, FileAccess::kGetSize};
 }
@@ -172,6 +178,14 @@ void StorageShard::RegisterClientHandlers() {
         // Otherwise the request could wait for admission at both replicas.
         if (replica.ShouldRedirect(request)) return done(WithPayload<ReadReply>{{.is_redirected = true}});
         admitter_.AdmitRead(disk, replica, request, std::move(done));
+      });
+  RegisterGroupHandler<ReadExtentsRequest>(
+      [this](ServedDisk& disk, GroupReplica& replica, const auto& request, const Buffer&, auto done) {
+        admitter_.AdmitRead(disk, replica, request, std::move(done));
+      });
+  RegisterGroupHandler<LocateExtentsRequest>(
+      [](ServedDisk&, GroupReplica& replica, const auto& request, const Buffer&, auto done) {
+        replica.LocateExtents(request, OmitPayload(std::move(done)));
       });
   RegisterGroupHandler<DataEndRequest>(
       [](ServedDisk&, GroupReplica& replica, const auto& request, const Buffer&, auto done) {

@@ -44,6 +44,10 @@ TEST_F(StorageShardAccessTest, EachRequestNeedsItsMode) {
   EXPECT_ERROR(Call(ReadRequest{BuildTarget(false, true), {kJob}}), ErrorCode::kPermissionDenied);
   EXPECT_ERROR(Call(WriteRequest{BuildTarget(false, true), {kJob}}), ErrorCode::kUnavailable);
   EXPECT_ERROR(Call(WriteRequest{BuildTarget(true, false), {kJob}}), ErrorCode::kPermissionDenied);
+  EXPECT_ERROR(Call(ReadExtentsRequest{BuildTarget(true, false), {kJob}}), ErrorCode::kUnavailable);
+  EXPECT_ERROR(Call(ReadExtentsRequest{BuildTarget(false, true), {kJob}}), ErrorCode::kPermissionDenied);
+  EXPECT_ERROR(Call(LocateExtentsRequest{BuildTarget(true, false)}), ErrorCode::kUnavailable);
+  EXPECT_ERROR(Call(LocateExtentsRequest{BuildTarget(false, true)}), ErrorCode::kPermissionDenied);
   EXPECT_ERROR(Call(DataEndRequest{BuildTarget(false, false)}), ErrorCode::kUnavailable);
   EXPECT_ERROR(Call(DataEndRequest{}), ErrorCode::kPermissionDenied);
 }
