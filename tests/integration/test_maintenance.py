@@ -48,15 +48,22 @@ def corrupt_disk(path, data):
     return offset >= 0
 
 
+def edit_config(cluster, edit):
+    """Replace the cluster file atomically, because the commands of a background load read it."""
+    new_path = cluster.config_path.with_suffix(".new")
+    new_path.write_text(edit(cluster.config_path.read_text()))
+    new_path.replace(cluster.config_path)
+
+
 def add_server(cluster, disk_size):
     servers = cluster.load_config()["storage"]
     index, host = len(servers), servers[-1]["host"]
     (cluster.directory / f"storage-{index}").mkdir()
-    with cluster.config_path.open("a") as config:
-        config.write(
-            f'[[storage]]\nhost = "{host}"\nport = {find_free_port(host)}\nrack = "rack-{index}"\n'
-            f'disks = [{{ path = "storage-{index}/disk-0", size = "{disk_size}" }}]\n'
-        )
+    entry = (
+        f'[[storage]]\nhost = "{host}"\nport = {find_free_port(host)}\nrack = "rack-{index}"\n'
+        f'disks = [{{ path = "storage-{index}/disk-0", size = "{disk_size}" }}]\n'
+    )
+    edit_config(cluster, lambda text: text + entry)
     cluster.control("restart", "--server", index)
 
 
@@ -179,10 +186,6 @@ def test_old_images_of_both_copies_are_served_only_after_accept_loss(start_clust
     cluster.run("disk", "accept-loss", 0)
     cluster.run("status", "--wait", 120)
     assert read_stored_file(cluster, tmp_path) == data
-
-
-def edit_config(cluster, edit):
-    cluster.config_path.write_text(edit(cluster.config_path.read_text()))
 
 
 def test_add_disk_then_drain_and_delete_the_first(start_cluster, tmp_path):
