@@ -59,6 +59,9 @@ class EtcdLauncher {
       // option.
       is_bootstrap |= unlink((member_.directory + ".bootstrap").c_str()) == 0;
       const std::vector<Address> running_peers = ListRunningPeers();
+      // A peer without a quorum delays the next decision by seconds, and may have resolved the doubt.
+      if (std::exchange(running_peer_count_, running_peers.size()) < running_peers.size())
+        WithdrawDoubt("it is checking a member that has started");
       if (const std::optional<Quorum> quorum = FindQuorum(running_peers)) {
         Result<void> joined = JoinQuorum(*quorum);
         if (!joined && joined.error().code != ErrorCode::kUnavailable) return joined;
@@ -133,6 +136,10 @@ class EtcdLauncher {
     return observation;
   }
 
+  void WithdrawDoubt(const std::string& reason) {
+    if (report_.is_in_doubt) Report(reason);
+  }
+
   // Like the other methods that start etcd, returns success if the launcher must observe the cluster again.
   Result<void> JoinQuorum(const Quorum& quorum) {
     const LogMark position = report_.position;
@@ -173,14 +180,14 @@ class EtcdLauncher {
     return action == EtcdStartAction::kStartAsVoter ? RunTrial(/*may_campaign=*/false) : Result<void>();
   }
 
-  Result<void> Bootstrap() const {
+  Result<void> Bootstrap() {
     std::vector<ListedEtcdMember> members(config_.etcd_members.size());
     for (size_t index = 0; index < members.size(); ++index) members[index] = programs_.DescribeMember(index);
     return ExecuteEtcd(
         programs_.BuildInitialCommand("new", members));  // etcd ignores both if it finds a log.
   }
 
-  Result<void> StartAlone() const {
+  Result<void> StartAlone() {
     spdlog::warn("etcd member {} forms a new cluster, because a loss was accepted", report_.index);
     std::vector<std::string> command =
         programs_.BuildInitialCommand("new", {programs_.DescribeMember(report_.index)});
@@ -264,7 +271,8 @@ class EtcdLauncher {
     return ExecuteEtcd(programs_.BuildInitialCommand("existing", members));
   }
 
-  Result<void> ExecuteEtcd(const std::vector<std::string>& command) const {
+  Result<void> ExecuteEtcd(const std::vector<std::string>& command) {
+    WithdrawDoubt("it is starting");  // The metadata servers repeat the last report for seconds.
     FAIRFS_RETURN_IF_ERROR(MarkEtcdDirectoryOriginal(member_.directory));
     return ExecuteProgram(command);
   }
@@ -276,6 +284,7 @@ class EtcdLauncher {
   AdminClient client_;
   EtcdMemberReport report_;
   uint64_t member_id_ = 0;
+  size_t running_peer_count_ = 0;
   TimePoint late_member_deadline_ = Clock::now() + kLateEtcdMemberTimeout;
   Duration leaderless_trial_time_ = kMinLeaderlessTrialTime;
 };

@@ -295,7 +295,7 @@ Result<void> LocalCluster::WaitUntilReady(std::span<const DaemonId> daemons, boo
   // An etcd member of an existing cluster opens its port only once the other daemons let it start.
   if (!is_bootstrap)
     std::erase_if(silent_daemons, [](DaemonId daemon) { return daemon.kind == DaemonKind::kEtcd; });
-  TimePoint doubt_start_time = start_time;
+  std::optional<TimePoint> doubt_start_time;
   for (;; std::this_thread::sleep_for(kPollInterval)) {
     for (const DaemonId daemon : daemons) FAIRFS_RETURN_IF_ERROR(CheckRunning(daemon));
     std::erase_if(silent_daemons, [&](DaemonId daemon) { return IsListening(GetAddress(daemon)); });
@@ -305,9 +305,15 @@ Result<void> LocalCluster::WaitUntilReady(std::span<const DaemonId> daemons, boo
                         GetDaemonName(silent_daemons[0]), GetLogPath(silent_daemons[0]));
     } else if (CountRunning(DaemonKind::kMetadata) != 0 &&
                2 * CountRunning(DaemonKind::kEtcd) > config_.etcd_members.size()) {
+      const TimePoint observation_time = Clock::now();  // The replies may be up to 2 s old on arrival.
       const ConsensusState consensus = ObserveConsensus(client);
-      if (!consensus.is_in_doubt) doubt_start_time = Clock::now();
-      if (Clock::now() - doubt_start_time > kDoubtTimeout) return ReportDoubt(consensus.ListProblems());
+      if (!consensus.is_in_doubt) {
+        doubt_start_time.reset();
+      } else if (!doubt_start_time) {
+        doubt_start_time = observation_time;
+      } else if (observation_time - *doubt_start_time > kDoubtTimeout) {
+        return ReportDoubt(consensus.ListProblems());
+      }
       ready = CheckCaughtUp(consensus, daemons);
       if (ready) {
         const Duration max_heartbeat_age = Clock::now() - start_time;

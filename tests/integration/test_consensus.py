@@ -1,7 +1,9 @@
 """etcd members and metadata servers that return old, empty, damaged or late, and an etcd that fills."""
 import json
 import os
+import re
 import shutil
+import socket
 import subprocess
 from collections.abc import Callable
 from pathlib import Path
@@ -250,6 +252,20 @@ def test_unusable_member_rejoins_a_running_cluster(
     cluster.run("status", "--wait", 120)
     control_daemons(cluster, "kill", etcd=[1])
     assert get_file(cluster, "file") == data
+
+
+def test_etcd_member_that_starts_withdraws_its_doubt(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--servers", 2)
+    cluster.control("kill", "--server", "all")
+    cluster.control("restart", "--metadata", "all", "--etcd", 0, "--no-wait")
+    log_path = cluster.directory / "logs/etcd-0.log"
+    wait_until(lambda: "waits: no majority of the members is up" in log_path.read_text())
+    host, port = cluster.load_config()["etcd"][1]["client_address"].split(":")
+    # Like a member that has started and has no quorum, this accepts connections and never answers.
+    with socket.create_server((host, int(port))):
+        wait_until(lambda: Path(f"/proc/{cluster.get_pid('etcd-0')}/comm").read_text() == "etcd\n")
+    last_reason = re.findall("etcd member 0 waits: (.*)", log_path.read_text())[-1]
+    assert last_reason in ("it is checking a member that has started", "it is starting")
 
 
 def test_metadata_server_that_answers_without_catching_up_is_not_healthy(
