@@ -58,8 +58,14 @@ void FileSeries::RecordWrite(const PlannedRequest& request) {
 
 void FileSeries::CompleteFile(uint32_t file_index) {
   const std::scoped_lock lock(mutex_);
-  if (++files_[file_index].completed_writer_count < writer_count_ || job_.spec.is_preparation) return;
-  background_.Post([this, file_index] { RetirePredecessor(file_index); });
+  ++files_[file_index].completed_writer_count;
+  if (job_.spec.is_preparation) return;
+  // With several requests in flight, a file may complete while its predecessor is still being written.
+  for (auto file = files_.find(completed_end_);
+       file != files_.end() && file->second.completed_writer_count == writer_count_;
+       file = files_.find(++completed_end_)) {
+    background_.Post([this, index = completed_end_] { RetirePredecessor(index); });
+  }
 }
 
 void FileSeries::VerifyRemainingFiles() {

@@ -6,8 +6,8 @@
 
 namespace fairfs {
 
-// When every writer has completed file i, a background task verifies a sample of file i - 1 and deletes it.
-// Readers and overwriters use only file 0. Thread-safe.
+// When every writer has completed the files up to i, a background task verifies a sample of file i - 1 and
+// deletes it. Readers and overwriters use only file 0. Thread-safe.
 class FileSeries {
  public:
   // `writer_count` counts this worker's processes. Blocking calls on `client` run on `background`.
@@ -53,6 +53,7 @@ class FileSeries {
   std::mutex mutex_;
   SplitMixRandom random_;
   std::map<uint32_t, FileState> files_;
+  uint32_t completed_end_ = 0;  // Every writer has completed each file below this index.
   std::atomic<uint32_t> writable_end_;
   std::multimap<uint32_t, Task> waiters_;
 };

@@ -125,6 +125,14 @@ def test_run_leaves_only_results(output_directory):
     }
 
 
+def test_files_that_complete_out_of_order_are_verified_before_deletion(tmp_path):
+    # Each request is a whole file, so later files overtake those on the paused server.
+    job = format_job("small", "write", "segmented", files="per_process", queue_depth=8, file_size="47008B")
+    workload = write_workload(tmp_path, job, format_fault(0.5, "pause", 1), format_fault(1, "resume", 1))
+    run_fairfs("bench", "run", workload, "--output", tmp_path, "--disk-dir", tmp_path)
+    assert read_jobs(tmp_path)["small"]["totals"]["sample_count"] > 0
+
+
 def test_faults_cause_no_wrong_answer(tmp_path):
     workload = write_workload(
         tmp_path,
