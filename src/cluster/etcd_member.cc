@@ -191,8 +191,12 @@ class EtcdLauncher {
     spdlog::warn("etcd member {} forms a new cluster, because a loss was accepted", report_.index);
     std::vector<std::string> command =
         programs_.BuildInitialCommand("new", {programs_.DescribeMember(report_.index)});
-    if (!report_.has_log) FAIRFS_RETURN_IF_ERROR(RetireEtcdLog(member_.directory));
-    if (report_.has_log) command.emplace_back("--force-new-cluster");
+    if (report_.has_log) {
+      FAIRFS_RETURN_IF_ERROR(CommitEtcdWal(member_.directory, config_.name));
+      command.emplace_back("--force-new-cluster");
+    } else {
+      FAIRFS_RETURN_IF_ERROR(RetireEtcdLog(member_.directory));
+    }
     return ExecuteEtcd(command);
   }
 

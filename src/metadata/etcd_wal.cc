@@ -2,12 +2,16 @@
 // padding, whose count is in the top byte of the size. Zeros follow the last frame.
 #include "metadata/etcd_wal.h"
 
+#include <absl/strings/numbers.h>
+
 #include <algorithm>
 #include <filesystem>
 #include <fstream>
 #include <map>
+#include <sstream>
 
 #include "common/checksum.h"
+#include "common/file_io.h"
 #include "metadata/etcd_connection.h"
 
 namespace fairfs {
@@ -16,7 +20,16 @@ namespace {
 using etcdserverpb::WalRecord;
 
 constexpr uint64_t kMaxRecordSize = 10 * kMiB;  // etcd's own limit.
+constexpr uint64_t kMaxFileSize = kGiB;         // etcd starts the next file at 64 MB.
 constexpr uint64_t kSectorSize = 512;
+
+struct WalFile {
+  EtcdWalSummary summary;
+  etcdserverpb::RaftState state;
+  uint64_t last_raft_index = 0;  // Zero if the file has no entry.
+  uint64_t intact_size = 0;      // Excludes a torn tail.
+  uint32_t checksum = 0;         // At `intact_size`.
+};
 
 // An interrupted write leaves whole sectors of the preallocated file unwritten.
 bool HasUnwrittenSector(std::string_view frame, uint64_t offset) {
@@ -41,13 +54,11 @@ LogMark FindAppendedHead(const etcdserverpb::RaftEntry& entry, const std::string
   return {};
 }
 
-}  // namespace
-
-Result<EtcdWalSummary> ParseEtcdWalFile(std::istream& input, std::string_view cluster_name) {
+Result<WalFile> ParseFile(std::istream& input, std::string_view cluster_name) {
   const std::string head_key = EtcdKeys(cluster_name).GetHeadKey();
-  EtcdWalSummary summary;
+  WalFile file;
+  EtcdWalSummary& summary = file.summary;
   std::map<uint64_t, LogMark> heads;  // By Raft index.
-  uint32_t checksum = 0;
   uint64_t offset = 0;
   std::string frame;
   for (uint64_t header = 0; input.read(reinterpret_cast<char*>(&header), sizeof(header)) && header != 0;
@@ -60,11 +71,14 @@ Result<EtcdWalSummary> ParseEtcdWalFile(std::istream& input, std::string_view cl
     if (!input.read(frame.data(), static_cast<std::streamsize>(frame.size()))) break;
     WalRecord record;
     const bool is_parsed = record.ParseFromArray(frame.data(), static_cast<int>(size));
-    checksum = record.type() == WalRecord::CRC ? record.crc() : ComputeChecksum(record.data(), checksum);
+    const uint32_t checksum =
+        record.type() == WalRecord::CRC ? record.crc() : ComputeChecksum(record.data(), file.checksum);
     if (!is_parsed || checksum != record.crc()) {
       if (HasUnwrittenSector(frame, offset)) break;
       return MakeError(ErrorCode::kCorrupt, "the record at offset {} is damaged", offset);
     }
+    file.checksum = checksum;
+    file.intact_size = offset + frame.size();
     etcdserverpb::WalMetadata metadata;
     etcdserverpb::RaftEntry entry;
     if (record.type() == WalRecord::METADATA && metadata.ParseFromString(record.data())) {
@@ -72,13 +86,31 @@ Result<EtcdWalSummary> ParseEtcdWalFile(std::istream& input, std::string_view cl
     } else if (record.type() == WalRecord::ENTRY && entry.ParseFromString(record.data())) {
       heads.erase(heads.lower_bound(entry.index()), heads.end());  // A new Raft leader has replaced them.
       heads[entry.index()] = FindAppendedHead(entry, head_key);
+      file.last_raft_index = entry.index();
+    } else if (record.type() == WalRecord::STATE && !file.state.ParseFromString(record.data())) {
+      return MakeError(ErrorCode::kCorrupt, "the record at offset {} is no Raft state", offset);
     }
   }
   if (summary.member_id == 0) return MakeError(ErrorCode::kCorrupt, "the file names no member");
   for (const auto& [raft_index, head] : heads) {
     if (head.index > summary.position.index) summary.position = head;
   }
-  return summary;
+  return file;
+}
+
+std::string EncodeFrame(const WalRecord& record) {
+  const std::string bytes = record.SerializeAsString();
+  const uint64_t padding_size = -bytes.size() % 8;
+  const uint64_t header = bytes.size() | (padding_size == 0 ? 0 : (0x80 | padding_size) << 56);
+  return Encode(header) + bytes + std::string(padding_size, 0);
+}
+
+}  // namespace
+
+Result<EtcdWalSummary> ParseEtcdWalFile(std::istream& input, std::string_view cluster_name) {
+  const Result<WalFile> file = ParseFile(input, cluster_name);
+  if (!file) return ForwardError(file);
+  return file->summary;
 }
 
 std::vector<std::string> ListEtcdWalFiles(const std::string& directory) {
@@ -102,6 +134,32 @@ Result<EtcdWalSummary> ReadEtcdWal(const std::string& directory, std::string_vie
     if (summary->position.index != 0) break;
   }
   return summary;
+}
+
+Result<void> CommitEtcdWal(const std::string& directory, std::string_view cluster_name) {
+  const std::vector<std::string> paths = ListEtcdWalFiles(directory);
+  if (paths.empty()) return MakeError(ErrorCode::kNotFound, "{} holds no log", directory);
+  const std::string& path = paths.back();
+  Result<std::string> contents = ReadSmallFile(path, kMaxFileSize);
+  if (!contents) return ForwardError(contents);
+  std::istringstream input(*contents);
+  Result<WalFile> file = ParseFile(input, cluster_name);
+  if (!file) return MakeError(ErrorCode::kCorrupt, "{}: {}", path, file.error().message);
+  // A file is named SEQUENCE-INDEX.wal, where INDEX follows the last entry of the earlier files.
+  const std::string stem = std::filesystem::path(path).stem();
+  if (uint64_t first_index = 0; file->last_raft_index == 0 &&
+                                absl::SimpleHexAtoi(stem.substr(stem.find('-') + 1), &first_index) &&
+                                first_index != 0) {
+    file->last_raft_index = first_index - 1;
+  }
+  if (file->state.commit() >= file->last_raft_index) return {};
+  file->state.set_commit(file->last_raft_index);
+  WalRecord record;
+  record.set_type(WalRecord::STATE);
+  record.set_data(file->state.SerializeAsString());
+  record.set_crc(ComputeChecksum(record.data(), file->checksum));
+  contents->resize(file->intact_size);
+  return ReplaceFile(path, *contents + EncodeFrame(record));
 }
 
 }  // namespace fairfs

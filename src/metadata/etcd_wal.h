@@ -1,4 +1,4 @@
-// Reads the write-ahead log of a stopped etcd member, which etcd has no command for.
+// Reads and commits the write-ahead log of a stopped etcd member, which etcd has no command for.
 #pragma once
 
 #include <istream>
@@ -22,5 +22,10 @@ std::vector<std::string> ListEtcdWalFiles(const std::string& directory);
 
 // Summarizes the whole log in `directory`. Returns kNotFound if there is none.
 Result<EtcdWalSummary> ReadEtcdWal(const std::string& directory, std::string_view cluster_name);
+
+// Marks every entry of the log in `directory` as committed, which must precede --force-new-cluster. That
+// option drops the entries above the recorded commit index, although the member's database may hold their
+// effects. Members that join later replay the log, so their databases would differ from it forever.
+Result<void> CommitEtcdWal(const std::string& directory, std::string_view cluster_name);
 
 }  // namespace fairfs

@@ -3,8 +3,10 @@ import json
 import os
 import re
 import shutil
+import signal
 import socket
 import subprocess
+import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -56,9 +58,9 @@ def list_member_ids(cluster: Cluster, index: int) -> set[str]:
     return {line.split(",")[0] for line in run_etcdctl(cluster, index, "member", "list").splitlines()}
 
 
-def list_log_indexes(cluster: Cluster) -> list[int]:
+def list_log_indexes(cluster: Cluster, member_index: int = 0) -> list[int]:
     prefix = f"/fairfs/{cluster.load_config()['name']}/log/"
-    keys = run_etcdctl(cluster, 0, "get", "--keys-only", "--prefix", prefix).split()
+    keys = run_etcdctl(cluster, member_index, "get", "--keys-only", "--prefix", prefix).split()
     return [int(key.removeprefix(prefix)) for key in keys]
 
 
@@ -152,6 +154,9 @@ def test_accepted_loss_replaces_a_majority_of_empty_members(
 ) -> None:
     cluster = start_cluster("--servers", 2)
     data = put_file(cluster, "file")
+    for index in range(3):
+        os.kill(cluster.get_pid(f"metadata-{index}"), signal.SIGTERM)
+    time.sleep(0.5)  # etcd stores the effect of the last entry, but not that the entry is committed.
     cluster.control("down")
     for index in empty_members:
         shutil.rmtree(cluster.directory / f"etcd-{index}")
@@ -159,6 +164,7 @@ def test_accepted_loss_replaces_a_majority_of_empty_members(
     cluster.run("metadata", "accept-loss")
     assert get_file(cluster, "file") == data
     cluster.run("status", "--wait", 120)
+    assert all(max(list_log_indexes(cluster, index)) >= 1 << 32 for index in range(3))
 
 
 def test_old_metadata_directories_wait_for_the_only_current_one(
