@@ -25,7 +25,7 @@
 namespace fairfs {
 namespace {
 
-constexpr size_t kFileSize = 4 * kKiB;
+constexpr size_t kFileSize = kKiB;
 constexpr uint32_t kRereadInterval = 20;  // In files.
 constexpr Duration kOpenInterval = 10ms;
 

@@ -144,7 +144,7 @@ class ModelJob {
     for (Task& waiter : std::exchange(rotation_waiters_, {})) executor_.Post(std::move(waiter));
     if (file_index == 0) return;
     process.client->CallMetadata(RemoveRequest{{}, GetPath(process, file_index - 1)}, {},
-                                 [](const Result<EmptyReply>&) {});
+                                 [](const Result<RemoveReply>&) {});
   }
 
   void IssueRequest(Process& process, const PlannedRequest& request, TimePoint time) {

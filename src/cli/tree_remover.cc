@@ -56,7 +56,7 @@ class TreeRemover {
   Result<void> RemoveEntry(std::shared_ptr<Entry> entry, FileId id = {}) {
     if (entry->is_directory) FAIRFS_RETURN_IF_ERROR(AddChildren(entry, id));
     for (; entry != nullptr && --entry->pending_count == 0; entry = std::move(entry->parent)) {
-      const Result<EmptyReply> removed =
+      const Result<RemoveReply> removed =
           runtime_.CallMetadata(RemoveRequest{.path = entry->name, .is_directory = entry->is_directory});
       if (!removed) return AddPathToError(BuildPath(*entry), Result<void>(ForwardError(removed)));
     }

@@ -22,7 +22,7 @@ struct ClientCoreOptions {
   // payload before the call completes and that implements Transport::DetachPayloads.
   bool is_zero_copy = false;
   uint64_t max_read_ahead_bytes = 8 * kGiB;  // For all files. Zero turns LogOrderReader off.
-  bool closes_in_background = false;  // No caller waits for FileHandle::Close.
+  bool closes_in_background = false;         // No caller waits for FileHandle::Close.
 };
 
 // Returns $FAIRFS_READ_AHEAD, or else a quarter of the available memory.
@@ -37,6 +37,8 @@ class FileHandle {
   // As of the open.
   virtual const FileAttributes& GetAttributes() const = 0;
   virtual bool IsCreated() const = 0;
+  // See DirectoryGrant.
+  virtual const std::optional<FileAttributes>& GetDirectoryAttributes() const = 0;
   // Returns the size in the file's kWriteBehindAttribute, which applies only if the caller then sets it.
   virtual std::optional<uint64_t> GetWriteBehindSetting() const = 0;
   // Replaces the `write_behind_bytes` of the open.

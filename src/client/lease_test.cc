@@ -81,6 +81,28 @@ TEST_F(LeaseTest, MissingNameIsCoveredByLeaseOnDirectory) {
   EXPECT_EQ(cache.notices, std::vector{NoticeKind::kRevokeInode});
 }
 
+TEST_F(LeaseTest, HolderKeepsCurrentDirectoryLeaseThroughOwnChange) {
+  const LeaseEpoch epoch = leases.CreateTicket().epoch;
+  const auto look_up = [&] {
+    return DirectoryGrant{
+        epoch,
+        Call(second, LookUpRequest{.epoch = epoch, .base = kRootDirectory}).value().leases.grant_number};
+  };
+  const auto remove = [&](const std::string& name, const DirectoryGrant& grant) {
+    return Call(second, RemoveRequest{.path = {.path = name}, .directory_grant = grant}).value().directory;
+  };
+  for (const char* name : {"a", "b"}) ASSERT_OK(Close(*Open(first, name)));
+  const DirectoryGrant old_grant = look_up();
+  EXPECT_EQ(remove("a", old_grant).value_or(FileAttributes()).size, 2);
+  EXPECT_TRUE(cache.notices.empty());
+  look_up();
+  EXPECT_FALSE(remove("b", old_grant));
+  EXPECT_EQ(cache.notices.size(), 1);
+  EXPECT_TRUE(remove("file", look_up()));
+  ASSERT_OK(Call(first, MakeNodeRequest{.path = {.path = "new"}}));
+  EXPECT_EQ(cache.notices.size(), 2);
+}
+
 TEST_F(LeaseTest, ContendedInodeIsNotLeasedUntilChangesStop) {
   CountGrantedInodeLeases(second);
   MeasureModeChange();

@@ -23,6 +23,7 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
         context_(access_.file->context),
         attributes_(reply.file.attributes),
         is_created_(reply.is_created),
+        directory_attributes_(reply.directory),
         contents_grant_number_(contents_grant_number),
         write_behind_setting_(reply.write_behind_bytes),
         write_behind_bytes_(write_behind_bytes),
@@ -31,6 +32,9 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
 
   const FileAttributes& GetAttributes() const override { return attributes_; }
   bool IsCreated() const override { return is_created_; }
+  const std::optional<FileAttributes>& GetDirectoryAttributes() const override {
+    return directory_attributes_;
+  }
   std::optional<uint64_t> GetWriteBehindSetting() const override { return write_behind_setting_; }
   void SetWriteBehindBytes(uint64_t byte_count) override { write_behind_bytes_ = byte_count; }
   FileStatistics GetStatistics() const override { return access_.handle->source().statistics; }
@@ -390,6 +394,7 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
   ClientContext& context_;
   const FileAttributes attributes_;
   const bool is_created_;
+  const std::optional<FileAttributes> directory_attributes_;
   const uint64_t contents_grant_number_;
   const std::optional<uint64_t> write_behind_setting_;
   uint64_t write_behind_bytes_;

@@ -167,9 +167,13 @@ void Create(fuse_req_t raw_request, fuse_ino_t parent, const char* name, mode_t 
         OpenRequest open = BuildOpenRequest(request, path, flags, settings);
         open.create = true;
         open.mode = mode & ALLPERMS;
-        request.mount().metadata.Erase(path.base);
+        const DirectoryChange change = request.mount().files.BeginDirectoryChange(path.base);
+        open.directory_grant = change.grant;
         OpenHandle(request, std::move(open), flags, settings,
-                   [flags](const KernelRequest& self, const std::shared_ptr<MountHandle>& handle) {
+                   [flags, change, name = path.path](const KernelRequest& self,
+                                                     const std::shared_ptr<MountHandle>& handle) {
+                     self.mount().metadata.FinishChange(change, name, handle->id,
+                                                        handle->file->GetDirectoryAttributes());
                      ReplyCreated(self, handle, handle->file->IsCreated() || (flags & O_TRUNC) != 0);
                    });
       });

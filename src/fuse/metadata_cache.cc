@@ -92,6 +92,7 @@ std::shared_ptr<CachedInode> MetadataCache::Insert(const LeaseTicket& ticket, co
   const FileId file{attributes.inode};
   const auto lease = std::ranges::lower_bound(leases.files, file, {}, &InodeLease::file);
   if (lease == leases.files.end() || lease->file != file ||
+      ticket.time <= change_times_[file.value % change_times_.size()] ||
       !leases_.IsGrantCurrent(ticket, file, NoticeKind::kRevokeInode)) {
     return nullptr;
   }
@@ -110,8 +111,49 @@ std::shared_ptr<CachedInode> MetadataCache::Insert(const LeaseTicket& ticket, co
 }
 
 void MetadataCache::InsertName(CachedInode& directory, const std::string& name, FileId file) {
-  if (directory.names.insert_or_assign(name, file).second)
-    Charge(directory, name.size() + kNameOverheadBytes);
+  if (name == "." || name == "..") return;
+  const auto [entry, is_new] = directory.names.try_emplace(name);
+  if (is_new) Charge(directory, name.size() + kNameOverheadBytes);
+  if (std::exchange(entry->second, file) != FileId{}) --directory.entry_count;
+  if (file != FileId{}) ++directory.entry_count;
+}
+
+DirectoryChange MetadataCache::BeginChange(FileId directory) {
+  const std::shared_ptr<CachedInode> inode = Find(directory);
+  Erase(directory);
+  if (!inode) return {};
+  change_times_[directory.value % change_times_.size()] = executor_.GetTime();
+  const LeaseTicket ticket = leases_.CreateTicket();
+  return {{ticket.epoch, inode->grant_number}, ticket, inode};
+}
+
+void MetadataCache::FinishChange(const DirectoryChange& change, const std::string& name, FileId file,
+                                 const std::optional<FileAttributes>& attributes) {
+  if (!change.directory || !attributes) return;
+  CachedInode& old = *change.directory;
+  const FileId id{attributes->inode};
+  if (inodes_.contains(id) || !leases_.IsGrantCurrent(change.ticket, id, NoticeKind::kRevokeInode)) return;
+  // A new object, because replies that were requested for the old one must not extend this one.
+  CachedInode& directory = *(inodes_[id] = std::make_shared<CachedInode>(
+                                 CachedInode{.attributes = *attributes,
+                                             .lease = old.lease,
+                                             .names = std::move(old.names),
+                                             .entry_count = old.entry_count,
+                                             .miss_count = old.miss_count,
+                                             .extended_attributes = std::move(old.extended_attributes),
+                                             .grant_number = old.grant_number,
+                                             .use_time = executor_.GetTime(),
+                                             .position = use_order_.insert(use_order_.end(), id)}));
+  Charge(directory, old.byte_count);
+  InsertName(directory, name, file);
+  size_t freed_byte_count = 0;
+  for (const ListedName& listed : old.listing) freed_byte_count += listed.name.size() + kNameOverheadBytes;
+  // Otherwise a directory of temporary files would collect all their names.
+  if (file == FileId{} && directory.names.erase(name) != 0)
+    freed_byte_count += name.size() + kNameOverheadBytes;
+  directory.byte_count -= freed_byte_count;
+  byte_count_ -= freed_byte_count;
+  Evict();
 }
 
 void MetadataCache::RecordMiss(const MetadataCaller& caller, const std::shared_ptr<CachedInode>& directory) {
@@ -121,6 +163,7 @@ void MetadataCache::RecordMiss(const MetadataCaller& caller, const std::shared_p
       entry_count > kMaxPrefetchedEntryCount || std::exchange(directory->is_prefetching, true)) {
     return;
   }
+  directory->miss_count = 0;
   PrefetchListing(caller.build_context(), directory);
 }
 
@@ -141,7 +184,9 @@ void MetadataCache::LookUp(const MetadataCaller& caller, FileId base, const std:
     if (name.empty()) return done(inode->attributes);
     const auto entry = inode->names.find(name);
     if (entry == inode->names.end()) {
-      if (inode->is_listing_complete) return done(MakeMissingNameError());
+      // The size of a directory is its number of entries.
+      if (inode->attributes.type == FileType::kDirectory && inode->entry_count == inode->attributes.size)
+        return done(MakeMissingNameError());
     } else if (entry->second == FileId{}) {
       return done(MakeMissingNameError());
     } else if (const std::shared_ptr<CachedInode> child = Find(entry->second)) {

@@ -5,6 +5,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <array>
 #include <list>
 #include <map>
 
@@ -24,6 +25,7 @@ struct CachedInode {
   FileAttributes attributes;
   InodeLease lease;
   absl::flat_hash_map<std::string, FileId> names;  // Zero for a missing name.
+  uint64_t entry_count = 0;                        // Of `names` that exist, without "." and "..".
   std::vector<ListedName> listing;                 // Its beginning, with "." and "..".
   bool is_listing_complete = false;
   std::vector<uint32_t> name_order;  // Indexes of `listing`, built on demand.
@@ -36,6 +38,13 @@ struct CachedInode {
   size_t byte_count = 0;
   TimePoint use_time;
   std::list<FileId>::iterator position;
+};
+
+// A create or a removal by this mount, in progress.
+struct DirectoryChange {
+  DirectoryGrant grant;  // For the request.
+  LeaseTicket ticket;
+  std::shared_ptr<CachedInode> directory;  // As it was before. May be null.
 };
 
 // Who a request is for. The context is built only if a request must be sent.
@@ -57,6 +66,12 @@ class MetadataCache {
   // Drops the inode, for a notice or because a reply has shown that one is on its way.
   void Erase(FileId file);
   void Clear();
+
+  // Takes `directory` out of the cache, so that no notice is needed for one change of an entry.
+  DirectoryChange BeginChange(FileId directory);
+  // Puts it back with `name` set to `file`, or missing if that is zero. `attributes` are from the reply.
+  void FinishChange(const DirectoryChange& change, const std::string& name, FileId file,
+                    const std::optional<FileAttributes>& attributes);
 
   // The size is a lower bound unless `is_size_exact` is set. An empty `name` means `base` itself.
   void LookUp(const MetadataCaller& caller, FileId base, const std::string& name,
@@ -85,6 +100,8 @@ class MetadataCache {
   absl::flat_hash_map<FileId, std::shared_ptr<CachedInode>> inodes_;
   std::list<FileId> use_order_;  // The least recently used is first.
   size_t byte_count_ = 0;
+  // Of the last BeginChange. Replies to earlier requests are out of date. Directories share these.
+  std::array<TimePoint, 1021> change_times_{};
 };
 
 }  // namespace fairfs

@@ -170,6 +170,17 @@ void MakeSpecialNode(fuse_req_t request, fuse_ino_t parent, const char* name, mo
            "", device_number);
 }
 
+void Remove(fuse_req_t raw_request, const PathReference& name, bool is_directory) {
+  const KernelRequest request(raw_request);
+  const DirectoryChange change = request.mount().files.BeginDirectoryChange(name.base);
+  request.CallMetadata(
+      RemoveRequest{.path = name, .is_directory = is_directory, .directory_grant = change.grant},
+      [change, name](const KernelRequest& self, const RemoveReply& reply) {
+        self.mount().metadata.FinishChange(change, name.path, FileId{}, reply.directory);
+        self.ReplyError(0);
+      });
+}
+
 void Rename(fuse_req_t request, fuse_ino_t parent, const char* name, fuse_ino_t new_parent,
             const char* new_name, unsigned flags) {
   RenameRequest rename{.source = {GetFileId(parent), name}, .destination = {GetFileId(new_parent), new_name}};
@@ -229,11 +240,10 @@ void AddNamespaceOperations(fuse_lowlevel_ops& operations) {
     MakeNode(request, parent, name, FileType::kSymlink, ACCESSPERMS, target);
   };
   operations.unlink = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
-    KernelRequest(request).CallMetadata(RemoveRequest{.path = {GetFileId(parent), name}});
+    Remove(request, {GetFileId(parent), name}, /*is_directory=*/false);
   };
   operations.rmdir = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
-    KernelRequest(request).CallMetadata(
-        RemoveRequest{.path = {GetFileId(parent), name}, .is_directory = true});
+    Remove(request, {GetFileId(parent), name}, /*is_directory=*/true);
   };
   operations.link = [](fuse_req_t request, fuse_ino_t node, fuse_ino_t parent, const char* name) {
     const PathReference path{GetFileId(parent), name};

@@ -96,6 +96,14 @@ Duration OpenFileTable::GrantEntryTimeout(uint32_t thread_id, const PathReferenc
   return kKernelTimeout;
 }
 
+DirectoryChange OpenFileTable::BeginDirectoryChange(FileId directory) {
+  DirectoryChange change = metadata_.BeginChange(directory);
+  // Only a notice waits for the kernel's entries.
+  if (!change.directory || entry_replies_.contains(directory)) return {};
+  InvalidateAttributes(context_.agent.device(), directory.value);
+  return change;
+}
+
 void OpenFileTable::WaitForEntryTimeouts(FileId directory, Task done) {
   const auto entry = entry_replies_.find(directory);
   if (entry == entry_replies_.end()) return done();

@@ -47,6 +47,9 @@ class OpenFileTable final : public LeaseCache {
   // The same for the entry `name` of `directory`, in a reply to the thread that must be sent in this task.
   Duration GrantEntryTimeout(uint32_t thread_id, const PathReference& name, const FileAttributes& attributes);
 
+  // As MetadataCache::BeginChange, for the kernel's caches too.
+  DirectoryChange BeginDirectoryChange(FileId directory);
+
   // Whether this mount has all of the file's writable handles, as far as the cache knows.
   bool IsOnlyWriter(FileId file);
   // Another client cannot open the file for writing until the result has been destroyed, or the lease

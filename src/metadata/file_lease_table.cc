@@ -74,6 +74,7 @@ void FileLeaseTable::BeginRequest(MessageType type, const RequestId& id) {
 }
 
 std::shared_ptr<NoticeBarrier> FileLeaseTable::EndRequest() {
+  retained_directory_ = {};
   const RequestId id = std::exchange(request_, std::nullopt).value_or(RequestId());
   if (request_barrier_ && id.sequence != 0) mutation_barriers_[{id.client, id.sequence}] = request_barrier_;
   return std::move(request_barrier_);
@@ -82,6 +83,7 @@ std::shared_ptr<NoticeBarrier> FileLeaseTable::EndRequest() {
 Result<OpenReply> FileLeaseTable::Execute(Operation& operation, const OpenRequest& request) {
   Result<OpenReply> reply = fairfs::Execute(operation, request);
   if (!reply || operation.transaction.IsAborted()) return reply;
+  reply->directory = RetainDirectoryLease(operation, request.path.base, request.directory_grant);
   // A holder's cached data and exact size assume that nobody else writes.
   if (request.is_writable) NotifyOthers(FileId{reply->file.attributes.inode}, LeaseKind::kContents);
   if (request.lease_epoch == 0) return reply;
@@ -105,6 +107,12 @@ Result<OpenReply> FileLeaseTable::Execute(Operation& operation, const OpenReques
       !HasOtherWriter(id, holder->client, inode->writer_count - (request.is_writable ? 1 : 0),
                       inode->writer_loss_time);
   if (grant.has_contents) AddLease(*holder, *inode, LeaseKind::kContents, {grant.number});
+  return reply;
+}
+
+Result<RemoveReply> FileLeaseTable::Execute(Operation& operation, const RemoveRequest& request) {
+  Result<RemoveReply> reply = fairfs::Execute(operation, request);
+  if (reply) reply->directory = RetainDirectoryLease(operation, request.path.base, request.directory_grant);
   return reply;
 }
 
@@ -353,12 +361,25 @@ void FileLeaseTable::HandleInodeWrite(FileId id, const std::optional<std::string
   for (const auto& [holder, kind] : ended_leases) RemoveLease(*holder, id, kind);
 }
 
+std::optional<FileAttributes> FileLeaseTable::RetainDirectoryLease(Operation& operation, FileId directory,
+                                                                   const DirectoryGrant& grant) {
+  LeaseHolder* holder = FindHolder(operation, grant.epoch);
+  const Lease* lease = holder == nullptr ? nullptr : FindLease(*holder, directory, LeaseKind::kInode);
+  if (lease == nullptr || lease->grant_number != grant.number || lease->notice_sequence != 0)
+    return std::nullopt;
+  const Result<Inode> inode = LoadInode(operation.transaction, directory);
+  if (!inode) return std::nullopt;
+  retained_directory_ = directory;
+  return inode->GetAttributes();
+}
+
 void FileLeaseTable::RevokeInodeLeases(FileId id) {
   if (contended_files_[1].contains(id) || HasOtherHolder(id, LeaseKind::kInode))
     contended_files_[0].insert(id);
   const auto file = files_.find(id);
   if (file == files_.end()) return;
   for (auto& [holder, lease] : file->second[LeaseKind::kInode]) {
+    if (id == retained_directory_ && request_ && holder->client == request_->client) continue;
     const bool is_new_notice = lease.notice_sequence == 0;
     Notify(*holder, id, LeaseKind::kInode, lease);
     if (!is_new_notice) continue;

@@ -28,6 +28,7 @@ class FileLeaseTable final : private LeaseHolders::Observer {
   std::shared_ptr<NoticeBarrier> EndRequest();
 
   Result<OpenReply> Execute(Operation& operation, const OpenRequest& request);
+  Result<RemoveReply> Execute(Operation& operation, const RemoveRequest& request);
   Result<LeaseGrant> Execute(Operation& operation, const AcquireLeaseRequest& request);
   Result<DrainWritesReply> Execute(Operation& operation, const DrainWritesRequest& request);
   Result<LookUpReply> Execute(Operation& operation, const LookUpRequest& request);
@@ -67,6 +68,9 @@ class FileLeaseTable final : private LeaseHolders::Observer {
   void HandleInodeWrite(FileId id, const std::optional<std::string>& value);
   // Delays a request that reads a changed inode while a holder may still serve the old one.
   void HandleRead(std::string_view key);
+  // Exempts the requester's lease `grant` from this request's notices, and returns the new attributes.
+  std::optional<FileAttributes> RetainDirectoryLease(Operation& operation, FileId directory,
+                                                     const DirectoryGrant& grant);
   void RevokeInodeLeases(FileId id);
   // Notifies the holders of `kind` other than the requester. Returns false if there are none.
   bool NotifyOthers(FileId id, LeaseKind kind);
@@ -103,6 +107,7 @@ class FileLeaseTable final : private LeaseHolders::Observer {
 
   std::optional<RequestId> request_;
   bool is_namespace_request_ = false;
+  FileId retained_directory_;
   std::shared_ptr<NoticeBarrier> request_barrier_;
   absl::flat_hash_map<std::pair<ClientId, uint64_t>, std::shared_ptr<NoticeBarrier>> mutation_barriers_;
   LeaseHolders holders_;

@@ -130,7 +130,7 @@ Result<FileAttributes> Execute(Operation& operation, const MakeNodeRequest& requ
   return inode->GetAttributes();
 }
 
-Result<EmptyReply> Execute(Operation& operation, const RemoveRequest& request) {
+Result<RemoveReply> Execute(Operation& operation, const RemoveRequest& request) {
   Result<ResolvedPath> path = ResolveEntry(operation, request.path);
   if (!path) return ForwardError(path);
   std::optional<Inode>& inode = path->inode;
@@ -139,7 +139,7 @@ Result<EmptyReply> Execute(Operation& operation, const RemoveRequest& request) {
   FAIRFS_RETURN_IF_ERROR(CheckRemovable(*inode, request.is_directory, request.path.path));
   RemoveEntry(operation.transaction, path->directory, path->name, *inode);
   DropLink(operation.transaction, *inode);
-  return EmptyReply();
+  return RemoveReply();
 }
 
 Result<EmptyReply> Execute(Operation& operation, const RenameRequest& request) {

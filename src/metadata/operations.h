@@ -7,7 +7,7 @@ namespace fairfs {
 
 // namespace_operations.cc
 Result<FileAttributes> Execute(Operation& operation, const MakeNodeRequest& request);
-Result<EmptyReply> Execute(Operation& operation, const RemoveRequest& request);
+Result<RemoveReply> Execute(Operation& operation, const RemoveRequest& request);
 Result<EmptyReply> Execute(Operation& operation, const RenameRequest& request);
 Result<FileAttributes> Execute(Operation& operation, const LinkRequest& request);
 Result<ReadLinkReply> Execute(Operation& operation, const ReadLinkRequest& request);

@@ -155,7 +155,7 @@ class TestClient : public RetryingClient {
   Result<FileAttributes> MakeFile(const std::string& path, uint32_t mode = 0644) {
     return Call(MakeNodeRequest{.path = {.path = path}, .type = FileType::kRegular, .mode = mode});
   }
-  Result<EmptyReply> Unlink(const std::string& path) { return Call(RemoveRequest{.path = {.path = path}}); }
+  Result<RemoveReply> Unlink(const std::string& path) { return Call(RemoveRequest{.path = {.path = path}}); }
   Result<OpenReply> OpenForWriting(const std::string& path) {
     return Call(OpenRequest{.path = {.path = path}, .is_writable = true, .create = true});
   }

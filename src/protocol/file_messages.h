@@ -38,6 +38,7 @@ struct OpenReply {
   FileView file;  // With the first few allocated segments. Segment 0 is absent if no disk was available.
   LeaseGrant lease;
   std::optional<uint64_t> write_behind_bytes;  // From kWriteBehindAttribute, if the handle is writable.
+  std::optional<FileAttributes> directory;     // See DirectoryGrant.
 };
 
 // Opens a regular file (kIsDirectory for a directory). The handle keeps an unlinked file alive. While a
@@ -59,6 +60,7 @@ struct OpenRequest {
   uint32_t umask = 0;                  // Ignored in a directory with a default ACL.
   bool keeps_access_time = false;      // As O_NOATIME.
   LeaseEpoch lease_epoch = 0;          // Asks for the kContents and kWrite leases that conflict with none.
+  DirectoryGrant directory_grant;
 };
 
 inline constexpr Duration kAccessTimeResolution = 24h;

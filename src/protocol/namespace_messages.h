@@ -35,13 +35,27 @@ struct MakeNodeRequest {
   uint32_t umask = 0;  // Ignored in a directory with a default ACL.
 };
 
+// Names the sender's lease on the directory that a request changes. If that lease is in force, the sender
+// keeps it without a notice, and the reply has the directory's new attributes. Zeros name no lease.
+struct DirectoryGrant {
+  static constexpr size_t kRequiredFieldCount = 2;
+
+  uint64_t epoch = 0;
+  uint64_t number = 0;
+};
+
+struct RemoveReply {
+  std::optional<FileAttributes> directory;  // See DirectoryGrant.
+};
+
 // Serves unlink and rmdir.
 struct RemoveRequest {
-  FAIRFS_METADATA_REQUEST(502, EmptyReply, true);
+  FAIRFS_METADATA_REQUEST(502, RemoveReply, true);
 
   RequestContext context;
   PathReference path;
   bool is_directory = false;
+  DirectoryGrant directory_grant;
 };
 
 struct RenameRequest {

@@ -5,6 +5,7 @@ import random
 import tempfile
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -151,15 +152,48 @@ def test_files_that_are_read_in_order_are_read_ahead(mounts: list[Path]) -> None
     wait_until(read_with_few_misses)
 
 
-def test_create_takes_four_metadata_requests(mounts: list[Path]) -> None:
-    """They are the directory's attributes, the missing name, the open and the close."""
-    wait_until_cached(mounts[0], "ls")
-    directory = os.open(mounts[0], os.O_PATH)
-    with count_requests(mounts[0]) as counts:
-        for index in range(100):
-            os.close(os.open(str(index), os.O_CREAT | os.O_WRONLY, dir_fd=directory))
-    os.close(directory)
-    assert counts["metadata"] < 450
+def test_create_takes_two_metadata_requests(mounts: list[Path]) -> None:
+    """They are the open and the close. An expiry of the leases adds some, so the attempt may be repeated."""
+
+    def create_with_few_requests() -> bool:
+        directory = Path(tempfile.mkdtemp(dir=mounts[0]))
+        with count_requests(mounts[0]) as counts:
+            for index in range(100):
+                os.close(os.open(directory / str(index), os.O_CREAT | os.O_WRONLY))
+        return counts["metadata"] < 250
+
+    wait_until(create_with_few_requests)
+
+
+def test_own_and_other_changes_of_directory_are_seen(mounts: list[Path]) -> None:
+    generator = random.Random(1)
+    names = [str(index) for index in range(6)]
+    expected: set[str] = set()
+    for step in range(150):
+        name, changer = generator.choice(names), mounts[1 if step % 50 == 49 else 0]
+        if name in expected:
+            (changer / name).unlink()
+        else:
+            (changer / name).write_bytes(b"")
+        expected ^= {name}
+        assert {name for name in names if (mounts[0] / name).exists()} == expected
+        assert mounts[0].stat().st_size == len(expected)
+        if step % 7 == 0:
+            assert set(os.listdir(mounts[0])) == expected
+        if step % 50 == 49:
+            wait_until_cached(mounts[0], "stat .")
+
+
+def test_concurrent_changes_of_directory_leave_no_stale_name(mounts: list[Path]) -> None:
+    def toggle_name(name: str) -> None:
+        for _ in range(50):
+            (mounts[0] / name).write_bytes(b"")
+            assert (mounts[0] / name).exists() and name in os.listdir(mounts[0])
+            (mounts[0] / name).unlink()
+            assert not (mounts[0] / name).exists() and name not in os.listdir(mounts[0])
+
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(toggle_name, "abcd"))
 
 
 def test_time_set_before_close_is_kept(mounts: list[Path]) -> None:

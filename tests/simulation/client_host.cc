@@ -83,7 +83,7 @@ void ClientHost::RunOperation(const Operation& operation, const CallOptions& opt
                               Callback<Outcome> done) {
   if (operation.kind == OperationKind::kUnlink) {
     return core_->CallMetadata(RemoveRequest{MakeRequestContext(), MakePath(operation.file)}, options,
-                               [done = std::move(done)](const Result<EmptyReply>& reply) mutable {
+                               [done = std::move(done)](const Result<RemoveReply>& reply) mutable {
                                  done(reply ? Result<Outcome>() : ForwardError(reply));
                                });
   }
