@@ -4,7 +4,9 @@
 // have taken effect, and otherwise with kOutcomeUnknown. A callback never runs before the call returns.
 #pragma once
 
+#include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -27,6 +29,13 @@ struct ClientCoreOptions {
 
 // Returns $FAIRFS_READ_AHEAD, or else a quarter of the available memory.
 Result<uint64_t> ChooseReadAheadBytes();
+
+// Which data a write may replace. A write that would replace other data fails with kAlreadyExists.
+struct WriteCondition {
+  // Returns whether the caller knows every write to the range so far. Those may then be replaced, and no
+  // later one, however long this write is delayed. If it is null, no data may be replaced.
+  std::function<bool()> is_cache_current;
+};
 
 // An open regular file. Buffers must stay valid until the callback runs, and are not touched afterwards.
 // The owner must call Close; operations keep the handle alive.
@@ -68,12 +77,13 @@ class FileHandle {
 
   // For the write-back of a cache: completes once the data is durable, without waiting for the caches of
   // other clients, which may be waiting for this one. WaitForAnnouncement or Sync completes the write.
-  virtual void WriteBack(std::span<const WriteExtent> extents, const CallOptions& options,
-                         Callback<void> done) = 0;
+  virtual void WriteBack(std::span<const WriteExtent> extents, std::optional<WriteCondition> condition,
+                         const CallOptions& options, Callback<void> done) = 0;
   virtual void WaitForAnnouncement(const CallOptions& options, Callback<void> done) = 0;
   // The grant number of the kContents lease that came with the open, or zero. Valid in the open's callback.
   virtual uint64_t GetContentsGrantNumber() const = 0;
-  virtual void AcquireContentsLease(LeaseEpoch epoch, const CallOptions& options,
+  // See AcquireLeaseRequest for `is_optional`.
+  virtual void AcquireContentsLease(LeaseEpoch epoch, bool is_optional, const CallOptions& options,
                                     Callback<LeaseGrant> done) = 0;
 
   // Returns the attributes with an exact size.

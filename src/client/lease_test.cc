@@ -52,9 +52,9 @@ class LeaseTest : public ClientTest {
         .value();
   }
 
-  bool AcquireContentsLease(FileHandle& file) {
+  bool AcquireContentsLease(FileHandle& file, bool is_optional = false) {
     return Wait<LeaseGrant>([&](auto done) {
-             file.AcquireContentsLease(leases.CreateTicket().epoch, {}, std::move(done));
+             file.AcquireContentsLease(leases.CreateTicket().epoch, is_optional, {}, std::move(done));
            })
         .value()
         .has_contents;
@@ -185,6 +185,17 @@ TEST_F(LeaseTest, WriteIsAnnouncedToHolderOfContentsUntilItReleases) {
   for (int count = 0; count < 5; ++count) ASSERT_OK(Write(*writer, 0, "data"));
   EXPECT_EQ(cache.notices.size(), 4);
   EXPECT_EQ(first.transport.call_counts[AcquireLeaseRequest::kType], 5);
+}
+
+TEST_F(LeaseTest, CrowdedFileGetsNoOptionalContentsLease) {
+  std::vector<std::shared_ptr<FileHandle>> writers(kMinCrowdSize);
+  for (auto& writer : writers) writer = Open(first);
+  const auto reader = OpenForReading(second);
+  EXPECT_FALSE(AcquireContentsLease(*reader, /*is_optional=*/true));
+  ASSERT_OK(Write(*writers[0], 0, "data"));
+  EXPECT_EQ(first.transport.call_counts[AcquireLeaseRequest::kType], 0);
+  ASSERT_OK(Close(*writers[0]));
+  EXPECT_TRUE(AcquireContentsLease(*reader, /*is_optional=*/true));
 }
 
 TEST_F(LeaseTest, SyncAnnouncesWriteBehindData) {

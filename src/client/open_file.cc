@@ -97,9 +97,9 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
     SubmitWrite(extents, /*is_write_back=*/false, options, std::move(done));
   }
 
-  void WriteBack(std::span<const WriteExtent> extents, const CallOptions& options,
-                 Callback<void> done) override {
-    SubmitWrite(extents, /*is_write_back=*/true, options, std::move(done));
+  void WriteBack(std::span<const WriteExtent> extents, std::optional<WriteCondition> condition,
+                 const CallOptions& options, Callback<void> done) override {
+    SubmitWrite(extents, /*is_write_back=*/true, options, std::move(done), std::move(condition));
   }
 
   void WaitForAnnouncement(const CallOptions& options, Callback<void> done) override {
@@ -111,14 +111,15 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
 
   uint64_t GetContentsGrantNumber() const override { return contents_grant_number_; }
 
-  void AcquireContentsLease(LeaseEpoch epoch, const CallOptions& options,
+  void AcquireContentsLease(LeaseEpoch epoch, bool is_optional, const CallOptions& options,
                             Callback<LeaseGrant> done) override {
-    access_.handle->CallWithHandle(AcquireLeaseRequest{.file = access_.handle->file(), .epoch = epoch},
-                                   MakeDeadline(options), std::move(done));
+    access_.handle->CallWithHandle(
+        AcquireLeaseRequest{.file = access_.handle->file(), .epoch = epoch, .is_optional = is_optional},
+        MakeDeadline(options), std::move(done));
   }
 
   void SubmitWrite(std::span<const WriteExtent> extents, bool is_write_back, const CallOptions& options,
-                   Callback<void> done) {
+                   Callback<void> done, std::optional<WriteCondition> condition = std::nullopt) {
     Result<void> checked = CheckAccess(access_.handle->is_writable(), "writing", extents.size());
     uint64_t byte_count = 0;
     for (const WriteExtent& extent : extents) {
@@ -127,12 +128,13 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
     }
     if (!checked) return context_.PostResult(std::move(done), checked);
     if (byte_count != 0 && access_recorder_.MustClearSetIdBits()) {
-      return RunWithoutSetIdBits(options, std::move(done),
-                                 [this, is_write_back, copy = std::vector(extents.begin(), extents.end())](
-                                     const Deadline& deadline, auto tracked) {
-                                   StartWrite(access_, copy, deadline,
-                                              TrackWrite(is_write_back, deadline, std::move(tracked)));
-                                 });
+      return RunWithoutSetIdBits(
+          options, std::move(done),
+          [this, is_write_back, condition, copy = std::vector(extents.begin(), extents.end())](
+              const Deadline& deadline, auto tracked) {
+            StartWrite(access_, copy, deadline, TrackWrite(is_write_back, deadline, std::move(tracked)),
+                       condition);
+          });
     }
     WriteBehindBuffer& buffer = access_.file->write_behind;
     if (byte_count != 0 && byte_count <= write_behind_bytes_ && !is_write_back) {
@@ -142,14 +144,15 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
       const Deadline deadline = MakeDeadline(options);
       if (extents.size() == 1) done = ExtendSettledSize(extents.front(), std::move(done));
       StartWrite(access_, extents, deadline,
-                 TrackWrite(is_write_back, deadline, TrackOperation(std::move(done))));
+                 TrackWrite(is_write_back, deadline, TrackOperation(std::move(done))), std::move(condition));
     } else {
-      RunAfterBufferedWrites(options, std::move(done),
-                             [this, is_write_back, copy = std::vector(extents.begin(), extents.end())](
-                                 const Deadline& deadline, auto tracked) {
-                               StartWrite(access_, copy, deadline,
-                                          TrackWrite(is_write_back, deadline, std::move(tracked)));
-                             });
+      RunAfterBufferedWrites(
+          options, std::move(done),
+          [this, is_write_back, condition, copy = std::vector(extents.begin(), extents.end())](
+              const Deadline& deadline, auto tracked) {
+            StartWrite(access_, copy, deadline, TrackWrite(is_write_back, deadline, std::move(tracked)),
+                       condition);
+          });
     }
     if (byte_count == 0) return;
     const uint64_t length = extents.back().data.size();

@@ -139,7 +139,9 @@ void StorageClient::SendAttempt(PendingRequest& pending, Channel* channel) {
     return SendRequest(transport_, address, DataEndRequest{request.target}, kAttemptTimeout,
                        [this, attempt](Result<DataEndReply> reply) {
                          if (!reply) return HandleAttemptResult(attempt, ForwardError(reply));
-                         HandleAttemptResult(attempt, AttemptReply{.reply = {.data_end = reply->data_end}});
+                         HandleAttemptResult(attempt,
+                                             AttemptReply{.reply = {.data_end = reply->data_end,
+                                                                    .next_version = reply->next_version}});
                        });
   }
   request.tag.client_wait = pending.send_time - request.operation_start_time;
@@ -176,7 +178,7 @@ void StorageClient::SendWrite(const Address& address, const PendingRequest& pend
   const StorageRequest& request = pending.request;
   const RequestId id{client_id_, request.write.sequence, write_sequences_.completed_below()};
   const WriteRequest message{request.target, request.tag,       id,
-                             request.offset, pending.checksums, request.is_append};
+                             request.offset, pending.checksums, request.version_limit};
   SendRequest(
       transport_, address, Lane::kData, message, request.payload, kAttemptTimeout,
       [this, attempt](Result<WithPayload<WriteReply>> reply) {

@@ -47,7 +47,7 @@ struct StorageRequest {
   uint32_t length = 0;
   uint32_t streaming_unit = 0;
   Buffer payload;
-  bool is_append = false;  // See WriteRequest.
+  std::optional<Version> version_limit;  // See WriteRequest.
   WriteIdentity write;
   TimePoint operation_start_time;
   Deadline deadline;
@@ -58,7 +58,8 @@ struct StorageReply {
   uint64_t data_end = 0;
   uint32_t valid_length = 0;
   uint32_t hole_end = 0;
-  Buffer payload;  // Verified against its checksum.
+  Buffer payload;        // Verified against its checksum.
+  Version next_version;  // For kDataEnd.
 };
 
 using StorageCallback = absl::AnyInvocable<void(const StorageRequest&, Result<StorageReply>)>;

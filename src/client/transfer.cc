@@ -31,6 +31,7 @@ struct Piece {
   WriteIdentity write;
   GroupId written_group;
   uint64_t written_generation = 0;
+  Version version_limit;  // In `written_group`, for a write with a condition.
 
   uint64_t GetEnd() const { return offset + length; }
 };
@@ -346,13 +347,40 @@ bool RefutesAllAttempts(ErrorCode code, const WriteIdentity& write) {
 
 class WriteTransfer final : public Transfer {
  public:
-  WriteTransfer(HandleAccess access, Deadline deadline, bool is_append, Callback<void> done)
+  WriteTransfer(HandleAccess access, Deadline deadline, std::optional<WriteCondition> condition,
+                Callback<void> done)
       : Transfer(std::move(access), /*is_write=*/true, std::move(deadline)),
-        is_append_(is_append),
+        condition_(std::move(condition)),
         done_(std::move(done)) {}
 
  private:
   void SendPiece(Piece piece, StorageRequest request) override {
+    if (ReplacesCachedData() &&
+        (piece.write.sequence == 0 || request.target.object.group != piece.written_group))
+      return QueryVersionLimit(piece, std::move(request));
+    SendWrite(piece, std::move(request));
+  }
+
+  bool ReplacesCachedData() const { return condition_ && condition_->is_cache_current; }
+
+  // If the cache is current after the reply, every write that it lacks has at least the reply's version.
+  void QueryVersionLimit(Piece piece, StorageRequest request) {
+    StorageRequest query{.kind = RequestKind::kDataEnd,
+                         .target = request.target,
+                         .operation_start_time = request.operation_start_time,
+                         .deadline = request.deadline};
+    context().storage.Submit(
+        std::move(query), [this, self = shared_from_this(), piece, request = std::move(request)](
+                              const StorageRequest& sent, Result<StorageReply> reply) mutable {
+          if (!reply) return HandleStorageError(piece, sent.target, std::move(reply.error()));
+          if (!condition_->is_cache_current())
+            return FailPiece(piece, {ErrorCode::kAlreadyExists, "the cached data is out of date"});
+          piece.version_limit = reply->next_version;
+          SendWrite(piece, std::move(request));
+        });
+  }
+
+  void SendWrite(Piece piece, StorageRequest request) {
     if (piece.write.sequence == 0) {
       piece.write = context().storage.BeginWrite();
     } else if (piece.generation != piece.written_generation &&
@@ -368,7 +396,7 @@ class WriteTransfer final : public Transfer {
     piece.written_generation = piece.generation;
     request.kind = RequestKind::kWrite;
     request.write = piece.write;
-    request.is_append = is_append_;
+    if (condition_) request.version_limit = piece.version_limit;
     request.payload = context().options.is_zero_copy
                           ? Buffer(std::shared_ptr<char>(std::shared_ptr<char>(), piece.data), piece.length)
                           : Buffer::CopyFrom({piece.data, piece.length});
@@ -406,15 +434,15 @@ class WriteTransfer final : public Transfer {
   void Finish() override {
     if (!error()) return done_({});
     if (has_unknown_outcome_) access().handle->ReportUnknownOutcome();
-    const bool implies_no_effect =
-        ClassifyError(error()->code) == ErrorClass::kRetryable || error()->code == ErrorCode::kAlreadyExists;
+    const bool implies_no_effect = ClassifyError(error()->code) == ErrorClass::kRetryable ||
+                                   (error()->code == ErrorCode::kAlreadyExists && !ReplacesCachedData());
     if (has_taken_effect_ && implies_no_effect) {
       *error() = {ErrorCode::kOutcomeUnknown, "partly written: " + error()->message};
     }
     done_(tl::unexpected(std::move(*error())));
   }
 
-  const bool is_append_;
+  const std::optional<WriteCondition> condition_;
   Callback<void> done_;
   bool has_taken_effect_ = false;
   bool has_unknown_outcome_ = false;
@@ -430,15 +458,14 @@ void StartRead(HandleAccess access, std::span<const ReadExtent> extents, bool is
 }
 
 void StartWrite(HandleAccess access, std::span<const WriteExtent> extents, Deadline deadline,
-                Callback<void> done) {
-  std::make_shared<WriteTransfer>(std::move(access), std::move(deadline), /*is_append=*/false,
+                Callback<void> done, std::optional<WriteCondition> condition) {
+  std::make_shared<WriteTransfer>(std::move(access), std::move(deadline), std::move(condition),
                                   std::move(done))
       ->Start(extents);
 }
 
 void StartAppendingWrite(HandleAccess access, const WriteExtent& extent, Callback<void> done) {
-  std::make_shared<WriteTransfer>(std::move(access), Deadline{}, /*is_append=*/true, std::move(done))
-      ->Start(std::span(&extent, 1));
+  StartWrite(std::move(access), {&extent, 1}, Deadline{}, std::move(done), WriteCondition());
 }
 
 }  // namespace fairfs

@@ -13,7 +13,7 @@ void StartRead(HandleAccess access, std::span<const ReadExtent> extents, bool is
 
 // If a write fails with a retryable error, no part of it has taken effect.
 void StartWrite(HandleAccess access, std::span<const WriteExtent> extents, Deadline deadline,
-                Callback<void> done);
+                Callback<void> done, std::optional<WriteCondition> condition = std::nullopt);
 
 // Never overwrites data. Fails with kAlreadyExists if that left all of `extent` unwritten.
 void StartAppendingWrite(HandleAccess access, const WriteExtent& extent, Callback<void> done);

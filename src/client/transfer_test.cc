@@ -174,6 +174,35 @@ TEST_F(TransferTest, ListOperationsReportEachExtent) {
   EXPECT_EQ(data, (std::array<std::string, 3>{"early", "late??", "?"}));
 }
 
+TEST_F(TransferTest, ConditionalWriteReplacesOnlyDataThatTheCacheHas) {
+  const auto file = Open(first);
+  ASSERT_OK(Write(*file, 0, "...."));
+  const auto write_back = [&](std::string_view data, WriteCondition condition) {
+    const WriteExtent extent{0, data};
+    return Wait<void>([&](auto done) { file->WriteBack({&extent, 1}, condition, {}, std::move(done)); });
+  };
+  EXPECT_OK(write_back("a..a", {[] { return true; }}));
+  EXPECT_ERROR(write_back("b..b", {[] { return false; }}), ErrorCode::kAlreadyExists);
+  EXPECT_ERROR(write_back("c..c", {}), ErrorCode::kAlreadyExists);
+  EXPECT_EQ(Read(*file, 0, 4), "a..a");
+}
+
+TEST_F(TransferTest, DelayedConditionalWriteKeepsLaterWriteOfOtherClient) {
+  const auto file = Open(first);
+  ASSERT_OK(Write(*file, 0, "...."));
+  RefuseCalls(first, WriteRequest::kType, ErrorCode::kUnavailable);
+  const WriteExtent extent{0, std::string_view("a..a")};
+  std::optional<Result<void>> result;
+  file->WriteBack({&extent, 1}, WriteCondition{[] { return true; }}, {},
+                  [&](const Result<void>& written) { result = written; });
+  executor.RunFor(5s);
+  ASSERT_OK(Write(*Open(second), 1, "b"));
+  first.transport.interceptor = nullptr;
+  ASSERT_TRUE(executor.RunUntil([&] { return result.has_value(); }));
+  EXPECT_ERROR(result.value_or(Result<void>()), ErrorCode::kAlreadyExists);
+  EXPECT_EQ(Read(*file, 0, 4), ".b..");
+}
+
 TEST_F(TransferTest, WritePastTheMaximumSizeIsRefused) {
   const auto file = Open(first);
   EXPECT_ERROR(Write(*file, UINT64_MAX, "xy"), ErrorCode::kFileTooLarge);

@@ -10,6 +10,10 @@ namespace {
 constexpr int kNoAppendFlag = 0x20;  // RWF_NOAPPEND, since Linux 6.9.
 // A write-back with more changed runs than this for each page sends whole pages if that is safe.
 constexpr size_t kMaxRunsPerPage = 4;
+// A storage server also refuses such a write-back if it has just defragmented the range.
+constexpr uint32_t kMaxJoinedAttemptCount = 3;
+// One request can have more changed runs than a FileHandle accepts in one call.
+constexpr size_t kMaxBatchExtentCount = 1 << 16;
 
 void ReplyData(const KernelRequest& request, const Buffer& data) {
   fuse_reply_buf(request.get(), data.data(), data.size());
@@ -77,43 +81,75 @@ void RecordWrite(MountState& mount, const std::shared_ptr<MountHandle>& handle) 
   mount.files.Find(handle->id)->last_writer = handle;
 }
 
-// Sends `extents`, which are parts of the pages `data`.
-void SendWriteBack(const KernelRequest& request, const std::shared_ptr<MountHandle>& handle, uint64_t offset,
-                   const Buffer& data, std::span<const WriteExtent> extents,
-                   std::shared_ptr<void> writer_delay) {
-  handle->file->WriteBack(
-      extents, request.options(),
-      request.MakeContinuation<void>([=, writer_delay = std::move(writer_delay)](const KernelRequest& self) {
-        KernelFile& kernel = *self.mount().files.FindKernelFile(handle->id);
-        kernel.original_pages().RecordWriteBack(offset, data.view());
-        RecordWrite(self.mount(), handle);
-        // Two mounts that invalidate dirty pages for each other would wait forever for their announcements.
-        const auto reply =
-            std::make_shared<Task>([self, size = data.size()] { fuse_reply_write(self.get(), size); });
-        handle->file->WaitForAnnouncement({kNoTimeout}, [reply](const Result<void>&) {
-          if (*reply) std::exchange(*reply, nullptr)();
-        });
-        kernel.WaitForInvalidation(reply);
-      }));
-}
+// Writes the changed bytes of mapped pages.
+class WriteBack : public std::enable_shared_from_this<WriteBack> {
+ public:
+  WriteBack(KernelRequest request, std::shared_ptr<MountHandle> handle, uint64_t offset, Buffer data)
+      : request_(std::move(request)),
+        handle_(std::move(handle)),
+        kernel_(request_.mount().files.FindKernelFile(handle_->id)),
+        offset_(offset),
+        data_(std::move(data)),
+        changes_(kernel_->original_pages().FindChanges(offset_, data_.view())),
+        are_pages_current_(kernel_->WatchPages(offset_, data_.size())) {}
 
-void WriteBack(const KernelRequest& request, const std::shared_ptr<MountHandle>& handle, uint64_t offset,
-               const Buffer& data) {
-  const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(handle->id);
-  std::vector<WriteExtent> changes = kernel->original_pages().FindChanges(offset, data.view());
-  const size_t page_size = getpagesize();
-  if (changes.size() <= kMaxRunsPerPage * DivideRoundingUp(data.size(), page_size) ||
-      !kernel->ArePagesCurrent())
-    return SendWriteBack(request, handle, offset, data, changes, nullptr);
-  request.mount().metadata.LookUp(
-      GetDaemonCaller(), handle->id, "", [=, changes = std::move(changes)](const Result<FileAttributes>&) {
-        OpenFileTable& files = request.mount().files;
-        if (!files.IsOnlyWriter(handle->id) || !kernel->ArePagesCurrent())
-          return SendWriteBack(request, handle, offset, data, changes, nullptr);
-        SendWriteBack(request, handle, offset, data, JoinExtents(changes, page_size),
-                      files.DelayOtherWriters(handle->id));
-      });
-}
+  void Start() {
+    if (changes_.size() <= kMaxRunsPerPage * DivideRoundingUp(data_.size(), size_t(getpagesize())) ||
+        !are_pages_current_)
+      return SendChanges();
+    request_.mount().metadata.LookUp(
+        GetDaemonCaller(), handle_->id, "", [self = shared_from_this()](const Result<FileAttributes>&) {
+          self->is_only_writer_ = self->request_.mount().files.IsOnlyWriter(self->handle_->id);
+          self->SendJoinedChanges(/*attempt_number=*/1);
+        });
+  }
+
+ private:
+  void SendChanges(size_t first_index = 0) {
+    const size_t count = std::min(changes_.size() - first_index, kMaxBatchExtentCount);
+    handle_->file->WriteBack(
+        std::span(changes_).subspan(first_index, count), std::nullopt, request_.options(),
+        [self = shared_from_this(), end_index = first_index + count](const Result<void>& written) {
+          written&& end_index < self->changes_.size() ? self->SendChanges(end_index) : self->Finish(written);
+        });
+  }
+
+  // Another client that opens the file for writing sends a notice, or waits until the lease has ended. The
+  // storage servers refuse the unchanged bytes if they arrive after a write of that client.
+  void SendJoinedChanges(uint32_t attempt_number) {
+    if (!is_only_writer_ || !are_pages_current_() || attempt_number > kMaxJoinedAttemptCount)
+      return SendChanges();
+    handle_->file->WriteBack(JoinExtents(changes_, getpagesize()), WriteCondition{are_pages_current_},
+                             request_.options(),
+                             [self = shared_from_this(), attempt_number](const Result<void>& written) {
+                               if (written || written.error().code != ErrorCode::kAlreadyExists)
+                                 return self->Finish(written);
+                               self->SendJoinedChanges(attempt_number + 1);
+                             });
+  }
+
+  void Finish(const Result<void>& written) {
+    if (!written) return request_.ReplyError(ConvertToErrno(written.error().code));
+    kernel_->original_pages().RecordWriteBack(offset_, data_.view());
+    RecordWrite(request_.mount(), handle_);
+    // Two mounts that invalidate dirty pages for each other would wait forever for their announcements.
+    const auto reply = std::make_shared<Task>(
+        [request = request_, size = data_.size()] { fuse_reply_write(request.get(), size); });
+    handle_->file->WaitForAnnouncement({kNoTimeout}, [reply](const Result<void>&) {
+      if (*reply) std::exchange(*reply, nullptr)();
+    });
+    kernel_->WaitForInvalidation(reply);
+  }
+
+  const KernelRequest request_;
+  const std::shared_ptr<MountHandle> handle_;
+  const std::shared_ptr<KernelFile> kernel_;
+  const uint64_t offset_;
+  const Buffer data_;
+  const std::vector<WriteExtent> changes_;  // Parts of `data_`.
+  const std::function<bool()> are_pages_current_;
+  bool is_only_writer_ = false;
+};
 
 // The kernel sends the descriptor's O_APPEND but not the flags of pwritev2, and its own size as the offset.
 bool IsAppend(const KernelRequest& request, const KernelFile& kernel, uint64_t offset, int flags) {
@@ -127,7 +163,7 @@ void Write(fuse_req_t raw_request, fuse_ino_t, const char* bytes, size_t size, o
   const KernelRequest request(raw_request);
   const std::shared_ptr<MountHandle> handle = GetHandle(info).shared_from_this();
   const Buffer data = request.mount().receiver.RetainBytes({bytes, size});
-  if (info->writepage != 0) return WriteBack(request, handle, offset, data);
+  if (info->writepage != 0) return std::make_shared<WriteBack>(request, handle, offset, data)->Start();
 
   const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(handle->id);
   const bool is_append = IsAppend(request, *kernel, offset, info->flags);
@@ -150,10 +186,11 @@ void Write(fuse_req_t raw_request, fuse_ino_t, const char* bytes, size_t size, o
   if (!handle->has_write_behind || (info->flags & O_DSYNC) == 0)
     return handle->file->Write(offset, data.view(), request.options(), std::move(finish));
   const WriteExtent extent{static_cast<uint64_t>(offset), data.view()};
-  handle->file->WriteBack({&extent, 1}, request.options(), [request, handle, finish](Result<void> written) {
-    if (!written) return finish(written);
-    handle->file->WaitForAnnouncement(request.options(), finish);
-  });
+  handle->file->WriteBack({&extent, 1}, std::nullopt, request.options(),
+                          [request, handle, finish](Result<void> written) {
+                            if (!written) return finish(written);
+                            handle->file->WaitForAnnouncement(request.options(), finish);
+                          });
 }
 
 void Allocate(fuse_req_t raw_request, fuse_ino_t, int mode, off_t offset, off_t length,

@@ -74,6 +74,7 @@ void KernelFile::RemoveHandle(const MountHandle& handle) {
 void KernelFile::EndLease() {
   grant_number_ = 0;
   ++lease_generation_;
+  RecordChange();
   for (const auto& pending : invalidations_) {
     context_.executor.Post([self = shared_from_this(), pending] {
       if (*pending) std::exchange(*pending, nullptr)(false);
@@ -116,6 +117,7 @@ void KernelFile::WaitUntilExact(uint32_t thread_id, const CallOptions& options, 
 
 void KernelFile::HandleNotice(NoticeCallback done) {
   is_shared_ = true;
+  RecordChange();
   // The size query and all page reads follow the grant, so they see this change.
   if (grant_number_ == 0) return done(/*is_retained=*/is_acquiring_);
   notices_.push_back(std::move(done));
@@ -217,7 +219,8 @@ void KernelFile::AcquireLease() {
     if (epoch == 0 || handles_.empty()) return GiveUpLease();
     const std::shared_ptr<FileHandle> file = handles_.back()->file;
     file->AcquireContentsLease(
-        epoch, {kLeaderUnreachableTime}, [this, self, file, epoch](Result<LeaseGrant> grant) {
+        epoch, /*is_optional=*/false, {kLeaderUnreachableTime},
+        [this, self, file, epoch](Result<LeaseGrant> grant) {
           if (!grant && ClassifyError(grant.error().code) == ErrorClass::kPermanent)
             return HandleLostHandle();
           if (!grant || !grant->has_contents || epoch != leases_.CreateTicket().epoch) {
@@ -228,6 +231,7 @@ void KernelFile::AcquireLease() {
           grant_number_ = grant->number;
           is_shared_ |= grant->has_other_writers;
           had_no_other_writer_ = false;
+          unleased_page_version_ = original_pages_.version();
           if (handles_.empty()) ReleaseLease();
           Refresh();
         });
@@ -353,6 +357,17 @@ void KernelFile::RecordTruncation(uint64_t size, bool grow_only) {
   context_.read_cache.Erase(file_);
   size_ = grow_only ? std::max(size_, size) : size;
   ++truncation_count_;
+  RecordChange();
+}
+
+std::function<bool()> KernelFile::WatchPages(uint64_t offset, size_t length) {
+  if (!IsExact() || is_busy_ || !write_ends_.empty() ||
+      original_pages_.FindOldestVersion(offset, length) <= unleased_page_version_) {
+    return nullptr;
+  }
+  return [self = shared_from_this(), change_count = change_count_] {
+    return self->IsExact() && self->change_count_ == change_count;
+  };
 }
 
 uint64_t KernelFile::BeginPageRead(MountHandle& handle, uint64_t end) {
@@ -397,6 +412,7 @@ KernelFile::Write KernelFile::BeginWrite(uint32_t thread_id, uint64_t offset, ui
   size_accesses_->RecordRequest(thread_id);
   const uint64_t end = offset + length;
   if (offset < kUnboundedSize) write_ends_.insert(end);
+  RecordChange();
   if (IsExact() && end > size_ && !is_busy_ && CountWritableHandles() > 1 &&
       !HasHandle([](const MountHandle& handle) { return handle.has_read_pages || handle.is_appending; })) {
     needs_parallel_writes_ = true;

@@ -5,6 +5,7 @@
 // which makes the kernel ask about every byte. An unbounded size also lets extending writes run in parallel.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <set>
 
@@ -103,9 +104,9 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   bool MayBeStaleAppend(uint64_t offset) const;
 
   OriginalPages& original_pages() { return original_pages_; }
-  // Whether the kernel's pages hold all data, so that writing their unchanged bytes loses nothing, provided
-  // that no other client has the file open for writing.
-  bool ArePagesCurrent() const { return IsExact() && !is_busy_ && write_ends_.empty(); }
+  // Returns null if the range's pages may lack an acknowledged write, and otherwise a function that returns
+  // whether the file has had no change since, other than write-backs.
+  std::function<bool()> WatchPages(uint64_t offset, size_t length);
   // Runs `done` at the next invalidation of pages, which may wait for the caller's write-back.
   void WaitForInvalidation(std::weak_ptr<Task> done);
   // Drops the kernel's pages and their originals. `done` is optional.
@@ -139,6 +140,7 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   void MakeUnbounded(bool is_applied_by_agent = false);
   void ReleaseLease();
   void UpdateWatch();
+  void RecordChange() { ++change_count_; }
 
   // Starts the next of the following steps that is needed. They run one at a time and end in FinishStep.
   void Advance();
@@ -195,6 +197,7 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   std::multiset<uint64_t> write_ends_;  // Of the writes in flight.
   uint64_t written_end_ = 0;            // Of the writes that have ended during a size query.
   uint64_t truncation_count_ = 0;
+  uint64_t change_count_ = 0;
 
   bool has_pages_ = false;
   uint64_t page_end_ = 0;
@@ -204,6 +207,7 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   bool is_invalidation_scheduled_ = false;
   std::vector<std::weak_ptr<Task>> invalidation_waiters_;
   OriginalPages original_pages_;
+  uint64_t unleased_page_version_ = 0;  // The last version of `original_pages_` before the present lease.
 };
 
 }  // namespace fairfs

@@ -33,7 +33,6 @@ OpenFileTable::OpenFileTable(Executor& executor, ClientCore& client, KernelAgent
     std::erase_if(entry_replies_,
                   [oldest_time = context_.executor.GetTime() - kMaxReplyDelay - kMaxKernelLifetime](
                       const auto& entry) { return entry.second->last_reply_time() < oldest_time; });
-    std::erase_if(delayed_acknowledgements_, [](const auto& entry) { return entry.second.expired(); });
   });
 }
 
@@ -134,13 +133,6 @@ bool OpenFileTable::IsOnlyWriter(FileId file) {
   return inode && state != nullptr && inode->lease.writer_count == state->kernel->CountWritableHandles();
 }
 
-std::shared_ptr<void> OpenFileTable::DelayOtherWriters(FileId file) {
-  std::weak_ptr<DelayedAcknowledgements>& entry = delayed_acknowledgements_[file];
-  std::shared_ptr<DelayedAcknowledgements> delayed = entry.lock();
-  if (!delayed) entry = delayed = std::make_shared<DelayedAcknowledgements>();
-  return delayed;
-}
-
 void OpenFileTable::RecordPageRead(size_t byte_count) {
   if ((unchecked_page_bytes_ += byte_count) < kPageCheckIntervalBytes || files_.empty()) return;
   unchecked_page_bytes_ = 0;
@@ -163,11 +155,7 @@ void OpenFileTable::HandleNotice(const LeaseNotice& notice, NoticeCallback done)
   metadata_.Erase(notice.file);
   InvalidateAttributes(context_.agent.device(), notice.file.value);
   EvictUnlessLinked(notice.file);
-  WaitForEntryTimeouts(notice.file, [this, file = notice.file, done = std::move(done)]() mutable {
-    const auto entry = delayed_acknowledgements_.find(file);
-    const auto delayed = entry == delayed_acknowledgements_.end() ? nullptr : entry->second.lock();
-    delayed ? delayed->callbacks.push_back(std::move(done)) : done(false);
-  });
+  WaitForEntryTimeouts(notice.file, [done = std::move(done)]() mutable { done(false); });
 }
 
 void OpenFileTable::HandleRenewal(TimePoint expiry_time) {

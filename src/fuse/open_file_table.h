@@ -52,9 +52,6 @@ class OpenFileTable final : public LeaseCache {
 
   // Whether this mount has all of the file's writable handles, as far as the cache knows.
   bool IsOnlyWriter(FileId file);
-  // Another client cannot open the file for writing until the result has been destroyed, or the lease
-  // expires.
-  std::shared_ptr<void> DelayOtherWriters(FileId file);
   // Keeps the memory of all original pages bounded.
   void RecordPageRead(size_t byte_count);
 
@@ -63,13 +60,6 @@ class OpenFileTable final : public LeaseCache {
   void HandleExpiry(Task done) override;
 
  private:
-  struct DelayedAcknowledgements {
-    ~DelayedAcknowledgements() {
-      for (NoticeCallback& done : callbacks) done(false);
-    }
-    std::vector<NoticeCallback> callbacks;
-  };
-
   // Runs `done` once the kernel has no valid entry of the directory.
   void WaitForEntryTimeouts(FileId directory, Task done);
   // A kept handle must not keep a removed file alive.
@@ -80,7 +70,6 @@ class OpenFileTable final : public LeaseCache {
   std::map<FileId, MountFile> files_;
   // Closed in this period or the previous one with an unbounded size, which the kernel may still have.
   std::array<absl::flat_hash_set<FileId>, 2> unbounded_files_;
-  std::map<FileId, std::weak_ptr<DelayedAcknowledgements>> delayed_acknowledgements_;
   std::map<FileId, std::shared_ptr<ReplyTracker>> entry_replies_;  // With timeouts, by directory.
   uint64_t unchecked_page_bytes_ = 0;
 };

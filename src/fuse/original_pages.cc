@@ -60,6 +60,15 @@ void OriginalPages::RecordWriteBack(uint64_t offset, std::string_view data) {
   }
 }
 
+uint64_t OriginalPages::FindOldestVersion(uint64_t offset, size_t length) const {
+  uint64_t oldest_version = version_;
+  for (uint64_t index = offset / page_size_; index * page_size_ < offset + length; ++index) {
+    const auto page = pages_.find(index);
+    oldest_version = std::min(oldest_version, page == pages_.end() ? 0 : page->second.version);
+  }
+  return oldest_version;
+}
+
 void OriginalPages::Forget(uint64_t version) {
   std::erase_if(pages_, [&](const auto& entry) {
     if (entry.second.version > version) return false;

@@ -22,6 +22,8 @@ class OriginalPages {
 
   // Identifies the pages that have been recorded so far.
   uint64_t version() const { return version_; }
+  // Returns the lowest version of the range's pages, or 0 if one has no record.
+  uint64_t FindOldestVersion(uint64_t offset, size_t length) const;
   // Forgets the pages of `version` and earlier, which the kernel has dropped.
   void Forget(uint64_t version);
   uint64_t GetByteCount() const { return byte_count_; }

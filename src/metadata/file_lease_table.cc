@@ -30,6 +30,10 @@ size_t ComputeContentsDigest(const Inode& inode) {
                       inode.attributes.modification_time.time_since_epoch().count());
 }
 
+constexpr bool IsCrowded(size_t writer_count, size_t holder_count) {
+  return writer_count >= kMinCrowdSize || (writer_count != 0 && holder_count >= kMinCrowdSize);
+}
+
 constexpr LeaseKind GetLeaseKind(NoticeKind kind) { return static_cast<LeaseKind>(kind); }
 static_assert(GetLeaseKind(NoticeKind::kRevokeInode) == LeaseKind::kInode &&
               GetLeaseKind(NoticeKind::kContentsChanged) == LeaseKind::kContents &&
@@ -144,6 +148,9 @@ Result<LeaseGrant> FileLeaseTable::Execute(Operation& operation, const AcquireLe
   }
   FAIRFS_RETURN_IF_ERROR(operation.WaitForTruncation(*inode));
   if (holder == nullptr || !holder->is_caching || MayHaveUnknownWriter(*inode)) return LeaseGrant();
+  const auto file = files_.find(request.file);
+  const size_t holder_count = file == files_.end() ? 0 : file->second[LeaseKind::kContents].size();
+  if (request.is_optional && IsCrowded(inode->writer_count, holder_count + 1)) return LeaseGrant();
   const bool has_other_writers =
       NotifyOthers(request.file, LeaseKind::kWrite) ||
       HasOtherWriter(request.file, client, inode->writer_count, inode->writer_loss_time);
@@ -413,8 +420,12 @@ bool FileLeaseTable::NotifyOthers(FileId id, LeaseKind kind) {
 
 void FileLeaseTable::Notify(LeaseHolder& holder, FileId id, LeaseKind kind, Lease& lease) {
   // A holder of kContents may have refreshed its cache for the pending notice before this change.
-  if (lease.notice_sequence == 0 || kind == LeaseKind::kContents)
-    lease.notice_sequence = holders_.SendNotice(holder, id, static_cast<NoticeKind>(kind));
+  if (lease.notice_sequence == 0 || kind == LeaseKind::kContents) {
+    LeasedFile& file = files_.at(id);
+    lease.notice_sequence =
+        holders_.SendNotice(holder, id, static_cast<NoticeKind>(kind),
+                            IsCrowded(file.writer_count, file[LeaseKind::kContents].size()));
+  }
   // A write-back may need a new segment, and its holder acknowledges only after the write-back.
   if (request_ && request_->client == holder.client && request_->sequence == 0) return;
   WaitForNotice(holder, lease.notice_sequence);

@@ -158,11 +158,11 @@ void LeaseHolders::Acknowledge(LeaseHolder& holder, const NoticeAcknowledgement&
   for (const auto& barrier : node.mapped().barriers) barrier->CompleteNotice();
 }
 
-uint64_t LeaseHolders::SendNotice(LeaseHolder& holder, FileId file, NoticeKind kind) {
+uint64_t LeaseHolders::SendNotice(LeaseHolder& holder, FileId file, NoticeKind kind, bool is_crowded) {
   const uint64_t sequence = ++holder.last_sequence;
   const bool is_first = sequence == holder.received_sequence + 1 || FindOldestLeaseNotice(holder) == nullptr;
   holder.notices.emplace_hint(holder.notices.end(), sequence,
-                              PendingNotice{{sequence, file, kind}, executor_.GetTime()});
+                              PendingNotice{{sequence, file, kind, is_crowded}, executor_.GetTime()});
   if (is_first) ScheduleTimer(holder);
   return sequence;
 }

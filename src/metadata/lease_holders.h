@@ -78,7 +78,7 @@ class LeaseHolders {
   void Close(const Peer& peer, ClientId client);
 
   // Queues a notice and returns its sequence.
-  uint64_t SendNotice(LeaseHolder& holder, FileId file, NoticeKind kind);
+  uint64_t SendNotice(LeaseHolder& holder, FileId file, NoticeKind kind, bool is_crowded = false);
   // Makes `barrier` wait for the unacknowledged notice `sequence`.
   static void AddBarrier(LeaseHolder& holder, uint64_t sequence,
                          const std::shared_ptr<NoticeBarrier>& barrier);

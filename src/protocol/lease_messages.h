@@ -16,6 +16,9 @@ inline constexpr Duration kCachingPollTime = 500ms;    // The `wait_time` of a h
 inline constexpr Duration kPollReplyTimeout = 1500ms;  // In addition to `wait_time`.
 inline constexpr size_t kMaxLeaseCountPerHolder = 1 << 18;
 inline constexpr size_t kMaxPollItemCount = 2048;  // Of each list in a poll or its reply.
+// A file is crowded if it has this many writable handles, or a writer and this many holders of kContents.
+// Each write would cost a notice for each holder, so they keep the lease only while they need it.
+inline constexpr size_t kMinCrowdSize = 8;
 
 enum class LeaseKind : uint8_t {
   // The inode, its extended attributes and its directory entries do not change. If its size is exact, it
@@ -55,6 +58,7 @@ struct LeaseNotice {
   uint64_t sequence = 0;  // From 1 in each epoch.
   FileId file;
   NoticeKind kind = NoticeKind::kRevokeInode;
+  bool is_crowded = false;  // See kMinCrowdSize.
 };
 
 struct NoticeAcknowledgement {
@@ -109,6 +113,7 @@ struct AcquireLeaseRequest {
   LeaseEpoch epoch = 0;  // With an unknown epoch nothing is granted, but notices are still sent.
   LeaseKind kind = LeaseKind::kContents;
   std::vector<HandleId> writable_handles;  // With kWrite: all that the client has of the file.
+  bool is_optional = false;  // With kContents: not granted if that would leave the file crowded.
 };
 
 struct DrainWritesReply {

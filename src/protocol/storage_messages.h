@@ -1,6 +1,7 @@
 // Messages that clients and metadata servers send to storage servers. Types 100 to 199.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "protocol/capability.h"
@@ -44,9 +45,10 @@ struct WriteRequest {
   RequestId id;
   uint64_t offset = 0;
   std::vector<uint32_t> checksums;  // ComputeBlockChecksums of the payload.
-  // If the range holds data or is being written, the write and all its attempts fail with kAlreadyExists.
-  // So an appender that has lost its lock cannot overwrite a later append.
-  bool is_append = false;
+  // If the range holds data of this version or a later one, or is being written, the write and all its
+  // attempts fail with kAlreadyExists. So a client that has lost its lock or lease cannot overwrite later
+  // data.
+  std::optional<Version> version_limit;
 };
 
 struct ReadReply {
@@ -78,6 +80,7 @@ struct ReadRequest {
 
 struct DataEndReply {
   uint64_t data_end = 0;  // The file offset after the object's last committed byte; 0 if it has none.
+  Version next_version;   // No write that the group starts later has a lower one.
 };
 
 // Sent to the primary.

@@ -176,7 +176,8 @@ bool GroupReplica::IsStale(const ObjectTarget& target) const {
 Result<DataEndReply> GroupReplica::GetDataEnd(const ObjectTarget& target) const {
   FAIRFS_RETURN_IF_ERROR(CheckActivePrimary());
   FAIRFS_RETURN_IF_ERROR(CheckReadable(target));
-  return DataEndReply{pipeline_->GetCommittedDataEnd(target.object)};
+  return DataEndReply{pipeline_->GetCommittedDataEnd(target.object),
+                      {group_->info.epoch, pipeline_->GetNextSequence()}};
 }
 
 bool GroupReplica::ShouldRedirect(const ReadRequest& request) const {

@@ -99,8 +99,8 @@ void WritePipeline::Write(WriteRequest request, Buffer payload, Callback<WriteRe
   }
 
   const ByteRange range{request.offset, request.offset + payload.size()};
-  if (request.is_append && !status.version && MayHoldData(object, range)) {
-    return WriteIfEmpty(std::move(request), std::move(payload), std::move(done));
+  if (request.version_limit && !status.version && MayHoldData(object, range, *request.version_limit)) {
+    return WriteIfUnchanged(std::move(request), std::move(payload), std::move(done));
   }
   if (const auto busy = busy_objects_.find(object); busy != busy_objects_.end()) {
     for (Waiter& waiter : busy->second.waiters) {
@@ -148,20 +148,23 @@ void WritePipeline::Rewrite(const ObjectId& object, uint64_t offset, Version ver
   StartWrite(group_->MakeTag(kUrgentJob), std::move(record), std::move(data), std::move(done));
 }
 
-bool WritePipeline::MayHoldData(const ObjectId& object, ByteRange range) const {
+bool WritePipeline::MayHoldData(const ObjectId& object, ByteRange range, Version min_version) const {
   const auto busy = busy_objects_.find(object);
   if (busy != busy_objects_.end() && !busy->second.FindOverlappingWrites(range).empty()) return true;
   if (GetCommittedDataEnd(object) <= range.begin) return false;
   while (range.begin < range.end) {
     const std::optional<ReadPlan> plan = group_->disk.GetStore().PlanRead(
         object, range.begin, range.end - range.begin, /*max_extent_count=*/1);
-    if (!plan || (!plan->extents.empty() && !plan->extents.front().extent.is_hole)) return true;
+    if (!plan) return true;
+    for (const PlannedExtent& planned : plan->extents) {
+      if (!planned.extent.is_hole && planned.extent.version >= min_version) return true;
+    }
     range.begin += plan->length;
   }
   return false;
 }
 
-void WritePipeline::WriteIfEmpty(WriteRequest request, Buffer payload, Callback<WriteReply> done) {
+void WritePipeline::WriteIfUnchanged(WriteRequest request, Buffer payload, Callback<WriteReply> done) {
   const ObjectId object = request.target.object;
   const ByteRange range{request.offset, request.offset + payload.size()};
   PlanRange(
@@ -173,7 +176,8 @@ void WritePipeline::WriteIfEmpty(WriteRequest request, Buffer payload, Callback<
         const bool is_known =
             sequence_by_request_.contains(RequestKey(request.id.client, request.id.sequence)) ||
             group_->disk.GetStore().FindRequest(object.group, request.id).version;
-        if (group_->is_retired || is_known || !MayHoldData(object, range))
+        if (group_->is_retired || is_known ||
+            !MayHoldData(object, range, request.version_limit.value_or(Version())))
           return Write(std::move(request), std::move(payload), std::move(done));
         done(MakeError(ErrorCode::kAlreadyExists, "offset {} of file {} has been written by another client",
                        range.begin, object.file));

@@ -85,9 +85,9 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
 
   using RequestKey = std::pair<ClientId, uint64_t>;
 
-  // Also true if the object's index page is not resident.
-  bool MayHoldData(const ObjectId& object, ByteRange range) const;
-  void WriteIfEmpty(WriteRequest request, Buffer payload, Callback<WriteReply> done);
+  // Ignores data below `min_version`. Also true if the object's index page is not resident.
+  bool MayHoldData(const ObjectId& object, ByteRange range, Version min_version = {}) const;
+  void WriteIfUnchanged(WriteRequest request, Buffer payload, Callback<WriteReply> done);
   bool IsBeingFenced(const ObjectId& object) const;
   Result<void> CheckRedundancy() const;
   // Returns the bytes that a write of `size` bytes leaves unwritten in its stripe unit, or zero if it is not
