@@ -266,9 +266,9 @@ TEST_F(LeaseTest, ActiveWriterThatIsCutOffStopsBeforeContentsLeaseIsGranted) {
     return std::set{envelope.source, envelope.destination} == std::set<std::string_view>{"first", "metadata"};
   };
   bool is_granted = false;
-  reader->AcquireContentsLease(leases.CreateTicket().epoch, {}, [&](const Result<LeaseGrant>& grant) {
-    is_granted = grant.value().has_contents;
-  });
+  reader->AcquireContentsLease(
+      leases.CreateTicket().epoch, /*is_optional=*/false, {},
+      [&](const Result<LeaseGrant>& grant) { is_granted = grant.value().has_contents; });
   while (Write(*writer, 0, "data", {.timeout = 50ms})) {
     ASSERT_FALSE(is_granted);
     executor.RunFor(50ms);

@@ -14,6 +14,9 @@ constexpr size_t kMaxRunsPerPage = 4;
 constexpr uint32_t kMaxJoinedAttemptCount = 3;
 // One request can have more changed runs than a FileHandle accepts in one call.
 constexpr size_t kMaxBatchExtentCount = 1 << 16;
+// The flags of a write are readable once its thread has gone to sleep, which needs a processor.
+constexpr Duration kFlagAttemptInterval = 10ms;
+constexpr uint32_t kMaxFlagAttemptCount = 100;
 
 void ReplyData(const KernelRequest& request, const Buffer& data) {
   fuse_reply_buf(request.get(), data.data(), data.size());
@@ -39,8 +42,7 @@ void ReadPages(const KernelRequest& request, MountHandle& handle, uint64_t offse
   });
 }
 
-// An open keeps its lease only if the kernel's size is known, which it is not on a node that has just written
-// the file. A regular reader therefore acquires it in the background, unless that would slow a writer.
+// A regular reader of a file that has changed since its open caches it again once nobody writes it.
 void CacheForReadAhead(const KernelRequest& request, MountHandle& handle) {
   MountState& mount = request.mount();
   if (handle.has_tried_to_cache || !handle.read_sequence.predictor.IsRegular() ||
@@ -50,17 +52,17 @@ void CacheForReadAhead(const KernelRequest& request, MountHandle& handle) {
   handle.has_tried_to_cache = true;
   const std::shared_ptr<KernelFile> kernel = mount.files.FindKernelFile(handle.id);
   if (kernel->CountWritableHandles() != 0) return;
-  kernel->WaitUntilExact(
-      request.GetThreadId(), {kNoTimeout, std::make_shared<CancellationToken>()},
-      [&mount, weak_kernel = std::weak_ptr(kernel), weak_handle = handle.weak_from_this()] {
-        const std::shared_ptr<KernelFile> leased = weak_kernel.lock();
-        const std::shared_ptr<MountHandle> reader = weak_handle.lock();
-        if (!leased || !reader || !leased->IsExact() || leased->IsShared() ||
-            leased->CountWritableHandles() != 0)
-          return;
-        mount.read_cache.InsertLeasedFile(reader->id, leased->size(), leased->grant_number());
-        reader->has_tried_to_cache = false;
-      });
+  Task insert = [&mount, weak_kernel = std::weak_ptr(kernel), weak_handle = handle.weak_from_this()] {
+    const std::shared_ptr<KernelFile> leased = weak_kernel.lock();
+    const std::shared_ptr<MountHandle> reader = weak_handle.lock();
+    if (!leased || !reader || !leased->IsExact() || leased->IsShared() || leased->CountWritableHandles() != 0)
+      return;
+    mount.read_cache.InsertLeasedFile(reader->id, leased->size(), leased->grant_number());
+    reader->has_tried_to_cache = false;
+  };
+  if (kernel->IsExact()) return kernel->CheckOtherWriters(std::move(insert));
+  kernel->WaitUntilExact(request.GetThreadId(), {kNoTimeout, std::make_shared<CancellationToken>()},
+                         std::move(insert));
 }
 
 void Read(fuse_req_t raw_request, fuse_ino_t, size_t size, off_t offset, fuse_file_info* info) {
@@ -151,11 +153,76 @@ class WriteBack : public std::enable_shared_from_this<WriteBack> {
   bool is_only_writer_ = false;
 };
 
-// The kernel sends the descriptor's O_APPEND but not the flags of pwritev2, and its own size as the offset.
-bool IsAppend(const KernelRequest& request, const KernelFile& kernel, uint64_t offset, int flags) {
-  if (offset >= kUnboundedSize) return true;
-  if ((flags & O_APPEND) != 0) return (ReadWriteFlags(request.GetThreadId()) & kNoAppendFlag) == 0;
-  return kernel.MayBeStaleAppend(offset) && (ReadWriteFlags(request.GetThreadId()) & RWF_APPEND) != 0;
+// A write other than a write-back.
+struct KernelWrite {
+  KernelRequest request;
+  std::shared_ptr<MountHandle> handle;
+  uint64_t offset = 0;
+  int open_flags = 0;
+  Buffer data;
+};
+
+enum class WritePosition : uint8_t {
+  kOffset,
+  kEnd,
+  kUnknown,  // Either. They are the same unless another client has just written there.
+};
+
+void StartWrite(const KernelWrite& write, KernelFile& kernel, WritePosition position) {
+  const auto& [request, handle, offset, open_flags, data] = write;
+  if ((open_flags & O_APPEND) != 0) handle->is_appending = true;  // It may have been set by fcntl.
+  handle->writing_thread_id = request.GetThreadId();
+  const auto end_write = [write, kernel = kernel.shared_from_this(),
+                          record = kernel.BeginWrite(request.GetThreadId(), offset, data.size())](
+                             const Result<uint64_t>& real_offset) {
+    RecordWrite(write.request.mount(), write.handle);
+    const int error_number = real_offset ? 0 : ConvertToErrno(real_offset.error().code);
+    kernel->EndWrite(record, real_offset ? std::optional(*real_offset) : std::nullopt,
+                     [request = write.request, error_number, size = write.data.size()] {
+                       if (error_number != 0)
+                         return request.ReplyError(error_number == EEXIST ? EAGAIN : error_number);
+                       fuse_reply_write(request.get(), size);
+                     });
+  };
+  if (position == WritePosition::kEnd) return handle->file->Append(data.view(), request.options(), end_write);
+  auto finish = [end_write, offset = offset](const Result<void>& written) {
+    end_write(written ? Result<uint64_t>(offset) : ForwardError(written));
+  };
+  if (position == WritePosition::kOffset && (!handle->has_write_behind || (open_flags & O_DSYNC) == 0))
+    return handle->file->Write(offset, data.view(), request.options(), std::move(finish));
+  const WriteExtent extent{offset, data.view()};
+  handle->file->WriteBack(
+      {&extent, 1}, position == WritePosition::kUnknown ? std::optional(WriteCondition()) : std::nullopt,
+      request.options(), [write, finish](Result<void> written) {
+        if (!written) return finish(written);
+        write.handle->file->WaitForAnnouncement(write.request.options(), finish);
+      });
+}
+
+// The kernel sends the descriptor's O_APPEND but not the flags of the call, and its own size as the offset.
+void ResolveWritePosition(const KernelWrite& write, uint32_t attempt_number) {
+  const std::shared_ptr<KernelFile> kernel = write.request.mount().files.FindKernelFile(write.handle->id);
+  if (write.offset >= kUnboundedSize) return StartWrite(write, *kernel, WritePosition::kEnd);
+  const bool is_appending = (write.open_flags & O_APPEND) != 0;
+  if (!is_appending && !kernel->MayBeStaleAppend(write.offset))
+    return StartWrite(write, *kernel, WritePosition::kOffset);
+  const Result<int> flags = ReadWriteFlags(write.request.GetThreadId());
+  if (flags || is_appending) {
+    const bool is_append =
+        is_appending ? (flags.value_or(0) & kNoAppendFlag) == 0 : (*flags & RWF_APPEND) != 0;
+    return StartWrite(write, *kernel, is_append ? WritePosition::kEnd : WritePosition::kOffset);
+  }
+  if (!kernel->MayExtend(write.offset + write.data.size()))
+    return StartWrite(write, *kernel, WritePosition::kOffset);
+  if (flags.error().code == ErrorCode::kWouldBlock && attempt_number < kMaxFlagAttemptCount) {
+    write.request.mount().loop.ScheduleAfter(
+        kFlagAttemptInterval, [write, attempt_number] { ResolveWritePosition(write, attempt_number + 1); });
+    return;
+  }
+  StartWrite(write, *kernel,
+             kernel->IsSharedEnd(write.offset) ? WritePosition::kUnknown : WritePosition::kOffset);
+  if (kernel->IsShared() && !std::exchange(write.handle->has_hidden_write_flags, true))
+    kernel->RequestUnboundedSize();
 }
 
 void Write(fuse_req_t raw_request, fuse_ino_t, const char* bytes, size_t size, off_t offset,
@@ -164,33 +231,8 @@ void Write(fuse_req_t raw_request, fuse_ino_t, const char* bytes, size_t size, o
   const std::shared_ptr<MountHandle> handle = GetHandle(info).shared_from_this();
   const Buffer data = request.mount().receiver.RetainBytes({bytes, size});
   if (info->writepage != 0) return std::make_shared<WriteBack>(request, handle, offset, data)->Start();
-
-  const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(handle->id);
-  const bool is_append = IsAppend(request, *kernel, offset, info->flags);
-  if ((info->flags & O_APPEND) != 0) handle->is_appending = true;  // It may have been set by fcntl.
-  const auto end_write =
-      [request, handle, kernel, data,
-       write = kernel->BeginWrite(request.GetThreadId(), offset, size)](const Result<uint64_t>& real_offset) {
-        RecordWrite(request.mount(), handle);
-        const int error_number = real_offset ? 0 : ConvertToErrno(real_offset.error().code);
-        kernel->EndWrite(write, real_offset ? std::optional(*real_offset) : std::nullopt,
-                         [request, error_number, size = data.size()] {
-                           if (error_number != 0) return request.ReplyError(error_number);
-                           fuse_reply_write(request.get(), size);
-                         });
-      };
-  if (is_append) return handle->file->Append(data.view(), request.options(), end_write);
-  auto finish = [end_write, offset](const Result<void>& written) {
-    end_write(written ? Result<uint64_t>(offset) : ForwardError(written));
-  };
-  if (!handle->has_write_behind || (info->flags & O_DSYNC) == 0)
-    return handle->file->Write(offset, data.view(), request.options(), std::move(finish));
-  const WriteExtent extent{static_cast<uint64_t>(offset), data.view()};
-  handle->file->WriteBack({&extent, 1}, std::nullopt, request.options(),
-                          [request, handle, finish](Result<void> written) {
-                            if (!written) return finish(written);
-                            handle->file->WaitForAnnouncement(request.options(), finish);
-                          });
+  ResolveWritePosition({request, handle, static_cast<uint64_t>(offset), info->flags, data},
+                       /*attempt_number=*/1);
 }
 
 void Allocate(fuse_req_t raw_request, fuse_ino_t, int mode, off_t offset, off_t length,

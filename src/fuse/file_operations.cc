@@ -137,7 +137,7 @@ void ReplyCreated(const KernelRequest& request, const std::shared_ptr<MountHandl
   OpenFileTable& files = request.mount().files;
   FileAttributes attributes = handle->file->GetAttributes();
   files.AddHandle(handle, attributes, handle->file->GetContentsGrantNumber(),
-                  is_empty ? std::optional(uint64_t{0}) : std::nullopt, [] {});
+                  is_empty ? std::optional(uint64_t{0}) : std::nullopt, /*done=*/nullptr);
   KernelFile& kernel = *files.FindKernelFile(handle->id);
   if (is_empty) kernel.RecordTruncation(0, /*grow_only=*/false);
   kernel.RecordSizeAccess(request.GetThreadId());

@@ -4,6 +4,8 @@
 
 #include <bit>
 
+#include "fuse/process_inspector.h"
+
 namespace fairfs {
 namespace {
 
@@ -14,6 +16,12 @@ constexpr Duration kFirstProbeTimeout = 500us;
 constexpr uint32_t kMaxProbeCount = 1000;
 // How long a page is kept that was read without a lease, while no metadata server answered.
 constexpr Duration kUnleasedPageLifetime = 1s;
+// A mount tries to acquire the lease again after this time, which doubles with each refusal. Parallel writers
+// must have been idle for as long.
+constexpr Duration kLeaseAttemptInterval = 1s;
+constexpr uint32_t kMaxLeaseBackoffExponent = 3;
+// Writers wait for the refresh, and the leader ends all of this mount's leases after kFileLeaseDuration.
+constexpr Duration kOptionalRefreshTimeout = 1500ms;
 
 }  // namespace
 
@@ -47,25 +55,93 @@ bool KernelFile::NeedsLease() const {
           (IsUnbounded() || NeedsSize()));
 }
 
+bool KernelFile::IsLeaseIdle() const { return context_.executor.GetTime() - use_time_ >= kMinLeaseIdleTime; }
+
+bool KernelFile::PrefersUnboundedSize() const {
+  return has_parallel_writers_ ||
+         HasHandle([](const MountHandle& handle) { return handle.has_hidden_write_flags; });
+}
+
+bool KernelFile::ShouldTryLease() const {
+  return NeedsSize() && !PrefersUnboundedSize() && !is_handle_lost_ && leases_.IsValid() &&
+         !leases_.IsPollFailing() && context_.executor.GetTime() >= lease_attempt_time_;
+}
+
+void KernelFile::DelayLeaseAttempt() {
+  lease_attempt_time_ =
+      context_.executor.GetTime() +
+      kLeaseAttemptInterval * (1 << std::min(lease_failure_count_++, kMaxLeaseBackoffExponent));
+}
+
+void KernelFile::ScheduleLeaseAttempt() {
+  if (HasLease() || !NeedsSize() || std::exchange(is_lease_attempt_scheduled_, true)) return;
+  // The random part spreads the requests of all mounts after a change of leader.
+  const Duration delay =
+      kRetryInterval + Duration(context_.executor.GenerateRandom() % (kLeaseAttemptInterval / 2).count());
+  context_.executor.ScheduleAfter(delay, [this, weak = weak_from_this()] {
+    const std::shared_ptr<KernelFile> self = weak.lock();
+    if (!self) return;
+    is_lease_attempt_scheduled_ = false;
+    // A crowd keeps the unbounded size, or each writer of its next burst would wait for all the earlier ones.
+    if (write_ends_.empty() && context_.executor.GetTime() - write_time_ >= kLeaseAttemptInterval &&
+        CountWritableHandles() < kMinCrowdSize) {
+      has_parallel_writers_ = false;
+    }
+    Advance();
+  });
+}
+
+void KernelFile::RequestUnboundedSize() {
+  needs_unbounded_size_ = true;
+  Advance();
+}
+
+void KernelFile::AllowParallelWrites() {
+  if (HasHandle([](const MountHandle& handle) { return handle.has_read_pages || handle.is_appending; }))
+    return;
+  has_parallel_writers_ = true;
+  if (HasLease() || is_acquiring_) RequestUnboundedSize();
+}
+
+bool KernelFile::HasBlockedWriter(uint32_t running_thread_id) const {
+  return CountWritableHandles() > 1 && std::ranges::any_of(handles_, [&](const auto& handle) {
+           const uint32_t thread_id =
+               handle->writing_thread_id != 0 ? handle->writing_thread_id : handle->opener.first;
+           return handle->is_writable && thread_id != running_thread_id &&
+                  IsWaitingUninterruptibly(thread_id);
+         });
+}
+
 void KernelFile::AddHandle(std::shared_ptr<MountHandle> handle, uint64_t grant_number, Task done) {
+  const bool is_writable = handle->is_writable;
   handles_.push_back(std::move(handle));
   UpdateWatch();
-  if (IsUnbounded() && handles_.size() == 1) MakeUnbounded();
+  const bool is_first = handles_.size() == 1;
   if (std::exchange(is_size_known_, false) && grant_number != 0) state_ = State::kExact;
-  if (grant_number != 0 && (HasLease() || (handles_.size() == 1 && state_ == State::kExact))) {
+  if (is_first && (IsUnbounded() || (!done && state_ != State::kExact && NeedsSize()))) MakeUnbounded();
+  if (grant_number != 0 && (HasLease() || (is_first && (state_ == State::kExact || NeedsSize())))) {
     grant_number_ = std::max(grant_number_, grant_number);
+    needs_refresh_ |= is_first && state_ != State::kExact;
   } else if (!is_acquiring_ && grant_number != 0) {
     context_.read_cache.Erase(file_);
     leases_.Release({file_, LeaseKind::kContents, grant_number});
   }
-  step_waiters_.push_back(std::move(done));
+  if (!is_writable || grant_number != 0 || !IsUnbounded()) lease_attempt_time_ = {};
+  if (done) step_waiters_.push_back(std::move(done));
+  if (is_writable && CountWritableHandles() >= kMinCrowdSize && (!IsExact() || is_shared_ || size_ == 0))
+    AllowParallelWrites();
   Advance();
 }
 
 void KernelFile::RemoveHandle(const MountHandle& handle) {
   std::erase_if(handles_, [&](const auto& other) { return other.get() == &handle; });
   UpdateWatch();
-  if (!handles_.empty()) return;
+  if (!handles_.empty()) {
+    if (!has_parallel_writers_ || CountWritableHandles() > 1) return;
+    has_parallel_writers_ = false;
+    lease_attempt_time_ = {};
+    return Advance();
+  }
   if (context_.read_cache.GetGrantNumber(file_) == 0)
     leases_.Release({file_, LeaseKind::kContents, grant_number_});
   EndLease();
@@ -115,8 +191,9 @@ void KernelFile::WaitUntilExact(uint32_t thread_id, const CallOptions& options, 
   Advance();
 }
 
-void KernelFile::HandleNotice(NoticeCallback done) {
+void KernelFile::HandleNotice(bool is_crowded, NoticeCallback done) {
   is_shared_ = true;
+  is_crowded_ = is_crowded;
   RecordChange();
   // The size query and all page reads follow the grant, so they see this change.
   if (grant_number_ == 0) return done(/*is_retained=*/is_acquiring_);
@@ -126,6 +203,7 @@ void KernelFile::HandleNotice(NoticeCallback done) {
 
 void KernelFile::HandleExpiry(Task done) {
   had_no_other_writer_ = grant_number_ != 0 && !is_shared_;
+  lease_attempt_time_ = {};
   EndLease();
   RunInvalidationWaiters();
   WaitForSizeAccesses([this, done = std::move(done)]() mutable {
@@ -145,15 +223,19 @@ void KernelFile::Advance() {
   step_notices_ = std::exchange(notices_, {});
   current_step_waiters_ = std::exchange(step_waiters_, {});
   const bool needs_refresh = std::exchange(needs_refresh_, false);
-  const bool needs_parallel_writes = std::exchange(needs_parallel_writes_, false);
+  const bool needs_unbounded_size = std::exchange(needs_unbounded_size_, false);
+  if (state_ == State::kExact) last_exact_size_ = size_;
   if (handles_.empty()) {
     // No step is needed.
   } else if (HasLease()) {
-    const bool is_idle = context_.executor.GetTime() - use_time_ >= kMinLeaseIdleTime;
-    if ((needs_parallel_writes || (!step_notices_.empty() && is_idle)) && !needs_refresh && !NeedsLease())
-      return GiveUpLease();
+    const bool is_costly =
+        !step_notices_.empty() && IsLeaseIdle() && (is_crowded_ || !NeedsSize() || PrefersUnboundedSize());
+    if ((needs_unbounded_size || is_costly) && !NeedsLease()) {
+      if (!needs_refresh) return GiveUpLease();
+      needs_unbounded_size_ = needs_unbounded_size;
+    }
     if (needs_refresh || !step_notices_.empty()) return Refresh();
-  } else if (NeedsLease() && !leases_.IsLeaderUnreachable()) {
+  } else if (NeedsLease() ? !leases_.IsLeaderUnreachable() : ShouldTryLease()) {
     return AcquireLease();
   } else if (NeedsSize() && !IsUnbounded()) {
     return GiveUpLease();
@@ -168,8 +250,9 @@ void KernelFile::FinishStep() {
   for (Task& done : std::exchange(current_step_waiters_, {})) done();
   RunExactWaiters();
   is_busy_ = false;
+  ScheduleLeaseAttempt();
   if (!notices_.empty() || !step_waiters_.empty() || !exact_waiters_.empty() || needs_refresh_ ||
-      needs_parallel_writes_) {
+      needs_unbounded_size_) {
     context_.executor.ScheduleAfter(leases_.IsLeaderUnreachable() ? kRetryInterval : 0s,
                                     [self] { self->Advance(); });
   }
@@ -203,27 +286,30 @@ void KernelFile::GiveUpLease() {
         state_ = State::kUnchecked;
       }
       ReleaseLease();
+      DelayLeaseAttempt();
       FinishStep();
     });
   };
-  HasLease() ? InvalidatePages(std::move(finish)) : finish();
+  HasLease() && !is_acquiring_ ? InvalidatePages(std::move(finish)) : finish();
 }
 
 void KernelFile::AcquireLease() {
   is_acquiring_ = true;
   is_handle_lost_ = false;
-  is_shared_ = false;
+  is_shared_ = is_crowded_ = false;
   grant_number_ = 0;
   leases_.WaitForRegistration([this, self = shared_from_this()] {
     const LeaseEpoch epoch = leases_.CreateTicket().epoch;
     if (epoch == 0 || handles_.empty()) return GiveUpLease();
     const std::shared_ptr<FileHandle> file = handles_.back()->file;
+    const bool is_optional = !NeedsLease();
     file->AcquireContentsLease(
-        epoch, /*is_optional=*/false, {kLeaderUnreachableTime},
-        [this, self, file, epoch](Result<LeaseGrant> grant) {
+        epoch, is_optional, {kLeaderUnreachableTime},
+        [this, self, file, epoch, is_optional](Result<LeaseGrant> grant) {
           if (!grant && ClassifyError(grant.error().code) == ErrorClass::kPermanent)
             return HandleLostHandle();
           if (!grant || !grant->has_contents || epoch != leases_.CreateTicket().epoch) {
+            if (is_optional) return GiveUpLease();
             std::ranges::move(std::exchange(current_step_waiters_, {}), std::back_inserter(step_waiters_));
             context_.executor.ScheduleAfter(kRetryInterval, [self] { self->FinishStep(); });
             return;
@@ -231,11 +317,27 @@ void KernelFile::AcquireLease() {
           grant_number_ = grant->number;
           is_shared_ |= grant->has_other_writers;
           had_no_other_writer_ = false;
+          lease_failure_count_ = 0;
           unleased_page_version_ = original_pages_.version();
           if (handles_.empty()) ReleaseLease();
           Refresh();
         });
   });
+}
+
+void KernelFile::CheckOtherWriters(Task done) {
+  if (!IsExact() || !is_shared_) return done();
+  const std::shared_ptr<FileHandle> file = handles_.back()->file;
+  file->AcquireContentsLease(
+      leases_.CreateTicket().epoch, /*is_optional=*/true, {kLeaderUnreachableTime},
+      [this, self = shared_from_this(), file, generation = lease_generation_, change_count = change_count_,
+       done = std::move(done)](Result<LeaseGrant> grant) mutable {
+        if (grant && grant->has_contents && generation == lease_generation_) {
+          grant_number_ = std::max(grant_number_, grant->number);
+          if (change_count == change_count_ && !is_busy_) is_shared_ = grant->has_other_writers;
+        }
+        done();
+      });
 }
 
 // The last page ends in zeros, so it must be gone before the size grows.
@@ -266,14 +368,14 @@ void KernelFile::QuerySize(absl::AnyInvocable<void(uint64_t)> done) {
   written_end_ = 0;
   if (handles_.empty()) return FinishStep();
   handles_.back()->file->Stat(
-      {kLeaderUnreachableTime},
+      {NeedsLease() ? kLeaderUnreachableTime : kOptionalRefreshTimeout},
       [this, self = shared_from_this(), done = std::move(done)](Result<FileAttributes> attributes) mutable {
         if (attributes) {
           attributes_ = *attributes;
           return done(attributes->size);
         }
         if (ClassifyError(attributes.error().code) == ErrorClass::kPermanent) return HandleLostHandle();
-        if (HasLease()) return QuerySize(std::move(done));
+        if (HasLease() && (NeedsLease() || !IsLeaseIdle())) return QuerySize(std::move(done));
         GiveUpLease();
       });
 }
@@ -413,13 +515,21 @@ KernelFile::Write KernelFile::BeginWrite(uint32_t thread_id, uint64_t offset, ui
   const uint64_t end = offset + length;
   if (offset < kUnboundedSize) write_ends_.insert(end);
   RecordChange();
-  if (IsExact() && end > size_ && !is_busy_ && CountWritableHandles() > 1 &&
-      !HasHandle([](const MountHandle& handle) { return handle.has_read_pages || handle.is_appending; })) {
-    needs_parallel_writes_ = true;
-    Advance();
-  }
-  return {thread_id, offset, end, page_read_count_ - running_page_read_count_,
-          !IsExact() || context_.executor.GetTime() - size_change_time_ < kRetryInterval};
+  write_time_ = context_.executor.GetTime();
+  const bool is_extending = IsExact() && end > size_;
+  if (is_extending && (has_parallel_writers_ || CountWritableHandles() >= kMinCrowdSize))
+    AllowParallelWrites();
+  return {thread_id,
+          offset,
+          end,
+          page_read_count_ - running_page_read_count_,
+          !IsExact() || write_time_ - size_change_time_ < kRetryInterval,
+          is_extending};
+}
+
+bool KernelFile::IsSharedEnd(uint64_t offset) const {
+  return state_ == State::kExact && is_shared_ &&
+         (offset == size_ || (is_busy_ && offset == last_exact_size_));
 }
 
 bool KernelFile::MayBeStaleAppend(uint64_t offset) const {
@@ -428,6 +538,9 @@ bool KernelFile::MayBeStaleAppend(uint64_t offset) const {
 }
 
 void KernelFile::EndWrite(const Write& write, std::optional<uint64_t> offset, Task done) {
+  write_time_ = context_.executor.GetTime();
+  if (write.is_extending && !has_parallel_writers_ && HasBlockedWriter(write.thread_id))
+    AllowParallelWrites();
   if (write.offset >= kUnboundedSize) {
     // The kernel raises its size by such an append even if that has become exact meanwhile.
     Task finish = [self = shared_from_this(), write, done = std::move(done)]() mutable {
@@ -436,6 +549,7 @@ void KernelFile::EndWrite(const Write& write, std::optional<uint64_t> offset, Ta
         self->MakeUnbounded();
         self->ReleaseLease();
         self->InvalidatePages(nullptr);
+        self->ScheduleLeaseAttempt();
       }
       done();
     };

@@ -2,7 +2,8 @@
 //
 // The kernel answers mappings, splice and asynchronous reads from them without asking. So either the mount
 // holds the file's kContents lease and the size is exact, or there are no pages and the size is unbounded,
-// which makes the kernel ask about every byte. An unbounded size also lets extending writes run in parallel.
+// which makes the kernel ask about every byte. The kernel also shows its size without asking, so that is
+// exact unless the lease is unavailable or would make parallel writers wait.
 #pragma once
 
 #include <functional>
@@ -26,6 +27,10 @@ struct MountHandle : std::enable_shared_from_this<MountHandle> {
   bool is_writable = false;
   bool is_appending = false;
   bool has_write_behind = false;
+  uint32_t writing_thread_id = 0;  // Of the last write, or zero.
+  // It has written beside another client with flags that the mount cannot read. Only an unbounded size shows
+  // which of such writes are appends.
+  bool has_hidden_write_flags = false;
   bool has_read_pages = false;
   ReadSequence read_sequence;
   bool has_tried_to_cache = false;  // An attempt to get the lease for read-ahead is running or has failed.
@@ -53,7 +58,8 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
 
   const std::vector<std::shared_ptr<MountHandle>>& handles() const { return handles_; }
   size_t CountWritableHandles() const;
-  // `grant_number` is that of a kContents lease, or zero. The open may be answered once `done` has run.
+  // `grant_number` is that of a kContents lease, or zero. The open may be answered once `done` has run,
+  // or at once with AdjustAttributes if that is null.
   void AddHandle(std::shared_ptr<MountHandle> handle, uint64_t grant_number, Task done);
   void RemoveHandle(const MountHandle& handle);
 
@@ -62,6 +68,8 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   bool IsExact() const { return state_ == State::kExact && HasLease() && !is_acquiring_; }
   // Whether another client may be writing although the size is exact.
   bool IsShared() const { return is_shared_; }
+  // Asks the leader whether IsShared still holds.
+  void CheckOtherWriters(Task done);
   uint64_t size() const { return size_; }
   uint64_t grant_number() const { return grant_number_; }
   // Runs `done` once IsExact holds or `options` is cancelled, or no client can change the file because
@@ -95,6 +103,7 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
     uint64_t end = 0;
     uint64_t page_read_count = 0;
     bool may_miss_size = false;
+    bool is_extending = false;  // The kernel's other writes of the file wait for it.
   };
   Write BeginWrite(uint32_t thread_id, uint64_t offset, uint64_t length);
   // `offset` is where the data went, which for an append may differ from the kernel's; absent after a
@@ -102,6 +111,14 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   void EndWrite(const Write& write, std::optional<uint64_t> offset, Task done);
   // Whether a write at `offset` may be an append at a size that was out of date.
   bool MayBeStaleAppend(uint64_t offset) const;
+  // Whether such a write extends the file, so that its caller waits even if it is asynchronous.
+  bool MayExtend(uint64_t end) const {
+    return state_ != State::kExact || end > std::min(size_, last_exact_size_);
+  }
+  // Whether `offset` is the kernel's exact size, or was just now, and another client may extend the file.
+  bool IsSharedEnd(uint64_t offset) const;
+  // Follows a change of MountHandle::has_hidden_write_flags.
+  void RequestUnboundedSize();
 
   OriginalPages& original_pages() { return original_pages_; }
   // Returns null if the range's pages may lack an acknowledged write, and otherwise a function that returns
@@ -113,7 +130,7 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   void InvalidatePages(Task done);
   bool IsInvalidating() const { return !invalidations_.empty(); }
 
-  void HandleNotice(NoticeCallback done);
+  void HandleNotice(bool is_crowded, NoticeCallback done);
   // The agent's expiry must follow `done`.
   void HandleExpiry(Task done);
 
@@ -137,6 +154,15 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   }
   bool NeedsSize() const;
   bool NeedsLease() const;
+  bool IsLeaseIdle() const;
+  // Whether this mount's writers need an unbounded size, unless pages are in use.
+  bool PrefersUnboundedSize() const;
+  // Whether an attempt to acquire the lease is due although nothing waits for it.
+  bool ShouldTryLease() const;
+  void DelayLeaseAttempt();
+  void ScheduleLeaseAttempt();
+  void AllowParallelWrites();
+  bool HasBlockedWriter(uint32_t running_thread_id) const;
   void MakeUnbounded(bool is_applied_by_agent = false);
   void ReleaseLease();
   void UpdateWatch();
@@ -182,7 +208,13 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   bool is_busy_ = false;
   bool is_acquiring_ = false;
   bool needs_refresh_ = false;
-  bool needs_parallel_writes_ = false;
+  bool needs_unbounded_size_ = false;
+  bool is_crowded_ = false;  // As of the last notice.
+  bool has_parallel_writers_ = false;
+  TimePoint write_time_;              // Of the last write's start or end.
+  TimePoint lease_attempt_time_;      // The earliest for an optional lease.
+  uint32_t lease_failure_count_ = 0;  // Consecutive.
+  bool is_lease_attempt_scheduled_ = false;
   std::vector<NoticeCallback> notices_;
   std::vector<std::pair<CallOptions, Task>> exact_waiters_;
   std::vector<Task> step_waiters_;  // Wait until no step is needed, or the next one ends.
@@ -191,9 +223,9 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
 
   const std::shared_ptr<ReplyTracker> size_accesses_ = std::make_shared<ReplyTracker>(context_.executor);
   uint32_t running_probe_count_ = 0;
-  TimePoint probe_time_;        // Of the last one.
-  TimePoint size_change_time_;  // Between an exact and an unbounded size.
-  uint64_t last_exact_size_ = 0;
+  TimePoint probe_time_;                // Of the last one.
+  TimePoint size_change_time_;          // Between an exact and an unbounded size.
+  uint64_t last_exact_size_ = 0;        // Before the unbounded one, or before the running step.
   std::multiset<uint64_t> write_ends_;  // Of the writes in flight.
   uint64_t written_end_ = 0;            // Of the writes that have ended during a size query.
   uint64_t truncation_count_ = 0;

@@ -150,7 +150,7 @@ void OpenFileTable::HandleNotice(const LeaseNotice& notice, NoticeCallback done)
   if (notice.kind == NoticeKind::kContentsChanged) {
     context_.read_cache.Erase(notice.file);
     const std::shared_ptr<KernelFile> kernel = FindKernelFile(notice.file);
-    return kernel ? kernel->HandleNotice(std::move(done)) : done(false);
+    return kernel ? kernel->HandleNotice(notice.is_crowded, std::move(done)) : done(false);
   }
   metadata_.Erase(notice.file);
   InvalidateAttributes(context_.agent.device(), notice.file.value);

@@ -2,6 +2,7 @@
 
 #include <sys/syscall.h>
 
+#include <algorithm>
 #include <array>
 #include <csignal>
 #include <sstream>
@@ -34,7 +35,13 @@ struct SystemCall {
   std::array<uint64_t, 6> arguments{};
 };
 
-std::optional<SystemCall> ReadSystemCall(uint32_t thread_id) {
+char ReadThreadState(uint32_t thread_id) {
+  char state = 0;
+  GetField(ReadProcessFile(std::to_string(thread_id), "status"), "\nState:") >> state;
+  return state;
+}
+
+Result<SystemCall> ReadSystemCall(uint32_t thread_id) {
   // The thread may not yet have gone to sleep after it has queued its request.
   constexpr int kMaxAttemptCount = 1000;
   std::string text = "running";
@@ -42,11 +49,15 @@ std::optional<SystemCall> ReadSystemCall(uint32_t thread_id) {
     if (count != 0) std::this_thread::yield();
     text = ReadProcessFile(std::to_string(thread_id), "syscall");
   }
+  if (text.starts_with("running"))
+    return MakeError(ErrorCode::kWouldBlock, "thread {} is running", thread_id);
   std::istringstream fields(text);
   SystemCall call;
   fields >> call.number >> std::hex;
   for (uint64_t& argument : call.arguments) fields >> argument;
-  return fields ? std::optional(call) : std::nullopt;
+  if (!fields)
+    return MakeError(ErrorCode::kUnsupported, "the system call of thread {} is unreadable", thread_id);
+  return call;
 }
 
 }  // namespace
@@ -68,22 +79,26 @@ ProcessStatus ReadProcessStatus(uint32_t thread_id) {
 }
 
 std::optional<Duration> ReadCpuTimeIfRunnable(uint32_t thread_id) {
-  const std::string thread = std::to_string(thread_id);
-  char state = 0;
-  GetField(ReadProcessFile(thread, "status"), "\nState:") >> state;
-  if (state != 'R') return std::nullopt;
+  if (ReadThreadState(thread_id) != 'R') return std::nullopt;
   Duration::rep nanoseconds = 0;
-  std::istringstream(ReadProcessFile(thread, "schedstat")) >> nanoseconds;
+  std::istringstream(ReadProcessFile(std::to_string(thread_id), "schedstat")) >> nanoseconds;
   return Duration(nanoseconds);
 }
 
-int ReadWriteFlags(uint32_t thread_id) {
-  const std::optional<SystemCall> call = ReadSystemCall(thread_id);
-  return call && call->number == SYS_pwritev2 ? static_cast<int>(call->arguments.back()) : 0;
+bool IsWaitingUninterruptibly(uint32_t thread_id) { return ReadThreadState(thread_id) == 'D'; }
+
+Result<int> ReadWriteFlags(uint32_t thread_id) {
+  constexpr std::array<int64_t, 7> kCallsWithoutFlags = {
+      SYS_write, SYS_writev, SYS_pwrite64, SYS_pwritev, SYS_sendfile, SYS_splice, SYS_copy_file_range};
+  const Result<SystemCall> call = ReadSystemCall(thread_id);
+  if (!call) return ForwardError(call);
+  if (call->number == SYS_pwritev2) return static_cast<int>(call->arguments.back());
+  if (std::ranges::count(kCallsWithoutFlags, call->number) != 0) return 0;
+  return MakeError(ErrorCode::kUnsupported, "the flags of system call {} are unreadable", call->number);
 }
 
 bool MayBeRenaming(uint32_t thread_id) {
-  const std::optional<SystemCall> call = ReadSystemCall(thread_id);
+  const Result<SystemCall> call = ReadSystemCall(thread_id);
 #ifdef SYS_rename
   if (call && call->number == SYS_rename) return true;
 #endif

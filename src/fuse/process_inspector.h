@@ -24,8 +24,11 @@ ProcessStatus ReadProcessStatus(uint32_t thread_id);
 
 // Returns the thread's CPU time, unless it is blocked, stopped or gone.
 std::optional<Duration> ReadCpuTimeIfRunnable(uint32_t thread_id);
-// Returns the flags of the pwritev2 call in which the thread waits, or 0 for any other call.
-int ReadWriteFlags(uint32_t thread_id);
+// Returns whether the thread waits for a lock of the kernel or for a disk, among other things.
+bool IsWaitingUninterruptibly(uint32_t thread_id);
+// Returns the RWF_ flags of the write in which the thread waits. Fails with kWouldBlock while it runs, and
+// with kUnsupported for AIO and io_uring or without permission to trace it.
+Result<int> ReadWriteFlags(uint32_t thread_id);
 // Returns false if the thread is known to wait in a call that does not rename.
 bool MayBeRenaming(uint32_t thread_id);
 

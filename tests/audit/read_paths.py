@@ -79,17 +79,24 @@ def _read_with_copy_file_range(descriptor: int, offset: int, length: int) -> byt
         return os.pread(copy.fileno(), count, 0)
 
 
-def _read_with_aio(descriptor: int, offset: int, length: int) -> bytes:
+def call_aio(opcode: int, descriptor: int, data: ctypes.Array[ctypes.c_char], offset: int, flags: int = 0) -> int:
+    """Return the byte count of one read (`opcode` 0) or write (1) with the RWF_ `flags`."""
     if not _aio_context:
         _call_kernel(_IO_SETUP, 1, ctypes.addressof(_aio_context))
-    data, event = ctypes.create_string_buffer(length), (ctypes.c_int64 * 4)()
+    event = (ctypes.c_int64 * 4)()
     request = ctypes.create_string_buffer(
-        struct.pack("20xIQQq16x", descriptor, ctypes.addressof(data), length, offset)
+        struct.pack("12xIH2xIQQq16x", flags, opcode, descriptor, ctypes.addressof(data), len(data), offset)
     )
     pointer = ctypes.c_void_p(ctypes.addressof(request))
     _call_kernel(_IO_SUBMIT, _aio_context.value, 1, ctypes.addressof(pointer))
     _call_kernel(_IO_GETEVENTS, _aio_context.value, 1, 1, ctypes.addressof(event), 0)
-    return data.raw[: _check_result(event[2])]
+    return _check_result(event[2])
+
+
+def _read_with_aio(descriptor: int, offset: int, length: int) -> bytes:
+    data = ctypes.create_string_buffer(length)
+    count = call_aio(0, descriptor, data, offset)
+    return data.raw[:count]
 
 
 def _read_with_io_uring(descriptor: int, offset: int, length: int) -> bytes:

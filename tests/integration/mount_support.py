@@ -1,8 +1,11 @@
 """Fixtures and helpers for tests that use mounts."""
 import contextlib
+import os
+import signal
 import subprocess
 import sys
 import textwrap
+from collections.abc import Iterator
 
 import pytest
 
@@ -30,6 +33,17 @@ def mounts(mount_roots, tmp_path):
     """One new directory, as seen through two mounts."""
     (mount_roots[0] / tmp_path.name).mkdir()
     return [root / tmp_path.name for root in mount_roots]
+
+
+@contextlib.contextmanager
+def pause_processes(*pids: int) -> Iterator[None]:
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
 
 
 def start_python(source, *arguments, **options):

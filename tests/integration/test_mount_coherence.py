@@ -12,13 +12,12 @@ import struct
 import subprocess
 import sys
 import time
-from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 from conftest import REPOSITORY, Cluster, wait_until
-from mount_support import mount_cluster, run_shell, start_python
+from mount_support import mount_cluster, pause_processes, run_shell, start_python
 
 sys.path.insert(0, str(REPOSITORY / "tests/audit"))
 from read_paths import READ_PATHS, find_mount_process  # noqa: E402
@@ -26,17 +25,6 @@ from read_paths import READ_PATHS, find_mount_process  # noqa: E402
 NOBODY = 65534
 RWF_NOAPPEND = 0x20
 PAGE = mmap.PAGESIZE
-
-
-@contextlib.contextmanager
-def pause_processes(*pids: int) -> Iterator[None]:
-    for pid in pids:
-        os.kill(pid, signal.SIGSTOP)
-    try:
-        yield
-    finally:
-        for pid in pids:
-            os.kill(pid, signal.SIGCONT)
 
 
 @pytest.mark.parametrize("reader_mode", ["rb", "r+b", "a+b"])
@@ -120,6 +108,30 @@ def test_mapped_array_of_small_integers_is_written_back(mounts: list[Path]) -> N
     assert (mounts[1] / "f").read_bytes() == data
 
 
+def test_write_back_of_paused_mount_keeps_later_write_of_other_mount(cluster: Cluster, mounts: list[Path]) -> None:
+    """An outage of the storage servers keeps the write-back in the mount until that is paused."""
+    size, stride = 256 << 10, 256
+    (mounts[0] / "f").write_bytes(b"." * size)
+    expected = bytearray(b"." * size)
+    with open(mounts[0] / "f", "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+        assert mapping[:] == expected
+        time.sleep(1.1)  # A contended inode is leased again after a second.
+        mapping[::stride] = expected[::stride] = b"a" * (size // stride)
+        cluster.control("kill", "--server", "all")
+        with ThreadPoolExecutor() as pool:
+            write_back = pool.submit(os.fsync, file.fileno())
+            time.sleep(0.3)
+            with pause_processes(find_mount_process(mounts[0].parent)):
+                cluster.control("up")
+                with open(mounts[1] / "f", "r+b", 0) as writer:
+                    for offset in range(1, size, 1 << 16):
+                        expected[offset] = ord("b")
+                        os.pwrite(writer.fileno(), b"b", offset)
+            write_back.result()
+    actual = (mounts[1] / "f").read_bytes()
+    assert actual.count(b"b") == expected.count(b"b") and actual == expected
+
+
 @pytest.mark.parametrize("reader_index", [0, 1])
 @pytest.mark.parametrize("environment", [{}, {"FAIRFS_WRITE_BEHIND": "8MiB"}], ids=["blocking", "buffered"])
 def test_follower_of_sequential_writer_sees_no_zeros(
@@ -185,38 +197,6 @@ def test_workers_map_file_that_its_creator_keeps_growing(mounts: list[Path]) -> 
             for worker in workers:
                 worker.communicate()
             assert [worker.returncode for worker in workers] == [0, 0] and mapping[:] == b"wwcc"
-
-
-def test_extending_writes_of_two_descriptors_run_in_parallel(cluster: Cluster, mounts: list[Path]) -> None:
-    """With write-behind a write needs no server, so it ends unless it waits for the other's inode lock."""
-    buffered_writer = start_python(
-        """
-        descriptor = os.open(sys.argv[1], os.O_RDWR | os.O_CREAT)
-        for offset in (1, 3):
-            print(flush=True)
-            input()
-            os.pwrite(descriptor, b"b", offset)
-        print(flush=True)""",
-        mounts[0] / "f",
-        env={"FAIRFS_WRITE_BEHIND": "1MiB"},
-        stdin=subprocess.PIPE,
-        stdout=subprocess.PIPE,
-    )
-    buffered_writer.stdout.readline()
-    with open(mounts[0] / "f", "r+b", 0) as file, ThreadPoolExecutor() as pool:
-        file.write(b"a")
-        print(file=buffered_writer.stdin, flush=True)
-        buffered_writer.stdout.readline()
-        with pause_processes(*(cluster.get_pid(f"storage-{index}") for index in range(4))):
-            blocked_write = pool.submit(os.pwrite, file.fileno(), b"a", 2)
-            time.sleep(0.2)
-            print(file=buffered_writer.stdin, flush=True)
-            pool.submit(buffered_writer.stdout.readline).result(timeout=20)
-            assert not blocked_write.done()
-        blocked_write.result()
-        assert buffered_writer.wait() == 0
-        assert os.fstat(file.fileno()).st_size == file.seek(0, os.SEEK_END) == 4
-    assert (mounts[1] / "f").read_bytes() == b"abab"
 
 
 def test_synchronous_write_bypasses_write_behind(cluster: Cluster, mounts: list[Path]) -> None:
