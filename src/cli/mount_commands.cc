@@ -2,7 +2,6 @@
 #include <fcntl.h>
 #include <spdlog/sinks/syslog_sink.h>
 #include <spdlog/spdlog.h>
-#include <sys/mount.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -10,11 +9,11 @@
 #include <filesystem>
 
 #include "cli/commands.h"
-#include "cluster/process.h"
 #include "common/file_descriptor.h"
 #include "common/log_formatter.h"
 #include "fuse/kernel_agent.h"
 #include "fuse/mount.h"
+#include "fuse/mount_restarter.h"
 
 namespace fairfs {
 namespace {
@@ -23,6 +22,8 @@ struct MountArguments {
   MountOptions mount;
   bool is_foreground = false;
   bool is_forced = false;
+  std::optional<uint32_t> state_descriptor;
+  std::string state_path;
 };
 
 void DetachFromCaller() {
@@ -46,7 +47,7 @@ Result<void> MountInBackground(const MountOptions& options) {
   char byte = 0;
   if (child == 0) {
     setsid();
-    return RunMount(options, [&] {
+    return RunMount(options, /*saved=*/nullptr, [&] {
       DetachFromCaller();
       FAIRFS_CHECK(write(pipe_end.get(), &byte, 1) == 1);
     });
@@ -56,21 +57,24 @@ Result<void> MountInBackground(const MountOptions& options) {
   return MakeError(ErrorCode::kIoError, "{} was not mounted", options.directory);
 }
 
-Result<void> Mount(MountArguments arguments, const GlobalOptions& options) {
-  arguments.mount.config_path = options.config_path;
-  arguments.mount.directory = std::filesystem::absolute(arguments.mount.directory);
-  return arguments.is_foreground ? RunMount(arguments.mount, [] {}) : MountInBackground(arguments.mount);
+Result<void> ResumeMount(const std::string& directory, FileDescriptor state) {
+  Result<SavedMount> saved = LoadSavedMount(fmt::format("/proc/self/fd/{}", state.get()));
+  FAIRFS_RETURN_IF_ERROR(saved);
+  state = {};
+  if (saved->is_detached) DetachFromCaller();
+  const MountOptions options{saved->config_path, directory, saved->fuse_options, saved->is_detached};
+  return RunMount(options, std::make_unique<SavedMount>(std::move(*saved)), [] {});
 }
 
-Result<void> Unmount(const MountArguments& arguments) {
-  const std::string& directory = arguments.mount.directory;
-  if (geteuid() != 0) {
-    FAIRFS_RETURN_IF_ERROR(RunProgram({"fusermount3", arguments.is_forced ? "-uz" : "-u", "--", directory}));
-    return {};
-  }
-  if (umount2(directory.c_str(), arguments.is_forced ? MNT_FORCE | MNT_DETACH : 0) == 0) return {};
-  if (errno == EINVAL) return MakeError(ErrorCode::kInvalidArgument, "{} is not a mount point", directory);
-  return MakeSystemError(errno, errno == EBUSY ? directory + " (--force fails its open files)" : directory);
+Result<void> Mount(MountArguments arguments, const GlobalOptions& options) {
+  MountOptions& mount = arguments.mount;
+  if (arguments.state_descriptor)
+    return ResumeMount(mount.directory, FileDescriptor(static_cast<int>(*arguments.state_descriptor)));
+  // A restart reads the file again, in another working directory.
+  if (!options.config_path.empty()) mount.config_path = std::filesystem::absolute(options.config_path);
+  mount.directory = std::filesystem::absolute(mount.directory);
+  mount.is_detached = !arguments.is_foreground;
+  return mount.is_detached ? MountInBackground(mount) : RunMount(mount, /*saved=*/nullptr, [] {});
 }
 
 void RegisterCommands(Command root) {
@@ -79,13 +83,26 @@ void RegisterCommands(Command root) {
       .AddRequiredOption("DIRECTORY", arguments->mount.directory, "The mount point")
       .AddOption("-o,--options", arguments->mount.fuse_options, "Mount options, such as ro,noexec")
       .AddOption("-f,--foreground", arguments->is_foreground, "Serve the mount from this process")
+      .AddOption("--resume", arguments->state_descriptor, "Used by fairfs remount")
       .SetAction([arguments](const GlobalOptions& options) { return Mount(*arguments, options); });
   root.AddSubcommand("mount-agent", "The second process of a mount; started by fairfs mount")
       .SetAction([](const GlobalOptions&) { return RunKernelAgent(); });
+  root.AddSubcommand("remount", "Restart a mount with its upgraded program; files stay open")
+      .AddRequiredOption("DIRECTORY", arguments->mount.directory, "The mount point")
+      .SetAction([arguments](const GlobalOptions&) { return RequestRestart(arguments->mount.directory); });
+  root.AddSubcommand("mount-check", "Check that this program can continue a mount; started by fairfs remount")
+      .AddRequiredOption("STATE", arguments->state_path, "The mount's saved state")
+      .SetAction([arguments](const GlobalOptions&) -> Result<void> {
+        const Result<SavedMount> saved = LoadSavedMount(arguments->state_path);
+        return saved ? CheckSavedMount(*saved) : ForwardError(saved);
+      });
   root.AddSubcommand("umount", "Remove a mount")
       .AddRequiredOption("DIRECTORY", arguments->mount.directory, "The mount point")
       .AddOption("--force", arguments->is_forced, "Fail the calls of processes that still use it")
-      .SetAction([arguments](const GlobalOptions&) { return Unmount(*arguments); });
+      .SetAction([arguments](const GlobalOptions&) {
+        return Unmount(arguments->mount.directory,
+                       arguments->is_forced ? UnmountMode::kForced : UnmountMode::kIfUnused);
+      });
 }
 
 const CommandRegistrar kRegistrar(RegisterCommands);

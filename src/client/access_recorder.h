@@ -13,6 +13,7 @@ class AccessRecorder {
 
   // Makes the next read update the access time if it is stale in `attributes`, which are newer.
   void RecordAttributes(const FileAttributes& attributes);
+  bool KeepsAccessTime() const { return next_update_time_ == TimePoint::max(); }
   // Updates a stale access time in the background. The read does not wait.
   void RecordRead(const HandleState& handle);
 

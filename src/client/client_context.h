@@ -21,7 +21,7 @@ struct ClientContext {
         transport(transport),
         options(std::move(core_options)),
         deadlines(executor),
-        metadata(executor, transport, options.metadata_addresses, options.timeout),
+        metadata(executor, transport, options.metadata_addresses, options.timeout, options.saved_session),
         map_cache(executor, transport, metadata),
         session(executor, metadata),
         leases(
@@ -30,7 +30,9 @@ struct ClientContext {
               HandleWriteNotice(notice, std::move(done));
             },
             [this] { ReclaimWriteLeases(); }),
-        storage(executor, transport, map_cache, leases, metadata.client_id()) {}
+        // The sequence of writes starts again, so a continued session needs another id for them.
+        storage(executor, transport, map_cache, leases,
+                options.saved_session ? ClientId{executor.GenerateRandom()} : metadata.client_id()) {}
 
   void HandleWriteNotice(const LeaseNotice& notice, NoticeCallback done);
   void ReclaimWriteLeases();

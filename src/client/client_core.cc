@@ -180,6 +180,28 @@ void ClientCore::Truncate(TruncateRequest request, const CallOptions& options,
       });
 }
 
+bool ClientCore::IsIdle(size_t handle_count) const {
+  return context_->session.GetHandleCount() == handle_count && !context_->metadata.HasPendingMutation() &&
+         std::ranges::all_of(context_->open_files, [](const auto& entry) {
+           return entry.second->write_behind.IsEmpty() && !entry.second->is_appending;
+         });
+}
+
+SavedSession ClientCore::SaveSession() const {
+  return {context_->metadata.client_id(), context_->metadata.GetNextSequence(),
+          context_->leases.incarnation()};
+}
+
+std::shared_ptr<FileHandle> ClientCore::RestoreHandle(const SavedHandle& saved) {
+  const OpenRequest request{.context = saved.caller,
+                            .is_readable = saved.is_readable,
+                            .is_writable = saved.is_writable,
+                            .is_for_execution = saved.is_for_execution,
+                            .keeps_access_time = saved.keeps_access_time};
+  return CreateFileHandle(*context_, request, {.handle = saved.id, .file = saved.view}, LeaseTicket(),
+                          saved.write_behind_bytes, saved.report);
+}
+
 void ClientCore::CloseSession(const CallOptions& options, Callback<void> done) {
   context_->contents_leases.Close(options,
                                   [&context = *context_, deadline = context_->metadata.MakeDeadline(options),

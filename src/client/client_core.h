@@ -23,8 +23,9 @@ struct ClientCoreOptions {
   // Hands the caller's memory to the transport in place of a copy. Valid only for a transport that drops a
   // payload before the call completes and that implements Transport::DetachPayloads.
   bool is_zero_copy = false;
-  uint64_t max_read_ahead_bytes = 8 * kGiB;  // For all files. Zero turns LogOrderReader off.
-  bool closes_in_background = false;         // No caller waits for FileHandle::Close.
+  uint64_t max_read_ahead_bytes = 8 * kGiB;   // For all files. Zero turns LogOrderReader off.
+  bool closes_in_background = false;          // No caller waits for FileHandle::Close.
+  std::optional<SavedSession> saved_session;  // Continues it in place of starting one.
 };
 
 // Returns $FAIRFS_READ_AHEAD, or else a quarter of the available memory.
@@ -99,6 +100,9 @@ class FileHandle {
   virtual void TestLock(const FileLock& lock, const CallOptions& options,
                         Callback<std::optional<FileLock>> done) = 0;
 
+  // For ClientCore::RestoreHandle. The client must be idle.
+  virtual SavedHandle Save() const = 0;
+
   // Does what Sync does and releases the handle, but not the locks that were set through it.
   virtual void Close(const CallOptions& options, Callback<void> done) = 0;
 };
@@ -132,6 +136,12 @@ class ClientCore {
   LeaseClient& GetLeaseClient();
   // Retries and lease polls do not count.
   uint64_t GetMetadataCallCount() const;
+
+  // Whether the client has `handle_count` handles, and no mutation, append or buffered write in progress.
+  bool IsIdle(size_t handle_count) const;
+  // For another process, which takes the place of this idle one.
+  SavedSession SaveSession() const;
+  std::shared_ptr<FileHandle> RestoreHandle(const SavedHandle& saved);
 
   // Ends the session, which releases all handles and locks. No operation may be started afterwards.
   void CloseSession(const CallOptions& options, Callback<void> done);

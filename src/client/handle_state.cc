@@ -4,7 +4,8 @@
 
 namespace fairfs {
 
-HandleState::HandleState(ClientContext& context, const OpenRequest& request, const OpenReply& reply)
+HandleState::HandleState(ClientContext& context, const OpenRequest& request, const OpenReply& reply,
+                         const WriteReport& report)
     : context_(context),
       open_request_{.context = request.context,
                     .path = {.base = FileId{reply.file.attributes.inode}},
@@ -12,8 +13,19 @@ HandleState::HandleState(ClientContext& context, const OpenRequest& request, con
                     .is_writable = request.is_writable,
                     .is_for_execution = request.is_for_execution},
       id_(reply.handle),
-      source_{NoteTracker(ClientId{context.executor.GenerateRandom()}, context.executor.GetTime())} {
+      source_{NoteTracker(ClientId{context.executor.GenerateRandom()}, context.executor.GetTime())},
+      report_(report) {
   SetCapability(reply.file.capability);
+}
+
+SavedHandle HandleState::Save() const {
+  return {.id = id_,
+          .caller = caller(),
+          .is_readable = open_request_.is_readable,
+          .is_writable = open_request_.is_writable,
+          .is_for_execution = open_request_.is_for_execution,
+          .view = {.capability = capability_},
+          .report = report_};
 }
 
 void HandleState::SetCapability(const Capability& capability) {

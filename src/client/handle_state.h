@@ -10,7 +10,8 @@ namespace fairfs {
 
 class HandleState : public std::enable_shared_from_this<HandleState> {
  public:
-  HandleState(ClientContext& context, const OpenRequest& request, const OpenReply& reply);
+  HandleState(ClientContext& context, const OpenRequest& request, const OpenReply& reply,
+              const WriteReport& report);
 
   FileId file() const { return open_request_.path.base; }
   HandleId id() const { return id_; }
@@ -20,6 +21,8 @@ class HandleState : public std::enable_shared_from_this<HandleState> {
   bool is_closed() const { return is_closed_; }
   const Capability& capability() const { return capability_; }
   RequestSource& source() { return source_; }
+  // Returns the fields that this object knows.
+  SavedHandle Save() const;
 
   // Sends `request` with this handle. If the session has lost the handle, opens the file again first.
   template <typename Request>

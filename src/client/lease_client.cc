@@ -29,8 +29,11 @@ LeaseClient::LeaseClient(Executor& executor, Transport& transport, MetadataClien
       handle_write_notice_(std::move(handle_write_notice)),
       handle_registration_(std::move(handle_registration)) {}
 
-void LeaseClient::StartCaching(LeaseCache& cache) {
+void LeaseClient::StartCaching(LeaseCache& cache, uint64_t last_incarnation) {
   cache_ = &cache;
+  incarnation_ = last_incarnation;
+  is_emptying_cache_ = last_incarnation != 0;
+  if (is_emptying_cache_) executor_.Post([this] { EmptyCache(); });
   AddUser();
 }
 
@@ -217,6 +220,10 @@ void LeaseClient::ExpireCache() {
   executor_.CancelTimer(expiry_timer_);
   if (cache_ == nullptr || epoch_ == 0 || std::exchange(has_expired_, true)) return;
   spdlog::debug("the leases of epoch {} have ended", epoch_);
+  EmptyCache();
+}
+
+void LeaseClient::EmptyCache() {
   is_emptying_cache_ = true;
   // After kLeaseExpiryTime nobody waits for this holder any more.
   const auto finish = [this, incarnation = incarnation_] {

@@ -49,7 +49,9 @@ class LeaseClient {
               const ClusterMapCache& map_cache, NoticeHandler handle_write_notice, Task handle_registration);
 
   // Registers as a caching holder. Must precede all other calls.
-  void StartCaching(LeaseCache& cache);
+  // `last_incarnation` is that of the process whose session this continues. `cache` then expires first.
+  void StartCaching(LeaseCache& cache, uint64_t last_incarnation = 0);
+  uint64_t incarnation() const { return incarnation_; }
   // A client without a cache polls only while it has users.
   void AddUser();
   void RemoveUser() { --user_count_; }
@@ -89,6 +91,7 @@ class LeaseClient {
   void RecordConfirmation(TimePoint end_time);
   void Renew(TimePoint expiry_time);
   void ExpireCache();
+  void EmptyCache();
   void EndEpoch();
   void RunRegistrationWaiters();
   void ScheduleTick();

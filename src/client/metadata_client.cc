@@ -9,11 +9,12 @@ constexpr Duration kAttemptTimeout = 1500ms;
 }  // namespace
 
 MetadataClient::MetadataClient(Executor& executor, Transport& transport, std::vector<Address> addresses,
-                               Duration default_timeout)
+                               Duration default_timeout, const std::optional<SavedSession>& saved)
     : executor_(executor),
       leader_(transport, std::move(addresses)),
       default_timeout_(default_timeout),
-      client_id_{executor.GenerateRandom()} {}
+      client_id_(saved ? saved->client : ClientId{executor.GenerateRandom()}),
+      sequences_(saved ? saved->next_sequence : 1) {}
 
 Deadline MetadataClient::MakeDeadline(const CallOptions& options) const {
   const TimePoint now = executor_.GetTime();

@@ -8,6 +8,7 @@
 
 #include "client/deadline.h"
 #include "client/node_id.h"
+#include "client/saved_session.h"
 #include "client/sequence_window.h"
 #include "protocol/leader_client.h"
 #include "protocol/metadata_context.h"
@@ -17,10 +18,11 @@ namespace fairfs {
 class MetadataClient {
  public:
   MetadataClient(Executor& executor, Transport& transport, std::vector<Address> addresses,
-                 Duration default_timeout);
+                 Duration default_timeout, const std::optional<SavedSession>& saved = std::nullopt);
 
   ClientId client_id() const { return client_id_; }
   bool HasSession() const { return sequences_.next_sequence() > 1; }
+  bool HasPendingMutation() const { return sequences_.completed_below() != sequences_.next_sequence(); }
   uint64_t GetCallCount() const { return last_call_id_; }
   // The `id.sequence` that the next mutation gets.
   uint64_t GetNextSequence() const { return sequences_.next_sequence(); }

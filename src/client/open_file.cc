@@ -248,6 +248,17 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
                            });
   }
 
+  SavedHandle Save() const override {
+    SavedHandle saved = access_.handle->Save();
+    saved.keeps_access_time = access_recorder_.KeepsAccessTime();
+    saved.view.attributes = attributes_;
+    saved.view.attributes.size = 0;
+    saved.view.generation = access_.file->layouts->generation();
+    saved.view.segment_size = access_.file->layouts->segment_size();
+    saved.write_behind_bytes = write_behind_bytes_;
+    return saved;
+  }
+
   void Close(const CallOptions& options, Callback<void> done) override {
     if (const Result<void> checked = CheckAccess(); !checked)
       return context_.PostResult(std::move(done), checked);
@@ -415,8 +426,8 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
 
 std::shared_ptr<FileHandle> CreateFileHandle(ClientContext& context, const OpenRequest& request,
                                              OpenReply reply, const LeaseTicket& ticket,
-                                             uint64_t write_behind_bytes) {
-  const auto handle = std::make_shared<HandleState>(context, request, reply);
+                                             uint64_t write_behind_bytes, const WriteReport& report) {
+  const auto handle = std::make_shared<HandleState>(context, request, reply, report);
   std::shared_ptr<SharedFile>& file = context.open_files[handle->file()];
   if (!file) file = std::make_shared<SharedFile>(context, handle->file(), reply.file.segment_size);
   // A parallel job starts its I/O in a burst, which should not also have to set up every connection.

@@ -5,9 +5,9 @@
 
 namespace fairfs {
 
-// `reply.file` must have passed ValidateFileView.
+// `reply.file` must have passed ValidateFileView. `report` has the handle's writes so far.
 std::shared_ptr<FileHandle> CreateFileHandle(ClientContext& context, const OpenRequest& request,
                                              OpenReply reply, const LeaseTicket& ticket,
-                                             uint64_t write_behind_bytes);
+                                             uint64_t write_behind_bytes, const WriteReport& report = {});
 
 }  // namespace fairfs

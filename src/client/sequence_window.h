@@ -9,6 +9,9 @@ namespace fairfs {
 
 class SequenceWindow {
  public:
+  SequenceWindow() = default;
+  explicit SequenceWindow(uint64_t first_sequence) : completed_below_(first_sequence) {}
+
   uint64_t Allocate() {
     is_complete_.push_back(false);
     return completed_below_ + is_complete_.size() - 1;

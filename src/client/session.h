@@ -19,6 +19,7 @@ class Session {
   // Returns the key for RemoveHandle.
   uint64_t AddHandle(std::shared_ptr<HandleState> handle);
   void RemoveHandle(uint64_t key) { handles_.erase(key); }
+  size_t GetHandleCount() const { return handles_.size(); }
   // With `has_leases`, tells the leader also if no session has started.
   void Close(bool has_leases, const Deadline& deadline, Callback<void> done);
 

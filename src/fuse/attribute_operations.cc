@@ -110,7 +110,7 @@ void ChangeAttributes(const KernelRequest& request, FileId file, const struct st
 // Returns the writable handle of an ftruncate or of an open with O_TRUNC, or null.
 std::shared_ptr<MountHandle> FindTruncatingHandle(const KernelRequest& request, FileId file,
                                                   const fuse_file_info* info) {
-  if (info != nullptr) return GetHandle(info).shared_from_this();
+  if (info != nullptr) return request.GetHandle(info).shared_from_this();
   const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(file);
   if (!kernel) return nullptr;
   const std::shared_ptr<MountHandle>& handle = kernel->handles().back();

@@ -67,7 +67,7 @@ void CacheForReadAhead(const KernelRequest& request, MountHandle& handle) {
 
 void Read(fuse_req_t raw_request, fuse_ino_t, size_t size, off_t offset, fuse_file_info* info) {
   const KernelRequest request(raw_request);
-  MountHandle& handle = GetHandle(info);
+  MountHandle& handle = request.GetHandle(info);
   // Only a read that fills the page cache has no owner.
   if (info->lock_owner == 0) return ReadPages(request, handle, offset, size);
   Callback<Buffer> reply = request.MakeContinuation<Buffer>(ReplyData);
@@ -228,8 +228,8 @@ void ResolveWritePosition(const KernelWrite& write, uint32_t attempt_number) {
 void Write(fuse_req_t raw_request, fuse_ino_t, const char* bytes, size_t size, off_t offset,
            fuse_file_info* info) {
   const KernelRequest request(raw_request);
-  const std::shared_ptr<MountHandle> handle = GetHandle(info).shared_from_this();
-  const Buffer data = request.mount().receiver.RetainBytes({bytes, size});
+  const std::shared_ptr<MountHandle> handle = request.GetHandle(info).shared_from_this();
+  const Buffer data = request.mount().channel.RetainBytes({bytes, size});
   if (info->writepage != 0) return std::make_shared<WriteBack>(request, handle, offset, data)->Start();
   ResolveWritePosition({request, handle, static_cast<uint64_t>(offset), info->flags, data},
                        /*attempt_number=*/1);
@@ -239,7 +239,7 @@ void Allocate(fuse_req_t raw_request, fuse_ino_t, int mode, off_t offset, off_t 
               fuse_file_info* info) {
   const KernelRequest request(raw_request);
   if (mode != 0) return request.ReplyError(EOPNOTSUPP);
-  const MountHandle& handle = GetHandle(info);
+  const MountHandle& handle = request.GetHandle(info);
   const uint64_t end = offset + length;
   handle.file->Truncate(
       end, /*grow_only=*/true, request.options(),

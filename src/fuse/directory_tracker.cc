@@ -23,6 +23,13 @@ FileId DirectoryTracker::RecordName(const PathReference& name, FileId directory)
   return previous;
 }
 
+std::vector<SavedDirectoryName> DirectoryTracker::ListNames() const {
+  std::vector<SavedDirectoryName> names;
+  names.reserve(names_.size());
+  for (const auto& [directory, name] : names_) names.push_back({name.first, name.second, directory});
+  return names;
+}
+
 void DirectoryTracker::Forget(FileId directory) {
   if (const auto node = names_.extract(directory)) directories_.erase(node.mapped());
 }

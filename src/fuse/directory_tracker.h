@@ -8,6 +8,7 @@
 
 #include "client/client_core.h"
 #include "fuse/kernel_agent.h"
+#include "fuse/saved_mount.h"
 
 namespace fairfs {
 
@@ -19,6 +20,7 @@ class DirectoryTracker {
   // Records that the kernel now has `directory` under `name`, or no directory if it is zero. Returns the
   // other directory that it had there, or zero.
   FileId RecordName(const PathReference& name, FileId directory);
+  std::vector<SavedDirectoryName> ListNames() const;
   // The kernel no longer has the inode.
   void Forget(FileId directory);
   // Looks up the present path of `directory` through the mount. Runs `done` then, or after a timeout.

@@ -14,8 +14,7 @@ constexpr uint64_t kMaxWriteBehindBytes = kGiB;
 
 // libfuse 3.14 cannot set FOPEN_PARALLEL_DIRECT_WRITES, so the replies to open and create are built here.
 fuse_open_out BuildOpenReply(const MountHandle& handle) {
-  return {.fh = reinterpret_cast<uint64_t>(&handle),
-          .open_flags = FOPEN_DIRECT_IO | FOPEN_PARALLEL_DIRECT_WRITES};
+  return {.fh = handle.number, .open_flags = FOPEN_DIRECT_IO | FOPEN_PARALLEL_DIRECT_WRITES};
 }
 
 void CloseHandle(MountState& mount, const MountHandle& handle) {
@@ -206,7 +205,7 @@ void ReplyIfExiting(const std::shared_ptr<std::optional<KernelRequest>>& pending
 void Flush(fuse_req_t raw_request, fuse_ino_t, fuse_file_info* info) {
   const auto pending = std::make_shared<std::optional<KernelRequest>>(raw_request);
   MountState& mount = (*pending)->mount();
-  const std::shared_ptr<MountHandle> handle = GetHandle(info).shared_from_this();
+  const std::shared_ptr<MountHandle> handle = (*pending)->GetHandle(info).shared_from_this();
   SyncHandle(handle, {kNoTimeout}, [&mount, pending, handle, owner = info->lock_owner](int error_number) {
     if (!*pending) return;  // The release of the handle releases its locks.
     ReleaseLocks(mount, *handle, owner, [pending, error_number] {
@@ -220,8 +219,9 @@ void Flush(fuse_req_t raw_request, fuse_ino_t, fuse_file_info* info) {
 // Nobody waits for this reply. The next holder of a lock must see the write-behind data, so that goes first.
 void Release(fuse_req_t request, fuse_ino_t, fuse_file_info* info) {
   MountState& mount = *static_cast<MountState*>(fuse_req_userdata(request));
-  const std::shared_ptr<MountHandle> handle = GetHandle(info).shared_from_this();
+  const std::shared_ptr<MountHandle> handle = mount.files.GetHandle(info->fh).shared_from_this();
   fuse_reply_err(request, 0);
+  handle->is_released = true;
   handle->is_dirty = handle->has_write_behind;
   SyncHandle(handle, {kNoTimeout}, [&mount, handle](int) {
     ReleaseLocks(mount, *handle, std::nullopt, [&mount, handle] { CloseHandle(mount, *handle); });
@@ -231,7 +231,7 @@ void Release(fuse_req_t request, fuse_ino_t, fuse_file_info* info) {
 // The kernel writes mapped pages back through any handle of the file.
 void Sync(fuse_req_t raw_request, fuse_ino_t, int, fuse_file_info* info) {
   const KernelRequest request(raw_request);
-  const std::shared_ptr<MountHandle> handle = GetHandle(info).shared_from_this();
+  const std::shared_ptr<MountHandle> handle = request.GetHandle(info).shared_from_this();
   SyncHandle(handle, request.options(), [request, handle](int error_number) {
     if (error_number != 0) return request.ReplyError(error_number);
     handle->file->WaitForAnnouncement(

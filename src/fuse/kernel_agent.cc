@@ -6,6 +6,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
+#include <sys/wait.h>
 
 #include <array>
 
@@ -42,6 +43,13 @@ Result<void> KernelAgent::Start(int device, std::string mount_directory) {
   if (error_number != 0) return MakeSystemError(error_number, "starting fairfs mount-agent");
   loop_.WatchDescriptor(socket_.get(), [this] { ReceiveReplies(); });
   return {};
+}
+
+void KernelAgent::RetirePredecessor(FileDescriptor socket) {
+  Send({.kind = AgentCommand::Kind::kRenew, .expiry_time = loop_.GetTime()});
+  std::ignore = send(socket.get(), kRetirementMessage.data(), kRetirementMessage.size(), MSG_NOSIGNAL);
+  for (AgentReply reply; TEMP_FAILURE_RETRY(recv(socket.get(), &reply, sizeof(reply), 0)) > 0;) continue;
+  loop_.SchedulePeriodically(1s, [] { waitpid(-1, nullptr, WNOHANG); });
 }
 
 void KernelAgent::Send(AgentCommand command, absl::AnyInvocable<void(int64_t)> done) {

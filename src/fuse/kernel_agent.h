@@ -22,6 +22,9 @@ inline constexpr uint64_t kUnboundedSize = uint64_t{1} << 62;
 inline constexpr int kAgentSocketDescriptor = 3;
 inline constexpr int kAgentDeviceDescriptor = 4;
 inline constexpr size_t kMaxAgentMessageSize = 8192;
+// Tells an agent that another has taken its place. It closes its socket, and exits once its calls have ended.
+// The sender may be of a later release, so this is not an AgentCommand.
+inline constexpr std::string_view kRetirementMessage = "R";
 
 struct AgentCommand {
   enum class Kind : uint8_t {
@@ -63,6 +66,11 @@ class KernelAgent {
   // Runs `fairfs mount-agent`. `device` is the mount's descriptor. Stops `loop` if the agent exits.
   Result<void> Start(int device, std::string mount_directory);
   int device() const { return device_; }
+  int socket() const { return socket_.get(); }
+  // Whether a command is running that may wait for a request of the kernel.
+  bool IsWaiting() const { return !callbacks_.empty(); }
+  // Returns once the agent of the program that this process ran before can no longer change a size.
+  void RetirePredecessor(FileDescriptor socket);
 
   // `done` is optional. Commands take effect in order, but kInvalidate and kStat run concurrently.
   void Send(AgentCommand command, absl::AnyInvocable<void(int64_t)> done = nullptr);

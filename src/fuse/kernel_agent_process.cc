@@ -4,6 +4,7 @@
 #include <poll.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
+#include <sys/timerfd.h>
 #include <sys/uio.h>
 
 #include <array>
@@ -11,6 +12,7 @@
 #include <csignal>
 #include <thread>
 
+#include "common/buffer.h"
 #include "common/codec.h"
 #include "fuse/kernel_agent.h"
 #include "fuse/large_requests.h"
@@ -51,17 +53,15 @@ class AgentProcess {
       const TimePoint now = clock_->GetTime();
       const ssize_t size = recv(kAgentSocketDescriptor, message.data(), message.size(), MSG_DONTWAIT);
       if (size > 0) {
-        Execute(Decode<AgentCommand>(std::string_view(message).substr(0, size)).value());
+        const std::string_view command(message.data(), size);
+        if (command == kRetirementMessage) return Retire();
+        Execute(Decode<AgentCommand>(command).value());
       } else if (size == 0 || errno != EAGAIN) {
         return Shutdown();
       } else if (now >= expiry_time_) {
         Expire();
       } else {
-        // The bound makes a suspended machine notice the expiry soon, since poll does not count that time.
-        pollfd socket{kAgentSocketDescriptor, POLLIN};
-        poll(&socket, 1,
-             std::chrono::ceil<std::chrono::milliseconds>(std::min<Duration>(expiry_time_ - now, 250ms))
-                 .count());
+        WaitForCommandOrExpiry();
       }
     }
   }
@@ -73,6 +73,22 @@ class AgentProcess {
     uint64_t length = 0;
     std::shared_ptr<std::atomic<bool>> is_done = std::make_shared<std::atomic<bool>>();
   };
+
+  // Unlike a timeout of poll, the timer counts the time of a suspension, and so fires as the machine resumes.
+  void WaitForCommandOrExpiry() const {
+    const Duration time = expiry_time_.time_since_epoch();
+    const itimerspec setting{.it_value = {time / 1s, (time % 1s).count()}};
+    FAIRFS_CHECK(timerfd_settime(timer_.get(), TFD_TIMER_ABSTIME, &setting, nullptr) == 0);
+    std::array<pollfd, 2> descriptors = {{{kAgentSocketDescriptor, POLLIN}, {timer_.get(), POLLIN}}};
+    poll(descriptors.data(), descriptors.size(), -1);
+  }
+
+  void Retire() {
+    shutdown(kAgentSocketDescriptor, SHUT_RDWR);
+    for (; thread_count_ != 0; std::this_thread::sleep_for(kSplitInterval)) {
+      if (getppid() != daemon_id_) return Shutdown();
+    }
+  }
 
   void StartThread(Task task) {
     ++thread_count_;
@@ -169,6 +185,8 @@ class AgentProcess {
   }
 
   const std::unique_ptr<Executor> clock_ = EventLoop::Create();
+  const FileDescriptor timer_{timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC)};  // The clock of `clock_`.
+  const pid_t daemon_id_ = getppid();
   TimePoint expiry_time_ = TimePoint::max();
   absl::flat_hash_map<NodeId, uint64_t> page_ends_;
   std::atomic<size_t> thread_count_ = 0;

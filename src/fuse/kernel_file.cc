@@ -147,6 +147,20 @@ void KernelFile::RemoveHandle(const MountHandle& handle) {
   EndLease();
 }
 
+SavedFile KernelFile::Save() const {
+  SavedFile saved{.attributes = attributes_, .is_unbounded = IsUnbounded(), .page_end = page_end_};
+  saved.attributes.size = size_;
+  return saved;
+}
+
+void KernelFile::Restore(const SavedFile& saved, std::vector<std::shared_ptr<MountHandle>> handles) {
+  handles_ = std::move(handles);
+  state_ = saved.is_unbounded ? State::kUnbounded : State::kUnchecked;
+  page_end_ = saved.page_end;
+  has_pages_ = page_end_ != 0;
+  UpdateWatch();
+}
+
 void KernelFile::EndLease() {
   grant_number_ = 0;
   ++lease_generation_;

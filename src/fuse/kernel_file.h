@@ -15,11 +15,12 @@
 #include "fuse/original_pages.h"
 #include "fuse/read_cache.h"
 #include "fuse/reply_tracker.h"
+#include "fuse/saved_mount.h"
 
 namespace fairfs {
 
-// The FUSE file handle is the address of one of these.
 struct MountHandle : std::enable_shared_from_this<MountHandle> {
+  uint64_t number = 0;  // The FUSE file handle.
   FileId id;
   std::pair<uint32_t, uint32_t> opener;  // Its thread id and uid.
   std::shared_ptr<FileHandle> file;
@@ -36,6 +37,7 @@ struct MountHandle : std::enable_shared_from_this<MountHandle> {
   bool has_tried_to_cache = false;  // An attempt to get the lease for read-ahead is running or has failed.
   bool is_dirty = false;            // Written since the last Sync began.
   uint32_t running_sync_count = 0;
+  bool is_released = false;         // By the kernel.
   std::optional<Error> sync_error;  // From a Sync on behalf of another caller; kept for fsync or close.
 };
 
@@ -62,6 +64,10 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   // or at once with AdjustAttributes if that is null.
   void AddHandle(std::shared_ptr<MountHandle> handle, uint64_t grant_number, Task done);
   void RemoveHandle(const MountHandle& handle);
+  // Returns the fields other than the descriptors.
+  SavedFile Save() const;
+  // For a new object, in place of AddHandle. HandleExpiry must follow.
+  void Restore(const SavedFile& saved, std::vector<std::shared_ptr<MountHandle>> handles);
 
   bool IsUnbounded() const { return state_ == State::kUnbounded; }
   // Whether the kernel's size and pages include every acknowledged write.

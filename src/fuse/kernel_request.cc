@@ -84,23 +84,26 @@ fuse_entry_param BuildEntry(NodeId node, const FileAttributes& attributes) {
   return entry;
 }
 
-// A Sync also waits for the write-behind data of the other handles, and their times are earlier.
-void SyncLastWriter(const KernelRequest& request, FileId file, Task done) {
-  const MountFile* state = request.mount().files.Find(file);
-  const std::shared_ptr<MountHandle> handle = state == nullptr ? nullptr : state->last_writer.lock();
-  if (!handle || (!handle->is_dirty && handle->running_sync_count == 0)) return done();
+void SyncForOtherCaller(const std::shared_ptr<MountHandle>& handle, const CallOptions& options, Task done) {
   handle->is_dirty = false;
   ++handle->running_sync_count;
-  handle->file->Sync(request.options(), [handle, options = request.options(),
-                                         done = std::move(done)](Result<void> result) mutable {
+  handle->file->Sync(options, [handle, options, done = std::move(done)](Result<void> result) mutable {
     --handle->running_sync_count;
-    if (options.cancellation->IsCancelled()) {
+    if (options.cancellation && options.cancellation->IsCancelled()) {
       handle->is_dirty = true;
     } else if (!result) {
       handle->sync_error = result.error();
     }
     done();
   });
+}
+
+// A Sync also waits for the write-behind data of the other handles, and their times are earlier.
+void SyncLastWriter(const KernelRequest& request, FileId file, Task done) {
+  const MountFile* state = request.mount().files.Find(file);
+  const std::shared_ptr<MountHandle> handle = state == nullptr ? nullptr : state->last_writer.lock();
+  if (!handle || (!handle->is_dirty && handle->running_sync_count == 0)) return done();
+  SyncForOtherCaller(handle, request.options(), std::move(done));
 }
 
 }  // namespace fairfs

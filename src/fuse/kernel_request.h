@@ -6,7 +6,7 @@
 #include "client/client_core.h"
 #include "fuse/directory_read_ahead.h"
 #include "fuse/directory_tracker.h"
-#include "fuse/large_requests.h"
+#include "fuse/kernel_channel.h"
 #include "fuse/open_file_table.h"
 #include "fuse/path_walk.h"
 #include "fuse/process_inspector.h"
@@ -27,8 +27,7 @@ struct MountState {
   ProcessInspector inspector{loop};
   PathWalkTable walks{loop};
   uint64_t kernel_request_count = 0;
-  RequestReceiver receiver;
-  bool is_initialized = false;  // FUSE_INIT has been answered.
+  KernelChannel channel{loop, agent};
 };
 
 // A copyable handle; exactly one copy replies. Operations retry without a deadline, and are cancelled only
@@ -45,6 +44,7 @@ class KernelRequest {
   MountState& mount() const { return mount_; }
   PathWalk& walk() const { return *walk_; }
   const CallOptions& options() const { return options_; }
+  MountHandle& GetHandle(const fuse_file_info* info) const { return mount_.files.GetHandle(info->fh); }
   uint32_t GetThreadId() const { return fuse_req_ctx(request_)->pid; }
   RequestContext BuildContext() const;
   // The result refers to this object.
@@ -93,12 +93,10 @@ class KernelRequest {
 // Without timeouts.
 fuse_entry_param BuildEntry(NodeId node, const FileAttributes& attributes);
 
+// Syncs `handle`, and keeps an error for its own fsync or close.
+void SyncForOtherCaller(const std::shared_ptr<MountHandle>& handle, const CallOptions& options, Task done);
 // Runs `done` once the file's size and modification time include the earlier writes through this mount.
 void SyncLastWriter(const KernelRequest& request, FileId file, Task done);
-
-inline MountHandle& GetHandle(const fuse_file_info* info) {
-  return *reinterpret_cast<MountHandle*>(info->fh);
-}
 
 // Each adds its handlers to `operations`.
 void AddNamespaceOperations(fuse_lowlevel_ops& operations);

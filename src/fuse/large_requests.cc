@@ -12,8 +12,6 @@ namespace {
 
 constexpr std::string_view kDefaultPageLimit = "256\n";
 constexpr const char* kPageLimitPath = "/proc/sys/fs/fuse/max_pages_limit";
-// Smaller writes are copied, so that they do not each hold a whole receive buffer.
-constexpr size_t kMinRetainedSize = kMaxRequestDataSize / 4;
 
 bool WriteSetting(const FileDescriptor& setting, std::string_view value) {
   return pwrite(setting.get(), value.data(), value.size(), 0) == std::ssize(value);
@@ -37,25 +35,6 @@ RaisedPageLimit::~RaisedPageLimit() {
   if (!original_value_.empty() && !WriteSetting(setting_, original_value_)) {
     spdlog::warn("cannot set {} back to {}", kPageLimitPath, original_value_);
   }
-}
-
-bool RequestReceiver::ProcessRequest(fuse_session* session) {
-  if (buffer_.empty()) buffer_ = Buffer::Allocate(kMaxRequestSize);
-  const ssize_t size = read(fuse_session_fd(session), buffer_.data(), buffer_.size());
-  if (size <= 0) {
-    if (size == 0 || errno == ENODEV || errno == ECONNABORTED) fuse_session_exit(session);
-    return false;
-  }
-  const Buffer retained = buffer_;  // The handler may call RetainBytes.
-  const fuse_buf request{.size = static_cast<size_t>(size), .mem = retained.data()};
-  fuse_session_process_buf(session, &request);
-  return true;
-}
-
-Buffer RequestReceiver::RetainBytes(std::string_view bytes) {
-  if (bytes.size() < kMinRetainedSize) return Buffer::CopyFrom(bytes);
-  const Buffer request = std::exchange(buffer_, {});
-  return request.Slice(bytes.data() - request.data(), bytes.size());
 }
 
 }  // namespace fairfs

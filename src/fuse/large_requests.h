@@ -5,9 +5,8 @@
 // one disk.
 #pragma once
 
-#include <fuse_lowlevel.h>
+#include <string>
 
-#include "common/buffer.h"
 #include "common/file_descriptor.h"
 #include "common/units.h"
 
@@ -30,18 +29,6 @@ class RaisedPageLimit {
  private:
   FileDescriptor setting_;      // Locked against other mounts that are starting.
   std::string original_value_;  // Empty if the value has not been changed.
-};
-
-// Reads requests into its own buffer, because libfuse 3.14 has room for only 1 MiB.
-class RequestReceiver {
- public:
-  // Returns false if no request is waiting, and then ends the session if the file system has been unmounted.
-  bool ProcessRequest(fuse_session* session);
-  // Returns `bytes`, which are part of the current request, in a buffer that outlives it.
-  Buffer RetainBytes(std::string_view bytes);
-
- private:
-  Buffer buffer_;
 };
 
 }  // namespace fairfs

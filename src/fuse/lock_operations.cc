@@ -39,9 +39,10 @@ void ResolveRange(const KernelRequest& request, const MountHandle& handle, FileL
                         }));
 }
 
-void SetLock(fuse_req_t raw_request, const MountHandle& handle, const FileLock& lock, bool wait) {
+void SetLock(fuse_req_t raw_request, const fuse_file_info* info, const FileLock& lock, bool wait) {
   const bool is_unlock = lock.mode == LockMode::kUnlocked;
   const KernelRequest request(raw_request, /*is_interruptible=*/wait && !is_unlock);
+  const MountHandle& handle = request.GetHandle(info);
   if (!is_unlock) request.mount().files.Find(handle.id)->lock_owners[{lock.kind, lock.owner}] = &handle;
   ResolveRange(request, handle, lock, [request, &handle, wait](const FileLock& resolved) {
     handle.file->SetLock(resolved, wait, request.options(), [request](Result<void> result) {
@@ -53,7 +54,7 @@ void SetLock(fuse_req_t raw_request, const MountHandle& handle, const FileLock& 
 
 void TestRangeLock(fuse_req_t raw_request, fuse_ino_t, fuse_file_info* info, struct flock* lock) {
   const KernelRequest request(raw_request);
-  const MountHandle& handle = GetHandle(info);
+  const MountHandle& handle = request.GetHandle(info);
   ResolveRange(request, handle, ConvertRangeLock(*lock, info->lock_owner),
                [request, &handle](const FileLock& resolved) {
                  handle.file->TestLock(
@@ -95,14 +96,14 @@ void ReleaseLocks(MountState& mount, const MountHandle& handle, std::optional<ui
 void AddLockOperations(fuse_lowlevel_ops& operations) {
   operations.getlk = TestRangeLock;
   operations.setlk = [](fuse_req_t request, fuse_ino_t, fuse_file_info* info, struct flock* lock, int wait) {
-    SetLock(request, GetHandle(info), ConvertRangeLock(*lock, info->lock_owner), wait != 0);
+    SetLock(request, info, ConvertRangeLock(*lock, info->lock_owner), wait != 0);
   };
   operations.flock = [](fuse_req_t request, fuse_ino_t, fuse_file_info* info, int operation) {
     const LockMode held_mode = (operation & LOCK_SH) != 0 ? LockMode::kShared : LockMode::kExclusive;
     const FileLock lock{.kind = LockKind::kFlock,
                         .mode = (operation & LOCK_UN) != 0 ? LockMode::kUnlocked : held_mode,
                         .owner = info->lock_owner};
-    SetLock(request, GetHandle(info), lock, (operation & LOCK_NB) == 0);
+    SetLock(request, info, lock, (operation & LOCK_NB) == 0);
   };
 }
 

@@ -1,12 +1,14 @@
 #include "fuse/mount.h"
 
 #include <fcntl.h>
-#include <linux/fuse.h>
-#include <sys/uio.h>
+#include <poll.h>
+#include <sys/mount.h>
 
+#include "cluster/process.h"
 #include "common/cluster_config.h"
 #include "common/parse.h"
 #include "fuse/kernel_request.h"
+#include "fuse/mount_restarter.h"
 #include "rpc/blocking_call.h"
 #include "rpc/stop_signals.h"
 #include "security/process_identity.h"
@@ -20,24 +22,7 @@ constexpr unsigned kMaxBackgroundRequestCount = 1024;
 // A program that makes one call after another sends its next request within this time. Waking the loop for
 // each would take longer than most requests do (journal/everyday-speed.md).
 constexpr Duration kRequestPollTime = 250us;
-constexpr int kRequestsPerTurn = 16;           // Then replies and timers get their turn.
-constexpr uint32_t kAllowMmapFlag2 = 1U << 4;  // FUSE_DIRECT_IO_ALLOW_MMAP, since Linux 6.6.
-
-// libfuse 3.14 does not know the flag that permits shared mappings of files opened for direct I/O, so this
-// adds it to the first reply, which answers FUSE_INIT. An older kernel ignores it.
-ssize_t WriteReply(int descriptor, iovec* parts, int part_count, void* state) {
-  const bool is_first = !std::exchange(static_cast<MountState*>(state)->is_initialized, true);
-  if (is_first && part_count == 2 && parts[1].iov_len == sizeof(fuse_init_out)) {
-    auto* reply = static_cast<fuse_init_out*>(parts[1].iov_base);
-    // The metadata leader clears set-id bits. libfuse 3.14 ignores the FUSE_CAP_ forms of these two flags.
-    reply->flags |= FUSE_INIT_EXT | FUSE_HANDLE_KILLPRIV | FUSE_PARALLEL_DIROPS;
-    reply->flags2 |= kAllowMmapFlag2;
-    // libfuse would limit these to its own buffer. The kernel lowers `max_pages` to its limit.
-    reply->max_write = kMaxRequestDataSize;
-    reply->max_pages = kMaxRequestDataSize / getpagesize();
-  }
-  return writev(descriptor, parts, part_count);
-}
+constexpr int kRequestsPerTurn = 16;  // Then replies and timers get their turn.
 
 fuse_lowlevel_ops BuildOperations() {
   fuse_lowlevel_ops operations{};
@@ -59,8 +44,9 @@ fuse_lowlevel_ops BuildOperations() {
 
 using Session = std::unique_ptr<fuse_session, decltype(&fuse_session_destroy)>;
 
+// `device` is the descriptor of an existing mount.
 Result<Session> MountSession(const MountOptions& options, const std::string& cluster_name,
-                             MountState& state) {
+                             std::optional<int> device, MountState& state) {
   std::vector<std::string> words = {"fairfs", "-osubtype=fairfs", "-odefault_permissions",
                                     "-ofsname=" + cluster_name};
   // The kernel and the metadata servers check each caller's permissions. Only root may speak for other users.
@@ -86,20 +72,54 @@ Result<Session> MountSession(const MountOptions& options, const std::string& clu
   if (!session)
     return MakeError(ErrorCode::kInvalidArgument, "invalid mount options: {}",
                      fmt::join(options.fuse_options, ","));
-  if (const RaisedPageLimit limit; fuse_session_mount(session.get(), options.directory.c_str()) != 0) {
-    return MakeError(ErrorCode::kIoError, "cannot mount on {}", options.directory);
+  if (!device) {
+    if (const RaisedPageLimit limit; fuse_session_mount(session.get(), options.directory.c_str()) != 0)
+      return MakeError(ErrorCode::kIoError, "cannot mount on {}", options.directory);
+    device = fuse_session_fd(session.get());
   }
-  const fuse_custom_io io{.writev = WriteReply, .read = [](int descriptor, void* data, size_t size, void*) {
-                            return read(descriptor, data, size);
-                          }};
-  FAIRFS_CHECK(fuse_session_custom_io(session.get(), &io, fuse_session_fd(session.get())) == 0);
+  const fuse_custom_io io{
+      .writev =
+          [](int, iovec* parts, int part_count, void* mount) {
+            return static_cast<MountState*>(mount)->channel.WriteReply(parts, part_count);
+          },
+      .read = [](int descriptor, void* data, size_t size, void*) { return read(descriptor, data, size); }};
+  FAIRFS_CHECK(fuse_session_custom_io(session.get(), &io, *device) == 0);
   FAIRFS_CHECK(fcntl(fuse_session_fd(session.get()), F_SETFL, O_NONBLOCK) == 0);
   return session;
 }
 
+// libfuse removes only a mount that it has made.
+void UnmountSession(fuse_session* session, const std::string& directory, bool is_resumed) {
+  if (!is_resumed) return fuse_session_unmount(session);
+  pollfd device{fuse_session_fd(session)};
+  if (poll(&device, 1, 0) == 0) std::ignore = Unmount(directory, UnmountMode::kLazy);
+}
+
 }  // namespace
 
-Result<void> RunMount(const MountOptions& options, Task on_ready) {
+Result<void> Unmount(const std::string& directory, UnmountMode mode) {
+  if (geteuid() != 0) {
+    FAIRFS_RETURN_IF_ERROR(
+        RunProgram({"fusermount3", mode == UnmountMode::kIfUnused ? "-u" : "-uz", "--", directory}));
+    return {};
+  }
+  const int flags =
+      (mode == UnmountMode::kIfUnused ? 0 : MNT_DETACH) | (mode == UnmountMode::kForced ? MNT_FORCE : 0);
+  if (umount2(directory.c_str(), flags) == 0) return {};
+  if (errno == EINVAL) return MakeError(ErrorCode::kInvalidArgument, "{} is not a mount point", directory);
+  return MakeSystemError(errno, errno == EBUSY ? directory + " (--force fails its open files)" : directory);
+}
+
+Result<void> CheckSavedMount(const SavedMount& saved) {
+  const Result<ClusterConfig> config = LoadClusterConfig(saved.config_path);
+  FAIRFS_RETURN_IF_ERROR(config);
+  FAIRFS_RETURN_IF_ERROR(LoadClientTransportOptions(config->security));
+  FAIRFS_RETURN_IF_ERROR(ChooseReadAheadBytes());
+  return {};
+}
+
+Result<void> RunMount(const MountOptions& options, std::unique_ptr<SavedMount> saved, Task on_ready) {
+  const bool is_resumed = saved != nullptr;
   const Result<ClusterConfig> config = LoadClusterConfig(options.config_path);
   FAIRFS_RETURN_IF_ERROR(config);
   const Result<TransportOptions> transport_options = LoadClientTransportOptions(config->security);
@@ -114,27 +134,36 @@ Result<void> RunMount(const MountOptions& options, Task on_ready) {
                      .timeout = kNoTimeout,
                      .is_zero_copy = true,
                      .max_read_ahead_bytes = *read_ahead_bytes,
-                     .closes_in_background = true});
-  FAIRFS_RETURN_IF_ERROR(RunUntilComplete<FileAttributes>(*loop, [&](auto done) {
-    client.Stat({.context = {{geteuid(), getegid()}}}, {kConnectTimeout}, std::move(done));
-  }));
+                     .closes_in_background = true,
+                     .saved_session = is_resumed ? std::optional(saved->session) : std::nullopt});
+  const RequestContext own_context{{geteuid(), getegid()}};
+  if (is_resumed) {
+    client.CallMetadata(KeepAliveRequest{own_context}, {kNoTimeout}, [](const Result<KeepAliveReply>&) {});
+  } else {
+    FAIRFS_RETURN_IF_ERROR(RunUntilComplete<FileAttributes>(*loop, [&](auto done) {
+      client.Stat({.context = own_context}, {kConnectTimeout}, std::move(done));
+    }));
+  }
 
   MountState state{*loop, client};
-  const Result<Session> mounted = MountSession(options, config->name, state);
+  const Result<Session> mounted =
+      MountSession(options, config->name, is_resumed ? std::optional(saved->device) : std::nullopt, state);
   FAIRFS_RETURN_IF_ERROR(mounted);
   fuse_session* session = mounted->get();
   if (Result<void> started = state.agent.Start(fuse_session_fd(session), options.directory); !started) {
-    fuse_session_unmount(session);
+    UnmountSession(session, options.directory, is_resumed);
     return started;
   }
   LeaseClient& leases = client.GetLeaseClient();
-  leases.StartCaching(state.files);
+  leases.StartCaching(state.files, is_resumed ? saved->session.lease_incarnation : 0);
+  MountRestarter restarter(state, options);
+  state.channel.Attach(session, [&](std::string_view request) { return restarter.HandleRequest(request); });
+  if (is_resumed) restarter.Resume(*std::exchange(saved, nullptr));
   bool is_serving = true;
   TimePoint request_time;
   loop->SetIdlePolicy([&] { return IdlePolicy{.poll_end_time = request_time + kRequestPollTime}; });
   loop->WatchDescriptor(fuse_session_fd(session), [&] {
-    for (int count = 0; is_serving && count < kRequestsPerTurn && state.receiver.ProcessRequest(session);
-         ++count) {
+    for (int count = 0; is_serving && count < kRequestsPerTurn && state.channel.ReceiveRequest(); ++count) {
       ++state.kernel_request_count;
     }
     request_time = loop->GetTime();
@@ -144,7 +173,7 @@ Result<void> RunMount(const MountOptions& options, Task on_ready) {
   loop->Run();
 
   is_serving = false;
-  fuse_session_unmount(session);
+  UnmountSession(session, options.directory, is_resumed);
   state.read_cache.Clear();
   // The kernel does not wait for the last handles to close. With the servers down the session expires
   // instead.

@@ -49,6 +49,7 @@ std::shared_ptr<KernelFile> OpenFileTable::FindKernelFile(FileId file) {
 void OpenFileTable::AddHandle(std::shared_ptr<MountHandle> handle, const FileAttributes& attributes,
                               uint64_t grant_number, std::optional<uint64_t> reported_size, Task done) {
   const FileId file = handle->id;
+  handles_[handle->number = ++last_handle_number_] = handle;
   if (unbounded_files_[0].contains(file) || unbounded_files_[1].contains(file))
     reported_size = kUnboundedSize;
   std::shared_ptr<KernelFile>& kernel = files_[file].kernel;
@@ -62,12 +63,20 @@ void OpenFileTable::AddHandle(std::shared_ptr<MountHandle> handle, const FileAtt
 }
 
 void OpenFileTable::RemoveHandle(const MountHandle& handle) {
+  const auto owner = handles_.extract(handle.number);
   const auto entry = files_.find(handle.id);
   KernelFile& kernel = *entry->second.kernel;
   kernel.RemoveHandle(handle);
   if (!kernel.handles().empty()) return;
   if (kernel.IsUnbounded()) unbounded_files_[0].insert(entry->first);
   files_.erase(entry);
+}
+
+std::vector<std::shared_ptr<MountHandle>> OpenFileTable::ListHandles() const {
+  std::vector<std::shared_ptr<MountHandle>> handles;
+  handles.reserve(handles_.size());
+  for (const auto& [number, handle] : handles_) handles.push_back(handle);
+  return handles;
 }
 
 Duration OpenFileTable::GetAttributeTimeout(const FileAttributes& attributes) {

@@ -1,6 +1,7 @@
 // The files that are open on one mount, and the distribution of lease notices to the mount's caches.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <array>
@@ -41,6 +42,12 @@ class OpenFileTable final : public LeaseCache {
   void AddHandle(std::shared_ptr<MountHandle> handle, const FileAttributes& attributes, uint64_t grant_number,
                  std::optional<uint64_t> reported_size, Task done);
   void RemoveHandle(const MountHandle& handle);
+  MountHandle& GetHandle(uint64_t number) const { return *handles_.at(number); }
+  std::vector<std::shared_ptr<MountHandle>> ListHandles() const;
+
+  // These are in saved_files.cc. The client must be idle.
+  void Save(SavedMount& saved) const;
+  void Restore(const SavedMount& saved);
 
   // Returns how long the kernel may keep `attributes`.
   Duration GetAttributeTimeout(const FileAttributes& attributes);
@@ -68,6 +75,8 @@ class OpenFileTable final : public LeaseCache {
   KernelFileContext context_;
   MetadataCache& metadata_;
   std::map<FileId, MountFile> files_;
+  absl::flat_hash_map<uint64_t, std::shared_ptr<MountHandle>> handles_;  // By number.
+  uint64_t last_handle_number_ = 0;
   // Closed in this period or the previous one with an unbounded size, which the kernel may still have.
   std::array<absl::flat_hash_set<FileId>, 2> unbounded_files_;
   std::map<FileId, std::shared_ptr<ReplyTracker>> entry_replies_;  // With timeouts, by directory.

@@ -69,6 +69,10 @@ uint64_t OriginalPages::FindOldestVersion(uint64_t offset, size_t length) const 
   return oldest_version;
 }
 
+void OriginalPages::VisitPages(absl::FunctionRef<void(uint64_t, const std::string&)> visit) const {
+  for (const auto& [index, page] : pages_) visit(index * page_size_, page.bytes);
+}
+
 void OriginalPages::Forget(uint64_t version) {
   std::erase_if(pages_, [&](const auto& entry) {
     if (entry.second.version > version) return false;

@@ -1,6 +1,8 @@
 // The bytes that the kernel got for the pages of one file, so that a write-back sends only the changes.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <map>
 #include <span>
 #include <string>
@@ -26,6 +28,8 @@ class OriginalPages {
   uint64_t FindOldestVersion(uint64_t offset, size_t length) const;
   // Forgets the pages of `version` and earlier, which the kernel has dropped.
   void Forget(uint64_t version);
+  // Calls `visit` with the offset and the bytes of each page, for a later RecordRead.
+  void VisitPages(absl::FunctionRef<void(uint64_t, const std::string&)> visit) const;
   uint64_t GetByteCount() const { return byte_count_; }
 
  private:

@@ -74,6 +74,10 @@ std::shared_ptr<PathWalk> PathWalkTable::RecordRequest(uint32_t thread_id) {
   return entry.walk;
 }
 
+void PathWalkTable::UnpinFiles() {
+  for (auto& [thread_id, entry] : entries_) entry.walk->PinFile(nullptr);
+}
+
 void PathWalkTable::ExpireIdleWalks() {
   absl::erase_if(entries_, [](auto& item) {
     Entry& entry = item.second;

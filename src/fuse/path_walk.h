@@ -79,6 +79,7 @@ class PathWalkTable {
 
   // Returns the thread's walk, which does not expire while the caller holds it.
   std::shared_ptr<PathWalk> RecordRequest(uint32_t thread_id);
+  void UnpinFiles();
 
  private:
   struct Entry {

@@ -79,7 +79,9 @@ def _read_with_copy_file_range(descriptor: int, offset: int, length: int) -> byt
         return os.pread(copy.fileno(), count, 0)
 
 
-def call_aio(opcode: int, descriptor: int, data: ctypes.Array[ctypes.c_char], offset: int, flags: int = 0) -> int:
+def call_aio(
+    opcode: int, descriptor: int, data: ctypes.Array[ctypes.c_char], offset: int, flags: int = 0
+) -> int:
     """Return the byte count of one read (`opcode` 0) or write (1) with the RWF_ `flags`."""
     if not _aio_context:
         _call_kernel(_IO_SETUP, 1, ctypes.addressof(_aio_context))

@@ -108,26 +108,37 @@ def test_mapped_array_of_small_integers_is_written_back(mounts: list[Path]) -> N
     assert (mounts[1] / "f").read_bytes() == data
 
 
-def test_write_back_of_paused_mount_keeps_later_write_of_other_mount(cluster: Cluster, mounts: list[Path]) -> None:
+def test_write_back_of_paused_mount_keeps_later_write_of_other_mount(
+    cluster: Cluster, mounts: list[Path]
+) -> None:
     """An outage of the storage servers keeps the write-back in the mount until that is paused."""
-    size, stride = 256 << 10, 256
+    size = 256 << 10
     (mounts[0] / "f").write_bytes(b"." * size)
-    expected = bytearray(b"." * size)
-    with open(mounts[0] / "f", "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
-        assert mapping[:] == expected
+    mapper = start_python(
+        """
+        import mmap, time
+        mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)
         time.sleep(1.1)  # A contended inode is leased again after a second.
-        mapping[::stride] = expected[::stride] = b"a" * (size // stride)
-        cluster.control("kill", "--server", "all")
-        with ThreadPoolExecutor() as pool:
-            write_back = pool.submit(os.fsync, file.fileno())
-            time.sleep(0.3)
-            with pause_processes(find_mount_process(mounts[0].parent)):
-                cluster.control("up")
-                with open(mounts[1] / "f", "r+b", 0) as writer:
-                    for offset in range(1, size, 1 << 16):
-                        expected[offset] = ord("b")
-                        os.pwrite(writer.fileno(), b"b", offset)
-            write_back.result()
+        mapping[::256] = b"a" * (len(mapping) // 256)
+        print(flush=True)
+        input()
+        mapping.flush()""",
+        mounts[0] / "f",
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+    )
+    expected = bytearray(b"a".ljust(256, b".") * (size // 256))
+    mapper.stdout.readline()
+    cluster.control("kill", "--server", "all")
+    print(file=mapper.stdin, flush=True)
+    time.sleep(0.3)
+    with pause_processes(find_mount_process(mounts[0].parent)):
+        cluster.control("up")
+        with open(mounts[1] / "f", "r+b", 0) as writer:
+            for offset in range(1, size, 1 << 16):
+                expected[offset] = ord("b")
+                os.pwrite(writer.fileno(), b"b", offset)
+    assert mapper.wait() == 0
     actual = (mounts[1] / "f").read_bytes()
     assert actual.count(b"b") == expected.count(b"b") and actual == expected
 

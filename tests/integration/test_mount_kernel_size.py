@@ -26,7 +26,9 @@ CROWD_SIZE = 8
 
 def get_cached_size(descriptor: int) -> int:
     result = ctypes.create_string_buffer(256)
-    assert ctypes.CDLL(None).statx(descriptor, b"", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_SIZE, result) == 0
+    assert (
+        ctypes.CDLL(None).statx(descriptor, b"", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_SIZE, result) == 0
+    )
     return int(struct.unpack_from("40xQ", result)[0])
 
 

@@ -1,0 +1,105 @@
+#include "fuse/kernel_channel.h"
+
+#include <linux/fuse.h>
+#include <sys/uio.h>
+
+#include <cerrno>
+
+namespace fairfs {
+namespace {
+
+// Smaller writes are copied, so that they do not each hold a whole receive buffer.
+constexpr size_t kMinRetainedSize = kMaxRequestDataSize / 4;
+constexpr uint32_t kAllowMmapFlag2 = 1U << 4;  // FUSE_DIRECT_IO_ALLOW_MMAP, since Linux 6.6.
+
+// Adds what libfuse 3.14 does not know. An older kernel ignores the flags that it lacks.
+void ExtendInitReply(fuse_init_out& reply) {
+  // The metadata leader clears set-id bits. libfuse 3.14 ignores the FUSE_CAP_ forms of these two flags.
+  reply.flags |= FUSE_INIT_EXT | FUSE_HANDLE_KILLPRIV | FUSE_PARALLEL_DIROPS;
+  reply.flags2 |= kAllowMmapFlag2;
+  // libfuse would limit these to its own buffer. The kernel lowers `max_pages` to its limit.
+  reply.max_write = kMaxRequestDataSize;
+  reply.max_pages = kMaxRequestDataSize / getpagesize();
+}
+
+}  // namespace
+
+void KernelChannel::Attach(fuse_session* session, Interceptor interceptor) {
+  session_ = session;
+  interceptor_ = std::move(interceptor);
+}
+
+void KernelChannel::Resume(const std::string& init_request, const std::vector<std::string>& held_requests) {
+  is_resumed_ = true;
+  init_request_ = init_request;
+  ProcessStoredRequest(init_request_);
+  gate_.Close();
+  for (const std::string& request : held_requests) gate_.AdmitRequest(request, /*is_agent_waiting=*/false);
+}
+
+bool KernelChannel::ReceiveRequest() {
+  if (buffer_.empty()) buffer_ = Buffer::Allocate(kMaxRequestSize);
+  const ssize_t size = read(GetDevice(), buffer_.data(), buffer_.size());
+  if (size <= 0) {
+    if (size == 0 || errno == ENODEV || errno == ECONNABORTED) fuse_session_exit(session_);
+    return false;
+  }
+  const std::string_view request(buffer_.data(), size);
+  if (init_request_.empty()) init_request_ = request;
+  if (!interceptor_(request) && gate_.AdmitRequest(request, agent_.IsWaiting())) ProcessRequest(size);
+  return true;
+}
+
+void KernelChannel::ProcessRequest(size_t size) {
+  const Buffer retained = buffer_;  // The handler may call RetainBytes.
+  const fuse_buf request{.size = size, .mem = retained.data()};
+  fuse_session_process_buf(session_, &request);
+}
+
+void KernelChannel::ProcessStoredRequest(std::string_view request) {
+  if (buffer_.empty()) buffer_ = Buffer::Allocate(kMaxRequestSize);
+  ProcessRequest(request.copy(buffer_.data(), buffer_.size()));
+}
+
+Buffer KernelChannel::RetainBytes(std::string_view bytes) {
+  if (bytes.size() < kMinRetainedSize) return Buffer::CopyFrom(bytes);
+  const Buffer request = std::exchange(buffer_, {});
+  return request.Slice(bytes.data() - request.data(), bytes.size());
+}
+
+ssize_t KernelChannel::WriteReply(iovec* parts, int part_count) {
+  const auto& header = *static_cast<const fuse_out_header*>(parts[0].iov_base);
+  if (!gate_.AdmitReply(header.unique, header.error)) {
+    if (!gate_.IsClosed()) executor_.Post([this] { ProcessHeldRequests(); });
+    return header.len;
+  }
+  if (!std::exchange(is_initialized_, true)) {
+    if (is_resumed_) return header.len;
+    if (part_count == 2 && parts[1].iov_len == sizeof(fuse_init_out))
+      ExtendInitReply(*static_cast<fuse_init_out*>(parts[1].iov_base));
+  }
+  return writev(GetDevice(), parts, part_count);
+}
+
+void KernelChannel::SendRawReply(uint64_t unique, std::string_view body) const {
+  const fuse_out_header header{.len = static_cast<uint32_t>(sizeof(fuse_out_header) + body.size()),
+                               .unique = unique};
+  const std::string reply = BuildFuseMessage(header).append(body);
+  std::ignore = write(GetDevice(), reply.data(), reply.size());
+}
+
+void KernelChannel::CloseGate() {
+  for (const std::string& interrupt : gate_.Close()) ProcessStoredRequest(interrupt);
+}
+
+void KernelChannel::OpenGate() {
+  gate_.Open();
+  ProcessHeldRequests();
+}
+
+void KernelChannel::ProcessHeldRequests() {
+  for (const std::string& request : gate_.ReadmitHeldRequests(agent_.IsWaiting()))
+    ProcessStoredRequest(request);
+}
+
+}  // namespace fairfs

@@ -1,0 +1,58 @@
+// The mount's connection to the kernel: reads requests, passes them to libfuse, and writes the replies.
+#pragma once
+
+#include <fuse_lowlevel.h>
+
+#include <functional>
+
+#include "common/buffer.h"
+#include "fuse/kernel_agent.h"
+#include "fuse/large_requests.h"
+#include "fuse/request_gate.h"
+
+namespace fairfs {
+
+class KernelChannel {
+ public:
+  // Returns true if it has taken over the request, whose reply it then sends with SendRawReply.
+  using Interceptor = std::function<bool(std::string_view request)>;
+
+  KernelChannel(Executor& executor, const KernelAgent& agent) : executor_(executor), agent_(agent) {}
+
+  // `session` must write its replies with WriteReply.
+  void Attach(fuse_session* session, Interceptor interceptor);
+  // For a connection that an earlier process has initialized with `init_request`.
+  void Resume(const std::string& init_request, const std::vector<std::string>& held_requests);
+  int GetDevice() const { return fuse_session_fd(session_); }
+  const std::string& init_request() const { return init_request_; }
+
+  // Returns false if no request is waiting, and then ends the session if the file system has been unmounted.
+  bool ReceiveRequest();
+  // Returns `bytes`, which are part of the current request, in a buffer that outlives it.
+  Buffer RetainBytes(std::string_view bytes);
+  ssize_t WriteReply(iovec* parts, int part_count);
+  void SendRawReply(uint64_t unique, std::string_view body) const;
+
+  const RequestGate& gate() const { return gate_; }
+  void CloseGate();
+  void OpenGate();
+  // Processes those that may now pass the gate.
+  void ProcessHeldRequests();
+
+ private:
+  // The request is in the first `size` bytes of `buffer_`.
+  void ProcessRequest(size_t size);
+  void ProcessStoredRequest(std::string_view request);
+
+  Executor& executor_;
+  const KernelAgent& agent_;
+  fuse_session* session_ = nullptr;
+  Interceptor interceptor_;
+  RequestGate gate_;
+  Buffer buffer_;  // That of libfuse 3.14 has room for only 1 MiB.
+  std::string init_request_;
+  bool is_resumed_ = false;
+  bool is_initialized_ = false;  // libfuse has answered FUSE_INIT.
+};
+
+}  // namespace fairfs

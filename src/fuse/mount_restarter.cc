@@ -1,0 +1,166 @@
+#include "fuse/mount_restarter.h"
+
+#include <fcntl.h>
+#include <linux/fuse.h>
+#include <spdlog/spdlog.h>
+#include <sys/ioctl.h>
+#include <sys/mman.h>
+
+#include <array>
+#include <filesystem>
+#include <fstream>
+
+#include "cluster/process.h"
+#include "common/codec.h"
+#include "common/file_io.h"
+
+namespace fairfs {
+namespace {
+
+// An error message, which is empty after a success. It is followed by zeros.
+using RestartResult = std::array<char, 1024>;
+constexpr uint32_t kRestartCommand = _IOR('F', 0xf1, RestartResult);
+
+constexpr Duration kIdleTimeout = 10s;
+constexpr Duration kIdleCheckInterval = 2ms;
+
+void SetInheritance(const SavedMount& saved, bool is_inherited) {
+  for (const int descriptor : {saved.device, saved.agent_socket})
+    fcntl(descriptor, F_SETFD, is_inherited ? 0 : FD_CLOEXEC);
+}
+
+}  // namespace
+
+Result<void> RequestRestart(const std::string& directory) {
+  const FileDescriptor root(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!root) return MakeSystemError(errno, directory);
+  RestartResult result{};
+  if (ioctl(root.get(), kRestartCommand, result.data()) != 0) {
+    if (errno != ENOTTY) return MakeSystemError(errno, directory);
+    return MakeError(ErrorCode::kInvalidArgument, "{} is not the mount point of fairfs later than 0.1.0",
+                     directory);
+  }
+  result.back() = '\0';
+  if (result.front() == '\0') return {};
+  return MakeError(ErrorCode::kIoError, "the mount on {} continues without a restart: {}", directory,
+                   result.data());
+}
+
+Result<SavedMount> LoadSavedMount(const std::string& path) {
+  const Result<std::string> bytes = ReadSmallFile(path, SIZE_MAX / 2);
+  if (!bytes) return ForwardError(bytes);
+  return Decode<SavedMount>(*bytes, UnknownFields::kSkip);
+}
+
+MountRestarter::MountRestarter(MountState& mount, MountOptions options)
+    : mount_(mount),
+      options_(std::move(options)),
+      program_path_(std::filesystem::read_symlink("/proc/self/exe")) {}
+
+bool MountRestarter::HandleRequest(std::string_view request) {
+  const auto header = ReadFuseStruct<fuse_in_header>(request);
+  if (header.opcode != FUSE_IOCTL || header.nodeid != FUSE_ROOT_ID ||
+      ReadFuseStruct<fuse_ioctl_in>(request, sizeof(header)).cmd != kRestartCommand) {
+    return false;
+  }
+  if (header.uid != geteuid()) {
+    Reply(header.unique, MakeError(ErrorCode::kNotPermitted, "only uid {} may restart it", geteuid()));
+    return true;
+  }
+  requests_.push_back(header.unique);
+  if (requests_.size() == 1) {
+    mount_.loop.Post([this] {
+      mount_.channel.CloseGate();
+      WaitUntilIdle(mount_.loop.GetTime() + kIdleTimeout);
+    });
+  }
+  return true;
+}
+
+void MountRestarter::WaitUntilIdle(TimePoint deadline) {
+  mount_.channel.ProcessHeldRequests();
+  // These own handles that the kernel does not know.
+  mount_.read_cache.Clear();
+  mount_.walks.UnpinFiles();
+  for (const std::shared_ptr<MountHandle>& handle : mount_.files.ListHandles()) {
+    if (handle->is_dirty) SyncForOtherCaller(handle, {kNoTimeout}, [] {});
+  }
+  const std::string work = DescribeRunningWork();
+  if (work.empty()) return Finish(ExecuteSuccessor());
+  if (mount_.loop.GetTime() >= deadline)
+    return Finish(
+        MakeError(ErrorCode::kUnavailable, "{} did not end in {} s", work, ConvertToSeconds(kIdleTimeout)));
+  mount_.loop.ScheduleAfter(kIdleCheckInterval, [this, deadline] { WaitUntilIdle(deadline); });
+}
+
+std::string MountRestarter::DescribeRunningWork() const {
+  if (const size_t count = mount_.channel.gate().GetRunningCount(); count != 0)
+    return fmt::format("{} of the kernel's requests", count);
+  absl::flat_hash_set<const FileHandle*> files;
+  for (const std::shared_ptr<MountHandle>& handle : mount_.files.ListHandles()) {
+    if (handle->is_dirty || handle->running_sync_count != 0 || handle->is_released)
+      return fmt::format("the writes to inode {}", handle->id);
+    files.insert(handle->file.get());
+  }
+  return mount_.client.IsIdle(files.size()) ? "" : "requests to the servers";
+}
+
+SavedMount MountRestarter::SaveMount() const {
+  SavedMount saved{.config_path = options_.config_path,
+                   .fuse_options = options_.fuse_options,
+                   .device = mount_.channel.GetDevice(),
+                   .agent_socket = mount_.agent.socket(),
+                   .init_request = mount_.channel.init_request(),
+                   .held_requests = mount_.channel.gate().held_requests(),
+                   .restart_requests = requests_,
+                   .session = mount_.client.SaveSession(),
+                   .directory_names = mount_.directories.ListNames(),
+                   .kernel_request_count = mount_.kernel_request_count,
+                   .is_detached = options_.is_detached};
+  mount_.files.Save(saved);
+  return saved;
+}
+
+Result<void> MountRestarter::ExecuteSuccessor() const {
+  const SavedMount saved = SaveMount();
+  const FileDescriptor state(memfd_create("fairfs-mount-state", MFD_CLOEXEC));
+  if (!state) return MakeSystemError(errno, "memfd_create");
+  const std::string path = fmt::format("/proc/{}/fd/{}", getpid(), state.get());
+  if (!(std::ofstream(path) << Encode(saved) << std::flush)) return MakeSystemError(errno, "writing " + path);
+  // After the exec there is no way back, so the new program first shows that it can continue.
+  FAIRFS_RETURN_IF_ERROR(RunProgram({program_path_, "mount-check", path}));
+  spdlog::info("restarting the mount on {} with {}", options_.directory, program_path_);
+  fcntl(state.get(), F_SETFD, 0);
+  SetInheritance(saved, true);
+  Result<void> failure =
+      ExecuteProgram({program_path_, "mount", options_.directory, "--resume", std::to_string(state.get())});
+  SetInheritance(saved, false);
+  return failure;
+}
+
+void MountRestarter::Resume(const SavedMount& saved) {
+  SetInheritance(saved, false);
+  mount_.kernel_request_count = saved.kernel_request_count;
+  for (const SavedDirectoryName& name : saved.directory_names)
+    mount_.directories.RecordName({name.parent, name.name}, name.directory);
+  mount_.files.Restore(saved);
+  mount_.agent.RetirePredecessor(FileDescriptor(saved.agent_socket));
+  mount_.channel.Resume(saved.init_request, saved.held_requests);
+  mount_.loop.Post([this] { mount_.channel.OpenGate(); });
+  mount_.client.GetLeaseClient().WaitForRegistration([this, requests = saved.restart_requests] {
+    for (const uint64_t unique : requests) Reply(unique, {});
+  });
+}
+
+void MountRestarter::Reply(uint64_t unique, const Result<void>& result) const {
+  RestartResult message{};
+  if (!result) result.error().message.copy(message.data(), message.size() - 1);
+  mount_.channel.SendRawReply(unique, BuildFuseMessage(fuse_ioctl_out{}, message));
+}
+
+void MountRestarter::Finish(const Result<void>& result) {
+  for (const uint64_t unique : std::exchange(requests_, {})) Reply(unique, result);
+  mount_.channel.OpenGate();
+}
+
+}  // namespace fairfs

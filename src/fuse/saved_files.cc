@@ -1,0 +1,67 @@
+// Passes the open files of a mount through a restart.
+#include <unistd.h>
+
+#include "fuse/open_file_table.h"
+
+namespace fairfs {
+
+void OpenFileTable::Save(SavedMount& saved) const {
+  saved.probe_directory = context_.probe_directory;
+  saved.last_handle_number = last_handle_number_;
+  absl::flat_hash_set<HandleId> saved_ids;
+  for (const auto& [id, file] : files_) {
+    SavedFile& saved_file = saved.files.emplace_back(file.kernel->Save());
+    for (const std::shared_ptr<MountHandle>& handle : file.kernel->handles()) {
+      SavedHandle saved_handle = handle->file->Save();
+      SavedDescriptor descriptor{.number = handle->number,
+                                 .handle = saved_handle.id,
+                                 .is_readable = handle->is_readable,
+                                 .is_writable = handle->is_writable,
+                                 .is_appending = handle->is_appending,
+                                 .has_read_pages = handle->has_read_pages,
+                                 .sync_error = handle->sync_error};
+      for (const auto& [owner, setter] : file.lock_owners) {
+        if (setter == handle.get()) descriptor.lock_owners.push_back({owner.first, owner.second});
+      }
+      saved_file.descriptors.push_back(std::move(descriptor));
+      if (saved_ids.insert(saved_handle.id).second) saved.handles.push_back(std::move(saved_handle));
+    }
+    file.kernel->original_pages().VisitPages([&saved, id = id](uint64_t offset, const std::string& bytes) {
+      saved.pages.push_back({id, offset, bytes});
+    });
+  }
+}
+
+void OpenFileTable::Restore(const SavedMount& saved) {
+  context_.probe_directory = saved.probe_directory;
+  last_handle_number_ = saved.last_handle_number;
+  absl::flat_hash_map<HandleId, std::pair<std::shared_ptr<FileHandle>, bool>> restored;
+  for (const SavedHandle& handle : saved.handles) {
+    restored[handle.id] = {context_.read_cache.CloseWithLastOwner(context_.client.RestoreHandle(handle)),
+                           handle.write_behind_bytes != 0};
+  }
+  for (const SavedFile& saved_file : saved.files) {
+    const FileId id{saved_file.attributes.inode};
+    MountFile& file = files_[id];
+    std::vector<std::shared_ptr<MountHandle>> handles;
+    for (const SavedDescriptor& descriptor : saved_file.descriptors) {
+      const auto handle = handles.emplace_back(std::make_shared<MountHandle>());
+      handles_[handle->number = descriptor.number] = handle;
+      handle->id = id;
+      std::tie(handle->file, handle->has_write_behind) = restored.at(descriptor.handle);
+      handle->is_readable = descriptor.is_readable;
+      handle->is_writable = descriptor.is_writable;
+      handle->is_appending = descriptor.is_appending;
+      handle->has_read_pages = descriptor.has_read_pages;
+      handle->sync_error = descriptor.sync_error;
+      for (const SavedLockOwner& owner : descriptor.lock_owners)
+        file.lock_owners[{owner.kind, owner.owner}] = handle.get();
+    }
+    file.kernel = std::make_shared<KernelFile>(context_, saved_file.attributes, /*kernel_size=*/std::nullopt);
+    file.kernel->Restore(saved_file, std::move(handles));
+  }
+  for (const SavedPage& page : saved.pages)
+    files_.at(page.file).kernel->original_pages().RecordRead(page.offset, page.bytes, getpagesize());
+}
+
+}  // namespace fairfs

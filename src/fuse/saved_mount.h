@@ -1,0 +1,76 @@
+// What a mount passes to the program that replaces it. See MountRestarter.
+//
+// The reader may be of a later release, so these records only grow at their ends.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "client/saved_session.h"
+
+namespace fairfs {
+
+struct SavedLockOwner {
+  LockKind kind = LockKind::kRange;
+  uint64_t owner = 0;
+};
+
+// A MountHandle.
+struct SavedDescriptor {
+  static constexpr size_t kRequiredFieldCount = 8;
+
+  uint64_t number = 0;
+  HandleId handle = 0;  // Of a SavedHandle, which descriptors may share.
+  bool is_readable = false;
+  bool is_writable = false;
+  bool is_appending = false;
+  bool has_read_pages = false;
+  std::optional<Error> sync_error;
+  std::vector<SavedLockOwner> lock_owners;
+};
+
+struct SavedFile {
+  static constexpr size_t kRequiredFieldCount = 4;
+
+  FileAttributes attributes;  // With the kernel's last exact size.
+  bool is_unbounded = false;
+  uint64_t page_end = 0;
+  std::vector<SavedDescriptor> descriptors;
+};
+
+// An entry of OriginalPages. These are not part of SavedFile, whose size has only 32 bits.
+struct SavedPage {
+  FileId file;
+  uint64_t offset = 0;
+  std::string bytes;
+};
+
+struct SavedDirectoryName {
+  FileId parent;
+  std::string name;
+  FileId directory;
+};
+
+struct SavedMount {
+  static constexpr size_t kRequiredFieldCount = 16;
+
+  std::string config_path;
+  std::vector<std::string> fuse_options;
+  int32_t device = -1;  // An inherited descriptor, as is the next.
+  int32_t agent_socket = -1;
+  std::string init_request;
+  std::vector<std::string> held_requests;
+  std::vector<uint64_t> restart_requests;  // Their unique ids.
+  SavedSession session;
+  std::vector<SavedHandle> handles;
+  std::vector<SavedFile> files;
+  std::vector<SavedPage> pages;
+  std::vector<SavedDirectoryName> directory_names;
+  std::string probe_directory;
+  uint64_t last_handle_number = 0;
+  uint64_t kernel_request_count = 0;
+  bool is_detached = false;
+};
+
+}  // namespace fairfs
