@@ -40,7 +40,8 @@ class LateWriteTest : public ClientTest {
 
   bool HasOtherWriters() {
     return Wait<LeaseGrant>([&](auto done) {
-             reader->AcquireContentsLease(leases.CreateTicket().epoch, {}, std::move(done));
+             reader->AcquireContentsLease(leases.CreateTicket().epoch, /*is_optional=*/false, {},
+                                          std::move(done));
            })
         .value()
         .has_other_writers;

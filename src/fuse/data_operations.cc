@@ -17,6 +17,9 @@ constexpr size_t kMaxBatchExtentCount = 1 << 16;
 // The flags of a write are readable once its thread has gone to sleep, which needs a processor.
 constexpr Duration kFlagAttemptInterval = 10ms;
 constexpr uint32_t kMaxFlagAttemptCount = 100;
+// An abandoned write can leave holes and an inexact size. A healthy cluster, or one failover, ends a write
+// within this time.
+constexpr Duration kWriteCancellationDelay = 3s;
 
 void ReplyData(const KernelRequest& request, const Buffer& data) {
   fuse_reply_buf(request.get(), data.data(), data.size());
@@ -231,6 +234,7 @@ void Write(fuse_req_t raw_request, fuse_ino_t, const char* bytes, size_t size, o
   const std::shared_ptr<MountHandle> handle = request.GetHandle(info).shared_from_this();
   const Buffer data = request.mount().channel.RetainBytes({bytes, size});
   if (info->writepage != 0) return std::make_shared<WriteBack>(request, handle, offset, data)->Start();
+  request.DelayCancellation(kWriteCancellationDelay);
   ResolveWritePosition({request, handle, static_cast<uint64_t>(offset), info->flags, data},
                        /*attempt_number=*/1);
 }

@@ -129,7 +129,7 @@ def test_write_back_of_paused_mount_keeps_later_write_of_other_mount(
     )
     expected = bytearray(b"a".ljust(256, b".") * (size // 256))
     mapper.stdout.readline()
-    cluster.control("kill", "--server", "all")
+    cluster.control("kill", *(f"--server={index}" for index in range(4)))
     print(file=mapper.stdin, flush=True)
     time.sleep(0.3)
     with pause_processes(find_mount_process(mounts[0].parent)):
