@@ -163,6 +163,7 @@ struct KernelWrite {
   uint64_t offset = 0;
   int open_flags = 0;
   Buffer data;
+  bool is_at_shared_end = false;  // At its arrival.
 };
 
 enum class WritePosition : uint8_t {
@@ -172,7 +173,7 @@ enum class WritePosition : uint8_t {
 };
 
 void StartWrite(const KernelWrite& write, KernelFile& kernel, WritePosition position) {
-  const auto& [request, handle, offset, open_flags, data] = write;
+  const auto& [request, handle, offset, open_flags, data, is_at_shared_end] = write;
   if ((open_flags & O_APPEND) != 0) handle->is_appending = true;  // It may have been set by fcntl.
   handle->writing_thread_id = request.GetThreadId();
   const auto end_write = [write, kernel = kernel.shared_from_this(),
@@ -180,12 +181,16 @@ void StartWrite(const KernelWrite& write, KernelFile& kernel, WritePosition posi
                              const Result<uint64_t>& real_offset) {
     RecordWrite(write.request.mount(), write.handle);
     const int error_number = real_offset ? 0 : ConvertToErrno(real_offset.error().code);
-    kernel->EndWrite(record, real_offset ? std::optional(*real_offset) : std::nullopt,
-                     [request = write.request, error_number, size = write.data.size()] {
-                       if (error_number != 0)
-                         return request.ReplyError(error_number == EEXIST ? EAGAIN : error_number);
-                       fuse_reply_write(request.get(), size);
-                     });
+    Task reply = [request = write.request, error_number, size = write.data.size()] {
+      if (error_number != 0) return request.ReplyError(error_number == EEXIST ? EAGAIN : error_number);
+      fuse_reply_write(request.get(), size);
+    };
+    // The kernel chooses the offset of the next append after this reply.
+    if (write.handle->has_hidden_write_flags && !kernel->IsUnbounded())
+      reply = [kernel, reply = std::move(reply)]() mutable {
+        kernel->RequestUnboundedSize(std::move(reply));
+      };
+    kernel->EndWrite(record, real_offset ? std::optional(*real_offset) : std::nullopt, std::move(reply));
   };
   if (position == WritePosition::kEnd) return handle->file->Append(data.view(), request.options(), end_write);
   auto finish = [end_write, offset = offset](const Result<void>& written) {
@@ -215,17 +220,15 @@ void ResolveWritePosition(const KernelWrite& write, uint32_t attempt_number) {
         is_appending ? (flags.value_or(0) & kNoAppendFlag) == 0 : (*flags & RWF_APPEND) != 0;
     return StartWrite(write, *kernel, is_append ? WritePosition::kEnd : WritePosition::kOffset);
   }
-  if (!kernel->MayExtend(write.offset + write.data.size()))
+  if (!write.is_at_shared_end && !kernel->MayExtend(write.offset + write.data.size()))
     return StartWrite(write, *kernel, WritePosition::kOffset);
   if (flags.error().code == ErrorCode::kWouldBlock && attempt_number < kMaxFlagAttemptCount) {
     write.request.mount().loop.ScheduleAfter(
         kFlagAttemptInterval, [write, attempt_number] { ResolveWritePosition(write, attempt_number + 1); });
     return;
   }
-  StartWrite(write, *kernel,
-             kernel->IsSharedEnd(write.offset) ? WritePosition::kUnknown : WritePosition::kOffset);
-  if (kernel->IsShared() && !std::exchange(write.handle->has_hidden_write_flags, true))
-    kernel->RequestUnboundedSize();
+  write.handle->has_hidden_write_flags |= kernel->IsShared();
+  StartWrite(write, *kernel, write.is_at_shared_end ? WritePosition::kUnknown : WritePosition::kOffset);
 }
 
 void Write(fuse_req_t raw_request, fuse_ino_t, const char* bytes, size_t size, off_t offset,
@@ -235,7 +238,8 @@ void Write(fuse_req_t raw_request, fuse_ino_t, const char* bytes, size_t size, o
   const Buffer data = request.mount().channel.RetainBytes({bytes, size});
   if (info->writepage != 0) return std::make_shared<WriteBack>(request, handle, offset, data)->Start();
   request.DelayCancellation(kWriteCancellationDelay);
-  ResolveWritePosition({request, handle, static_cast<uint64_t>(offset), info->flags, data},
+  ResolveWritePosition({request, handle, static_cast<uint64_t>(offset), info->flags, data,
+                        request.mount().files.FindKernelFile(handle->id)->IsSharedEnd(offset)},
                        /*attempt_number=*/1);
 }
 

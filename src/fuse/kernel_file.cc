@@ -13,6 +13,8 @@ constexpr Duration kRetryInterval = 100ms;
 // A lease that was used within this time is kept through a notice, because taking it again costs more.
 constexpr Duration kMinLeaseIdleTime = 20ms;
 constexpr Duration kFirstProbeTimeout = 500us;
+// Lets the loop read the waiting requests, but is less than the acknowledgement takes to reach a writer.
+constexpr Duration kRequestArrivalTime = 50us;
 constexpr uint32_t kMaxProbeCount = 1000;
 // How long a page is kept that was read without a lease, while no metadata server answered.
 constexpr Duration kUnleasedPageLifetime = 1s;
@@ -91,8 +93,11 @@ void KernelFile::ScheduleLeaseAttempt() {
   });
 }
 
-void KernelFile::RequestUnboundedSize() {
+void KernelFile::RequestUnboundedSize(Task done) {
   needs_unbounded_size_ = true;
+  step_waiters_.emplace_back([this, done = std::move(done)]() mutable {
+    needs_unbounded_size_ ? RequestUnboundedSize(std::move(done)) : done();
+  });
   Advance();
 }
 
@@ -100,7 +105,7 @@ void KernelFile::AllowParallelWrites() {
   if (HasHandle([](const MountHandle& handle) { return handle.has_read_pages || handle.is_appending; }))
     return;
   has_parallel_writers_ = true;
-  if (HasLease() || is_acquiring_) RequestUnboundedSize();
+  if (HasLease() || is_acquiring_) RequestUnboundedSize([] {});
 }
 
 bool KernelFile::HasBlockedWriter(uint32_t running_thread_id) const {
@@ -363,8 +368,12 @@ void KernelFile::Refresh() {
         if (truncation_count != truncation_count_) return Refresh();
         const uint64_t old_size = std::exchange(size_, std::max(size, written_end_));
         if (std::exchange(state_, State::kExact) == State::kExact && size_ == old_size) return FinishStep();
-        ApplySize([this] {
+        replaced_size_ = old_size;
+        ApplySize([this, old_size] {
           size_change_time_ = context_.executor.GetTime();
+          context_.executor.ScheduleAfter(kRequestArrivalTime, [self = shared_from_this(), old_size] {
+            if (self->replaced_size_ == old_size) self->replaced_size_.reset();
+          });
           FinishStep();
         });
       });
@@ -542,8 +551,7 @@ KernelFile::Write KernelFile::BeginWrite(uint32_t thread_id, uint64_t offset, ui
 }
 
 bool KernelFile::IsSharedEnd(uint64_t offset) const {
-  return state_ == State::kExact && is_shared_ &&
-         (offset == size_ || (is_busy_ && offset == last_exact_size_));
+  return state_ == State::kExact && is_shared_ && (offset == size_ || offset == replaced_size_);
 }
 
 bool KernelFile::MayBeStaleAppend(uint64_t offset) const {

@@ -123,8 +123,8 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   }
   // Whether `offset` is the kernel's exact size, or was just now, and another client may extend the file.
   bool IsSharedEnd(uint64_t offset) const;
-  // Follows a change of MountHandle::has_hidden_write_flags.
-  void RequestUnboundedSize();
+  // Gives the lease up unless something needs it, and then runs `done`.
+  void RequestUnboundedSize(Task done);
 
   OriginalPages& original_pages() { return original_pages_; }
   // Returns null if the range's pages may lack an acknowledged write, and otherwise a function that returns
@@ -229,9 +229,11 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
 
   const std::shared_ptr<ReplyTracker> size_accesses_ = std::make_shared<ReplyTracker>(context_.executor);
   uint32_t running_probe_count_ = 0;
-  TimePoint probe_time_;                // Of the last one.
-  TimePoint size_change_time_;          // Between an exact and an unbounded size.
-  uint64_t last_exact_size_ = 0;        // Before the unbounded one, or before the running step.
+  TimePoint probe_time_;          // Of the last one.
+  TimePoint size_change_time_;    // Between an exact and an unbounded size.
+  uint64_t last_exact_size_ = 0;  // Before the unbounded one, or before the running step.
+  std::optional<uint64_t>
+      replaced_size_;                   // Until the requests that the kernel has sent with it have arrived.
   std::multiset<uint64_t> write_ends_;  // Of the writes in flight.
   uint64_t written_end_ = 0;            // Of the writes that have ended during a size query.
   uint64_t truncation_count_ = 0;
