@@ -17,7 +17,9 @@ ContentsLeases::Lease::~Lease() {
 }
 
 ContentsLeases::ContentsLeases(Executor& executor, Transport& transport, ClientCoreOptions options)
-    : executor_(executor), transport_(transport), options_(std::move(options)) {}
+    : executor_(executor), transport_(transport), options_(std::move(options)) {
+  options_.saved_session.reset();  // `core_` has a session of its own.
+}
 
 void ContentsLeases::Acquire(const RequestContext& caller, FileId file, Task on_end,
                              Callback<std::unique_ptr<Lease>> done) {

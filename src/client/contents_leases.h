@@ -52,7 +52,7 @@ class ContentsLeases final : private LeaseCache {
 
   Executor& executor_;
   Transport& transport_;
-  const ClientCoreOptions options_;
+  ClientCoreOptions options_;
   std::unique_ptr<ClientCore> core_;
   absl::flat_hash_map<FileId, Lease*> leases_;
   // The leader keeps one grant for each file, so the release of a second would end the first.
