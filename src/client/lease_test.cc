@@ -122,6 +122,16 @@ TEST_F(LeaseTest, IsolatedHolderExpiresBeforeChangeIsAcknowledged) {
   EXPECT_TRUE(leases.IsValid());
 }
 
+TEST_F(LeaseTest, IdleHolderPollsAboutOnceASecondAndKeepsMargin) {
+  second.transport.call_counts.clear();
+  for (int count = 0; count < 1000; ++count) {
+    executor.RunFor(10ms);
+    ASSERT_GT(leases.GetRemainingTime(), 1s);
+    ASSERT_LE(leases.GetRemainingTime(), kFileLeaseDuration);
+  }
+  EXPECT_LE(second.transport.call_counts[PollLeasesRequest::kType], 12);
+}
+
 TEST_F(LeaseTest, ChangeIsNotVisibleWhileHolderMayServeOldState) {
   CountGrantedInodeLeases(second);
   isolated_hosts.insert("second");

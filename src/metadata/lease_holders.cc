@@ -6,6 +6,9 @@ namespace {
 constexpr size_t kMaxHolderCount = 2'000'000;
 // A holder without caches is suspended once a notice has been unacknowledged for this long.
 constexpr Duration kSuspensionDelay = kLeaseExpiryTime - kWriterStampExpiryTime;
+// Polls without notices are answered in batches, because waking two threads for each costs more than the
+// poll.
+constexpr Duration kAnswerInterval = 25ms;
 
 bool MayActFor(const Peer& peer, const LeaseHolder& holder) {
   return peer.is_server || peer.uid == holder.record.peer_uid;
@@ -22,7 +25,14 @@ const PendingNotice* FindOldestLeaseNotice(const LeaseHolder& holder) {
 // A holder that polls but does not acknowledge a notice is not renewed past that notice.
 TimePoint GetRenewalTime(const LeaseHolder& holder) {
   const PendingNotice* oldest = FindOldestLeaseNotice(holder);
-  return oldest == nullptr ? holder.poll_time : std::min(holder.poll_time, oldest->creation_time);
+  const TimePoint time = std::max(holder.poll_time, holder.answer_time);
+  return oldest == nullptr ? time : std::min(time, oldest->creation_time);
+}
+
+// The time for which the leader has held the poll counts too, as it would pass on the slowest clock.
+Duration GetLeaseDuration(const LeaseHolder& holder) {
+  const Duration extension = GetRenewalTime(holder) - holder.poll_time;
+  return kFileLeaseDuration + std::min(extension, extension * 5 / 6);
 }
 
 // Covers this poll and the next one.
@@ -40,7 +50,9 @@ void RecordPoll(LeaseHolder& holder, TimePoint time, Duration wait_time, Duratio
 
 TimePoint GetAnswerTime(const LeaseHolder& holder) {
   const bool has_new_notice = holder.last_sequence > holder.received_sequence;
-  return holder.poll_time + (has_new_notice ? 0s : holder.wait_time);
+  if (has_new_notice) return holder.poll_time;
+  const TimePoint time = holder.poll_time + holder.wait_time;
+  return time + kAnswerInterval - time.time_since_epoch() % kAnswerInterval;
 }
 
 TimePoint GetSuspensionTime(const LeaseHolder& holder) {
@@ -175,7 +187,7 @@ void LeaseHolders::AddBarrier(LeaseHolder& holder, uint64_t sequence,
 
 PollLeasesReply LeaseHolders::BuildReply(const LeaseHolder& holder) const {
   PollLeasesReply reply{.epoch = holder.epoch,
-                        .duration = kFileLeaseDuration - (holder.poll_time - GetRenewalTime(holder)),
+                        .duration = GetLeaseDuration(holder),
                         .term = suspended_writers_.term(),
                         .stamp_duration = GetStampDuration(holder),
                         .next_wait_time = holder.next_wait_time};
@@ -187,7 +199,9 @@ PollLeasesReply LeaseHolders::BuildReply(const LeaseHolder& holder) const {
 }
 
 void LeaseHolders::AnswerPoll(LeaseHolder& holder) {
-  if (holder.poll) SendReply(0, BuildReply(holder), std::exchange(holder.poll, nullptr));
+  if (!holder.poll) return;
+  holder.answer_time = std::min(executor_.GetTime(), holder.poll_time + holder.wait_time);
+  SendReply(0, BuildReply(holder), std::exchange(holder.poll, nullptr));
 }
 
 // Only a server that is still the leader may renew leases.

@@ -43,6 +43,7 @@ struct LeaseHolder {
   uint64_t last_sequence = 0;
   uint64_t received_sequence = 0;
   TimePoint poll_time;
+  TimePoint answer_time;  // Of the last poll, but at most `wait_time` after it.
   Duration wait_time{};
   Callback<PollLeasesReply> poll;
   // These three apply to a holder without caches.

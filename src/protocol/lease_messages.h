@@ -8,11 +8,11 @@
 
 namespace fairfs {
 
-// From the time at which a holder sends a poll, on its own clock.
+// From the time at which the leader answers a poll.
 inline constexpr Duration kFileLeaseDuration = 2200ms;
 // The longest wait of the leader for a holder. Allows for clock rates that differ by 20%.
 inline constexpr Duration kLeaseExpiryTime = kFileLeaseDuration * 6 / 5;
-inline constexpr Duration kCachingPollTime = 500ms;    // The `wait_time` of a holder with caches.
+inline constexpr Duration kCachingPollTime = 900ms;    // The `wait_time` of a holder with caches.
 inline constexpr Duration kPollReplyTimeout = 1500ms;  // In addition to `wait_time`.
 inline constexpr size_t kMaxLeaseCountPerHolder = 1 << 18;
 inline constexpr size_t kMaxPollItemCount = 2048;  // Of each list in a poll or its reply.
@@ -79,7 +79,8 @@ struct LeaseRelease {
 struct PollLeasesReply {
   // Zero if the leader does not know the holder, which must empty its caches and register again.
   LeaseEpoch epoch = 0;
-  Duration duration{};  // Less than kFileLeaseDuration while a notice is unacknowledged.
+  Duration duration{};  // From the sending of the poll, on the holder's clock. Never renews past an
+                        // unacknowledged notice.
   std::vector<LeaseNotice> notices;
   // For a holder without caches: until `stamp_duration` after the poll was sent, a current WriterStamp of
   // `term` confirms its leases.
