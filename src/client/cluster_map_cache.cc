@@ -11,6 +11,9 @@ namespace {
 
 constexpr Duration kPollTimeout = 1s;
 constexpr Duration kLeaderPollInterval = 1s;
+// A client that lacks this many groups asks a storage shard first, and the leader only for the rest.
+constexpr uint64_t kMinBulkGroupCount = 256;
+constexpr Duration kBulkFetchTimeout = 200ms;
 constexpr uint32_t kMaxFetchFailureCount = 50;
 // Both lanes together stay far below the usual limit of 1,024 descriptors.
 constexpr size_t kMaxEagerShardCount = 128;
@@ -37,13 +40,16 @@ bool IsApplicable(const ClusterMap& map, const ClusterMapUpdate& update) {
 }  // namespace
 
 void ClusterMapCache::Poll(GroupId group, Duration min_interval) {
-  PollLeader(kLeaderPollInterval);
   const GroupInfo* info = map_.FindGroup(group);
-  if (info == nullptr || executor_.GetTime() - member_poll_time_ < min_interval) return;
+  if (info == nullptr) return PollLeader(kLeaderPollInterval);
+  if (executor_.GetTime() - member_poll_time_ < min_interval) return;
   member_poll_time_ = executor_.GetTime();
   for (const GroupMember& member : info->members) {
     SendRequest(transport_, map_.disks[member.disk.value].address, GetClusterMapRequest{map_.version},
-                kPollTimeout, [this](const Result<ClusterMapUpdate>& update) { ApplyUpdate(update); });
+                kPollTimeout, [this](const Result<ClusterMapUpdate>& update) {
+                  ApplyUpdate(update);
+                  PollLeader(kLeaderPollInterval);
+                });
   }
 }
 
@@ -52,14 +58,20 @@ void ClusterMapCache::PollLeader(Duration min_interval) {
   is_polling_ = true;
   poll_time_ = executor_.GetTime();
   metadata_.SendOnce(GetClusterMapRequest{map_.version}, kPollTimeout,
-                     [this](const Result<ClusterMapUpdate>& update) { HandleLeaderReply(update); });
+                     [this](const Result<ClusterMapUpdate>& update) { HandleFetchReply(update); });
 }
 
 void ClusterMapCache::FetchGroup(GroupId group) {
   if (group.value < std::max<uint64_t>(map_.groups.size(), required_group_count_)) return;
   required_group_count_ = uint64_t{group.value} + 1;
   failure_count_ = 0;
-  PollLeader(0s);
+  if (is_polling_ || map_.disks.empty() || required_group_count_ - map_.groups.size() < kMinBulkGroupCount)
+    return PollLeader(0s);
+  const DiskInfo& disk = map_.disks[executor_.GenerateRandom() % map_.disks.size()];
+  if (!disk.IsPlaceable() || disk.is_slow) return PollLeader(0s);
+  is_polling_ = true;
+  SendRequest(transport_, disk.address, GetClusterMapRequest{map_.version}, kBulkFetchTimeout,
+              [this](const Result<ClusterMapUpdate>& update) { HandleFetchReply(update); });
 }
 
 void ClusterMapCache::ConnectToShards(Lane lane) {
@@ -84,7 +96,7 @@ void ClusterMapCache::ApplyUpdate(const Result<ClusterMapUpdate>& update) {
   }
 }
 
-void ClusterMapCache::HandleLeaderReply(const Result<ClusterMapUpdate>& update) {
+void ClusterMapCache::HandleFetchReply(const Result<ClusterMapUpdate>& update) {
   is_polling_ = false;
   ApplyUpdate(update);
   if (required_group_count_ <= map_.groups.size()) return;

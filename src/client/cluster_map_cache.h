@@ -18,7 +18,8 @@ class ClusterMapCache {
   void SetChangeHandler(Task on_change) { on_change_ = std::move(on_change); }
 
   // Asks a member of `group` for the changes, unless one was asked within `min_interval`. Every client with a
-  // slow request does this, so the leader is asked only once a second, in case no member can answer.
+  // slow request does this, so the leader is asked only afterwards and once a second, in case no member
+  // has the latest map.
   void Poll(GroupId group, Duration min_interval);
   // Polls, retrying for a few seconds, until the map has `group`.
   void FetchGroup(GroupId group);
@@ -27,7 +28,7 @@ class ClusterMapCache {
 
  private:
   void PollLeader(Duration min_interval);
-  void HandleLeaderReply(const Result<ClusterMapUpdate>& update);
+  void HandleFetchReply(const Result<ClusterMapUpdate>& update);
   void ApplyUpdate(const Result<ClusterMapUpdate>& update);
 
   Executor& executor_;

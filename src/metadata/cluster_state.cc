@@ -93,6 +93,7 @@ void ClusterState::RunController() {
 
 void ClusterState::SubmitChanges(ClusterMapUpdate changes) {
   if (changes.empty()) return;
+  const size_t group_count = map_.groups.size();
   map_.CommitChanges(changes);
   Transaction transaction(state_);
   for (const DiskInfo& disk : changes.disks) {
@@ -102,6 +103,9 @@ void ClusterState::SubmitChanges(ClusterMapUpdate changes) {
     transaction.Put(MakeKey(Table::kGroup, group.id), map_.groups[group.id.value]);
   }
   transaction.Submit();
+  // Allocations and moves add groups many times a second.
+  if (changes.disks.empty() && changes.groups.size() == map_.groups.size() - group_count)
+    return group_selector_.IndexNewGroups(map_, group_count);
   IndexMap();
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "metadata/group_selector.h"
+#include "metadata/map_update_cache.h"
 #include "metadata/transaction.h"
 #include "replication/membership_controller.h"
 #include "scheduler/load_planner.h"
@@ -17,6 +18,7 @@ class ClusterState {
 
   // The only version of the map that may leave this process.
   const ClusterMap& committed_map() const { return committed_map_; }
+  MapUpdateCache& committed_updates() { return committed_updates_; }
   void HandleCommit(const WriteSet& writes);
 
   void HandleHeartbeat(const HeartbeatRequest& heartbeat);
@@ -64,6 +66,7 @@ class ClusterState {
   ClusterMap map_;  // Includes uncommitted changes.
   Epoch first_epoch_;
   ClusterMap committed_map_;
+  MapUpdateCache committed_updates_{committed_map_};
   MembershipController controller_;
   absl::flat_hash_map<uint64_t, DiskContact> contacts_;  // By uuid.
   std::vector<PlacementDisk> disk_statuses_;             // Indexed by disk id.

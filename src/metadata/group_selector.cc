@@ -1,6 +1,7 @@
 #include "metadata/group_selector.h"
 
 #include <algorithm>
+#include <span>
 
 #include "replication/rebalancer.h"
 
@@ -21,8 +22,12 @@ GroupSelector::PairKey GroupSelector::MakePairKey(DiskId first, DiskId second, b
 void GroupSelector::IndexGroups(const ClusterMap& map) {
   for (auto& [key, groups] : pairs_) groups.clear();
   group_counts_.assign(map.disks.size(), 0);
+  IndexNewGroups(map, 0);
+}
+
+void GroupSelector::IndexNewGroups(const ClusterMap& map, size_t first_index) {
   expected_bytes_.resize(map.groups.size());
-  for (const GroupInfo& group : map.groups) {
+  for (const GroupInfo& group : std::span(map.groups).subspan(first_index)) {
     for (const GroupMember& member : group.members) ++group_counts_[member.disk.value];
     if (group.is_sealed || !IsMovable(map, group)) continue;
     pairs_[MakePairKey(group.members[0].disk, group.members[1].disk, group.is_pinned)].push_back(group.id);

@@ -22,6 +22,8 @@ class GroupSelector {
   };
 
   void IndexGroups(const ClusterMap& map);
+  // Suffices if only the groups from `first_index` on have changed since the last call.
+  void IndexNewGroups(const ClusterMap& map, size_t first_index);
   // Lets earlier allocations fade, because they have been written and reported by now, or never will be.
   void AgeAllocations(TimePoint now);
   // Records `allocation` and returns its group. The caller creates the group if that is `new_group`.

@@ -85,7 +85,7 @@ Leader::Leader(Executor& executor, Transport& transport, KeyValueStore& store, L
 
 HeartbeatReply Leader::HandleHeartbeat(const HeartbeatRequest& request) {
   cluster_.HandleHeartbeat(request);
-  HeartbeatReply reply{.map_update = cluster_.committed_map().GetChangesSince(request.map_version),
+  HeartbeatReply reply{.map_update = map_updates().GetChangesSince(request.map_version),
                        .suspensions = leases_.holders().GetSuspensions(request.suspension_version)};
   if (jobs_.GetVersion() > request.job_table_version) reply.job_table = jobs_.GetTable();
   return reply;

@@ -26,7 +26,7 @@ class Leader {
 
   // These answer from committed state in memory, without queuing.
   HeartbeatReply HandleHeartbeat(const HeartbeatRequest& request);
-  const ClusterMap& GetClusterMap() const { return cluster_.committed_map(); }
+  MapUpdateCache& map_updates() { return cluster_.committed_updates(); }
 
   void FindDeletedFiles(const FindDeletedFilesRequest& request, Callback<FindDeletedFilesReply> done);
 

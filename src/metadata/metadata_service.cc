@@ -47,10 +47,19 @@ Result<void> MetadataService::Start() {
 }
 
 void MetadataService::HandleRequest(const Peer& peer, Message message, Callback<Message> done) {
+  if (message.type == GetClusterMapRequest::kType) return done(ServeClusterMap(message));
   if (!Leader::IsClientRequest(message.type))
     return dispatcher_.Dispatch(peer, std::move(message), std::move(done));
   if (!leader_) return done(MakeNotLeaderError());
   leader_->HandleClientRequest(peer, std::move(message), std::move(done));
+}
+
+// Any peer may ask. The dispatcher would encode the reply again for each of them.
+Result<Message> MetadataService::ServeClusterMap(const Message& message) {
+  const Result<GetClusterMapRequest> request = DecodeMessage<GetClusterMapRequest>(message.body);
+  if (!request) return ForwardError(request);
+  if (!IsLeader()) return MakeNotLeaderError();
+  return Message{message.type, leader_->map_updates().EncodeChangesSince(request->known_version)};
 }
 
 ReplicaStatus MetadataService::GetStatus() const {
@@ -83,11 +92,6 @@ void MetadataService::RegisterHandlers() {
         // Without a lease there may be another leader, which the sender must look for.
         if (!IsLeader()) return done(MakeNotLeaderError());
         done(std::move(reply));
-      });
-  dispatcher_.Register<GetClusterMapRequest>(
-      [this](const Peer&, const GetClusterMapRequest& request, Callback<ClusterMapUpdate> done) {
-        if (!IsLeader()) return done(MakeNotLeaderError());
-        done(leader_->GetClusterMap().GetChangesSince(request.known_version));
       });
   dispatcher_.Register<PollLeasesRequest>(
       [this](const Peer& peer, const PollLeasesRequest& request, Callback<PollLeasesReply> done) {

@@ -35,6 +35,7 @@ class MetadataService final : private LogReplica::Observer {
   void HandleFailure(const Error& error) override;
 
   void RegisterHandlers();
+  Result<Message> ServeClusterMap(const Message& message);
   void HandleRequest(const Peer& peer, Message message, Callback<Message> done);
   void ResignIfIsolated();
   tl::unexpected<Error> MakeNotLeaderError() const;

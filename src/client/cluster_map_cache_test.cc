@@ -1,0 +1,96 @@
+#include "client/cluster_map_cache.h"
+
+#include "common/manual_executor.h"
+#include "common/test_support.h"
+#include "protocol/cluster_messages.h"
+#include "rpc/memory_transport.h"
+
+namespace fairfs {
+namespace {
+
+// A leader and one storage shard that only serve the map. The client starts with group 0.
+class ClusterMapCacheTest : public testing::Test {
+ protected:
+  struct MapServer {
+    MapServer(ClusterMapCacheTest& test, const std::string& host)
+        : transport(test.network_.CreateTransport(test.executor_, host)) {
+      dispatcher.Register<GetClusterMapRequest>(
+          [this](const Peer&, const GetClusterMapRequest& request, Callback<ClusterMapUpdate> done) {
+            ClusterMapUpdate update = map.GetChangesSince(request.known_version);
+            sent_group_count += update.groups.size();
+            done(std::move(update));
+          });
+      FAIRFS_CHECK(dispatcher.Listen(*transport, host + ":1"));
+    }
+
+    ClusterMap map;
+    size_t sent_group_count = 0;
+    Dispatcher dispatcher;
+    std::unique_ptr<Transport> transport;
+  };
+
+  ClusterMapCacheTest() {
+    cache_.SetChangeHandler([] {});
+    for (const uint32_t index : {0, 1})
+      leader_.map.CommitChanges({.disks = {{.id = DiskId{index}, .address = "storage:1", .is_up = true}}});
+    AddGroups(1);
+    cache_.FetchGroup(GroupId{0});
+    executor_.RunFor(2s);
+    leader_.sent_group_count = 0;
+    AddGroups(1000);
+    shard_.map = leader_.map;
+    AddGroups(3);
+  }
+
+  void AddGroups(size_t count) {
+    ClusterMap& map = leader_.map;
+    for (size_t index = 0; index < count; ++index) {
+      const GroupId id{static_cast<uint32_t>(map.groups.size())};
+      map.CommitChanges({.groups = {map.BuildGroup(id, DiskId{0}, DiskId{1})}});
+    }
+  }
+
+  void DropMessagesToShard() {
+    network_.SetDeliveryPolicy(
+        [](const Envelope& envelope) { return Delivery{.is_dropped = envelope.destination == "storage"}; });
+  }
+
+  ManualExecutor executor_;
+  MemoryNetwork network_;
+  MapServer leader_{*this, "metadata"};
+  MapServer shard_{*this, "storage"};
+  std::unique_ptr<Transport> transport_ = network_.CreateTransport(executor_, "client");
+  MetadataClient metadata_{executor_, *transport_, {"metadata:1"}, 10s};
+  ClusterMapCache cache_{executor_, *transport_, metadata_};
+};
+
+TEST_F(ClusterMapCacheTest, PollGetsFromTheLeaderOnlyWhatTheMembersLack) {
+  cache_.Poll(GroupId{0}, 0s);
+  executor_.RunFor(10ms);
+  EXPECT_EQ(cache_.map().version, leader_.map.version);
+  EXPECT_EQ(leader_.sent_group_count, 3);
+}
+
+TEST_F(ClusterMapCacheTest, PollReachesTheLeaderIfTheMembersAreSilent) {
+  DropMessagesToShard();
+  cache_.Poll(GroupId{0}, 0s);
+  executor_.RunFor(1100ms);
+  EXPECT_EQ(cache_.map().version, leader_.map.version);
+}
+
+TEST_F(ClusterMapCacheTest, LargeFetchGetsFromTheLeaderOnlyWhatAShardLacks) {
+  cache_.FetchGroup(leader_.map.groups.back().id);
+  executor_.RunFor(50ms);
+  EXPECT_EQ(cache_.map().version, leader_.map.version);
+  EXPECT_EQ(leader_.sent_group_count, 3);
+}
+
+TEST_F(ClusterMapCacheTest, LargeFetchLeavesASilentShard) {
+  DropMessagesToShard();
+  cache_.FetchGroup(leader_.map.groups.back().id);
+  executor_.RunFor(300ms);
+  EXPECT_EQ(cache_.map().version, leader_.map.version);
+}
+
+}  // namespace
+}  // namespace fairfs
