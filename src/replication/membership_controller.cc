@@ -49,19 +49,24 @@ class MapPlanner {
   MapPlanner(const ClusterMap& map, DiskMonitor& monitor, std::map<GroupId, RepairTimes>& repair_times)
       : map_(map), monitor_(monitor), repair_times_(repair_times), disks_(map.disks) {}
 
-  ClusterMapUpdate Plan(bool records_sequences) {
+  ClusterMapUpdate Plan(bool records_sequences, uint64_t& settled_version) {
     for (const DiskMonitor::Registration& registration : monitor_.TakeRegistrations())
       RegisterDisk(registration);
-    FindUsedDisks();
     for (DiskInfo& disk : disks_) {
       UpdateDisk(disk);
       if (records_sequences && disk.sequence_floor != monitor_.GetHighestSequence(disk)) RecordReport(disk);
     }
     ClusterMapUpdate update;
+    if (HaveDisksChanged(settled_version)) settled_version = 0;
+    bool is_map_settled = changed_disks_.empty();
     for (const GroupInfo& group : map_.groups) {
-      std::optional<GroupInfo> changed = IsSettled(group) ? PlanSettledGroup(group) : PlanGroup(group);
+      if (settled_version != 0 && group.modified_version <= settled_version) continue;
+      const bool is_settled = IsSettled(group);
+      is_map_settled &= is_settled;
+      std::optional<GroupInfo> changed = is_settled ? PlanSettledGroup(group) : PlanGroup(group);
       if (changed) update.groups.push_back(std::move(*changed));
     }
+    if (is_map_settled) settled_version = map_.version;
     for (const DiskId id : changed_disks_) update.disks.push_back(disks_[id.value]);
     return update;
   }
@@ -89,6 +94,14 @@ class MapPlanner {
 
   bool IsHealthy(const GroupInfo& group, const GroupMember& member) const {
     return GetDisk(member).is_up && !HasRestarted(member) && !IsDamaged(group, member);
+  }
+
+  // If false, a group that was settled in `version` of the map and has not changed is still settled.
+  bool HaveDisksChanged(uint64_t version) const {
+    return !changed_disks_.empty() || std::ranges::any_of(disks_, [&](const DiskInfo& disk) {
+      const DiskReport* report = monitor_.FindReport(disk);
+      return disk.modified_version > version || (report != nullptr && !report->damaged_groups.empty());
+    });
   }
 
   bool IsSettled(const GroupInfo& group) const {
@@ -136,6 +149,11 @@ class MapPlanner {
     }
   }
 
+  bool IsUsed(DiskId disk) {
+    if (is_disk_used_.empty()) FindUsedDisks();
+    return is_disk_used_[disk.value];
+  }
+
   void FindUsedDisks() {
     is_disk_used_.resize(disks_.size());
     for (const GroupInfo& group : map_.groups) {
@@ -166,7 +184,7 @@ class MapPlanner {
       disk.mode = DiskMode::kDraining;
       changed_disks_.insert(disk.id);
     }
-    if (disk.mode == DiskMode::kRemoved || is_disk_used_[disk.id.value]) return;
+    if (disk.mode == DiskMode::kRemoved || disk.IsPlaceable() || IsUsed(disk.id)) return;
     const auto is_successor = [&](const DiskInfo& other) {
       return other.is_up && other.id > disk.id && other.server == disk.server && other.slot == disk.slot;
     };
@@ -408,7 +426,8 @@ ClusterMapUpdate MembershipController::PlanChanges(const ClusterMap& map, TimePo
       std::max<Duration>(kMinSequenceRecordInterval, map.disks.size() * kSequenceRecordTimePerDisk);
   const bool records_sequences = now >= sequence_record_time_ + record_interval;
   if (records_sequences) sequence_record_time_ = now;
-  ClusterMapUpdate update = MapPlanner(map, monitor_, repair_times_).Plan(records_sequences);
+  ClusterMapUpdate update =
+      MapPlanner(map, monitor_, repair_times_).Plan(records_sequences, settled_version_);
   if (update.empty()) update.groups = rebalancer_.PlanChanges(map, monitor_);
   slow_disks_.PlanChanges(
       map, [this](const DiskInfo& disk) { return monitor_.FindReport(disk); }, now, update);

@@ -44,6 +44,7 @@ class MembershipController {
   SlowDiskDetector slow_disks_;
   TimePoint sequence_record_time_;
   std::map<GroupId, RepairTimes> repair_times_;
+  uint64_t settled_version_ = 0;  // Every group was settled in this version of the map.
   BackgroundRebalancer rebalancer_;
 };
 
