@@ -5,6 +5,8 @@
 #include <spdlog/cfg/env.h>
 #include <spdlog/spdlog.h>
 
+#include <map>
+
 #include "common/concurrent_loop.h"
 #include "common/manual_executor.h"
 #include "model_cluster.h"
@@ -39,6 +41,7 @@ class RepairModel {
     const DiskInfo& dead_disk = before.map.disks.front();
     const double lost_mib =
         static_cast<double>(dead_disk.capacity_bytes - before.disks.front().free_bytes) / kMiB;
+    PrintSources(before.map, dead_disk);
     cluster_.StopServer(dead_disk.server);
     const TimePoint failure_time = executor_.GetTime();
     for (int writer = 0; options_.overwrites && writer < 16; ++writer) OverwriteUnit(file_mib);
@@ -105,6 +108,22 @@ class RepairModel {
               [this, file_mib](const Result<void>&) {
                 executor_.ScheduleAfter(100ms, [this, file_mib] { OverwriteUnit(file_mib); });
               });
+  }
+
+  // Each partner has the only other copy of its part, so the largest part bounds the time of the repair.
+  void PrintSources(const ClusterMap& map, const DiskInfo& disk) const {
+    const Store& store = cluster_.GetShard(disk.server).disks().front()->engine()->GetStore();
+    std::map<DiskId, double> mib_by_partner;
+    for (const GroupId group : store.ListGroups()) {
+      const std::vector<GroupMember>& members = map.groups[group.value].members;
+      const DiskId partner = members[members[0].disk == disk.id ? 1 : 0].disk;
+      for (const ObjectSummary& object : store.ListObjects({group}, SIZE_MAX))
+        mib_by_partner[partner] += static_cast<double>(object.data_bytes) / kMiB;
+    }
+    double max_mib = 0;
+    for (const auto& [partner, mib] : mib_by_partner) max_mib = std::max(max_mib, mib);
+    fmt::print("{} partners; the largest part has {:.0f} MiB, which take {:.2f} s to read\n",
+               mib_by_partner.size(), max_mib, max_mib / 128);
   }
 
   static void PrintDisks(const char* label, const ClusterStatus& status) {
