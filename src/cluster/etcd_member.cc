@@ -29,6 +29,7 @@ constexpr Duration kDoubtPollInterval = 250ms;
 constexpr Duration kReportTimeout = 500ms;
 constexpr Duration kPortReleaseTimeout = 1s;  // The trial of a killed launcher may still be exiting.
 constexpr Duration kElectionWait = 3s;        // For running members to elect a leader among themselves.
+constexpr Duration kPeerStartTime = 1s;
 constexpr Duration kMinLeaderlessTrialTime = 3s;
 constexpr Duration kMaxLeaderlessTrialTime = 24s;  // Below the election timeout of a voter.
 constexpr Duration kCatchUpTimeout = 30s;
@@ -62,11 +63,13 @@ class EtcdLauncher {
       // A peer without a quorum delays the next decision by seconds, and may have resolved the doubt.
       if (std::exchange(running_peer_count_, running_peers.size()) < running_peers.size())
         WithdrawDoubt("it is checking a member that has started");
-      if (const std::optional<Quorum> quorum = FindQuorum(running_peers)) {
+      if (running_peers.empty()) peer_start_deadline_ = Clock::now() + kPeerStartTime;
+      if (const std::optional<Quorum> quorum =
+              ArePeersStarting() ? std::nullopt : FindQuorum(running_peers)) {
         Result<void> joined = JoinQuorum(*quorum);
         if (!joined && joined.error().code != ErrorCode::kUnavailable) return joined;
         if (!joined) Report(joined.error().message);
-      } else if (2 * running_peers.size() > config_.etcd_members.size() &&
+      } else if (2 * running_peers.size() > config_.etcd_members.size() && !ArePeersStarting() &&
                  Clock::now() < start_time + kElectionWait) {
         continue;
       } else if (is_bootstrap || (config_.etcd_members.size() == 1 && report_.has_log)) {
@@ -104,6 +107,10 @@ class EtcdLauncher {
                   [&](const Address& peer) { return peer == member_.client_address || !IsListening(peer); });
     return peers;
   }
+
+  // No peer was running a moment ago. etcd listens at once but answers only after its first quorum, which may
+  // need this member, so such peers count as silent without a read that would time out.
+  bool ArePeersStarting() const { return Clock::now() < peer_start_deadline_; }
 
   std::optional<Quorum> FindQuorum(const std::vector<Address>& peers) const {
     Quorum quorum;
@@ -167,7 +174,7 @@ class EtcdLauncher {
       const Address& endpoint = config_.etcd_members[index].client_address;
       EtcdMemberObservation& member = observation.members[index];
       member.is_running = index != report_.index && IsListening(endpoint);
-      if (!member.is_running) continue;
+      if (!member.is_running || ArePeersStarting()) continue;
       if (const Result<LogHead> head = ReadHead(endpoint, EtcdRead::kLocal)) member.applied = head->GetMark();
     }
     const auto [action, reason] = DecideEtcdStart(observation, report_.index);
@@ -289,6 +296,7 @@ class EtcdLauncher {
   EtcdMemberReport report_;
   uint64_t member_id_ = 0;
   size_t running_peer_count_ = 0;
+  TimePoint peer_start_deadline_;
   TimePoint late_member_deadline_ = Clock::now() + kLateEtcdMemberTimeout;
   Duration leaderless_trial_time_ = kMinLeaderlessTrialTime;
 };
