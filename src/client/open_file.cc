@@ -142,7 +142,6 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
                    TrackOperation(std::move(done)));
     } else if (buffer.IsEmpty()) {
       const Deadline deadline = MakeDeadline(options);
-      if (extents.size() == 1) done = ExtendSettledSize(extents.front(), std::move(done));
       StartWrite(access_, extents, deadline,
                  TrackWrite(is_write_back, deadline, TrackOperation(std::move(done))), std::move(condition));
     } else {
@@ -302,16 +301,6 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
             done = std::move(done)](Result<T> result) mutable {
       done(std::move(result));
       self->EndOperation(sequence);
-    };
-  }
-
-  // Spares a sequential writer that reads its own data the wait for other writers.
-  Callback<void> ExtendSettledSize(const WriteExtent& extent, Callback<void> done) {
-    return [&file = *access_.file, generation = access_.file->layouts->generation(), extent,
-            done = std::move(done)](Result<void> written) mutable {
-      if (written && extent.offset <= file.settled_size->Get(generation))
-        file.settled_size->Record(generation, extent.offset + extent.data.size());
-      done(std::move(written));
     };
   }
 

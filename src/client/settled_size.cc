@@ -10,33 +10,45 @@ void SettledSize::Record(uint64_t generation, uint64_t size) {
   generation_ = generation;
 }
 
-void SettledSize::Advance(const HandleAccess& access, const Deadline& deadline, Callback<void> done) {
-  waiters_.push_back(
-      context_.deadlines.Guard(deadline, false, "waiting for the writes in flight", std::move(done)));
-  if (std::exchange(is_running_, true)) return;
-  access.file->sizes->Query(access.handle->caller(), {}, [this, access](Result<SizeSnapshot> size) {
-    if (!size) return FinishRound(ForwardError(size));
-    access.file->layouts->ObserveGeneration(size->generation);
-    DrainWrites({access.handle->caller(), access.handle->file()}, size->generation, size->attributes.size);
-  });
+void SettledSize::EndWrite(uint64_t offset) {
+  const auto entry = write_counts_.find(offset);
+  if (--entry->second == 0) write_counts_.erase(entry);
+}
+
+void SettledSize::Advance(const HandleAccess& access, uint64_t size, const Deadline& deadline,
+                          Callback<void> done) {
+  auto finish = [this, access, size, deadline,
+                 done = std::move(done)](Result<SizeSnapshot> snapshot) mutable {
+    if (!snapshot) return done(ForwardError(snapshot));
+    access.file->layouts->ObserveGeneration(snapshot->generation);
+    Record(snapshot->generation, snapshot->settled_size);
+    if (Get(snapshot->generation) >= std::min(size, snapshot->attributes.size)) return done({});
+    waiters_.push_back(
+        context_.deadlines.Guard(deadline, false, "waiting for the writes in flight", std::move(done)));
+    if (std::exchange(is_running_, true)) return;
+    DrainWrites({access.handle->caller(), access.handle->file()}, snapshot->generation,
+                snapshot->attributes.size);
+  };
+  access.file->sizes->Query(access.handle->caller(), deadline, std::move(finish));
 }
 
 void SettledSize::DrainWrites(const DrainWritesRequest& request, uint64_t generation, uint64_t size) {
   context_.metadata.Call(
       request, {},
       [this, self = shared_from_this(), request, generation, size](Result<DrainWritesReply> reply) {
-        if (!reply && reply.error().code == ErrorCode::kWouldBlock)
-          return DrainWrites(request, generation, size);
-        if (!reply) return FinishRound(ForwardError(reply));
-        if (reply->ticket != 0)
+        if (reply && reply->ticket != 0)
           return DrainWrites({request.context, request.file, reply->ticket}, generation, size);
-        Record(generation, size);
-        FinishRound({});
+        if (!reply && reply.error().code == ErrorCode::kWouldBlock) {
+          DrainWrites(request, generation, size);
+          return RunWaiters({});
+        }
+        if (reply) Record(generation, size);
+        is_running_ = false;
+        RunWaiters(reply ? Result<void>() : ForwardError(reply));
       });
 }
 
-void SettledSize::FinishRound(const Result<void>& result) {
-  is_running_ = false;
+void SettledSize::RunWaiters(const Result<void>& result) {
   for (Callback<void>& waiter : std::exchange(waiters_, {})) waiter(result);
 }
 

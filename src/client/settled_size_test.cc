@@ -77,8 +77,8 @@ TEST_F(SettledSizeTest, ReaderWaitsForWriterWhoseLeasesHaveExpired) {
 }
 
 TEST_F(SettledSizeTest, ReaderWaitsForGapButNotForStoredZerosWithoutLeader) {
-  ASSERT_OK(Write(*writer, 2 * kRecordSize, std::string(kRecordSize, '\0')));
   CreateGap();
+  ASSERT_OK(Write(*writer, 2 * kRecordSize, std::string(kRecordSize, '\0')));
   isolated_hosts.insert("metadata");
   FillGapAfter(10s);
   EXPECT_OK(TryRead(*reader, kRecordSize, 2 * kRecordSize, {1s}));
@@ -91,6 +91,32 @@ TEST_F(SettledSizeTest, HoleOfDeadWriterIsReadOnceItsSessionHasExpired) {
   const TimePoint start_time = executor.GetTime();
   EXPECT_EQ(ReadRecords(*reader), std::string(kRecordSize, '\0') + data.substr(kRecordSize));
   EXPECT_LT(executor.GetTime() - start_time, kSessionTimeout + 3s);
+}
+
+TEST_F(SettledSizeTest, SilentWriterDoesNotDelayHolesBeforeItsLastWrite) {
+  ASSERT_OK(Write(*writer, 3 * kMiB, GenerateBytes(2 * kMiB)));
+  isolated_hosts.insert("first");
+  EXPECT_EQ(TryRead(*reader, 0, 3 * kMiB, {1s}).value_or("timeout"), std::string(3 * kMiB, '\0'));
+  ASSERT_OK(Truncate(*reader, 8 * kMiB));
+  EXPECT_EQ(TryRead(*reader, 5 * kMiB, kMiB, {1s}).value_or("timeout"), std::string(kMiB, '\0'));
+  EXPECT_EQ(second.transport.call_counts[DrainWritesRequest::kType], 0);
+}
+
+TEST_F(SettledSizeTest, SilentWriterDoesNotDelayTheFollowerOfAnother) {
+  TestClient third(*this, "third");
+  const auto idle_handle = Open(third);
+  CreateGap();
+  isolated_hosts.insert("third");
+  executor.ScheduleAfter(1s, [this] { first.transport.interceptor = nullptr; });
+  EXPECT_EQ(TryRead(*reader, 0, data.size(), {3s}).value_or("timeout"), data);
+}
+
+TEST_F(SettledSizeTest, PrefixFromBeforeATruncationSettlesNothing) {
+  ASSERT_OK(Write(*writer, 10 * kRecordSize, "x"));
+  ASSERT_OK(Truncate(*writer, 0));
+  CreateGap();
+  FillGapAfter(1s);
+  EXPECT_EQ(ReadRecords(*reader), data);
 }
 
 TEST_F(SettledSizeTest, SyncDoesNotSettleTheGapOfALaterWrite) {
@@ -109,14 +135,21 @@ TEST_F(SettledSizeTest, SyncDoesNotSettleTheGapOfALaterWrite) {
 }
 
 TEST_F(SettledSizeTest, WriterThatAlwaysHasSlowWritesInFlightDoesNotStarveReader) {
-  // One write starts each second and takes 3 s. The first record is a hole for good.
+  // One write starts each second and takes 3 s. The write at offset 0 stays in flight for the first 10 s, so
+  // that no prefix is settled, and the later ones descend.
   const TimePoint start_time = executor.GetTime();
-  DelayWrites(
-      [&](uint64_t offset) { return executor.GetTime() < start_time + 1s * (offset / kRecordSize + 3); });
-  for (uint64_t index = 1; index <= 60; ++index)
-    executor.ScheduleAfter(1s * index, [this, index] { StartWrite(index * kRecordSize); });
-  executor.RunFor(10s);
-  EXPECT_EQ(TryRead(*reader, 0, kRecordSize, {4s}).value_or("timeout"), std::string(kRecordSize, '\0'));
+  DelayWrites([&](uint64_t offset) {
+    return executor.GetTime() <
+           start_time + (offset == 0 ? 10s : 1s * (103 - static_cast<int64_t>(offset / kRecordSize)));
+  });
+  StartWrite(0);
+  for (uint64_t index = 0; index < 60; ++index)
+    executor.ScheduleAfter(1s * index, [this, index] { StartWrite((100 - index) * kRecordSize); });
+  ASSERT_OK(Write(*writer, 200 * kRecordSize, "x"));
+  executor.RunFor(12s);
+  EXPECT_EQ(TryRead(*reader, 150 * kRecordSize, kRecordSize, {4s}).value_or("timeout"),
+            std::string(kRecordSize, '\0'));
+  EXPECT_NE(second.transport.call_counts[DrainWritesRequest::kType], 0);
 }
 
 TEST_F(SettledSizeTest, AbandonedOpenThatArrivesLateLeavesNoWriter) {

@@ -50,7 +50,10 @@ class SizeQuery : public std::enable_shared_from_this<SizeQuery> {
   }
 
   void HandleDataEnd(Result<StorageReply> reply) {
-    if (reply) data_end_ = std::max(data_end_, reply->data_end);
+    if (reply) {
+      data_end_ = std::max(data_end_, reply->data_end);
+      prefix_ = std::max(prefix_, reply->settled_prefix);
+    }
     // The inode has outlived its objects: a restore has brought back the name of a deleted file.
     const bool is_empty = !reply && reply.error().code == ErrorCode::kStaleHandle && has_seen_deletion_;
     if (!reply && !is_empty && !error_) error_ = std::move(reply.error());
@@ -72,9 +75,11 @@ class SizeQuery : public std::enable_shared_from_this<SizeQuery> {
   }
 
   void Finish() {
+    const uint64_t prefix_size = prefix_.generation == view_.generation ? prefix_.size : 0;
+    const uint64_t settled_size = std::max(view_.attributes.size, std::min(prefix_size, data_end_));
     view_.attributes.size = std::max(view_.attributes.size, data_end_);
     view_.attributes.is_size_exact = true;
-    done_(SizeSnapshot{view_.attributes, view_.generation});
+    done_(SizeSnapshot{view_.attributes, view_.generation, settled_size});
   }
 
   ClientContext& context_;
@@ -85,6 +90,7 @@ class SizeQuery : public std::enable_shared_from_this<SizeQuery> {
   size_t position_ = 0;  // The next entry of `view_.segments`.
   size_t pending_count_ = 0;
   uint64_t data_end_ = 0;
+  SettledPrefix prefix_;
   std::optional<Error> error_;
   uint32_t restart_count_ = 0;
   bool has_seen_deletion_ = false;  // In an earlier attempt.

@@ -11,6 +11,7 @@ namespace fairfs {
 struct SizeSnapshot {
   FileAttributes attributes;
   uint64_t generation = 0;
+  uint64_t settled_size = 0;  // See SettledSize.
 };
 
 void QuerySize(ClientContext& context, const RequestContext& caller, FileId file, const Deadline& deadline,

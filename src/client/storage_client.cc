@@ -139,9 +139,10 @@ void StorageClient::SendAttempt(PendingRequest& pending, Channel* channel) {
     return SendRequest(transport_, address, DataEndRequest{request.target}, kAttemptTimeout,
                        [this, attempt](Result<DataEndReply> reply) {
                          if (!reply) return HandleAttemptResult(attempt, ForwardError(reply));
-                         HandleAttemptResult(attempt,
-                                             AttemptReply{.reply = {.data_end = reply->data_end,
-                                                                    .next_version = reply->next_version}});
+                         HandleAttemptResult(
+                             attempt, AttemptReply{.reply = {.data_end = reply->data_end,
+                                                             .next_version = reply->next_version,
+                                                             .settled_prefix = reply->settled_prefix}});
                        });
   }
   request.tag.client_wait = pending.send_time - request.operation_start_time;
@@ -177,8 +178,9 @@ void StorageClient::SendRead(const Address& address, const PendingRequest& pendi
 void StorageClient::SendWrite(const Address& address, const PendingRequest& pending, Attempt attempt) {
   const StorageRequest& request = pending.request;
   const RequestId id{client_id_, request.write.sequence, write_sequences_.completed_below()};
-  const WriteRequest message{request.target, request.tag,       id,
-                             request.offset, pending.checksums, request.version_limit};
+  const WriteRequest message{request.target,        request.tag,       id,
+                             request.offset,        pending.checksums, request.version_limit,
+                             request.settled_prefix};
   SendRequest(
       transport_, address, Lane::kData, message, request.payload, kAttemptTimeout,
       [this, attempt](Result<WithPayload<WriteReply>> reply) {

@@ -48,6 +48,7 @@ struct StorageRequest {
   uint32_t streaming_unit = 0;
   Buffer payload;
   std::optional<Version> version_limit;  // See WriteRequest.
+  SettledPrefix settled_prefix;
   WriteIdentity write;
   TimePoint operation_start_time;
   Deadline deadline;
@@ -58,8 +59,10 @@ struct StorageReply {
   uint64_t data_end = 0;
   uint32_t valid_length = 0;
   uint32_t hole_end = 0;
-  Buffer payload;        // Verified against its checksum.
-  Version next_version;  // For kDataEnd.
+  Buffer payload;  // Verified against its checksum.
+  // For kDataEnd.
+  Version next_version;
+  SettledPrefix settled_prefix;
 };
 
 using StorageCallback = absl::AnyInvocable<void(const StorageRequest&, Result<StorageReply>)>;

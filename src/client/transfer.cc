@@ -273,6 +273,8 @@ class ReadTransfer final : public Transfer {
                                  reply = std::move(reply)](Result<SizeSnapshot> snapshot) mutable {
                                   if (!snapshot) return FailPiece(piece, std::move(snapshot.error()));
                                   access().file->layouts->ObserveGeneration(snapshot->generation);
+                                  access().file->settled_size->Record(snapshot->generation,
+                                                                      snapshot->settled_size);
                                   const uint64_t size = snapshot->attributes.size;
                                   if (size <= piece.offset) return DeliverData(piece, size, reply);
                                   if (snapshot->generation == piece.generation && size <= known_size)
@@ -284,10 +286,10 @@ class ReadTransfer final : public Transfer {
   }
 
   // A write in flight may be about to fill a hole in `piece`.
-  void RetryWhenSettled(const Piece& piece) {
+  void RetryWhenSettled(const Piece& piece, uint64_t hole_end) {
     SettledSize& settled_size = *access().file->settled_size;
-    if (settled_size.Get(piece.generation) > piece.settled_size) return RetryPiece(piece);
-    settled_size.Advance(access(), deadline(),
+    if (settled_size.Get(piece.generation) >= hole_end) return RetryPiece(piece);
+    settled_size.Advance(access(), hole_end, deadline(),
                          [this, self = shared_from_this(), piece](Result<void> settled) {
                            settled ? RetryPiece(piece) : FailPiece(piece, std::move(settled.error()));
                          });
@@ -298,7 +300,7 @@ class ReadTransfer final : public Transfer {
     const uint64_t end = std::clamp(file_size, piece.offset, piece.GetEnd());
     const uint64_t hole_end =
         end > piece.offset + reply.valid_length ? end : std::min(end, piece.offset + reply.hole_end);
-    if (hole_end > std::max(piece.offset, piece.settled_size)) return RetryWhenSettled(piece);
+    if (hole_end > std::max(piece.offset, piece.settled_size)) return RetryWhenSettled(piece, hole_end);
     if (reply.payload.empty()) {
       std::memset(piece.data, 0, end - piece.offset);
     } else {
@@ -347,11 +349,14 @@ bool RefutesAllAttempts(ErrorCode code, const WriteIdentity& write) {
 
 class WriteTransfer final : public Transfer {
  public:
-  WriteTransfer(HandleAccess access, Deadline deadline, std::optional<WriteCondition> condition,
-                Callback<void> done)
+  WriteTransfer(HandleAccess access, uint64_t lowest_offset, Deadline deadline,
+                std::optional<WriteCondition> condition, Callback<void> done)
       : Transfer(std::move(access), /*is_write=*/true, std::move(deadline)),
+        lowest_offset_(lowest_offset),
         condition_(std::move(condition)),
-        done_(std::move(done)) {}
+        done_(std::move(done)) {
+    this->access().file->settled_size->BeginWrite(lowest_offset_);
+  }
 
  private:
   void SendPiece(Piece piece, StorageRequest request) override {
@@ -396,6 +401,7 @@ class WriteTransfer final : public Transfer {
     piece.written_generation = piece.generation;
     request.kind = RequestKind::kWrite;
     request.write = piece.write;
+    request.settled_prefix = {piece.generation, access().file->settled_size->GetLowestWriteOffset()};
     if (condition_) request.version_limit = piece.version_limit;
     request.payload = context().options.is_zero_copy
                           ? Buffer(std::shared_ptr<char>(std::shared_ptr<char>(), piece.data), piece.length)
@@ -432,6 +438,7 @@ class WriteTransfer final : public Transfer {
   }
 
   void Finish() override {
+    access().file->settled_size->EndWrite(lowest_offset_);
     if (!error()) return done_({});
     if (has_unknown_outcome_) access().handle->ReportUnknownOutcome();
     const bool implies_no_effect = ClassifyError(error()->code) == ErrorClass::kRetryable ||
@@ -442,6 +449,7 @@ class WriteTransfer final : public Transfer {
     done_(tl::unexpected(std::move(*error())));
   }
 
+  const uint64_t lowest_offset_;
   const std::optional<WriteCondition> condition_;
   Callback<void> done_;
   bool has_taken_effect_ = false;
@@ -459,7 +467,9 @@ void StartRead(HandleAccess access, std::span<const ReadExtent> extents, bool is
 
 void StartWrite(HandleAccess access, std::span<const WriteExtent> extents, Deadline deadline,
                 Callback<void> done, std::optional<WriteCondition> condition) {
-  std::make_shared<WriteTransfer>(std::move(access), std::move(deadline), std::move(condition),
+  const uint64_t lowest_offset =
+      extents.empty() ? kMaxFileSize : std::ranges::min(extents, {}, &WriteExtent::offset).offset;
+  std::make_shared<WriteTransfer>(std::move(access), lowest_offset, std::move(deadline), std::move(condition),
                                   std::move(done))
       ->Start(extents);
 }

@@ -26,6 +26,15 @@ struct ObjectTarget {
   bool is_relayed = false;
 };
 
+// A writer's statement that it has no write in flight below `size`. If it writes sequentially, it will not
+// fill the holes there, so a reader need not wait for it.
+struct SettledPrefix {
+  uint64_t generation = 0;  // Of the file.
+  uint64_t size = 0;
+
+  friend auto operator<=>(const SettledPrefix&, const SettledPrefix&) = default;
+};
+
 struct WriteReply {
   ServiceReceipt receipt;
   uint64_t data_end = 0;  // The end of the object's committed data, which bounds the file size from below.
@@ -49,6 +58,7 @@ struct WriteRequest {
   // attempts fail with kAlreadyExists. So a client that has lost its lock or lease cannot overwrite later
   // data.
   std::optional<Version> version_limit;
+  SettledPrefix settled_prefix;
 };
 
 struct ReadReply {
@@ -79,8 +89,9 @@ struct ReadRequest {
 };
 
 struct DataEndReply {
-  uint64_t data_end = 0;  // The file offset after the object's last committed byte; 0 if it has none.
-  Version next_version;   // No write that the group starts later has a lower one.
+  uint64_t data_end = 0;         // The file offset after the object's last committed byte; 0 if it has none.
+  Version next_version;          // No write that the group starts later has a lower one.
+  SettledPrefix settled_prefix;  // The highest that this disk remembers for the file.
 };
 
 // Sent to the primary.

@@ -9,6 +9,7 @@
 #include "replication/growth_tracker.h"
 #include "replication/peer_messages.h"
 #include "replication/replica_storage.h"
+#include "replication/settled_prefix_table.h"
 #include "replication/space_ledger.h"
 #include "replication/streaming_replica.h"
 
@@ -27,6 +28,7 @@ struct DiskContext {
   uint32_t catch_up_count = 0;  // In progress; they share the bytes that the disk may have in flight.
   GrowthTracker growth;
   ReplicaRunClock run_clock;
+  SettledPrefixTable settled_prefixes;
 
   Store& GetStore() const { return storage.GetStore(); }
   uint64_t GetFreeBytes() const { return space.AdjustUsage(GetStore().GetUsage()).free_bytes; }

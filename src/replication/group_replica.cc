@@ -148,6 +148,7 @@ void GroupReplica::Write(WriteRequest request, Buffer payload, Callback<WriteRep
   if (checked) checked = ValidateStripeUnit(request.target.stripe_unit);
   if (checked) checked = VerifyPayload({{{request.offset, payload.size()}, request.checksums}}, payload);
   if (!checked) return done(ForwardError(checked));
+  group_->disk.settled_prefixes.Record(request.target.object.file, request.settled_prefix);
   pipeline_->Write(std::move(request), std::move(payload), std::move(done));
 }
 
@@ -177,7 +178,8 @@ Result<DataEndReply> GroupReplica::GetDataEnd(const ObjectTarget& target) const 
   FAIRFS_RETURN_IF_ERROR(CheckActivePrimary());
   FAIRFS_RETURN_IF_ERROR(CheckReadable(target));
   return DataEndReply{pipeline_->GetCommittedDataEnd(target.object),
-                      {group_->info.epoch, pipeline_->GetNextSequence()}};
+                      {group_->info.epoch, pipeline_->GetNextSequence()},
+                      group_->disk.settled_prefixes.Find(target.object.file)};
 }
 
 bool GroupReplica::ShouldRedirect(const ReadRequest& request) const {

@@ -20,7 +20,7 @@ void ClientHost::StartComponents() {
 }
 
 void ClientHost::DestroyComponents() {
-  has_lost_handles_ |= !handles_.empty() || !pending_operations_.empty();
+  lost_files_.merge(std::exchange(opened_files_, {}));
   handles_.clear();
   core_.reset();
   pending_operations_.clear();
@@ -67,6 +67,7 @@ void ClientHost::OpenFile(OpenRequest request, uint32_t file, const CallOptions&
   request.context = MakeRequestContext();
   request.path = MakePath(file);
   request.is_writable = true;
+  opened_files_.insert(file);
   core_->Open(std::move(request), /*write_behind_bytes=*/0, options,
               [this, file, done = std::move(done)](Result<std::shared_ptr<FileHandle>> handle) mutable {
                 CloseFile(file);

@@ -34,8 +34,8 @@ class ClientHost final : public SimulatedHost {
   // Submits operations from `generator`, also after restarts, until StopLoad.
   void StartLoad(OperationGenerator& generator, const ClientLoad& load);
   void StopLoad() { generator_ = nullptr; }
-  // Whether a process has ended with a file open for writing.
-  bool has_lost_handles() const { return has_lost_handles_; }
+  // Whether a process has ended while it may have had `file` open for writing.
+  bool HasLostHandle(uint32_t file) const { return lost_files_.contains(file); }
   // Returns the operations of the running process that have not completed.
   const std::set<OperationId>& pending_operations() const { return pending_operations_; }
 
@@ -64,7 +64,8 @@ class ClientHost final : public SimulatedHost {
   std::optional<ClientCore> core_;
   std::map<uint32_t, std::shared_ptr<FileHandle>> handles_;
   std::set<OperationId> pending_operations_;
-  bool has_lost_handles_ = false;
+  std::set<uint32_t> opened_files_;  // By the running process. A close or an open may be in flight.
+  std::set<uint32_t> lost_files_;
 };
 
 }  // namespace fairfs

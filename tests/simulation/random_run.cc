@@ -44,14 +44,19 @@ Result<void> WaitForClients(SimulatedCluster& cluster) {
   return {};
 }
 
+// A dead writer cannot be told from a paused one that will fill a hole, until its session has expired.
+bool MayAwaitDeadWriter(SimulatedCluster& cluster, const Operation& operation) {
+  return std::ranges::count(operation.runs, kNoWrite, &DataRun::source) != 0 &&
+         std::ranges::any_of(cluster.client_hosts(),
+                             [&](const ClientHost& client) { return client.HasLostHandle(operation.file); });
+}
+
 // A lost message has its last effect when its call times out, which can be long after the fault has ended.
 Result<void> CheckLatencies(SimulatedCluster& cluster, TimePoint settle_time, Duration& max_latency) {
   const TimePoint healthy_time = cluster.network().GetLastTimeoutOfCallsBefore(settle_time);
-  // A dead writer cannot be told from a paused one, so a read of a hole waits until its session has expired.
-  const bool has_dead_writer = std::ranges::any_of(cluster.client_hosts(), &ClientHost::has_lost_handles);
-  const TimePoint read_time = std::max(healthy_time, settle_time + (has_dead_writer ? kSessionTimeout : 0s));
   for (const Operation& operation : cluster.history().operations()) {
-    const TimePoint earliest_time = operation.kind == OperationKind::kRead ? read_time : healthy_time;
+    const TimePoint earliest_time =
+        std::max(healthy_time, settle_time + (MayAwaitDeadWriter(cluster, operation) ? kSessionTimeout : 0s));
     const Duration latency = operation.end_time - std::max(operation.start_time, earliest_time);
     if (operation.start_time < settle_time) continue;
     max_latency = std::max(max_latency, latency);
