@@ -17,6 +17,7 @@ constexpr size_t kMaxBatchExtentCount = 1 << 16;
 // The flags of a write are readable once its thread has gone to sleep, which needs a processor.
 constexpr Duration kFlagAttemptInterval = 10ms;
 constexpr uint32_t kMaxFlagAttemptCount = 100;
+constexpr uint64_t kMaxCopyLength = 2 * kGiB;  // The count in the reply has 32 bits.
 // An abandoned write can leave holes and an inexact size. A healthy cluster, or one failover, ends a write
 // within this time.
 constexpr Duration kWriteCancellationDelay = 3s;
@@ -243,6 +244,80 @@ void Write(fuse_req_t raw_request, fuse_ino_t, const char* bytes, size_t size, o
                        /*attempt_number=*/1);
 }
 
+// The kernel's own copy makes one durable write of 64 KiB at a time.
+class RangeCopy : public std::enable_shared_from_this<RangeCopy> {
+ public:
+  struct Position {
+    std::shared_ptr<MountHandle> handle;
+    uint64_t offset = 0;
+  };
+
+  RangeCopy(KernelRequest request, Position source, Position destination, uint64_t length)
+      : request_(std::move(request)),
+        source_(std::move(source)),
+        destination_(std::move(destination)),
+        kernel_(request_.mount().files.FindKernelFile(destination_.handle->id)),
+        length_(length) {}
+
+  void Start() { kernel_->TryBeginCopy() ? ReadChunk() : request_.ReplyError(EOPNOTSUPP); }
+
+ private:
+  void ReadChunk() {
+    const size_t length = std::min<uint64_t>(length_ - copied_length_, kMaxRequestDataSize);
+    request_.mount().read_cache.Read(*source_.handle->file, source_.offset + copied_length_, length,
+                                     &source_.handle->read_sequence, request_.options(),
+                                     [self = shared_from_this()](const Result<Buffer>& data) {
+                                       if (!data) return self->Finish(ConvertToErrno(data.error().code));
+                                       // Some kernels discard all pages of the file after a count of 0.
+                                       data->empty() ? self->Finish(EOPNOTSUPP) : self->WriteChunk(*data);
+                                     });
+  }
+
+  void WriteChunk(const Buffer& data) {
+    const KernelFile::Write write =
+        kernel_->BeginWrite(request_.GetThreadId(), destination_.offset + copied_length_, data.size());
+    destination_.handle->file->Write(
+        write.offset, data.view(), request_.options(),
+        [this, self = shared_from_this(), data, write](const Result<void>& written) {
+          RecordWrite(request_.mount(), destination_.handle);
+          kernel_->EndWrite(write, written ? std::optional(write.offset) : std::nullopt,
+                            [this, self, write, written] {
+                              if (!written) return Finish(ConvertToErrno(written.error().code));
+                              copied_length_ += write.end - write.offset;
+                              const bool is_ended = copied_length_ == length_ || kernel_->ShouldEndCopy() ||
+                                                    ReadProcessStatus(request_.GetThreadId()).is_being_killed;
+                              is_ended ? Finish(0) : ReadChunk();
+                            });
+        });
+  }
+
+  // `error_number` is reported only if nothing has been copied.
+  void Finish(int error_number) {
+    kernel_->EndCopy(request_.GetThreadId());
+    if (copied_length_ == 0) return request_.ReplyError(error_number);
+    fuse_reply_write(request_.get(), copied_length_);
+  }
+
+  const KernelRequest request_;
+  const Position source_;
+  const Position destination_;
+  const std::shared_ptr<KernelFile> kernel_;
+  const uint64_t length_;
+  uint64_t copied_length_ = 0;
+};
+
+// After EOPNOTSUPP the kernel copies the range itself.
+void CopyRange(fuse_req_t raw_request, fuse_ino_t, off_t source_offset, fuse_file_info* source, fuse_ino_t,
+               off_t destination_offset, fuse_file_info* destination, size_t length, int) {
+  const KernelRequest request(raw_request);
+  request.DelayCancellation(kWriteCancellationDelay);
+  std::make_shared<RangeCopy>(
+      request, RangeCopy::Position{request.GetHandle(source).shared_from_this(), uint64_t(source_offset)},
+      RangeCopy::Position{request.GetHandle(destination).shared_from_this(), uint64_t(destination_offset)},
+      std::min<uint64_t>(length, kMaxCopyLength))
+      ->Start();
+}
+
 void Allocate(fuse_req_t raw_request, fuse_ino_t, int mode, off_t offset, off_t length,
               fuse_file_info* info) {
   const KernelRequest request(raw_request);
@@ -263,6 +338,7 @@ void Allocate(fuse_req_t raw_request, fuse_ino_t, int mode, off_t offset, off_t 
 void AddDataOperations(fuse_lowlevel_ops& operations) {
   operations.read = Read;
   operations.write = Write;
+  operations.copy_file_range = CopyRange;
   operations.fallocate = Allocate;
 }
 

@@ -546,7 +546,7 @@ KernelFile::Write KernelFile::BeginWrite(uint32_t thread_id, uint64_t offset, ui
           offset,
           end,
           page_read_count_ - running_page_read_count_,
-          !IsExact() || write_time_ - size_change_time_ < kRetryInterval,
+          !is_copying_ && (!IsExact() || write_time_ - size_change_time_ < kRetryInterval),
           is_extending};
 }
 
@@ -605,6 +605,24 @@ void KernelFile::EndWrite(const Write& write, std::optional<uint64_t> offset, Ta
     if (!IsExact() || !has_pages_) return finish();
     SendInvalidation(write.offset, write.end - write.offset,
                      [finish = std::move(finish)](bool) mutable { finish(); });
+  });
+}
+
+bool KernelFile::TryBeginCopy() {
+  if (is_busy_ || handles_.size() != 1 || has_pages_ || running_probe_count_ != 0 ||
+      (HasLease() && is_shared_))
+    return false;
+  is_busy_ = is_copying_ = true;
+  return true;
+}
+
+void KernelFile::EndCopy(uint32_t thread_id) {
+  RecordSizeAccess(thread_id);
+  context_.executor.Post([this, self = shared_from_this()] {
+    WaitForSizeAccesses([this] {
+      is_copying_ = false;
+      FinishStep();
+    });
   });
 }
 

@@ -126,6 +126,16 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   // Gives the lease up unless something needs it, and then runs `done`.
   void RequestUnboundedSize(Task done);
 
+  // A copy into this file runs as one step, because the kernel meanwhile ignores new sizes, and afterwards
+  // discards the pages of the range even if they are dirty. Returns false if that could affect anyone.
+  bool TryBeginCopy();
+  // Whether something waits for the end of the copy.
+  bool ShouldEndCopy() const {
+    return !notices_.empty() || !step_waiters_.empty() || !exact_waiters_.empty();
+  }
+  // The reply must be sent in the same task.
+  void EndCopy(uint32_t thread_id);
+
   OriginalPages& original_pages() { return original_pages_; }
   // Returns null if the range's pages may lack an acknowledged write, and otherwise a function that returns
   // whether the file has had no change since, other than write-backs.
@@ -155,8 +165,8 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   bool HasLease() const { return grant_number_ != 0 && leases_.IsValid(); }
   bool HasHandle(bool (*predicate)(const MountHandle&)) const;
   bool MayReadPages() const {
-    return IsExact() ||
-           (had_no_other_writer_ && leases_.IsLeaderUnreachable() && leases_.HaveAllLeasesExpired());
+    return !is_copying_ && (IsExact() || (had_no_other_writer_ && leases_.IsLeaderUnreachable() &&
+                                          leases_.HaveAllLeasesExpired()));
   }
   bool NeedsSize() const;
   bool NeedsLease() const;
@@ -213,6 +223,7 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
 
   bool is_busy_ = false;
   bool is_acquiring_ = false;
+  bool is_copying_ = false;
   bool needs_refresh_ = false;
   bool needs_unbounded_size_ = false;
   bool is_crowded_ = false;  // As of the last notice.
