@@ -11,8 +11,21 @@ from audit_data import BLOCK_SIZE, generate_bytes, summarize_bytes
 
 @pytest.mark.parametrize(
     "arguments",
-    [["--duration", "20"], ["--duration", "12", "--faults", "pause_mount:mount"]],
-    ids=["all", "mounts"],
+    [
+        ["--duration", "20"],
+        ["--duration", "12", "--faults", "pause_mount:mount"],
+        [
+            "--duration",
+            "10",
+            "--streams",
+            "--disk-size",
+            "1GiB",
+            "--faults",
+            "pause_mount:mount",
+            "pause_daemon:storage",
+        ],
+    ],
+    ids=["all", "mounts", "streams"],
 )
 def test_promises_hold_during_faults(arguments):
     result = subprocess.run(
