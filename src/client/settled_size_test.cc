@@ -53,8 +53,10 @@ class SettledSizeTest : public ClientTest {
   std::shared_ptr<FileHandle> reader;
 };
 
-TEST_F(SettledSizeTest, ReaderWaitsForWriteThatTakesOneMinute) {
+TEST_F(SettledSizeTest, ReaderWaitsForOneMinuteWhileStorageDelaysWriteAndSizeQuery) {
   CreateGap();
+  RefuseCalls(second, DataEndRequest::kType, ErrorCode::kUnavailable);
+  executor.ScheduleAfter(30s, [this] { second.transport.interceptor = nullptr; });
   FillGapAfter(60s);
   EXPECT_EQ(ReadRecords(*reader), data);
 }
