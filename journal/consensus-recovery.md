@@ -65,3 +65,17 @@ Single runs on a heavily loaded machine.
   file has a fixed size.
 - File ids from the clock would have let a new, empty file system delete the objects of the old one before a restore,
   because every id below the counter without an inode counts as deleted. The counters now hold the first id.
+
+## The stall of a full restart
+
+A restart of every daemon stalled clients for 4.8 s, against 1.7 s before the start policy. The first member to pass the policy listens at once, but
+completes no handshake until it has a quorum. The other two then spent 1.5 s on a linearizable read of it and 1.5 s on a local one before they started.
+Shorter timeouts would mistake a slow quorum for none. Instead, a launcher that saw no running peer within the last second counts the new ones as silent
+without asking. The reads could have given that result too, so the policy sees no new input.
+
+`fairfs_inject_faults --faults cluster_kill`, three alternating runs of 10 faults on an 8-core virtual machine with 0.4% steal time:
+
+| | Median | Longest |
+| --- | --- | --- |
+| Before | 4.2 s | 4.66 s |
+| After | 1.3 s | 1.58 s |
