@@ -35,6 +35,16 @@ Three alternating runs on a quiet 32-core machine:
 | Worst small-read p99, ms | 16.6, 16.7, 19.1 | 14.0, 14.2, 14.5 |
 | Slowest request of any job, s | 2.0, 1.9, 2.0 | 2.9, 2.3, 2.8 |
 
+This also explains what looked like a fixed delay of 1.2 s in small repairs. Sixteen segments give one partner 256 MiB, which it needs 2 s to read:
+
+| Lost | Partners | Reading the largest part | Repair |
+| --- | --- | --- | --- |
+| 1.0 GiB | 8 | 1.9 s | 2.2 s |
+| 4.1 GiB | 19 | 2.3 s | 2.8 s |
+| 8.3 GiB | 31 | 4.0 s | 4.4 s |
+
+Only a shorter period would help, and we kept the main job's 1% instead of at most 2 s of a repair that starts after 15 s.
+
 The costs: 4.4 times as many groups; 14,800 control messages/s on a server of 24 disks, where the last published figure was 4,400; and a second
 disk failure during the repair is 4.4 times as likely to hit a partner, though the repair is shorter by the same factor.
 
@@ -45,7 +55,8 @@ Sources count as work, so that idle disks become the targets. The successor gets
 for 10 TB; the rebalancer fills it afterwards. If no disk has the space, the emptiest still joins, since writes need a second member.
 
 On real processes, 32 servers of 128 MiB at 85% lost one server and had every file overwritten: no write failed and all groups
-returned to two copies. Six disks ended at 96-99%, because one segment gives a pair 16 MiB, which is 14% of such a disk.
+returned to two copies. Six disks ended at 96-99%, because one segment gives a pair 16 MiB, which is 14% of such a disk. With disks of 256 MiB, and files
+that were replaced meanwhile, every group had two copies 18 s after the kill, no write failed, and `fsck` found nothing.
 
 ## Restarts
 
