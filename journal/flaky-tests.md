@@ -61,6 +61,7 @@ suspect, and had no part in it. `cluster up` and `cluster restart` returned when
 | After `metadata accept-loss`, two metadata servers saw etcd at entry 11 forever | `--force-new-cluster` drops the entries above the commit index in etcd's log, which lags by one. The database had applied that entry, so members that joined by replaying the log diverged. It needed only 100 ms between the last append and the kill | The launcher first appends a Raft state that commits every entry. `etcdctl snapshot restore` would also agree with itself, but loses the entries that the database lacks |
 | `cluster up` advised to accept a loss in a healthy cluster | Launchers left their last doubt standing while they started etcd or waited 3 s for a silent peer | They withdraw it, and `up` dates an observation by its request |
 | `bench run` could not verify a file | With a queue depth of 2, file 1 completed before file 0, which was then deleted | Files retire in order |
+| The monitor never showed a dead server among its events | It was stopped during a sample, whose timeouts began the event, and an event kept only its first problems | An event lists each kind of problem |
 | `get` found an empty cluster file | The test rewrote it in place under load | An atomic replacement |
 | A lock waiter ignored SIGINT | A script's background job inherits it as ignored | The waiter installs a handler |
 | `signal only works in main thread` | With `-v`, pytest-xdist 3.1 sometimes runs a worker's tests on a second thread | None; `scripts/test.sh` does not pass `-v` |

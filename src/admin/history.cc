@@ -1,5 +1,7 @@
 #include "admin/history.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 #include <limits>
 #include <set>
@@ -14,7 +16,8 @@ constexpr size_t kUnmergedIntervalCount = 12;  // Covers kRecentWindow.
 constexpr size_t kMaxIntervalCount = 400;
 constexpr size_t kMaxJobIntervalCount = 100'000;  // About 1 KiB each.
 constexpr size_t kMaxEventCount = 1000;
-constexpr size_t kMaxEventDetailCount = 8;
+constexpr size_t kMaxSampleDetailCount = 8;
+constexpr size_t kMaxEventDetailCount = 24;
 constexpr size_t kMaxTableJobCount = 1000;
 constexpr size_t kMaxChartJobCount = 64;
 
@@ -22,6 +25,26 @@ Json EscapeTexts(const std::vector<std::string>& texts) {
   Json escaped = Json::array();
   for (const std::string& text : texts) escaped.push_back(EscapeText(text));
   return escaped;
+}
+
+std::string RemoveDigits(std::string text) {
+  std::erase_if(text, absl::ascii_isdigit);
+  return text;
+}
+
+// Appends the kinds of `problems` that `details` lacks. Numbers are ignored, because many change with each
+// sample.
+void AddNewProblems(std::vector<std::string> problems, std::vector<std::string>& details) {
+  if (details.size() >= kMaxEventDetailCount) return;
+  std::set<std::string> known_kinds;
+  for (const std::string& detail : details) known_kinds.insert(RemoveDigits(detail));
+  std::erase_if(problems,
+                [&](const std::string& problem) { return known_kinds.contains(RemoveDigits(problem)); });
+  if (const size_t count = problems.size(); count > kMaxSampleDetailCount) {
+    problems.resize(kMaxSampleDetailCount);
+    problems.push_back(fmt::format("and {} more", count - kMaxSampleDetailCount));
+  }
+  details.insert(details.end(), problems.begin(), problems.end());
 }
 
 // Shortens the JSON text of a chart's value.
@@ -63,13 +86,7 @@ void History::RecordHealth(const Interval& interval) {
   if (!is_continued) AddEvent({.start_time = start_time, .kind = kind});
   HistoryEvent& event = events_.back();
   event.end_time = interval.end_time;
-  // Problems contain counts that change with each sample, so only the first non-empty list is kept.
-  if (!event.details.empty()) return;
-  event.details = health_["problems"].get<std::vector<std::string>>();
-  if (const size_t count = event.details.size(); count > kMaxEventDetailCount) {
-    event.details.resize(kMaxEventDetailCount);
-    event.details.push_back(fmt::format("and {} more", count - kMaxEventDetailCount));
-  }
+  AddNewProblems(health_["problems"].get<std::vector<std::string>>(), event.details);
 }
 
 // Merges the neighbours that are shortest for their age, so resolution falls with age and no sum is lost.

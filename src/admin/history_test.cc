@@ -62,6 +62,18 @@ TEST_F(HistoryTest, MeansIncludeAnOutageAndSharesAddUp) {
   EXPECT_EQ(page["events"], Json::array({expected_event}));
 }
 
+TEST_F(HistoryTest, EventListsEachKindOfProblemOnce) {
+  for (const char* problem :
+       {"9 groups have one copy", "server 1 does not answer", "10 groups have one copy"}) {
+    Json health = MakeHealth("degraded");
+    health["problems"] = Json::array({problem});
+    history_.AddSample(std::move(health), {.end_time = ++time_, .duration_s = 1});
+  }
+  const Json events = history_.DescribePage(10min)["events"];
+  ASSERT_EQ(events.size(), 1);
+  EXPECT_EQ(events[0]["details"], Json::array({"9 groups have one copy", "server 1 does not answer"}));
+}
+
 TEST_F(HistoryTest, PercentileComesFromTheMergedHistogram) {
   AddSamples(39, {MakeJob("reader", 1, 5ms), MakeJob("writer", 1, 200ms)});
   AddSamples(1, {MakeJob("reader", 1, 21s), MakeJob("writer", 1, 21s, /*request_count=*/4)});
