@@ -89,6 +89,7 @@ class ModelJob {
     RequestGenerator generator;
     std::shared_ptr<FileHandle> handle;
     uint32_t file_index = 0;
+    std::vector<Task> open_waiters;  // Not empty while a file is being opened.
   };
 
   Duration DrawDelay(double mean_seconds) {
@@ -111,7 +112,8 @@ class ModelJob {
   }
 
   void OpenFile(Process& process, const PlannedRequest& request, TimePoint time) {
-    if (process.handle && process.file_index == request.file_index)
+    // Think times can reorder a process's requests. A late one must not open the previous file again.
+    if (process.handle && process.file_index >= request.file_index)
       return IssueRequest(process, request, time);
     if (process.handle) CloseFile(process);
     // As in FileSeries, a writer waits while too many older files are incomplete.
@@ -122,16 +124,18 @@ class ModelJob {
         OpenFile(process, request, executor_.GetTime());
       });
     }
+    // A second handle would never be closed, and would keep the deleted file on the disks.
+    process.open_waiters.push_back([this, &process, request, time] { OpenFile(process, request, time); });
+    if (process.open_waiters.size() > 1) return;
     OpenRequest open{.context = {.job = spec_.name}, .path = GetPath(process, request.file_index)};
     open.is_writable = open.create = spec_.operation != OperationMix::kRead;
     open.policy = {spec_.layout.stripe_unit, spec_.layout.stripe_count};
     for (const uint32_t server : spec_.layout.servers) open.policy->servers.push_back(ServerId{server});
-    process.client->Open(open, 0, {},
-                         [this, &process, request, time](Result<std::shared_ptr<FileHandle>> handle) {
-                           process.handle = handle.value();
-                           process.file_index = request.file_index;
-                           IssueRequest(process, request, time);
-                         });
+    process.client->Open(open, 0, {}, [&process, request](Result<std::shared_ptr<FileHandle>> handle) {
+      process.handle = handle.value();
+      process.file_index = request.file_index;
+      for (Task& waiter : std::exchange(process.open_waiters, {})) waiter();
+    });
   }
 
   // The last writer to leave a file deletes its predecessor.
