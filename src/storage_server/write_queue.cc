@@ -37,7 +37,8 @@ std::optional<WriteQueue::Position> WriteQueue::GetPosition(const QueuedWrite& w
 
 void WriteQueue::Push(std::unique_ptr<QueuedWrite> write) {
   const uint64_t sequence = next_sequence_++;
-  by_key_.emplace(write->ordering_key, sequence);
+  write->queue_key = write->ordering_key;
+  by_key_.emplace(write->queue_key, sequence);
   if (write->append) store_work_.insert(sequence);
   if (const auto position = GetPosition(*write, sequence)) by_position_.insert(*position);
   queued_bytes_ += write->size;
@@ -57,11 +58,30 @@ uint64_t WriteQueue::ChooseNext(TimePoint now, bool is_sorted) const {
   return std::get<3>(*by_position_.lower_bound({std::get<FileId>(*position), 0, 0, 0}));
 }
 
+// If the first write kept its turn, later writes of its file would keep passing those of an earlier file. The
+// ranks that lag at the end of a checkpoint would always have the longest wait, and fall further behind.
+void WriteQueue::YieldTurn(uint64_t sequence) {
+  const uint64_t first_sequence = by_key_.begin()->second;
+  if (first_sequence == sequence || by_position_.empty()) return;
+  QueuedWrite& first = *writes_.at(first_sequence);
+  QueuedWrite& next = *writes_.at(sequence);
+  const auto first_position = GetPosition(first, first_sequence);
+  const auto next_position = GetPosition(next, sequence);
+  if (!first_position || !next_position) return;
+  const FileId file = std::get<FileId>(*next_position);
+  if (std::get<FileId>(*first_position) != file || std::get<FileId>(*by_position_.begin()) == file) return;
+  by_key_.erase(by_key_.begin());
+  by_key_.erase({next.queue_key, sequence});
+  std::swap(first.queue_key, next.queue_key);
+  by_key_.insert({{first.queue_key, first_sequence}, {next.queue_key, sequence}});
+}
+
 std::unique_ptr<QueuedWrite> WriteQueue::Remove(uint64_t sequence, TimePoint now) {
+  YieldTurn(sequence);
   const auto entry = writes_.find(sequence);
   std::unique_ptr<QueuedWrite> write = std::move(entry->second);
   writes_.erase(entry);
-  by_key_.erase({write->ordering_key, sequence});
+  by_key_.erase({write->queue_key, sequence});
   if (write->append) store_work_.erase(sequence);
   if (const auto position = GetPosition(*write, sequence)) by_position_.erase(*position);
   queued_bytes_ -= write->size;

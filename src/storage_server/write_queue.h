@@ -25,6 +25,8 @@ struct QueuedWrite {
   Callback<ServiceReceipt> done;
   Task append;  // If set, this is the store's own work, and replaces `record`, `payload` and `done`.
 
+  WallTime queue_key;  // Starts as `ordering_key`, and increases when the write yields its turn.
+
   // Returns the group that `record` changes, if it changes only one.
   std::optional<GroupId> GetGroup() const;
 };
@@ -53,6 +55,8 @@ class WriteQueue {
   using Position = std::tuple<FileId, uint64_t, uint64_t, uint64_t>;
 
   static std::optional<Position> GetPosition(const QueuedWrite& write, uint64_t sequence);
+  // Exchanges the queue keys of the first write and write `sequence`, which is about to overtake it.
+  void YieldTurn(uint64_t sequence);
 
   absl::btree_map<uint64_t, std::unique_ptr<QueuedWrite>> writes_;  // By sequence, in arrival order.
   absl::btree_set<std::pair<WallTime, uint64_t>> by_key_;

@@ -5,6 +5,20 @@
 namespace fairfs {
 namespace {
 
+TEST(WriteQueueTest, SortingOfALaterFileDoesNotDelayAnEarlierFile) {
+  WriteQueue queue;
+  WallTime key;
+  // The second write to arrive is the second to be served, although all later ones precede the first.
+  for (const auto& [file, offset] : {std::pair{2U, 9U}, {1U, 50U}, {2U, 3U}, {2U, 2U}, {2U, 1U}}) {
+    const WriteRecord record{.object = {GroupId{0}, FileId{file}, 0}, .pieces = {{{offset, 1}}}};
+    queue.Push(std::make_unique<QueuedWrite>(QueuedWrite{.ordering_key = key += 1ms, .record = record}));
+  }
+  for (const uint64_t expected_offset : {1, 50, 2, 3, 9}) {
+    const auto write = queue.Remove(queue.ChooseNext({}, /*is_sorted=*/true), {});
+    EXPECT_EQ(std::get<WriteRecord>(write->record).pieces.front().extent.offset, expected_offset);
+  }
+}
+
 TEST(WriteQueueTest, StoreWorkOvertakesRecordsThatMayWaitForIt) {
   WriteQueue queue;
   queue.Push(std::make_unique<QueuedWrite>());
