@@ -187,6 +187,22 @@ TEST_F(DiskEngineTest, SmallReadWaitsForOneSliceOfALargeBacklog) {
   EXPECT_GT(engine().GetDiskCounters().pending_request_count, 0);
 }
 
+TEST_F(DiskEngineTest, SmallReadPreemptsTheBulkReadsOfTheCleaner) {
+  WriteUnits(kObject, 0, 256);
+  executor_->RunFor(2s);
+  size_t pending_count = 0;
+  for (; pending_count < 16; ++pending_count) {
+    engine().ScheduleRead(kUrgentJob, {pending_count * kMiB, kMiB},
+                          [&](const Result<Buffer>&) { --pending_count; });
+  }
+  executor_->RunFor(20ms);
+  const TimePoint start_time = executor_->GetTime();
+  ExpectData(kObject, 15 * kMiB, 4 * kKiB);
+  EXPECT_LT(executor_->GetTime() - start_time, DiskModel{}.seek_time + 4ms);
+  EXPECT_GT(pending_count, 0);
+  EXPECT_TRUE(executor_->RunUntil([&] { return pending_count == 0; }));
+}
+
 TEST_F(DiskEngineTest, SmallReadBehindReturnSeekWaitsForNoWholeSlice) {
   WriteUnits(kObject, 0, 256);
   for (uint64_t index = 0; index < 64; ++index) {

@@ -59,6 +59,7 @@ void DiskReader::SubmitRead(JobState& job, const RequestTag& tag, ReadPlan plan,
 
 void DiskReader::SubmitRawRead(JobState& job, DiskRange range, Callback<Buffer> done) {
   PendingRead& request = AddRequest(job);
+  request.plan.length = range.length;  // Otherwise bulk reads would count as seek-bound, and preempt.
   request.plan.extents.push_back({.blocks = range});
   request.done.emplace<1>(std::move(done));
   // The store verifies these bytes itself, so they could be bad without the cache learning of it.
