@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/checksum.h"
+#include "store/paged_plan.h"
 
 namespace fairfs {
 namespace {
@@ -26,8 +27,15 @@ Coroutine PlanLargeRead(DiskContext& disk, JobId job, ObjectId object, ByteRange
   std::erase_if(disk.large_plans, [](const auto& entry) { return entry.second.expired(); });
   auto pin = std::make_shared<std::shared_ptr<void>>();
   disk.large_plans[job] = pin;
-  plan = co_await AwaitCallback<ReadPlan>(
-      [&](auto resume) { PlanRange(disk, object, range.begin, length, std::move(resume)); });
+  plan = co_await AwaitCallback<ReadPlan>([&](auto resume) {
+    PlanReadInPages(disk.executor, disk.GetStore(), object, range.begin, length, kMaxPageExtentCount,
+                    std::move(resume));
+  });
+  // A writer could defeat any number of attempts, so the second one takes a single task.
+  if (!plan) {
+    plan = co_await AwaitCallback<ReadPlan>(
+        [&](auto resume) { PlanRange(disk, object, range.begin, length, std::move(resume)); });
+  }
   if (plan) {
     *pin = std::move(plan->pin);
     plan->pin = std::move(pin);

@@ -15,7 +15,7 @@ inline constexpr size_t kMaxBatchExtentCount = 1024;
 std::vector<Extent> GetExtents(const ReadPlan& plan);
 std::vector<Extent> GetLostExtents(const ReadPlan& plan);
 
-// Like PlanRange. A snapshot cannot be taken in pages, so to bound their time and memory, `job` holds only
+// Like PlanRange. To bound their time and memory, `job` holds only
 // one plan with over kMaxPageExtentCount extents at a time.
 void PlanClientRead(DiskContext& disk, JobId job, const ObjectId& object, ByteRange range,
                     Callback<ReadPlan> done);

@@ -1,5 +1,6 @@
 // Operations on an object with very many extents are split into tasks.
 #include "store/extent_map.h"
+#include "store/paged_plan.h"
 #include "store/store_harness.h"
 
 namespace fairfs {
@@ -36,6 +37,32 @@ TEST_F(FragmentedObjectTest, PlanEndsAtTheExtentLimit) {
   const ReadPlan plan = store->PlanRead(kObject, 10, kMaxFileSize - 10, 100).value_or(ReadPlan{});
   EXPECT_EQ(plan.extents.size(), 100);
   EXPECT_EQ(plan.length, 100);
+}
+
+TEST_F(FragmentedObjectTest, PagedPlanLetsOtherTasksRun) {
+  std::optional<Result<ReadPlan>> plan;
+  PlanReadInPages(executor, *store, kObject, 5, kMiB, 1000,
+                  [&](Result<ReadPlan> result) { plan = std::move(result); });
+  size_t task_count = 0;
+  ASSERT_TRUE(executor.RunUntil([&] { return ++task_count, plan.has_value(); }));
+  EXPECT_GT(task_count, kExtentCount / 1000);
+  const std::vector<Extent> extents = VerifyPlan(plan.value_or(ReadPlan{})).value();
+  ASSERT_EQ(extents.size(), kExtentCount - 5);
+  for (uint64_t index = 0; index < extents.size(); ++index) ASSERT_EQ(extents[index].offset, index + 5);
+}
+
+TEST_F(FragmentedObjectTest, PagedPlanFailsIfAPlannedExtentIsOverwritten) {
+  // The write commits while the pages are collected, or while they are joined.
+  for (const uint64_t task_limit : {100, 1500}) {
+    std::optional<Result<ReadPlan>> plan;
+    PlanReadInPages(executor, *store, kObject, 0, kMiB, kExtentCount / 1000,
+                    [&](Result<ReadPlan> result) { plan = std::move(result); });
+    uint64_t task_count = 0;
+    executor.RunUntil([&] { return ++task_count == task_limit; });
+    ASSERT_OK(Write(kObject, {0, 1, {Epoch{2}, task_limit}}));
+    ASSERT_TRUE(executor.RunUntil([&] { return plan.has_value(); }));
+    EXPECT_ERROR(plan.value_or(ReadPlan{}), ErrorCode::kUnavailable);
+  }
 }
 
 TEST_F(FragmentedObjectTest, PageLoadLetsOtherTasksRun) {
