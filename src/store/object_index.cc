@@ -330,6 +330,7 @@ void ObjectIndex::UpdateCacheTotals(const Page& page, int64_t sign) {
 void ObjectIndex::ReleaseObject(const ObjectId& object, DirectoryEntry& entry) {
   for (const ZoneUsage& usage : entry.zones) {
     zones_.AddLiveBytes(usage.zone, -int64_t{usage.bytes});
+    zones_.RecordDeletion(usage.zone);
     data_bytes_ -= usage.bytes;
   }
   zone_usage_count_ -= entry.zones.size();

@@ -198,14 +198,13 @@ void SpaceManager::StartCleanerIfNeeded() {
   const bool is_useful =
       has_spare_time_ && GetProspectiveBytes() < target_bytes + GetUsage().free_bytes / 4 * 3;
   if (cleaner_.is_running() || !(is_needed || is_useful)) return;
-  const std::optional<uint32_t> victim = zones_.SelectVictim();
-  if (!victim) return;
   // Nearly full zones are worth copying only if writers wait.
-  const uint64_t live_bytes = zones_.GetLiveBytes(*victim);
-  if (live_bytes > zone_size - zone_size / (blocked_payload_size_ ? 64 : is_needed ? 10 : 6)) return;
+  const uint64_t max_live_bytes = zone_size - zone_size / (blocked_payload_size_ ? 64 : is_needed ? 10 : 6);
   // Frames that fail this reserve end the run, so a run that starts must be able to copy something.
-  if (log_.GetAvailableBytes() < GetCleanerReserve() + live_bytes + live_bytes / 8 + kFrameAllowance) return;
-  cleaner_.CleanZone(*victim);
+  const uint64_t reserve_bytes = GetCleanerReserve() + kFrameAllowance;
+  const uint64_t spare_bytes = log_.GetAvailableBytes() - std::min(log_.GetAvailableBytes(), reserve_bytes);
+  const std::optional<uint32_t> victim = zones_.SelectVictim(std::min(max_live_bytes, spare_bytes / 9 * 8));
+  if (victim) cleaner_.CleanZone(*victim);
 }
 
 void SpaceManager::StartCheckpointIfNeeded() {

@@ -197,6 +197,19 @@ TEST_F(AgedStoreTest, ShortLivedFilesStopNeedingTheCleaner) {
   EXPECT_EQ(VerifyAllObjects(), piece_count_ * kPieceSize);
 }
 
+TEST_F(AgedStoreTest, CleanerLeavesRecentZonesToTheNextDeletion) {
+  // Every zone gets a piece of the next file, so a deletion leaves it nearly empty until the next one.
+  const uint64_t file_piece_count = piece_count_ / 8;
+  uint64_t read_bytes = 0;
+  for (uint64_t file = 2; file < 30; ++file) {
+    if (file == 20) read_bytes = CountCleanerReadBytes();
+    for (uint64_t index = 0; index < file_piece_count; ++index)
+      ASSERT_OK(WritePiece(index % 8 == 0 ? file + 1 : file, index));
+    ASSERT_OK(Append(DeleteFilesRecord{{FileId{file}}}));
+  }
+  EXPECT_LT(CountCleanerReadBytes() - read_bytes, file_piece_count * kPieceSize / 8);
+}
+
 TEST_F(AgedStoreTest, SpareTimeFreesZonesAheadOfABurst) {
   store->SetSpareTime(true);
   executor.RunFor(30s);

@@ -3,6 +3,12 @@
 #include <algorithm>
 
 namespace fairfs::store {
+namespace {
+
+// The seeks and flushes of cleaning one zone, as a fraction of the zone's transfer time.
+constexpr double kFixedCleaningCost = 0.3;
+
+}  // namespace
 
 ZoneTable::ZoneTable(const Superblock& superblock)
     : geometry_(superblock.geometry),
@@ -25,6 +31,7 @@ void ZoneTable::AddLiveBytes(uint32_t zone, int64_t delta) {
     entry.state = State::kClosed;
   }
   entry.live_bytes += delta;
+  total_live_bytes_ += delta;
   releasable_count_ += entry.IsReleasable();
 }
 
@@ -55,7 +62,9 @@ bool ZoneTable::ExtendLog(uint64_t position) {
 
 void ZoneTable::CloseZonesBefore(uint64_t position) {
   for (; (first_open_index_ + 1) * geometry_.zone_size <= position; ++first_open_index_) {
-    CloseZone(log_zones_[first_open_index_ - first_log_index_]);
+    const uint32_t zone = log_zones_[first_open_index_ - first_log_index_];
+    zones_[zone].end_log_index = first_open_index_ + 1;
+    CloseZone(zone);
   }
 }
 
@@ -102,18 +111,36 @@ void ZoneTable::CommitCheckpoint(uint64_t replay_position, std::span<const Mirro
 void ZoneTable::FreeUnpinnedZones() {
   std::erase_if(released_zones_, [this](uint32_t zone) {
     if (zones_[zone].pin.use_count() > 1) return false;
-    zones_[zone].state = State::kFree;
+    zones_[zone] = {.state = State::kFree};
     free_zones_.insert(zone);
     return true;
   });
 }
 
-std::optional<uint32_t> ZoneTable::SelectVictim() const {
+std::optional<uint32_t> ZoneTable::SelectVictim(uint64_t max_live_bytes) const {
+  const auto zone_size = static_cast<double>(geometry_.zone_size);
+  // The most zones that the log could fill before it needs a given one again.
+  const double max_age = std::max(1.0, static_cast<double>(zones_.size()) - total_live_bytes_ / zone_size);
   std::optional<uint32_t> victim;
+  double best_score = 0;
   for (uint32_t index = 0; index < zones_.size(); ++index) {
     const Zone& zone = zones_[index];
-    if (zone.state != State::kClosed || zone.has_checkpoint || zone.live_bytes == 0) continue;
-    if (!victim || zone.live_bytes < zones_[*victim].live_bytes) victim = index;
+    if (zone.state != State::kClosed || zone.has_checkpoint || zone.live_bytes == 0 ||
+        zone.live_bytes > max_live_bytes) {
+      continue;
+    }
+    const double live_fraction = zone.live_bytes / zone_size;
+    double score = (1 - live_fraction) / (2 * live_fraction + kFixedCleaningCost);
+    // What a deletion leaves of recent data is likely to be deleted soon too, which frees the zone for
+    // nothing.
+    if (zone.has_deletions && zone.end_log_index != 0) {
+      const double age_fraction = std::min(1.0, (first_open_index_ - zone.end_log_index + 1) / max_age);
+      score *= age_fraction * age_fraction;
+    }
+    if (score > best_score) {
+      victim = index;
+      best_score = score;
+    }
   }
   return victim;
 }

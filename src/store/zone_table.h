@@ -16,6 +16,8 @@ class ZoneTable {
   explicit ZoneTable(const Superblock& superblock);
 
   void AddLiveBytes(uint32_t zone, int64_t delta);
+  // Reports that the zone has lost bytes to the deletion of an object.
+  void RecordDeletion(uint32_t zone) { zones_[zone].has_deletions = true; }
   uint64_t GetLiveBytes(uint32_t zone) const { return zones_[zone].live_bytes; }
   // The zone is not reused while a copy of the result exists.
   const std::shared_ptr<void>& GetPin(uint32_t zone);
@@ -43,16 +45,19 @@ class ZoneTable {
   uint64_t GetReleasableBytes() const { return releasable_count_ * geometry_.zone_size; }
   // Returns the size of the released zones that still have a pin.
   uint64_t GetPinnedBytes() const { return released_zones_.size() * geometry_.zone_size; }
-  // Returns the closed zone with the fewest live bytes, except empty ones and those of the checkpoint.
-  std::optional<uint32_t> SelectVictim() const;
+  // Returns the zone that is best to clean among the closed ones with 1 to `max_live_bytes` live bytes,
+  // except those of the checkpoint. See journal/cleaner.md.
+  std::optional<uint32_t> SelectVictim(uint64_t max_live_bytes) const;
 
  private:
   enum class State : uint8_t { kFree, kOpen, kClosed, kReleased };
 
   struct Zone {
     uint64_t live_bytes = 0;
+    uint64_t end_log_index = 0;  // Follows its log index. 0 if the cleaner filled it, or if it is unknown.
     State state = State::kClosed;
     bool has_checkpoint = false;
+    bool has_deletions = false;  // Since it was last free.
     std::shared_ptr<void> pin;
 
     bool IsEmpty() const { return state == State::kClosed && live_bytes == 0; }
@@ -64,6 +69,7 @@ class ZoneTable {
   absl::btree_set<uint32_t> free_zones_;
   std::vector<uint32_t> released_zones_;
   int64_t releasable_count_ = 0;
+  uint64_t total_live_bytes_ = 0;
   // A log index is a log position divided by the zone size.
   std::deque<uint32_t> log_zones_;
   uint64_t first_log_index_;
