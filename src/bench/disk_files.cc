@@ -4,6 +4,8 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <cmath>
+#include <limits>
 #include <numeric>
 
 #include "bench/task_pool.h"
@@ -16,69 +18,63 @@ namespace {
 
 constexpr uint64_t kStoreReserve = 128 * kMiB;  // The store's reserves and open zones, on a small disk.
 constexpr double kStoreOverhead = 1.08;         // Its reserves and headers that grow with the disk.
-constexpr double kMaxSlack = 0.25;
-constexpr double kMaxPreferredFactor = 2.5;
-constexpr double kOverwriteFactor = 2;  // At half full, the cleaner copies little.
+constexpr double kPlacementSlack = 1.25;
+constexpr double kSizeToDataRatio = 2;
+// For writers whose files have very different lifetimes. See journal/cleaner.md.
+constexpr double kMaxSizeToDataRatio = 3;
+constexpr double kOverwriteFactor = 2.25;  // With the slack, a third full: the cleaner copies little.
+constexpr double kRetainedFileCount = 2;  // A writer deletes a file once its successor is complete.
 constexpr uint64_t kRecordOverhead = 256;
 
 bool IsServerLoss(const FaultSpec& fault) {
   return fault.server && fault.action != FaultAction::kRestart && fault.action != FaultAction::kResume;
 }
 
-// Returns the most that both replicas of the job's files occupy at one time, if it has `disk_count` disks.
-double EstimateStoredBytes(const JobSpec& job, const Workload& workload, double disk_count) {
+// Of one disk, counting both replicas.
+struct DiskDemand {
+  double input_bytes = 0;    // Of the files that exist before the run, and the garbage of overwrites.
+  double output_bytes = 0;   // Of the files that the writers have when each completes its newest one.
+  double lag_bytes = 0;      // The further files of one job whose ranks drift apart or whose deletions lag.
+  double written_bytes = 0;  // An upper bound for the whole run.
+
+  double GetStoredBytes() const { return input_bytes + std::min(output_bytes, written_bytes); }
+};
+
+// Returns the demand of `job` on each of its `disk_count` disks.
+DiskDemand EstimateJobDemand(const JobSpec& job, const Workload& workload, double disk_count) {
   const uint64_t write_size = job.GetWriteFraction() > 0 ? job.request_size : job.prepare.request_size;
-  const double file_bytes = 2.0 * job.file_size * job.CountFiles() * (1 + 1.0 * kRecordOverhead / write_size);
-  if (!job.CreatesFiles()) return file_bytes * (job.OverwritesFiles() ? kOverwriteFactor : 1);
+  const double bytes_per_byte = 2 * (1 + 1.0 * kRecordOverhead / write_size) / disk_count;
+  const double file_bytes = bytes_per_byte * job.file_size * job.CountFiles();
   const double seconds = ConvertToSeconds(job.schedule.GetActiveDuration());
-  double bytes = file_bytes * (job.GetRotationWindow() + 1);
+  double written_bytes = job.GetWriteFraction() > 0 ? std::numeric_limits<double>::infinity() : 0;
   if (workload.disk_model)
-    bytes = std::min(bytes, seconds * disk_count * workload.disk_model->bandwidth_mib_s * kMiB);
-  if (job.rate_per_s > 0) bytes = std::min(bytes, 2 * (2 * job.rate_per_s * seconds + 16) * job.request_size);
-  return bytes;
-}
-
-// Concurrent writers share zones, so no zone is free until the slowest writer has deleted its file. Returns
-// what all of them write meanwhile, plus the other files. On smaller disks the cleaner would copy part of
-// every zone.
-double EstimateBytesWithoutCleaning(const Workload& workload) {
-  if (!workload.disk_model) return 0;
-  const double disk_count = workload.server_count * workload.disks_per_server;
-  double total_weight = 0;
-  for (const JobSpec& job : workload.jobs) total_weight += job.weight;
-  double input_bytes = 0;
-  double weight_sum = 0;
-  double max_bytes_per_weight = 0;
-  for (const JobSpec& job : workload.jobs) {
-    const double bytes = EstimateStoredBytes(job, workload, disk_count);
-    if (!job.CreatesFiles()) {
-      input_bytes += bytes;
-      continue;
-    }
-    const size_t server_count =
-        job.layout.servers.empty() ? workload.server_count : job.layout.servers.size();
-    weight_sum += std::min(job.weight, total_weight * server_count / workload.server_count);
-    if (job.layout.servers.empty()) max_bytes_per_weight = std::max(max_bytes_per_weight, bytes / job.weight);
+    written_bytes = std::min(written_bytes, seconds * workload.disk_model->bandwidth_mib_s * kMiB);
+  if (job.rate_per_s > 0)
+    written_bytes =
+        std::min(written_bytes, (2 * job.rate_per_s * seconds + 16) * job.request_size * bytes_per_byte);
+  if (!job.CreatesFiles()) {
+    const double factor = job.OverwritesFiles() ? kOverwriteFactor : 1;
+    return {.input_bytes = file_bytes * factor, .written_bytes = written_bytes};
   }
-  const double max_written_bytes =
-      ConvertToSeconds(workload.duration) * disk_count * workload.disk_model->bandwidth_mib_s * kMiB;
-  return input_bytes + std::min(weight_sum * max_bytes_per_weight, max_written_bytes);
+  return {.output_bytes = std::min(file_bytes * kRetainedFileCount, written_bytes),
+          .lag_bytes =
+              file_bytes / job.CountFiles() + file_bytes * (job.GetRotationWindow() - kRetainedFileCount),
+          .written_bytes = written_bytes};
 }
 
-std::vector<double> EstimateBytesPerDisk(const Workload& workload) {
+// Returns one element for each server.
+std::vector<DiskDemand> EstimateDiskDemands(const Workload& workload) {
   std::vector<bool> is_lost(workload.server_count);
   for (const FaultSpec& fault : workload.faults) {
     if (IsServerLoss(fault)) is_lost[*fault.server] = true;
   }
-  std::vector<double> disk_bytes(workload.server_count);
+  std::vector<DiskDemand> demands(workload.server_count);
   for (const JobSpec& job : workload.jobs) {
     std::vector<uint32_t> servers = job.layout.servers;
     if (servers.empty()) {
       servers.resize(workload.server_count);
       std::iota(servers.begin(), servers.end(), 0);
     }
-    const size_t disk_count = servers.size() * workload.disks_per_server;
-    const double bytes = EstimateStoredBytes(job, workload, disk_count);
     // The survivors take over the copies of lost servers.
     const size_t survivor_count =
         std::ranges::count_if(servers, [&](uint32_t server) { return !is_lost[server]; });
@@ -87,9 +83,65 @@ std::vector<double> EstimateBytesPerDisk(const Workload& workload) {
       used_disk_count =
           std::min<size_t>(used_disk_count, size_t{2} * job.layout.stripe_count * job.CountFiles());
     }
-    for (const uint32_t server : servers) disk_bytes[server] += bytes / used_disk_count;
+    const DiskDemand job_demand = EstimateJobDemand(job, workload, used_disk_count);
+    for (const uint32_t server : servers) {
+      DiskDemand& demand = demands[server];
+      demand.input_bytes += job_demand.input_bytes;
+      demand.output_bytes += job_demand.output_bytes;
+      demand.lag_bytes = std::max(demand.lag_bytes, job_demand.lag_bytes);
+      demand.written_bytes += job_demand.written_bytes;
+    }
   }
-  return disk_bytes;
+  if (!workload.disk_model) return demands;
+  const double max_bytes = ConvertToSeconds(workload.duration) * workload.disk_model->bandwidth_mib_s * kMiB;
+  for (DiskDemand& demand : demands) demand.written_bytes = std::min(demand.written_bytes, max_bytes);
+  return demands;
+}
+
+double ComputeDiskSize(double data_bytes) { return data_bytes * kStoreOverhead + kStoreReserve; }
+
+double ComputeMinimumSize(const DiskDemand& demand) {
+  const double output_bytes =
+      std::max(demand.output_bytes + demand.lag_bytes, demand.output_bytes * kPlacementSlack);
+  return ComputeDiskSize(demand.input_bytes + std::min(output_bytes, demand.written_bytes));
+}
+
+// Concurrent writers share zones, so no zone is free until the slowest writer has deleted its file. Returns
+// what all of them write to one disk meanwhile.
+double EstimateLogLength(const Workload& workload) {
+  if (!workload.disk_model) return 0;
+  double total_weight = 0;
+  for (const JobSpec& job : workload.jobs) total_weight += job.weight;
+  double weight_sum = 0;
+  double max_bytes_per_weight = 0;
+  for (const JobSpec& job : workload.jobs) {
+    if (!job.CreatesFiles()) continue;
+    if (!job.layout.servers.empty()) {
+      weight_sum += std::min(job.weight, total_weight * job.layout.servers.size() / workload.server_count);
+      continue;
+    }
+    weight_sum += job.weight;
+    const DiskDemand demand =
+        EstimateJobDemand(job, workload, workload.server_count * workload.disks_per_server);
+    max_bytes_per_weight = std::max(max_bytes_per_weight, demand.output_bytes / job.weight);
+  }
+  return weight_sum * max_bytes_per_weight;
+}
+
+std::vector<double> ComputePreferredSizes(const Workload& workload, std::span<const DiskDemand> demands) {
+  double mean_stored_bytes = 0;
+  for (const DiskDemand& demand : demands) mean_stored_bytes += demand.GetStoredBytes() / demands.size();
+  const double log_length = EstimateLogLength(workload) * kPlacementSlack;
+  std::vector<double> sizes;
+  for (const DiskDemand& demand : demands) {
+    const double size = std::max(
+        kSizeToDataRatio * demand.output_bytes + demand.input_bytes * kPlacementSlack * kStoreOverhead,
+        std::min(ComputeDiskSize(demand.input_bytes + log_length), kMaxSizeToDataRatio * mean_stored_bytes));
+    const double max_useful_size =
+        ComputeDiskSize(demand.input_bytes * kPlacementSlack + demand.written_bytes);
+    sizes.push_back(std::max(ComputeMinimumSize(demand), std::min(size, max_useful_size)));
+  }
+  return sizes;
 }
 
 Result<void> CreateBlankDisk(const DiskConfig& disk) {
@@ -117,9 +169,11 @@ Result<void> CreateBlankDisk(const DiskConfig& disk) {
 
 Result<std::vector<uint64_t>> ChooseDiskSizes(const Workload& workload, uint64_t available_bytes) {
   std::vector<double> minimum_sizes(workload.server_count, static_cast<double>(workload.disk_size));
+  std::vector<double> preferred_sizes = minimum_sizes;
   if (workload.disk_size == 0) {
-    std::ranges::transform(EstimateBytesPerDisk(workload), minimum_sizes.begin(),
-                           [](double bytes) { return bytes * kStoreOverhead + kStoreReserve; });
+    const std::vector<DiskDemand> demands = EstimateDiskDemands(workload);
+    std::ranges::transform(demands, minimum_sizes.begin(), ComputeMinimumSize);
+    preferred_sizes = ComputePreferredSizes(workload, demands);
   }
   const double required_bytes =
       std::reduce(minimum_sizes.begin(), minimum_sizes.end()) * workload.disks_per_server;
@@ -127,20 +181,16 @@ Result<std::vector<uint64_t>> ChooseDiskSizes(const Workload& workload, uint64_t
     return MakeError(ErrorCode::kNoSpace, "the disks of workload {} need {:.1f} GiB, and {} is available",
                      workload.name, required_bytes / kGiB, FormatSize(available_bytes));
   }
-  const double scale = workload.disk_size != 0
-                           ? 1
-                           : std::min(1 + kMaxSlack, static_cast<double>(available_bytes) / required_bytes);
-  // All logs advance at about the same rate, whichever jobs they hold.
-  const double preferred_bytes = workload.disk_size != 0 ? 0
-                                                         : std::min(EstimateBytesWithoutCleaning(workload),
-                                                                    kMaxPreferredFactor * required_bytes);
-  const double disk_count = workload.server_count * workload.disks_per_server;
-  const double max_growth = (static_cast<double>(available_bytes) - required_bytes * scale) / 2 / disk_count;
+  const double slack_bytes =
+      std::reduce(preferred_sizes.begin(), preferred_sizes.end()) * workload.disks_per_server -
+      required_bytes;
+  const double slack_fraction =
+      std::min(1.0, (static_cast<double>(available_bytes) - required_bytes) / std::max(slack_bytes, 1.0));
   std::vector<uint64_t> sizes(workload.server_count);
-  std::ranges::transform(minimum_sizes, sizes.begin(), [&](double bytes) {
-    const double growth = std::max(0.0, std::min(preferred_bytes / disk_count - bytes * scale, max_growth));
-    return AlignDown(static_cast<uint64_t>(bytes * scale + growth), kMiB);
-  });
+  std::ranges::transform(
+      minimum_sizes, preferred_sizes, sizes.begin(), [&](double minimum, double preferred) {
+        return AlignDown(static_cast<uint64_t>(std::lerp(minimum, preferred, slack_fraction)), kMiB);
+      });
   return sizes;
 }
 

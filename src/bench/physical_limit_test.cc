@@ -39,10 +39,31 @@ TEST(DiskSizeTest, PinnedServersGetLargerDisks) {
 }
 
 TEST(DiskSizeTest, LogsOutlastTheFilesOfTheSlowestWriter) {
-  // A writer with 1 of 35 weights keeps two copies of up to three files of 256 MiB.
+  // A writer with 1 of 35 weights keeps two copies of two files of 256 MiB. Three readers have 512 MiB each.
   const Result<std::vector<uint64_t>> sizes = ChooseDiskSizes(LoadExample("weights"), kTiB);
   ASSERT_OK(sizes);
-  EXPECT_GT(std::reduce(sizes->begin(), sizes->end()), 35 * 6 * (256 * kMiB));
+  const uint64_t total_size = std::reduce(sizes->begin(), sizes->end());
+  EXPECT_GT(total_size, 35 * 5 * (256 * kMiB) + 3 * kGiB);
+  EXPECT_LT(total_size, 3 * (17 * kGiB + 3 * kGiB));
+}
+
+TEST(DiskSizeTest, DisksAreAtMostTwiceTheStoredData) {
+  constexpr double kStoredBytes = 2.0 * (2 * 1000 + 128) * kMiB;
+  const Result<std::vector<uint64_t>> sizes = ChooseDiskSizes(LoadExample("main-job-small"), kTiB);
+  ASSERT_OK(sizes);
+  EXPECT_LE(std::reduce(sizes->begin(), sizes->end()), 2 * kStoredBytes);
+  // These 130 jobs store about 17 GiB.
+  const Result<std::vector<uint64_t>> ensemble_sizes = ChooseDiskSizes(LoadExample("ensemble-day"), kTiB);
+  ASSERT_OK(ensemble_sizes);
+  EXPECT_LE(std::reduce(ensemble_sizes->begin(), ensemble_sizes->end()), 2 * 17 * kGiB);
+}
+
+TEST(DiskSizeTest, ManyJobsNeedNoMoreThanTheDisksCanWrite) {
+  Workload workload = LoadExample("main-job-small");
+  workload.jobs.assign(200, JobSpec(workload.jobs.front()));
+  // 8 disks write 20 GiB in 20 s.
+  EXPECT_OK(ChooseDiskSizes(workload, 23 * kGiB));
+  EXPECT_ERROR(ChooseDiskSizes(workload, 20 * kGiB), ErrorCode::kNoSpace);
 }
 
 TEST(DiskSizeTest, SlackShrinksBeforeTheWorkloadIsRefused) {
