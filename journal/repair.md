@@ -45,6 +45,9 @@ Loading, truncating, freeing and cleaning a page now take 8,192 extents in each 
 snapshot (CPU time at `-O1`): encoding a page for a checkpoint, 77 ms for a million extents, and planning a client's read, 140 ms for
 the worst MiB with gaps (524,288 extents).
 
+The read is now planned in pages too. Equal digests before and after prove that the pages are one snapshot. Only if the object is
+written meanwhile does a second attempt take the whole plan in one task.
+
 Bounds alone leave such a file slow, since each commit pads to 4 KiB. So the primary also merges adjacent runs. Merging on each
 member separately would need a version for each byte, which is the cost to remove; blocking writes during the read would make each
 tiny write wait for a seek. Reserving the version before the read avoids both. Gaps are not filled with zeros, because an append

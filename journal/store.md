@@ -35,6 +35,20 @@ application saw, on which relocation and tombstones rely. The pause has not been
 **A write to an uncached page loads the page.** The directory's digest needs the extents that a write replaces,
 so changes cannot be applied blindly. The load starts at the append and overlaps the commit.
 
+## Redundancy for index pages
+
+One damaged block in a page of the only online copy cost the whole object.
+
+| Option | Verdict |
+| --- | --- |
+| Rebuild the page from the log's frames | Not built: the cleaner's zones have no frames, and holes and discards live in zones that are reused |
+| A checksum for each part, losing only that part | Not built: it still loses up to 2.5 MiB of data, and a lost part of a delta would expose older data |
+| Write each page twice | Not built: the reserve is four times the index, so a disk of 4 KiB writes would lose 4% of its capacity |
+| **XOR parity of 4.5 KiB or 1/16 of the page** | Chosen: a copy for small pages, 7% for large ones |
+
+A directory row cannot grow, so the parity's ranges follow an empty range in the page's address. The directory of 17 TB grew from 503
+to 568 MiB, and streaming fell from 118.49 to 118.45 MiB/s. Damage to a parity is not noticed until its page is damaged too.
+
 ## Checkpoint interval on a 1 GiB disk
 
 | Interval | Streaming | Bytes written for each byte | Longest restart |
