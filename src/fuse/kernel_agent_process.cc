@@ -2,6 +2,7 @@
 #include <fcntl.h>
 #include <linux/fuse.h>
 #include <poll.h>
+#include <pthread.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/timerfd.h>
@@ -10,6 +11,8 @@
 #include <array>
 #include <atomic>
 #include <csignal>
+#include <functional>
+#include <system_error>
 #include <thread>
 
 #include "common/buffer.h"
@@ -25,7 +28,10 @@ constexpr Duration kExpiryDelay = 50ms;
 constexpr Duration kMaxExpiryTime = 300ms;
 constexpr Duration kSplitInterval = 5ms;
 constexpr uint64_t kSplitCount = 4;
-constexpr size_t kMaxSplitRangeCount = 512;
+// Each page that waits for the daemon needs a thread. A process may have 65,530 mappings, and a stack takes
+// two.
+constexpr size_t kMaxThreadCount = 24'000;
+constexpr size_t kThreadStackSize = 256 * kKiB;
 
 template <typename Notification>
 bool Notify(int device, fuse_notify_code code, Notification notification, std::string_view data = {}) {
@@ -59,7 +65,7 @@ class AgentProcess {
       } else if (size == 0 || errno != EAGAIN) {
         return Shutdown();
       } else if (now >= expiry_time_) {
-        Expire();
+        Expire(/*is_daemon_silent=*/true);
       } else {
         WaitForCommandOrExpiry();
       }
@@ -90,12 +96,24 @@ class AgentProcess {
     }
   }
 
-  void StartThread(Task task) {
+  // Returns false if the system refuses another thread.
+  bool TryStartThread(std::function<void()> task) {
     ++thread_count_;
-    std::thread([this, task = std::move(task)]() mutable {
-      task();
+    try {
+      std::thread([this, task = std::move(task)] {
+        task();
+        --thread_count_;
+      }).detach();
+      return true;
+    } catch (const std::system_error&) {
       --thread_count_;
-    }).detach();
+      return false;
+    }
+  }
+
+  // The threads of an expiry end once the daemon serves requests again.
+  void StartThread(const std::function<void()>& task) {
+    while (!TryStartThread(task)) std::this_thread::sleep_for(kSplitInterval);
   }
 
   static void Reply(const AgentCommand& command, int64_t value) {
@@ -132,38 +150,56 @@ class AgentProcess {
     }
   }
 
-  void StartInvalidation(Range range, std::vector<Range>& ranges) {
-    StartThread([range] {
+  bool StartInvalidation(Range range, std::vector<Range>& ranges) {
+    const bool is_started = TryStartThread([range] {
       InvalidatePages(kAgentDeviceDescriptor, range.node, range.offset, range.length);
       *range.is_done = true;
     });
-    ranges.push_back(std::move(range));
+    if (is_started) ranges.push_back(std::move(range));
+    return is_started;
   }
 
-  // An invalidation stops at a page that waits for the daemon, so a slow one is repeated in smaller ranges.
-  void Expire() {
+  // An invalidation stops at a page that is dirty or is being read or written back. It keeps that page
+  // locked, but leaves the later ones readable. So this repeats the unfinished `ranges` in smaller ones, and
+  // returns false if there is nothing left to split.
+  bool SplitRanges(std::vector<Range>& ranges, TimePoint end_time) {
+    std::this_thread::sleep_for(kSplitInterval);
+    const auto page_size = static_cast<uint64_t>(getpagesize());
+    bool has_split = false;
+    for (Range& range : std::exchange(ranges, {})) {
+      if (*range.is_done) continue;
+      const uint64_t step = DivideRoundingUp(range.length, kSplitCount * page_size) * page_size;
+      uint64_t offset = 0;
+      while (range.length > page_size && offset < range.length && thread_count_ < kMaxThreadCount &&
+             (offset != 0 || clock_->GetTime() < end_time) &&
+             StartInvalidation({range.node, range.offset + offset, std::min(step, range.length - offset)},
+                               ranges)) {
+        offset += step;
+        has_split = true;
+      }
+      if (offset < range.length) ranges.push_back(std::move(range));
+    }
+    return has_split;
+  }
+
+  static bool HasCommand() {
+    pollfd socket{kAgentSocketDescriptor, POLLIN};
+    return poll(&socket, 1, 0) != 0;
+  }
+
+  // With `is_daemon_silent`, it goes on after kMaxExpiryTime until the daemon returns.
+  void Expire(bool is_daemon_silent = false) {
     expiry_time_ = TimePoint::max();
     const TimePoint end_time = clock_->GetTime() + kMaxExpiryTime;
-    const auto page_size = static_cast<uint64_t>(getpagesize());
     std::vector<Range> ranges;
     for (const auto& [node, page_end] : page_ends_) {
-      if (page_end != 0) StartInvalidation({node, 0, page_end}, ranges);
+      while (page_end != 0 && !StartInvalidation({node, 0, page_end}, ranges))
+        std::this_thread::sleep_for(kSplitInterval);
     }
-    while (!ranges.empty() && clock_->GetTime() < end_time) {
-      std::this_thread::sleep_for(kSplitInterval);
-      for (Range& range : std::exchange(ranges, {})) {
-        if (*range.is_done) continue;
-        if (range.length <= page_size || thread_count_ >= kMaxSplitRangeCount) {
-          ranges.push_back(std::move(range));
-          continue;
-        }
-        const uint64_t step = DivideRoundingUp(range.length, kSplitCount * page_size) * page_size;
-        for (uint64_t offset = 0; offset < range.length; offset += step)
-          StartInvalidation({range.node, range.offset + offset, std::min(step, range.length - offset)},
-                            ranges);
-      }
-    }
+    while (!ranges.empty() && clock_->GetTime() < end_time) SplitRanges(ranges, end_time);
     for (const auto& [node, page_end] : page_ends_) SetUnboundedSize(kAgentDeviceDescriptor, node);
+    while (is_daemon_silent && !HasCommand() && SplitRanges(ranges, clock_->GetTime() + kMaxExpiryTime))
+      continue;
   }
 
   // Fails the kernel's requests until no thread waits for one. The exit then aborts the connection.
@@ -215,6 +251,10 @@ Result<void> RunKernelAgent() {
   // It must outlive the daemon, and keep running when a terminal stops the daemon.
   setsid();
   for (const int number : {SIGTERM, SIGINT, SIGHUP}) std::ignore = signal(number, SIG_IGN);
+  pthread_attr_t attributes;
+  pthread_attr_init(&attributes);
+  pthread_attr_setstacksize(&attributes, kThreadStackSize);
+  pthread_setattr_default_np(&attributes);
   AgentProcess process;
   process.Run();
   _exit(0);

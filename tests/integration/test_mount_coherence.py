@@ -16,7 +16,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from conftest import REPOSITORY, Cluster, wait_until
+from conftest import REPOSITORY, Cluster, list_processes, wait_until
 from mount_support import mount_cluster, pause_processes, run_shell, start_python
 
 sys.path.insert(0, str(REPOSITORY / "tests/audit"))
@@ -378,6 +378,45 @@ def test_lost_mount_delays_writer_briefly_and_serves_nothing_stale(
             assert [read.result() for read in reads] == [expected] * 2
             with contextlib.suppress(OSError):
                 file.close()
+
+
+def get_parent_pid(pid: int) -> int | None:
+    with contextlib.suppress(OSError):  # The process has exited.
+        return int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[1])
+    return None
+
+
+def test_paused_mount_hides_every_dirty_page(mounts: list[Path]) -> None:
+    """The kernel cannot drop a dirty page without the mount, so the agent must keep each one locked."""
+    size = 1000 * PAGE
+    (mounts[1] / "f").write_bytes(b"." * size)
+    mapper = start_python(
+        """
+        import mmap
+        mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)
+        mapping[:: mmap.PAGESIZE] = b"a" * (len(mapping) // mmap.PAGESIZE)
+        print(flush=True)
+        input()
+        print(mapping[-mmap.PAGESIZE :].decode().replace(".", ""), flush=True)""",
+        mounts[0] / "f",
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+    )
+    mapper.stdout.readline()
+    pid = find_mount_process(mounts[0].parent)
+    (agent_threads,) = (
+        Path(f"/proc/{agent}/task") for agent in list_processes("mount-agent") if get_parent_pid(agent) == pid
+    )
+    with pause_processes(pid):
+        with open(mounts[1] / "f", "r+b", 0) as writer:
+            os.pwrite(writer.fileno(), b"b", size - 1)
+        # On a loaded machine the agent can take longer than the writer waits.
+        thread_count = 0
+        while thread_count != (thread_count := len(os.listdir(agent_threads))):
+            time.sleep(0.5)
+        print(file=mapper.stdin, flush=True)
+        time.sleep(0.3)
+    assert mapper.communicate()[0] == "ab\n"
 
 
 def test_mapping_is_readable_while_metadata_servers_are_down(cluster: Cluster, mounts: list[Path]) -> None:
