@@ -208,26 +208,40 @@ void StartWrite(const KernelWrite& write, KernelFile& kernel, WritePosition posi
       });
 }
 
+// The kernel would set the file position near the unbounded size, and no reply can change that. So the call
+// fails once the size is exact, and its repetition succeeds.
+void InterruptAppend(const KernelWrite& write, const std::shared_ptr<KernelFile>& kernel) {
+  write.handle->is_appending = true;
+  kernel->WaitUntilExact(write.request.GetThreadId(), write.request.options(), [write, kernel] {
+    kernel->IsExact() ? write.request.ReplyError(EINTR) : StartWrite(write, *kernel, WritePosition::kEnd);
+  });
+}
+
 // The kernel sends the descriptor's O_APPEND but not the flags of the call, and its own size as the offset.
 void ResolveWritePosition(const KernelWrite& write, uint32_t attempt_number) {
   const std::shared_ptr<KernelFile> kernel = write.request.mount().files.FindKernelFile(write.handle->id);
-  if (write.offset >= kUnboundedSize) return StartWrite(write, *kernel, WritePosition::kEnd);
+  const bool is_unbounded = write.offset >= kUnboundedSize;
   const bool is_appending = (write.open_flags & O_APPEND) != 0;
-  if (!is_appending && !kernel->MayBeStaleAppend(write.offset))
+  if (is_unbounded && (is_appending || write.handle->has_hidden_write_flags))
+    return StartWrite(write, *kernel, WritePosition::kEnd);
+  if (!is_unbounded && !is_appending && !kernel->MayBeStaleAppend(write.offset))
     return StartWrite(write, *kernel, WritePosition::kOffset);
-  const Result<int> flags = ReadWriteFlags(write.request.GetThreadId());
-  if (flags || is_appending) {
-    const bool is_append =
-        is_appending ? (flags.value_or(0) & kNoAppendFlag) == 0 : (*flags & RWF_APPEND) != 0;
+  const Result<WriteCall> call = ReadWriteCall(write.request.GetThreadId());
+  if (is_appending) {
+    const bool is_append = !call || (call->flags & kNoAppendFlag) == 0;
     return StartWrite(write, *kernel, is_append ? WritePosition::kEnd : WritePosition::kOffset);
   }
-  if (!write.is_at_shared_end && !kernel->MayExtend(write.offset + write.data.size()))
-    return StartWrite(write, *kernel, WritePosition::kOffset);
-  if (flags.error().code == ErrorCode::kWouldBlock && attempt_number < kMaxFlagAttemptCount) {
+  const bool may_extend = write.is_at_shared_end || kernel->MayExtend(write.offset + write.data.size());
+  if (!call && call.error().code == ErrorCode::kWouldBlock && may_extend &&
+      attempt_number < kMaxFlagAttemptCount) {
     write.request.mount().loop.ScheduleAfter(
         kFlagAttemptInterval, [write, attempt_number] { ResolveWritePosition(write, attempt_number + 1); });
     return;
   }
+  if (is_unbounded && call && call->is_append_with_position) return InterruptAppend(write, kernel);
+  if (is_unbounded || (call && (call->flags & RWF_APPEND) != 0))
+    return StartWrite(write, *kernel, WritePosition::kEnd);
+  if (call || !may_extend) return StartWrite(write, *kernel, WritePosition::kOffset);
   write.handle->has_hidden_write_flags |= kernel->IsShared();
   StartWrite(write, *kernel, write.is_at_shared_end ? WritePosition::kUnknown : WritePosition::kOffset);
 }

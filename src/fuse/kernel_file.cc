@@ -571,9 +571,9 @@ void KernelFile::EndWrite(const Write& write, std::optional<uint64_t> offset, Ta
         self->MakeUnbounded();
         self->ReleaseLease();
         self->InvalidatePages(nullptr);
-        self->ScheduleLeaseAttempt();
       }
       done();
+      self->Advance();
     };
     if (state_ != State::kExact) return finish();
     return InvalidatePages(

@@ -1,6 +1,7 @@
 #include "fuse/process_inspector.h"
 
 #include <sys/syscall.h>
+#include <sys/uio.h>
 
 #include <algorithm>
 #include <array>
@@ -87,13 +88,17 @@ std::optional<Duration> ReadCpuTimeIfRunnable(uint32_t thread_id) {
 
 bool IsWaitingUninterruptibly(uint32_t thread_id) { return ReadThreadState(thread_id) == 'D'; }
 
-Result<int> ReadWriteFlags(uint32_t thread_id) {
+Result<WriteCall> ReadWriteCall(uint32_t thread_id) {
   constexpr std::array<int64_t, 7> kCallsWithoutFlags = {
       SYS_write, SYS_writev, SYS_pwrite64, SYS_pwritev, SYS_sendfile, SYS_splice, SYS_copy_file_range};
   const Result<SystemCall> call = ReadSystemCall(thread_id);
   if (!call) return ForwardError(call);
-  if (call->number == SYS_pwritev2) return static_cast<int>(call->arguments.back());
-  if (std::ranges::count(kCallsWithoutFlags, call->number) != 0) return 0;
+  if (call->number == SYS_pwritev2) {
+    const auto flags = static_cast<int>(call->arguments.back());
+    const uint64_t offset = call->arguments[3];
+    return WriteCall{flags, (flags & RWF_APPEND) != 0 && offset == UINT64_MAX};
+  }
+  if (std::ranges::count(kCallsWithoutFlags, call->number) != 0) return WriteCall();
   return MakeError(ErrorCode::kUnsupported, "the flags of system call {} are unreadable", call->number);
 }
 

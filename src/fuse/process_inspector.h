@@ -26,9 +26,15 @@ ProcessStatus ReadProcessStatus(uint32_t thread_id);
 std::optional<Duration> ReadCpuTimeIfRunnable(uint32_t thread_id);
 // Returns whether the thread waits for a lock of the kernel or for a disk, among other things.
 bool IsWaitingUninterruptibly(uint32_t thread_id);
-// Returns the RWF_ flags of the write in which the thread waits. Fails with kWouldBlock while it runs, and
-// with kUnsupported for AIO and io_uring or without permission to trace it.
-Result<int> ReadWriteFlags(uint32_t thread_id);
+
+struct WriteCall {
+  int flags = 0;                         // RWF_APPEND and others.
+  bool is_append_with_position = false;  // It has RWF_APPEND, and sets the file position.
+};
+
+// Returns the write in which the thread waits. Fails with kWouldBlock while it runs, and with kUnsupported
+// for AIO and io_uring or without permission to trace it.
+Result<WriteCall> ReadWriteCall(uint32_t thread_id);
 // Returns false if the thread is known to wait in a call that does not rename.
 bool MayBeRenaming(uint32_t thread_id);
 

@@ -87,6 +87,18 @@ def test_append_beside_other_writer_sets_real_position(
     assert (mounts[1] / "f").read_bytes() == b"x+" * 3
 
 
+@pytest.mark.parametrize("writer_index", [0, 1])
+def test_append_flag_beside_crowd_sets_real_position(mounts: list[Path], writer_index: int) -> None:
+    """Python repeats a call that fails with EINTR."""
+    with open(mounts[0] / "f", "w+b", 0) as file, contextlib.ExitStack() as stack:
+        writers = [stack.enter_context(open(mounts[writer_index] / "f", "r+b", 0)) for _ in range(CROWD_SIZE)]
+        for index, writer in enumerate(writers):
+            os.pwrite(writer.fileno(), b"x", 2 * index)
+            append_with_call_flag(file.fileno())
+            assert file.tell() == 2 * index + 2
+    assert (mounts[1] / "f").read_bytes() == b"x+" * CROWD_SIZE
+
+
 def test_asynchronous_appends_of_two_mounts_lose_nothing(mounts: list[Path]) -> None:
     """The mount cannot read the flags of these writes, so it refuses one that collides with another."""
     source = """
