@@ -173,6 +173,7 @@ Result<void> RunMount(const MountOptions& options, std::unique_ptr<SavedMount> s
   loop->Run();
 
   is_serving = false;
+  restarter.Cancel();
   UnmountSession(session, options.directory, is_resumed);
   state.read_cache.Clear();
   // The kernel does not wait for the last handles to close. With the servers down the session expires

@@ -78,6 +78,7 @@ bool MountRestarter::HandleRequest(std::string_view request) {
 }
 
 void MountRestarter::WaitUntilIdle(TimePoint deadline) {
+  if (is_cancelled_) return;
   mount_.channel.ProcessHeldRequests();
   // These own handles that the kernel does not know.
   mount_.read_cache.Clear();

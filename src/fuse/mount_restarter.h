@@ -24,6 +24,8 @@ class MountRestarter {
   bool HandleRequest(std::string_view request);
   // Restores the open files. Must follow the start of the agent, and precede the first turn of the loop.
   void Resume(const SavedMount& saved);
+  // The mount is ending, so a restart that has been requested must not happen.
+  void Cancel() { is_cancelled_ = true; }
 
  private:
   void WaitUntilIdle(TimePoint deadline);
@@ -39,6 +41,7 @@ class MountRestarter {
   const MountOptions options_;
   const std::string program_path_;
   std::vector<uint64_t> requests_;  // The unique ids of those that wait for the restart.
+  bool is_cancelled_ = false;
 };
 
 }  // namespace fairfs
