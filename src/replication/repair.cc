@@ -15,6 +15,7 @@ namespace {
 
 constexpr size_t kScrubConcurrency = 16;
 constexpr size_t kMaxBatchesPerScrub = 32;
+constexpr int kMaxScrubAttemptCount = 3;
 
 // Rewrites what `source` has of `damaged`, and removes that from it. Returns true if `source` has other
 // versions, or none, for part of the remainder.
@@ -170,12 +171,20 @@ Coroutine ScrubObject(std::shared_ptr<GroupContext> group, ObjectId object, uint
   if (offset >= kMaxFileSize) {
     co_return done(MakeError(ErrorCode::kInvalidArgument, "offset {} exceeds the maximum file size", offset));
   }
-  Result<void> repair_result;
-  Result<ScrubReply> page = co_await AwaitCallback<ScrubReply>([&](auto resume) {
-    VerifyPage(group, kScrubJob, object, {offset, kMaxFileSize}, repair_result, std::move(resume));
-  });
-  if (!page && page.error().code == ErrorCode::kCorrupt) page = ScrubReply{.unrepaired_count = 1};
-  done(std::move(page));
+  // A page is a snapshot, so its damage may have been overwritten or deleted by the time of the repair.
+  uint32_t repaired_count = 0;
+  for (int attempt = 1;; ++attempt) {
+    Result<void> repair_result;
+    Result<ScrubReply> page = co_await AwaitCallback<ScrubReply>([&](auto resume) {
+      VerifyPage(group, kScrubJob, object, {offset, kMaxFileSize}, repair_result, std::move(resume));
+    });
+    if (!page && page.error().code == ErrorCode::kCorrupt) page = ScrubReply{.unrepaired_count = 1};
+    if (page) repaired_count = page->repaired_count += repaired_count;
+    if (!page || repair_result || repair_result.error().code != ErrorCode::kUnavailable ||
+        attempt == kMaxScrubAttemptCount || group->is_retired) {
+      co_return done(std::move(page));
+    }
+  }
 }
 
 Coroutine FetchWithRepair(std::shared_ptr<GroupContext> group, FetchRequest request,

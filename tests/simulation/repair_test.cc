@@ -192,6 +192,22 @@ TEST_F(RepairTest, CopiesWithDifferentDamagedBlocksRepairEachOther) {
   ExpectIntactReplicas();
 }
 
+TEST_F(RepairTest, DamageThatIsOverwrittenDuringTheScrubIsNotReported) {
+  StartCluster();
+  const OperationId write = Run(0, MakeWrite(0, 16 * kBlock)).id;
+  EmptyCaches();
+  CorruptData(*primary_, write, 2 * kBlock);
+  // The fetch of the good copy arrives after the overwrite.
+  const auto overwrite = std::make_shared<OperationId>(kNoWrite);
+  cluster_->network().AddDeliveryFilter([this, overwrite](const Envelope& envelope, Delivery& delivery) {
+    if (envelope.type != FetchRequest::kType || *overwrite != kNoWrite) return;
+    *overwrite = Submit(0, MakeWrite(0, 16 * kBlock));
+    delivery.delay = 2s;
+  });
+  ExpectIntactReplicas();
+  ExpectRange(0, 16 * kBlock, *overwrite);
+}
+
 TEST_F(RepairTest, FormerMemberRestoresALostBlockBeforeItDeletesItsCopy) {
   StartCluster();
   const OperationId write = Run(0, MakeWrite()).id;
