@@ -15,6 +15,8 @@ constexpr Duration kMinLeaseIdleTime = 20ms;
 constexpr Duration kFirstProbeTimeout = 500us;
 // Lets the loop read the waiting requests, but is less than the acknowledgement takes to reach a writer.
 constexpr Duration kRequestArrivalTime = 50us;
+// This many consecutive notices during local writes show that another client writes in parallel.
+constexpr uint32_t kMinOverlapCount = 3;
 constexpr uint32_t kMaxProbeCount = 1000;
 // How long a page is kept that was read without a lease, while no metadata server answered.
 constexpr Duration kUnleasedPageLifetime = 1s;
@@ -217,6 +219,8 @@ void KernelFile::HandleNotice(bool is_crowded, NoticeCallback done) {
   // The size query and all page reads follow the grant, so they see this change.
   if (grant_number_ == 0) return done(/*is_retained=*/is_acquiring_);
   notices_.push_back(std::move(done));
+  overlap_count_ = write_ends_.empty() ? 0 : overlap_count_ + 1;
+  if (overlap_count_ >= kMinOverlapCount) AllowParallelWrites();
   Advance();
 }
 

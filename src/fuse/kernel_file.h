@@ -228,6 +228,7 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   bool needs_unbounded_size_ = false;
   bool is_crowded_ = false;  // As of the last notice.
   bool has_parallel_writers_ = false;
+  uint32_t overlap_count_ = 0;        // Consecutive notices that arrived during a local write.
   TimePoint write_time_;              // Of the last write's start or end.
   TimePoint lease_attempt_time_;      // The earliest for an optional lease.
   uint32_t lease_failure_count_ = 0;  // Consecutive.

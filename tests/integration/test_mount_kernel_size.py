@@ -16,6 +16,7 @@ from pathlib import Path
 import pytest
 from conftest import REPOSITORY, Cluster, wait_until
 from mount_support import pause_processes, start_python
+from test_mount_caches import count_requests
 
 sys.path.insert(0, str(REPOSITORY / "tests/audit"))
 from read_paths import find_mount_process  # noqa: E402
@@ -164,6 +165,22 @@ def test_extending_writes_run_in_parallel(cluster: Cluster, mounts: list[Path], 
         assert buffered_writer.returncode == 0
         assert os.fstat(files[0].fileno()).st_size == files[0].seek(0, os.SEEK_END) == size
     assert (mounts[1] / "f").read_bytes() == b"ab" * (size // 2)
+
+
+def test_parallel_writers_on_two_mounts_send_no_notices_until_they_pause(mounts: list[Path]) -> None:
+    def write_batch(descriptor: int, offset: int) -> None:
+        for _ in range(50):
+            os.pwrite(descriptor, b"x", offset)
+
+    def is_batch_free_of_notices() -> bool:
+        with count_requests(mounts[0]) as counts:
+            list(pool.map(write_batch, [first.fileno(), second.fileno()], [0, 1]))
+        return counts["metadata"] < 10
+
+    with open(mounts[0] / "f", "w+b", 0) as first, open(mounts[1] / "f", "r+b", 0) as second:
+        with ThreadPoolExecutor() as pool:
+            wait_until(is_batch_free_of_notices)
+        wait_until(lambda: get_cached_size(first.fileno()) == get_cached_size(second.fileno()) == 2)
 
 
 @pytest.mark.parametrize("writer_index", [0, 1])
