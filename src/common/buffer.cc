@@ -8,6 +8,8 @@
 #include <bit>
 #include <cstdlib>
 #include <mutex>
+#include <system_error>
+#include <thread>
 #include <vector>
 
 #include "common/memory_reserve.h"
@@ -48,6 +50,7 @@ class BlockPool {
 
     thread_local Shard& shard = shards_[next_shard_++ % shards_.size()];
     char* block = TakeBlock(shard, size_class);
+    if (block == nullptr) PrefaultBlocks(shard, size_class);
     return {
         block != nullptr ? block : AllocateBlock(GetCapacity(size_class)),
         [this, owner = &shard, size_class](char* released) { ReturnBlock(*owner, size_class, released); }};
@@ -58,6 +61,10 @@ class BlockPool {
  private:
   static constexpr size_t kMaxIdleBytes = 512 * kMiB;
   static constexpr size_t kSizeClassCount = 52;
+  static constexpr size_t kMinPrefaultedSize = 256 * kKiB;
+  static constexpr size_t kMaxPrefaultedSize = kMiB;
+  static constexpr size_t kPrefaultBytes = 8 * kMiB;  // For each thread.
+  static constexpr int kMaxPrefaultThreadCount = 6;
 
   struct alignas(64) Shard {
     std::mutex mutex;
@@ -79,6 +86,30 @@ class BlockPool {
     MemoryReserve* reserve = reserve_;
     char* block = reserve == nullptr ? nullptr : reserve->Allocate(capacity);
     return block != nullptr ? block : AllocateAligned(capacity);
+  }
+
+  // The first access to a page takes up to 40 us in a virtual machine, which would limit an event loop whose
+  // read-ahead grows to about 100 MB/s. So once a process has grown, short-lived threads add blocks to the
+  // pool.
+  void PrefaultBlocks(Shard& shard, size_t size_class) {
+    const size_t capacity = GetCapacity(size_class);
+    if (capacity < kMinPrefaultedSize || capacity > kMaxPrefaultedSize || reserve_ != nullptr ||
+        (missed_bytes_ += capacity) < kPrefaultBytes || prefault_thread_count_ >= kMaxPrefaultThreadCount ||
+        idle_bytes_ > kMaxIdleBytes / 2)
+      return;
+    ++prefault_thread_count_;
+    try {
+      std::thread([this, &shard, size_class, capacity] {
+        for (size_t byte_count = 0; byte_count < kPrefaultBytes; byte_count += capacity) {
+          char* block = AllocateAligned(capacity);
+          for (size_t offset = 0; offset < capacity; offset += Buffer::kAlignment) block[offset] = 0;
+          ReturnBlock(shard, size_class, block);
+        }
+        --prefault_thread_count_;
+      }).detach();
+    } catch (const std::system_error&) {
+      --prefault_thread_count_;  // The caller takes the page faults.
+    }
   }
 
   bool IsReserved(const char* block) const {
@@ -128,6 +159,8 @@ class BlockPool {
   std::array<Shard, 16> shards_;
   std::atomic<size_t> next_shard_ = 0;
   std::atomic<size_t> idle_bytes_ = 0;  // Excludes blocks of the reserve, which cannot be freed.
+  std::atomic<size_t> missed_bytes_ = 0;
+  std::atomic<int> prefault_thread_count_ = 0;
   std::atomic<MemoryReserve*> reserve_ = nullptr;
 };
 

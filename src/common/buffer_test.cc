@@ -32,6 +32,16 @@ TEST(BufferTest, LiveBuffersOfAnySizeAreAlignedAndDisjointAcrossThreads) {
   }
 }
 
+TEST(BufferTest, GrowthThatStartsPrefaultingKeepsBuffersIntact) {
+  std::vector<Buffer> buffers(100);
+  for (size_t index = 0; index < buffers.size(); ++index) {
+    buffers[index] = Buffer::Allocate(kMiB);
+    std::fill_n(buffers[index].data(), kMiB, static_cast<char>(index + 1));
+  }
+  for (size_t index = 0; index < buffers.size(); ++index)
+    EXPECT_EQ(buffers[index].view().find_first_not_of(static_cast<char>(index + 1)), std::string_view::npos);
+}
+
 TEST(BufferTest, SliceSurvivesReleaseOfMoreThanPoolHolds) {
   Buffer::ReserveMemory(40 * kMiB, 40 * kMiB);  // The pool must not pass its blocks to free.
   const Buffer slice = Buffer::CopyFrom(std::string(16 * kMiB, 'a')).Slice(5, 3);
