@@ -10,6 +10,7 @@ constexpr Duration kRequestTimeout = 4s;
 constexpr Duration kProbeDelay = 200ms;
 constexpr Duration kMaxSilence = 1s;
 constexpr Duration kMapRetryDelay = 5ms;
+constexpr int kAveragedBatchCount = 128;
 constexpr Duration kRateTime = 500ms;
 
 // Keeps `data` in `context.read_ahead_bytes` until its last slice is destroyed.
@@ -121,6 +122,7 @@ void ExtentFetcher::FetchBatch(const std::shared_ptr<HandleState>& handle, DiskI
                                const std::vector<ExtentTable::Entry>& batch) {
   const RequestTag tag{.job = handle->capability().job, .ordering_key = context_.executor.GetWallTime()};
   if (disks_[disk].in_flight_bytes == 0) disks_[disk].transfer_time = context_.executor.GetTime();
+  uint64_t batch_bytes = 0;
   std::vector<ReadExtentsRequest> requests;
   std::map<ObjectId, std::pair<size_t, uint64_t>> last_requests;  // The index in `requests`, and the length.
   for (const ExtentTable::Entry& entry : batch) {
@@ -133,8 +135,11 @@ void ExtentFetcher::FetchBatch(const std::shared_ptr<HandleState>& handle, DiskI
     }
     requests[index].ranges.push_back({entry.offset, entry.end()});
     length += entry.length;
-    disks_[disk].in_flight_bytes += entry.length;
+    batch_bytes += entry.length;
   }
+  disks_[disk].in_flight_bytes += batch_bytes;
+  batch_count_ = std::min(batch_count_ + 1, kAveragedBatchCount);
+  mean_batch_bytes_ += (static_cast<double>(batch_bytes) - mean_batch_bytes_) / batch_count_;
   for (ReadExtentsRequest& request : requests)
     SendRead(handle, std::move(request), context_.executor.GetTime());
 }
@@ -147,7 +152,11 @@ void ExtentFetcher::SendRead(const std::shared_ptr<HandleState>& handle, ReadExt
   request.tag.note = handle->source().notes.BuildNote(now);
   auto handle_reply = [this, handle, request, start_time](Result<WithPayload<ReadReply>> reply) mutable {
     if (!reply) return ReportProgress(ForwardError(reply));
-    if (reply->body.receipt.is_admitted) return StoreReply(*handle, request, std::move(*reply));
+    if (reply->body.receipt.is_admitted) {
+      const Duration latency = context_.executor.GetTime() - start_time;
+      mean_latency_ += (latency - mean_latency_) / (mean_latency_ == 0s ? 1 : 8);
+      return StoreReply(*handle, request, std::move(*reply));
+    }
     context_.executor.ScheduleAfter(
         std::clamp<Duration>(reply->body.receipt.retry_delay, 1ms, kRequestTimeout),
         lifetime_.Guard([this, handle, request, start_time] {

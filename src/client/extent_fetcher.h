@@ -29,6 +29,9 @@ class ExtentFetcher {
                 std::function<void(Result<void>)> on_progress);
 
   const std::map<DiskId, DiskState>& disks() const { return disks_; }
+  // A moving average over the reads, including their deferrals.
+  Duration mean_latency() const { return mean_latency_; }
+  double mean_batch_bytes() const { return mean_batch_bytes_; }
   // Returns false if a disk with a request has stopped answering. A read may queue for long, so this sends a
   // probe to each disk that is late. Must be called periodically.
   bool ProbeDisks();
@@ -53,6 +56,9 @@ class ExtentFetcher {
   ExtentTable& table_;
   const std::function<void(Result<void>)> on_progress_;
   std::map<DiskId, DiskState> disks_;
+  Duration mean_latency_{};
+  double mean_batch_bytes_ = 0;
+  int batch_count_ = 0;  // That `mean_batch_bytes_` covers.
   Lifetime lifetime_;
 };
 

@@ -17,10 +17,13 @@ constexpr uint64_t kMinLocateBytes = kHorizonBytes / 4;
 constexpr size_t kMaxGroupCount = kHorizonBytes / (2 * kMiB);
 constexpr size_t kMaxExtentCount = 1 << 20;
 // A handle's first run is active from this length on, and a later one if it or its predecessor is long.
-constexpr uint64_t kMinFirstRunBytes = 512 * kKiB;
+constexpr uint64_t kMinFirstRunBytes = 256 * kKiB;
 constexpr uint64_t kLongRunBytes = 8 * kMiB;
 // With sparser extents the servers do better, because they see the requests of all clients.
 constexpr double kMinDensity = 0.65;
+// For the same reason, fewer streams do not start on disks at which their reads have queued this long.
+constexpr size_t kMinSharingStreamCount = 8;
+constexpr Duration kBusyQueueTime = 20ms;
 
 constexpr uint64_t kMinBatchBytes = 256 * kKiB;
 constexpr uint64_t kInitialBatchBytes = 2 * kMiB;
@@ -28,6 +31,12 @@ constexpr uint64_t kMaxBatchBytes = 4 * kMiB;
 // One batch for each stream takes a disk at most this long. A read waits for much less, because two replicas
 // share the work and a stream's batches on different disks end at different offsets.
 constexpr Duration kBatchCycleTime = 6s;
+// A batch takes at most this long at the client's rate, so it shrinks as more clients or jobs share the disk.
+constexpr Duration kMaxBatchTime = 100ms;
+// With a higher latency, fetching early would only delay other readers. If the batches are also short, the
+// servers' read-ahead does better for few streams.
+constexpr Duration kCongestedLatency = 200ms;
+constexpr double kMinCongestedBatchBytes = 512 * kKiB;
 constexpr uint64_t kMaxRefillBytes = 2 * kMiB;  // A disk with less in flight gets its next batch.
 // An idle disk fetches what a stream will read in about twice this time.
 constexpr Duration kLeadTime = 500ms;
@@ -79,6 +88,10 @@ bool LogOrderReader::TryRead(const HandleAccess& access, const ReadExtent& exten
   if (!stream.is_active) return false;
   if (state_ == State::kOff) {
     if (context_.executor.GetTime() < retry_time_ || !HasSmallUnits(extent.offset)) return false;
+    const FileStatistics& statistics = access.handle->source().statistics;
+    if (streams_.size() < kMinSharingStreamCount &&
+        statistics.queue_time > statistics.request_count * kBusyQueueTime)
+      return false;
     Start();
   }
   stream.cursors.insert(extent.offset);
@@ -275,9 +288,11 @@ void LogOrderReader::CompleteRead(PendingRead read) {
             });
 }
 
+bool LogOrderReader::IsCongested() const { return fetcher_->mean_latency() > kCongestedLatency; }
+
 void LogOrderReader::FetchBatches() {
   for (const auto& [disk, state] : fetcher_->disks()) {
-    while (state.in_flight_bytes < kMaxRefillBytes && FetchBatch(disk, state)) {
+    while (state.in_flight_bytes < (IsCongested() ? 1 : kMaxRefillBytes) && FetchBatch(disk, state)) {
     }
   }
 }
@@ -292,7 +307,7 @@ bool LogOrderReader::FetchBatch(DiskId disk, const ExtentFetcher::DiskState& sta
     stream = read.stream;
     break;
   }
-  if (stream == nullptr && has_memory) {
+  if (stream == nullptr && has_memory && fetcher_->mean_latency() > 0s && !IsCongested()) {
     uint64_t min_distance = UINT64_MAX;
     for (const auto& [key, candidate] : streams_) {
       if (!candidate.is_active) continue;
@@ -309,12 +324,15 @@ bool LogOrderReader::FetchBatch(DiskId disk, const ExtentFetcher::DiskState& sta
   }
   if (stream == nullptr) return false;
 
-  uint64_t batch_bytes = std::clamp(stream->confirmed_bytes + stream->previous_length.value_or(0),
-                                    kInitialBatchBytes, kMaxBatchBytes);
+  const uint64_t initial_bytes = std::min(kInitialBatchBytes, kMinBatchBytes * active_count_);
+  double max_bytes = std::clamp(stream->confirmed_bytes + stream->previous_length.value_or(0), initial_bytes,
+                                kMaxBatchBytes);
   if (state.recent_seconds > 0) {
-    const double cycle_bytes = state.recent_bytes / state.recent_seconds * ConvertToSeconds(kBatchCycleTime);
-    batch_bytes = std::clamp(static_cast<uint64_t>(cycle_bytes) / active_count_, kMinBatchBytes, batch_bytes);
+    const double bytes_per_s = state.recent_bytes / state.recent_seconds;
+    max_bytes = std::min({max_bytes, bytes_per_s * ConvertToSeconds(kBatchCycleTime) / active_count_,
+                          bytes_per_s * ConvertToSeconds(kMaxBatchTime)});
   }
+  const uint64_t batch_bytes = std::max(static_cast<uint64_t>(max_bytes), kMinBatchBytes);
   fetcher_->FetchBatch(stream->handle, disk,
                        table_.TakeBatch(disk, required_range, has_memory ? batch_bytes : 0));
   return true;
@@ -336,6 +354,9 @@ void LogOrderReader::CheckProgress() {
   if (reads_.empty() || std::ranges::any_of(fetcher_->disks(), is_busy)) progress_time_ = now;
   if (std::ranges::any_of(reads_, has_expired) || !fetcher_->ProbeDisks() ||
       now - progress_time_ > kMaxMetadataWait || table_.size() > kMaxExtentCount)
+    return Stop();
+  if (streams_.size() < kMinSharingStreamCount && IsCongested() &&
+      fetcher_->mean_batch_bytes() < kMinCongestedBatchBytes)
     return Stop();
   if (now - discard_time_ < kDiscardInterval) return;
   discard_time_ = now;

@@ -66,6 +66,7 @@ class LogOrderReader {
   void HandleProgress(const Result<void>& result);
   void AcquireLease();
   void LocateAhead(Stream& stream);
+  bool IsCongested() const;
   void FetchBatches();
   bool FetchBatch(DiskId disk, const ExtentFetcher::DiskState& state);
   // Copies the data that has arrived. Returns true if the read needs no more of it.

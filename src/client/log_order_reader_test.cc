@@ -161,6 +161,19 @@ TEST_F(LogOrderReaderTest, OrdinaryReadsReplaceFailedRequests) {
   EXPECT_GT(CountCalls(ReadExtentsRequest::kType), 0U);
 }
 
+TEST_F(LogOrderReaderTest, LongQueueIsNotAFailure) {
+  second.transport.interceptor = [this](const Address&, const Message& request, Callback<Message>& done) {
+    if (request.type != ReadExtentsRequest::kType) return false;
+    done = [this, done = std::move(done)](Result<Message> reply) mutable {
+      executor.ScheduleAfter(
+          1500ms, [done = std::move(done), reply = std::move(reply)]() mutable { done(std::move(reply)); });
+    };
+    return false;
+  };
+  ExpectContents(*OpenReader(second.core), 0, kRequestSize);
+  EXPECT_EQ(CountCalls(ReadRequest::kType), 0U);
+}
+
 TEST_F(LogOrderReaderTest, ReadsContinueWhenAServerFails) {
   const auto reader = StartReader();
   isolated_hosts.insert("storage1");
