@@ -35,8 +35,8 @@ stride would stall at every plane, so it also learns the length and distance of 
 | A regular reader acquires the lease in the background | 638 of 36,800 reads missed, but still 116 MiB/s. Half of the mount's CPU time went to the first touch of 256 MiB of cache |
 | A file too large to keep retains only three windows | First touches fell to 4% of the mount's time; 101 to 163 MiB/s, with 7 requests in flight and mostly idle disks |
 
-So that row is still far from its target on this machine. What remains appears to be the wake-up latency of one FUSE round trip for each row, which
-needs a quiet machine to confirm. Serving such reads from the kernel's page cache would remove it, and has not been tried.
+So that row is still far from its target on this machine. The main cause was found later, in the predictor: see [restart reads](restart-reads.md#mpi-programs). One FUSE round trip
+for each row remains. Serving such reads from the kernel's page cache would remove it, and has not been tried.
 
 One fio reader of 1 MiB blocks got 244, 592 and 531 MiB/s with read-ahead (the first run touched the buffers for the first time), and 175, 186 and 177
 with `O_DIRECT`, which bypasses it. The 47,008-byte pieces of `tools/mpi_benchmark.py` read at 323 to 387 MiB/s before and 311 to 512 after, within the noise.

@@ -1,6 +1,6 @@
 # Restart reads
 
-All figures are percentages of the limit from single runs of `workload_model`, with 64 MiB of cache for each disk and a
+The last section is the current design for readers of separate regions. Before it, all figures are percentages of the limit from single runs of `workload_model`, with 64 MiB of cache for each disk and a
 pause of 2 s between writing and reading. None is from real processes. `ior` is 32 interleaved ranks that write and then
 read 2,000 MiB in pieces of 47,008 bytes on 8 disks (`workloads/variants/read-ior.toml`). It uses the library, and no mount.
 
@@ -72,7 +72,7 @@ later 63.4 against 66.2), windows that sum to 2.5 times the memory (42.6) and no
 
 ## Segmented readers of an interleaved checkpoint
 
-This is not solved. We estimated each lead on `read-segmented` before building it, and built none.
+At first we only estimated each lead on `read-segmented`. The estimate for the client was misleading: see the next section.
 
 | Lead | How it was estimated | Result | Without it |
 | --- | --- | --- | --- |
@@ -91,5 +91,67 @@ This is not solved. We estimated each lead on `read-segmented` before building i
   third of the write bandwidth. The choice of stripe unit is unchanged.
 
 Even a sorted log gives 40 of a possible 71. Each stream costs three seeks on each disk before it is detected, and planned reads
-count as memory while they wait in the queue. The next steps would be a hint from the client that a handle is sequential, and
-charging memory at dispatch.
+count as memory while they wait in the queue.
+
+## Reading ahead in the client, in order of address
+
+`restart-segmented` gave 32% in virtual time and 5% on real processes. The cause is the writers' drift. The table has the spread
+of the offsets of 1,000 consecutive acknowledgements, from the 1st to the 99th percentile.
+
+| Writers | Spread, MiB | Read back with the servers' read-ahead |
+| --- | --- | --- |
+| Virtual time: the disks are backlogged, so their order holds the ranks together | 55-70 | 32% |
+| Real processes on a loaded machine: the queues are short | 220, growing to 1,150 | 3-5% |
+| Virtual time with pauses of 28 ms ("heavy drift" below) | Not measured | 3% |
+
+A reader's region is 80 MiB, so with such drift every piece costs a seek. A window of W in file order gives about
+W / (W + drift), whoever holds it, which is why larger requests did not help. Larger units do not change when a piece is written,
+and a rewrite takes longer than the restart. What helps is to keep what the head passes over, and only the clients have the memory.
+
+`LogOrderReader` asks the disks for the addresses of its streams' next extents, and sends list reads for dense ranges. We rejected
+queueing the whole window at the servers by design, without building it: such requests would need an exemption from admission,
+and promotion once a reader waits for them. The lease belongs to a second session, so the leader reports the client's own changes too.
+
+| Virtual time, % of the limit, cumulative | `restart-segmented` | `read-segmented` | `segmented-few` | Heavy drift |
+| --- | --- | --- | --- | --- |
+| Servers only | 32.6 | 27.3 | 65.4 | 2.9 |
+| Each replica lists the runs that it streams; first batches of 1 MiB | 63.8 | 45.2 | 74.3 | 31.5 |
+| First batches of 2 MiB | 64.6 | 45.7 | 74.5 | 35.0 |
+| Both list everything, and the free one takes a batch; batches of all streams may take 6 s, not 3 | 76.0 | 57.3 | 81.3 | 30.7 |
+| A run is active after 256 KiB, not 512; writes in order of progress | 75.4 | 61.5 | 81.5 | |
+| Not kept: batches of 8 MiB, against the fourth row | 78.3, slowest 1.9 s for 1.3 | 57.7 | 86.3 | 30.2 |
+| Not kept: no fetching before a read waits, against the second row | 64.7 | 46.5 | 49.1 | |
+
+A batch of 3.2 MiB gives 85%. The rest is data that has been fetched and not yet read when the run ends: 13% of the bytes in
+`restart-segmented`, and 24% in the 8 s of `read-segmented`. With heavy drift the first requests wait for up to 7 s (5.7 s before),
+since their pieces lie all over the log.
+
+| Problem | Fix | Effect |
+| --- | --- | --- |
+| A disk that was silent for 1 s stopped the read-ahead, and the ordinary reads then kept every disk that slow | Probe a late disk | Real processes stayed at 3% before |
+| The first touch of 1.5 GB of buffers left the disks idle for 15% of the time | Helper threads fault in blocks for the pool | Half-size run on real processes: 59% to 67%, slowest 2.6 to 1.8 s |
+| 50 clients of one rank each kept 4 MiB in flight on every disk | A batch takes 100 ms at the client's rate; no early fetches above 200 ms of latency | 56% with a slowest request of 4.3 s became 46% with 1.6 s; servers only: 34% with 1.9 s |
+| 160 clients of one rank with requests of 128 KiB: 26% with 4.9 s; servers only: 21% with 1.0 s | Fewer than 8 streams do not start on busy disks, and stop if their batches are short | 20% with 1.2 s. With 8 ranks for each client, 39% with 2.05 s; servers only: 22% with 1.1 s |
+| At a fifth of the disks, unread data lowered the job's share of the first 10 s to 0.78 | The same | 0.85 |
+
+## MPI programs
+
+With 8 aggregators, Open MPI gives rank 2 the blocks of two ranks, and merges the two rows that touch. That broke the predictor
+in each plane: rank 2 took 5.0 s and the others 1.9 s. The predictor now finds any cycle in its last 64 runs of equal steps.
+Single runs on 8 cores, in % of the limit:
+
+| Change | `mpi-io-8` | `pnetcdf-8` | `pieces` |
+| --- | --- | --- | --- |
+| Before | 20-22 | 18-19 | 51 |
+| Cycles | 31-34 | 34-42 | 51 |
+| A window of 80 MiB, not 32 | 29-32 | 42-44 | 54-55 |
+| Not kept: fetching predicted records exactly, not in 64 KiB blocks (window of 32 MiB) | 26 | 37 | 51 |
+
+- Rank 2 makes 24,448 blocking reads of a FUSE file. They took 80 us each on average there, which bounds the row at 57%; 70% needs 65 us
+  and no other wait. Only the kernel's page cache would remove that round trip. Wrong guesses: locks, and the first touch of the cache.
+- A collective write alternates between an exchange and a blocking write. A field takes 281 ms on the disks, so 85% allows 50 ms
+  for its exchange and the copies. The exchange took 70 to 150 ms on 8 cores, with the disks idle.
+- `pieces` writes at 60% in virtual time with a round trip of 0.1 ms, and 54% with 0.5 ms. Flushes take 35 to 37% of the disks' time.
+  Units of 128 KiB and 256 KiB gain at most 1.3 points, and 1 MiB loses 2 to 5.
+- `checkpoint-many-disks` gives 44% in virtual time. Its 125 ranks fall on 48 pairs at random, which leaves the disks 18% idle. With a
+  perfect balance, three ranks on a pair need 1.5 ms of transfer, a flush and 0.5 ms of messages, which is 50%.
