@@ -63,7 +63,7 @@ TEST_F(SettledSizeTest, ReaderWaitsForOneMinuteWhileStorageDelaysWriteAndSizeQue
 
 TEST_F(SettledSizeTest, ReaderWaitsWhileManyClientsHaveWritableHandles) {
   std::deque<TestClient> clients;
-  std::vector<std::shared_ptr<FileHandle>> handles;
+  std::deque<std::shared_ptr<FileHandle>> handles;
   for (int index = 0; index < 5; ++index)
     handles.push_back(Open(clients.emplace_back(*this, fmt::format("idle{}", index))));
   CreateGap();
