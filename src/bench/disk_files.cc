@@ -23,7 +23,7 @@ constexpr double kSizeToDataRatio = 2;
 // For writers whose files have very different lifetimes. See journal/cleaner.md.
 constexpr double kMaxSizeToDataRatio = 3;
 constexpr double kOverwriteFactor = 2.25;  // With the slack, a third full: the cleaner copies little.
-constexpr double kRetainedFileCount = 2;  // A writer deletes a file once its successor is complete.
+constexpr double kRetainedFileCount = 2;   // A writer deletes a file once its successor is complete.
 constexpr uint64_t kRecordOverhead = 256;
 
 bool IsServerLoss(const FaultSpec& fault) {
