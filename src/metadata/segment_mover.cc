@@ -31,6 +31,9 @@ constexpr size_t kMaxDoublingCount = 4;
 constexpr size_t kMaxQueuedReviewCount = 16384;
 constexpr size_t kReviewsPerSlice = 8;
 constexpr Duration kSlicePause = 1ms;
+// Reviews that start no move get about 5% of the leader's time, and may save it up for this long.
+constexpr Duration kPausePerReviewedEntry = 4us;
+constexpr Duration kMaxReviewCredit = 10s;
 // An object with this much of its share of the segment is left alone.
 constexpr double kMaxFilledFraction = 0.8;
 
@@ -64,8 +67,8 @@ uint64_t ComputeMaxGap(const SegmentLayout& layout) {
 }
 
 bool IsNearlyComplete(const GrowingObject& growing, const Inode& inode, const SegmentLayout& layout,
-                      const std::map<GroupId, double>& group_shares) {
-  const auto share = group_shares.find(growing.object.group);
+                      const GroupShares& group_shares) {
+  const auto share = std::ranges::find(group_shares, growing.object.group, &GroupShares::value_type::first);
   if (!layout.moves.empty() || share == group_shares.end()) return false;
   const ByteRange range = GetSegmentRange(layout.index, inode.segment_size);
   return growing.data_bytes >= kMaxFilledFraction * share->second * (range.end - range.begin);
@@ -233,12 +236,20 @@ void SegmentMover::QueueReviews(std::vector<GrowingObject> objects) {
 }
 
 void SegmentMover::RunReviews() {
-  for (size_t count = 0; count < kReviewsPerSlice && !reviews_.empty() && seal_count_ < kMaxSealCount;
+  for (size_t count = 0; count < kReviewsPerSlice && !reviews_.empty() && seal_count_ < kMaxSealCount &&
+                         executor_.GetTime() >= review_pause_end_time_;
        ++count) {
     ReviewSegment(reviews_.front());
     reviews_.pop_front();
   }
   if (!reviews_.empty()) executor_.ScheduleAfter(kSlicePause, lifetime_.Guard([this] { RunReviews(); }));
+}
+
+void SegmentMover::ChargeReview(const SegmentLayout& layout) {
+  size_t entry_count = cluster_.map().disks.size() + layout.targets.size();
+  for (const LayoutMove& move : layout.moves) entry_count += move.sealed_groups.size() + move.targets.size();
+  review_pause_end_time_ = std::max(review_pause_end_time_, executor_.GetTime() - kMaxReviewCredit) +
+                           static_cast<int64_t>(entry_count) * kPausePerReviewedEntry;
 }
 
 void SegmentMover::ReviewSegment(const GrowingObject& growing) {
@@ -255,7 +266,7 @@ void SegmentMover::ReviewSegment(const GrowingObject& growing) {
   const Result<DesiredPlacement>& desired = GetDesiredPlacement(inode->policy);
   if (!desired) return;
   const MoveProblem problem = BuildProblem(growing.job, *inode, *layout, *desired);
-  if (IsNearlyComplete(growing, *inode, *layout, problem.group_shares)) return;
+  if (IsNearlyComplete(growing, *inode, *layout, problem.group_shares)) return ChargeReview(*layout);
   cluster_.RecordWriter(growing.job, inode->policy);
   std::map<DiskId, TimePoint> earlier_times = std::exchange(state.overload_times, {});
   bool is_due = false;
@@ -265,9 +276,9 @@ void SegmentMover::ReviewSegment(const GrowingObject& growing) {
     search_end_time_ = now + kSearchTime;
     is_due |= now - time >= overload.min_age * (1 << std::min(layout->moves.size(), kMaxDoublingCount));
   }
-  if (!is_due) return;
-  std::optional<MovePlan> plan = PlanSegmentMove(problem, *inode, *layout);
-  if (plan && HasRoomForMove(*layout, *plan)) StartMove(key, std::move(*plan), /*is_exact=*/false);
+  std::optional<MovePlan> plan = is_due ? PlanSegmentMove(problem, *inode, *layout) : std::nullopt;
+  if (!plan || !HasRoomForMove(*layout, *plan)) return ChargeReview(*layout);
+  StartMove(key, std::move(*plan), /*is_exact=*/false);
 }
 
 void SegmentMover::StartMove(SegmentKey key, MovePlan plan, bool is_exact) {

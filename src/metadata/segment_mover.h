@@ -68,6 +68,7 @@ class SegmentMover {
   void PollDisks();
   void QueueReviews(std::vector<GrowingObject> objects);
   void RunReviews();
+  void ChargeReview(const SegmentLayout& layout);
   void ReviewSegment(const GrowingObject& growing);
 
   void StartMove(SegmentKey key, MovePlan plan, bool is_exact);
@@ -86,6 +87,7 @@ class SegmentMover {
   uint64_t placement_map_version_ = 0;
   uint64_t poll_count_ = 0;
   TimePoint search_end_time_ = TimePoint::min();
+  TimePoint review_pause_end_time_ = TimePoint::min();  // Each review that starts no move advances it.
   std::deque<GrowingObject> reviews_;
   std::map<SegmentKey, ReviewState> review_states_;
   std::map<SegmentKey, Move> moves_;

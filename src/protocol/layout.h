@@ -75,8 +75,10 @@ struct SegmentLayout {
 // Returns the groups that may hold data of the segment, in order.
 std::vector<GroupId> ListLayoutGroups(const SegmentLayout& layout);
 
+using GroupShares = std::vector<std::pair<GroupId, double>>;  // In order of group.
+
 // Returns the fraction of the units outside all kept ranges that each group gets. Omits zeros.
-std::map<GroupId, double> ComputeGroupShares(const SegmentLayout& layout);
+GroupShares ComputeGroupShares(const SegmentLayout& layout);
 
 // Maps the stripe units of one segment to groups. Any run of consecutive units is spread over the groups
 // nearly in proportion to their weights, in an order that changes from stripe to stripe.

@@ -91,9 +91,8 @@ TEST(LayoutTest, MovesChangeOnlyUnkeptUnitsOfSealedGroups) {
   }
   EXPECT_EQ(digest, 1997205866293899413U);
 
-  const std::map<GroupId, double> shares = ComputeGroupShares(layout);
-  EXPECT_EQ(shares, (std::map<GroupId, double>{
-                        {{1}, 0.3125}, {{2}, 0.25}, {{3}, 0.25}, {{4}, 0.0625}, {{5}, 0.125}}));
+  const GroupShares shares = ComputeGroupShares(layout);
+  EXPECT_EQ(shares, (GroupShares{{{1}, 0.3125}, {{2}, 0.25}, {{3}, 0.25}, {{4}, 0.0625}, {{5}, 0.125}}));
   auto counts = CountUnits(moved, 200, kUnitCount, 1);
   for (const auto& [group, share] : shares)
     EXPECT_NEAR(counts[group.value], share * kUnitCount, 0.005 * kUnitCount);

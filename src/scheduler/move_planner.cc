@@ -1,5 +1,6 @@
 #include "scheduler/move_planner.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
@@ -156,7 +157,8 @@ MovePlan PlanWideMove(const MoveProblem& problem, const DiskSet& overloaded) {
   for (const auto& [group, share] : problem.group_shares)
     overloaded_share += HasMemberIn(problem, group, overloaded) ? share : 0;
   if (nearby_disks.size() > kMaxNearbyDiskCount && overloaded_share <= kMaxSmallShare) nearby_disks.clear();
-  std::map<DiskPair, double> deficits;
+  absl::flat_hash_map<DiskPair, double> deficits;
+  deficits.reserve(problem.desired.pairs().size());
   for (const WeightedPair& pair : problem.desired.pairs()) {
     deficits[std::minmax(pair.primary, pair.secondary)] += problem.desired.GetShare(pair);
   }
@@ -181,6 +183,7 @@ MovePlan PlanWideMove(const MoveProblem& problem, const DiskSet& overloaded) {
 
   std::vector<PairShare> shares;
   std::vector<PairShare> distant_shares;
+  double free_share = 0;
   for (const WeightedPair& pair : problem.desired.pairs()) {
     if (nearby_disks.contains(pair.primary)) {
       shares.push_back({pair, std::max(0.0, deficits[std::minmax(pair.primary, pair.secondary)])});
@@ -190,9 +193,13 @@ MovePlan PlanWideMove(const MoveProblem& problem, const DiskSet& overloaded) {
         return 1 - kept_disk_shares[disk.value] / problem.desired.GetShare(disk);
       };
       const double fraction = std::min(get_free_fraction(pair.primary), get_free_fraction(pair.secondary));
-      distant_shares.push_back({pair, fraction * problem.desired.GetShare(pair)});
+      distant_shares.push_back({pair, std::max(0.0, fraction) * problem.desired.GetShare(pair)});
+      free_share += distant_shares.back().share;
     }
   }
+  // A disk below its share can have a partner above it. All pairs then take part of the rest.
+  for (auto& [pair, share] : distant_shares)
+    share += std::max(0.0, moved_share - free_share) * problem.desired.GetShare(pair);
   std::vector<WeightedPair> distant_pairs = ConvertToWeights(distant_shares);
   const size_t max_count = kDistantPairsPerSealedGroup * plan.sealed_groups.size();
   if (distant_pairs.size() > max_count) distant_pairs = SamplePairs(distant_pairs, max_count, problem.seed);

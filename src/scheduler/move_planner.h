@@ -1,8 +1,6 @@
 // Decides whether the unwritten part of a segment should move, and where to. Pure functions.
 #pragma once
 
-#include <map>
-
 #include "scheduler/placement.h"
 
 namespace fairfs {
@@ -33,7 +31,7 @@ struct MoveProblem {
   const ClusterMap& map;
   std::span<const PlacementDisk> statuses;  // As in PlaceSegment.
   const DesiredPlacement& desired;
-  std::map<GroupId, double> group_shares;  // From ComputeGroupShares.
+  GroupShares group_shares;  // From ComputeGroupShares.
   JobId job;
   bool is_narrow = false;  // The segment is meant to use only some of the desired pairs.
   uint64_t seed = 0;       // Differs among segments.

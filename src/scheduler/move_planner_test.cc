@@ -50,14 +50,14 @@ class MovePlannerTest : public testing::Test {
     return plan;
   }
 
-  void ExpectDesiredShares() const {
+  void ExpectDesiredShares(double max_ratio = 1.06) const {
     const DesiredPlacement desired(PlacePairs());
     std::vector<double> shares(map_.disks.size());
     for (const auto& [group, share] : ComputeGroupShares(layout_)) {
       for (const GroupMember& member : map_.groups[group.value].members) shares[member.disk.value] += share;
     }
     for (const DiskInfo& disk : map_.disks)
-      EXPECT_LE(shares[disk.id.value], 1.06 * desired.GetShare(disk.id)) << disk.id.value;
+      EXPECT_LE(shares[disk.id.value], max_ratio * desired.GetShare(disk.id)) << disk.id.value;
   }
 
   ClusterMap map_;
@@ -84,6 +84,21 @@ TEST_F(MovePlannerTest, ThreeServersOfALargeClusterCostOneSealForEachDisk) {
   EXPECT_LE(Move().value().sealed_groups.size(), kDiskCount);
   ExpectDesiredShares();
   EXPECT_FALSE(Move());
+}
+
+TEST_F(MovePlannerTest, SlowDiskIsLeftAlthoughEachPairHasADiskAboveItsShare) {
+  BuildCluster(16, 24);
+  map_.disks[0].is_slow = true;
+  std::vector<WeightedPair> pairs = PlacePairs();
+  for (size_t index = 0, count = pairs.size(); index < count; ++index) {
+    pairs[index].weight *= 2;
+    pairs.push_back({pairs[index].primary, pairs[(index + 1) % count].primary,
+                     static_cast<uint16_t>(pairs[index].weight / 16)});
+  }
+  pairs.push_back({DiskId{0}, pairs.front().secondary, 256});
+  layout_.targets = AddGroups(pairs);
+  ASSERT_TRUE(Move());
+  ExpectDesiredShares(/*max_ratio=*/1.2);
 }
 
 TEST_F(MovePlannerTest, SegmentLeavesContendedServersAndReturns) {
