@@ -1,8 +1,12 @@
 // Measures the control traffic of a large cluster, with the production code in virtual time:
-//   scale_model SERVERS DISKS_PER_SERVER WRITER_NODES READER_NODES JOBS SECONDS
+//   scale_model SERVERS DISKS_PER_SERVER WRITER_NODES READER_NODES JOBS SECONDS [SLOW_SERVERS]
 // The writers advance through one file at 40 TB in 10 minutes for each 1,536 disks, and so allocate and fetch
 // every layout of such a checkpoint, but write only one byte in each segment. Each reader reads once a
 // second, from a file of its job that spans the disks.
+//
+// With SLOW_SERVERS, each writer fills its own region, and that many servers become six times slower after a
+// quarter of the time, so every segment moves. Writes and disk bandwidth are then 1/64 of their real size.
+#include <spdlog/cfg/env.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
@@ -15,9 +19,13 @@
 namespace fairfs {
 namespace {
 
-constexpr double kCheckpointBytesPerDiskSecond = 40e12 / 600 / 1536;
+constexpr Duration kCheckpointTime = 10min;
+constexpr double kCheckpointBytesPerDiskSecond = 40e12 / (kCheckpointTime / 1s) / 1536;
 constexpr uint32_t kMaxDisksPerShard = 6;
 constexpr uint32_t kOffsetsPerReader = 8;
+constexpr uint64_t kDiskBytesPerSecond = 200 * kMiB;
+constexpr uint64_t kRegionDataDivisor = 64;
+constexpr double kSlowFactor = 6;
 
 struct ModelSize {
   uint32_t server_count = 0;
@@ -26,6 +34,7 @@ struct ModelSize {
   uint32_t reader_count = 0;
   uint32_t job_count = 0;
   uint32_t seconds = 0;
+  std::optional<uint32_t> slow_server_count;  // Set if the writers have regions.
 };
 
 Duration GetThreadCpuTime() {
@@ -77,7 +86,8 @@ class ScaleModel {
   void Run() {
     const uint32_t shard_count = DivideRoundingUp(size_.disks_per_server, kMaxDisksPerShard);
     for (uint32_t server = 0; server < size_.server_count; ++server) {
-      cluster_.AddServer(shard_count, size_.disks_per_server / shard_count, 4 * kTiB, {200 * kMiB});
+      cluster_.AddServer(shard_count, size_.disks_per_server / shard_count, 4 * kTiB,
+                         {kDiskBytesPerSecond / (size_.slow_server_count ? kRegionDataDivisor : 1)});
     }
     executor_.RunFor(5s);
     segment_size_ = ChooseSegmentSize(cluster_.shards().front().map(), {});
@@ -90,11 +100,21 @@ class ScaleModel {
       return Delivery{.delay = kModelHopTime};
     });
     metadata_executor_.TakeCpuTime();
-    executor_.RunFor(std::chrono::seconds(size_.seconds));
+    Duration cpu_time{};
+    Duration max_cpu_time{};
+    for (uint32_t second = 0; second < size_.seconds; ++second) {
+      for (uint32_t server = 0; second == size_.seconds / 4 && server < size_.slow_server_count; ++server)
+        cluster_.SetSlowFactor({server}, kSlowFactor);
+      executor_.RunFor(1s);
+      const Duration second_cpu_time = metadata_executor_.TakeCpuTime();
+      cpu_time += second_cpu_time;
+      max_cpu_time = std::max(max_cpu_time, second_cpu_time);
+    }
     const double server_seconds = static_cast<double>(size_.server_count) * size_.seconds;
     fmt::print("metadata leader: {:.0f} messages/s, {:.1f} MB/s, {:.1f}% of a core without sockets\n",
                metadata_traffic_.message_count / size_.seconds, metadata_traffic_.bytes / size_.seconds / 1e6,
-               100 * ConvertToSeconds(metadata_executor_.TakeCpuTime()) / size_.seconds);
+               100 * ConvertToSeconds(cpu_time) / size_.seconds);
+    fmt::print("its busiest second took {} ms; {} segment moves\n", max_cpu_time / 1ms, GetMoveCount());
     fmt::print(
         "each storage server: {:.0f} control messages/s, {:.2f} MB/s, {:.0f} MiB of memory when idle\n",
         storage_traffic_.message_count / server_seconds, storage_traffic_.bytes / server_seconds / 1e6,
@@ -105,6 +125,14 @@ class ScaleModel {
   }
 
  private:
+  uint64_t GetMoveCount() {
+    std::optional<Result<ClusterStatus>> status;
+    cluster_.GetLastClient().CallMetadata(GetClusterStatusRequest(), {},
+                                          [&](Result<ClusterStatus> reply) { status = std::move(reply); });
+    executor_.RunUntil([&] { return status.has_value(); });
+    return status.value().value().segment_move_count;
+  }
+
   void CountMessage(const Envelope& envelope) {
     const bool is_data = envelope.type == WriteRequest::kType || envelope.type == ReadRequest::kType ||
                          envelope.type == ReplicateRequest::kType;
@@ -119,10 +147,11 @@ class ScaleModel {
   void StartNode(uint32_t index) {
     const bool is_writer = index < size_.writer_count;
     const std::string job = is_writer ? "ocean" : fmt::format("analysis-{}", index % (size_.job_count - 1));
-    const OpenRequest open{
-        .context = {.job = job}, .path = {.path = job}, .is_writable = true, .create = true};
+    OpenRequest open{.context = {.job = job}, .path = {.path = job}, .is_writable = true, .create = true};
+    if (is_writer && size_.slow_server_count) open.policy = {.stripe_unit = kMaxStripeUnit};
     cluster_.AddClient().Open(
         open, 0, {}, [this, index, is_writer](Result<std::shared_ptr<FileHandle>> opened) {
+          if (is_writer && size_.slow_server_count) return WriteNextUnit(opened.value(), index, 0);
           is_writer ? WriteNextSegment(opened.value(), index, 1) : PrepareReader(opened.value(), index, 0);
         });
   }
@@ -136,6 +165,20 @@ class ScaleModel {
                   [=, this, start = executor_.GetTime()](const Result<void>& written) {
                     RecordOperation(written.has_value(), start);
                     WriteNextSegment(file, rank, segment + 1);
+                  });
+    });
+  }
+
+  void WriteNextUnit(const std::shared_ptr<FileHandle>& file, uint32_t rank, uint64_t unit) {
+    const double rank_bytes_per_s =
+        kCheckpointBytesPerDiskSecond * size_.server_count * size_.disks_per_server / size_.writer_count;
+    const Duration period = ConvertFromSeconds(kMaxStripeUnit / rank_bytes_per_s);
+    const auto region_unit_count = static_cast<uint64_t>(kCheckpointTime / period);
+    executor_.ScheduleAt(start_time_ + 6s + unit * period + period * rank / size_.writer_count, [=, this] {
+      file->Write((rank * region_unit_count + unit) * kMaxStripeUnit, unit_data_, {},
+                  [=, this, start = executor_.GetTime()](const Result<void>& written) {
+                    RecordOperation(written.has_value(), start);
+                    WriteNextUnit(file, rank, unit + 1);
                   });
     });
   }
@@ -175,6 +218,7 @@ class ScaleModel {
   MeteredExecutor metadata_executor_{executor_};
   ModelCluster cluster_{executor_, metadata_executor_};
   char byte_ = 0;
+  const std::vector<char> unit_data_ = std::vector<char>(kMaxStripeUnit / kRegionDataDivisor);
   uint64_t segment_size_ = 0;
   Traffic metadata_traffic_;
   Traffic storage_traffic_;
@@ -186,12 +230,16 @@ class ScaleModel {
 }  // namespace fairfs
 
 int main(int argument_count, char** arguments) {
-  if (argument_count != 7) {
+  if (argument_count != 7 && argument_count != 8) {
     fmt::print(stderr,
-               "usage: scale_model SERVERS DISKS_PER_SERVER WRITER_NODES READER_NODES JOBS SECONDS\n");
+               "usage: scale_model SERVERS DISKS_PER_SERVER WRITER_NODES READER_NODES JOBS SECONDS "
+               "[SLOW_SERVERS]\n");
     return 2;
   }
   spdlog::set_level(spdlog::level::warn);
+  spdlog::cfg::load_env_levels();
   const auto parse = [&](int index) { return static_cast<uint32_t>(std::stoul(arguments[index])); };
-  fairfs::ScaleModel({parse(1), parse(2), parse(3), parse(4), std::max(parse(5), 2U), parse(6)}).Run();
+  fairfs::ModelSize size{parse(1), parse(2), parse(3), parse(4), std::max(parse(5), 2U), parse(6)};
+  if (argument_count == 8) size.slow_server_count = std::min(parse(7), size.server_count);
+  fairfs::ScaleModel(size).Run();
 }
