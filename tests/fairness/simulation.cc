@@ -215,8 +215,14 @@ MixResult MeasureMix(Simulation& simulation, Duration warmup, Duration duration,
     double ideal_rate = 0;
     double promised_rate = 0;
     double request_size = 0;
+    GroupResult& group_result = result.groups.emplace_back(
+        GroupResult{.job_indexes = group,
+                    .min_share = std::numeric_limits<double>::infinity(),
+                    .min_promised_share = std::numeric_limits<double>::infinity()});
     for (const size_t index : group) {
       ideal_rate += ideal_rates[index];
+      group_result.owed_request_count +=
+          ideal_rates[index] * ConvertToSeconds(kShareWindow) / jobs[index].request_size;
       promised_rate += std::min(ideal_rates[index], total_rate * jobs[index].settings.weight / total_weight);
       request_size = std::max<double>(request_size, jobs[index].request_size);
     }
@@ -226,13 +232,15 @@ MixResult MeasureMix(Simulation& simulation, Duration warmup, Duration duration,
     for (Duration begin = warmup; begin + kShareWindow <= end; begin += Simulation::kBinTime) {
       double rate = is_coarse ? rounding_rate : 0;
       for (const size_t index : group) rate += simulation.GetRate(index, begin, begin + kShareWindow);
-      result.min_promised_share = std::min(result.min_promised_share, rate / promised_rate);
-      if (group.size() == 1 && !is_coarse)
-        result.min_individual_share = std::min(result.min_individual_share, rate / ideal_rate);
-      if (rate / ideal_rate >= result.min_share) continue;
-      result.min_share = rate / ideal_rate;
-      result.worst_job_index = group.front();
+      group_result.min_share = std::min(group_result.min_share, rate / ideal_rate);
+      group_result.min_promised_share = std::min(group_result.min_promised_share, rate / promised_rate);
     }
+    result.min_promised_share = std::min(result.min_promised_share, group_result.min_promised_share);
+    if (group.size() == 1 && !is_coarse)
+      result.min_individual_share = std::min(result.min_individual_share, group_result.min_share);
+    if (group_result.min_share >= result.min_share) continue;
+    result.min_share = group_result.min_share;
+    result.worst_job_index = group.front();
   }
   return result;
 }

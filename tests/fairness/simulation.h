@@ -62,7 +62,16 @@ class Simulation {
   std::vector<DiskTotals> initial_totals_;
 };
 
+// Jobs whose rates are judged together.
+struct GroupResult {
+  std::vector<size_t> job_indexes;
+  double owed_request_count = 0;  // In one window.
+  double min_share = 0;
+  double min_promised_share = 0;
+};
+
 struct MixResult {
+  std::vector<GroupResult> groups;
   // The lowest ratio, in any 10 s window, of a job's rate to its max-min share. Jobs that are owed under 50
   // requests in a window are judged together with the next such jobs in the order of weights.
   double min_share = 0;

@@ -31,6 +31,14 @@ void PrintJobs(Simulation& simulation, Duration begin, Duration end) {
   fmt::print("\n");
 }
 
+void PrintGroups(const MixResult& result) {
+  for (const GroupResult& group : result.groups) {
+    fmt::print("# group of {:.0f} requests: share {:.3f}, promised {:.3f}, jobs {}\n",
+               group.owed_request_count, group.min_share, group.min_promised_share,
+               fmt::join(group.job_indexes, " "));
+  }
+}
+
 }  // namespace
 }  // namespace fairfs
 
@@ -79,7 +87,10 @@ int main(int argc, char** argv) {
                result.min_promised_share, result.min_share, result.worst_job_index, result.throughput_ratio,
                ConvertToSeconds(result.max_queue_time), ConvertToSeconds(result.max_latency),
                result.deadline_fraction, result.min_individual_share);
-    if (is_verbose) PrintJobs(simulation, warmup_s * 1s, (warmup_s + duration_s) * 1s);
+    if (is_verbose) {
+      PrintJobs(simulation, warmup_s * 1s, (warmup_s + duration_s) * 1s);
+      PrintGroups(result);
+    }
     std::fflush(stdout);
   }
 }
