@@ -18,10 +18,14 @@ constexpr uint64_t kMinSliceLength = 64 * kKiB;
 constexpr uint64_t kMaxSliceLength = kMiB;
 // Slice sizes, commit sizes and placement follow the averages, so their noise costs bandwidth.
 constexpr double kSampleWeight = 1.0 / 128;
+// The average rate also covers at least this much transfer time, which is long against a timer's lateness.
+constexpr Duration kMinTransferAverageTime = 250ms;
 // This many consecutive transfers beyond these multiples of their predicted time replace the average.
 // Otherwise a disk that has become slow admits seconds of writes before they can move. See
 // journal/movable-writes.md.
 constexpr uint32_t kDeviationRunLength = 6;
+// The run must also last this long. After a late timer, all submitted operations seem to take no time.
+constexpr Duration kMinDeviationRunTime = 10ms;
 constexpr double kSlowerTimeRatio = 2.5;
 constexpr double kFasterTimeRatio = 0.5;
 // A thread whose timers are later than this lacks CPU time, and its service times say little about the disk.
@@ -117,8 +121,10 @@ void DevicePipeline::LearnFromOperation(const Operation& operation, double secon
 
 void DevicePipeline::LearnFromTransfer(double length, double seconds) {
   const double time_ratio = seconds / (length * GetSecondsPerByte());
-  transfer_seconds_ += (seconds - transfer_seconds_) * kSampleWeight;
-  transfer_bytes_ += (length - transfer_bytes_) * kSampleWeight;
+  const double decay =
+      1 - std::min(kSampleWeight, length * GetSecondsPerByte() / ConvertToSeconds(kMinTransferAverageTime));
+  transfer_seconds_ = transfer_seconds_ * decay + seconds * kSampleWeight;
+  transfer_bytes_ = transfer_bytes_ * decay + length * kSampleWeight;
   if (length < kMinSliceLength) return;
   DeviationRun& run = deviation_run_;
   const bool is_usual = (time_ratio > kFasterTimeRatio && time_ratio < kSlowerTimeRatio) ||
@@ -127,7 +133,7 @@ void DevicePipeline::LearnFromTransfer(double length, double seconds) {
   if (is_usual) return;
   run.seconds += seconds;
   run.bytes += length;
-  if (++run.count < kDeviationRunLength) return;
+  if (++run.count < kDeviationRunLength || run.seconds < ConvertToSeconds(kMinDeviationRunTime)) return;
   transfer_seconds_ = run.seconds / run.count;
   transfer_bytes_ = run.bytes / run.count;
   if (std::exchange(run, {}).is_slower && on_slowdown_) on_slowdown_();

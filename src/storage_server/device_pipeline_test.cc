@@ -65,5 +65,23 @@ TEST_F(DevicePipelineTest, RateFollowsALastingChangeAtOnceButNotPausesOrCpuStarv
   EXPECT_GT(transfer(6, 12ms), 0.7);
 }
 
+TEST_F(DevicePipelineTest, CompletionsThatALateTimerDeliversTogetherDoNotChangeTheRateOfFlash) {
+  constexpr uint64_t kLength = 64 * kKiB;
+  constexpr Duration kTransferTime = 80us;
+  uint64_t address = 0;
+  for (int batch = 0; batch < 2000; ++batch) {
+    const int operation_count = batch % 10 == 9 ? 25 : 1;
+    const DevicePipeline::OperationId first_id = pipeline_.GetNextId();
+    for (int index = 0; index < operation_count; ++index, address += kLength)
+      pipeline_.BeginOperation(DevicePipeline::Kind::kWrite, {address, kLength});
+    executor_.RunFor(operation_count * kTransferTime);
+    for (int index = 0; index < operation_count; ++index) {
+      pipeline_.EndOperation(first_id + index);
+      if (batch < 1000) continue;
+      ASSERT_NEAR(static_cast<double>(pipeline_.GetTransferBytes(kTransferTime)) / kLength, 1, 0.05);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace fairfs
