@@ -47,8 +47,9 @@ double FairQueue::EstimateCost(bool is_write, double bytes, double request_count
 void FairQueue::RecordRequestSize(Flow& flow, bool is_write, uint64_t bytes) const {
   const double size = std::max<double>(bytes, 1);
   flow.request_cost = EstimateCost(is_write, size, 1);
+  // An isolated read takes a seek out, and a seek back to the log.
   flow.request_seconds =
-      size / costs_.streaming_bytes_per_s + (is_write ? 0 : ConvertToSeconds(costs_.seek_time));
+      size / costs_.streaming_bytes_per_s + (is_write ? 0 : 2 * ConvertToSeconds(costs_.seek_time));
 }
 
 void FairQueue::UpdateQueuedTime(Flow& flow) {
@@ -127,7 +128,8 @@ void FairQueue::SetBacklog(JobId job, const std::optional<Backlog>& backlog) {
     flow.delayed_requests.clear();
     if (flow.average.seconds >= kMinDominantFraction) {
       anticipated_flow_ = &flow;
-      anticipation_end_time_ = now + kAnticipationTime;
+      // Serving another job instead costs it a seek out and a seek back, so waiting any longer gains nothing.
+      anticipation_end_time_ = now + std::min(kAnticipationTime, 2 * costs_.seek_time);
     }
   }
   tags_.SetHead(flow, head, now);

@@ -151,6 +151,8 @@ class FairQueue {
   // The multiplier that makes a job compete with this disk's other jobs by weight alone.
   double typical_multiplier_ = 1;
   MaxMinAllocation allocation_;
+  double arrived_time_weight_ =
+      0;  // Of the jobs that have become active here since `allocation_` was computed.
   // Sums over the jobs that would use more of this disk.
   double claimed_weight_ = 0;
   double claimed_weight_per_disk_ = 0;

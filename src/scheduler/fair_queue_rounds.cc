@@ -52,6 +52,7 @@ Flow& FairQueue::ListFlow(JobId job, TimePoint now) {
     RecordRequestSize(flow, /*is_write=*/true,
                       costs_.streaming_bytes_per_s * ConvertToSeconds(costs_.slice_time));
   flow.average = {};
+  flow.disk_phase = ConvertToFraction(executor_.GenerateRandom());
   flow.estimator.Restart(typical_multiplier_);
   UpdateEntitlement(flow, now);
   tags_.RestartJob(flow, idle_time, now);
@@ -60,6 +61,11 @@ Flow& FairQueue::ListFlow(JobId job, TimePoint now) {
 
 Flow& FairQueue::TouchFlow(JobId job, TimePoint now) {
   Flow& flow = ListFlow(job, now);
+  // Jobs that start together must not each take the disk for their own until the round ends.
+  if (flow.average.sample_weight == 0 && !IsActiveHere(flow, now) && !IsSystemJob(job)) {
+    UpdateEntitlement(flow, now);
+    arrived_time_weight_ += flow.GetTimeWeight(flow.share().weight);
+  }
   flow.active_time = now;
   return flow;
 }
@@ -84,18 +90,20 @@ double FairQueue::ComputeFloorCostPerSecond(const Flow& flow, double weight, dou
 
 void FairQueue::UpdateEntitlement(Flow& flow, TimePoint now) {
   const JobShare share = weights_->GetShare(flow.job());
-  TimeClaim claim = BuildClaim(flow, share.weight);
+  const TimeClaim claim = BuildClaim(flow, share.weight);
   // Spare time on a disk that the job has hardly used does not mean that its other disks have as much.
   const double spread = std::max(1.0, flow.estimator.GetMultiplier() / flow.estimator.disk_count());
-  claim.weight *= spread;
-  flow.entitled_fraction = allocation_.ComputeEntitlement(claim);
-  const double cost_per_s = share.weight * flow.entitled_fraction / claim.weight;
+  const double time_weight = claim.weight * spread;
+  const double fraction = allocation_.ComputeEntitlement(claim, time_weight);
+  flow.entitled_fraction = fraction / (1 + fraction * arrived_time_weight_ / time_weight);
+  const double cost_per_s = share.weight * flow.entitled_fraction / time_weight;
   tags_.SetEntitlement(flow,
                        {.share = share,
                         .cost_per_s = cost_per_s,
                         .floor_cost_per_s = ComputeFloorCostPerSecond(flow, share.weight, cost_per_s),
                         .bytes_per_cost = flow.average.cost > 1 ? flow.average.bytes / flow.average.cost : 1,
-                        .request_cost = flow.request_cost},
+                        .request_cost = flow.request_cost,
+                        .disk_phase = flow.disk_phase},
                        now);
 }
 
@@ -164,6 +172,7 @@ void FairQueue::UpdateAllocation(TimePoint now) {
   excess_wait_s_ += (1 - ComputeDecay(closed_round_time_, kAverageTime)) * (excess_wait_s - excess_wait_s_);
   typical_multiplier_ = weighted_multiplier / client_seconds;
   allocation_ = MaxMinAllocation(std::move(claims));
+  arrived_time_weight_ = 0;
   if (needs_rebase) {
     for (auto& [job, flow] : flows_) tags_.RebaseJob(flow);
     tags_.FinishRebase();
@@ -199,6 +208,7 @@ void FairQueue::SetClusterUsage(const UsageList& usage, uint32_t cluster_disk_co
     if (IsLocal(flow)) continue;
     const double cost = entry.cost_per_s * ConvertToSeconds(closed_round_time_);
     const double confirmed_cost = flow.estimator.ApplyCounters(cost, entry.disk_count);
+    if (cost > 0) flow.disk_phase = ConvertToFraction(executor_.GenerateRandom());
     flow.cluster_cost = flow.cluster_cost * decay + entry.cost_per_s;
     flow.cluster_wait_cost = flow.cluster_wait_cost * decay + entry.wait_cost_per_s;
     tags_.ForgiveDebt(flow, flow.GetMeanWaitSeconds(), now);

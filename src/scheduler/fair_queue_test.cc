@@ -80,6 +80,16 @@ TEST_F(FairQueueTest, LightJobGetsItsShareWhileTheDominantWritersQueueIsShort) {
   EXPECT_LT(light_counts[true], 200);
 }
 
+TEST_F(FairQueueTest, DiskWaitsForTheDominantJobForAtMostTwoSeekTimes) {
+  weights_.SetTable({.jobs = {{.name = "first", .weight = 9}}});
+  queue_.SetDiskCosts(
+      {.streaming_bytes_per_s = kSliceSize / ConvertToSeconds(kSliceTime), .seek_time = 100us});
+  ServeSlices({kFirst, kSecond}, 1000);
+  for (int slice = 0; slice < 50; ++slice) queue_.Charge(kSecond, kWriteSlice);
+  queue_.SetBacklog(kFirst, std::nullopt);
+  EXPECT_EQ(queue_.PickNext().retry_time, executor_.GetTime() + 200us);
+}
+
 TEST_F(FairQueueTest, SeekBoundReadCostsItsDiscountedTime) {
   EXPECT_NEAR(queue_.Charge(kFirst, {false, 4 * kKiB, 4ms}), kSliceSize / 2.0, 1);
   EXPECT_EQ(queue_.Charge(kSecond, {false, kSliceSize, 6ms}), kSliceSize);
@@ -216,12 +226,27 @@ TEST_F(AdmissionTest, MemoryIsBoundedAndAJobWithCreditFindsRoom) {
   EXPECT_LT(admitted_bytes, 16 * kMiB);
 }
 
+TEST_F(AdmissionTest, JobsThatStartInOneRoundDivideTheDisk) {
+  const auto get_drain_rate = [&](JobId job) {
+    return queue_.ComputeAllowance({.job = job}, /*is_write=*/true, kSliceSize, /*wait_seconds=*/1)
+        .bytes_per_s;
+  };
+  const double first_rate = get_drain_rate({1});
+  for (uint64_t job = 2; job < 100; ++job) get_drain_rate({job});
+  EXPECT_NEAR(first_rate / get_drain_rate({100}), 100, 1);
+}
+
+TEST(MaxMinAllocationTest, AnotherWeightReplacesTheClaims) {
+  const MaxMinAllocation allocation({{1, 1}, {1, 1}, {1, 1}});
+  EXPECT_NEAR(allocation.ComputeEntitlement({1, 1}, 2), 0.5, 1e-9);
+}
+
 TEST(MaxMinAllocationTest, EntitlementIncludesWhatOthersLeave) {
   const MaxMinAllocation allocation({{1, 0.1}, {1, 1}, {2, 1}});
-  EXPECT_NEAR(allocation.ComputeEntitlement({2, 1}), 0.6, 1e-9);
-  EXPECT_NEAR(allocation.ComputeEntitlement({1, 0.1}), 0.25, 1e-9);
-  EXPECT_NEAR(allocation.ComputeEntitlement({3, 0}), 0.45, 1e-9);
-  EXPECT_EQ(MaxMinAllocation().ComputeEntitlement({5, 0}), 1);
+  EXPECT_NEAR(allocation.ComputeEntitlement({2, 1}, 2), 0.6, 1e-9);
+  EXPECT_NEAR(allocation.ComputeEntitlement({1, 0.1}, 1), 0.25, 1e-9);
+  EXPECT_NEAR(allocation.ComputeEntitlement({3, 0}, 3), 0.45, 1e-9);
+  EXPECT_EQ(MaxMinAllocation().ComputeEntitlement({5, 0}, 5), 1);
 }
 
 }  // namespace

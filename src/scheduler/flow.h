@@ -51,6 +51,7 @@ struct Flow : JobTags {
   double queued_seconds = 0;  // The disk time of both.
   double seek_cost = 0;       // Charged for the latest seek beyond the bytes that have been read since.
   bool is_reading = false;
+  double disk_phase = 0;  // See Entitlement.
 
   double round_wait_cost = 0;  // See JobUsage::wait_cost_per_s.
   // Decaying sums of the counters.

@@ -18,19 +18,20 @@ MaxMinAllocation::MaxMinAllocation(std::vector<TimeClaim> claims) : intervals_(c
   }
 }
 
-double MaxMinAllocation::ComputeEntitlement(const TimeClaim& claim) const {
+double MaxMinAllocation::ComputeEntitlement(const TimeClaim& claim, double weight) const {
   const auto end = std::ranges::partition_point(intervals_, [&](const Interval& interval) {
-    const double extra = std::max(0.0, claim.weight * interval.level - claim.demand);
+    const double extra = weight * interval.level - std::min(claim.demand, claim.weight * interval.level);
     return interval.satisfied_demand + interval.level * interval.open_weight + extra < 1;
   });
   const bool is_last = end == intervals_.end();
   double satisfied_demand = is_last ? total_demand_ : end->satisfied_demand;
-  double open_weight = is_last ? 0 : end->open_weight;
+  double other_weight = is_last ? 0 : end->open_weight;
   if (is_last || claim.demand / claim.weight < end->level) {
     satisfied_demand -= claim.demand;
-    open_weight += claim.weight;
+  } else {
+    other_weight = std::max(0.0, other_weight - claim.weight);
   }
-  return std::clamp((1 - satisfied_demand) * claim.weight / open_weight, 1e-9, 1.0);
+  return std::clamp((1 - satisfied_demand) * weight / (other_weight + weight), 1e-9, 1.0);
 }
 
 }  // namespace fairfs

@@ -14,9 +14,9 @@ class MaxMinAllocation {
  public:
   explicit MaxMinAllocation(std::vector<TimeClaim> claims = {});
 
-  // Returns the fraction that the owner of `claim` would get if it became backlogged. `claim` is one of the
-  // constructor's, or has no demand.
-  double ComputeEntitlement(const TimeClaim& claim) const;
+  // Returns the fraction that the owner of `claim` would get if it became backlogged with `weight`. `claim`
+  // is one of the constructor's, or has no demand.
+  double ComputeEntitlement(const TimeClaim& claim, double weight) const;
 
  private:
   // Up to `level` time per weight, the claims take `satisfied_demand + level * open_weight` in all.

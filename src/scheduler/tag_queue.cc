@@ -12,18 +12,24 @@ namespace {
 constexpr double kAgingFactor = 0.5;
 // A job that returns from idleness has half of this.
 constexpr double kMaxCreditSeconds = 0.6;
-// A job may also be this many requests in debt, however long its share takes to repay them.
+// Disks that learn of each other's service too late may serve this many of a job's requests together.
 constexpr double kBurstRequestCount = 2;
-// A share that rises by more than this factor in one round does not rescale a debt. The factor exceeds the
-// noise of the share's estimate, because a threshold within the noise would steadily forgive debt.
-constexpr double kMaxDebtScaleGrowth = 2;
+// A request that takes longer at its job's share counts as this long. With the mean offset of half as much,
+// the job then gets one request in each 10 s window of the promised share.
+constexpr double kMaxPacingSeconds = 10 / 1.5;
+// A debt keeps its cost when the share changes, but gets longer by at most this factor in a round. The factor
+// exceeds the noise of the share's estimate, which would otherwise steadily forgive debt.
+constexpr double kMaxDebtGrowth = 1.25;
 // A job may exceed its share on a disk by this fraction while its debt there is larger than on its other
 // disks.
 constexpr double kForgivenFraction = 0.15;
 // Service that a job receives after a request's admission can put off that request until it has waited this
-// long.
-constexpr double kMaxPutOffSeconds = 1.15;
+// long. The admitted work may then still be ahead of it, and may have been underestimated by a quarter.
+constexpr double kMaxPutOffSeconds = 2 - 1.25 * kAdmittedSeconds;
 constexpr Duration kDeadlineWait = 1500ms;
+// Admission accepts no request of a job with this debt, except through its floor.
+constexpr double kMaxDebtSeconds = (1 + kAgingFactor) * kAdmittedSeconds +
+                                   kAgingFactor * ConvertToSeconds(kMaxClientAge) + kTagToleranceSeconds;
 // These keep the tags within the range and precision of their types.
 constexpr double kMaxRateStepSeconds = 3600;
 constexpr double kMaxVirtualSeconds = 1e6;
@@ -34,11 +40,22 @@ TimePoint AdvanceRateTag(TimePoint tag, double bytes, double bytes_per_s) {
 
 }  // namespace
 
-// Admission accepts no request of a job at this bound, except through its floor.
 double JobTags::GetMaxDebt() const {
-  const double seconds =
-      (1 + kAgingFactor) * kAdmittedSeconds + kAgingFactor * ConvertToSeconds(kMaxClientAge);
-  return std::max((seconds + kTagToleranceSeconds) * tag_per_s_, burst_debt_);
+  return kMaxDebtSeconds * tag_per_s_ +
+         std::min(kBurstRequestCount * GetPacingInterval(request_cost_), kMaxPacingSeconds * tag_per_s_);
+}
+
+double JobTags::GetPacingInterval(double request_cost) const {
+  return std::clamp(request_cost / share_.weight - kTagToleranceSeconds * tag_per_s_, 0.0,
+                    kMaxPacingSeconds * tag_per_s_);
+}
+
+// Without the job's phase, jobs that start together would get their requests in waves. Without the disk's,
+// each disk would admit a request before the counters tell it of the others.
+double JobTags::GetAdmissionOffset(double request_cost, double disk_phase) const {
+  const double interval = GetPacingInterval(request_cost);
+  return ConvertToFraction(MixBits(job_.value)) * interval +
+         disk_phase * kBurstRequestCount * std::min(interval, kMaxDebtSeconds * tag_per_s_);
 }
 
 double TagQueue::GetAgedTag(const JobTags& job, TimePoint now) const {
@@ -75,7 +92,10 @@ void TagQueue::IndexJob(JobTags& job, TimePoint now) {
     job.indexed_reservation_time_ = AdvanceRateTag(job.reservation_tag_, estimated_bytes, rate);
     by_reservation_[{*job.indexed_reservation_time_, job.job_}] = &job;
   }
-  job.indexed_key_ = GetAgedTag(job, aging_time_);
+  // Credits are compared in seconds. Otherwise a job that could use much more would always precede small
+  // reads.
+  const double lead = GetAgedTag(job, aging_time_) - round_virtual_time_;
+  job.indexed_key_ = lead < 0 ? lead / job.tag_per_s_ : lead;
   by_tag_[{*job.indexed_key_, job.job_}] = &job;
   if (job.head_->ordering_key) by_ordering_key_[{*job.head_->ordering_key, job.job_}] = &job;
   // Without a round's worth of credit, a backlog of small requests is served in batches.
@@ -90,33 +110,31 @@ void TagQueue::SetEntitlement(JobTags& job, const Entitlement& entitlement, Time
   if (share.limit_bytes_per_s != job.share_.limit_bytes_per_s) job.limit_tag_ = std::min(job.limit_tag_, now);
   const double tag_per_s = entitlement.cost_per_s / share.weight;
   const double floor_multiplier = entitlement.cost_per_s / entitlement.floor_cost_per_s;
-  // Credit and debt keep their length in seconds. A debt from a time of plenty would otherwise last for long.
-  // But after a sharp rise a debt keeps its cost until `debt_scale_` reaches the share. Each disk's estimate
-  // drops and overshoots when jobs start, and would multiply the debt by a different factor on each disk.
   if (job.tag_per_s_ > 0) {
-    const double max_debt_scale = kMaxDebtScaleGrowth * job.debt_scale_;
-    const bool is_sharp_rise = tag_per_s > max_debt_scale || job.debt_scale_ < job.tag_per_s_;
-    const double debt_factor = std::min(tag_per_s / job.debt_scale_, is_sharp_rise ? 1 : kMaxDebtScaleGrowth);
-    job.debt_scale_ = std::min(tag_per_s, max_debt_scale);
+    // Credit keeps its length in seconds. A debt from a time of plenty must not last for long.
+    const double ratio = tag_per_s / job.tag_per_s_;
     const auto rescale = [&](double tag) {
-      const double factor = tag > virtual_time_ ? debt_factor : tag_per_s / job.tag_per_s_;
+      const double factor = tag > virtual_time_ ? std::min(1.0, kMaxDebtGrowth * ratio) : ratio;
       return virtual_time_ + (tag - virtual_time_) * factor;
     };
     job.weight_tag_ = rescale(job.GetWeightTag()) - job.estimated_cost_ / share.weight;
     job.floor_tag_ = virtual_time_ + (rescale(job.floor_tag_) - virtual_time_) *
                                          std::min(1.0, floor_multiplier / job.floor_multiplier_);
   } else {
-    job.debt_scale_ = tag_per_s;
+    job.weight_tag_ = virtual_time_ - kMaxCreditSeconds * tag_per_s;
+    job.floor_tag_ = virtual_time_;
   }
   job.share_ = share;
   job.tag_per_s_ = tag_per_s;
   job.floor_multiplier_ = floor_multiplier;
   job.bytes_per_cost_ = entitlement.bytes_per_cost;
-  job.burst_debt_ = kBurstRequestCount * entitlement.request_cost / share.weight;
+  job.request_cost_ = entitlement.request_cost;
+  job.disk_phase_ = entitlement.disk_phase;
 
-  job.weight_tag_ = std::clamp(job.weight_tag_, virtual_time_ - kMaxCreditSeconds * tag_per_s,
-                               virtual_time_ + job.GetMaxDebt());
-  job.floor_tag_ = std::max(job.floor_tag_, virtual_time_);
+  const double max_credit =
+      kMaxCreditSeconds * tag_per_s + job.GetAdmissionOffset(job.request_cost_, /*disk_phase=*/1);
+  job.weight_tag_ = std::clamp(job.weight_tag_, virtual_time_ - max_credit, virtual_time_ + job.GetMaxDebt());
+  job.floor_tag_ = std::max(job.floor_tag_, virtual_time_ - job.GetFloorOffset(job.request_cost_));
   const Duration slack = ConvertFromSeconds(kMaxCreditSeconds);
   job.limit_tag_ = std::max(job.limit_tag_, now - slack / 2);
   job.reservation_tag_ = std::clamp(job.reservation_tag_, now - slack / 2, now + 2 * slack);
@@ -152,8 +170,9 @@ void TagQueue::UpdateService(JobTags& job, double confirmed_cost, double estimat
 
 void TagQueue::ForgiveDebt(JobTags& job, double mean_wait_seconds, TimePoint now) {
   UnindexJob(job);
+  const double burst_debt = kBurstRequestCount * job.request_cost_ / job.share_.weight;
   const double excess_seconds =
-      (job.weight_tag_ - virtual_time_ - job.burst_debt_) / job.tag_per_s_ - kAgingFactor * mean_wait_seconds;
+      (job.weight_tag_ - virtual_time_ - burst_debt) / job.tag_per_s_ - kAgingFactor * mean_wait_seconds;
   job.weight_tag_ -= kForgivenFraction * std::clamp(excess_seconds / kTagToleranceSeconds, 0.0, 1.0) *
                      ConvertToSeconds(kRoundTime) * job.tag_per_s_;
   IndexJob(job, now);
@@ -163,7 +182,9 @@ void TagQueue::AdvanceFloor(JobTags& job, double local_cost, TimePoint now) {
   UnindexJob(job);
   // Service above the floor is not held against it later.
   const double step = local_cost * job.floor_multiplier_ / job.share_.weight;
-  job.floor_tag_ = std::min(job.floor_tag_ + step, virtual_time_ + std::max(step, job.GetMaxDebt()));
+  job.floor_tag_ =
+      std::min(job.floor_tag_ + step,
+               virtual_time_ + std::max(step - job.GetFloorOffset(job.request_cost_), job.GetMaxDebt()));
   IndexJob(job, now);
 }
 
@@ -229,9 +250,11 @@ Allowance TagQueue::ComputeAllowance(const JobTags& job, const AllowanceQuery& q
     const TimePoint time = AdvanceRateTag(tag, job.estimated_cost_ * job.bytes_per_cost_, bytes_per_s);
     return Allowance{(query.wait_seconds - ConvertToSeconds(time - now)) * cost_per_s, cost_per_s};
   };
-  Allowance allowance = compute_tag_allowance(job.GetWeightTag(), query.multiplier);
-  if (const Allowance floor = compute_tag_allowance(job.floor_tag_, job.floor_multiplier_); floor.cost >= 0)
-    allowance = std::ranges::max(allowance, floor, {}, &Allowance::cost);
+  Allowance allowance = compute_tag_allowance(
+      job.GetWeightTag() + job.GetAdmissionOffset(query.request_cost, job.disk_phase_), query.multiplier);
+  const Allowance floor =
+      compute_tag_allowance(job.floor_tag_ + job.GetFloorOffset(query.request_cost), job.floor_multiplier_);
+  if (floor.cost >= 0) allowance = std::ranges::max(allowance, floor, {}, &Allowance::cost);
   if (const double rate = job.share_.reservation_bytes_per_s; rate > 0)
     allowance =
         std::ranges::max(allowance, compute_rate_allowance(job.reservation_tag_, rate), {}, &Allowance::cost);

@@ -4,7 +4,6 @@
 #include <absl/container/btree_map.h>
 
 #include <algorithm>
-#include <limits>
 #include <optional>
 
 #include "scheduler/job_weights.h"
@@ -39,26 +38,36 @@ class JobTags {
   friend class TagQueue;
 
   double GetWeightTag() const { return weight_tag_ + estimated_cost_ / share_.weight; }
+  double GetFloorTag() const { return floor_tag_ + GetFloorOffset(request_cost_); }
+  // The rest return differences of tags.
   double GetMaxDebt() const;
+  // Returns what a request adds to the tag beyond the tolerance. It is zero unless the job is owed only a few
+  // requests in a second.
+  double GetPacingInterval(double request_cost) const;
+  // Returns the credit that such a job needs for its next request on this disk.
+  double GetAdmissionOffset(double request_cost, double disk_phase) const;
+  double GetFloorOffset(double request_cost) const {
+    return GetPacingInterval(request_cost) * floor_multiplier_;
+  }
 
   const JobId job_;
   JobShare share_;
   double tag_per_s_ = 0;
-  double debt_scale_ = 0;  // Follows `tag_per_s_` down at once, and up by a bounded factor in each round.
-  double floor_multiplier_ =
-      1;  // The cluster-wide cost for each unit of cost here, as the floor tag counts it.
+  // The cluster-wide cost for each unit of cost here, as the floor tag counts it.
+  double floor_multiplier_ = 1;
   double bytes_per_cost_ = 1;
-  double burst_debt_ = 0;  // What a few requests add to the tag.
+  double request_cost_ = 0;
+  double disk_phase_ = 0;
   std::optional<QueueHead> head_;
 
   // These three cover the confirmed service. Bounds apply only to them, so that withdrawing an estimate
   // takes back exactly what it added.
-  double weight_tag_ = std::numeric_limits<double>::lowest();
+  double weight_tag_ = 0;
   TimePoint reservation_tag_;
   TimePoint limit_tag_;
   double estimated_cost_ = 0;
   // Advances only by service on this disk, and replaces the weight tag while it is lower.
-  double floor_tag_ = std::numeric_limits<double>::lowest();
+  double floor_tag_ = 0;
 
   // The keys under which the job is in the queue's indexes.
   std::optional<double> indexed_key_;
@@ -73,6 +82,8 @@ struct Entitlement {
   double floor_cost_per_s = 1;  // The rate on this disk that the job gets whatever it gets elsewhere.
   double bytes_per_cost = 1;
   double request_cost = 0;  // Of a typical request.
+  // Random in [0, 1). Of a job's disks, the one with the lowest value admits its next large request.
+  double disk_phase = 0;
 };
 
 enum class TurnReason : uint8_t {
@@ -108,7 +119,10 @@ struct Allowance {
 class TagQueue {
  public:
   // Must be followed by SetEntitlement for each job that has a head.
-  void StartRound(TimePoint now) { aging_time_ = now; }
+  void StartRound(TimePoint now) {
+    aging_time_ = now;
+    round_virtual_time_ = virtual_time_;
+  }
   // Call for each active job in each round, and before a job's first use. Applies the bounds on credit and
   // debt.
   void SetEntitlement(JobTags& job, const Entitlement& entitlement, TimePoint now);
@@ -151,13 +165,15 @@ class TagQueue {
   template <typename Key>
   using Index = absl::btree_map<std::pair<Key, JobId>, JobTags*>;
 
-  static double GetTag(const JobTags& job) { return std::min(job.GetWeightTag(), job.floor_tag_); }
+  static double GetTag(const JobTags& job) { return std::min(job.GetWeightTag(), job.GetFloorTag()); }
   double GetAgedTag(const JobTags& job, TimePoint now) const;
   void IndexJob(JobTags& job, TimePoint now);
   void UnindexJob(JobTags& job);
 
   double virtual_time_ = 0;  // The lowest aged tag at the start of a turn. It never decreases.
-  TimePoint aging_time_;     // The keys of `by_tag_` are the aged tags at about this time.
+  // The keys of `by_tag_` follow the aged tags at about `aging_time_`, less the virtual time of that moment.
+  TimePoint aging_time_;
+  double round_virtual_time_ = 0;
   Index<double> by_tag_;
   Index<TimePoint> by_reservation_;
   Index<TimePoint> by_limit_;  // The jobs at their limit, which are only in this and in `by_arrival_`.

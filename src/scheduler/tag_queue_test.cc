@@ -47,6 +47,17 @@ TEST_F(TagQueueTest, ServesTheLowestTagUnlessAnotherJobHasWaitedLonger) {
   EXPECT_EQ(queue_.ChooseJob(now_).reason, TurnReason::kTag);
 }
 
+TEST_F(TagQueueTest, JobsWithFullCreditAreServedInArrivalOrderWhateverTheirShares) {
+  JobTags& older = jobs_.emplace_back(JobId{1});
+  JobTags& larger = jobs_.emplace_back(JobId{2});
+  queue_.StartRound(now_);
+  SetShare(older, {}, kShareCostPerSecond);
+  SetShare(larger, {}, 3 * kShareCostPerSecond);
+  queue_.SetHead(older, QueueHead{now_ - 10ms}, now_);
+  queue_.SetHead(larger, QueueHead{now_}, now_);
+  EXPECT_EQ(queue_.ChooseJob(now_).job, &older);
+}
+
 TEST_F(TagQueueTest, WithdrawingAnEstimateRestoresTheTag) {
   JobTags& job = AddJob();
   const double allowed_seconds = GetAllowedSeconds(job);
@@ -57,24 +68,23 @@ TEST_F(TagQueueTest, WithdrawingAnEstimateRestoresTheTag) {
   EXPECT_NEAR(GetAllowedSeconds(job), allowed_seconds, 1e-3);
 }
 
-TEST_F(TagQueueTest, DebtIsAtMostThreeSecondsAndStaysThatLongWhenTheShareChanges) {
+TEST_F(TagQueueTest, DebtIsAtMostThreeSecondsAndGetsOnlyAQuarterLongerWhenTheShareFalls) {
   JobTags& job = AddJob();
   Serve(job, 0.5);
   const double allowed_seconds = GetAllowedSeconds(job);
   SetShare(job, {}, kShareCostPerSecond / 100);
-  EXPECT_NEAR(GetAllowedSeconds(job), allowed_seconds, 1e-3);
+  EXPECT_NEAR(GetAllowedSeconds(job), allowed_seconds - 0.5 / 4, 5e-3);
   Serve(job, 1000);
-  SetShare(job, {}, kShareCostPerSecond);
+  SetShare(job, {}, kShareCostPerSecond / 100);
   EXPECT_LT(GetAllowedSeconds(job), 0);
   EXPECT_GT(GetAllowedSeconds(job), -2);
 }
 
-TEST_F(TagQueueTest, DebtKeepsItsCostWhenTheShareDropsAndOvershoots) {
+TEST_F(TagQueueTest, DebtKeepsItsCostWhenTheShareRises) {
   JobTags& steady_job = AddJob();
   JobTags& job = AddJob();
   SetShare(job, {}, kShareCostPerSecond / 7);
   Serve(job, 0.2);
-  SetShare(job, {}, kShareCostPerSecond * 4);
   for (int round = 0; round < 20; ++round) SetShare(job, {}, kShareCostPerSecond);
   Serve(steady_job, 0.2);
   EXPECT_NEAR(GetAllowedSeconds(job), GetAllowedSeconds(steady_job), 0.02);

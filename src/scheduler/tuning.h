@@ -24,4 +24,7 @@ inline double ComputeDecay(Duration elapsed, Duration time_constant) {
   return std::exp(-ConvertToSeconds(elapsed) / ConvertToSeconds(time_constant));
 }
 
+// Maps uniform random bits to [0, 1).
+inline double ConvertToFraction(uint64_t bits) { return std::ldexp(static_cast<double>(bits >> 11), -53); }
+
 }  // namespace fairfs

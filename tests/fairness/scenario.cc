@@ -138,6 +138,11 @@ Scenario GenerateMix(uint64_t seed, const MixLimits& limits) {
   Scenario scenario{.seed = seed, .has_late_timers = true};
   const uint32_t disk_count = std::lround(draw_log_uniform(limits.min_disk_count, limits.max_disk_count));
   scenario.disks.assign(disk_count, kDiskProfiles[random() % std::size(kDiskProfiles)]);
+  if (limits.disk_bytes_per_s != 0) {
+    for (DiskModel& disk : scenario.disks) disk.bandwidth_bytes_per_s = limits.disk_bytes_per_s;
+    scenario.cache_bytes =
+        scenario.cache_bytes * limits.disk_bytes_per_s / kReferenceDisk.bandwidth_bytes_per_s;
+  }
   const double max_weight = std::pow(10, random() % 4);
   const size_t job_count = std::lround(draw_log_uniform(2, limits.max_job_count));
   for (size_t index = 0; index < job_count; ++index) {

@@ -7,6 +7,7 @@
 #include "disk/modelled_device.h"
 #include "protocol/scheduling_messages.h"
 #include "scheduler/scheduler_options.h"
+#include "storage_server/engine_options.h"
 
 namespace fairfs {
 
@@ -50,6 +51,7 @@ struct Scenario {
   SchedulerOptions options;
   bool is_placement_load_aware = true;
   bool has_late_timers = false;
+  uint64_t cache_bytes = DiskEngineOptions().cache_bytes;  // Of each disk.
   std::vector<DiskModel> disks;
   std::vector<JobSpec> jobs;
   std::vector<AccountSettings> accounts;
@@ -66,6 +68,8 @@ struct MixLimits {
   uint32_t max_disk_count = 64;
   uint32_t max_job_count = 1000;
   uint32_t min_disk_count = 4;
+  // If not 0, replaces the disks' bandwidth. A simulation's time and memory are proportional to its bytes.
+  uint64_t disk_bytes_per_s = 0;
 };
 
 // Returns backlogged readers and writers with random weights, widths and request sizes, on random disks.

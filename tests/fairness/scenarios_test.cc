@@ -305,6 +305,28 @@ TEST(FairnessTest, AdmittedWaitHoldsWhenHundredsOfJobsStartAtOnce) {
   EXPECT_LT(simulation.GetMaxQueueTime(), 2s);
 }
 
+// Each light job is owed three requests in 10 s, and has eight in flight on all disks.
+TEST(FairnessTest, JobsThatAreOwedFewRequestsGetNeitherMoreNorLess) {
+  constexpr size_t kLightJobCount = 120;
+  constexpr double kLightRate = 0.3 * 256 * kKiB;
+  Scenario scenario =
+      MakeScenario(8, {MakeWriter("heavy", 4 * kDiskRate / kLightRate - kLightJobCount, 256)});
+  for (size_t index = 0; index < kLightJobCount; ++index) {
+    JobSpec& job = scenario.jobs.emplace_back(MakeWriter(fmt::format("light-{}", index), 1, 8));
+    if (index % 3 == 0) job.pattern = AccessPattern::kStreamRead;
+  }
+  Simulation simulation(scenario);
+  simulation.RunFor(16s);
+  double read_rate = 0;
+  double write_rate = 0;
+  for (size_t index = 1; index <= kLightJobCount; ++index)
+    (scenario.jobs[index].IsWriter() ? write_rate : read_rate) += simulation.GetRate(index, 6s, 16s);
+  const double rate_per_weight = simulation.GetRate(0, 6s, 16s) / scenario.jobs[0].settings.weight;
+  EXPECT_NEAR(read_rate / (kLightJobCount / 3.0) / rate_per_weight, 1, 0.15);
+  EXPECT_NEAR(write_rate / (kLightJobCount * 2 / 3.0) / rate_per_weight, 1, 0.15);
+  EXPECT_LT(simulation.GetMaxQueueTime(), 2s);
+}
+
 // The heavy job uses only disks 1 and 2, so many writes of the light one have one idle and one contended
 // disk.
 TEST(FairnessTest, BothDisksOfAWriteMustAdmitIt) {

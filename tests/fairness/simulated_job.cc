@@ -85,7 +85,8 @@ void SimulatedJob::PrepareInput(uint64_t size) {
   for (size_t index = 0; index < fractions.size(); ++index) {
     inputs_.push_back({.size = AlignUp(static_cast<uint64_t>(size * fractions[index]) + 1, kInputWriteSize)});
     const uint32_t queue_depth = kInputQueueDepthPerDisk * spec_.GetFileDisks(index).second;
-    preparing_count_ += queue_depth;
+    inputs_.back().active_slot_count = queue_depth;
+    ++preparing_count_;
     client.Open(BuildOpenRequest(index), 0, {},
                 [this, index, queue_depth](Result<std::shared_ptr<FileHandle>> handle) {
                   for (uint32_t slot = 0; slot < queue_depth; ++slot) WriteInput(handle.value(), index);
@@ -96,8 +97,13 @@ void SimulatedJob::PrepareInput(uint64_t size) {
 void SimulatedJob::WriteInput(const std::shared_ptr<FileHandle>& handle, size_t file_index) {
   InputFile& file = inputs_[file_index];
   if (file.next_offset == file.size) {
-    --preparing_count_;
-    return;
+    if (--file.active_slot_count != 0) return;
+    // Until then the file's size is not settled, and a client repeats its first reads because they return
+    // zeros.
+    return handle->Close({}, [this, handle](const Result<void>& result) {
+      FAIRFS_CHECK(result);
+      --preparing_count_;
+    });
   }
   handle->Write(std::exchange(file.next_offset, file.next_offset + kInputWriteSize),
                 GetZeros(kInputWriteSize), {}, [this, handle, file_index](const Result<void>& result) {

@@ -46,6 +46,7 @@ class SimulatedJob {
   struct InputFile {
     uint64_t size = 0;
     uint64_t next_offset = 0;
+    uint32_t active_slot_count = 0;  // The chains of writes that still prepare the file.
   };
 
   ClientCore& AddClient();
@@ -64,8 +65,8 @@ class SimulatedJob {
   std::vector<InputFile> inputs_;
   std::vector<std::unique_ptr<Transport>> transports_;
   std::deque<Process> processes_;
-  uint64_t preparing_count_ = 0;
-  uint64_t run_index_ = 0;  // Increases when the job stops, which ends its ranks.
+  uint64_t preparing_count_ = 0;  // Of input files.
+  uint64_t run_index_ = 0;        // Increases when the job stops, which ends its ranks.
   uint64_t output_index_ = 0;
   TimePoint origin_;
   std::vector<uint64_t> binned_bytes_;

@@ -11,9 +11,14 @@ constexpr uint64_t kDiskSize = 256 * kGiB;
 constexpr Duration kRegistrationTime = 10s;
 constexpr Duration kShareWindow = 10s;
 constexpr double kMinJudgedRequestCount = 50;
-// An input file must not be read from the caches. So it is either too large for them, or lasts this long.
-constexpr uint64_t kMaxInputBytesPerDisk = 128 * kMiB;
+// An input file must not be read from the caches. So it is either twice their size, or lasts this long.
 constexpr double kInputSeconds = 15;
+
+DiskOptions BuildScenarioDiskOptions(const Scenario& scenario) {
+  DiskOptions options{.scheduler = scenario.options};
+  options.engine.cache_bytes = scenario.cache_bytes;
+  return options;
+}
 
 // Returns the sets of jobs whose rates are judged together.
 std::vector<std::vector<size_t>> GroupJobs(const std::vector<JobSpec>& jobs,
@@ -54,7 +59,7 @@ Simulation::Simulation(Scenario scenario)
       executor_(scenario_.seed),
       cluster_(executor_, executor_,
                {.has_late_timers = scenario_.has_late_timers,
-                .disk = {.scheduler = scenario_.options},
+                .disk = BuildScenarioDiskOptions(scenario_),
                 .is_placement_load_aware = scenario_.is_placement_load_aware}) {
   spdlog::set_level(spdlog::level::err);
   for (const DiskModel& model : scenario_.disks) cluster_.AddServer(1, 1, kDiskSize, model);
@@ -84,7 +89,7 @@ void Simulation::PrepareInputs() {
     const JobSpec& spec = scenario_.jobs[index];
     if (spec.IsWriter()) continue;
     const uint64_t size = rates[index] * kInputSeconds + 2 * spec.process_count * spec.request_size;
-    jobs_[index].PrepareInput(std::min(size, kMaxInputBytesPerDisk * spec.disk_count));
+    jobs_[index].PrepareInput(std::min(size, 2 * scenario_.cache_bytes * spec.disk_count));
     FAIRFS_CHECK(executor_.RunUntil([&] { return jobs_[index].IsIdle(); }, 1h));
   }
 }

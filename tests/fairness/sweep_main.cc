@@ -63,6 +63,9 @@ int main(int argc, char** argv) {
   app.add_option("--min-disks", limits.min_disk_count)->check(CLI::Range(2, 10000));
   app.add_option("--max-disks", limits.max_disk_count)->check(CLI::Range(2, 10000));
   app.add_option("--max-jobs", limits.max_job_count)->check(CLI::Range(2, 10000));
+  app.add_option("--disk-rate", limits.disk_bytes_per_s,
+                 "Replaces the disks' bandwidth, and scales their caches")
+      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false));
   app.add_flag("--per-server", is_per_server);
   app.add_flag("!--no-notes", options.is_notes_enabled);
   app.add_flag("!--no-counters", options.is_counters_enabled);
