@@ -11,7 +11,8 @@ namespace fairfs {
 // much to an overload. Performs no I/O.
 class HedgingPolicy {
  public:
-  static constexpr Duration kMaxDelay = 1s;
+  // A healthy disk answers every read within this time.
+  static constexpr Duration kMaxDelay = 2s;
 
   HedgingPolicy(Duration min_delay, Duration initial_delay)
       : min_delay_(min_delay), mean_latency_(initial_delay / kLatencyMultiple) {}
@@ -22,15 +23,19 @@ class HedgingPolicy {
     budget_ = std::min(budget_ + kMaxHedgedFraction, kMaxBudget);
   }
 
-  // Returns true, and counts an extra read, if one is due after `wait_time`.
-  bool TryHedge(Duration wait_time) {
-    if (wait_time >= kMaxDelay) return true;
+  // Returns true, and counts an extra read, if one is due after `wait_time`. A read that has waited in the
+  // client for `client_wait` is probably waiting for its job's share, which an extra read would consume.
+  bool TryHedge(Duration wait_time, Duration client_wait) {
+    if (client_wait >= kMinThrottledWait) return wait_time >= kMaxDelay;
+    if (wait_time >= std::max(kUnbudgetedDelay, GetDelay())) return true;
     if (wait_time < GetDelay() || budget_ < 1) return false;
     --budget_;
     return true;
   }
 
  private:
+  static constexpr Duration kUnbudgetedDelay = 1s;
+  static constexpr Duration kMinThrottledWait = 100ms;
   static constexpr int kLatencyMultiple = 4;
   static constexpr double kMaxHedgedFraction = 0.05;
   static constexpr double kMaxBudget = 32;

@@ -377,7 +377,8 @@ void StorageClient::HedgeIfLate(PendingRequest& pending, TimePoint now) {
   }
   // While a disk answers other requests, a read may be waiting for its job's share, as it would on the other.
   const Duration silence = now - std::max(pending.send_time, selector_.GetReplyTime(disk));
-  if (!(IsSmallRead(pending.request) ? small_read_hedging_ : bulk_read_hedging_).TryHedge(silence)) return;
+  HedgingPolicy& policy = IsSmallRead(pending.request) ? small_read_hedging_ : bulk_read_hedging_;
+  if (!policy.TryHedge(silence, pending.request.tag.client_wait)) return;
   selector_.RecordFailure(disk, now);
   pending.avoided_disk = disk;
   ++pending.redirect_count;
