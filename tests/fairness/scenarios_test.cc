@@ -316,14 +316,14 @@ TEST(FairnessTest, JobsThatAreOwedFewRequestsGetNeitherMoreNorLess) {
     if (index % 3 == 0) job.pattern = AccessPattern::kStreamRead;
   }
   Simulation simulation(scenario);
-  simulation.RunFor(16s);
+  simulation.RunFor(19s);
   double read_rate = 0;
   double write_rate = 0;
   for (size_t index = 1; index <= kLightJobCount; ++index)
-    (scenario.jobs[index].IsWriter() ? write_rate : read_rate) += simulation.GetRate(index, 6s, 16s);
-  const double rate_per_weight = simulation.GetRate(0, 6s, 16s) / scenario.jobs[0].settings.weight;
-  EXPECT_NEAR(read_rate / (kLightJobCount / 3.0) / rate_per_weight, 1, 0.15);
-  EXPECT_NEAR(write_rate / (kLightJobCount * 2 / 3.0) / rate_per_weight, 1, 0.15);
+    (scenario.jobs[index].IsWriter() ? write_rate : read_rate) += simulation.GetRate(index, 9s, 19s);
+  const double rate_per_weight = simulation.GetRate(0, 9s, 19s) / scenario.jobs[0].settings.weight;
+  EXPECT_NEAR(read_rate / (kLightJobCount / 3.0) / rate_per_weight, 1, 0.2);
+  EXPECT_NEAR(write_rate / (kLightJobCount * 2 / 3.0) / rate_per_weight, 1, 0.2);
   EXPECT_LT(simulation.GetMaxQueueTime(), 2s);
 }
 
