@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "fairness/simulation.h"
 
 namespace fairfs {
@@ -35,14 +37,39 @@ Scenario MakePartitionedScenario() {
   return scenario;
 }
 
-// Checks both jobs of the partitioned scenario in each 2 s window from a second after `resume_time` on.
-void ExpectEqualSharesAfter(Simulation& simulation, Duration resume_time, double min_share = 0.8) {
-  simulation.RunFor(8s);
-  for (Duration begin = resume_time + 1s; begin <= resume_time + 6s; begin += Simulation::kBinTime) {
+// Returns the fraction of its share that a job of the partitioned scenario can get now. `repair_time` is the
+// repair's disk time at the previous call.
+double ComputeAvailableFraction(Simulation& simulation, Duration& repair_time) {
+  Duration total_time{};
+  size_t online_count = 0;
+  for (uint32_t index = 0; index < 4; ++index) {
+    const auto& disks = simulation.cluster().GetShard({index}).disks();
+    if (disks.empty() || disks.front()->engine() == nullptr) continue;
+    ++online_count;
+    total_time += simulation.GetEngine(index).GetJobCounters()[kRepairJob].device_time;
+  }
+  // The repair has weight 2, so it leaves a third to a job of weight 1.
+  return std::exchange(repair_time, total_time) < total_time ? 1.0 / 3 : online_count / 4.0;
+}
+
+// Checks both jobs of the partitioned scenario in each 2 s window that starts a second from now or later.
+void ExpectEqualShares(Simulation& simulation, Duration duration = 8s) {
+  constexpr size_t kBinsPerSecond = 1s / Simulation::kBinTime;
+  const Duration resume_time = simulation.GetElapsedTime();
+  std::vector<double> fractions;
+  for (Duration repair_time{}; simulation.GetElapsedTime() < resume_time + duration;) {
+    simulation.RunFor(Simulation::kBinTime);
+    fractions.push_back(ComputeAvailableFraction(simulation, repair_time));
+  }
+  for (size_t bin = kBinsPerSecond; bin + 2 * kBinsPerSecond <= fractions.size(); ++bin) {
+    const auto window = std::span(fractions).subspan(bin, 2 * kBinsPerSecond);
+    const double min_share = 0.8 * std::accumulate(window.begin(), window.end(), 0.0) / window.size();
+    const Duration begin = resume_time + bin * Simulation::kBinTime;
     for (size_t job = 0; job < 2; ++job) {
       const double share = simulation.GetRate(job, begin, begin + 2s) / kPartitionedShare;
       ASSERT_TRUE(share >= min_share && share <= 1.25)
-          << "job " << job << " has " << share << " at " << ConvertToSeconds(begin) << " s";
+          << "job " << job << " has " << share << " at " << ConvertToSeconds(begin) << " s; the minimum is "
+          << min_share;
     }
   }
 }
@@ -56,7 +83,7 @@ TEST(IdealRatesTest, NarrowWriterGetsItsDisksAndWideWriterTheRest) {
 
 TEST(FairnessTest, CountersEqualizePartitionedProcessesWhereBaselinesDoNot) {
   Simulation simulation(MakePartitionedScenario());
-  ExpectEqualSharesAfter(simulation, 0s);
+  ExpectEqualShares(simulation);
   for (const SchedulerOptions& options : {SchedulerOptions{.policy = SchedulingPolicy::kPerServer},
                                           SchedulerOptions{.is_counters_enabled = false}}) {
     Scenario scenario = MakePartitionedScenario();
@@ -76,9 +103,24 @@ TEST(FairnessTest, NotesAloneEqualizeStripedJobs) {
   EXPECT_NEAR(simulation.GetRate(0, 2s, 12s) / simulation.GetRate(1, 2s, 12s), 1, 0.2);
 }
 
-TEST(FairnessTest, SharesRecoverAfterServerRestarts) {
+// The notes of job 1 have the parameter's fault.
+class RecoveryTest : public testing::TestWithParam<NoteFault> {
+ protected:
+  static Scenario MakeFaultyScenario() {
+    Scenario scenario = MakePartitionedScenario();
+    scenario.jobs[1].note_fault = GetParam();
+    return scenario;
+  }
+};
+
+TEST_P(RecoveryTest, SharesHoldFromTheStart) {
+  Simulation simulation(MakeFaultyScenario());
+  ExpectEqualShares(simulation);
+}
+
+TEST_P(RecoveryTest, SharesRecoverAfterServerRestarts) {
   for (const uint32_t server_count : {1, 8}) {
-    Simulation simulation(MakePartitionedScenario());
+    Simulation simulation(MakeFaultyScenario());
     simulation.RunFor(3s);
     for (uint32_t index = 0; index < server_count; ++index) simulation.cluster().StopServer({index});
     simulation.RunFor(2s);
@@ -89,34 +131,29 @@ TEST(FairnessTest, SharesRecoverAfterServerRestarts) {
       ASSERT_LT(simulation.GetElapsedTime(), 15s);
     } while (simulation.GetRate(1, simulation.GetElapsedTime() - Simulation::kBinTime,
                                 simulation.GetElapsedTime()) == 0);
-    // A single server has missed writes. Their repair has weight 2, so it leaves a third to a job of
-    // weight 1.
-    if (server_count == 1) ExpectEqualSharesAfter(simulation, simulation.GetElapsedTime(), 1.0 / 3);
-    ExpectEqualSharesAfter(simulation, simulation.GetElapsedTime());
+    // A single server has missed writes, and returns later than the service resumes.
+    ExpectEqualShares(simulation, server_count == 1 ? 16s : 8s);
   }
 }
 
-TEST(FairnessTest, IdleJobBanksNoCredit) {
+TEST_P(RecoveryTest, IdleJobBanksNoCredit) {
   for (const Duration idle_time : {Duration(0s), Duration(3s), Duration(65s)}) {
     for (size_t job = 0; job < 2; ++job) {
-      Simulation simulation(MakePartitionedScenario());
+      // A long idle time is costly to simulate, and the job with faulty notes is the one that could gain.
+      if (GetParam() != NoteFault::kNone && (job == 0 || idle_time == 3s)) continue;
+      Simulation simulation(MakeFaultyScenario());
       simulation.RunFor(3s);
       simulation.StopJob(job);
       simulation.RunFor(idle_time);
       simulation.StartJob(job);
-      ExpectEqualSharesAfter(simulation, 3s + idle_time);
+      ExpectEqualShares(simulation);
     }
   }
 }
 
-TEST(FairnessTest, StaleAndFalseNotesDoNotChangeTheShares) {
-  for (const NoteFault fault : {NoteFault::kZero, NoteFault::kStale, NoteFault::kAbsurd}) {
-    Scenario scenario = MakePartitionedScenario();
-    scenario.jobs[1].note_fault = fault;
-    Simulation simulation(scenario);
-    ExpectEqualSharesAfter(simulation, 0s);
-  }
-}
+INSTANTIATE_TEST_SUITE_P(Notes, RecoveryTest,
+                         testing::Values(NoteFault::kNone, NoteFault::kZero, NoteFault::kStale,
+                                         NoteFault::kAbsurd));
 
 TEST(FairnessTest, AbsurdNotesWithoutCountersDoNotStarve) {
   Scenario scenario = MakeScenario(8, {MakeWriter("absurd", 1), MakeWriter("correct", 1)});
