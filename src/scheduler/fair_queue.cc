@@ -11,13 +11,8 @@ constexpr double kMinReadQuantumSeekCount = 4;
 // A quantum is the job's part of the disk's time, applied to this many seek times.
 constexpr double kQuantumSeekCount = 20;
 constexpr uint32_t kMinStripedFragmentCount = 4;
-// A preempting read costs the interrupted job the seek back, and about as much again because its replica on
-// another disk waits too. Placement that overloads such a disk slows a blocking writer on all disks.
-constexpr double kDisplacedSeekCount = 2;
 // A job that uses this much of a disk is dominant. See ComputePenaltySeconds.
 constexpr double kMinDominantFraction = 0.5;
-// The time in which a blocking job's next request arrives, and the length of a short queue.
-constexpr Duration kAnticipationTime = 8ms;
 // A job with little in flight may queue up to this multiple of its usual part on one disk.
 constexpr double kMaxPoolingFactor = 4;
 
@@ -47,9 +42,8 @@ double FairQueue::EstimateCost(bool is_write, double bytes, double request_count
 void FairQueue::RecordRequestSize(Flow& flow, bool is_write, uint64_t bytes) const {
   const double size = std::max<double>(bytes, 1);
   flow.request_cost = EstimateCost(is_write, size, 1);
-  // An isolated read takes a seek out, and a seek back to the log.
   flow.request_seconds =
-      size / costs_.streaming_bytes_per_s + (is_write ? 0 : 2 * ConvertToSeconds(costs_.seek_time));
+      size / costs_.streaming_bytes_per_s + (is_write ? 0 : ConvertToSeconds(costs_.GetDetourTime()));
 }
 
 void FairQueue::UpdateQueuedTime(Flow& flow) {
@@ -84,7 +78,8 @@ void FairQueue::RecordArrival(const RequestTag& tag, bool is_write, uint64_t byt
 double FairQueue::ComputePenaltySeconds(const Flow& flow, uint64_t write_bytes) const {
   if (flow.is_reading || flow.average.seconds < kMinDominantFraction) return 0;
   const double queue_seconds = static_cast<double>(write_bytes) / costs_.streaming_bytes_per_s;
-  return kTagToleranceSeconds * std::max(0.0, 1 - queue_seconds / ConvertToSeconds(kAnticipationTime));
+  const double detour_seconds = ConvertToSeconds(costs_.GetDetourTime());
+  return queue_seconds < detour_seconds ? kTagToleranceSeconds * (1 - queue_seconds / detour_seconds) : 0;
 }
 
 QueueHead FairQueue::BuildHead(Flow& flow, const Backlog& backlog) const {
@@ -128,8 +123,8 @@ void FairQueue::SetBacklog(JobId job, const std::optional<Backlog>& backlog) {
     flow.delayed_requests.clear();
     if (flow.average.seconds >= kMinDominantFraction) {
       anticipated_flow_ = &flow;
-      // Serving another job instead costs it a seek out and a seek back, so waiting any longer gains nothing.
-      anticipation_end_time_ = now + std::min(kAnticipationTime, 2 * costs_.seek_time);
+      // Serving another job instead costs it a detour, so waiting any longer gains nothing.
+      anticipation_end_time_ = now + costs_.GetDetourTime();
     }
   }
   tags_.SetHead(flow, head, now);
@@ -198,7 +193,9 @@ uint64_t FairQueue::Charge(JobId job, const Slice& slice) {
   if (preempting_flow_ != &flow) {
     if (turn_.flow == &flow) turn_.remaining_time -= ConvertFromSeconds(std::max(seconds, transfer_seconds));
   } else if (!slice.is_write && slice.device_time >= costs_.seek_time) {
-    flow.round.displaced_seconds += kDisplacedSeekCount * ConvertToSeconds(costs_.seek_time);
+    // The interrupted job loses the seek back, and about as much again because its replica on another disk
+    // waits too. Placement that overloads such a disk slows a blocking writer on all disks.
+    flow.round.displaced_seconds += ConvertToSeconds(costs_.GetDetourTime());
   }
   if (seconds <= 2 * transfer_seconds) streamed_seconds_ += seconds;
   if (slice.bytes == 0) return 0;

@@ -17,6 +17,9 @@ struct DiskCosts {
   double streaming_bytes_per_s = 200.0 * kMiB;
   Duration seek_time{};
   Duration slice_time = 2ms;
+
+  // Returns the time of a seek away from the log and back.
+  Duration GetDetourTime() const { return 2 * seek_time; }
 };
 
 // A job's work that the disk could start now.

@@ -9,7 +9,7 @@ namespace {
 
 // Credit and debt are in seconds of the job's share. Each second of a request's wait is worth this much
 // credit.
-constexpr double kAgingFactor = 0.5;
+constexpr double kAgingFactor = 1.0 / 3;
 // A job that returns from idleness has half of this.
 constexpr double kMaxCreditSeconds = 0.6;
 // Disks that learn of each other's service too late may serve this many of a job's requests together.

@@ -347,7 +347,8 @@ TEST(FairnessTest, JobsThatAreOwedFewRequestsGetNeitherMoreNorLess) {
   constexpr size_t kLightJobCount = 120;
   constexpr double kLightRate = 0.3 * 256 * kKiB;
   Scenario scenario =
-      MakeScenario(8, {MakeWriter("heavy", 4 * kDiskRate / kLightRate - kLightJobCount, 1024)});
+      MakeScenario(8, {MakeWriter("heavy", 4 * kDiskRate / kLightRate - kLightJobCount, 256)});
+  scenario.jobs[0].pattern = AccessPattern::kPinnedWrite;  // No disk is ever idle.
   for (size_t index = 0; index < kLightJobCount; ++index) {
     JobSpec& job = scenario.jobs.emplace_back(MakeWriter(fmt::format("light-{}", index), 1, 8));
     if (index % 3 == 0) job.pattern = AccessPattern::kStreamRead;
