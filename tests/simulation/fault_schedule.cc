@@ -74,6 +74,12 @@ FaultSchedule::FaultSchedule(SimulatedCluster& cluster) : cluster_(cluster), ran
   SaveImages();
 }
 
+void FaultSchedule::RestrictTo(FaultKind kind) {
+  FAIRFS_CHECK(static_cast<size_t>(kind) < kOverlappingKindCount);
+  weights_ = {};
+  weights_[static_cast<size_t>(kind)] = 1;
+}
+
 Result<void> FaultSchedule::RunRound() {
   RunUntil([] { return false; }, random_.DrawDuration(10ms, 1s));
   if (random_.DrawChance(0.3)) SaveImages();

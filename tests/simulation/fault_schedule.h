@@ -46,6 +46,9 @@ class FaultSchedule {
   // Enables a random subset of the kinds: a few kinds combine more often than all of them would.
   explicit FaultSchedule(SimulatedCluster& cluster);
 
+  // Disables all other kinds.
+  void RestrictTo(FaultKind kind);
+
   // Injects overlapping faults, possibly during the recovery from a lost copy, and ends them all.
   Result<void> RunRound();
 

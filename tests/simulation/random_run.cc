@@ -118,7 +118,8 @@ Result<void> RunPhases(SimulatedCluster& cluster, const OperationMix& mix, Opera
 
 }  // namespace
 
-RunReport RunSimulation(uint64_t seed, PlantedBug bug, bool has_move_pressure) {
+RunReport RunSimulation(uint64_t seed, PlantedBug bug, bool has_move_pressure,
+                        std::optional<FaultKind> only_fault) {
   Random random(MixBits(seed));
   OperationMix mix = DrawOperationMix(random);
   if (has_move_pressure) SpreadOperations(random, mix);
@@ -128,6 +129,7 @@ RunReport RunSimulation(uint64_t seed, PlantedBug bug, bool has_move_pressure) {
   const std::unique_ptr<SimulatedCluster> cluster = CreateCluster(seed, options, bug);
   if (has_move_pressure) ApplyMovePressure(*cluster);
   FaultSchedule faults(*cluster);
+  if (only_fault) faults.RestrictTo(*only_fault);
   Duration max_healthy_latency{};
   const Result<void> result = RunPhases(*cluster, mix, generator, faults, max_healthy_latency);
   RunReport report{.violations = cluster->ListViolations(),

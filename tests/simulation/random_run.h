@@ -16,7 +16,8 @@ struct RunReport {
   FaultCounts fault_counts{};
 };
 
-// See ApplyMovePressure for `has_move_pressure`.
-RunReport RunSimulation(uint64_t seed, PlantedBug bug = PlantedBug::kNone, bool has_move_pressure = false);
+// See ApplyMovePressure for `has_move_pressure`. `only_fault` must be a kind that may overlap.
+RunReport RunSimulation(uint64_t seed, PlantedBug bug = PlantedBug::kNone, bool has_move_pressure = false,
+                        std::optional<FaultKind> only_fault = {});
 
 }  // namespace fairfs

@@ -17,7 +17,6 @@ TEST_F(RandomRunTest, SeedDeterminesTheRun) {
   EXPECT_EQ(RunSimulation(1).digest, digest);
 }
 
-// Few random seeds detect kReadWithoutLease, so only its scripted test is quick enough.
 TEST_F(RandomRunTest, FindsPlantedBugs) {
   constexpr uint64_t kLastSeed = 300;
   for (const PlantedBug bug :
@@ -26,6 +25,18 @@ TEST_F(RandomRunTest, FindsPlantedBugs) {
     while (seed <= kLastSeed && RunSimulation(seed, bug).violations.empty()) ++seed;
     EXPECT_LE(seed, kLastSeed) << kPlantedBugNames.at(static_cast<size_t>(bug));
   }
+}
+
+// Only a partition exposes this bug, so 1 seed in 100 would find it among all kinds of faults.
+TEST_F(RandomRunTest, FindsReadWithoutLease) {
+  constexpr uint64_t kLastSeed = 300;
+  const auto has_violation = [](uint64_t seed, PlantedBug bug) {
+    return !RunSimulation(seed, bug, /*has_move_pressure=*/false, FaultKind::kIsolation).violations.empty();
+  };
+  uint64_t seed = 1;
+  while (seed <= kLastSeed && !has_violation(seed, PlantedBug::kReadWithoutLease)) ++seed;
+  EXPECT_LE(seed, kLastSeed);
+  EXPECT_FALSE(has_violation(seed, PlantedBug::kNone));
 }
 
 TEST_F(RandomRunTest, FindsPlantedBugsOfMoves) {
