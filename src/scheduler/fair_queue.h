@@ -17,6 +17,7 @@ struct DiskCosts {
   double streaming_bytes_per_s = 200.0 * kMiB;
   Duration seek_time{};
   Duration slice_time = 2ms;
+  bool is_seek_time_measured = false;
 
   // Returns the time of a seek away from the log and back.
   Duration GetDetourTime() const { return 2 * seek_time; }

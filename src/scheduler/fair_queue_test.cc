@@ -226,6 +226,17 @@ TEST_F(AdmissionTest, MemoryIsBoundedAndAJobWithCreditFindsRoom) {
   EXPECT_LT(admitted_bytes, 16 * kMiB);
 }
 
+TEST_F(AdmissionTest, DiskThatHasNeverSoughtAdmitsFewReads) {
+  queue_.SetDiskCosts(
+      {.streaming_bytes_per_s = kSliceSize / ConvertToSeconds(kSliceTime), .seek_time = 100us});
+  ServeSlices({kFirst}, 1000);
+  int read_count = 0;
+  for (uint64_t job = 1; job <= 1000; ++job)
+    read_count += admission_.Admit({.job = {job}}, /*is_write=*/false, kSliceSize) ? 0 : 1;
+  // On a slow disk, each takes two seeks of 12 ms.
+  EXPECT_LT(read_count * 24ms, 1s);
+}
+
 TEST_F(AdmissionTest, JobsThatStartInOneRoundDivideTheDisk) {
   const auto get_drain_rate = [&](JobId job) {
     return queue_.ComputeAllowance({.job = job}, /*is_write=*/true, kSliceSize, /*wait_seconds=*/1)

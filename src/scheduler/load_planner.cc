@@ -31,8 +31,9 @@ constexpr size_t kMinEvenReadDiskCount = 8;
 // it.
 constexpr double kProbeFraction = 0.01;
 // The plan is open-loop, so its errors would accumulate as waits. A disk's preference falls by this fraction
-// for each second of DiskLoad::excess_wait_s.
-constexpr double kWaitGain = 0.75;
+// for each second of DiskLoad::excess_wait_s. A higher gain makes the layouts follow the convoys of striped
+// jobs.
+constexpr double kWaitGain = 0.3;
 
 // The sum of one job's load reports.
 struct JobTotals {
