@@ -21,8 +21,8 @@ constexpr double kMaxPredictedSeconds = 0.02;
 // The part of kAdmittedSeconds that an idle disk accepts at once. Its jobs' costs and shares are not known
 // yet.
 constexpr double kIdleCapacityFraction = 0.35;
-// The time that an operation may take before the disk's costs are known.
-constexpr Duration kUnknownOperationTime = 25ms;
+// A disk that has only written has never sought. Until it has, it admits only this many reads.
+constexpr double kMaxUnmeasuredReadCount = 16;
 // A write counts once, so each of its two copies counts half.
 constexpr double kCopyFraction = 0.5;
 
@@ -44,9 +44,11 @@ double FairQueue::EstimateCost(bool is_write, double bytes, double request_count
 void FairQueue::RecordRequestSize(Flow& flow, bool is_write, uint64_t bytes) const {
   const double size = std::max<double>(bytes, 1);
   flow.request_cost = EstimateCost(is_write, size, 1);
-  // A disk that has only written has never sought.
-  const Duration detour_time = costs_.is_seek_time_measured ? costs_.GetDetourTime() : kUnknownOperationTime;
-  flow.request_seconds = size / costs_.streaming_bytes_per_s + (is_write ? 0 : ConvertToSeconds(detour_time));
+  flow.request_seconds = size / costs_.streaming_bytes_per_s;
+  if (is_write) return;
+  flow.request_seconds +=
+      std::max(ConvertToSeconds(costs_.GetDetourTime()),
+               costs_.is_seek_time_measured ? 0 : GetCapacitySeconds() / kMaxUnmeasuredReadCount);
 }
 
 void FairQueue::UpdateQueuedTime(Flow& flow) {
@@ -255,7 +257,7 @@ ByteAllowance FairQueue::ComputeAllowance(const RequestTag& tag, bool is_write, 
 double FairQueue::GetCapacitySeconds() const {
   // Before its first operations, the disk may be many times slower than `costs_` says.
   return std::min(kAdmittedSeconds * std::min(1.0, kIdleCapacityFraction + utilization_),
-                  ConvertToSeconds(kUnknownOperationTime) + 2 * served_seconds_);
+                  ConvertToSeconds(kRoundTime) / 4 + 2 * served_seconds_);
 }
 
 void FairQueue::ReserveBytes(JobId job, bool is_write, int64_t bytes) {

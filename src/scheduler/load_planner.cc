@@ -31,9 +31,11 @@ constexpr size_t kMinEvenReadDiskCount = 8;
 // it.
 constexpr double kProbeFraction = 0.01;
 // The plan is open-loop, so its errors would accumulate as waits. A disk's preference falls by this fraction
-// for each second of DiskLoad::excess_wait_s. A higher gain makes the layouts follow the convoys of striped
-// jobs.
-constexpr double kWaitGain = 0.3;
+// for each second of DiskLoad::excess_wait_s.
+constexpr double kWaitGain = 0.75;
+// The convoys of many striped jobs cause excess waits of this size. Following them would make the layouts
+// uneven.
+constexpr double kWaitToleranceSeconds = 0.15;
 
 // The sum of one job's load reports.
 struct JobTotals {
@@ -74,6 +76,17 @@ DiskLoad CopyBusiestJobs(const DiskLoad& load, size_t max_job_count) {
   for (const JobLoad& job : std::span(end, load.jobs.end()))
     copy.other_fraction += job.read_fraction + job.write_fraction;
   return copy;
+}
+
+// The tolerance shrinks with the part of the disk that its busiest job has. A job's wait is the more
+// significant, the fewer others it has to wait for.
+double ComputeWaitFactor(const DiskLoad& load) {
+  const bool has_job = !load.jobs.empty() && IsValid(load.jobs.front());
+  const double busiest_fraction =
+      has_job ? load.jobs.front().read_fraction + load.jobs.front().write_fraction : 0;
+  const double tolerance_s = kWaitToleranceSeconds * std::max(0.0, 1 - 2 * busiest_fraction);
+  const double wait_s = std::clamp<double>(load.excess_wait_s, -1, 2);
+  return std::exp(-kWaitGain * (wait_s - std::clamp(wait_s, -tolerance_s, tolerance_s)));
 }
 
 // Fills the per-disk fields of `problem` and returns the jobs' totals.
@@ -218,9 +231,7 @@ LoadPlanner::Plan LoadPlanner::ComputePlan(const Input& input) {
             std::max<Duration>(kMinPlanLifetime, entry_count * kPlanLifetimePerEntry +
                                                      input.ids.size() * kPlanLifetimePerDisk)};
   for (size_t index = 0; index < input.ids.size(); ++index)
-    plan.preferences[input.ids[index].value] =
-        preferences[index] *
-        std::exp(-kWaitGain * std::clamp<double>(input.loads[index].excess_wait_s, -1, 2));
+    plan.preferences[input.ids[index].value] = preferences[index] * ComputeWaitFactor(input.loads[index]);
   return plan;
 }
 
