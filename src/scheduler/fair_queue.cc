@@ -21,8 +21,8 @@ constexpr double kMaxPredictedSeconds = 0.02;
 // The part of kAdmittedSeconds that an idle disk accepts at once. Its jobs' costs and shares are not known
 // yet.
 constexpr double kIdleCapacityFraction = 0.35;
-// A disk that has only written has never sought. Until it has, it admits only this many reads.
-constexpr double kMaxUnmeasuredReadCount = 16;
+// A disk that has only written has never sought. Until it has served this many reads, it admits no more.
+constexpr uint64_t kMaxUnmeasuredReadCount = 16;
 // A write counts once, so each of its two copies counts half.
 constexpr double kCopyFraction = 0.5;
 
@@ -46,9 +46,9 @@ void FairQueue::RecordRequestSize(Flow& flow, bool is_write, uint64_t bytes) con
   flow.request_cost = EstimateCost(is_write, size, 1);
   flow.request_seconds = size / costs_.streaming_bytes_per_s;
   if (is_write) return;
-  flow.request_seconds +=
-      std::max(ConvertToSeconds(costs_.GetDetourTime()),
-               costs_.is_seek_time_measured ? 0 : GetCapacitySeconds() / kMaxUnmeasuredReadCount);
+  const bool is_seek_time_known = read_slice_count_ >= kMaxUnmeasuredReadCount;
+  flow.request_seconds += std::max(ConvertToSeconds(costs_.GetDetourTime()),
+                                   is_seek_time_known ? 0 : GetCapacitySeconds() / kMaxUnmeasuredReadCount);
 }
 
 void FairQueue::UpdateQueuedTime(Flow& flow) {
@@ -195,6 +195,7 @@ uint64_t FairQueue::Charge(JobId job, const Slice& slice) {
   flow.round.seconds += seconds;
   served_seconds_ += seconds;
   if (!slice.is_write) flow.round.read_seconds += seconds;
+  if (!slice.is_write && slice.bytes != 0 && slice.device_time > 0s) ++read_slice_count_;
   if (preempting_flow_ != &flow) {
     if (turn_.flow == &flow) turn_.remaining_time -= ConvertFromSeconds(std::max(seconds, transfer_seconds));
   } else if (!slice.is_write && slice.device_time >= costs_.seek_time) {

@@ -17,7 +17,6 @@ struct DiskCosts {
   double streaming_bytes_per_s = 200.0 * kMiB;
   Duration seek_time{};
   Duration slice_time = 2ms;
-  bool is_seek_time_measured = false;
 
   // Returns the time of a seek away from the log and back.
   Duration GetDetourTime() const { return 2 * seek_time; }
@@ -133,8 +132,9 @@ class FairQueue {
   const JobWeights* weights_ = &default_weights_;
   Task wake_;
   DiskCosts costs_;
-  double streamed_seconds_ = 0;  // The disk time from which the caller could learn the streaming rate.
-  double served_seconds_ = 0;    // Since the start.
+  double streamed_seconds_ = 0;    // The disk time from which the caller could learn the streaming rate.
+  double served_seconds_ = 0;      // Since the start.
+  uint64_t read_slice_count_ = 0;  // Since the start.
   TagQueue tags_;
   absl::node_hash_map<JobId, Flow> flows_;
   std::vector<Flow*> active_flows_;  // Those with recent activity on any disk.

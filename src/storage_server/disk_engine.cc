@@ -234,8 +234,7 @@ std::optional<TimePoint> DiskEngine::SubmitNextOperation() {
 
 void DiskEngine::ChargeJob(JobState& job, bool is_write, const Service& service) {
   fair_queue_.SetDiskCosts({static_cast<double>(pipeline_.GetTransferBytes(1s)), pipeline_.GetSeekTime(),
-                            pipeline_.GetTransferTime(pipeline_.GetSliceLength(options_.slice_time)),
-                            pipeline_.GetMeasuredSeekTime() > 0s});
+                            pipeline_.GetTransferTime(pipeline_.GetSliceLength(options_.slice_time))});
   job.direction_time += service.device_time;
   job.recent_device_time += service.device_time;
   recent_device_time_ += service.device_time;

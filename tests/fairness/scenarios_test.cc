@@ -63,11 +63,14 @@ void ExpectEqualShares(Simulation& simulation, Duration duration = 8s) {
   }
   for (size_t bin = kBinsPerSecond; bin + 2 * kBinsPerSecond <= fractions.size(); ++bin) {
     const auto window = std::span(fractions).subspan(bin, 2 * kBinsPerSecond);
-    const double min_share = 0.8 * std::accumulate(window.begin(), window.end(), 0.0) / window.size();
+    const double fraction = std::accumulate(window.begin(), window.end(), 0.0) / window.size();
+    const double min_share = 0.8 * fraction;
+    // Job 0 is owed half of the time that job 1 leaves idle while it waits for a disk that is being repaired.
+    const std::array max_shares = {1.25 + (1 - fraction) / 2, 1.25};
     const Duration begin = resume_time + bin * Simulation::kBinTime;
     for (size_t job = 0; job < 2; ++job) {
       const double share = simulation.GetRate(job, begin, begin + 2s) / kPartitionedShare;
-      ASSERT_TRUE(share >= min_share && share <= 1.25)
+      ASSERT_TRUE(share >= min_share && share <= max_shares[job])
           << "job " << job << " has " << share << " at " << ConvertToSeconds(begin) << " s; the minimum is "
           << min_share;
     }
