@@ -37,9 +37,13 @@ Scenario MakePartitionedScenario() {
   return scenario;
 }
 
-// Returns the fraction of its share that a job of the partitioned scenario can get now. `repair_time` is the
-// repair's disk time at the previous call.
-double ComputeAvailableFraction(Simulation& simulation, Duration& repair_time) {
+struct RepairProgress {
+  Duration device_time{};
+  Duration end_time{};  // The repair counts as running until then, because it is not served in every bin.
+};
+
+// Returns the fraction of its share that a job of the partitioned scenario can get now.
+double ComputeAvailableFraction(Simulation& simulation, RepairProgress& repair) {
   Duration total_time{};
   size_t online_count = 0;
   for (uint32_t index = 0; index < 4; ++index) {
@@ -48,8 +52,10 @@ double ComputeAvailableFraction(Simulation& simulation, Duration& repair_time) {
     ++online_count;
     total_time += simulation.GetEngine(index).GetJobCounters()[kRepairJob].device_time;
   }
+  if (std::exchange(repair.device_time, total_time) < total_time)
+    repair.end_time = simulation.GetElapsedTime() + 500ms;
   // The repair has weight 2, so it leaves a third to a job of weight 1.
-  return std::exchange(repair_time, total_time) < total_time ? 1.0 / 3 : online_count / 4.0;
+  return simulation.GetElapsedTime() < repair.end_time ? 1.0 / 3 : online_count / 4.0;
 }
 
 // Checks both jobs of the partitioned scenario in each 2 s window that starts a second from now or later.
@@ -57,9 +63,9 @@ void ExpectEqualShares(Simulation& simulation, Duration duration = 8s) {
   constexpr size_t kBinsPerSecond = 1s / Simulation::kBinTime;
   const Duration resume_time = simulation.GetElapsedTime();
   std::vector<double> fractions;
-  for (Duration repair_time{}; simulation.GetElapsedTime() < resume_time + duration;) {
+  for (RepairProgress repair; simulation.GetElapsedTime() < resume_time + duration;) {
     simulation.RunFor(Simulation::kBinTime);
-    fractions.push_back(ComputeAvailableFraction(simulation, repair_time));
+    fractions.push_back(ComputeAvailableFraction(simulation, repair));
   }
   for (size_t bin = kBinsPerSecond; bin + 2 * kBinsPerSecond <= fractions.size(); ++bin) {
     const auto window = std::span(fractions).subspan(bin, 2 * kBinsPerSecond);
