@@ -54,8 +54,8 @@ double ComputeAvailableFraction(Simulation& simulation, RepairProgress& repair) 
   }
   if (std::exchange(repair.device_time, total_time) < total_time)
     repair.end_time = simulation.GetElapsedTime() + 500ms;
-  // The repair has weight 2, so it leaves a third to a job of weight 1.
-  return simulation.GetElapsedTime() < repair.end_time ? 1.0 / 3 : online_count / 4.0;
+  // The repair has weight 2, so it leaves a quarter of a disk to each of two jobs of weight 1.
+  return simulation.GetElapsedTime() < repair.end_time ? 0.25 : online_count / 4.0;
 }
 
 // Checks both jobs of the partitioned scenario in each 2 s window that starts a second from now or later.
@@ -141,7 +141,12 @@ TEST_P(RecoveryTest, SharesRecoverAfterServerRestarts) {
     } while (simulation.GetRate(1, simulation.GetElapsedTime() - Simulation::kBinTime,
                                 simulation.GetElapsedTime()) == 0);
     // A single server has missed writes, and returns later than the service resumes.
+    const Duration resume_time = simulation.GetElapsedTime();
     ExpectEqualShares(simulation, server_count == 1 ? 16s : 8s);
+    if (GetParam() != NoteFault::kNone) continue;
+    // With true notes, job 0 leaves job 1 most of its quarter.
+    for (Duration begin = resume_time + 1s; begin <= resume_time + 6s; begin += Simulation::kBinTime)
+      EXPECT_GE(simulation.GetRate(1, begin, begin + 2s) / kPartitionedShare, 1.0 / 3);
   }
 }
 
