@@ -19,6 +19,21 @@ function(fairfs_add_test program)
   endforeach()
 endfunction()
 
+# Fails if a production file of the current directory includes a header of a component that is not defined yet.
+function(fairfs_check_includes)
+  file(GLOB files *.cc *.h)
+  list(FILTER files EXCLUDE REGEX "(_test\\.cc|[/_]test_[a-z]+\\.h|_(fixture|harness)\\.h)$")
+  foreach(file IN LISTS files)
+    file(STRINGS ${file} lines REGEX "^#include \"[a-z_]+/")
+    foreach(line IN LISTS lines)
+      string(REGEX REPLACE "^#include \"([a-z_]+)/.*" "\\1" component "${line}")
+      if(NOT component STREQUAL fairfs AND NOT TARGET fairfs_${component})
+        message(FATAL_ERROR "${file} includes a header of ${component}, which is later in the dependency order")
+      endif()
+    endforeach()
+  endforeach()
+endfunction()
+
 # Defines the static library fairfs_<name> from the sources in the current directory, and the test
 # program <name>_test from its *_test.cc files. Files named *_main.cc are left to the caller.
 function(fairfs_add_component name)
@@ -28,13 +43,13 @@ function(fairfs_add_component name)
   list(FILTER sources EXCLUDE REGEX "_(test|main)\\.cc$")
 
   add_library(fairfs_${name} STATIC ${sources})
-  target_include_directories(fairfs_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include
-                                                   ${PROJECT_SOURCE_DIR}/tests)
+  target_include_directories(fairfs_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include)
   target_link_libraries(fairfs_${name} PUBLIC ${ARG_DEPENDS})
+  fairfs_check_includes()
 
   if(FAIRFS_BUILD_TESTS AND test_sources)
     add_executable(${name}_test ${test_sources})
-    target_link_libraries(${name}_test fairfs_${name} ${ARG_TEST_DEPENDS} GTest::gmock GTest::gtest_main)
+    target_link_libraries(${name}_test fairfs_${name} fairfs_fakes ${ARG_TEST_DEPENDS} GTest::gmock GTest::gtest_main)
     fairfs_add_test(${name}_test SHARD_COUNT ${ARG_TEST_SHARD_COUNT} FILTER ${ARG_TEST_FILTER})
   endif()
 endfunction()

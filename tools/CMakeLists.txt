@@ -5,22 +5,22 @@ add_executable(transport_benchmark transport_benchmark_main.cc)
 target_link_libraries(transport_benchmark fairfs_security)
 
 add_executable(store_benchmark store_benchmark_main.cc)
-target_link_libraries(store_benchmark fairfs_store GTest::gtest)
+target_link_libraries(store_benchmark fairfs_store fairfs_fakes GTest::gtest)
 
 add_executable(metadata_benchmark metadata_benchmark_main.cc)
 target_link_libraries(metadata_benchmark fairfs_metadata fairfs_allocator)
 
 add_executable(workload_model workload_model_main.cc)
-target_link_libraries(workload_model fairfs_bench fairfs_metadata fairfs_storage_server fairfs_allocator)
+target_link_libraries(workload_model fairfs_bench fairfs_fakes fairfs_storage_server fairfs_allocator)
 
 add_executable(scale_model scale_model_main.cc)
-target_link_libraries(scale_model fairfs_client fairfs_metadata fairfs_storage_server fairfs_allocator)
+target_link_libraries(scale_model fairfs_client fairfs_fakes fairfs_storage_server fairfs_allocator)
 
 add_executable(connection_storm connection_storm_main.cc)
 target_link_libraries(connection_storm fairfs_client)
 
 add_executable(repair_model repair_model_main.cc)
-target_link_libraries(repair_model fairfs_client fairfs_metadata fairfs_storage_server fairfs_allocator)
+target_link_libraries(repair_model fairfs_client fairfs_fakes fairfs_storage_server fairfs_allocator)
 
 add_executable(shared_load shared_load_main.cc)
 target_link_libraries(shared_load fairfs_fuse fairfs_allocator)

@@ -9,11 +9,11 @@
 #include "client/client_core.h"
 #include "disk/modelled_device.h"
 #include "disk/sparse_device.h"
+#include "fakes/memory_log.h"
+#include "fakes/memory_store.h"
+#include "fakes/memory_transport.h"
 #include "host_executor.h"
-#include "metadata/memory_log.h"
-#include "metadata/memory_store.h"
 #include "metadata/metadata_service.h"
-#include "rpc/memory_transport.h"
 #include "storage_server/storage_shard.h"
 
 namespace fairfs {

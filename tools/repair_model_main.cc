@@ -8,7 +8,7 @@
 #include <map>
 
 #include "common/concurrent_loop.h"
-#include "common/manual_executor.h"
+#include "fakes/manual_executor.h"
 #include "model_cluster.h"
 #include "replication/rebalancer.h"
 

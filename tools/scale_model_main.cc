@@ -12,7 +12,7 @@
 
 #include <map>
 
-#include "common/manual_executor.h"
+#include "fakes/manual_executor.h"
 #include "model_cluster.h"
 #include "scheduler/placement.h"
 

@@ -14,7 +14,7 @@
 #include "bench/disk_files.h"
 #include "bench/physical_limit.h"
 #include "bench/report.h"
-#include "common/manual_executor.h"
+#include "fakes/manual_executor.h"
 #include "model_cluster.h"
 #include "storage_server/disk_options.h"
 

@@ -10,6 +10,7 @@
 #include "bench/job_runner.h"
 #include "bench/report_page.h"
 #include "common/available_memory.h"
+#include "common/parallel_tasks.h"
 #include "common/parse.h"
 
 namespace fairfs {

@@ -8,8 +8,8 @@
 #include <limits>
 #include <numeric>
 
-#include "bench/task_pool.h"
 #include "common/file_descriptor.h"
+#include "common/parallel_tasks.h"
 #include "common/parse.h"
 #include "disk/controlled_device.h"
 

@@ -3,7 +3,7 @@
 #include <csignal>
 
 #include "bench/disk_files.h"
-#include "bench/task_pool.h"
+#include "common/thread_pool.h"
 #include "disk/controlled_device.h"
 
 namespace fairfs {

@@ -3,8 +3,8 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
-#include "bench/task_pool.h"
 #include "common/file_descriptor.h"
+#include "common/thread_pool.h"
 
 namespace fairfs {
 namespace {
@@ -45,7 +45,7 @@ class LibraryOpener final : public FileOpener {
 
 class MountedFile final : public BenchmarkFile {
  public:
-  MountedFile(TaskPool& threads, FileDescriptor descriptor, uint64_t inode)
+  MountedFile(ThreadPool& threads, FileDescriptor descriptor, uint64_t inode)
       : threads_(threads), descriptor_(std::move(descriptor)), inode_(inode) {}
 
   uint64_t GetInode() const override { return inode_; }
@@ -72,7 +72,7 @@ class MountedFile final : public BenchmarkFile {
   }
 
  private:
-  TaskPool& threads_;
+  ThreadPool& threads_;
   FileDescriptor descriptor_;
   const uint64_t inode_;
 };
@@ -98,7 +98,7 @@ class MountOpener final : public FileOpener {
 
  private:
   const std::string directory_;
-  TaskPool threads_;
+  ThreadPool threads_;
 };
 
 }  // namespace

@@ -13,7 +13,7 @@ constexpr Duration kWorkerPollInterval = 25ms;
 
 }  // namespace
 
-FileSeries::FileSeries(JobContext& job, Client& client, TaskPool& background, uint32_t series_index,
+FileSeries::FileSeries(JobContext& job, Client& client, ThreadPool& background, uint32_t series_index,
                        uint32_t writer_count)
     : job_(job),
       client_(client),

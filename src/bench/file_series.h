@@ -11,7 +11,7 @@ namespace fairfs {
 class FileSeries {
  public:
   // `writer_count` counts this worker's processes. Blocking calls on `client` run on `background`.
-  FileSeries(JobContext& job, Client& client, TaskPool& background, uint32_t series_index,
+  FileSeries(JobContext& job, Client& client, ThreadPool& background, uint32_t series_index,
              uint32_t writer_count);
 
   std::string GetPath(uint32_t file_index) const;
@@ -44,7 +44,7 @@ class FileSeries {
 
   JobContext& job_;
   Client& client_;
-  TaskPool& background_;
+  ThreadPool& background_;
   const uint32_t series_index_;
   const uint32_t writer_count_;
   const uint32_t worker_count_;

@@ -6,7 +6,7 @@
 #include <mutex>
 
 #include "bench/request_generator.h"
-#include "bench/task_pool.h"
+#include "common/thread_pool.h"
 
 namespace fairfs {
 
@@ -44,7 +44,7 @@ struct JobAssignment {
 class StepBarrier {
  public:
   // A zero `steps_per_round` disables the barrier.
-  StepBarrier(TaskPool& pool, uint64_t steps_per_round, uint64_t process_count)
+  StepBarrier(ThreadPool& pool, uint64_t steps_per_round, uint64_t process_count)
       : pool_(pool), steps_per_round_(steps_per_round), process_count_(process_count) {}
 
   // Runs `task` at once or, later, on the pool.
@@ -52,7 +52,7 @@ class StepBarrier {
   void CompleteStep(uint64_t step);
 
  private:
-  TaskPool& pool_;
+  ThreadPool& pool_;
   const uint64_t steps_per_round_;
   const uint64_t process_count_;
   std::mutex mutex_;
@@ -73,7 +73,7 @@ class JobContext {
 
   const JobSpec spec;
   const JobAssignment assignment;
-  TaskPool timers{1};  // Each job has its own thread, so that no job delays the arrivals of another.
+  ThreadPool timers{1};  // Each job has its own thread, so that no job delays the arrivals of another.
   StepBarrier barrier;
   TimePoint start_time;
   std::atomic<bool> is_stopping = false;

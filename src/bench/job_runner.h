@@ -32,7 +32,7 @@ class JobRunner {
 
   JobContext job_;
   Client& maintenance_client_;
-  TaskPool background_;
+  ThreadPool background_;
   std::deque<FileSeries> series_;
   std::vector<std::unique_ptr<FileOpener>> openers_;
   std::deque<EmulatedProcess> processes_;

@@ -11,8 +11,8 @@
 #include <filesystem>
 
 #include "bench/disk_files.h"
-#include "bench/task_pool.h"
 #include "common/available_memory.h"
+#include "common/parallel_tasks.h"
 #include "common/parse.h"
 
 namespace fairfs {

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "common/backoff.h"
 #include "protocol/cluster_messages.h"
 
 namespace fairfs {

@@ -1,9 +1,9 @@
 #include "client/cluster_map_cache.h"
 
-#include "common/manual_executor.h"
 #include "common/test_support.h"
+#include "fakes/manual_executor.h"
+#include "fakes/memory_transport.h"
 #include "protocol/cluster_messages.h"
-#include "rpc/memory_transport.h"
 
 namespace fairfs {
 namespace {

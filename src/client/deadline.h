@@ -28,10 +28,4 @@ struct Deadline {
   }
 };
 
-// Returns a delay that doubles from 1 ms to 100 ms with `failure_count`, less up to a quarter at random.
-inline Duration ComputeBackoff(Executor& executor, uint32_t failure_count) {
-  const Duration delay = std::min<Duration>(1ms * (1 << std::min(failure_count, 7U)), 100ms);
-  return delay - Duration(executor.GenerateRandom() % (delay.count() / 4));
-}
-
 }  // namespace fairfs

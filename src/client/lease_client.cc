@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/backoff.h"
 #include "protocol/cluster_messages.h"
 
 namespace fairfs {

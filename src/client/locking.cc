@@ -1,6 +1,7 @@
 #include "client/locking.h"
 
 #include "client/transfer.h"
+#include "common/backoff.h"
 
 namespace fairfs {
 namespace {

@@ -1,5 +1,7 @@
 #include "client/metadata_client.h"
 
+#include "common/backoff.h"
+
 namespace fairfs {
 namespace {
 

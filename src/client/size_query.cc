@@ -1,6 +1,7 @@
 #include "client/size_query.h"
 
 #include "client/layout_cache.h"
+#include "common/backoff.h"
 
 namespace fairfs {
 namespace {

@@ -1,5 +1,6 @@
 #include "client/storage_client.h"
 
+#include "common/backoff.h"
 #include "common/checksum.h"
 
 namespace fairfs {

@@ -7,12 +7,12 @@
 
 #include "client/client_core.h"
 #include "common/test_support.h"
-#include "disk/memory_device.h"
-#include "metadata/memory_log.h"
-#include "metadata/memory_store.h"
+#include "fakes/memory_device.h"
+#include "fakes/memory_log.h"
+#include "fakes/memory_store.h"
+#include "fakes/memory_transport.h"
 #include "metadata/metadata_service.h"
 #include "protocol/storage_messages.h"
-#include "rpc/memory_transport.h"
 #include "storage_server/storage_shard.h"
 
 namespace fairfs {

@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <cstring>
+#include "common/backoff.h"
 
 namespace fairfs {
 namespace {

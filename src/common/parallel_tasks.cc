@@ -3,38 +3,41 @@
 namespace fairfs {
 
 Result<void> ParallelTasks::Run(Function first) {
-  tasks_.push_back(std::move(first));
-  RunTasks();
-  for (std::thread& thread : std::exchange(threads_, {})) thread.join();
-  tasks_.clear();
+  Add(std::move(first));
+  std::unique_lock lock(mutex_);
+  finished_.wait(lock, [this] { return unfinished_count_ == 0; });
   return result_;
 }
 
 void ParallelTasks::Add(Function task) {
-  const std::lock_guard lock(mutex_);
-  tasks_.push_back(std::move(task));
-  // The thread that called Run is not in `threads_`.
-  if (threads_.size() + 1 < std::min<size_t>(running_count_ + tasks_.size(), max_thread_count_)) {
-    threads_.emplace_back([this] { RunTasks(); });
+  {
+    const std::lock_guard lock(mutex_);
+    tasks_.push_back(std::move(task));
+    ++unfinished_count_;
   }
-  changed_.notify_one();
+  threads_.Post([this] { RunNewestTask(); });
 }
 
-void ParallelTasks::RunTasks() {
+void ParallelTasks::RunNewestTask() {
   std::unique_lock lock(mutex_);
-  while (true) {
-    const auto has_task = [this] { return result_ && !tasks_.empty(); };
-    changed_.wait(lock, [&] { return has_task() || running_count_ == 0; });
-    if (!has_task()) return changed_.notify_all();
-    Function task = std::move(tasks_.back());
-    tasks_.pop_back();
-    ++running_count_;
-    lock.unlock();
-    const Result<void> result = std::exchange(task, nullptr)();
-    lock.lock();
-    --running_count_;
-    if (result_) result_ = result;
-  }
+  Function task = std::move(tasks_.back());
+  tasks_.pop_back();
+  Result<void> result = result_;
+  lock.unlock();
+  if (result) result = task();
+  task = nullptr;
+  lock.lock();
+  if (result_) result_ = result;
+  if (--unfinished_count_ == 0) finished_.notify_all();
+}
+
+Result<void> RunInParallel(size_t count, size_t thread_count,
+                           const std::function<Result<void>(size_t)>& function) {
+  ParallelTasks tasks(thread_count);
+  return tasks.Run([&] {
+    for (size_t index = count; index-- > 0;) tasks.Add([&function, index] { return function(index); });
+    return Result<void>();
+  });
 }
 
 }  // namespace fairfs

@@ -4,10 +4,9 @@
 #include <condition_variable>
 #include <functional>
 #include <mutex>
-#include <thread>
 #include <vector>
 
-#include "common/result.h"
+#include "common/thread_pool.h"
 
 namespace fairfs {
 
@@ -16,23 +15,25 @@ class ParallelTasks {
  public:
   using Function = std::function<Result<void>()>;
 
-  // Threads are started on demand.
-  explicit ParallelTasks(uint32_t max_thread_count) : max_thread_count_(max_thread_count) {}
+  explicit ParallelTasks(uint32_t max_thread_count) : threads_(max_thread_count) {}
 
   // Runs `first` and every task that is added. After an error no task starts, and that error is returned.
   Result<void> Run(Function first);
   void Add(Function task);
 
  private:
-  void RunTasks();
+  void RunNewestTask();
 
-  const uint32_t max_thread_count_;
   std::mutex mutex_;
-  std::condition_variable changed_;
+  std::condition_variable finished_;
   std::vector<Function> tasks_;
-  std::vector<std::thread> threads_;
-  size_t running_count_ = 0;
+  size_t unfinished_count_ = 0;
   Result<void> result_;
+  ThreadPool threads_;
 };
+
+// Calls `function` for each index below `count`. Returns the first error, after which no more calls start.
+Result<void> RunInParallel(size_t count, size_t thread_count,
+                           const std::function<Result<void>(size_t)>& function);
 
 }  // namespace fairfs

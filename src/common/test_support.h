@@ -6,8 +6,8 @@
 #include <memory>
 #include <optional>
 
-#include "common/manual_executor.h"
 #include "common/result.h"
+#include "fakes/manual_executor.h"
 
 namespace fairfs {
 

@@ -1,7 +1,7 @@
 #include "disk/modelled_device.h"
 
 #include "common/test_support.h"
-#include "disk/memory_device.h"
+#include "fakes/memory_device.h"
 
 namespace fairfs {
 namespace {

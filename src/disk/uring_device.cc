@@ -10,13 +10,12 @@
 #include <sys/stat.h>
 #include <sys/vfs.h>
 
-#include <boost/asio/post.hpp>
-#include <boost/asio/thread_pool.hpp>
 #include <deque>
 #include <filesystem>
 #include <optional>
 
 #include "common/lifetime.h"
+#include "common/thread_pool.h"
 
 namespace fairfs {
 namespace {
@@ -154,12 +153,11 @@ class UringDevice final : public BlockDevice {
       auto complete = lifetime_.Guard([this, sequence](ssize_t result) {
         HandleCompletion(std::move(submitted_.extract(sequence).mapped()), result);
       });
-      boost::asio::post(
-          *threads_, [this, transfer = Operation{operation.kind, sequence, operation.offset, operation.data},
+      threads_->Post([this, transfer = Operation{operation.kind, sequence, operation.offset, operation.data},
                       complete = std::move(complete)]() mutable {
-            const ssize_t result = ExecuteOperation(std::exchange(transfer, {}));
-            loop_.PostFromAnyThread([result, complete = std::move(complete)]() mutable { complete(result); });
-          });
+        const ssize_t result = ExecuteOperation(std::exchange(transfer, {}));
+        loop_.PostFromAnyThread([result, complete = std::move(complete)]() mutable { complete(result); });
+      });
       submitted_.emplace(sequence, std::move(operation));
     }
   }
@@ -262,7 +260,7 @@ class UringDevice final : public BlockDevice {
   std::unique_ptr<MappedFile> mapping_;
   // Both are empty for a file in memory, whose operations run on the loop's thread.
   std::optional<io_uring> ring_;
-  std::optional<boost::asio::thread_pool> threads_;
+  std::optional<ThreadPool> threads_;
   uint64_t last_sequence_ = 0;
   std::deque<Operation> queued_;
   absl::btree_map<uint64_t, Operation> submitted_;

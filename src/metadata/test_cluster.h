@@ -4,11 +4,11 @@
 #include <spdlog/spdlog.h>
 
 #include "common/test_support.h"
-#include "metadata/memory_log.h"
-#include "metadata/memory_store.h"
+#include "fakes/memory_log.h"
+#include "fakes/memory_store.h"
+#include "fakes/memory_transport.h"
 #include "metadata/metadata_service.h"
 #include "metadata/test_peers.h"
-#include "rpc/memory_transport.h"
 
 namespace fairfs {
 

@@ -1,10 +1,10 @@
 // Runs blocking work on other threads and delivers the results to an event loop.
 #pragma once
 
-#include <memory>
 #include <vector>
 
 #include "common/lifetime.h"
+#include "common/thread_pool.h"
 #include "rpc/event_loop.h"
 
 namespace fairfs {
@@ -13,8 +13,8 @@ namespace fairfs {
 // for running work and drops the rest.
 class WorkerPool {
  public:
-  WorkerPool(EventLoop& loop, size_t thread_count);
-  ~WorkerPool();
+  WorkerPool(EventLoop& loop, size_t thread_count)
+      : loop_(loop), thread_count_(thread_count), threads_(thread_count) {}
 
   template <typename T>
   void Run(absl::AnyInvocable<Result<T>()> work, Callback<T> done) {
@@ -25,14 +25,12 @@ class WorkerPool {
   }
 
  private:
-  struct Threads;
-
   void Submit(Task task);
   void StartDeferredTasks();
 
   EventLoop& loop_;
   const size_t thread_count_;
-  std::unique_ptr<Threads> threads_;
+  ThreadPool threads_;
   std::vector<Task> deferred_tasks_;
   Lifetime lifetime_;
 };

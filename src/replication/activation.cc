@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/backoff.h"
 #include "common/concurrent_loop.h"
 #include "replication/catch_up.h"
 #include "replication/group_recovery.h"
@@ -13,7 +14,6 @@ constexpr Duration kFenceTimeout = 500ms;
 // A member continues its merge after a timeout, and a repeated request waits for the same merge.
 constexpr Duration kMergeTimeout = 1s;
 constexpr Duration kFirstRetryDelay = 2ms;
-constexpr Duration kMaxRetryDelay = 100ms;
 constexpr Duration kGrantPollInterval = 10ms;
 
 class Activation : public std::enable_shared_from_this<Activation> {
@@ -69,8 +69,8 @@ class Activation : public std::enable_shared_from_this<Activation> {
   }
 
   void ScheduleRetry(Task retry) {
-    GetExecutor().ScheduleAfter(retry_delay_, std::move(retry));
-    retry_delay_ = std::min(2 * retry_delay_, kMaxRetryDelay);
+    GetExecutor().ScheduleAfter(ComputeBackoff(GetExecutor(), retry_count_++, kFirstRetryDelay),
+                                std::move(retry));
   }
 
   // Once a client has seen this epoch, no later merge may add an uncommitted write of an earlier one.
@@ -125,7 +125,7 @@ class Activation : public std::enable_shared_from_this<Activation> {
   LeaseTable& leases_;
   Task on_active_;
   TimePoint fence_time_;
-  Duration retry_delay_ = kFirstRetryDelay;
+  uint32_t retry_count_ = 0;
 };
 
 }  // namespace

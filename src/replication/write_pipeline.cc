@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/backoff.h"
 #include "common/checksum.h"
 #include "replication/streaming_replica.h"
 
@@ -11,8 +12,9 @@ namespace {
 // Twice the longest wait of an admitted request, and longer for each attempt, so that repeated copies do
 // not add to an overload. A dead member ends the epoch before this expires.
 constexpr Duration kReplicateTimeout = 4s;
-constexpr uint32_t kMaxBackoffExponent = 5;
+constexpr uint32_t kMaxAttemptIndex = 5;  // Later attempts have the same timeout.
 constexpr Duration kFirstRetryDelay = 10ms;
+constexpr Duration kMaxRetryDelay = 320ms;
 constexpr size_t kExtentsPerTask = 4096;
 constexpr uint64_t kMaxWritesPerUnit = 16;
 
@@ -389,8 +391,9 @@ void WritePipeline::WriteCopy(uint64_t sequence, DiskId member, uint32_t attempt
 void WritePipeline::HandleCopyResult(uint64_t sequence, DiskId member, uint32_t attempt, bool is_durable) {
   if (!is_durable) {
     group_->disk.executor.ScheduleAfter(
-        kFirstRetryDelay * (1 << attempt), [self = shared_from_this(), sequence, member, attempt] {
-          self->WriteCopy(sequence, member, std::min(attempt + 1, kMaxBackoffExponent));
+        ComputeBackoff(group_->disk.executor, attempt, kFirstRetryDelay, kMaxRetryDelay),
+        [self = shared_from_this(), sequence, member, attempt] {
+          self->WriteCopy(sequence, member, std::min(attempt + 1, kMaxAttemptIndex));
         });
     return;
   }

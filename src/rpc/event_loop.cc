@@ -10,13 +10,12 @@
 #include <sys/syscall.h>
 #include <sys/timerfd.h>
 
-#include <boost/asio/post.hpp>
-#include <boost/asio/thread_pool.hpp>
 #include <cstdlib>
 #include <mutex>
 #include <optional>
 #include <span>
 
+#include "common/thread_pool.h"
 #include "rpc/reactor.h"
 #include "rpc/tcp_transport.h"
 
@@ -151,13 +150,8 @@ class EpollEventLoop final : public Reactor {
   }
 
   void RunInBackground(absl::AnyInvocable<Task()> work) override {
-    try {
-      if (!background_pool_) background_pool_.emplace(kBackgroundThreadCount);
-    } catch (const boost::system::system_error&) {
-      return Post(work());  // The process has reached its limit of threads.
-    }
-    boost::asio::post(*background_pool_,
-                      [this, work = std::move(work)]() mutable { PostFromAnyThread(work()); });
+    if (!background_pool_) background_pool_.emplace(kBackgroundThreadCount);
+    background_pool_->Post([this, work = std::move(work)]() mutable { PostFromAnyThread(work()); });
   }
 
   Result<std::unique_ptr<DescriptorWatch>> CreateWatch(FileDescriptor descriptor,
@@ -337,7 +331,7 @@ class EpollEventLoop final : public Reactor {
   std::vector<Task> tasks_;
   std::vector<Task> turn_end_tasks_;
   std::vector<Task> running_tasks_;
-  std::optional<boost::asio::thread_pool> background_pool_;
+  std::optional<ThreadPool> background_pool_;
   std::atomic<bool> is_stopping_ = false;
   std::mutex remote_mutex_;
   std::vector<Task> remote_tasks_;  // Guarded by remote_mutex_.

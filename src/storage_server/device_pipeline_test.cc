@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "common/manual_executor.h"
+#include "fakes/manual_executor.h"
 
 namespace fairfs {
 namespace {

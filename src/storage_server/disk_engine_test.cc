@@ -3,7 +3,7 @@
 #include <cstring>
 
 #include "common/test_support.h"
-#include "disk/memory_device.h"
+#include "fakes/memory_device.h"
 #include "replication/streaming_replica.h"
 #include "storage_server/engine_fixture.h"
 

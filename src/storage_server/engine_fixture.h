@@ -2,8 +2,8 @@
 #pragma once
 
 #include "common/checksum.h"
-#include "common/manual_executor.h"
 #include "disk/modelled_device.h"
+#include "fakes/manual_executor.h"
 #include "scheduler/fair_queue.h"
 #include "storage_server/disk_engine.h"
 

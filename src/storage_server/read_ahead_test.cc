@@ -1,7 +1,7 @@
 #include <string>
 
 #include "common/test_support.h"
-#include "disk/memory_device.h"
+#include "fakes/memory_device.h"
 #include "replication/streaming_replica.h"
 #include "storage_server/engine_fixture.h"
 

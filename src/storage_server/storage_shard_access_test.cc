@@ -1,5 +1,5 @@
 #include "common/test_support.h"
-#include "rpc/memory_transport.h"
+#include "fakes/memory_transport.h"
 #include "storage_server/storage_shard.h"
 
 namespace fairfs {

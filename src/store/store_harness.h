@@ -6,8 +6,8 @@
 
 #include "common/checksum.h"
 #include "common/test_support.h"
-#include "disk/memory_device.h"
 #include "disk/modelled_device.h"
+#include "fakes/memory_device.h"
 #include "store/direct_scheduler.h"
 
 namespace fairfs {

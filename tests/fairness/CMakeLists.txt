@@ -2,7 +2,7 @@
 if(FAIRFS_SANITIZE)
   set(filter "*Restarts/0:*Absurd*:*WeightChange*:*Admit*:*OnFlash:*Limit*")
 endif()
-fairfs_add_component(fairness DEPENDS fairfs_client fairfs_metadata fairfs_storage_server
+fairfs_add_component(fairness DEPENDS fairfs_client fairfs_fakes fairfs_storage_server
   TEST_DEPENDS fairfs_allocator TEST_SHARD_COUNT 12 TEST_FILTER ${filter})
 target_include_directories(fairfs_fairness PUBLIC ${PROJECT_SOURCE_DIR}/tools)
 find_package(CLI11 REQUIRED)

@@ -1,8 +1,8 @@
 // Runs a scenario on the production clients, metadata service and storage servers, in virtual time.
 #pragma once
 
-#include "common/manual_executor.h"
 #include "fairness/simulated_job.h"
+#include "fakes/manual_executor.h"
 
 namespace fairfs {
 

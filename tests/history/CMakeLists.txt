@@ -1,1 +1,1 @@
-fairfs_add_component(history DEPENDS fairfs_common)
+fairfs_add_component(history DEPENDS fairfs_fakes)

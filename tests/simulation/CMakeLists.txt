@@ -1,4 +1,4 @@
-fairfs_add_component(simulation DEPENDS fairfs_history fairfs_client fairfs_metadata fairfs_storage_server
+fairfs_add_component(simulation DEPENDS fairfs_history fairfs_client fairfs_fakes fairfs_storage_server
   TEST_SHARD_COUNT 12)
 target_include_directories(simulation_test PRIVATE ${PROJECT_SOURCE_DIR}/tools)
 

@@ -2,8 +2,8 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
-#include "common/manual_executor.h"
 #include "common/test_support.h"
+#include "fakes/manual_executor.h"
 #include "model_cluster.h"
 
 namespace fairfs {

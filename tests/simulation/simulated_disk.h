@@ -4,8 +4,8 @@
 #include <functional>
 #include <optional>
 
-#include "disk/memory_device.h"
 #include "disk/modelled_device.h"
+#include "fakes/memory_device.h"
 
 namespace fairfs {
 

@@ -1,8 +1,8 @@
 // Machines that each run one process, which can be paused, killed and restarted.
 #pragma once
 
-#include "metadata/memory_log.h"
-#include "metadata/memory_store.h"
+#include "fakes/memory_log.h"
+#include "fakes/memory_store.h"
 #include "protocol/cluster_messages.h"
 #include "simulation/simulated_disk.h"
 #include "simulation/simulated_network.h"

@@ -4,7 +4,7 @@
 #include <functional>
 #include <set>
 
-#include "rpc/memory_transport.h"
+#include "fakes/memory_transport.h"
 #include "simulation/event_scheduler.h"
 
 namespace fairfs {

@@ -13,6 +13,7 @@ from matplotlib.figure import Figure
 MIB = 1 << 20
 CHECKPOINT_JOB = "ocean"
 BACKLOGGED_JOBS = (CHECKPOINT_JOB, "atmosphere", "postprocess")
+NARROW_JOB = "narrow"
 BINS_PER_S = 10
 SHARE_WINDOW_BIN_COUNT = 10 * BINS_PER_S
 
@@ -48,7 +49,9 @@ class Run:
                 if row["status"] == "ok" and row["job"] in self.jobs:
                     latency_ms = (end_us - int(row["start_us"])) / 1e3
                     self.requests[row["job"]].append(Request(int(row["bytes"]), end_us / 1e6, latency_ms))
-        self.small_reads = [self.requests[name] for name in self.jobs if name not in BACKLOGGED_JOBS]
+        self.small_reads = [
+            self.requests[name] for name in self.jobs if name not in (*BACKLOGGED_JOBS, NARROW_JOB)
+        ]
 
     def bin_bytes(self, job: str) -> list[int]:
         bins = [0] * math.ceil((self.end_s - self.start_s) * BINS_PER_S)

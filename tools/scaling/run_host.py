@@ -7,7 +7,7 @@ import sys
 from pathlib import Path
 from typing import Any
 
-from scaled_workload import DISK_MODEL, build_workload, format_toml
+from scaled_workload import DISK_MODEL, add_workload_arguments, build_workload, format_toml
 
 ROLES = ("metadata", "storage", "prepare", "worker", "merge", "slow-disk")
 PORTS_PER_METADATA_HOST = 3
@@ -30,7 +30,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--disk-size", default="6GiB")
     parser.add_argument("--disks-per-server", type=int, default=1)
     parser.add_argument("--no-disk-model", action="store_true")
-    parser.add_argument("--duration-s", type=float, default=30)
+    add_workload_arguments(parser)
+    parser.add_argument("--mounts", type=int, default=0, help="for worker: run the jobs on this many mounts")
     parser.add_argument("--start-time", type=float, default=0, help="for worker: the Unix time of the start")
     parser.add_argument("--factor", type=float, default=1, help="for slow-disk: multiplies service times")
     return parser.parse_args()
@@ -71,6 +72,7 @@ def list_commands(
     daemon = ["--config", cluster_path, "daemon"]
     inputs = [workload_path, "--cluster", cluster_path]
     worker = ["--worker", f"{index}/{count}", "--start-time", arguments.start_time]
+    worker += ["--mounts", arguments.mounts]
     worker_outputs = [output / f"worker-{worker_index}" for worker_index in range(count)]
     commands: dict[str, list[list[object]]] = {
         "metadata": [
@@ -96,7 +98,7 @@ def main() -> int:
     directory.mkdir(parents=True, exist_ok=True)
     cluster_path, workload_path = directory / "cluster.toml", directory / "workload.toml"
     cluster_path.write_text(format_toml(build_cluster(arguments)))
-    workload_path.write_text(format_toml(build_workload(len(arguments.storage_hosts), arguments.duration_s)))
+    workload_path.write_text(format_toml(build_workload(len(arguments.storage_hosts), arguments)))
     processes = [
         subprocess.Popen([arguments.fairfs, *map(str, command)])
         for command in list_commands(arguments, cluster_path, workload_path)

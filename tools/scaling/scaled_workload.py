@@ -36,20 +36,51 @@ def scale_job(job: dict[str, Any], factor: float) -> None:
         job["rate_per_s"] *= factor
 
 
-def build_workload(server_count: int, duration_s: float) -> dict[str, Any]:
+def add_workload_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--duration-s", type=float, default=30)
+    parser.add_argument(
+        "--pattern", choices=("interleaved", "segmented"), default="interleaved", help="of the checkpoint"
+    )
+    parser.add_argument(
+        "--narrow-job",
+        nargs=2,
+        type=float,
+        metavar=("START_S", "STOP_S"),
+        help="add a writer of the checkpoint's weight on servers 0 to 2",
+    )
+
+
+def build_narrow_job(checkpoint: dict[str, Any], start_s: float, stop_s: float) -> dict[str, Any]:
+    return checkpoint | {
+        "name": "narrow",
+        "pattern": "interleaved",
+        "processes": 96,
+        "file_size": "192MiB",
+        "servers": [0, 1, 2],
+        "start_s": start_s,
+        "stop_s": stop_s,
+    }
+
+
+def build_workload(server_count: int, arguments: argparse.Namespace) -> dict[str, Any]:
     workload = tomllib.loads(MAIN_JOB_PATH.read_text())
     for job in workload["job"]:
         scale_job(job, server_count / workload["cluster"]["servers"])
+    checkpoint = workload["job"][0]
+    checkpoint["pattern"] = arguments.pattern
+    if arguments.narrow_job:
+        workload["job"].append(build_narrow_job(checkpoint, *arguments.narrow_job))
     del workload["expect"]
-    return workload | {"duration_s": duration_s, "cluster": {"servers": server_count, "disk": DISK_MODEL}}
+    cluster = {"servers": server_count, "disk": DISK_MODEL}
+    return workload | {"duration_s": arguments.duration_s, "cluster": cluster}
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("server_count", type=int)
-    parser.add_argument("--duration-s", type=float, default=30)
+    add_workload_arguments(parser)
     arguments = parser.parse_args()
-    print(format_toml(build_workload(arguments.server_count, arguments.duration_s)), end="")
+    print(format_toml(build_workload(arguments.server_count, arguments)), end="")
 
 
 if __name__ == "__main__":

@@ -1,4 +1,4 @@
-#include "rpc/memory_transport.h"
+#include "fakes/memory_transport.h"
 
 #include "common/test_support.h"
 

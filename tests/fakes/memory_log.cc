@@ -1,4 +1,4 @@
-#include "metadata/memory_log.h"
+#include "fakes/memory_log.h"
 
 #include <optional>
 

@@ -1,4 +1,4 @@
-#include "metadata/memory_store.h"
+#include "fakes/memory_store.h"
 
 namespace fairfs {
 namespace {

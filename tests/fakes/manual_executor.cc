@@ -1,4 +1,4 @@
-#include "common/manual_executor.h"
+#include "fakes/manual_executor.h"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "disk/memory_device.h"
+#include "fakes/memory_device.h"
 
 #include <set>
 
