@@ -3,6 +3,7 @@
 
 import:  `import xarray` twice from a copy of the system's packages, and from the originals.
 netcdf:  `open_mfdataset` and `ncra` of NetCDF-4 files of 1 MiB, each on a new mount.
+         Then `ncra` again, while another job writes a checkpoint as fast as it can.
 listing: `ls -l`, `find -mtime` and `du` of one directory, each on a new mount.
 tar:     `tar x` of small files.
 mdtest:  create, stat and remove from 8 processes, each in its own directory.
@@ -16,11 +17,13 @@ import subprocess
 import sys
 import tarfile
 import tempfile
+import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
+from typing import Any
 
 sys.path.insert(0, str(Path(__file__).resolve().parent / "peers"))
 from processes import run_command  # noqa: E402
@@ -28,6 +31,8 @@ from processes import run_command  # noqa: E402
 PROGRAM = Path(os.environ.get("FAIRFS_BINARY", Path(__file__).resolve().parents[1] / "build/bin/fairfs"))
 PACKAGE_DIRECTORY = Path("/usr/lib/python3/dist-packages")
 RANK_COUNT = 8
+CHECKPOINT_THREAD_COUNT = 64
+MIB = 1 << 20
 LIST_IMPORTED_PACKAGES = f"""
 import sys, xarray
 paths = [getattr(module, "__file__", None) or "" for module in list(sys.modules.values())]
@@ -99,16 +104,20 @@ class Benchmark:
         with self.mount() as root, ThreadPoolExecutor(16) as pool:
             (root / "netcdf").mkdir()
             list(pool.map(lambda path: shutil.copy(path, root / "netcdf"), source.iterdir()))
-        commands = {
-            "open_mfdataset": [sys.executable, "-c", OPEN_NETCDF_FILES],
-            "ncra": ["ncra", "-O", *sorted(os.listdir(source)), str(self.directory / "mean.nc")],
-        }
+        ncra = ["ncra", "-O", *sorted(os.listdir(source)), str(self.directory / "mean.nc")]
+        commands = {"open_mfdataset": [sys.executable, "-c", OPEN_NETCDF_FILES], "ncra": ncra}
         for label, command in commands.items():
+            with self.measure(f"{label}, local"):
+                subprocess.run(command, cwd=source, check=True)
+        for label, command in {**commands, "ncra beside a checkpoint": ncra}.items():
             # The storage servers must not have the files in their caches either.
             run_command(PROGRAM, "cluster", "down", "--dir", self.directory)
             run_command(PROGRAM, "cluster", "up", "--dir", self.directory)
-            with self.mount() as root, self.measure(f"{label} of {file_count} files"):
-                subprocess.run(command, cwd=root / "netcdf", check=True)
+            with self.mount() as root, ExitStack() as stack:
+                if label not in commands:
+                    stack.enter_context(write_checkpoint(self.directory))
+                with self.measure(f"{label}, {file_count} files"):
+                    subprocess.run(command, cwd=root / "netcdf", check=True)
 
     def measure_listing(self) -> None:
         file_count = round(20_000 * self.scale)
@@ -152,13 +161,42 @@ def run_ranks(step: Callable[[Path, int, int], None], directory: Path, file_coun
         pool.starmap(step, [(directory, rank, file_count) for rank in range(RANK_COUNT)], chunksize=1)
 
 
-def create_through_library(directory: Path, rank: int, file_count: int) -> None:
-    """A mount would create the files of one directory in turn."""
+def connect_library(directory: Path, job: str = "") -> Any:
     os.environ.setdefault("FAIRFS_LIBRARY", str(PROGRAM.parents[1] / "lib/libfairfs.so"))
     sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "python"))
     import fairfs
 
-    client = fairfs.Client(directory / "cluster.toml")
+    return fairfs.Client(directory / "cluster.toml", job=job)
+
+
+@contextmanager
+def write_checkpoint(directory: Path) -> Iterator[None]:
+    """Write one file in interleaved pieces of 1 MiB during the block, and print the rate."""
+    is_stopping, start_time = threading.Event(), time.monotonic()
+
+    def write_pieces(rank: int) -> int:
+        count = 0
+        while not is_stopping.is_set():
+            file.write_at((count * CHECKPOINT_THREAD_COUNT + rank) * MIB, data)
+            count += 1
+        return count
+
+    data = os.urandom(MIB)
+    with connect_library(directory, "checkpoint") as client, client.open("/checkpoint", "x+") as file:
+        with ThreadPoolExecutor(CHECKPOINT_THREAD_COUNT) as pool:
+            counts = pool.map(write_pieces, range(CHECKPOINT_THREAD_COUNT))
+            try:
+                time.sleep(1)
+                yield
+            finally:
+                is_stopping.set()
+            print(f"the checkpoint: {sum(counts) / (time.monotonic() - start_time):.0f} MiB/s", flush=True)
+        client.unlink("/checkpoint")
+
+
+def create_through_library(directory: Path, rank: int, file_count: int) -> None:
+    """A mount would create the files of one directory in turn."""
+    client = connect_library(directory)
     with ThreadPoolExecutor(16) as pool:
         list(pool.map(lambda index: client.open(f"/listing/{rank}-{index}", "x+").close(), range(file_count)))
 
