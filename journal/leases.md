@@ -32,7 +32,7 @@ touched the inode meanwhile, and then returns zeros or 2^62. So the agent looks 
 A write is announced after it is durable, not before. A holder can then refresh and keep its lease, and a writer never drains.
 Overwrites must continue without metadata servers, so at first write leases did not expire, and a writer that was cut off from all
 three left other mounts' pages stale. Now they expire like the others, and such a writer asks storage servers whether they hear a leader.
-That costs one poll every 1.1 s for each library client that is writing, which is over 100,000 a second at 128,000 clients; I have not measured that.
+That cost one poll every 1.1 s for each library client that was writing; [lease-load.md](lease-load.md) describes what replaced it.
 
 ## Names
 

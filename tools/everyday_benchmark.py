@@ -171,27 +171,28 @@ def connect_library(directory: Path, job: str = "") -> Any:
 
 @contextmanager
 def write_checkpoint(directory: Path) -> Iterator[None]:
-    """Write one file in interleaved pieces of 1 MiB during the block, and print the rate."""
-    is_stopping, start_time = threading.Event(), time.monotonic()
+    """Write and remove files of 1 GiB during the block, in pieces of 1 MiB, and print the rate."""
+    is_stopping, start_time, data = threading.Event(), time.monotonic(), os.urandom(MIB)
 
-    def write_pieces(rank: int) -> int:
-        count = 0
-        while not is_stopping.is_set():
-            file.write_at((count * CHECKPOINT_THREAD_COUNT + rank) * MIB, data)
-            count += 1
-        return count
+    def write_files() -> int:
+        mebibyte_count = 0
+        with connect_library(directory, "checkpoint") as client:
+            while not is_stopping.is_set():
+                with client.open("/checkpoint", "x+") as file:
+                    with ThreadPoolExecutor(CHECKPOINT_THREAD_COUNT) as writers:
+                        list(writers.map(lambda index: file.write_at(index * MIB, data), range(1024)))
+                client.unlink("/checkpoint")
+                mebibyte_count += 1024
+        return mebibyte_count
 
-    data = os.urandom(MIB)
-    with connect_library(directory, "checkpoint") as client, client.open("/checkpoint", "x+") as file:
-        with ThreadPoolExecutor(CHECKPOINT_THREAD_COUNT) as pool:
-            counts = pool.map(write_pieces, range(CHECKPOINT_THREAD_COUNT))
-            try:
-                time.sleep(1)
-                yield
-            finally:
-                is_stopping.set()
-            print(f"the checkpoint: {sum(counts) / (time.monotonic() - start_time):.0f} MiB/s", flush=True)
-        client.unlink("/checkpoint")
+    with ThreadPoolExecutor(1) as pool:
+        written = pool.submit(write_files)
+        try:
+            time.sleep(1)
+            yield
+        finally:
+            is_stopping.set()
+        print(f"the checkpoint: {written.result() / (time.monotonic() - start_time):.0f} MiB/s", flush=True)
 
 
 def create_through_library(directory: Path, rank: int, file_count: int) -> None:
@@ -227,7 +228,9 @@ def main() -> None:
     with ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm")))
         stack.callback(run_command, PROGRAM, "cluster", "down", "--dir", directory)
-        run_command(PROGRAM, "cluster", "up", "--dir", directory, "--servers", 8, "--disk-model")
+        # The disks are in memory, so their size bounds what the checkpoint can take.
+        options = ["--servers", "8", "--disk-model", "--disk-size", "1GiB"]
+        run_command(PROGRAM, "cluster", "up", "--dir", directory, *options)
         os.environ["FAIRFS_CONFIG"] = str(directory / "cluster.toml")
         benchmark = Benchmark(directory, arguments.scale)
         for row in arguments.rows:
