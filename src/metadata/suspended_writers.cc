@@ -32,7 +32,7 @@ SuspensionList SuspendedWriters::GetList(uint64_t known_version) {
     buckets_.clear();
     for (const auto& [client, end_time] : end_times_) buckets_.push_back(GetSuspensionBucket(client));
     std::ranges::sort(buckets_);
-    buckets_.erase(std::ranges::unique(buckets_).begin(), buckets_.end());
+    buckets_.erase(std::unique(buckets_.begin(), buckets_.end()), buckets_.end());
   }
   return {term_, version_, known_version == version_ ? std::nullopt : std::optional(buckets_)};
 }
