@@ -46,6 +46,17 @@ leader needs about these times for the moves.
 
 Nearly all seals were sent in the first 0.5 s. With interleaved ranks, small extents would also need a layout request for almost every write.
 
+That model marked the disks as slow by hand, and had no load. `scale_model 64 24 2000 100 20 12 1` lets them queue, and showed larger costs:
+
+| Cost | Change | Result |
+| --- | --- | --- |
+| 851 clients with a slow write fetched 380 MB of the cluster map from the leader in one second | Clients ask storage shards first; the leader encodes each answer once | That second: 1.84 s of CPU to 0.13 s |
+| The controller and the group index visited all 24,000 groups at each step | They skip unchanged groups | With the row above, steady: 15-18% to 11% |
+| Reviews that moved nothing took 80-90% of a core on 768 disks, for as long as any overload lasted | They have a budget | The last second of that run: 0.80 s to 0.26 s |
+| Group shares and deficits were in `std::map`, and a moved share could land on one pair | Vectors, a hash table, and a spread over all pairs | The slow server in all: 8.6 s to 6.2 s |
+
+Segments still move about three times each there. We suspect seals that time out on the slow disks, whose scaled bandwidth makes one slice take 120 ms.
+
 ## What made sealing small
 
 The first plan stored a frozen set in each object and logged three steps that a new leader would resume. Neither is needed.
@@ -67,18 +78,11 @@ The first plan stored a frozen set in each object and logged three steps that a 
 | The reserve of a full disk for any write near stored data | `ENOSPC` at 63% full | Only for stripe units that hold data |
 | Ask only the overloaded disk for its growing objects | By calculation, a rank with 1 MiB units reaches each of 1,536 disks once in 23 s | After a first finding, other disks are asked too |
 
-## Open
+## Drifting ranks
 
-With the scheduler of 69639da, `narrow-stream` (9 s, virtual time) gives 3,407 MiB/s with moves and 2,981 without, but its slowest
-write takes 2.3 s (2.8 s without) against a target of 2 s. The slow writes start up to 2 s after the narrow job. We suspect the
-holes that drifting ranks leave: closing gaps keeps them in place, and a segment that is 80% full is not moved. A bitmap of the held
-units would free them, at one bit for each unit of the segment.
-
-## Filling a cluster
-
-Five disks of 64 to 256 MiB, a narrow writer, and a checkpoint of 1 to 100 ranks with writes of 47 kB to 1.5 MiB: in 19 of 20
-combinations the first `ENOSPC` came at 95.2% to 99.7% of the capacity. With 24 ranks and 1.5 MiB it came at 91.3%, because
-half-written 1 MiB units used up a reserve of under 4 MiB.
+`narrow-stream` had writes of 2.3 s, and we suspected the holes that drifting ranks leave, which moves keep in place. The drift itself came from the order
+of the write queue. With the lowest offset first, 20 s of virtual time gave 3,542 MiB/s, a slowest write of 1.2 s and three moves, so
+a bitmap of held units is not needed. [Full disks](full-disks.md#filling-a-cluster) has the filling of a cluster.
 
 ## Faults
 
