@@ -49,5 +49,17 @@ TEST_F(LoadPlannerTest, DiskWhereJobsWaitLongerGetsLessData) {
   EXPECT_DOUBLE_EQ(preferences[1], preferences[2]);
 }
 
+TEST_F(LoadPlannerTest, ShortExcessWaitCountsOnlyWhereOneJobDominates) {
+  for (const uint32_t job_count : {1, 20}) {
+    map_ = {};
+    statuses_.clear();
+    BuildCluster(8, job_count, job_count);
+    statuses_[0].load.excess_wait_s = 0.1F;
+    LoadPlanner planner;
+    const std::span<const double> preferences = planner.GetPreferences(map_, statuses_, TimePoint());
+    EXPECT_NEAR(preferences[0] / preferences[1], job_count == 1 ? 0.93 : 1, 0.01);
+  }
+}
+
 }  // namespace
 }  // namespace fairfs
