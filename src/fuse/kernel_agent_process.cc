@@ -28,9 +28,8 @@ constexpr Duration kExpiryDelay = 50ms;
 constexpr Duration kMaxExpiryTime = 300ms;
 constexpr Duration kSplitInterval = 5ms;
 constexpr uint64_t kSplitCount = 4;
-// Each page that waits for the daemon needs a thread. A process may have 65,530 mappings, and a stack takes
-// two.
-constexpr size_t kMaxThreadCount = 24'000;
+// Each page that waits for the daemon needs a thread. The whole node may have only 32,768.
+constexpr size_t kMaxThreadCount = 6000;
 constexpr size_t kThreadStackSize = 256 * kKiB;
 
 template <typename Notification>

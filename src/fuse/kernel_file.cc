@@ -216,6 +216,8 @@ void KernelFile::HandleNotice(bool is_crowded, NoticeCallback done) {
   is_shared_ = true;
   is_crowded_ = is_crowded;
   RecordChange();
+  // Ranks that open together can become a crowd during the request for the lease.
+  needs_unbounded_size_ |= is_crowded && is_acquiring_ && !NeedsLease() && IsLeaseIdle();
   // The size query and all page reads follow the grant, so they see this change.
   if (grant_number_ == 0) return done(/*is_retained=*/is_acquiring_);
   notices_.push_back(std::move(done));
