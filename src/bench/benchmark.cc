@@ -3,6 +3,7 @@
 #include <sys/resource.h>
 
 #include <future>
+#include <thread>
 
 #include "admin/monitor.h"
 #include "bench/disk_files.h"

@@ -1,6 +1,7 @@
 #include "bench/fault_injection.h"
 
 #include <csignal>
+#include <thread>
 
 #include "bench/disk_files.h"
 #include "common/thread_pool.h"

@@ -1,6 +1,7 @@
 #include "bench/file_series.h"
 
 #include <algorithm>
+#include <thread>
 
 namespace fairfs {
 namespace {

@@ -1,6 +1,7 @@
 #include "bench/job_runner.h"
 
 #include <algorithm>
+#include <thread>
 #include "common/parallel_tasks.h"
 
 namespace fairfs {

@@ -4,6 +4,7 @@
 
 #include <csignal>
 #include <filesystem>
+#include <thread>
 
 #include "bench/job_runner.h"
 #include "common/codec.h"

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <condition_variable>
 #include <mutex>
+#include <thread>
 
 #include "cli/client_connection.h"
 #include "common/parallel_tasks.h"

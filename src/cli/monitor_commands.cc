@@ -2,6 +2,8 @@
 #include <sys/ioctl.h>
 #include <unistd.h>
 
+#include <thread>
+
 #include "admin/monitor.h"
 #include "cli/commands.h"
 #include "common/escape_text.h"

@@ -1,6 +1,7 @@
 #include "common/memory_reserve.h"
 
 #include <set>
+#include <thread>
 
 #include "common/test_support.h"
 

@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 #include <deque>
+#include <thread>
 
 #include "common/ids.h"
 #include "faults/recorded_load.h"
