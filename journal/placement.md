@@ -24,6 +24,19 @@ by their weight, which has no noise.
 | An overwriting job takes what others leave | It counts as movable among its disks | We suspect that as a fixed load it made writers avoid the disks that they had left; not measured alone |
 | Free space | No effect within 30% of the median, then continuous | Not measured alone; a unit test fills uneven disks to 98% |
 
+## Noisy rates
+
+On real processes `narrow-stream` got 2,891 MiB/s with 35 moves, against 3,542 with three in virtual time. We logged each segment's weights for a copy with
+26 servers on 8 cores. Servers that lacked CPU time reported rates from 29 MiB/s up, and single disks got up to 6.7 times their share, which
+then caused moves. The plan now uses a geometric mean over 4 s, unless the rate has fallen below 0.3 of it. Alternating runs of 18 s, the last three beside three busy loops:
+
+| | Checkpoint, MiB/s | Moves (3 are for the narrow job) | Slowest write, s |
+| --- | --- | --- | --- |
+| The latest rate | 1,158, 1,062; 884, 763, 886 | 4, 6; 3, 11, 24 | 0.6, 0.7; 0.9, 1.4, 1.5 |
+| **The mean** | 1,084, 1,106; 781, 885, 843 | 3, 3; 3, 4, 4 | 0.8, 0.6; 0.8, 0.8, 0.8 |
+
+It removes the needless moves, but shows no gain in bandwidth on that machine.
+
 ## New disks
 
 On real processes `checkpoint-alone.toml` ran at 2,400 MiB/s for its first two seconds, with a quarter of the writes taking 0.5 s.

@@ -24,6 +24,10 @@ constexpr size_t kMaxJobLoadCount = 65536;
 constexpr size_t kMinJobLoadsPerDisk = 2;
 // A disk's learned bandwidth counts as the median if it is within this fraction of it.
 constexpr double kBandwidthTolerance = 0.25;
+// On a server that lacks CPU time, the learned bandwidth jumps by a factor of two and more in both
+// directions. So the plan uses its mean over this time, unless it has fallen below that fraction of the mean.
+constexpr Duration kRateAverageTime = 4s;
+constexpr double kSuddenRateRatio = 0.3;
 // A wide reader whose busiest disk has at most this many times its mean load counts as even.
 constexpr double kMaxEvenReadRatio = 2.3;
 constexpr size_t kMinEvenReadDiskCount = 8;
@@ -170,6 +174,11 @@ std::span<const double> LoadPlanner::GetPreferences(const ClusterMap& map,
                  [now](const auto& entry) { return now - entry.second.allocation_time > kWriterTimeout; });
   const PlacementDisk unreported_status;
   Input input{.disk_count = map.disks.size(), .writers = writers_};
+  const double decay =
+      mean_rates_.empty()
+          ? 0
+          : std::exp(-ConvertToSeconds(now - start_time_) / ConvertToSeconds(kRateAverageTime));
+  mean_rates_.resize(map.disks.size());
   const size_t max_job_count = std::max(kMinJobLoadsPerDisk, kMaxJobLoadCount / (map.disks.size() + 1));
   for (const DiskInfo& disk : map.disks) {
     const PlacementDisk& status =
@@ -178,12 +187,22 @@ std::span<const double> LoadPlanner::GetPreferences(const ClusterMap& map,
     input.ids.push_back(disk.id);
     input.servers.push_back(disk.server);
     input.loads.push_back(CopyBusiestJobs(status.load, max_job_count));
+    float& rate = input.loads.back().streaming_bytes_per_s;
+    rate = SmoothRate(disk.id, rate, decay);
   }
   start_time_ = now;
   next_plan_ =
       std::async(uses_thread_ ? std::launch::async : std::launch::deferred, ComputePlan, std::move(input));
   CollectPlan();
   return plan_.preferences;
+}
+
+float LoadPlanner::SmoothRate(DiskId disk, float bytes_per_s, double decay) {
+  float& mean = mean_rates_[disk.value];
+  if (!std::isnormal(bytes_per_s) || bytes_per_s < 0) return mean = 0;
+  // The geometric mean limits the effect of a very high report.
+  mean = mean == 0 ? bytes_per_s : bytes_per_s * static_cast<float>(std::pow(mean / bytes_per_s, decay));
+  return bytes_per_s < kSuddenRateRatio * mean ? bytes_per_s : mean;
 }
 
 void LoadPlanner::CollectPlan() {

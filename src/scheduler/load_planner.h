@@ -38,9 +38,12 @@ class LoadPlanner {
 
   static Plan ComputePlan(const Input& input);
   void CollectPlan();
+  // Returns the disk's rate for the plan. `decay` is the weight of the earlier reports.
+  float SmoothRate(DiskId disk, float bytes_per_s, double decay);
 
   const bool uses_thread_;
   absl::btree_map<JobId, Writer> writers_;
+  std::vector<float> mean_rates_;  // By disk id; zero if unknown.
   Plan plan_;
   std::future<Plan> next_plan_;
   TimePoint start_time_ = TimePoint::min();  // Of the latest plan.

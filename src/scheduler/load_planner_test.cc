@@ -61,5 +61,27 @@ TEST_F(LoadPlannerTest, ShortExcessWaitCountsOnlyWhereOneJobDominates) {
   }
 }
 
+TEST_F(LoadPlannerTest, PlanFollowsLastingAndSevereChangesOfARateButNotNoise) {
+  BuildCluster(16, 1, 1);
+  for (PlacementDisk& status : statuses_) status.load.streaming_bytes_per_s = 100e6;
+  LoadPlanner planner;
+  TimePoint now;
+  // Returns the relative preference of disk 0 after it has reported `bytes_per_s` for `duration`.
+  const auto report_rate = [&](float bytes_per_s, Duration duration) {
+    statuses_[0].load.streaming_bytes_per_s = bytes_per_s;
+    std::span<const double> preferences;
+    for (const TimePoint end = now + duration; now < end; now += 200ms) {
+      planner.RecordAllocation({1}, {}, now);
+      preferences = planner.GetPreferences(map_, statuses_, now);
+    }
+    return preferences[0] / preferences[1];
+  };
+  EXPECT_NEAR(report_rate(100e6, 1s), 1, 0.01);
+  EXPECT_NEAR(report_rate(300e6, 400ms), 1, 0.01);
+  EXPECT_NEAR(report_rate(50e6, 600ms), 1, 0.01);
+  EXPECT_LT(report_rate(16e6, 200ms), 0.25);
+  EXPECT_NEAR(report_rate(50e6, 15s), 0.5, 0.05);
+}
+
 }  // namespace
 }  // namespace fairfs
