@@ -260,3 +260,19 @@ reproduces the sequence, and shows that `read` returned the removed data too. A 
 with its first version, like a retried write. Ignoring objects of an older generation in size queries would have left the data readable.
 
 Not checked: shares and waiting times under the new scheduler, a mount that is cut off, and a partition that drops packets silently.
+
+### Follow-up
+
+Findings 2, 3 and 4 are fixed; see settled-holes.md. Their author then ran `--streams --disk-size 1GiB` for 60 s with each of 49 new seeds, up to three at once on
+an 8-core virtual machine. Each run had one of four fault sets: paused mounts; those with kills and pauses; the single faults; the compound faults.
+
+| Seeds | Violations | Code |
+| --- | --- | --- |
+| 1000 to 1005, 1101 to 1106, 1202 to 1207 | 0 | 4590271 |
+| 2002 to 2006, 2103 to 2107 | `fsck` failed in 2103 and 2107 | Just before b079b86 |
+| 3000 to 3002, 3004 to 3006, 3008 to 3010 | 0 | b079b86 |
+| 4000 to 4003, 4103 to 4106, 4205 to 4208 | 0 | 70f95d0 |
+
+`fsck` reported "damaged, and not repaired" for blocks whose file had been deleted between the scrub's snapshot and the fetch of the other copy. The scrub now takes a
+new snapshot. With only `corrupt_blocks`, 3 of 3 runs failed before and 0 of 3 after. A `splice` or `sendfile` of a whole 25 MiB file still took up to 19 s in runs
+with short faults only, as 200 page reads in series behind the streams' load.

@@ -65,3 +65,5 @@ while the file has a writer.
 
 The kernel ignores sizes from the mount during an offloaded copy, and afterwards discards the range's pages even if they are dirty. So the mount
 refuses the offload unless the destination has one handle and no pages, and ends it early when anything waits.
+
+On the idle virtual machine with five modelled disks, copying such a file and reading the copy took 1.55 to 1.72 s before and 0.34 to 0.42 s after, in three alternating runs.
