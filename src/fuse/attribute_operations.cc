@@ -135,6 +135,12 @@ void SetAttributes(fuse_req_t raw_request, fuse_ino_t node, struct stat* values,
       ChangeAttributes(request, file, values, fields, std::nullopt);
     });
   }
+  // After a failed asynchronous write past its size, the kernel truncates the file to that size, and ignores
+  // the result. That would remove what other clients have just appended.
+  if (info != nullptr && std::exchange(request.GetHandle(info).has_failed_write, false) &&
+      IsInAsynchronousCall(request.GetThreadId())) {
+    return request.ReplyError(ECANCELED);
+  }
   const uint64_t size = values->st_size;
   auto done = request.MakeContinuation<FileAttributes>(
       [file, size, values = *values, fields](const KernelRequest& self, const FileAttributes& attributes) {

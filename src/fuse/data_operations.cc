@@ -182,6 +182,7 @@ void StartWrite(const KernelWrite& write, KernelFile& kernel, WritePosition posi
                              const Result<uint64_t>& real_offset) {
     RecordWrite(write.request.mount(), write.handle);
     const int error_number = real_offset ? 0 : ConvertToErrno(real_offset.error().code);
+    write.handle->has_failed_write = !real_offset;
     Task reply = [request = write.request, error_number, size = write.data.size()] {
       if (error_number != 0) return request.ReplyError(error_number == EEXIST ? EAGAIN : error_number);
       fuse_reply_write(request.get(), size);

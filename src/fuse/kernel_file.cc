@@ -374,12 +374,10 @@ void KernelFile::Refresh() {
         if (truncation_count != truncation_count_) return Refresh();
         const uint64_t old_size = std::exchange(size_, std::max(size, written_end_));
         if (std::exchange(state_, State::kExact) == State::kExact && size_ == old_size) return FinishStep();
-        replaced_size_ = old_size;
+        replaced_sizes_.insert(old_size);
         ApplySize([this, old_size] {
           size_change_time_ = context_.executor.GetTime();
-          context_.executor.ScheduleAfter(kRequestArrivalTime, [self = shared_from_this(), old_size] {
-            if (self->replaced_size_ == old_size) self->replaced_size_.reset();
-          });
+          RetireSize(old_size);
           FinishStep();
         });
       });
@@ -390,6 +388,22 @@ void KernelFile::Refresh() {
         is_acquiring_ || !HasLease() ? apply() : InvalidatePages(std::move(apply));
       });
     });
+  });
+}
+
+// A thread can be preempted between reading the size and sending its request. That matters only if the mount
+// cannot read the flags of the write.
+void KernelFile::RetireSize(uint64_t size) {
+  const auto threads = std::make_shared<ReplyTracker>(context_.executor);
+  for (const auto& handle : handles_) {
+    if (!handle->is_writable || handle->is_appending ||
+        (handle->writing_thread_id != 0 && !handle->has_hidden_write_flags))
+      continue;
+    for (const uint32_t thread_id : ListSiblingThreads(handle->opener.first)) threads->RecordReply(thread_id);
+  }
+  threads->WaitUntilApplied([self = shared_from_this(), size] {
+    self->context_.executor.ScheduleAfter(
+        kRequestArrivalTime, [self, size] { self->replaced_sizes_.erase(self->replaced_sizes_.find(size)); });
   });
 }
 
@@ -557,7 +571,7 @@ KernelFile::Write KernelFile::BeginWrite(uint32_t thread_id, uint64_t offset, ui
 }
 
 bool KernelFile::IsSharedEnd(uint64_t offset) const {
-  return state_ == State::kExact && is_shared_ && (offset == size_ || offset == replaced_size_);
+  return state_ == State::kExact && is_shared_ && (offset == size_ || replaced_sizes_.contains(offset));
 }
 
 bool KernelFile::MayBeStaleAppend(uint64_t offset) const {

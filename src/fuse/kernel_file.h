@@ -32,6 +32,7 @@ struct MountHandle : std::enable_shared_from_this<MountHandle> {
   // It has written beside another client with flags that the mount cannot read. Only an unbounded size shows
   // which of such writes are appends.
   bool has_hidden_write_flags = false;
+  bool has_failed_write = false;  // The last one, and no truncation has followed.
   bool has_read_pages = false;
   ReadSequence read_sequence;
   bool has_tried_to_cache = false;  // An attempt to get the lease for read-ahead is running or has failed.
@@ -197,6 +198,9 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   void WaitForSizeAccesses(Task done);
   // Makes the kernel's size equal `size_`.
   void ApplySize(Task done);
+  // Ends the entry of `size` in `replaced_sizes_` once the appends that have taken it as their offset have
+  // arrived.
+  void RetireSize(uint64_t size);
   void SendProbe(const std::shared_ptr<SizeProbe>& probe);
   void RunInvalidationWaiters();
   // `length` 0 means all pages. `done` also runs if the lease ends first, because the invalidation may then
@@ -244,8 +248,8 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   TimePoint probe_time_;          // Of the last one.
   TimePoint size_change_time_;    // Between an exact and an unbounded size.
   uint64_t last_exact_size_ = 0;  // Before the unbounded one, or before the running step.
-  std::optional<uint64_t>
-      replaced_size_;                   // Until the requests that the kernel has sent with it have arrived.
+  // Earlier sizes, with which the kernel may yet send an append.
+  std::multiset<uint64_t> replaced_sizes_;
   std::multiset<uint64_t> write_ends_;  // Of the writes in flight.
   uint64_t written_end_ = 0;            // Of the writes that have ended during a size query.
   uint64_t truncation_count_ = 0;

@@ -1,6 +1,7 @@
 """The calls that use the kernel's size of a file without a request to the mount."""
 import contextlib
 import ctypes
+import errno
 import fcntl
 import os
 import resource
@@ -19,7 +20,7 @@ from mount_support import pause_processes, start_python
 from test_mount_caches import count_requests
 
 sys.path.insert(0, str(REPOSITORY / "tests/audit"))
-from read_paths import find_mount_process  # noqa: E402
+from read_paths import call_aio, find_mount_process  # noqa: E402
 
 AT_EMPTY_PATH, AT_STATX_DONT_SYNC, STATX_SIZE = 0x1000, 0x4000, 0x200
 CROWD_SIZE = 8
@@ -125,6 +126,18 @@ def test_asynchronous_appends_of_two_mounts_lose_nothing(mounts: list[Path]) -> 
         print(file=writer.stdin, flush=True)
     assert [writer.wait() for writer in writers] == [0, 0]
     assert sorted((mounts[0] / "f").read_bytes()) == sorted(b"01" * 30)
+
+
+def test_failed_asynchronous_write_truncates_nothing(mounts: list[Path]) -> None:
+    """The kernel's truncation to its own size would show in the modification time."""
+    with open(mounts[0] / "f", "w+b", 0) as file:
+        file.write(b"data")
+        os.utime(file.fileno(), (1, 1))
+        with pytest.raises(OSError) as failure:
+            call_aio(1, file.fileno(), ctypes.create_string_buffer(1), 1 << 61)
+        assert failure.value.errno == errno.EFBIG and os.fstat(file.fileno()).st_mtime == 1
+        file.truncate(2)
+    assert (mounts[1] / "f").read_bytes() == b"da"
 
 
 @pytest.mark.parametrize("writer_count", [2, CROWD_SIZE])
