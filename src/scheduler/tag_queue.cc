@@ -27,9 +27,11 @@ constexpr double kForgivenFraction = 0.15;
 // long. The admitted work may then still be ahead of it, and may have been underestimated by a quarter.
 constexpr double kMaxPutOffSeconds = 2 - 1.25 * kAdmittedSeconds;
 constexpr Duration kDeadlineWait = 1500ms;
-// Admission accepts no request of a job with this debt, except through its floor.
-constexpr double kMaxDebtSeconds = (1 + kAgingFactor) * kAdmittedSeconds +
-                                   kAgingFactor * ConvertToSeconds(kMaxClientAge) + kTagToleranceSeconds;
+// Admission accepts no request of a job with this debt, except through its floor. A wide job that waits for a
+// few disks runs in bursts on its others, and a lower bound would forgive more of each burst.
+constexpr double kMaxDebtSeconds = 2;
+static_assert(kMaxDebtSeconds >
+              (1 + kAgingFactor) * kAdmittedSeconds + kAgingFactor * ConvertToSeconds(kMaxClientAge));
 // These keep the tags within the range and precision of their types.
 constexpr double kMaxRateStepSeconds = 3600;
 constexpr double kMaxVirtualSeconds = 1e6;
