@@ -144,9 +144,11 @@ Single runs on 8 cores, in % of the limit:
 | --- | --- | --- | --- |
 | Before | 20-22 | 18-19 | 51 |
 | Cycles | 31-34 | 34-42 | 51 |
-| A window of 80 MiB, not 32 | 29-32 | 42-44 | 54-55 |
+| Not kept: a window of 80 MiB, not 32 | 29-32 | 42-44 | 54-55 |
 | Not kept: fetching predicted records exactly, not in 64 KiB blocks (window of 32 MiB) | 26 | 37 | 51 |
 
+- The gain of the larger window came from comparing two machines. Alternating three times on one, it took `mpi-io-8` from 255-329 to
+  293-337 MiB/s, but `mpi-io-1` from 345-421 to 296-332 and `hdf5-8` from 400-425 to 360-390.
 - Rank 2 makes 24,448 blocking reads of a FUSE file. They took 80 us each on average there, which bounds the row at 57%; 70% needs 65 us
   and no other wait. Only the kernel's page cache would remove that round trip. Wrong guesses: locks, and the first touch of the cache.
 - A collective write alternates between an exchange and a blocking write. A field takes 281 ms on the disks, so 85% allows 50 ms

@@ -11,7 +11,7 @@ constexpr uint64_t kBlockSize = kReadCacheBlockSize;
 // Reading such a file whole costs little more than the seeks of a few separate reads.
 constexpr uint64_t kMaxWholeFileSize = 2 * kMiB;
 constexpr uint64_t kMaxChunkSize = kMaxStripeUnit;
-constexpr uint64_t kReadAheadBytes = 80 * kMiB;  // Of one file, divided among its readers.
+constexpr uint64_t kReadAheadBytes = 32 * kMiB;  // Of one file, divided among its readers.
 constexpr uint64_t kMinReaderWindow = 2 * kMiB;
 // A block must outlast the windows of all readers, and the slower readers that share it.
 constexpr uint64_t kRetainedWindowCount = 3;
