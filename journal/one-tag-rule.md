@@ -25,17 +25,22 @@ Effects are fitted from three batches of 1,200 to 2,100 runs, in which each para
 
 | Variant | Median of the worst share | Mixes below 0.8 | Mixes with an admitted wait over 2 s | Turns that the deadline decides |
 | --- | --- | --- | --- | --- |
-| Everything | 0.93 | 1 | 0 | 0% |
-| No notes | 0.92 | 2 | 0 | 0% |
-| No counters | 0.69 | 16 | 0 | 0% |
-| Neither | 0.56 | 21 | 0 | 0% |
-| No aging | 0.91 | 7 | 2 | 17% |
-| No admission | 0.50 | 18 | 16 | 32% |
-| No load-aware placement | 0.76 | 14 | 0 | 0% |
-| Per-server fairness | 0.58 | 21 | 0 | 0% |
-| No new files in the warm-up | 0.93 | 1 | 0 | 0.003% |
+| Everything | 0.93 | 2 | 0 | 0% |
+| No notes | 0.94 | 2 | 0 | 0% |
+| No counters | 0.69 | 15 | 0 | 0% |
+| No aging | 0.94 | 1 | 1 | 10% |
+| No admission | 0.38 | 20 | 16 | 32% |
 
-Notes alone gain 13 points, but beside the counters their gain is within the noise. Ordering keys take the p99 of `striped-operations.toml` from 133-140 ms to 85-104 ms (three seeds).
+Without aging, 22 mixes have a wait of over 2 s from end to end, against 11. These rows are from after the [later corrections](pacing-light-jobs.md). Before them, with 0.93 and one mix for everything:
+
+| Variant | Median of the worst share | Mixes below 0.8 |
+| --- | --- | --- |
+| Neither notes nor counters | 0.56 | 21 |
+| No load-aware placement | 0.76 | 14 |
+| Per-server fairness | 0.58 | 21 |
+| No new files in the warm-up | 0.93 | 1 |
+
+So notes alone gain 13 points, but beside the counters their gain is within the noise. Ordering keys take the mean p99 of the jobs of `striped-operations.toml` from 83-136 ms to 73-94 ms (three seeds of 15 s).
 
 On seeds 30001 to 30100 of the sweep in docs/fairness.md, the old scheduler had 49 of 98 mixes below 0.8 and 52 with an admitted wait over 2 s (at worst 8.7 s). The new one has 23 of 100,
 and 5 (2.3 s); it also ran with an hour's other changes to placement and reads. With only the scheduler changed, the checkpoint went from 754 to 758 MiB/s, and from 710 to 714 with late timers.
@@ -55,6 +60,8 @@ and 5 (2.3 s); it also ran with an hour's other changes to placement and reads. 
 | Drain probes, a slow start by request count, a second floor for striped jobs, preemption without credit | Not ported, and not measured alone | Deleted |
 
 ## Constants
+
+The put-off, the aging and the debt have [changed since](pacing-light-jobs.md).
 
 | Constant | Follows from |
 | --- | --- |
@@ -81,6 +88,8 @@ The queue, the estimator and admission have 39 named constants, of which 8 only 
 
 ## Debt after a sharp rise of the share
 
+A [simpler rule](pacing-light-jobs.md#debt-when-the-share-changes) has replaced this one.
+
 In the main job, the reads of `postprocess` on one disk waited 2 to 4 s. A log of each round's tags showed the cause. In the second round after the start, that disk's estimate of
 a light job's share fell from 164 to 23 MiB/s, and then returned to 154. Rescaling multiplied the cost of that round by seven. The job's other disks kept serving it, so the excess
 debt on this disk faded only by forgiveness, and admission deferred its reads meanwhile. Now a debt keeps its cost if the share more than doubles in a round.
@@ -99,9 +108,3 @@ The main job with `duration_s=8 late_timers=true`; the mixes are those of `Rando
 The threshold of 2 was chosen after 1.25 had failed that mix, so the test is no independent evidence for it. On 11 mixes from seeds 31001 to 31012, the mean of the worst share went from 0.948 to 0.942.
 With seed 3 the reader gets idle disks before the checkpoint starts, and repays that debt. The 20 jobs keep their shares and throughput, but their slowest request did not improve: with late timers and seeds 1 to 4 it went from
 2.06, 2.71, 2.54 and 2.80 s to 3.33, 3.15, 2.56 and 2.88 s. All their requests over 2 s are reads, most of which start 5 to 8 s into the run. That cause is not known.
-
-## Open
-
-- With hundreds of jobs, those that are owed under 4 requests in a window get theirs during the warm-up, and those that are owed 4 to 16 get up to 1.45 times their share. Small readers miss most often.
-- The slowest request of the 20 jobs takes 2.6 to 2.9 s in 30 s runs, and that of the main job's light jobs 2.3 to 2.9 s on real processes. The old design kept the first under 2 s in most runs.
-- In 8 s runs of the main job with late timers, small reads have a p99 of 15 to 22 ms, and once 56 ms. We suspect the first rounds after the start.

@@ -57,6 +57,9 @@ But a new file begins on one pair of disks, so for a round the others' share the
 
 The price is that the fall after an overshoot forgives some debt. The main job's slowest request for four seeds was 1.05 to 1.27 s, against 1.16 to 2.20 s.
 
+The debt bound was derived from the end of admission, so less aging cut it to 1.7 s. A narrow reader beside a wide one then got 0.965 of its share (mean of five seeds), because more of the wide one's bursts was forgiven.
+With 2 s it gets 0.98. The sweeps in docs/fairness.md ran with 1.7 s; on 66 of their mixes, the mean of the worst share was 0.923 with that and 0.917 with 2 s, and the same number missed.
+
 ## The slow reads of twenty jobs
 
 `weights.toml` had reads of 2.6 to 3.3 s. The changes above brought that to 2.0 to 2.5 s. The rest came from placement, which followed the waits that convoys cause.
@@ -84,6 +87,16 @@ proportional to that rate. Credit was also compared in cost, so a heavy reader w
 | Credits compared in seconds | 11 ms |
 
 The disk also idled for up to 8 ms for a dominant job. With two seek times in place of that, `few` went from 1,358 to 1,487 MiB/s on real processes (one run each).
+
+Seed 811275 of the workload generator, with smaller files on real processes, had a read p99 of 383 ms before (one run), and 7.5 to 14 ms afterwards (four runs).
+
+## Open
+
+- In nine of 328 small mixes, a job gets under 0.8 of its max-min share. In those that we examined, it is a light job that is owed time on disks which heavier jobs leave partly idle. Its max-min share is then many
+  times its weighted one, and needs nearly exact layouts.
+- `flash-mix.toml` has a p99 of 6 to 10 ms for `lookups`, while each server uses most of a core. Its slowest request rose from 22 to about 150 ms; we suspect the limit on a disk's first reads.
+- `ensemble-day.toml` holds at a quarter of its size on real processes, as it did before, so its miss at full size is not explained.
+- There are still 39 constants. Each of the four mechanisms that we tried to delete showed a gain.
 
 ## Failures and wrong guesses
 
