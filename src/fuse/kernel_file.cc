@@ -13,8 +13,6 @@ constexpr Duration kRetryInterval = 100ms;
 // A lease that was used within this time is kept through a notice, because taking it again costs more.
 constexpr Duration kMinLeaseIdleTime = 20ms;
 constexpr Duration kFirstProbeTimeout = 500us;
-// Lets the loop read the waiting requests, but is less than the acknowledgement takes to reach a writer.
-constexpr Duration kRequestArrivalTime = 50us;
 // This many consecutive notices during local writes show that another client writes in parallel.
 constexpr uint32_t kMinOverlapCount = 3;
 constexpr uint32_t kMaxProbeCount = 1000;
@@ -180,6 +178,7 @@ void KernelFile::EndLease() {
 }
 
 void KernelFile::MakeUnbounded(bool is_applied_by_agent) {
+  if (state_ == State::kExact) RetireSize(size_);
   if (std::exchange(state_, State::kUnbounded) != State::kUnbounded) {
     size_change_time_ = context_.executor.GetTime();
     last_exact_size_ = size_;
@@ -373,11 +372,12 @@ void KernelFile::Refresh() {
         if (generation != lease_generation_ || !HasLease()) return FinishStep();
         if (truncation_count != truncation_count_) return Refresh();
         const uint64_t old_size = std::exchange(size_, std::max(size, written_end_));
-        if (std::exchange(state_, State::kExact) == State::kExact && size_ == old_size) return FinishStep();
-        replaced_sizes_.insert(old_size);
-        ApplySize([this, old_size] {
-          size_change_time_ = context_.executor.GetTime();
+        if (std::exchange(state_, State::kExact) == State::kExact) {
+          if (size_ == old_size) return FinishStep();
           RetireSize(old_size);
+        }
+        ApplySize([this] {
+          size_change_time_ = context_.executor.GetTime();
           FinishStep();
         });
       });
@@ -391,20 +391,14 @@ void KernelFile::Refresh() {
   });
 }
 
-// A thread can be preempted between reading the size and sending its request. That matters only if the mount
-// cannot read the flags of the write.
+// An append that has taken `size` as its offset can arrive after the size has changed.
 void KernelFile::RetireSize(uint64_t size) {
-  const auto threads = std::make_shared<ReplyTracker>(context_.executor);
-  for (const auto& handle : handles_) {
-    if (!handle->is_writable || handle->is_appending ||
-        (handle->writing_thread_id != 0 && !handle->has_hidden_write_flags))
-      continue;
-    for (const uint32_t thread_id : ListSiblingThreads(handle->opener.first)) threads->RecordReply(thread_id);
-  }
-  threads->WaitUntilApplied([self = shared_from_this(), size] {
-    self->context_.executor.ScheduleAfter(
-        kRequestArrivalTime, [self, size] { self->replaced_sizes_.erase(self->replaced_sizes_.find(size)); });
-  });
+  if (!is_shared_) return;
+  context_.executor.ScheduleAfter(kMaxReplyDelay,
+                                  [weak = weak_from_this(), entry = replaced_sizes_.insert(size)] {
+                                    if (const std::shared_ptr<KernelFile> self = weak.lock())
+                                      self->replaced_sizes_.erase(entry);
+                                  });
 }
 
 void KernelFile::QuerySize(absl::AnyInvocable<void(uint64_t)> done) {
@@ -571,7 +565,7 @@ KernelFile::Write KernelFile::BeginWrite(uint32_t thread_id, uint64_t offset, ui
 }
 
 bool KernelFile::IsSharedEnd(uint64_t offset) const {
-  return state_ == State::kExact && is_shared_ && (offset == size_ || replaced_sizes_.contains(offset));
+  return (state_ == State::kExact && is_shared_ && offset == size_) || replaced_sizes_.contains(offset);
 }
 
 bool KernelFile::MayBeStaleAppend(uint64_t offset) const {

@@ -198,8 +198,6 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   void WaitForSizeAccesses(Task done);
   // Makes the kernel's size equal `size_`.
   void ApplySize(Task done);
-  // Ends the entry of `size` in `replaced_sizes_` once the appends that have taken it as their offset have
-  // arrived.
   void RetireSize(uint64_t size);
   void SendProbe(const std::shared_ptr<SizeProbe>& probe);
   void RunInvalidationWaiters();

@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <array>
 #include <csignal>
-#include <filesystem>
 #include <sstream>
 
 #include "client/job_identity.h"
@@ -101,17 +100,6 @@ Result<WriteCall> ReadWriteCall(uint32_t thread_id) {
   }
   if (std::ranges::count(kCallsWithoutFlags, call->number) != 0) return WriteCall();
   return MakeError(ErrorCode::kUnsupported, "the flags of system call {} are unreadable", call->number);
-}
-
-std::vector<uint32_t> ListSiblingThreads(uint32_t thread_id) {
-  constexpr size_t kMaxThreadCount = 64;
-  std::vector<uint32_t> thread_ids;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/task", thread_id), error), end;
-       !error && entry != end && thread_ids.size() < kMaxThreadCount; entry.increment(error)) {
-    thread_ids.push_back(std::strtoul(entry->path().filename().c_str(), nullptr, 10));
-  }
-  return thread_ids;
 }
 
 bool IsInAsynchronousCall(uint32_t thread_id) {
