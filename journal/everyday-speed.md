@@ -37,7 +37,7 @@ both, but a new leader could then lose a name that another client has seen.
 | The mount polls for 250 us after a request | `ls -l` 7.7 s, `du` 3.2 s, second import 1.9 s | 3.0 s, 1.2 s, 1.4 s |
 | Missed lookups fetch the listing (with polling) | 9,900 stats/s, 8,008 requests | 32,000/s, 264 requests |
 | Read-ahead across files (with both of those) | `open_mfdataset` 23.1 s, `ncra` 27.9 s | 12.0 s, 9.9 s |
-| Calls go to etcd's leader. Measured on the old code, by which member led | A commit 2.5-3.0 ms | 2.2-2.4 ms |
+| Calls go to etcd's leader. Measured on the old code, grouping eight starts by whether the members' CPU times showed forwarding | A commit 2.4-3.0 ms, in six | 2.2-2.4 ms, in two |
 | Closes and access times wait up to 5 ms for the next commit | 3 commits for each file of `tar`; 63/s | 2; 92/s with all of the above |
 | A mount keeps a directory's lease through its own changes | 4 requests for a create, 3 for a removal; 1,100 and 1,240/s | 2 and 1; 1,510 and 1,660/s. `tar` 94/s |
 
