@@ -2,10 +2,12 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 
 namespace fairfs {
 
-// Returns the memory that this process's machine and cgroup can still provide.
-uint64_t GetAvailableMemory();
+// Returns the machine's available memory, or the limit of this process's cgroup or of an ancestor if that is
+// lower. `root_directory` contains proc and sys.
+uint64_t GetAvailableMemory(const std::string& root_directory = "");
 
 }  // namespace fairfs
