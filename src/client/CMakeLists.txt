@@ -11,4 +11,5 @@ set_target_properties(fairfs_shared PROPERTIES OUTPUT_NAME fairfs VERSION ${PROJ
                       SOVERSION ${PROJECT_VERSION_MAJOR} LINK_DEPENDS ${export_map})
 target_include_directories(fairfs_shared PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
 target_link_libraries(fairfs_shared PRIVATE fairfs_client)
-target_link_options(fairfs_shared PRIVATE LINKER:--version-script=${export_map} LINKER:--as-needed)
+# The detached threads of the buffer pool may outlive the last client, so dlclose must not unmap their code.
+target_link_options(fairfs_shared PRIVATE LINKER:--version-script=${export_map} LINKER:--as-needed LINKER:-z,nodelete)
