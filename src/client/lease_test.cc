@@ -197,6 +197,17 @@ TEST_F(LeaseTest, WriteIsAnnouncedToHolderOfContentsUntilItReleases) {
   EXPECT_EQ(first.transport.call_counts[AcquireLeaseRequest::kType], 5);
 }
 
+TEST_F(LeaseTest, AnnouncedHandleCountIsLimited) {
+  const OpenReply opened = Call(first, OpenRequest{.path = {.path = "file"}, .is_writable = true}).value();
+  AcquireLeaseRequest request{.file = FileId{opened.file.attributes.inode},
+                              .handle = opened.handle,
+                              .kind = LeaseKind::kWrite,
+                              .writable_handles = std::vector(kMaxAnnouncedHandleCount, opened.handle)};
+  EXPECT_OK(Call(first, request));
+  request.writable_handles.push_back(opened.handle);
+  EXPECT_ERROR(Call(first, request), ErrorCode::kLimitExceeded);
+}
+
 TEST_F(LeaseTest, CrowdedFileGetsNoOptionalContentsLease) {
   std::vector<std::shared_ptr<FileHandle>> writers(kMinCrowdSize);
   for (auto& writer : writers) writer = Open(first);

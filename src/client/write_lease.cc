@@ -82,7 +82,9 @@ void WriteLease::Announce() {
   const LeaseTicket ticket = context_.leases.CreateTicket();
   const std::shared_ptr<HandleState> handle = handles_.back();
   AcquireLeaseRequest request{.file = file_, .epoch = ticket.epoch, .kind = LeaseKind::kWrite};
-  for (const auto& writable : handles_) request.writable_handles.push_back(writable->id());
+  // A new leader takes any further handles for those of an unknown writer, which costs only time.
+  for (size_t index = 0; index < std::min(handles_.size(), kMaxAnnouncedHandleCount); ++index)
+    request.writable_handles.push_back(handles_[index]->id());
   handle->CallWithHandle(
       std::move(request), {},
       [this, self = shared_from_this(), handle, ticket, count = ended_count_](Result<LeaseGrant> grant) {

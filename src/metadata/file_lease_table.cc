@@ -121,6 +121,10 @@ Result<RemoveReply> FileLeaseTable::Execute(Operation& operation, const RemoveRe
 }
 
 Result<LeaseGrant> FileLeaseTable::Execute(Operation& operation, const AcquireLeaseRequest& request) {
+  if (request.writable_handles.size() > kMaxAnnouncedHandleCount) {
+    return MakeError(ErrorCode::kLimitExceeded, "writable handle count {} exceeds {}",
+                     request.writable_handles.size(), kMaxAnnouncedHandleCount);
+  }
   const Result<HandleRecord> handle = LoadHandle(operation, request.file, request.handle);
   if (!handle) return ForwardError(handle);
   const bool is_write = request.kind == LeaseKind::kWrite;

@@ -16,6 +16,7 @@ inline constexpr Duration kCachingPollTime = 900ms;    // The `wait_time` of a h
 inline constexpr Duration kPollReplyTimeout = 1500ms;  // In addition to `wait_time`.
 inline constexpr size_t kMaxLeaseCountPerHolder = 1 << 18;
 inline constexpr size_t kMaxPollItemCount = 2048;  // Of each list in a poll or its reply.
+inline constexpr size_t kMaxAnnouncedHandleCount = 16384;
 // A file is crowded if it has this many writable handles, or a writer and this many holders of kContents.
 // Each write would cost a notice for each holder, so they keep the lease only while they need it.
 inline constexpr size_t kMinCrowdSize = 8;
@@ -113,7 +114,8 @@ struct AcquireLeaseRequest {
   HandleId handle = 0;
   LeaseEpoch epoch = 0;  // With an unknown epoch nothing is granted, but notices are still sent.
   LeaseKind kind = LeaseKind::kContents;
-  std::vector<HandleId> writable_handles;  // With kWrite: all that the client has of the file.
+  // With kWrite: those that the client has of the file, up to kMaxAnnouncedHandleCount.
+  std::vector<HandleId> writable_handles;
   bool is_optional = false;  // With kContents: not granted if that would leave the file crowded.
 };
 
