@@ -43,7 +43,8 @@ Strided writes of 64 KiB to a new file on 8 modelled disks, in MiB/s, with the b
 | `mpi_benchmark.py`, `pieces` | 237, 244, 238 | 235, 233, 249 |
 | `mpi_benchmark.py`, `mpi-io-8` | 259, 244, 231 | 239, 230, 218 |
 
-I attribute the last row to mounts that got the lease while the other ranks were opening the file, and now give it up at once. I have not measured that change.
+I attribute the last row to mounts that got the lease while the other ranks were opening the file, and now give it up at once. Two later pairs, with other changes in between, gave
+237 and 254 before, and 247 and 237 after. Their restart read at 271 and 252 before, and 204 and 217 after; I have not looked for the cause.
 
 An `RWF_APPEND` that would set the position near 2^62 does reach the mount, so it gets `EINTR` once the size is exact. I did not do that
 for `O_APPEND` set by `fcntl`: stdio does not repeat an interrupted write, so `fdopen(fd, "a")` would lose data to correct a position that it seldom uses.
