@@ -55,7 +55,7 @@ But a new file begins on one pair of disks, so for a round the others' share the
 | At most 1.25 times longer (chosen) | 0.896 |
 | At most twice as long | 0.891 |
 
-The price is that the fall after an overshoot forgives some debt. The main job's slowest request for four seeds was 1.05 to 1.27 s, against 1.16 to 2.20 s.
+The price is that the fall after an overshoot forgives debt: 69% of it after a fourfold overshoot. The main job's slowest request for four seeds was 1.05 to 1.27 s, against 1.16 to 2.20 s.
 
 The debt bound was derived from the end of admission, so less aging cut it to 1.7 s. A narrow reader beside a wide one then got 0.965 of its share (mean of five seeds), because more of the wide one's bursts was forgiven.
 With 2 s it gets 0.98. The sweeps in docs/fairness.md ran with 1.7 s; on 66 of their mixes, the mean of the worst share was 0.923 with that and 0.917 with 2 s, and the same number missed.

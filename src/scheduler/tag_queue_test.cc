@@ -90,6 +90,15 @@ TEST_F(TagQueueTest, DebtKeepsItsCostWhenTheShareRises) {
   EXPECT_NEAR(GetAllowedSeconds(job), GetAllowedSeconds(steady_job), 0.02);
 }
 
+TEST_F(TagQueueTest, OvershootOfTheShareNeverIncreasesADebtAndLeavesItsBoundedPart) {
+  JobTags& job = AddJob();
+  const double debt_free_seconds = GetAllowedSeconds(job);
+  Serve(job, 0.8);
+  SetShare(job, {}, kShareCostPerSecond * 4);
+  SetShare(job, {}, kShareCostPerSecond);
+  EXPECT_NEAR(debt_free_seconds - GetAllowedSeconds(job), 0.8 * 1.25 / 4, 0.02);
+}
+
 TEST_F(TagQueueTest, NoiseInTheShareForgivesNoDebt) {
   JobTags& job = AddJob();
   Serve(job, 0.5);

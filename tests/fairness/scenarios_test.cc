@@ -59,13 +59,15 @@ double ComputeAvailableFraction(Simulation& simulation, RepairProgress& repair) 
 }
 
 // Checks both jobs of the partitioned scenario in each 2 s window that starts a second from now or later.
-void ExpectEqualShares(Simulation& simulation, Duration duration = 8s) {
+// An outage or a repair relaxes the bounds only during the first `recovery_time`.
+void ExpectEqualShares(Simulation& simulation, Duration duration = 8s, Duration recovery_time = 0s) {
   constexpr size_t kBinsPerSecond = 1s / Simulation::kBinTime;
   const Duration resume_time = simulation.GetElapsedTime();
   std::vector<double> fractions;
   for (RepairProgress repair; simulation.GetElapsedTime() < resume_time + duration;) {
     simulation.RunFor(Simulation::kBinTime);
-    fractions.push_back(ComputeAvailableFraction(simulation, repair));
+    const bool is_recovering = simulation.GetElapsedTime() <= resume_time + recovery_time;
+    fractions.push_back(is_recovering ? ComputeAvailableFraction(simulation, repair) : 1);
   }
   for (size_t bin = kBinsPerSecond; bin + 2 * kBinsPerSecond <= fractions.size(); ++bin) {
     const auto window = std::span(fractions).subspan(bin, 2 * kBinsPerSecond);
@@ -142,11 +144,15 @@ TEST_P(RecoveryTest, SharesRecoverAfterServerRestarts) {
                                 simulation.GetElapsedTime()) == 0);
     // A single server has missed writes, and returns later than the service resumes.
     const Duration resume_time = simulation.GetElapsedTime();
-    ExpectEqualShares(simulation, server_count == 1 ? 16s : 8s);
+    ExpectEqualShares(simulation, server_count == 1 ? 16s : 8s, server_count == 1 ? 9s : 0s);
     if (GetParam() != NoteFault::kNone) continue;
     // With true notes, job 0 leaves job 1 most of its quarter.
-    for (Duration begin = resume_time + 1s; begin <= resume_time + 6s; begin += Simulation::kBinTime)
-      EXPECT_GE(simulation.GetRate(1, begin, begin + 2s) / kPartitionedShare, 1.0 / 3);
+    for (Duration begin = resume_time + 1s; begin <= resume_time + 6s; begin += Simulation::kBinTime) {
+      for (size_t job = 0; job < 2; ++job) {
+        const double share = simulation.GetRate(job, begin, begin + 2s) / kPartitionedShare;
+        ASSERT_TRUE(share >= 1.0 / 3 && share <= 1.25) << "job " << job << " has " << share;
+      }
+    }
   }
 }
 
