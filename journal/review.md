@@ -40,3 +40,29 @@ disk engine were changing, and had little more than the scripted checks.
 - `client/transfer.cc` holds the base class, reads and writes, and is the next file to split.
 - Errors are propagated both with `FAIRFS_RETURN_IF_ERROR(result)` and with `if (!result) return ForwardError(result)`.
 - Four C++ test files create temporary directories themselves.
+
+## Test edits after commit 194a538
+
+A model that had not written them judged each edit to an existing test or benchmark, and read the new product code.
+Edits that only add cases, follow a renamed interface or shard a test program are left out.
+
+| Edit | Verdict | Reason |
+| --- | --- | --- |
+| `SharesRecoverAfterServerRestarts` takes its minimum from the repair's activity | Was weaker; now stricter | An endless repair would have passed at 0.2. The former bounds are back, and it also runs with faulty notes. |
+| `DebtKeepsItsCostWhenTheShareDropsAndOvershoots` lost its overshoot | **Weaker** | Intended: a fourfold overshoot now forgives 69% of a debt. A new case pins that. |
+| A debt may get a quarter longer when the share falls | As strict | It pins the new rule. |
+| The simulator's latency check lets a read with a hole wait 20 s if a client died with the file open | **Weaker** | Holds: a dead writer cannot be told from a paused one. It exempts any hole of that file, although only those in the last writes must wait. |
+| The test of parallel extending writes gives two writers five attempts | **Weaker** | Holds: the kernel's size now stays exact until a writer has waited once. Eight writers get one attempt, as before. |
+| A create takes under 2.5 requests instead of 4.5, with retries | Stricter | A retry covers an expiry of the leases. |
+| The write queue's order test | As strict | It pins the new order. |
+| The tests of damaged pages also damage the parity | As strict | One damaged block is now restored, which new cases check. |
+| The fairness simulation closes its input files | As strict | The benchmark does too. The bounds are the same. |
+| The audit's last restart uses `--no-wait` | As strict | The next kill can still interrupt the merges. |
+| The tests of an accepted loss and of an interrupted lock wait | Stricter | They check every member's log, and the exact exit status. |
+| The benchmark's disk sizes, and the lower bound in their test | Stricter for 25 of 27 workloads | `main-job` grew from 72.8 to 73.6 GiB and `partitioned-processes` from 32.2 to 32.3. The others shrank. |
+
+| Bug | Change |
+| --- | --- |
+| The default read-ahead limit ignored the cgroup of a batch job | The lowest limit of the process's cgroup and its ancestors applies |
+| One `AcquireLeaseRequest` could make the leader look up two million handles in one task | At most 16,384 |
+| `dlclose` could unmap the code of the buffer pool's detached threads | The library is linked with `-z nodelete`; no test |
