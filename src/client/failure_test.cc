@@ -225,7 +225,7 @@ TEST_F(FailureTest, UnlinkedFileIsReadableUntilItsSessionExpiresAndThenFails) {
   EXPECT_ERROR(Write(*file, 0, "x"), ErrorCode::kStaleHandle);
 }
 
-TEST_F(FailureTest, DeferredWritesAreSentAgainInOrderAndWithinTheCredit) {
+TEST_F(FailureTest, DeferredWritesAreSentAgainInOrderAndWithinTheWindow) {
   const auto file = Open(first);
   ASSERT_OK(Write(*file, 0, "x"));
   first.transport.call_counts.clear();
@@ -240,7 +240,7 @@ TEST_F(FailureTest, DeferredWritesAreSentAgainInOrderAndWithinTheCredit) {
     ++held_count;
     executor.ScheduleAfter(1ms, [&, is_admitted, done = std::move(done)]() mutable {
       --held_count;
-      done(Message{WriteRequest::kType, Encode(WriteReply{{is_admitted, 500ms, /*credit_bytes=*/2}})});
+      done(Message{WriteRequest::kType, Encode(WriteReply{{is_admitted, 500ms, /*window_bytes=*/2}})});
     });
     return true;
   };

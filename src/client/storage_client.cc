@@ -16,7 +16,7 @@ constexpr Duration kMismatchPollInterval = 20ms;
 constexpr uint32_t kMaxTimeoutExponent = 5;
 constexpr Duration kMaxRetryDelay = 2s;
 constexpr Duration kChannelLifetime = 10s;
-constexpr uint64_t kInitialCreditBytes = 16 * kMiB;
+constexpr uint64_t kInitialWindowBytes = 16 * kMiB;
 constexpr uint32_t kMaxCorruptionCount = 4;
 
 // Returns true if the identical request may succeed later. After kIoError the disk goes offline, and the
@@ -82,7 +82,7 @@ void StorageClient::RouteRequest(PendingRequest& pending) {
 
   const auto [entry, is_new] = channels_.try_emplace({request.tag.job, request.target.disk});
   Channel& channel = entry->second;
-  if (is_new) channel.credit_bytes = kInitialCreditBytes;
+  if (is_new) channel.window_bytes = kInitialWindowBytes;
   channel.use_time = now;
   channel.queue.insert(pending.id);
   pending.state = State::kQueued;
@@ -116,7 +116,7 @@ void StorageClient::DrainChannel(Channel& channel) {
   while (!channel.is_paused && !channel.queue.empty()) {
     PendingRequest& pending = *requests_.at(*channel.queue.begin());
     const uint64_t in_flight_bytes = channel.in_flight_bytes + pending.request.length;
-    if (channel.in_flight_bytes != 0 && in_flight_bytes > channel.credit_bytes) return;
+    if (channel.in_flight_bytes != 0 && in_flight_bytes > channel.window_bytes) return;
     channel.queue.erase(channel.queue.begin());
     channel.in_flight_bytes = in_flight_bytes;
     SendAttempt(pending, &channel);
@@ -196,10 +196,10 @@ void StorageClient::HandleAttemptResult(const Attempt& attempt, Result<AttemptRe
   if (result) selector_.RecordReply(attempt.disk, executor_.GetTime());
   if (channel != nullptr) {
     channel->in_flight_bytes -= attempt.length;
-    // Only a deferral lowers the credit. Otherwise a moment's low allowance would hold requests in this
+    // Only a deferral lowers the window. Otherwise a moment's low allowance would hold requests in this
     // client, where they do not age, until the disk's next reply.
-    if (result && (!result->receipt.is_admitted || result->receipt.credit_bytes > channel->credit_bytes)) {
-      channel->credit_bytes = result->receipt.credit_bytes;
+    if (result && (!result->receipt.is_admitted || result->receipt.window_bytes > channel->window_bytes)) {
+      channel->window_bytes = result->receipt.window_bytes;
     }
   }
   if (PendingRequest* pending = FindRequest(attempt.request_id)) {

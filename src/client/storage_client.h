@@ -83,7 +83,7 @@ class StorageClient {
  private:
   // The flow-control state of one job on one disk.
   struct Channel {
-    uint64_t credit_bytes = 0;
+    uint64_t window_bytes = 0;
     uint64_t in_flight_bytes = 0;
     absl::btree_set<uint64_t> queue;  // Request ids, which follow the order of submission.
     bool is_paused = false;

@@ -33,7 +33,7 @@ constexpr size_t kReviewsPerSlice = 8;
 constexpr Duration kSlicePause = 1ms;
 // Reviews that start no move get about 5% of the leader's time, and may save it up for this long.
 constexpr Duration kPausePerReviewedEntry = 4us;
-constexpr Duration kMaxReviewCredit = 10s;
+constexpr Duration kMaxReviewBurst = 10s;
 // An object with this much of its share of the segment is left alone.
 constexpr double kMaxFilledFraction = 0.8;
 
@@ -248,7 +248,7 @@ void SegmentMover::RunReviews() {
 void SegmentMover::ChargeReview(const SegmentLayout& layout) {
   size_t entry_count = cluster_.map().disks.size() + layout.targets.size();
   for (const LayoutMove& move : layout.moves) entry_count += move.sealed_groups.size() + move.targets.size();
-  review_pause_end_time_ = std::max(review_pause_end_time_, executor_.GetTime() - kMaxReviewCredit) +
+  review_pause_end_time_ = std::max(review_pause_end_time_, executor_.GetTime() - kMaxReviewBurst) +
                            static_cast<int64_t>(entry_count) * kPausePerReviewedEntry;
 }
 

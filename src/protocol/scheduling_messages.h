@@ -32,7 +32,7 @@ struct ServiceReceipt {
   // empty. The client sends it again after `retry_delay`.
   bool is_admitted = true;
   Duration retry_delay{};
-  uint64_t credit_bytes = 0;  // The bytes that this client may have in flight for the job on this disk.
+  uint64_t window_bytes = 0;  // The bytes that this client may have in flight for the job on this disk.
   uint64_t cost = 0;          // Application bytes, or more for a seek-bound read.
   Duration queue_time{};      // From admission to dispatch.
   Duration disk_time{};       // From dispatch to completion.

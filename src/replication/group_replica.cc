@@ -348,8 +348,8 @@ void GroupReplica::HandleCommitNotice(uint64_t committed_below) {
   if (needs_backfill_pass_ && backfill_barrier_ && committed_below_ >= *backfill_barrier_) RunBackfillPass();
 }
 
-void GroupReplica::SetStandingCredit(DiskId member, uint64_t standing_credit) {
-  if (pipeline_) pipeline_->SetStandingCredit(member, standing_credit);
+void GroupReplica::SetStandingBudget(DiskId member, uint64_t standing_budget) {
+  if (pipeline_) pipeline_->SetStandingBudget(member, standing_budget);
 }
 
 void GroupReplica::RunBackfillPass() {

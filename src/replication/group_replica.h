@@ -51,7 +51,7 @@ class GroupReplica : public std::enable_shared_from_this<GroupReplica> {
 
   LeaseEntry BuildLeaseEntry() const;
   void HandleCommitNotice(uint64_t committed_below);
-  void SetStandingCredit(DiskId member, uint64_t standing_credit);
+  void SetStandingBudget(DiskId member, uint64_t standing_budget);
 
  private:
   void ReleaseEarlyWrites();

@@ -60,7 +60,7 @@ struct LeaseEntry {
 
 struct LeaseReply {
   std::vector<GroupEpoch> granted;
-  uint64_t standing_credit = 0;  // See SpaceLedger::GetStandingCredit.
+  uint64_t standing_budget = 0;  // See SpaceLedger::GetStandingBudget.
 };
 
 // Asks for a read lease in each group that the two disks share.
@@ -142,8 +142,8 @@ struct ListRequestsRequest {
 };
 
 struct ReserveSpaceReply {
-  uint64_t credit_bytes = 0;     // Reserved for the writes that start after the request was sent.
-  uint64_t standing_credit = 0;  // As in LeaseReply.
+  uint64_t budget_bytes = 0;     // Reserved for the writes that start after the request was sent.
+  uint64_t standing_budget = 0;  // As in LeaseReply.
   uint64_t free_bytes = 0;       // Includes reserved space.
   uint64_t overwrite_bytes = 0;  // See StoreUsage.
 };
@@ -157,8 +157,8 @@ struct ReserveSpaceRequest {
   MemberTarget target;
   uint64_t number = 0;           // Increases with each request of the epoch.
   uint64_t pending_bytes = 0;    // Of writes that have started and not committed.
-  uint64_t credit_bytes = 0;     // Credit from earlier replies that the primary keeps.
-  uint64_t waiting_bytes = 0;    // Of writes that wait for credit.
+  uint64_t budget_bytes = 0;     // Budget from earlier replies that the primary keeps.
+  uint64_t waiting_bytes = 0;    // Of writes that wait for budget.
   uint64_t immovable_bytes = 0;  // The part of `waiting_bytes` that may use StoreUsage::overwrite_bytes.
   uint64_t remainder_bytes = 0;  // See PartialUnits.
 };

@@ -61,7 +61,7 @@ bool ReplicaSet::HasLeftGroup(GroupId group, Epoch epoch) const {
 }
 
 LeaseReply ReplicaSet::HandleLeaseRequest(const LeaseRequest& request) {
-  LeaseReply reply{.standing_credit = disk_.space.GetStandingCredit(disk_.GetFreeBytes())};
+  LeaseReply reply{.standing_budget = disk_.space.GetStandingBudget(disk_.GetFreeBytes())};
   for (const LeaseEntry& entry : request.entries) {
     const auto replica = FindReplica(entry.group, entry.epoch);
     if (!replica) continue;
@@ -130,7 +130,7 @@ void ReplicaSet::HandleLeaseReply(DiskId peer, TimePoint send_time, const LeaseR
   for (const GroupEpoch& granted : reply.granted) {
     leases_.RecordLease(granted, peer, send_time);
     if (const auto replica = FindReplica(granted.group, granted.epoch))
-      (*replica)->SetStandingCredit(peer, reply.standing_credit);
+      (*replica)->SetStandingBudget(peer, reply.standing_budget);
   }
 }
 

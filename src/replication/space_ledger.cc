@@ -5,8 +5,8 @@
 namespace fairfs {
 namespace {
 
-// A group holds at most twice its standing credit, so idle groups never hold all of the free space.
-constexpr uint64_t kFreeBytesPerCreditByte = 4;
+// A group holds at most twice its standing budget, so idle groups never hold all of the free space.
+constexpr uint64_t kFreeBytesPerBudgetByte = 4;
 // Writers may never complete their units, so those cannot make an emptier disk refuse writes.
 constexpr uint64_t kCapacityPerRemainderByte = 4;
 
@@ -32,13 +32,13 @@ Result<ReserveSpaceReply> SpaceLedger::ReserveSpace(const ReserveSpaceRequest& r
     return byte_count - std::min(byte_count, reserved_bytes_ + repair_bytes_ + request.pending_bytes);
   };
   const uint64_t available_bytes = subtract_promised(usage.free_bytes);
-  const uint64_t standing_credit = std::min(available_bytes, GetStandingCredit(usage.free_bytes));
-  const uint64_t credit_bytes = std::max(
-      {request.credit_bytes, standing_credit, std::min(available_bytes, request.waiting_bytes),
+  const uint64_t standing_budget = std::min(available_bytes, GetStandingBudget(usage.free_bytes));
+  const uint64_t budget_bytes = std::max(
+      {request.budget_bytes, standing_budget, std::min(available_bytes, request.waiting_bytes),
        std::min(subtract_promised(usage.free_bytes + usage.overwrite_bytes), request.immovable_bytes)});
-  reservation = {request.number, request.pending_bytes + credit_bytes, request.remainder_bytes};
+  reservation = {request.number, request.pending_bytes + budget_bytes, request.remainder_bytes};
   reserved_bytes_ += reservation.byte_count;
-  return ReserveSpaceReply{credit_bytes, standing_credit, usage.free_bytes, usage.overwrite_bytes};
+  return ReserveSpaceReply{budget_bytes, standing_budget, usage.free_bytes, usage.overwrite_bytes};
 }
 
 StoreUsage SpaceLedger::AdjustUsage(StoreUsage store_usage) const {
@@ -49,9 +49,9 @@ StoreUsage SpaceLedger::AdjustUsage(StoreUsage store_usage) const {
   return store_usage;
 }
 
-uint64_t SpaceLedger::GetStandingCredit(uint64_t free_bytes) const {
-  const uint64_t credit = free_bytes / kFreeBytesPerCreditByte / std::max<size_t>(reservations_.size(), 1);
-  return credit < kMaxStripeUnit ? 0 : credit;
+uint64_t SpaceLedger::GetStandingBudget(uint64_t free_bytes) const {
+  const uint64_t budget = free_bytes / kFreeBytesPerBudgetByte / std::max<size_t>(reservations_.size(), 1);
+  return budget < kMaxStripeUnit ? 0 : budget;
 }
 
 Result<void> SpaceLedger::AcquireRepairSpace(uint64_t size, uint64_t free_bytes) {

@@ -20,9 +20,9 @@ class SpaceLedger {
   Result<ReserveSpaceReply> ReserveSpace(const ReserveSpaceRequest& request, const StoreUsage& store_usage);
   // Moves the space for the groups' PartialUnits from `free_bytes` to `overwrite_bytes`.
   StoreUsage AdjustUsage(StoreUsage store_usage) const;
-  // Returns the credit that each group may hold for future writes. It is zero on a nearly full disk.
+  // Returns the budget that each group may hold for future writes. It is zero on a nearly full disk.
   // `free_bytes` is from AdjustUsage.
-  uint64_t GetStandingCredit(uint64_t free_bytes) const;
+  uint64_t GetStandingBudget(uint64_t free_bytes) const;
 
   // For backfills and repairs. They may exceed `free_bytes`, by the store's reserve, unless a group holds a
   // reservation.

@@ -24,25 +24,25 @@ class SpaceLedgerTest : public testing::Test {
 TEST_F(SpaceLedgerTest, RemaindersAreKeptForImmovableWritesUpToALimit) {
   EXPECT_EQ(ReserveSpace(0, {.number = 1, .remainder_bytes = kMiB})->free_bytes, 2 * kMiB);
   EXPECT_EQ(ReserveSpace(0, {.number = 2, .remainder_bytes = kGiB})->free_bytes, kMiB);
-  EXPECT_EQ(ReserveSpace(1, {.number = 1, .waiting_bytes = kGiB})->credit_bytes, kMiB);
-  EXPECT_EQ(ReserveSpace(1, {.number = 2, .waiting_bytes = kGiB, .immovable_bytes = kGiB})->credit_bytes,
+  EXPECT_EQ(ReserveSpace(1, {.number = 1, .waiting_bytes = kGiB})->budget_bytes, kMiB);
+  EXPECT_EQ(ReserveSpace(1, {.number = 2, .waiting_bytes = kGiB, .immovable_bytes = kGiB})->budget_bytes,
             kFreeBytes);
   ledger.RemoveGroup(GroupId{0});
   EXPECT_EQ(ReserveSpace(1, {.number = 3})->free_bytes, kFreeBytes);
 }
 
 TEST_F(SpaceLedgerTest, GroupsTogetherGetAtMostTheFreeSpace) {
-  EXPECT_EQ(ReserveSpace(0, {.number = 1, .waiting_bytes = 2 * kMiB})->credit_bytes, 2 * kMiB);
-  EXPECT_EQ(ReserveSpace(1, {.number = 1, .waiting_bytes = 2 * kMiB})->credit_bytes, kMiB);
-  EXPECT_EQ(ReserveSpace(0, {.number = 2, .pending_bytes = 2 * kMiB, .waiting_bytes = 1})->credit_bytes, 0);
+  EXPECT_EQ(ReserveSpace(0, {.number = 1, .waiting_bytes = 2 * kMiB})->budget_bytes, 2 * kMiB);
+  EXPECT_EQ(ReserveSpace(1, {.number = 1, .waiting_bytes = 2 * kMiB})->budget_bytes, kMiB);
+  EXPECT_EQ(ReserveSpace(0, {.number = 2, .pending_bytes = 2 * kMiB, .waiting_bytes = 1})->budget_bytes, 0);
   ledger.RemoveGroup(GroupId{0});
-  EXPECT_EQ(ReserveSpace(1, {.number = 2, .waiting_bytes = kGiB})->credit_bytes, kFreeBytes);
+  EXPECT_EQ(ReserveSpace(1, {.number = 2, .waiting_bytes = kGiB})->budget_bytes, kFreeBytes);
 }
 
 TEST_F(SpaceLedgerTest, ReorderedRequestReleasesNothing) {
   ASSERT_OK(ReserveSpace(0, {.number = 2, .waiting_bytes = kFreeBytes}));
   EXPECT_ERROR(ReserveSpace(0, {.number = 1}), ErrorCode::kUnavailable);
-  EXPECT_EQ(ReserveSpace(1, {.number = 1, .waiting_bytes = 1})->credit_bytes, 0);
+  EXPECT_EQ(ReserveSpace(1, {.number = 1, .waiting_bytes = 1})->budget_bytes, 0);
 }
 
 TEST_F(SpaceLedgerTest, RepairDoesNotTakeReservedSpace) {

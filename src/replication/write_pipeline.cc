@@ -95,9 +95,9 @@ void WritePipeline::Write(WriteRequest request, Buffer payload, Callback<WriteRe
   if (checked) checked = CheckRedundancy();
   if (!checked) return done(ForwardError(checked));
   const uint64_t remainder_bytes = status.version ? 0 : ComputeNewRemainder(request, payload.size());
-  if (const uint64_t credit_bytes = payload.size() + remainder_bytes;
-      !status.version && !space_->HasCredit(credit_bytes)) {
-    return WriteWhenReserved(std::move(request), std::move(payload), credit_bytes, std::move(done));
+  if (const uint64_t budget_bytes = payload.size() + remainder_bytes;
+      !status.version && !space_->HasBudget(budget_bytes)) {
+    return WriteWhenReserved(std::move(request), std::move(payload), budget_bytes, std::move(done));
   }
 
   const ByteRange range{request.offset, request.offset + payload.size()};
@@ -140,9 +140,9 @@ void WritePipeline::Rewrite(const ObjectId& object, uint64_t offset, Version ver
                             Callback<WriteReply> done) {
   if (group_->is_retired) return done(group_->MakeRetiredError());
   if (IsBeingFenced(object)) return done(MakeFencingError(object, ErrorCode::kUnavailable));
-  if (!space_->HasCredit(data.size())) {
+  if (!space_->HasBudget(data.size())) {
     return done(
-        MakeError(ErrorCode::kNoSpace, "group {} has no credit for {} bytes", group_->info.id, data.size()));
+        MakeError(ErrorCode::kNoSpace, "group {} has no budget for {} bytes", group_->info.id, data.size()));
   }
   WriteRecord record{.object = object,
                      .pieces = {{{offset, data.size(), version}, ComputeBlockChecksums(data.view())}}};
@@ -317,10 +317,10 @@ uint64_t WritePipeline::ComputeNewRemainder(const WriteRequest& request, uint64_
   return request.target.stripe_unit - size;
 }
 
-void WritePipeline::WriteWhenReserved(WriteRequest request, Buffer payload, uint64_t credit_bytes,
+void WritePipeline::WriteWhenReserved(WriteRequest request, Buffer payload, uint64_t budget_bytes,
                                       Callback<WriteReply> done) {
   const bool is_immovable = MayHoldData(request.target.object, GetUnitRange(request));
-  space_->WaitForCredit(credit_bytes, is_immovable,
+  space_->WaitForBudget(budget_bytes, is_immovable,
                         [this, request = std::move(request), payload = std::move(payload),
                          done = std::move(done)](Result<void> reserved) mutable {
                           if (!reserved) return done(ForwardError(reserved));

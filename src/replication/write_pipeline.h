@@ -12,7 +12,7 @@
 #include "protocol/layout.h"
 #include "replication/defragmenter.h"
 #include "replication/group_context.h"
-#include "replication/space_credit.h"
+#include "replication/space_budget.h"
 
 namespace fairfs {
 
@@ -42,8 +42,8 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
 
   uint64_t GetNextSequence() const { return next_sequence_; }
   uint64_t GetCommittedBelow() const { return writes_.empty() ? next_sequence_ : writes_.begin()->first; }
-  void SetStandingCredit(DiskId member, uint64_t standing_credit) {
-    space_->SetStandingCredit(member, standing_credit);
+  void SetStandingBudget(DiskId member, uint64_t standing_budget) {
+    space_->SetStandingBudget(member, standing_budget);
   }
 
   // Fails the writes in progress with kOutcomeUnknown. The epoch must have been retired.
@@ -93,7 +93,7 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
   // Returns the bytes that a write of `size` bytes leaves unwritten in its stripe unit, or zero if it is not
   // the unit's first or the unit is unlikely to be completed.
   uint64_t ComputeNewRemainder(const WriteRequest& request, uint64_t size) const;
-  void WriteWhenReserved(WriteRequest request, Buffer payload, uint64_t credit_bytes,
+  void WriteWhenReserved(WriteRequest request, Buffer payload, uint64_t budget_bytes,
                          Callback<WriteReply> done);
   void StartTruncation(const TruncateObjectRequest& request, Version version, Callback<EmptyReply> done);
   void StartWrite(const RequestTag& tag, WriteRecord record, Buffer payload, Callback<WriteReply> done);
@@ -107,7 +107,7 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
   std::map<uint64_t, PendingWrite> writes_;
   absl::flat_hash_map<RequestKey, uint64_t> sequence_by_request_;
   std::map<ObjectId, BusyObject> busy_objects_;
-  const std::shared_ptr<SpaceCredit> space_ = std::make_shared<SpaceCredit>(group_);
+  const std::shared_ptr<SpaceBudget> space_ = std::make_shared<SpaceBudget>(group_);
   Defragmenter defragmenter_{group_, *this};
 };
 

@@ -71,10 +71,10 @@ std::optional<ServiceReceipt> AdmissionController::ReserveOrDefer(const RequestT
   cohort.bytes += bytes;
   cohort.expiry_time = std::max(cohort.expiry_time, now + retry_delay + kRoundTime);
   queue_.RecordDeferral(tag.job, retry_delay);
-  const double credit_bytes = std::clamp<double>(allowance.allowed_bytes, 0, max_admitted_bytes_);
+  const double window_bytes = std::clamp<double>(allowance.allowed_bytes, 0, max_admitted_bytes_);
   return ServiceReceipt{.is_admitted = false,
                         .retry_delay = retry_delay,
-                        .credit_bytes = std::max(static_cast<uint64_t>(credit_bytes), bytes)};
+                        .window_bytes = std::max(static_cast<uint64_t>(window_bytes), bytes)};
 }
 
 uint64_t AdmissionController::Release(const RequestTag& tag, bool is_write, uint64_t bytes) {

@@ -20,7 +20,7 @@ class AdmissionController {
   // The same for the copy of a write that another disk has admitted. It needs no Release.
   std::optional<ServiceReceipt> AdmitCopy(const RequestTag& tag, uint64_t bytes);
   // Must be called once for each admitted request, with the same arguments, when it completes or fails.
-  // Returns the value for ServiceReceipt::credit_bytes.
+  // Returns the value for ServiceReceipt::window_bytes.
   uint64_t Release(const RequestTag& tag, bool is_write, uint64_t bytes);
   // Replaces Release for a write whose copy the other disk has deferred.
   void CancelWrite(JobId job, uint64_t bytes);

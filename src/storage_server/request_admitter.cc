@@ -25,9 +25,9 @@ void RequestAdmitter::CopyWindow::Decay(TimePoint now) {
 
 void RequestAdmitter::FinishRequest(ServedDisk& disk, const RequestTag& tag, bool is_write, uint64_t size,
                                     TimePoint admission_time, ServiceReceipt* receipt) {
-  const uint64_t credit_bytes = disk.admission().Release(tag, is_write, size);
+  const uint64_t window_bytes = disk.admission().Release(tag, is_write, size);
   if (receipt == nullptr) return;
-  receipt->credit_bytes = credit_bytes;
+  receipt->window_bytes = window_bytes;
   recorder_.RecordRequest(tag.job, size, tag.client_wait, admission_time, *receipt);
 }
 

@@ -29,14 +29,14 @@ struct LinearLoad {
 };
 
 // Returns the copies of each byte of a writer that must lie in [begin, end). A disk holds at most one copy.
-double CountForcedCopies(const JobSpec& job, size_t begin, size_t end) {
+double CountForcedCopies(const FairnessJob& job, size_t begin, size_t end) {
   const size_t job_end = job.first_disk + job.disk_count;
   const size_t inside_count =
       std::clamp(job_end, begin, end) - std::clamp<size_t>(job.first_disk, begin, end);
   return 2 - std::min<size_t>(job.disk_count - inside_count, 2);
 }
 
-bool ReadsFromRange(const JobSpec& job, size_t begin, size_t end) {
+bool ReadsFromRange(const FairnessJob& job, size_t begin, size_t end) {
   const std::vector<double> fractions = job.ComputeReadFractions();
   for (size_t disk = std::max<size_t>(begin, job.first_disk);
        disk < std::min<size_t>(end, job.first_disk + job.disk_count); ++disk) {
@@ -47,14 +47,14 @@ bool ReadsFromRange(const JobSpec& job, size_t begin, size_t end) {
 
 // The jobs' disks are ranges, so this checks Hall's condition for each range of disks. Ignoring other sets of
 // disks can only make the ideal more demanding.
-Bottleneck FindBottleneck(const std::vector<JobSpec>& jobs, const std::vector<double>& rates,
+Bottleneck FindBottleneck(const std::vector<FairnessJob>& jobs, const std::vector<double>& rates,
                           const std::vector<double>& capacities) {
   // For each disk: the loads that a range must carry if it reaches that disk and begins at or before some
   // other.
   std::vector<std::vector<std::pair<size_t, LinearLoad>>> write_loads(capacities.size());
   std::vector<LinearLoad> read_loads(capacities.size());
   for (size_t index = 0; index < jobs.size(); ++index) {
-    const JobSpec& job = jobs[index];
+    const FairnessJob& job = jobs[index];
     const LinearLoad load{rates[index], rates[index] > 0 ? 0 : job.settings.weight};
     const size_t last = job.first_disk + job.disk_count - 1;
     if (job.IsWriter()) {
@@ -86,7 +86,7 @@ Bottleneck FindBottleneck(const std::vector<JobSpec>& jobs, const std::vector<do
 
 }  // namespace
 
-std::vector<double> JobSpec::ComputeFileFractions() const {
+std::vector<double> FairnessJob::ComputeFileFractions() const {
   std::vector<double> fractions;
   for (uint32_t rank = 1; rank <= (zipf_exponent == 0 ? 1 : disk_count / 2); ++rank)
     fractions.push_back(std::pow(rank, -zipf_exponent));
@@ -96,12 +96,12 @@ std::vector<double> JobSpec::ComputeFileFractions() const {
   return fractions;
 }
 
-std::pair<uint32_t, uint32_t> JobSpec::GetFileDisks(size_t file_index) const {
+std::pair<uint32_t, uint32_t> FairnessJob::GetFileDisks(size_t file_index) const {
   const bool is_last = zipf_exponent == 0 || file_index + 1 == disk_count / 2;
   return {first_disk + 2 * file_index, is_last ? disk_count - 2 * file_index : 2};
 }
 
-std::vector<double> JobSpec::ComputeReadFractions() const {
+std::vector<double> FairnessJob::ComputeReadFractions() const {
   if (!measured_read_fractions.empty()) return measured_read_fractions;
   const std::vector<double> file_fractions = ComputeFileFractions();
   std::vector<double> fractions;
@@ -112,13 +112,13 @@ std::vector<double> JobSpec::ComputeReadFractions() const {
   return fractions;
 }
 
-std::vector<double> ComputeIdealRates(const std::vector<JobSpec>& jobs,
+std::vector<double> ComputeIdealRates(const std::vector<FairnessJob>& jobs,
                                       const std::vector<double>& capacities) {
   std::vector<double> rates(jobs.size());
   while (std::ranges::count(rates, 0.0) > 0) {
     const Bottleneck bottleneck = FindBottleneck(jobs, rates, capacities);
     for (size_t index = 0; index < jobs.size(); ++index) {
-      const JobSpec& job = jobs[index];
+      const FairnessJob& job = jobs[index];
       if (rates[index] > 0) continue;
       const bool is_bound = job.IsWriter() ? CountForcedCopies(job, bottleneck.begin, bottleneck.end) > 0
                                            : ReadsFromRange(job, bottleneck.begin, bottleneck.end);
@@ -128,14 +128,14 @@ std::vector<double> ComputeIdealRates(const std::vector<JobSpec>& jobs,
   return rates;
 }
 
-Scenario GenerateMix(uint64_t seed, const MixLimits& limits) {
+FairnessScenario GenerateMix(uint64_t seed, const MixLimits& limits) {
   std::mt19937_64 random(MixBits(seed));
   const auto draw_uniform = [&] { return std::uniform_real_distribution<double>()(random); };
   const auto draw_log_uniform = [&](double low, double high) {
     return low * std::pow(high / low, draw_uniform());
   };
 
-  Scenario scenario{.seed = seed, .has_late_timers = true};
+  FairnessScenario scenario{.seed = seed, .has_late_timers = true};
   const uint32_t disk_count = std::lround(draw_log_uniform(limits.min_disk_count, limits.max_disk_count));
   scenario.disks.assign(disk_count, kDiskProfiles[random() % std::size(kDiskProfiles)]);
   if (limits.disk_bytes_per_s != 0) {
@@ -146,9 +146,9 @@ Scenario GenerateMix(uint64_t seed, const MixLimits& limits) {
   const double max_weight = std::pow(10, random() % 4);
   const size_t job_count = std::lround(draw_log_uniform(2, limits.max_job_count));
   for (size_t index = 0; index < job_count; ++index) {
-    JobSpec job{
+    FairnessJob job{
         .settings = {.name = fmt::format("job-{}", index), .weight = draw_log_uniform(1, max_weight)}};
-    job.pattern = draw_uniform() < 0.7 ? AccessPattern::kStripedWrite : AccessPattern::kStreamRead;
+    job.pattern = draw_uniform() < 0.7 ? FairnessPattern::kStripedWrite : FairnessPattern::kStreamRead;
     job.disk_count = draw_uniform() < 0.4 ? disk_count : std::lround(draw_log_uniform(2, disk_count));
     job.first_disk = random() % (disk_count - job.disk_count + 1);
     if (!job.IsWriter() && draw_uniform() < 0.3) job.zipf_exponent = 0.99;
@@ -159,7 +159,7 @@ Scenario GenerateMix(uint64_t seed, const MixLimits& limits) {
   const std::vector<double> rates = ComputeIdealRates(
       scenario.jobs, std::vector<double>(disk_count, scenario.disks[0].bandwidth_bytes_per_s));
   for (size_t index = 0; index < job_count; ++index) {
-    JobSpec& job = scenario.jobs[index];
+    FairnessJob& job = scenario.jobs[index];
     job.request_size = (job.IsWriter() ? 64 * kKiB : 256 * kKiB) << random() % 3;
     const double count = rates[index] * draw_log_uniform(0.3, 3) / job.request_size;
     job.process_count = std::max<uint32_t>(count, 8);

@@ -11,7 +11,7 @@
 
 namespace fairfs {
 
-enum class AccessPattern {
+enum class FairnessPattern {
   kStripedWrite,  // The processes write interleaved pieces of one file, each at its own pace.
   kPinnedWrite,   // Each process writes its own file on one pair of neighbouring disks.
   kStreamRead,    // Reads a prepared file sequentially, and starts over at its end.
@@ -20,9 +20,9 @@ enum class AccessPattern {
 
 enum class NoteFault { kNone, kZero, kStale, kAbsurd };
 
-struct JobSpec {
+struct FairnessJob {
   JobSettings settings;
-  AccessPattern pattern = AccessPattern::kStripedWrite;
+  FairnessPattern pattern = FairnessPattern::kStripedWrite;
   // The job uses the disks [first_disk, first_disk + disk_count). A count of 0 means all.
   uint32_t first_disk = 0;
   uint32_t disk_count = 0;
@@ -35,7 +35,7 @@ struct JobSpec {
   std::vector<double> measured_read_fractions;  // If not empty, the result of ComputeReadFractions.
 
   bool IsWriter() const {
-    return pattern == AccessPattern::kStripedWrite || pattern == AccessPattern::kPinnedWrite;
+    return pattern == FairnessPattern::kStripedWrite || pattern == FairnessPattern::kPinnedWrite;
   }
   // Returns the fraction of the reads that goes to each input file.
   std::vector<double> ComputeFileFractions() const;
@@ -46,14 +46,14 @@ struct JobSpec {
 };
 
 // Each server has one disk.
-struct Scenario {
+struct FairnessScenario {
   uint64_t seed = 1;
   SchedulerOptions options;
   bool is_placement_load_aware = true;
   bool has_late_timers = false;
   uint64_t cache_bytes = DiskEngineOptions().cache_bytes;  // Of each disk.
   std::vector<DiskModel> disks;
-  std::vector<JobSpec> jobs;
+  std::vector<FairnessJob> jobs;
   std::vector<AccountSettings> accounts;
 };
 
@@ -61,7 +61,7 @@ inline constexpr DiskModel kReferenceDisk;
 
 // Returns the weighted max-min allocation in bytes per second, for backlogged jobs on disks that transfer
 // `capacities` bytes per second. A striped writer may spread freely over its disks; a reader may not.
-std::vector<double> ComputeIdealRates(const std::vector<JobSpec>& jobs,
+std::vector<double> ComputeIdealRates(const std::vector<FairnessJob>& jobs,
                                       const std::vector<double>& capacities);
 
 struct MixLimits {
@@ -73,6 +73,6 @@ struct MixLimits {
 };
 
 // Returns backlogged readers and writers with random weights, widths and request sizes, on random disks.
-Scenario GenerateMix(uint64_t seed, const MixLimits& limits);
+FairnessScenario GenerateMix(uint64_t seed, const MixLimits& limits);
 
 }  // namespace fairfs

@@ -13,26 +13,27 @@ constexpr DiskModel kDisk{.bandwidth_bytes_per_s = 32 * kMiB};
 // A backlogged log is flushed after 20 flush times of transfer.
 constexpr double kDiskRate = kDisk.bandwidth_bytes_per_s * 20.0 / 21;
 
-JobSpec MakeWriter(std::string name, double weight, uint32_t process_count = 64) {
+FairnessJob MakeWriter(std::string name, double weight, uint32_t process_count = 64) {
   return {.settings = {.name = std::move(name), .weight = weight}, .process_count = process_count};
 }
 
-JobSpec MakeSmallReader(std::string name) {
-  return {
-      .settings = {.name = std::move(name)}, .pattern = AccessPattern::kRandomRead, .request_size = 4 * kKiB};
+FairnessJob MakeSmallReader(std::string name) {
+  return {.settings = {.name = std::move(name)},
+          .pattern = FairnessPattern::kRandomRead,
+          .request_size = 4 * kKiB};
 }
 
-Scenario MakeScenario(size_t disk_count, std::vector<JobSpec> jobs) {
+FairnessScenario MakeScenario(size_t disk_count, std::vector<FairnessJob> jobs) {
   return {.disks = std::vector<DiskModel>(disk_count, kDisk), .jobs = std::move(jobs)};
 }
 
 // Job 0 has each process on one pair of 8 disks, and job 1 has the first 4. Each is owed 2 disks' bandwidth.
 constexpr double kPartitionedShare = 2 * kDiskRate;
 
-Scenario MakePartitionedScenario() {
-  Scenario scenario = MakeScenario(8, {MakeWriter("wide", 1), MakeWriter("half", 1)});
-  for (JobSpec& job : scenario.jobs) job.request_size = 128 * kKiB;
-  scenario.jobs[0].pattern = AccessPattern::kPinnedWrite;
+FairnessScenario MakePartitionedScenario() {
+  FairnessScenario scenario = MakeScenario(8, {MakeWriter("wide", 1), MakeWriter("half", 1)});
+  for (FairnessJob& job : scenario.jobs) job.request_size = 128 * kKiB;
+  scenario.jobs[0].pattern = FairnessPattern::kPinnedWrite;
   scenario.jobs[1].disk_count = 4;
   return scenario;
 }
@@ -86,7 +87,7 @@ void ExpectEqualShares(Simulation& simulation, Duration duration = 8s, Duration 
 }
 
 TEST(IdealRatesTest, NarrowWriterGetsItsDisksAndWideWriterTheRest) {
-  std::vector<JobSpec> jobs = {MakeWriter("wide", 1), MakeWriter("narrow", 1)};
+  std::vector<FairnessJob> jobs = {MakeWriter("wide", 1), MakeWriter("narrow", 1)};
   jobs[0].disk_count = 64;
   jobs[1].disk_count = 3;
   EXPECT_EQ(ComputeIdealRates(jobs, std::vector<double>(64, 128)), (std::vector<double>{3904, 192}));
@@ -97,7 +98,7 @@ TEST(FairnessTest, CountersEqualizePartitionedProcessesWhereBaselinesDoNot) {
   ExpectEqualShares(simulation);
   for (const SchedulerOptions& options : {SchedulerOptions{.policy = SchedulingPolicy::kPerServer},
                                           SchedulerOptions{.is_counters_enabled = false}}) {
-    Scenario scenario = MakePartitionedScenario();
+    FairnessScenario scenario = MakePartitionedScenario();
     scenario.options = options;
     Simulation baseline(scenario);
     baseline.RunFor(6s);
@@ -106,7 +107,7 @@ TEST(FairnessTest, CountersEqualizePartitionedProcessesWhereBaselinesDoNot) {
 }
 
 TEST(FairnessTest, NotesAloneEqualizeStripedJobs) {
-  Scenario scenario = MakeScenario(16, {MakeWriter("wide", 1, 64), MakeWriter("half", 1, 64)});
+  FairnessScenario scenario = MakeScenario(16, {MakeWriter("wide", 1, 64), MakeWriter("half", 1, 64)});
   scenario.jobs[1].disk_count = 8;
   scenario.options.is_counters_enabled = false;
   Simulation simulation(scenario);
@@ -117,8 +118,8 @@ TEST(FairnessTest, NotesAloneEqualizeStripedJobs) {
 // The notes of job 1 have the parameter's fault.
 class RecoveryTest : public testing::TestWithParam<NoteFault> {
  protected:
-  static Scenario MakeFaultyScenario() {
-    Scenario scenario = MakePartitionedScenario();
+  static FairnessScenario MakeFaultyScenario() {
+    FairnessScenario scenario = MakePartitionedScenario();
     scenario.jobs[1].note_fault = GetParam();
     return scenario;
   }
@@ -176,7 +177,7 @@ INSTANTIATE_TEST_SUITE_P(Notes, RecoveryTest,
                                          NoteFault::kAbsurd));
 
 TEST(FairnessTest, AbsurdNotesWithoutCountersDoNotStarve) {
-  Scenario scenario = MakeScenario(8, {MakeWriter("absurd", 1), MakeWriter("correct", 1)});
+  FairnessScenario scenario = MakeScenario(8, {MakeWriter("absurd", 1), MakeWriter("correct", 1)});
   scenario.jobs[0].note_fault = NoteFault::kAbsurd;
   scenario.options.is_counters_enabled = false;
   Simulation simulation(scenario);
@@ -187,7 +188,7 @@ TEST(FairnessTest, AbsurdNotesWithoutCountersDoNotStarve) {
 }
 
 TEST(FairnessTest, PlacementSteersWideWriterAroundNarrowWriter) {
-  Scenario scenario = MakeScenario(16, {MakeWriter("wide", 1, 256), MakeWriter("narrow", 1, 64)});
+  FairnessScenario scenario = MakeScenario(16, {MakeWriter("wide", 1, 256), MakeWriter("narrow", 1, 64)});
   // The time to finish what is left of a segment depends on the bandwidth.
   scenario.disks.assign(16, kReferenceDisk);
   const double disk_rate = kDiskRate * kReferenceDisk.bandwidth_bytes_per_s / kDisk.bandwidth_bytes_per_s;
@@ -210,7 +211,7 @@ TEST(FairnessTest, MoreProcessesBuyNoShare) {
 }
 
 TEST(FairnessTest, SmallReadsWaitForOneSlice) {
-  Scenario scenario = MakeScenario(8, {MakeWriter("checkpoint", 8), MakeSmallReader("analysis")});
+  FairnessScenario scenario = MakeScenario(8, {MakeWriter("checkpoint", 8), MakeSmallReader("analysis")});
   scenario.jobs[1].requests_per_s = 40;
   Simulation simulation(scenario);
   simulation.RunFor(20s);
@@ -218,7 +219,8 @@ TEST(FairnessTest, SmallReadsWaitForOneSlice) {
 }
 
 TEST(FairnessTest, NarrowSmallReadsStayFastWhileWideWriterMovesAway) {
-  Scenario scenario = MakeScenario(32, {MakeWriter("checkpoint", 8, 256), MakeSmallReader("stations")});
+  FairnessScenario scenario =
+      MakeScenario(32, {MakeWriter("checkpoint", 8, 256), MakeSmallReader("stations")});
   scenario.jobs[1].disk_count = 3;
   scenario.jobs[1].requests_per_s = 300;
   Simulation simulation(scenario);
@@ -242,7 +244,7 @@ TEST(FairnessTest, RandomReaderGetsSeekDiscountTimesItsWeightedTime) {
 }
 
 TEST(FairnessTest, ReservationAndLimitAreClusterWide) {
-  Scenario scenario =
+  FairnessScenario scenario =
       MakeScenario(16, {MakeWriter("heavy", 100), MakeWriter("reserved", 1), MakeWriter("limited", 100)});
   scenario.jobs[1].settings.reservation_bytes_per_s = 75 * kMiB;
   scenario.jobs[2].settings.limit_bytes_per_s = 5 * kMiB;
@@ -265,7 +267,7 @@ TEST(FairnessTest, WeightChangeTakesEffectWithinOneSecond) {
 }
 
 TEST(FairnessTest, SplittingAnAccountIntoJobsGainsNothing) {
-  Scenario scenario = MakeScenario(8, {MakeWriter("single", 2)});
+  FairnessScenario scenario = MakeScenario(8, {MakeWriter("single", 2)});
   scenario.accounts = {{.name = "team", .weight = 2}};
   for (int index = 0; index < 6; ++index) {
     scenario.jobs.push_back(MakeWriter(fmt::format("part-{}", index), index == 0 ? 5 : 1, 16));
@@ -278,8 +280,8 @@ TEST(FairnessTest, SplittingAnAccountIntoJobsGainsNothing) {
 }
 
 TEST(FairnessTest, EveryShardKnowsTheSharesWhileAnotherIsDown) {
-  Scenario scenario = MakeScenario(21, {MakeWriter("light", 1), MakeWriter("heavy", 3)});
-  for (JobSpec& job : scenario.jobs) {
+  FairnessScenario scenario = MakeScenario(21, {MakeWriter("light", 1), MakeWriter("heavy", 3)});
+  for (FairnessJob& job : scenario.jobs) {
     job.first_disk = 1;
     job.disk_count = 20;
   }
@@ -298,18 +300,18 @@ TEST(FairnessTest, EveryShardKnowsTheSharesWhileAnotherIsDown) {
 }
 
 // The jobs of workloads/weights.toml.
-Scenario MakeTwentyJobScenario() {
+FairnessScenario MakeTwentyJobScenario() {
   // Weight, first disk and disk count.
   constexpr std::array<uint32_t, 3> kKinds[] = {{1, 0, 16}, {2, 0, 16}, {4, 0, 16},
                                                 {2, 0, 8},  {1, 4, 8},  {3, 8, 8}};
-  Scenario scenario{.disks = std::vector<DiskModel>(16, kReferenceDisk)};
+  FairnessScenario scenario{.disks = std::vector<DiskModel>(16, kReferenceDisk)};
   for (size_t index = 0; index < 20; ++index) {
     const auto [weight, first_disk, disk_count] = kKinds[index < 17 ? (index + 3) % std::size(kKinds) : 1];
-    JobSpec& job = scenario.jobs.emplace_back(MakeWriter(fmt::format("job-{}", index), weight, 64));
+    FairnessJob& job = scenario.jobs.emplace_back(MakeWriter(fmt::format("job-{}", index), weight, 64));
     job.first_disk = first_disk;
     job.disk_count = disk_count;
     if (index < 17) continue;
-    job.pattern = AccessPattern::kStreamRead;
+    job.pattern = FairnessPattern::kStreamRead;
     job.process_count = 32;
     job.request_size = kMiB;
   }
@@ -332,8 +334,8 @@ TEST(FairnessTest, TwentyJobsOfDifferentWidthsGetTheirShares) {
 // All requests of the wide reader gather at the first two disks, so its end-to-end wait conflicts with the
 // shares.
 TEST(FairnessTest, SharesAndAdmittedWaitHoldBehindTwoContendedDisks) {
-  Scenario scenario = MakeScenario(16, {MakeWriter("wide", 1, 96), MakeWriter("narrow", 1, 96)});
-  for (JobSpec& job : scenario.jobs) job.pattern = AccessPattern::kStreamRead;
+  FairnessScenario scenario = MakeScenario(16, {MakeWriter("wide", 1, 96), MakeWriter("narrow", 1, 96)});
+  for (FairnessJob& job : scenario.jobs) job.pattern = FairnessPattern::kStreamRead;
   scenario.jobs[1].disk_count = 2;
   Simulation simulation(scenario);
   const MixResult result = MeasureMix(simulation, 10s, 10s, 0);
@@ -352,10 +354,10 @@ TEST(FairnessTest, AdmittedWaitHoldsWhenAHeavyJobArrives) {
 }
 
 TEST(FairnessTest, AdmittedWaitHoldsWhenHundredsOfJobsStartAtOnce) {
-  Scenario scenario = MakeScenario(4, {});
+  FairnessScenario scenario = MakeScenario(4, {});
   for (int index = 0; index < 300; ++index) {
-    JobSpec& job = scenario.jobs.emplace_back(MakeWriter(fmt::format("job-{}", index), 1 + index % 3, 4));
-    if (index % 4 == 0) job.pattern = AccessPattern::kStreamRead;
+    FairnessJob& job = scenario.jobs.emplace_back(MakeWriter(fmt::format("job-{}", index), 1 + index % 3, 4));
+    if (index % 4 == 0) job.pattern = FairnessPattern::kStreamRead;
   }
   Simulation simulation(scenario);
   simulation.RunFor(6s);
@@ -366,12 +368,12 @@ TEST(FairnessTest, AdmittedWaitHoldsWhenHundredsOfJobsStartAtOnce) {
 TEST(FairnessTest, JobsThatAreOwedFewRequestsGetNeitherMoreNorLess) {
   constexpr size_t kLightJobCount = 120;
   constexpr double kLightRate = 0.3 * 256 * kKiB;
-  Scenario scenario =
+  FairnessScenario scenario =
       MakeScenario(8, {MakeWriter("heavy", 4 * kDiskRate / kLightRate - kLightJobCount, 256)});
-  scenario.jobs[0].pattern = AccessPattern::kPinnedWrite;  // No disk is ever idle.
+  scenario.jobs[0].pattern = FairnessPattern::kPinnedWrite;  // No disk is ever idle.
   for (size_t index = 0; index < kLightJobCount; ++index) {
-    JobSpec& job = scenario.jobs.emplace_back(MakeWriter(fmt::format("light-{}", index), 1, 8));
-    if (index % 3 == 0) job.pattern = AccessPattern::kStreamRead;
+    FairnessJob& job = scenario.jobs.emplace_back(MakeWriter(fmt::format("light-{}", index), 1, 8));
+    if (index % 3 == 0) job.pattern = FairnessPattern::kStreamRead;
   }
   Simulation simulation(scenario);
   simulation.RunFor(19s);
@@ -388,8 +390,8 @@ TEST(FairnessTest, JobsThatAreOwedFewRequestsGetNeitherMoreNorLess) {
 // The heavy job uses only disks 1 and 2, so many writes of the light one have one idle and one contended
 // disk.
 TEST(FairnessTest, BothDisksOfAWriteMustAdmitIt) {
-  Scenario scenario = MakeScenario(4, {MakeWriter("light", 1, 1000), MakeWriter("heavy", 50, 100)});
-  scenario.jobs[0].pattern = AccessPattern::kPinnedWrite;
+  FairnessScenario scenario = MakeScenario(4, {MakeWriter("light", 1, 1000), MakeWriter("heavy", 50, 100)});
+  scenario.jobs[0].pattern = FairnessPattern::kPinnedWrite;
   scenario.jobs[1].first_disk = 1;
   scenario.jobs[1].disk_count = 2;
   Simulation simulation(scenario);
@@ -399,9 +401,9 @@ TEST(FairnessTest, BothDisksOfAWriteMustAdmitIt) {
 }
 
 TEST(FairnessTest, BlockingWriterUnderItsShareWaitsForOneSliceOnFlash) {
-  Scenario scenario = MakeScenario(2, {MakeWriter("reader", 4), MakeWriter("journal", 1, 1)});
+  FairnessScenario scenario = MakeScenario(2, {MakeWriter("reader", 4), MakeWriter("journal", 1, 1)});
   scenario.disks.assign(2, {500 * kMiB, 100us, 50us});
-  scenario.jobs[0].pattern = AccessPattern::kStreamRead;
+  scenario.jobs[0].pattern = FairnessPattern::kStreamRead;
   scenario.jobs[1].request_size = 32 * kKiB;
   Simulation simulation(scenario);
   simulation.RunFor(1s);
@@ -411,17 +413,17 @@ TEST(FairnessTest, BlockingWriterUnderItsShareWaitsForOneSliceOnFlash) {
 }
 
 TEST(FairnessTest, WriterThatHasLeftContendedDisksKeepsItsShare) {
-  Scenario scenario = MakeScenario(10, {MakeWriter("wide", 1, 256), MakeWriter("narrow", 100)});
+  FairnessScenario scenario = MakeScenario(10, {MakeWriter("wide", 1, 256), MakeWriter("narrow", 100)});
   scenario.jobs[1].disk_count = 3;
   Simulation simulation(scenario);
   EXPECT_GT(MeasureMix(simulation, 9s, 10s).min_share, 0.9);
 }
 
 TEST(FairnessTest, DeepQueuesLeaveMemoryForOtherJobsOnFastDisks) {
-  Scenario scenario = MakeScenario(
+  FairnessScenario scenario = MakeScenario(
       2, {MakeWriter("first", 1, 2000), MakeWriter("second", 1, 2000), MakeWriter("reader", 1, 64)});
   scenario.disks.assign(2, {500 * kMiB, 100us, 50us});
-  scenario.jobs[2].pattern = AccessPattern::kStreamRead;
+  scenario.jobs[2].pattern = FairnessPattern::kStreamRead;
   scenario.jobs[2].request_size = kMiB;
   Simulation simulation(scenario);
   EXPECT_GT(MeasureMix(simulation, 3s, 10s).min_share, 0.9);

@@ -50,7 +50,7 @@ class FaultyNoteTransport final : public Transport {
 
 }  // namespace
 
-SimulatedJob::SimulatedJob(Executor& executor, ModelCluster& cluster, JobSpec spec,
+SimulatedJob::SimulatedJob(Executor& executor, ModelCluster& cluster, FairnessJob spec,
                            uint32_t cluster_disk_count)
     : executor_(executor),
       cluster_(cluster),
@@ -70,7 +70,7 @@ OpenRequest SimulatedJob::BuildOpenRequest(uint64_t file_index) const {
   open.is_writable = open.create = spec_.IsWriter() || preparing_count_ != 0;
   std::pair disks{spec_.first_disk, spec_.disk_count};
   if (!spec_.IsWriter()) disks = spec_.GetFileDisks(file_index);
-  if (spec_.pattern == AccessPattern::kPinnedWrite)
+  if (spec_.pattern == FairnessPattern::kPinnedWrite)
     disks = {spec_.first_disk + file_index % spec_.process_count % (spec_.disk_count / 2) * 2, 2};
   open.policy = LayoutPolicy{};
   for (uint32_t index = 0; index < disks.second && disks.second < cluster_disk_count_; ++index)
@@ -138,7 +138,7 @@ void SimulatedJob::ScheduleArrival(uint64_t run_index) {
 void SimulatedJob::StartRequest(Rank rank) {
   if (rank.run_index != run_index_) return;
   uint64_t file_index = spec_.IsWriter() ? output_index_ : input_distribution_(random_);
-  if (spec_.pattern == AccessPattern::kPinnedWrite)
+  if (spec_.pattern == FairnessPattern::kPinnedWrite)
     file_index = run_index_ * spec_.process_count + rank.index;
   if (std::exchange(rank.file_index, file_index) != file_index) rank.request_index = 0;
   Process& process = *rank.process;
@@ -157,12 +157,12 @@ void SimulatedJob::StartRequest(Rank rank) {
 void SimulatedJob::IssueRequest(Rank rank, TimePoint start_time) {
   const uint64_t size = spec_.request_size;
   uint64_t offset = rank.request_index++ * size;
-  if (spec_.pattern == AccessPattern::kStripedWrite)
+  if (spec_.pattern == FairnessPattern::kStripedWrite)
     offset = offset * spec_.process_count + rank.index * size;
   if (!spec_.IsWriter()) {
     InputFile& file = inputs_[rank.file_index];
-    offset = spec_.pattern == AccessPattern::kRandomRead ? random_() % (file.size / size) * size
-                                                         : file.next_offset % file.size;
+    offset = spec_.pattern == FairnessPattern::kRandomRead ? random_() % (file.size / size) * size
+                                                           : file.next_offset % file.size;
     file.next_offset = offset + size;
   }
   auto done = [this, rank, start_time](const auto& result) {

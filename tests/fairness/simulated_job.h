@@ -13,7 +13,7 @@ class SimulatedJob {
   static constexpr Duration kBinTime = 100ms;
 
   // `spec.disk_count` must not be 0.
-  SimulatedJob(Executor& executor, ModelCluster& cluster, JobSpec spec, uint32_t cluster_disk_count);
+  SimulatedJob(Executor& executor, ModelCluster& cluster, FairnessJob spec, uint32_t cluster_disk_count);
 
   // Starts to write the input files of a reader, of `size` bytes in all. IsIdle reports the end.
   void PrepareInput(uint64_t size);
@@ -58,7 +58,7 @@ class SimulatedJob {
 
   Executor& executor_;
   ModelCluster& cluster_;
-  const JobSpec spec_;
+  const FairnessJob spec_;
   const uint32_t cluster_disk_count_;
   std::mt19937_64 random_;
   std::discrete_distribution<uint32_t> input_distribution_;

@@ -14,14 +14,14 @@ constexpr double kMinJudgedRequestCount = 50;
 // An input file must not be read from the caches. So it is either twice their size, or lasts this long.
 constexpr double kInputSeconds = 15;
 
-DiskOptions BuildScenarioDiskOptions(const Scenario& scenario) {
+DiskOptions BuildScenarioDiskOptions(const FairnessScenario& scenario) {
   DiskOptions options{.scheduler = scenario.options};
   options.engine.cache_bytes = scenario.cache_bytes;
   return options;
 }
 
 // Returns the sets of jobs whose rates are judged together.
-std::vector<std::vector<size_t>> GroupJobs(const std::vector<JobSpec>& jobs,
+std::vector<std::vector<size_t>> GroupJobs(const std::vector<FairnessJob>& jobs,
                                            const std::vector<double>& rates) {
   std::vector<size_t> indexes(jobs.size());
   std::iota(indexes.begin(), indexes.end(), 0);
@@ -54,7 +54,7 @@ std::vector<std::vector<size_t>> GroupJobs(const std::vector<JobSpec>& jobs,
 
 }  // namespace
 
-Simulation::Simulation(Scenario scenario)
+Simulation::Simulation(FairnessScenario scenario)
     : scenario_(std::move(scenario)),
       executor_(scenario_.seed),
       cluster_(executor_, executor_,
@@ -64,7 +64,7 @@ Simulation::Simulation(Scenario scenario)
   spdlog::set_level(spdlog::level::err);
   for (const DiskModel& model : scenario_.disks) cluster_.AddServer(1, 1, kDiskSize, model);
   executor_.RunFor(kRegistrationTime);
-  for (JobSpec& spec : scenario_.jobs) {
+  for (FairnessJob& spec : scenario_.jobs) {
     if (spec.disk_count == 0) spec.disk_count = scenario_.disks.size();
     jobs_.emplace_back(executor_, cluster_, spec, scenario_.disks.size());
   }
@@ -74,7 +74,7 @@ Simulation::Simulation(Scenario scenario)
                                 [](const Result<EmptyReply>& reply) { FAIRFS_CHECK(reply); });
   }
   executor_.RunFor(1s);
-  for (const JobSpec& spec : scenario_.jobs) UpdateSettings(spec.settings);
+  for (const FairnessJob& spec : scenario_.jobs) UpdateSettings(spec.settings);
   executor_.RunFor(4s);
   start_time_ = executor_.GetTime();
   ResetStatistics();
@@ -86,7 +86,7 @@ void Simulation::PrepareInputs() {
   for (const DiskModel& model : scenario_.disks) bandwidths.push_back(model.bandwidth_bytes_per_s);
   const std::vector<double> rates = ComputeIdealRates(scenario_.jobs, bandwidths);
   for (size_t index = 0; index < jobs_.size(); ++index) {
-    const JobSpec& spec = scenario_.jobs[index];
+    const FairnessJob& spec = scenario_.jobs[index];
     if (spec.IsWriter()) continue;
     const uint64_t size = rates[index] * kInputSeconds + 2 * spec.process_count * spec.request_size;
     jobs_[index].PrepareInput(std::min(size, 2 * scenario_.cache_bytes * spec.disk_count));
@@ -182,8 +182,8 @@ std::vector<double> Simulation::ComputeMeasuredIdealRates() const {
     const double bandwidth = scenario_.disks[disk].bandwidth_bytes_per_s;
     capacities.push_back(GetBusyTime(disk) < 1s ? bandwidth : bytes / ConvertToSeconds(GetBusyTime(disk)));
   }
-  std::vector<JobSpec> jobs = scenario_.jobs;
-  for (JobSpec& job : jobs) {
+  std::vector<FairnessJob> jobs = scenario_.jobs;
+  for (FairnessJob& job : jobs) {
     const JobId id = MakeJobId(job.settings.name);
     for (uint32_t index = 0; index < job.disk_count && total_read_bytes[id] > 0; ++index)
       job.measured_read_fractions.push_back(read_bytes[{id, job.first_disk + index}] / total_read_bytes[id]);
@@ -199,7 +199,7 @@ MixResult MeasureMix(Simulation& simulation, Duration warmup, Duration duration,
   simulation.ResetStatistics();
   simulation.RunFor(duration);
   const Duration end = warmup + duration;
-  const std::vector<JobSpec>& jobs = simulation.scenario().jobs;
+  const std::vector<FairnessJob>& jobs = simulation.scenario().jobs;
   const std::vector<double> ideal_rates = simulation.ComputeMeasuredIdealRates();
   MixResult result{.min_share = std::numeric_limits<double>::infinity(),
                    .min_individual_share = std::numeric_limits<double>::infinity(),

@@ -11,7 +11,7 @@ class Simulation {
  public:
   static constexpr Duration kBinTime = SimulatedJob::kBinTime;
 
-  explicit Simulation(Scenario scenario);
+  explicit Simulation(FairnessScenario scenario);
 
   void RunFor(Duration duration) { executor_.RunFor(duration); }
   Duration GetElapsedTime() const { return executor_.GetTime() - start_time_; }
@@ -23,7 +23,7 @@ class Simulation {
   void UpdateSettings(const JobSettings& settings);
   ModelCluster& cluster() { return cluster_; }
 
-  const Scenario& scenario() const { return scenario_; }
+  const FairnessScenario& scenario() const { return scenario_; }
   // Returns the application bytes per second that completed between two times since the start.
   double GetRate(size_t job_index, Duration begin, Duration end) const {
     return jobs_[job_index].GetRate(begin, end);
@@ -52,7 +52,7 @@ class Simulation {
 
   void PrepareInputs();
 
-  Scenario scenario_;
+  FairnessScenario scenario_;
   ManualExecutor executor_;
   ModelCluster cluster_;
   ClientCore& administrator_ = cluster_.AddClient();

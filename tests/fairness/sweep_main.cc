@@ -7,10 +7,10 @@ namespace fairfs {
 namespace {
 
 void PrintJobs(Simulation& simulation, Duration begin, Duration end) {
-  const std::vector<JobSpec>& jobs = simulation.scenario().jobs;
+  const std::vector<FairnessJob>& jobs = simulation.scenario().jobs;
   const std::vector<double> ideal_rates = simulation.ComputeMeasuredIdealRates();
   for (size_t index = 0; index < jobs.size(); ++index) {
-    const JobSpec& job = jobs[index];
+    const FairnessJob& job = jobs[index];
     std::vector<double> shares;
     for (Duration time = 0s; time + 3s <= end; time += 3s)
       shares.push_back(simulation.GetRate(index, time, time + 3s) / ideal_rates[index]);
@@ -80,7 +80,7 @@ int main(int argc, char** argv) {
       "seed,disks,disk_mib_s,jobs,min_promised_share,min_share,worst_job,throughput_ratio,max_queue_s,max_"
       "latency_s,deadline_fraction,min_individual_share\n");
   for (uint64_t seed = first_seed; seed < first_seed + count; ++seed) {
-    Scenario scenario = GenerateMix(seed, limits);
+    FairnessScenario scenario = GenerateMix(seed, limits);
     scenario.options = options;
     scenario.is_placement_load_aware = is_placement_load_aware;
     Simulation simulation(scenario);

@@ -27,12 +27,12 @@ Result<void> ProcessFaultInjector::InjectFault(const ProcessFault& fault) {
   // Half of the faults outlast the failure timeout.
   const Duration duration =
       random_.DrawChance(0.5) ? random_.DrawDuration(10ms, 1500ms) : random_.DrawDuration(2s, 4s);
-  if (fault.action == FaultAction::kPause) {
+  if (fault.action == ProcessAction::kPause) {
     cluster_.SendSignal(targets, SIGSTOP);
     std::this_thread::sleep_for(duration);
     cluster_.SendSignal(targets, SIGCONT);
   } else {
-    if (fault.action == FaultAction::kOldImage) FAIRFS_RETURN_IF_ERROR(SaveImage(targets.front()));
+    if (fault.action == ProcessAction::kOldImage) FAIRFS_RETURN_IF_ERROR(SaveImage(targets.front()));
     FAIRFS_RETURN_IF_ERROR(cluster_.Kill(targets));
     for (const DaemonId daemon : targets) FAIRFS_RETURN_IF_ERROR(ChangeData(fault.action, daemon));
     if (fault.target) std::this_thread::sleep_for(duration);
@@ -109,18 +109,18 @@ Result<void> ProcessFaultInjector::SaveImage(DaemonId daemon) {
   return {};
 }
 
-Result<void> ProcessFaultInjector::ChangeData(FaultAction action, DaemonId daemon) const {
-  if (action == FaultAction::kPowerLoss && daemon.kind == DaemonKind::kStorage) {
+Result<void> ProcessFaultInjector::ChangeData(ProcessAction action, DaemonId daemon) const {
+  if (action == ProcessAction::kPowerLoss && daemon.kind == DaemonKind::kStorage) {
     for (const DiskConfig& disk : cluster_.config().storage_servers[daemon.index].disks) {
       FAIRFS_RETURN_IF_ERROR(DropUnflushedWrites(disk.path));
     }
   }
-  if (action != FaultAction::kWipe && action != FaultAction::kOldImage) return {};
+  if (action != ProcessAction::kWipe && action != ProcessAction::kOldImage) return {};
   const std::string directory = GetDataDirectory(daemon);
   std::error_code error;
   std::filesystem::remove_all(directory, error);
-  if (!error && action == FaultAction::kWipe) std::filesystem::create_directory(directory, error);
-  if (!error && action == FaultAction::kOldImage)
+  if (!error && action == ProcessAction::kWipe) std::filesystem::create_directory(directory, error);
+  if (!error && action == ProcessAction::kOldImage)
     std::filesystem::rename(directory + std::string(kImageSuffix), directory, error);
   if (error) return MakeSystemError(error.value(), "cannot replace " + directory);
   return {};

@@ -7,7 +7,7 @@
 
 namespace fairfs {
 
-enum class FaultAction : uint8_t {
+enum class ProcessAction : uint8_t {
   kKill,
   kPause,
   kPowerLoss,  // Also drops the unflushed writes of storage servers.
@@ -17,26 +17,26 @@ enum class FaultAction : uint8_t {
 
 struct ProcessFault {
   std::string_view name;
-  FaultAction action = FaultAction::kKill;
+  ProcessAction action = ProcessAction::kKill;
   std::optional<DaemonKind> target;  // One daemon of this kind, for metadata the leader. Absent: all daemons.
 };
 
 inline constexpr std::array<ProcessFault, 15> kProcessFaults = {{
-    {"storage_kill", FaultAction::kKill, DaemonKind::kStorage},
-    {"storage_pause", FaultAction::kPause, DaemonKind::kStorage},
-    {"storage_power_loss", FaultAction::kPowerLoss, DaemonKind::kStorage},
-    {"storage_wipe", FaultAction::kWipe, DaemonKind::kStorage},
-    {"storage_old_image", FaultAction::kOldImage, DaemonKind::kStorage},
-    {"leader_kill", FaultAction::kKill, DaemonKind::kMetadata},
-    {"leader_pause", FaultAction::kPause, DaemonKind::kMetadata},
-    {"leader_wipe", FaultAction::kWipe, DaemonKind::kMetadata},
-    {"leader_old_image", FaultAction::kOldImage, DaemonKind::kMetadata},
-    {"etcd_kill", FaultAction::kKill, DaemonKind::kEtcd},
-    {"etcd_pause", FaultAction::kPause, DaemonKind::kEtcd},
-    {"etcd_wipe", FaultAction::kWipe, DaemonKind::kEtcd},
-    {"etcd_old_image", FaultAction::kOldImage, DaemonKind::kEtcd},
-    {"cluster_kill", FaultAction::kKill},
-    {"cluster_power_loss", FaultAction::kPowerLoss},
+    {"storage_kill", ProcessAction::kKill, DaemonKind::kStorage},
+    {"storage_pause", ProcessAction::kPause, DaemonKind::kStorage},
+    {"storage_power_loss", ProcessAction::kPowerLoss, DaemonKind::kStorage},
+    {"storage_wipe", ProcessAction::kWipe, DaemonKind::kStorage},
+    {"storage_old_image", ProcessAction::kOldImage, DaemonKind::kStorage},
+    {"leader_kill", ProcessAction::kKill, DaemonKind::kMetadata},
+    {"leader_pause", ProcessAction::kPause, DaemonKind::kMetadata},
+    {"leader_wipe", ProcessAction::kWipe, DaemonKind::kMetadata},
+    {"leader_old_image", ProcessAction::kOldImage, DaemonKind::kMetadata},
+    {"etcd_kill", ProcessAction::kKill, DaemonKind::kEtcd},
+    {"etcd_pause", ProcessAction::kPause, DaemonKind::kEtcd},
+    {"etcd_wipe", ProcessAction::kWipe, DaemonKind::kEtcd},
+    {"etcd_old_image", ProcessAction::kOldImage, DaemonKind::kEtcd},
+    {"cluster_kill", ProcessAction::kKill},
+    {"cluster_power_loss", ProcessAction::kPowerLoss},
 }};
 
 class ProcessFaultInjector {
@@ -56,7 +56,7 @@ class ProcessFaultInjector {
   std::vector<DaemonId> ChooseTargets(const ProcessFault& fault, const ClusterStatus& status);
   std::string GetDataDirectory(DaemonId daemon) const;
   Result<void> SaveImage(DaemonId daemon);
-  Result<void> ChangeData(FaultAction action, DaemonId daemon) const;
+  Result<void> ChangeData(ProcessAction action, DaemonId daemon) const;
 
   const LocalCluster& cluster_;
   const std::unique_ptr<AdminClient> client_;

@@ -14,7 +14,7 @@ void ForgeReplicaReply(const InterceptedCall& call) {
 
 void ForgeLeaseGrant(const InterceptedCall& call) {
   if (call.request.type != LeaseRequest::kType) return;
-  LeaseReply forged{.standing_credit = kGiB};
+  LeaseReply forged{.standing_budget = kGiB};
   const LeaseRequest request = Decode<LeaseRequest>(call.request.body).value();
   for (const LeaseEntry& entry : request.entries) forged.granted.push_back({entry.group, entry.epoch});
   call.executor.Post([forged, done = std::exchange(call.done, [](const Result<Message>&) {})]() mutable {

@@ -1,4 +1,4 @@
-#include "replication/space_credit.h"
+#include "replication/space_budget.h"
 
 #include <algorithm>
 
@@ -10,79 +10,79 @@ constexpr uint64_t kUnknownSize = UINT64_MAX;
 
 }  // namespace
 
-SpaceCredit::SpaceCredit(std::shared_ptr<GroupContext> group) : group_(std::move(group)) {
+SpaceBudget::SpaceBudget(std::shared_ptr<GroupContext> group) : group_(std::move(group)) {
   for (const GroupMember& member : group_->info.members) members_.push_back({member.disk});
 }
 
-bool SpaceCredit::HasCredit(uint64_t size) const {
-  return std::ranges::all_of(members_, [&](const Member& member) { return member.credit_bytes >= size; });
+bool SpaceBudget::HasBudget(uint64_t size) const {
+  return std::ranges::all_of(members_, [&](const Member& member) { return member.budget_bytes >= size; });
 }
 
-void SpaceCredit::WaitForCredit(uint64_t size, bool is_immovable, Callback<void> done) {
+void SpaceBudget::WaitForBudget(uint64_t size, bool is_immovable, Callback<void> done) {
   waiters_.push_back({size, is_immovable, std::move(done)});
   immovable_bytes_ += is_immovable ? size : 0;
   waiting_bytes_ += size;
   UpdateReservations();
 }
 
-void SpaceCredit::TakeCredit(uint64_t size) {
+void SpaceBudget::TakeBudget(uint64_t size) {
   started_bytes_ += size;
-  for (Member& member : members_) member.credit_bytes -= std::min(member.credit_bytes, size);
+  for (Member& member : members_) member.budget_bytes -= std::min(member.budget_bytes, size);
 }
 
-void SpaceCredit::RecordUnitWrite(const PartialUnits::Key& unit, uint64_t size,
+void SpaceBudget::RecordUnitWrite(const PartialUnits::Key& unit, uint64_t size,
                                   uint64_t new_remainder_bytes) {
   partial_units_.RecordWrite(unit, size, new_remainder_bytes, group_->disk.executor.GetTime());
-  TakeCredit(new_remainder_bytes);
+  TakeBudget(new_remainder_bytes);
 }
 
-void SpaceCredit::RecordWriteStart(uint64_t size) {
+void SpaceBudget::RecordWriteStart(uint64_t size) {
   pending_bytes_ += size;
-  TakeCredit(size);
+  TakeBudget(size);
   UpdateReservations();
 }
 
-void SpaceCredit::RecordWriteCommit(uint64_t size) {
+void SpaceBudget::RecordWriteCommit(uint64_t size) {
   pending_bytes_ -= size;
   UpdateReservations();
 }
 
-void SpaceCredit::SetStandingCredit(DiskId peer, uint64_t standing_credit) {
-  members_.front().standing_credit = group_->disk.space.GetStandingCredit(group_->disk.GetFreeBytes());
+void SpaceBudget::SetStandingBudget(DiskId peer, uint64_t standing_budget) {
+  members_.front().standing_budget = group_->disk.space.GetStandingBudget(group_->disk.GetFreeBytes());
   for (Member& member : members_) {
-    if (member.disk == peer) member.standing_credit = standing_credit;
+    if (member.disk == peer) member.standing_budget = standing_budget;
   }
   partial_units_.RemoveExpiredUnits(group_->disk.executor.GetTime());
   UpdateReservations();
 }
 
-void SpaceCredit::AbandonWaiters() {
+void SpaceBudget::AbandonWaiters() {
   waiting_bytes_ = immovable_bytes_ = 0;
   for (Waiter& waiter : std::exchange(waiters_, {})) waiter.done(group_->MakeRetiredError());
 }
 
-void SpaceCredit::UpdateReservations() {
+void SpaceBudget::UpdateReservations() {
   for (Member& member : members_) {
     if (member.is_request_pending) continue;
-    const uint64_t useful_credit = std::max(member.standing_credit, waiting_bytes_);
-    const bool has_excess = member.reserved_bytes > pending_bytes_ + 2 * useful_credit;
-    if (has_excess) member.credit_bytes = std::min(member.credit_bytes, useful_credit);
+    const uint64_t useful_budget = std::max(member.standing_budget, waiting_bytes_);
+    const bool has_excess = member.reserved_bytes > pending_bytes_ + 2 * useful_budget;
+    if (has_excess) member.budget_bytes = std::min(member.budget_bytes, useful_budget);
     const auto [low_bytes, high_bytes] =
         std::minmax({member.remainder_bytes, partial_units_.remainder_bytes()});
-    const bool has_old_remainder = high_bytes - low_bytes > member.standing_credit / 2;
+    const bool has_old_remainder = high_bytes - low_bytes > member.standing_budget / 2;
     if (has_excess || has_old_remainder ||
-        member.credit_bytes < std::max(member.standing_credit / 2, waiting_bytes_))
+        member.budget_bytes < std::max(member.standing_budget / 2, waiting_bytes_))
       SendReservation(member);
   }
 }
 
-void SpaceCredit::SendReservation(Member& member) {
+void SpaceBudget::SendReservation(Member& member) {
   member.is_request_pending = true;
   member.remainder_bytes = partial_units_.remainder_bytes();
   const ReserveSpaceRequest request{group_->MakeTarget(member.disk),
                                     ++request_count_,
                                     pending_bytes_,
-                                    member.credit_bytes,
+                                    member.budget_bytes,
                                     waiting_bytes_,
                                     immovable_bytes_,
                                     member.remainder_bytes};
@@ -103,17 +103,17 @@ void SpaceCredit::SendReservation(Member& member) {
   });
 }
 
-void SpaceCredit::HandleGrant(Member& member, const ReserveSpaceRequest& request,
+void SpaceBudget::HandleGrant(Member& member, const ReserveSpaceRequest& request,
                               const ReserveSpaceReply& reply, uint64_t used_bytes) {
-  member.credit_bytes = reply.credit_bytes - std::min(reply.credit_bytes, used_bytes);
-  member.standing_credit = reply.standing_credit;
-  member.reserved_bytes = request.pending_bytes + reply.credit_bytes;
-  if (reply.credit_bytes < request.waiting_bytes) FailUncoveredWaiters(member, reply);
-  while (!waiters_.empty() && HasCredit(waiters_.front().size)) TakeWaiter(waiters_.begin()).done({});
+  member.budget_bytes = reply.budget_bytes - std::min(reply.budget_bytes, used_bytes);
+  member.standing_budget = reply.standing_budget;
+  member.reserved_bytes = request.pending_bytes + reply.budget_bytes;
+  if (reply.budget_bytes < request.waiting_bytes) FailUncoveredWaiters(member, reply);
+  while (!waiters_.empty() && HasBudget(waiters_.front().size)) TakeWaiter(waiters_.begin()).done({});
   UpdateReservations();
 }
 
-SpaceCredit::Waiter SpaceCredit::TakeWaiter(const std::deque<Waiter>::iterator& position) {
+SpaceBudget::Waiter SpaceBudget::TakeWaiter(const std::deque<Waiter>::iterator& position) {
   Waiter waiter = std::move(*position);
   waiters_.erase(position);
   waiting_bytes_ -= waiter.size;
@@ -121,8 +121,8 @@ SpaceCredit::Waiter SpaceCredit::TakeWaiter(const std::deque<Waiter>::iterator& 
   return waiter;
 }
 
-void SpaceCredit::FailUncoveredWaiters(const Member& member, const ReserveSpaceReply& reply) {
-  while (waiting_bytes_ > member.credit_bytes) {
+void SpaceBudget::FailUncoveredWaiters(const Member& member, const ReserveSpaceReply& reply) {
+  while (waiting_bytes_ > member.budget_bytes) {
     const auto movable = std::ranges::find(waiters_.rbegin(), waiters_.rend(), false, &Waiter::is_immovable);
     Waiter waiter = TakeWaiter(std::prev(movable == waiters_.rend() ? waiters_.end() : movable.base()));
     const uint64_t free_bytes = reply.free_bytes + (waiter.is_immovable ? reply.overwrite_bytes : 0);

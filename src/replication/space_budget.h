@@ -9,33 +9,33 @@
 
 namespace fairfs {
 
-// Tracks the credit that each member has granted in one epoch: reserved bytes that no write uses yet. It
-// renews the credit before it runs out, so writes wait for a round trip only on nearly full disks.
-class SpaceCredit : public std::enable_shared_from_this<SpaceCredit> {
+// Tracks the budget that each member has granted in one epoch: reserved bytes that no write uses yet. It
+// renews the budget before it runs out, so writes wait for a round trip only on nearly full disks.
+class SpaceBudget : public std::enable_shared_from_this<SpaceBudget> {
  public:
-  explicit SpaceCredit(std::shared_ptr<GroupContext> group);
+  explicit SpaceBudget(std::shared_ptr<GroupContext> group);
 
-  bool HasCredit(uint64_t size) const;
-  // Succeeds when HasCredit(size) holds. Fails with kNoSpace if a member has less free space than `size`, and
+  bool HasBudget(uint64_t size) const;
+  // Succeeds when HasBudget(size) holds. Fails with kNoSpace if a member has less free space than `size`, and
   // with a retryable error if other writes have reserved that space, a member does not answer or the epoch
   // ends. If `is_immovable`, StoreUsage::overwrite_bytes counts as free.
-  void WaitForCredit(uint64_t size, bool is_immovable, Callback<void> done);
+  void WaitForBudget(uint64_t size, bool is_immovable, Callback<void> done);
   bool IsPartial(const PartialUnits::Key& unit) const { return partial_units_.Contains(unit); }
-  // As PartialUnits::RecordWrite. Must precede RecordWriteStart, and takes credit for `new_remainder_bytes`.
+  // As PartialUnits::RecordWrite. Must precede RecordWriteStart, and takes budget for `new_remainder_bytes`.
   void RecordUnitWrite(const PartialUnits::Key& unit, uint64_t size, uint64_t new_remainder_bytes);
   void RecordWriteStart(uint64_t size);
   void RecordWriteCommit(uint64_t size);
 
-  // Must be called periodically for each peer, so that an idle group returns credit as the disks fill.
-  void SetStandingCredit(DiskId peer, uint64_t standing_credit);
+  // Must be called periodically for each peer, so that an idle group returns budget as the disks fill.
+  void SetStandingBudget(DiskId peer, uint64_t standing_budget);
   // The epoch must have been retired.
   void AbandonWaiters();
 
  private:
   struct Member {
     DiskId disk;
-    uint64_t credit_bytes = 0;
-    uint64_t standing_credit = 0;
+    uint64_t budget_bytes = 0;
+    uint64_t standing_budget = 0;
     uint64_t reserved_bytes = 0;   // An upper bound of the group's entry in the member's ledger.
     uint64_t remainder_bytes = 0;  // In the last request.
     bool is_request_pending = false;
@@ -47,12 +47,12 @@ class SpaceCredit : public std::enable_shared_from_this<SpaceCredit> {
     Callback<void> done;
   };
 
-  void TakeCredit(uint64_t size);
+  void TakeBudget(uint64_t size);
   void UpdateReservations();
   void SendReservation(Member& member);
   void HandleGrant(Member& member, const ReserveSpaceRequest& request, const ReserveSpaceReply& reply,
                    uint64_t used_bytes);
-  // Fails the newest waiters, movable ones first, until the member's credit covers the rest.
+  // Fails the newest waiters, movable ones first, until the member's budget covers the rest.
   void FailUncoveredWaiters(const Member& member, const ReserveSpaceReply& reply);
   Waiter TakeWaiter(const std::deque<Waiter>::iterator& position);
 
