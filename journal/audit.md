@@ -276,3 +276,31 @@ an 8-core virtual machine. Each run had one of four fault sets: paused mounts; t
 `fsck` reported "damaged, and not repaired" for blocks whose file had been deleted between the scrub's snapshot and the fetch of the other copy. The scrub now takes a
 new snapshot. With only `corrupt_blocks`, 3 of 3 runs failed before and 0 of 3 after. A `splice` or `sendfile` of a whole 25 MiB file still took up to 19 s in runs
 with short faults only, as 200 page reads in series behind the streams' load.
+
+## Fifth audit
+
+A fifth auditor, who wrote none of the product, had 35 minutes for c5a6d6c, built with `-O1`. A one-off script wrote blocks that contain their version and index through the library
+and three mounts, and compared each read with the times of all writes and truncations. Its workloads were restart reads of a 96 MiB file that another client overwrites and
+truncates, a library writer beside page reads, two truncating clients beside two writers, `copy_file_range`, followers, mapped writes from two mounts, and cached names and attributes.
+It killed and paused storage servers, leaders and writers, paused readers and mounts, ran `fairfs remount`, cut all power, and combined those; four pauses outlasted a session.
+With a planted bug (read-ahead ignores notices) it reported 75 stale reads in 25 s.
+
+| Run | Faults | Calls | Violations |
+| --- | --- | --- | --- |
+| The script, 10 seeds | 168 | 224,496 | 0 |
+| `audit.py --streams`, seeds 7001 and 7004, and with `--compound` 7002 and 7005 | 41 | 89,059 | Finding 1 |
+| `audit.py` with full restarts, 12 seeds | 58 | 278,126 | 0 |
+| AIO reads of about 7,700 new growing files during restarts, partly beside `audit.py --streams` (seeds 7201 to 7204) | | | 0 |
+| Damage of 1 or 3 blocks in both copies of a large index page, 9 times | | | 0 |
+
+The script also flagged three reads that POSIX allows: two listings during a rename in that directory, and a partial mapped store before its `msync` had returned.
+
+| | Finding | State |
+| --- | --- | --- |
+| 1 | **An AIO read on a mount returned 0 bytes at offset 124,049 of a file of 5,958,302 bytes.** The mount had opened the empty file about 1 s after the election that followed a full restart. Two other clients then wrote and truncated it. No mount was paused. The kernel's size was probably still 0, but no path to that was found. | Open; seen once and not reproduced |
+| 2 | **The first reads of a restart take over 2 s on healthy servers.** 32 readers with requests of 1 MiB had 0.65 s of their share in flight, beside two writing jobs on 6 disks of 64 MiB/s. In two runs, 17 and 8 of about 2,500 reads took up to 3.1 and 2.5 s; all began in the first 0.5 s. In one run with `FAIRFS_READ_AHEAD=0` the longest took 1.96 s, at the same 49 MiB/s. | Open |
+| 3 | With 10 damaged blocks in both copies of an index page, a read retried until its deadline instead of failing with `EIO`. That damage is outside the assumptions. | Open |
+
+In the runs of finding 2, each backlogged job had at least 0.87 of its share in the 10 s windows, sampled every 2 s, and 0.81 in a run with a killed and restarted server.
+
+Not checked: followers of a killed writer, a replaced file under the library's read-ahead, a truncation's retry with an old image other than by `--compound`, network partitions, and shares through a mount.
