@@ -157,3 +157,22 @@ Single runs on 8 cores, in % of the limit:
   Units of 128 KiB and 256 KiB gain at most 1.3 points, and 1 MiB loses 2 to 5.
 - `checkpoint-many-disks` gives 44% in virtual time. Its 125 ranks fall on 48 pairs at random, which leaves the disks 18% idle. With a
   perfect balance, three ranks on a pair need 1.5 ms of transfer, a flush and 0.5 ms of messages, which is 50%.
+
+## The mount's window at a small share
+
+In the scaled main job (`scaled_workload.py 8`, `--mounts 2`), `postprocess` gets 4 MiB/s. Its reads queued behind windows of many seconds
+of that. The window is now also limited to what the descriptor has read, as a decaying sum with a time constant of 0.5 s. No other
+time constant was tried. Three runs each on real processes, on 8-core virtual machines; steal time was not recorded.
+
+| | Window of 32 MiB | Also limited to 0.5 s |
+| --- | --- | --- |
+| `postprocess`: slowest read, s | 3.7-5.0 | 1.0-1.9 |
+| Its lowest share of any 10 s | 0.58-0.87 | 0.94-0.97 |
+| Its MiB/s | 3.77-3.97 | 3.83-3.87 |
+| Restart of `mpi-io-1`, MiB/s | 480-651 | 464-577 |
+| `mpi-io-8` | 319-359 | 297-334 |
+| `pnetcdf-8` | 406-474 | 470-524 |
+| `hdf5-8` | 372-484 | 427-450 |
+| `pieces` | 586-626 | 583-620 |
+
+A window that is in flight when the share falls is not cancelled. That case was not measured.

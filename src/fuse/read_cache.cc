@@ -279,7 +279,7 @@ bool MountReadCache::IsUnread(FileId file) const {
 
 void MountReadCache::Read(FileHandle& file, uint64_t offset, size_t length, ReadSequence* sequence,
                           const CallOptions& options, Callback<Buffer> done) {
-  if (sequence != nullptr) sequence->predictor.RecordRead(offset, length);
+  if (sequence != nullptr) sequence->predictor.RecordRead(offset, length, executor_.GetTime());
   const std::shared_ptr<CachedFile> cached = Find(FileId{file.GetAttributes().inode});
   if (!cached) {
     ++miss_count_;

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <span>
 
-#include "common/units.h"
+#include "scheduler/tuning.h"
 
 namespace fairfs {
 namespace {
@@ -14,8 +14,15 @@ constexpr size_t kMaxRunCount = 64;
 constexpr int64_t kMaxGap = kTiB;
 // Irregular reads repeat a few steps by chance.
 constexpr uint64_t kMinCycleEvidenceCount = 8;
+// The window is at most this time multiplied by the read rate. A throttled job's reads queue behind its
+// read-ahead, so this bounds their additional latency.
+constexpr Duration kMaxLeadTime = 500ms;
 
 }  // namespace
+
+uint64_t ReadPredictor::EstimateFetchedBytes(Step step) const {
+  return step.length + std::min<uint64_t>(step.gap, block_size_);
+}
 
 ReadPredictor::Step ReadPredictor::Advance(Cursor& cursor) const {
   if (cursor.step_count == cycle_[cursor.run_index].count) {
@@ -26,12 +33,15 @@ ReadPredictor::Step ReadPredictor::Advance(Cursor& cursor) const {
   ++cursor.step_count;
   ++cursor.read_count;
   cursor.end += step.gap + step.length;
-  cursor.fetched_bytes += step.length + std::min<uint64_t>(step.gap, block_size_);
+  cursor.fetched_bytes += EstimateFetchedBytes(step);
   return step;
 }
 
-void ReadPredictor::RecordRead(uint64_t offset, uint64_t length) {
+void ReadPredictor::RecordRead(uint64_t offset, uint64_t length, TimePoint now) {
   const Step step{static_cast<int64_t>(offset - end_), length};
+  recent_fetched_bytes_ +=
+      static_cast<double>(std::exchange(last_fetched_bytes_, EstimateFetchedBytes(step)));
+  recent_fetched_bytes_ *= ComputeDecay(now - std::exchange(read_time_, now), kMaxLeadTime);
   if (step.gap == 0) {
     preceding_length_ += length_;
   } else {
@@ -96,6 +106,7 @@ void ReadPredictor::ChooseCycle() {
 
 std::vector<ByteRange> ReadPredictor::TakePredictions(uint64_t max_bytes) {
   if (!IsRegular()) return {};
+  max_bytes = std::min(max_bytes, static_cast<uint64_t>(recent_fetched_bytes_));
   if (!has_gaps_ || cycle_.empty()) {
     const uint64_t window = std::min(max_bytes, preceding_length_);
     const uint64_t begin = std::max(predicted_end_, end_);

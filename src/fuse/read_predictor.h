@@ -3,18 +3,20 @@
 
 #include <vector>
 
+#include "common/units.h"
 #include "protocol/layout.h"
 
 namespace fairfs {
 
 // Knows consecutive reads of any lengths, and any short cycle of strides and lengths, such as the rows and
-// planes of one or several blocks of a 3D array. It looks ahead by no more than the pattern has lasted.
+// planes of one or several blocks of a 3D array. It looks ahead by no more than the pattern has lasted, and
+// by no more than the descriptor reads in about 0.5 s.
 class ReadPredictor {
  public:
   // `block_size` is the granularity in which the caller fetches.
   explicit ReadPredictor(uint64_t block_size) : block_size_(block_size) {}
 
-  void RecordRead(uint64_t offset, uint64_t length);
+  void RecordRead(uint64_t offset, uint64_t length, TimePoint now);
   // The length of the consecutive reads that led up to the last one.
   uint64_t preceding_length() const { return preceding_length_; }
   // Whether the last read has continued a pattern.
@@ -46,6 +48,8 @@ class ReadPredictor {
     uint64_t fetched_bytes = 0;
   };
 
+  // Returns the approximate number of bytes that the caller fetches for `step`.
+  uint64_t EstimateFetchedBytes(Step step) const;
   Step Advance(Cursor& cursor) const;
   // Finds the cycle that explains the most recent steps.
   void ChooseCycle();
@@ -58,6 +62,9 @@ class ReadPredictor {
   uint64_t consecutive_count_ = 0;
   uint64_t preceding_length_ = 0;
   uint64_t predicted_end_ = 0;
+  TimePoint read_time_;  // Of the last read.
+  uint64_t last_fetched_bytes_ = 0;
+  double recent_fetched_bytes_ = 0;  // A decaying sum over the reads before the last, as of `read_time_`.
 
   std::vector<Run> history_;     // The latest is last.
   std::vector<Run> cycle_;       // Empty if there is no pattern.

@@ -30,7 +30,7 @@ Outcome ReplayReads(const std::vector<ByteRange>& reads) {
   };
   Outcome outcome;
   for (const ByteRange& read : reads) {
-    predictor.RecordRead(read.begin, read.end - read.begin);
+    predictor.RecordRead(read.begin, read.end - read.begin, TimePoint());
     outcome.miss_count += add_blocks(read, known_blocks) ? 1 : 0;
     add_blocks(read, used_blocks);
     for (const ByteRange& range : predictor.TakePredictions(8 * kMiB)) add_blocks(range, known_blocks);
@@ -94,10 +94,36 @@ TEST(ReadPredictorTest, PredictsAlternatingReadsOfTwoArrays) {
   EXPECT_LE(ReplayReads(reads).miss_count, 12);
 }
 
+// Records 200 reads of 1 MiB, one in each `interval`. Returns the largest number of predicted, unread bytes.
+uint64_t MeasureMaxLeadBytes(uint64_t stride, Duration interval, uint64_t max_bytes) {
+  ReadPredictor predictor(kBlockSize);
+  TimePoint now;
+  uint64_t max_lead_bytes = 0;
+  for (uint64_t offset = 0; offset < 200 * stride; offset += stride) {
+    now += interval;
+    predictor.RecordRead(offset, kMiB, now);
+    for (const ByteRange& range : predictor.TakePredictions(max_bytes))
+      max_lead_bytes = std::max(max_lead_bytes, (range.end - offset - kMiB) * kMiB / stride);
+  }
+  return max_lead_bytes;
+}
+
+TEST(ReadPredictorTest, LimitsTheWindowByTheReadRate) {
+  constexpr uint64_t kMaxBytes = 32 * kMiB;
+  for (const uint64_t stride : {kMiB, 2 * kMiB}) {
+    SCOPED_TRACE(stride);
+    EXPECT_LT(MeasureMaxLeadBytes(stride, 1s, kMaxBytes), kMiB / 2);
+    EXPECT_LE(MeasureMaxLeadBytes(stride, 100ms, kMaxBytes), 5 * kMiB);
+    EXPECT_GE(MeasureMaxLeadBytes(stride, 100ms, kMaxBytes), 4 * kMiB);
+    EXPECT_GE(MeasureMaxLeadBytes(stride, 1ms, kMaxBytes), 30 * kMiB);
+    EXPECT_LE(MeasureMaxLeadBytes(stride, 1ms, kMaxBytes), kMaxBytes);
+  }
+}
+
 TEST(ReadPredictorTest, PollingIsNotRegular) {
   ReadPredictor predictor(kBlockSize);
   for (uint64_t index = 0; index < 100; ++index) {
-    predictor.RecordRead(index < 50 ? kMiB : kMiB + index % 2 * kMiB, 100);
+    predictor.RecordRead(index < 50 ? kMiB : kMiB + index % 2 * kMiB, 100, TimePoint());
     EXPECT_FALSE(predictor.IsRegular()) << index;
   }
 }
