@@ -176,3 +176,37 @@ time constant was tried. Three runs each on real processes, on 8-core virtual ma
 | `pieces` | 586-626 | 583-620 |
 
 A window that is in flight when the share falls is not cancelled. That case was not measured.
+
+## The first reads of a restart
+
+A first read needs several batches, and waits for those of all other readers. A read that has waited 0.7 s now fetches only its own extents.
+The workload has 6 disks of 64 MiB/s and 32 segmented readers of 1 MiB at weight 2 of 8, beside two writing jobs. Its checkpoint came from
+128 writers of 64 KiB with pauses of 5 ms, or 28 ms for heavy drift. Cells give the slowest read and MiB/s.
+
+| Real processes (runs before; after) | Before | After |
+| --- | --- | --- |
+| The workload (2; 3) | 2.5-2.7 s, 43-44 | 1.6-1.9 s, 40-44 |
+| Through two mounts (1; 1) | 2.9 s, 42 | 1.7 s, 42 |
+| 96 readers alone (1; 1) | 2.3 s, 288 | 1.5 s, **266** |
+| `restart-segmented` at half size (3; 3) | 1.8-2.1 s, 610-656 | 1.2-1.4 s, 614-654 |
+
+| Virtual time | Before | After |
+| --- | --- | --- |
+| 192 readers alone | 7.1 s, 293 | 5.6 s, **258** |
+| 32 readers alone, heavy drift | 1.9 s, 237 | 1.2 s, **220** |
+| 96 readers alone, heavy drift | 11.0 s, 178 | 7.6 s, 173 |
+| 192 readers alone, heavy drift | 14.5 s, 182 | 9.9 s, **114** |
+
+| Option, in virtual time | The workload | With heavy drift |
+| --- | --- | --- |
+| Before | 1.9 s, 47 | 7.1 s, 5.5 |
+| On congested disks, first reads fetch batches of 256 KiB | 1.8 s, 47 | 6.3 s, 5.8 |
+| On congested disks, first reads fetch only their own extents | 1.8 s, 47 | 6.0 s, 6.8 |
+| First reads do so after 0.7 s | 1.5 s, 48 | 6.3 s, 7.3 |
+| All reads do so after 1 s | 1.6 s, 47 | 2.4 s, 20 |
+| **All reads do so after 0.7 s** | 1.4 s, 47 | 2.0 s, 25 |
+
+With `FAIRFS_READ_AHEAD=0`, real processes gave 1.3-1.4 s and 46-47 MiB/s, so the client's read-ahead gains nothing in this workload.
+
+With both limits, three MPI restarts alternated with three without either: `mpi-io-1` gave 439-487 MiB/s against 427-447, `mpi-io-8` 292-316
+against 285-324, and `pnetcdf-8` 396-467 against 338-382. An earlier single run gave 422, 262 and 397.

@@ -33,6 +33,8 @@ constexpr uint64_t kMaxBatchBytes = 4 * kMiB;
 constexpr Duration kBatchCycleTime = 6s;
 // A batch takes at most this long at the client's rate, so it shrinks as more clients or jobs share the disk.
 constexpr Duration kMaxBatchTime = 100ms;
+// A read that has waited this long fetches its remaining extents without their neighbours.
+constexpr Duration kMaxBatchingWait = 700ms;
 // With a higher latency, fetching early would only delay other readers. If the batches are also short, the
 // servers' read-ahead does better for few streams.
 constexpr Duration kCongestedLatency = 200ms;
@@ -58,7 +60,8 @@ struct LogOrderReader::PendingRead {
   Deadline deadline;
   ReadCallback done;
   Stream* stream = nullptr;
-  uint64_t cursor = 0;           // Each earlier byte has been copied or is in `gaps`.
+  uint64_t cursor = 0;  // Each earlier byte has been copied or is in `gaps`.
+  TimePoint start_time;
   std::vector<ReadExtent> gaps;  // The parts that `table_` lacks.
 
   uint64_t end() const { return extent.offset + extent.data.size(); }
@@ -95,7 +98,7 @@ bool LogOrderReader::TryRead(const HandleAccess& access, const ReadExtent& exten
     Start();
   }
   stream.cursors.insert(extent.offset);
-  reads_.push_back({access, extent, deadline, std::move(done), &stream, extent.offset});
+  reads_.push_back({access, extent, deadline, std::move(done), &stream, extent.offset, stream.access_time});
   if (stream.position > stream.limit) UpdateLimits();
   HandleProgress({});
   return true;
@@ -301,10 +304,12 @@ bool LogOrderReader::FetchBatch(DiskId disk, const ExtentFetcher::DiskState& sta
   const bool has_memory = *context_.read_ahead_bytes < context_.options.max_read_ahead_bytes;
   const Stream* stream = nullptr;
   ByteRange required_range;
+  bool is_overdue = false;
   for (const PendingRead& read : reads_) {
     required_range = {read.cursor, std::min(read.end(), read.stream->located_end)};
     if (!table_.FindUnrequested(disk, required_range)) continue;
     stream = read.stream;
+    is_overdue = context_.executor.GetTime() - read.start_time > kMaxBatchingWait;
     break;
   }
   if (stream == nullptr && has_memory && fetcher_->mean_latency() > 0s && !IsCongested()) {
@@ -334,7 +339,7 @@ bool LogOrderReader::FetchBatch(DiskId disk, const ExtentFetcher::DiskState& sta
   }
   const uint64_t batch_bytes = std::max(static_cast<uint64_t>(max_bytes), kMinBatchBytes);
   fetcher_->FetchBatch(stream->handle, disk,
-                       table_.TakeBatch(disk, required_range, has_memory ? batch_bytes : 0));
+                       table_.TakeBatch(disk, required_range, has_memory && !is_overdue ? batch_bytes : 0));
   return true;
 }
 

@@ -174,6 +174,22 @@ TEST_F(LogOrderReaderTest, LongQueueIsNotAFailure) {
   EXPECT_EQ(CountCalls(ReadRequest::kType), 0U);
 }
 
+TEST_F(LogOrderReaderTest, OverdueReadFetchesOnlyItsOwnExtents) {
+  uint64_t fetched_bytes = 0;
+  second.transport.interceptor = [&](const Address&, const Message& request, Callback<Message>& done) {
+    done = [&, type = request.type, done = std::move(done)](Result<Message> reply) mutable {
+      if (reply && type == ReadExtentsRequest::kType) fetched_bytes += reply->payload.size();
+      executor.ScheduleAfter(
+          type == LocateExtentsRequest::kType ? 800ms : 0ms,
+          [done = std::move(done), reply = std::move(reply)]() mutable { done(std::move(reply)); });
+    };
+    return false;
+  };
+  ExpectContents(*OpenReader(second.core), 0, kRequestSize);
+  EXPECT_GE(fetched_bytes, kRequestSize);
+  EXPECT_LE(fetched_bytes, kRequestSize + kMinStripeUnit);
+}
+
 TEST_F(LogOrderReaderTest, ReadsContinueWhenAServerFails) {
   const auto reader = StartReader();
   isolated_hosts.insert("storage1");
