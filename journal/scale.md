@@ -98,7 +98,7 @@ needs more code, so we did not build it.
 After all of these, and with the leader's sockets moved to a second thread, the same test gave 14-15% and 16-17% for the two
 threads. The two runs were on different virtual machines, and we did not measure the last three changes separately.
 
-## Not solved
+## Not solved in release 0.1.0
 
 - One disk of 24 MiB/s that becomes four times slower still delays writes by 11.7 s on 64 machines (10.6 s in the model
   of that size), so the gain in the 32-server model did not carry over to the slowest write there.
@@ -106,3 +106,75 @@ threads. The two runs were on different virtual machines, and we did not measure
   The summary shows writers waiting for older files, so ranks that the fault delayed probably hold up the file rotation.
 - Writes took up to 5.4 s once without a fault, on machines that were not selected for low steal time. No disk was marked as
   down and no small read of that period took over 64 ms.
+
+## Release 0.1.0 on separate machines
+
+The machines had the sizes and roles in [docs/scaling.md](../docs/scaling.md#measured-on-separate-machines).
+
+The machines share their hosts with others, their processors differ by up to a factor of 2, and their traffic passes
+through tunnels. We used the 80 of 116 that lost the least CPU time to the hypervisor in a 10 s test beforehand. Beside the
+workload, a plain TCP round trip took about 3 ms, with a p99 of 7 to 29 ms depending on the client machine.
+
+![Checkpoint bandwidth, read latency and the worst share for 8 to 64 servers](scaling-0.1.0.png)
+
+Cells give two runs of 30 s; the curves show the first. Targets are in parentheses, and misses are bold. The latency target is
+15 ms plus two round trips. No request failed, and no checkpoint write took over 1.0 s.
+
+| Servers | Checkpoint processes | Checkpoint, MiB/s | Of its limit (80%) | p99 of all small reads, ms (21) | p99 of the worst job, ms (21) | Worst share in 10 s (0.8) |
+| --- | --- | --- | --- | --- | --- | --- |
+| 8 | 250 | 77, 76 | 95%, 92% | 20.3, **21.7** | **25, 26** | **0.73**, 0.82 |
+| 16 | 500 | 152, 153 | 93%, 93% | 20.1, 20.0 | **25, 22** | 0.88, 0.88 |
+| 32 | 1,000 | 302, 304 | 92%, 93% | **25.4, 21.9** | **28, 27** | 0.83, 0.82 |
+| 64 | 2,000 | 604, 605 | 92%, 92% | **27.0, 22.2** | **37, 27** | **0.799**, 0.82 |
+
+- 64 servers give 99% of eight times what 8 give (target 90%).
+- The streaming reader of weight 1 gets the least: 82 to 89% of its limit over a whole run.
+- On 80 machines taken without that selection, 64 servers gave 591 MiB/s, a p99 of **29 ms** and a share of 0.83. In one
+  episode of that run, writes took up to **5.4 s** although no fault was injected; the cause is not known.
+- With the model off and 8 disks capped at 24 MiB/s by the hypervisor, the checkpoint got 83 MiB/s and the worst share
+  was 0.92. That cap has no seeks and stalls for about 100 ms at a time, so it says nothing about latency.
+
+### Under faults
+
+One run of 150 s on 64 servers, with each condition in turn for 20 s (the slow disk for 30 s). None of its 1.47 million
+requests failed or returned wrong data. The limit is that of a healthy cluster.
+
+| Condition | Checkpoint, of its limit (80%) | Slowest checkpoint write | p99 of all small reads (21 ms) | Worst share (0.8) |
+| --- | --- | --- | --- | --- |
+| None | 92% | 0.8 s | **22 ms** | 0.83 |
+| 5 ms added to every round trip | 94% | 0.8 s | 29 ms (31) | 0.90 |
+| 1% packet loss on three servers | 94% | 0.9 s | **23 ms** | 0.91 |
+| One disk four times slower for 25 s | 88% | 11.7 s | **30 ms** | 0.81 |
+| Power loss of a server, back after 5 s | 86% | 3.2 s | **23 ms** | **0.70** |
+| A server cut off for 5 s | 80% | 3.0 s | **28 ms** | 0.88 |
+| A server destroyed | **79%** | 4.0 s | **306 ms** | **0.70** |
+
+## With moves and leases, on machines that were not selected
+
+Runs of 30 s on 64 servers that the manual leaves out because later code replaced them:
+
+| Commit | Run | Checkpoint, MiB/s | Slowest write, s | p99 of small reads, ms | Worst share | Slowest streaming read, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| `2d2d7a4` | Library | 614 | 1.1 | 26.4 | 0.95 | 1.3 |
+| `2d2d7a4` | Segmented | 560 | 10.9 | 36.0 | 0.96 | 3.7 |
+| `2d2d7a4` | Mounts | 620 | 0.7 | 26.7 | 0.73 | 12.8 |
+| `88d8ddd` | Mounts | 615 | 1.1 | 29.4 | 0.70 | 13.4 |
+
+**Fixed: read-ahead on mounts.** After `a7cf1f0` limited it to 0.5 s of the reader's rate, the slowest streaming read took 1.7 s
+and the worst share was 0.97.
+
+### Not solved
+
+- **The segmented checkpoint stalls in its first 14 s.** The wait is in the clients: 39,275 retries, against 793 when interleaved, and 105 moves.
+  `workload_model` (64 servers, `round_trip_ms=3`, late timers, 14 s) reproduces it. Its slowest writes take 3.7 and 4.1 s with regions of 3 MiB, and
+  0.8 and 1.0 s with 12 MiB (`job.0.file_size=24000MiB`, 87-88% of the limit). That fits the rule that gaps under two stripes cannot move,
+  here off the servers of `stations`.
+- **Stalls begin after two to three minutes at peak** and continue into the next run on that cluster. They come in bursts of about 2 s, with nothing in the logs.
+  Steal time did not coincide with them, the machines' own disks were never 75% busy in the 100 s that we sampled, and the cleaner had little to do on disks that were 13% full.
+  **Wrong guess:** waits for metadata, because the leader rose from 16% to 26% of a core. One small-read job had 108 retries and 16.1 s of wait in the
+  client, which is 149 ms each, the admission controller's longest retry delay. So single disks probably fill their queues and then defer even a light job's
+  4 KiB reads, which are hedged only after 2 s. Why they fill is not known.
+- **Requests wait until a narrow job ends.** The streaming reader's ranks block one by one, probably on data with both copies on the narrow job's servers.
+  In one of three runs, 618 checkpoint writes also waited for over 10 s, and the file rotation then held the checkpoint at 45 MiB/s.
+- **The run on 200 one-core servers gave no result.** `bench prepare` failed after 74 s with "timed out with unknown outcome", because one server did not
+  reply to that client. The metadata leader logged no disk as down. The network sets up links on demand at that size, but we did not establish the cause or repeat the run.
