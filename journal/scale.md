@@ -178,3 +178,9 @@ and the worst share was 0.97.
   In one of three runs, 618 checkpoint writes also waited for over 10 s, and the file rotation then held the checkpoint at 45 MiB/s.
 - **The run on 200 one-core servers gave no result.** `bench prepare` failed after 74 s with "timed out with unknown outcome", because one server did not
   reply to that client. The metadata leader logged no disk as down. The network sets up links on demand at that size, but we did not establish the cause or repeat the run.
+
+## The decline after two minutes does not appear on one machine
+
+The same scaled workload, with 64 servers on one 32-core machine, disks in memory and commit 651a974, ran for 170 s at 94.8% of its limit with 17 moves.
+Every 20 s window had 610 to 626 MiB/s, no write over 0.7 s and a read p99 of 12 to 13 ms. So the decline needs something that only the separate
+machines had: their disk files, their network or their steal time. That is one run, and it does not show which.

@@ -45,3 +45,13 @@ that its handle has written before it. Percent of the limit, in virtual time:
 
 The first row's last four figures are from [restart-reads.md](restart-reads.md). Threads that share one handle are served in the order of
 their calls, not by offset; we did not measure that case.
+
+## What remains
+
+At a steal of 1 to 3 core-seconds, 7fb4dee got 2,937, 2,951 and 2,961 MiB/s; c1e1159 had 2,985 to 3,004 on other machines of that type. Under heavy steal the gap
+is wider, and the slowest requests are twice as long. Alternating, with the steal of each run in parentheses; the last figure of 651a974 includes a further workload's steal:
+
+| Commit | Checkpoint, MiB/s | Slowest request, s |
+| --- | --- | --- |
+| c1e1159 | 729 (1,272), 967 (749), 2,371 (122) | 6.6, 5.0, 1.8 |
+| 651a974 | 589 (763), 794 (641), 2,145 (96) | 10.3, 12.3, 3.5 |
