@@ -73,7 +73,8 @@ TEST_F(TagQueueTest, DebtIsAtMostThreeSecondsAndGetsOnlyAQuarterLongerWhenTheSha
   Serve(job, 0.5);
   const double allowed_seconds = GetAllowedSeconds(job);
   SetShare(job, {}, kShareCostPerSecond / 100);
-  EXPECT_NEAR(GetAllowedSeconds(job), allowed_seconds - 0.5 / 4, 5e-3);
+  // AddJob leaves a debt of 0.01 s.
+  EXPECT_NEAR(GetAllowedSeconds(job), allowed_seconds - (0.5 + 0.01) / 4, 1e-3);
   Serve(job, 1000);
   SetShare(job, {}, kShareCostPerSecond / 100);
   EXPECT_LT(GetAllowedSeconds(job), 0);
