@@ -45,7 +45,10 @@ TEST_P(ReleasedDiskTest, KeepsItsDataWhileEveryZoneIsCleaned) {
   EXPECT_EQ(describe_old_objects(), expected);
 }
 
-TEST_P(ReleasedDiskTest, PagesThatWereReadOnceNoLongerDependOnTheirOldBlocks) {
+// Later formats write each page with its parity, and do not rewrite it after a read.
+using ReleasedDiskWithoutParityTest = ReleasedDiskTest;
+
+TEST_P(ReleasedDiskWithoutParityTest, PagesThatWereReadOnceNoLongerDependOnTheirOldBlocks) {
   const std::string image = ReadReleasedFile(GetParam(), "img");
   DescribeStore(harness_);
   // Appends until a periodic checkpoint has been committed.
@@ -78,7 +81,8 @@ TEST_P(ReleasedDiskTest, OpeningRaisesTheVersionSoOlderProgramsRefuseIt) {
         harness_.image->Read(copy * store::kBlockSize, store::kBlockSize).view().starts_with(expected));
 }
 
-INSTANTIATE_TEST_SUITE_P(Versions, ReleasedDiskTest, testing::Values(1));
+INSTANTIATE_TEST_SUITE_P(Versions, ReleasedDiskTest, testing::Values(1, 2));
+INSTANTIATE_TEST_SUITE_P(Versions, ReleasedDiskWithoutParityTest, testing::Values(1));
 
 }  // namespace
 }  // namespace fairfs
