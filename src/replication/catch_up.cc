@@ -63,6 +63,7 @@ class CatchUp {
 
  private:
   Store& GetStore() const { return group_->disk.GetStore(); }
+  CopyHistory& GetHistory() const { return group_->disk.copy_histories[group_->info.id]; }
   JobId GetJob() const { return is_backfill_ ? kRepairJob : kUrgentJob; }
   bool IsLive(const Extent& extent) const { return extent.version.epoch == group_->info.epoch; }
 
@@ -186,6 +187,7 @@ class CatchUp {
     uint64_t generation = 0;
     bool has_offered = false;
     std::vector<Extent> missing;
+    if (is_backfill_) GetHistory().RecordAddition(GetStore().FindObject(object));
     for (uint64_t offset = 0; offset < kMaxFileSize;) {
       Result<ListExtentsReply> source = co_await AwaitCallback<ListExtentsReply>([&](auto resume) {
         CallSource(ListExtentsRequest{group_->MakeTarget(source_), object, offset}, std::move(resume));
@@ -193,10 +195,17 @@ class CatchUp {
       if (!source) co_return done(ForwardError(source));
       // The controller demotes a member with a lost page after the merge, and a backfill replaces the object.
       if (source->is_page_lost && !is_backfill_) co_return done({});
+      if (source->is_page_lost && CanRestore(object, source->lost_extents))
+        co_return KeepObject(object, *source, std::move(done));
+      if (source->is_page_lost && group_->info.CountSyncedMembers() > 1) {
+        // The other synced member has the data, and becomes the source once the controller has demoted this
+        // one.
+        co_return done(MakeError(ErrorCode::kUnavailable, "disk {} has lost an index page of file {}",
+                                 source_, object.file));
+      }
       // The first page's generation is the oldest, so the extents include its truncation.
       if (offset == 0) generation = source->generation;
-      if (CanRestore(object, source->lost_extents) && !source->is_page_lost &&
-          !std::exchange(has_offered, true)) {
+      if (CanRestore(object, source->lost_extents) && !std::exchange(has_offered, true)) {
         // Copying the lost piece first would destroy the only good copy.
         const Result<EmptyReply> offered = co_await AwaitCallback<EmptyReply>([&](auto resume) {
           CallSource(OfferCopyRequest{group_->MakeTarget(source_), group_->disk.disk}, std::move(resume));
@@ -229,6 +238,7 @@ class CatchUp {
       std::erase_if(uncommitted, [this](const Extent& extent) { return IsLive(extent); });
       Result<void> result;
       if (!uncommitted.empty()) {
+        GetHistory().RecordRemoval(object, GetStore().GetCompleteEpoch(object.group));
         // Discarding uncovers ranges that need the source's older data, so the page is compared again.
         result = co_await AwaitCallback<void>([&](auto resume) {
           AppendRecord(DiscardRecord{object, std::move(uncommitted)}, std::move(resume));
@@ -253,9 +263,20 @@ class CatchUp {
   }
 
   bool CanRestore(const ObjectId& object, const std::vector<Extent>& lost_extents) const {
-    const std::optional<ObjectSummary> local = GetStore().FindObject(object);
-    return std::ranges::any_of(lost_extents,
-                               [&](const Extent& lost) { return CanRestoreLostPage(local, lost.version); });
+    return std::ranges::any_of(lost_extents, [&](const Extent& lost) {
+      return group_->disk.CanRestoreLostPage(object, lost.version);
+    });
+  }
+
+  // Keeps this disk's copy of an object whose page `source` has lost. With equal digests, a higher generation
+  // is that of a seal. Otherwise it is that of an uncommitted seal or truncation, which will be repeated.
+  void KeepObject(const ObjectId& object, const ListExtentsReply& source, Callback<void> done) {
+    const ObjectSummary local = GetStore().FindObject(object).value_or(ObjectSummary{});
+    if (source.generation <= local.generation ||
+        !GetHistory().HasLostDigest(local, source.lost_extents.front().version)) {
+      return done({});
+    }
+    AppendRecord(WriteRecord{.object = object, .generation = source.generation}, std::move(done));
   }
 
   uint64_t GetGeneration(const ObjectId& object) const {
@@ -274,6 +295,7 @@ class CatchUp {
 
   void DropObject(ObjectId object, Callback<void> done) {
     result_.needs_another_pass = true;
+    GetHistory().RecordRemoval(object, GetStore().GetCompleteEpoch(object.group));
     AppendRecord(DropObjectRecord{object},
                  [this, object, done = std::move(done)](Result<void> dropped) mutable {
                    if (dropped) group_->disk.damaged_objects.erase(object);

@@ -24,7 +24,7 @@ Result<void> ValidateRanges(const std::vector<ByteRange>& ranges) {
   return {};
 }
 
-// Gives the pieces of `reply` the version of `request`, and fills the rest of its ranges with holes.
+// Gives the older pieces of `reply` the version of `request`, and fills the rest of its ranges with holes.
 void ReplaceVersions(const FetchRequest& request, FetchReply& reply) {
   std::vector<Extent> ranges;
   for (const auto& [begin, end] : request.ranges) {
@@ -33,7 +33,7 @@ void ReplaceVersions(const FetchRequest& request, FetchReply& reply) {
   }
   std::vector<Extent> stored;
   for (Piece& piece : reply.pieces) {
-    piece.extent.version = request.version;
+    piece.extent.version = std::max(piece.extent.version, request.version);
     stored.push_back(piece.extent);
   }
   for (const Extent& gap : FindNewerExtents(ranges, stored)) reply.pieces.push_back({gap});
@@ -99,7 +99,7 @@ Coroutine ReadPieces(DiskContext& disk, FetchRequest request, ReplyCallback<Fetc
       extents.push_back(std::move(planned));
     }
   }
-  const bool restores_page = CanRestoreLostPage(disk.GetStore().FindObject(request.object), request.version);
+  const bool restores_page = disk.CanRestoreLostPage(request.object, request.version);
   const Result<std::vector<ExtentData>> parts = co_await AwaitCallback<std::vector<ExtentData>>(
       [&](auto resume) { ReadExtents(disk, request.job, request.object, extents, std::move(resume)); });
   if (!parts) co_return done(ForwardError(parts));

@@ -7,6 +7,7 @@
 #include "common/executor.h"
 #include "protocol/cluster_map.h"
 #include "replication/growth_tracker.h"
+#include "replication/lost_page.h"
 #include "replication/peer_messages.h"
 #include "replication/replica_storage.h"
 #include "replication/settled_prefix_table.h"
@@ -29,8 +30,15 @@ struct DiskContext {
   GrowthTracker growth;
   ReplicaRunClock run_clock;
   SettledPrefixTable settled_prefixes;
+  std::map<GroupId, CopyHistory> copy_histories;
 
   Store& GetStore() const { return storage.GetStore(); }
+  // Returns true if this disk's copy of `object` can replace the lost pieces that have `version`.
+  bool CanRestoreLostPage(const ObjectId& object, Version version) {
+    return IsLostPageVersion(version) &&
+           copy_histories[object.group].CanRestore(GetStore().FindObject(object), version,
+                                                   GetStore().GetCompleteEpoch(object.group));
+  }
   uint64_t GetFreeBytes() const { return space.AdjustUsage(GetStore().GetUsage()).free_bytes; }
   Result<ReserveSpaceReply> ReserveSpace(const ReserveSpaceRequest& request) {
     return space.ReserveSpace(request, GetStore().GetUsage());

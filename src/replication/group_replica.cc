@@ -44,6 +44,7 @@ GroupReplica::~GroupReplica() {
 }
 
 void GroupReplica::Start() {
+  group_->disk.copy_histories[group_->info.id].RecordEpochStart(group_->info);
   UpdateInfo(group_->info);
   group_->disk.space.AddGroup(group_->info.id);
   if (group_->IsPrimary() && group_->IsSynced()) {
@@ -78,6 +79,7 @@ void GroupReplica::ReleaseEarlyWrites() {
 
 void GroupReplica::UpdateInfo(const GroupInfo& info) {
   group_->info = info;
+  if (group_->IsSynced() && !info.is_merging) group_->disk.copy_histories[info.id].RecordSynced(info.epoch);
   const auto is_slow = [&](const GroupMember& member) {
     return group_->disk.map.disks[member.disk.value].is_slow;
   };
@@ -294,6 +296,8 @@ void GroupReplica::Replicate(ReplicateRequest request, Buffer payload, Callback<
                                               payload.size());
   }
   const ObjectId object = request.record.object;
+  if (!group_->IsSynced())
+    group_->disk.copy_histories[object.group].RecordAddition(group_->disk.GetStore().FindObject(object));
   group_->disk.storage.SubmitWrite(request.tag, /*is_replica=*/true, std::move(request.record),
                                    std::move(payload),
                                    [this, self = shared_from_this(), object,

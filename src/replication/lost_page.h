@@ -1,8 +1,12 @@
 // The version of the lost piece that stands for an object whose index page was unreadable.
 #pragma once
 
+#include <algorithm>
+#include <map>
 #include <optional>
+#include <set>
 
+#include "protocol/cluster_map.h"
 #include "protocol/storage_messages.h"
 
 namespace fairfs {
@@ -13,10 +17,62 @@ constexpr Version MakeLostPageVersion(Epoch epoch, uint64_t digest) {
   return {Epoch{epoch.value - 1}, uint64_t{1} << 63 | digest};
 }
 
-// Returns true if `copy` is readable and is what was lost under `version`.
-inline bool CanRestoreLostPage(const std::optional<ObjectSummary>& copy, Version version) {
-  return copy && copy->damage != ObjectDamage::kLostPage &&
-         MakeLostPageVersion(Epoch{version.epoch.value + 1}, copy->digest) == version;
-}
+constexpr bool IsLostPageVersion(Version version) { return version.sequence >> 63 != 0; }
+
+// What a disk knows about its copy of one group, to decide whether an object is what another disk has lost.
+class CopyHistory {
+ public:
+  // Call at the start of each epoch in which the disk is a member.
+  void RecordEpochStart(const GroupInfo& group) {
+    // No write commits without every member.
+    is_continuous_ &= !group.is_merging && group.epoch.value == complete_epoch_.value + 1;
+    if (is_continuous_) complete_epoch_ = group.epoch;
+  }
+
+  // Call while the disk is a synced member in `epoch`, and the group is not merging.
+  void RecordSynced(Epoch epoch) {
+    complete_epoch_ = epoch;
+    is_continuous_ = true;
+    original_digests_.clear();
+    incomplete_objects_.clear();
+  }
+
+  // Call before a member that is not synced adds newer versions to `copy`.
+  void RecordAddition(const std::optional<ObjectSummary>& copy) {
+    if (copy) original_digests_.try_emplace(copy->object, copy->digest);
+  }
+
+  // Call before extents of `object` are removed, which withdraws the store's `stored_complete_epoch`.
+  void RecordRemoval(const ObjectId& object, Epoch stored_complete_epoch) {
+    complete_epoch_ = std::max(complete_epoch_, stored_complete_epoch);
+    original_digests_.erase(object);
+    incomplete_objects_.insert(object);
+  }
+
+  // Returns true if `copy` has, or had before its additions, the digest that `version` contains.
+  bool HasLostDigest(const ObjectSummary& copy, Version version) const {
+    const auto matches = [&](uint64_t digest) {
+      return MakeLostPageVersion(Epoch{version.epoch.value + 1}, digest) == version;
+    };
+    const auto original = original_digests_.find(copy.object);
+    return matches(copy.digest) || (!incomplete_objects_.contains(copy.object) &&
+                                    original != original_digests_.end() && matches(original->second));
+  }
+
+  // Returns true if `copy` is readable and has every committed write that was lost under `version`.
+  bool CanRestore(const std::optional<ObjectSummary>& copy, Version version,
+                  Epoch stored_complete_epoch) const {
+    if (!copy || copy->damage == ObjectDamage::kLostPage || !IsLostPageVersion(version)) return false;
+    return HasLostDigest(*copy, version) ||
+           (!incomplete_objects_.contains(copy->object) &&
+            std::max(complete_epoch_, stored_complete_epoch) > version.epoch);
+  }
+
+ private:
+  Epoch complete_epoch_;        // As in CompleteEpochRecord, except for `incomplete_objects_`.
+  bool is_continuous_ = false;  // The disk has been a member in each epoch since it was synced.
+  std::map<ObjectId, uint64_t> original_digests_;
+  std::set<ObjectId> incomplete_objects_;
+};
 
 }  // namespace fairfs

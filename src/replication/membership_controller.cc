@@ -322,8 +322,12 @@ class MapPlanner {
   bool HandleFailedMembers(GroupInfo& group, bool has_intact_survivor) const {
     bool is_changed =
         std::erase_if(group.members, [&](const GroupMember& member) { return !GetDisk(member).is_up; }) != 0;
+    bool has_source = has_intact_survivor;
     for (GroupMember& member : group.members) {
-      if (!HasRestarted(member) && !(has_intact_survivor && IsDamaged(group, member))) continue;
+      if (!HasRestarted(member) && !IsDamaged(group, member)) continue;
+      // Without an intact survivor, the first damaged member backfills the others, which keep the objects
+      // that it has lost. It is demoted when one of them is synced.
+      if (!HasRestarted(member) && !std::exchange(has_source, true)) continue;
       member.incarnation = GetDisk(member).incarnation;
       member.is_synced = false;
       is_changed = true;

@@ -111,7 +111,7 @@ struct FetchRequest {
   ObjectId object;
   std::vector<ByteRange> ranges;  // In order of offset.
   // The version of the first range at the sender. If the receiver has what was lost under it (see
-  // lost_page.h), every piece gets this version and holes fill the gaps.
+  // lost_page.h), every older piece gets this version and holes fill the gaps.
   Version version;
 };
 

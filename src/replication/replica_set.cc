@@ -147,6 +147,7 @@ void ReplicaSet::DropObsoleteGroups() {
       continue;
     }
     if (!offers_.HasOffered(*group) || !dropping_groups_.insert(id).second) continue;
+    disk_.copy_histories.erase(id);
     disk_.storage.SubmitWrite({.job = kUrgentJob}, /*is_replica=*/false, DropGroupRecord{id}, Buffer(),
                               [this, id](const Result<ServiceReceipt>&) { dropping_groups_.erase(id); });
   }

@@ -68,6 +68,30 @@ std::vector<uint64_t> WritePipeline::BusyObject::FindOverlappingWrites(ByteRange
   return sequences;
 }
 
+bool WritePipeline::IsPageResident(const ObjectId& object) const {
+  return group_->disk.GetStore().PlanRead(object, /*offset=*/0, /*length=*/0).has_value();
+}
+
+template <typename Reply>
+void WritePipeline::LoadPageAndRepeat(const ObjectId& object, Callback<Reply> done,
+                                      absl::AnyInvocable<void(Callback<Reply>)> repeat) {
+  PlanRange(group_->disk, object, /*offset=*/0, /*length=*/0,
+            [self = shared_from_this(), done = std::move(done),
+             repeat = std::move(repeat)](const Result<ReadPlan>& plan) mutable {
+              if (self->group_->is_retired) return done(self->group_->MakeRetiredError());
+              if (!plan) return done(MakeError(ErrorCode::kUnavailable, "{}", plan.error().message));
+              repeat(std::move(done));
+            });
+}
+
+bool WritePipeline::IsHiddenByLostPage(const ObjectId& object, ByteRange range, Version version) const {
+  const std::optional<ReadPlan> plan =
+      group_->disk.GetStore().PlanRead(object, range.begin, range.end - range.begin);
+  return plan && std::ranges::any_of(plan->extents, [&](const PlannedExtent& planned) {
+           return IsLostPageVersion(planned.extent.version) && planned.extent.version > version;
+         });
+}
+
 void WritePipeline::Write(WriteRequest request, Buffer payload, Callback<WriteReply> done) {
   if (group_->is_retired) return done(group_->MakeRetiredError());
   const ObjectId object = request.target.object;
@@ -94,13 +118,26 @@ void WritePipeline::Write(WriteRequest request, Buffer payload, Callback<WriteRe
   if (!checked && checked.error().code == ErrorCode::kStaleGeneration && status.version) checked = {};
   if (checked) checked = CheckRedundancy();
   if (!checked) return done(ForwardError(checked));
+  if (!IsPageResident(object)) {
+    return LoadPageAndRepeat<WriteReply>(object, std::move(done),
+                                         [this, request = std::move(request),
+                                          payload = std::move(payload)](Callback<WriteReply> reply) mutable {
+                                           Write(std::move(request), std::move(payload), std::move(reply));
+                                         });
+  }
+  const ByteRange range{request.offset, request.offset + payload.size()};
+  // The first version would have no effect, and a new one could apply the write twice.
+  if (status.version && IsHiddenByLostPage(object, range, *status.version)) {
+    return done(MakeError(ErrorCode::kCorrupt,
+                          "an index page of file {} was lost during the write at offset {}", object.file,
+                          request.offset));
+  }
   const uint64_t remainder_bytes = status.version ? 0 : ComputeNewRemainder(request, payload.size());
   if (const uint64_t budget_bytes = payload.size() + remainder_bytes;
       !status.version && !space_->HasBudget(budget_bytes)) {
     return WriteWhenReserved(std::move(request), std::move(payload), budget_bytes, std::move(done));
   }
 
-  const ByteRange range{request.offset, request.offset + payload.size()};
   if (request.version_limit && !status.version && MayHoldData(object, range, *request.version_limit)) {
     return WriteIfUnchanged(std::move(request), std::move(payload), std::move(done));
   }
@@ -191,9 +228,14 @@ void WritePipeline::Truncate(const TruncateObjectRequest& request, Callback<Empt
   if (IsBeingFenced(object)) return done(MakeFencingError(object, ErrorCode::kUnavailable));
   const std::optional<ObjectSummary> summary = group_->disk.GetStore().FindObject(object);
   const uint64_t generation = summary ? summary->generation : 0;
+  if (generation > request.target.generation) return done(EmptyReply{});
+  if (!IsPageResident(object)) {
+    return LoadPageAndRepeat<EmptyReply>(
+        object, std::move(done),
+        [this, request](Callback<EmptyReply> reply) { Truncate(request, std::move(reply)); });
+  }
   if (generation < request.target.generation)
     return StartTruncation(request, {group_->info.epoch, next_sequence_}, std::move(done));
-  if (generation > request.target.generation) return done(EmptyReply{});
 
   // An attempt of an earlier epoch may be on this disk only. Like a retried write, it is written again with
   // its first version, which is that of the object's last hole, so later writes keep their data.
@@ -201,9 +243,8 @@ void WritePipeline::Truncate(const TruncateObjectRequest& request, Callback<Empt
             [this, self = shared_from_this(), request,
              done = std::move(done)](const Result<ReadPlan>& plan) mutable {
               if (group_->is_retired) return done(group_->MakeRetiredError());
-              if (!plan && plan.error().code != ErrorCode::kCorrupt) return done(ForwardError(plan));
-              // A lost index page has no version to repeat, and must not block the truncation.
-              if (!plan || plan->extents.empty()) return done(EmptyReply{});
+              if (!plan) return done(ForwardError(plan));
+              if (plan->extents.empty()) return done(EmptyReply{});
               if (const Result<void> checked = CheckGeneration(request.target); !checked)
                 return done(ForwardError(checked));
               const Extent& last = plan->extents.front().extent;
@@ -231,6 +272,11 @@ void WritePipeline::Seal(const SealObjectRequest& request, Callback<SealObjectRe
   Result<void> checked = CheckGeneration(request.target);
   if (checked) checked = CheckRedundancy();
   if (!checked) return done(ForwardError(checked));
+  if (!IsPageResident(object)) {
+    return LoadPageAndRepeat<SealObjectReply>(
+        object, std::move(done),
+        [this, request](Callback<SealObjectReply> reply) { Seal(request, std::move(reply)); });
+  }
   StartWrite(group_->MakeTag(kUrgentJob), {.object = object, .generation = request.target.generation},
              Buffer(), [this, request, done = std::move(done)](const Result<WriteReply>& reply) mutable {
                if (!reply) return done(ForwardError(reply));

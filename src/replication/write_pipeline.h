@@ -88,6 +88,15 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
   // Ignores data below `min_version`. Also true if the object's index page is not resident.
   bool MayHoldData(const ObjectId& object, ByteRange range, Version min_version = {}) const;
   void WriteIfUnchanged(WriteRequest request, Buffer payload, Callback<WriteReply> done);
+  // A change starts only while the object's index page is in memory. If the page is lost, the other members
+  // then keep the digest by which they can restore it, and no attempt is recorded that a retry would repeat.
+  bool IsPageResident(const ObjectId& object) const;
+  // Invokes `repeat` once IsPageResident is true, or `done` with a retryable error if the page is lost.
+  template <typename Reply>
+  void LoadPageAndRepeat(const ObjectId& object, Callback<Reply> done,
+                         absl::AnyInvocable<void(Callback<Reply>)> repeat);
+  // Returns true if a lost page with a version above `version` has replaced a part of `range`.
+  bool IsHiddenByLostPage(const ObjectId& object, ByteRange range, Version version) const;
   bool IsBeingFenced(const ObjectId& object) const;
   Result<void> CheckRedundancy() const;
   // Returns the bytes that a write of `size` bytes leaves unwritten in its stripe unit, or zero if it is not

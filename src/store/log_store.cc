@@ -47,8 +47,12 @@ void LogStore::Start(StoreScheduler& scheduler) {
 
 void LogStore::Append(Record record, const Buffer& payload, Callback<void> done) {
   const uint64_t start_position = log_.head_position();
+  // A logged write would change the digest by which another disk restores the lost page.
+  const auto* write = std::get_if<WriteRecord>(&record);
+  const Result<void> intact = write != nullptr ? index_.objects().CheckIntact(write->object) : Result<void>();
   Result<Frame> frame =
-      log_.AppendFrame(std::move(record), payload.view(), space_manager_.GetCleanerReserve());
+      intact ? log_.AppendFrame(std::move(record), payload.view(), space_manager_.GetCleanerReserve())
+             : ForwardError(intact);
   if (!frame) {
     context_.executor.Post(context_.lifetime.Guard(
         [done = std::move(done), error = ForwardError(frame)]() mutable { done(error); }));

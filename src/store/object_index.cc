@@ -36,6 +36,19 @@ int64_t AddZoneUsage(std::vector<ZoneUsage>& zones, uint32_t zone, int64_t delta
   return delta;
 }
 
+// In a replay the record may have been acknowledged, so `entry` must no longer describe the content before
+// it.
+void ApplyWriteToLostPage(const WriteRecord& record, DirectoryEntry& entry) {
+  for (const Piece& piece : record.pieces) {
+    entry.digest = MixBits(entry.digest + 1);
+    if (!piece.extent.is_hole) {
+      entry.data_end = std::max(entry.data_end, piece.extent.end());
+    } else if (piece.extent.end() == kMaxFileSize && record.generation > entry.generation) {
+      entry.data_end = std::min(entry.data_end, piece.extent.offset);
+    }
+  }
+}
+
 }  // namespace
 
 bool ObjectIndex::NeedsLoad(const ObjectId& object) const {
@@ -191,6 +204,10 @@ std::optional<ReadPlan> ObjectIndex::PlanRead(const ObjectId& object, uint64_t o
 }
 
 Result<void> ObjectIndex::ApplyWrite(const WriteRecord& record, std::span<const DiskRange> ranges) {
+  if (const auto row = directory_.rows().find(record.object);
+      row != directory_.rows().end() && row->second.is_page_lost()) {
+    ApplyWriteToLostPage(record, row->second);
+  }
   return ModifyObject(record.object, record.generation, [&](ExtentMap& extents, UsageObserver observer) {
     auto range = ranges.begin();
     for (const auto& [extent, checksums] : record.pieces) {

@@ -390,5 +390,18 @@ TEST_F(StoreDamageTest, FailedWriteOrFlushIsNeverRetried) {
   }
 }
 
+TEST_F(StoreDamageTest, LostPageAccountsForReplayedWrites) {
+  WritePieces(1);
+  ASSERT_OK(Open());
+  const store::DirectoryEntry entry = ReadDirectoryEntry();
+  ASSERT_OK(Write(kObject, MakePiece(1)));
+  CorruptPageAndParity(entry.base);
+  ASSERT_OK(Open());
+  // A copy that lacks the second piece must not pass as the lost content.
+  const ObjectSummary summary = store->FindObject(kObject).value_or(ObjectSummary{});
+  EXPECT_NE(summary.digest, entry.digest);
+  EXPECT_EQ(summary.data_end, 2 * kPieceSize);
+}
+
 }  // namespace
 }  // namespace fairfs

@@ -314,5 +314,102 @@ TEST_F(RepairTest, BackfillKeepsTheDisksStreaming) {
   EXPECT_LT(fetch_times.back() - fetch_times.front(), 1300ms);
 }
 
+TEST_F(RepairTest, OverwriteOfALostPageDuringAFailoverIsKept) {
+  StartCluster();
+  EmptyCaches();
+  CorruptIndexPage(*primary_);
+  secondary_->Kill();
+  const OperationId write = Run(0, MakeWrite()).id;
+  ExpectData(1, write);
+  secondary_->Start();
+  RunFor(10s);
+  ExpectData(1, write);
+  ExpectIntactReplicas();
+}
+
+TEST_F(RepairTest, TruncationOfALostPageDuringAFailoverIsKept) {
+  StartCluster();
+  EmptyCaches();
+  CorruptIndexPage(*primary_);
+  secondary_->Kill();
+  Run(0, MakeTruncation(0));
+  RunFor(30s);
+  secondary_->Start();
+  RunFor(10s);
+  const OperationId write = Run(0, MakeWrite(kLength - kWordSize, kWordSize)).id;
+  EXPECT_THAT(Run(1, MakeRead()).runs,
+              ElementsAre(DataRun{0, kLength - kWordSize}, DataRun{kLength - kWordSize, kLength, write}));
+}
+
+TEST_F(RepairTest, DrainOfADiskWithALostPageCopiesFromTheIntactMember) {
+  StartCluster();
+  EmptyCaches();
+  CorruptIndexPage(*primary_);
+  const ClusterMap map = cluster_->WaitUntilSettled().value().map;
+  bool has_listed_object = false;
+  cluster_->network().InterceptOutgoing([&](const InterceptedCall& call) {
+    has_listed_object |= call.request.type == ListExtentsRequest::kType;
+  });
+  ASSERT_OK(cluster_->SetDiskMode(map.FindGroup(group_)->members.front().disk, DiskMode::kDraining));
+  // The append starts after the pass of the backfill, and before the leader has learned of the damage.
+  ASSERT_TRUE(cluster_->scheduler().RunUntil([&] { return has_listed_object; }, 10s));
+  RunFor(100ms);
+  const OperationId append = Run(0, MakeWrite(kLength)).id;
+  RunFor(10s);
+  ReplaceDisk(*secondary_);
+  ExpectData(1, first_write_);
+  ExpectRange(kLength, kLength, append);
+  ExpectIntactReplicas();
+}
+
+TEST_F(RepairTest, ReturningDiskRestoresALostPageDespiteAnAppend) {
+  // The disk returns before and after the replacement has copied the lost piece.
+  for (const Duration outage : {3s, 60s}) {
+    SCOPED_TRACE(fmt::format("outage of {} s", ConvertToSeconds(outage)));
+    StartCluster();
+    EmptyCaches();
+    CorruptIndexPage(*primary_);
+    secondary_->Kill();
+    RunFor(outage);
+    // The append reaches the disk before its backfill has compared the object.
+    DropMessages(ListObjectsRequest::kType, /*is_reply=*/true, *secondary_);
+    secondary_->Start();
+    RunFor(2s);
+    const OperationId append = Submit(0, MakeWrite(kLength));
+    RunFor(2s);
+    HealNetwork();
+    ExpectSuccess(append);
+    RunFor(10s);
+    ExpectData(1, first_write_);
+    ExpectRange(kLength, kLength, append);
+    ExpectIntactReplicas();
+    EXPECT_THAT(cluster_->ListViolations(), testing::IsEmpty());
+  }
+}
+
+TEST_F(RepairTest, MembersWithDifferentLostPagesRepairEachOther) {
+  // On these disks both files are in one group.
+  StartCluster({.storage_host_count = 2, .disk = {.size = 64 * kMiB}});
+  ASSERT_OK(cluster_->CreateFile(1));
+  const auto in_second_file = [](Operation operation) {
+    operation.file = 1;
+    return operation;
+  };
+  const OperationId second_write = Run(0, in_second_file(MakeWrite())).id;
+  Run(0, in_second_file(MakeWrite(2 * kLength)));
+  EmptyCaches();
+  CorruptIndexPage(*primary_, 2);
+  CorruptIndexPage(*secondary_, 1);
+  // The primary applies the first append, which the secondary cannot.
+  const OperationId first_append = Submit(0, MakeWrite(kLength));
+  const OperationId second_append = Submit(2, in_second_file(MakeWrite(kLength)));
+  ExpectSuccess(first_append);
+  ExpectSuccess(second_append);
+  ExpectData(1, first_write_);
+  EXPECT_THAT(Run(1, in_second_file(MakeRead(0, 2 * kLength))).runs,
+              ElementsAre(DataRun{0, kLength, second_write}, DataRun{kLength, 2 * kLength, second_append}));
+  ExpectIntactReplicas();
+}
+
 }  // namespace
 }  // namespace fairfs
