@@ -110,6 +110,10 @@ void ClientContext::ReclaimWriteLeases() {
 void ClientContext::HandleWriteNotice(const LeaseNotice& notice, NoticeCallback done) {
   const auto entry = open_files.find(notice.file);
   if (entry == open_files.end()) return done(false);
+  if (notice.kind == NoticeKind::kRevokeBuffer) {
+    entry->second->write_behind.RevokeGrants(entry->second);
+    return done(false);
+  }
   WriteLease& lease = *entry->second->write_lease;
   if (notice.kind == NoticeKind::kDrainWrites)
     return lease.WaitForWrites([done = std::move(done)]() mutable { done(false); });
@@ -128,7 +132,7 @@ ClientCore::~ClientCore() {
     file->log_order_reader->DiscardWaiters();
     file->settled_size->DiscardWaiters();
     file->write_lease->DiscardWaiters();
-    file->write_behind = {};
+    file->write_behind.DiscardWaiters();
     file->append_queue.clear();
   }
 }
@@ -180,6 +184,13 @@ void ClientCore::Truncate(TruncateRequest request, const CallOptions& options,
       });
 }
 
+void ClientCore::FlushBufferedWrites(const CallOptions& options, Callback<void> done) {
+  WaitForAllBufferedWrites(*context_, FileId{}, context_->metadata.MakeDeadline(options),
+                           [&context = *context_, done = std::move(done)](Result<void> flushed) mutable {
+                             context.PostResult(std::move(done), std::move(flushed));
+                           });
+}
+
 bool ClientCore::IsIdle(size_t handle_count) const {
   return context_->session.GetHandleCount() == handle_count && !context_->metadata.HasPendingMutation() &&
          std::ranges::all_of(context_->open_files, [](const auto& entry) {
@@ -198,8 +209,10 @@ std::shared_ptr<FileHandle> ClientCore::RestoreHandle(const SavedHandle& saved) 
                             .is_writable = saved.is_writable,
                             .is_for_execution = saved.is_for_execution,
                             .keeps_access_time = saved.keeps_access_time};
-  return CreateFileHandle(*context_, request, {.handle = saved.id, .file = saved.view}, LeaseTicket(),
-                          saved.write_behind_bytes, saved.report);
+  return CreateFileHandle(
+      *context_, request,
+      {.handle = saved.id, .file = saved.view, .buffer_grant_number = saved.buffer_grant_number},
+      LeaseTicket(), saved.write_behind_bytes, saved.report);
 }
 
 void ClientCore::CloseSession(const CallOptions& options, Callback<void> done) {

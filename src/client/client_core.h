@@ -26,6 +26,8 @@ struct ClientCoreOptions {
   uint64_t max_read_ahead_bytes = 8 * kGiB;   // For all files. Zero turns LogOrderReader off.
   bool closes_in_background = false;          // No caller waits for FileHandle::Close.
   std::optional<SavedSession> saved_session;  // Continues it in place of starting one.
+  // Buffers writes only under a BufferGrant, so that other clients' writes are never reordered with them.
+  bool needs_buffer_grants = false;
 };
 
 // Returns $FAIRFS_READ_AHEAD, or else a quarter of the available memory.
@@ -53,6 +55,10 @@ class FileHandle {
   virtual std::optional<uint64_t> GetWriteBehindSetting() const = 0;
   // Replaces the `write_behind_bytes` of the open.
   virtual void SetWriteBehindBytes(uint64_t byte_count) = 0;
+  // These two cover all of this client's handles of the file. The error is that of a buffered write which has
+  // failed since this handle was opened, even if a Sync has reported it.
+  virtual bool HasBufferedWrites() const = 0;
+  virtual std::optional<Error> GetBufferedWriteError() const = 0;
   virtual FileStatistics GetStatistics() const = 0;
 
   // Updates a stale access time, as each read does. For a caller that serves reads from a cache.
@@ -136,6 +142,9 @@ class ClientCore {
   LeaseClient& GetLeaseClient();
   // Retries and lease polls do not count.
   uint64_t GetMetadataCallCount() const;
+
+  // Waits until the buffered writes of all files have been acknowledged or have failed.
+  void FlushBufferedWrites(const CallOptions& options, Callback<void> done);
 
   // Whether the client has `handle_count` handles, and no mutation, append or buffered write in progress.
   bool IsIdle(size_t handle_count) const;

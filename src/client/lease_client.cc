@@ -104,10 +104,14 @@ LeaseTicket LeaseClient::CreateTicket() const {
 
 bool LeaseClient::IsGrantCurrent(const LeaseTicket& ticket, FileId file, NoticeKind kind) const {
   return IsValid() && ticket.epoch == epoch_ && executor_.GetTime() - ticket.time < kTicketLifetime &&
-         std::ranges::none_of(recent_notices_, [&](const auto& notices) {
-           const auto notice = notices.find(std::pair(file, kind));
-           return notice != notices.end() && notice->second > ticket.received_sequence;
-         });
+         !HasLaterNotice(ticket, file, kind);
+}
+
+bool LeaseClient::HasLaterNotice(const LeaseTicket& ticket, FileId file, NoticeKind kind) const {
+  return std::ranges::any_of(recent_notices_, [&](const auto& notices) {
+    const auto notice = notices.find(std::pair(file, kind));
+    return notice != notices.end() && notice->second > ticket.received_sequence;
+  });
 }
 
 void LeaseClient::Release(const LeaseRelease& release) {
@@ -212,7 +216,8 @@ void LeaseClient::HandleNotice(const LeaseNotice& notice) {
     acknowledgements_.push_back({sequence, is_retained});
     SchedulePoll();
   };
-  if (notice.kind == NoticeKind::kRevokeWrite || notice.kind == NoticeKind::kDrainWrites)
+  if (notice.kind == NoticeKind::kRevokeWrite || notice.kind == NoticeKind::kDrainWrites ||
+      notice.kind == NoticeKind::kRevokeBuffer)
     return handle_write_notice_(notice, std::move(done));
   cache_ != nullptr ? cache_->HandleNotice(notice, std::move(done)) : done(false);
 }

@@ -43,8 +43,8 @@ struct LeaseTicket {
 
 class LeaseClient {
  public:
-  // `handle_write_notice` gets kRevokeWrite and kDrainWrites. `handle_registration` runs at the start of each
-  // epoch.
+  // `handle_write_notice` gets kRevokeWrite, kDrainWrites and kRevokeBuffer. `handle_registration` runs at
+  // the start of each epoch.
   LeaseClient(Executor& executor, Transport& transport, MetadataClient& metadata,
               const ClusterMapCache& map_cache, NoticeHandler handle_write_notice, Task handle_registration);
 
@@ -72,6 +72,8 @@ class LeaseClient {
   // Whether a grant in the reply to the request of `ticket` is still in force. `kind` is the notice that
   // would have ended it.
   bool IsGrantCurrent(const LeaseTicket& ticket, FileId file, NoticeKind kind) const;
+  // Whether a notice of `kind` has arrived since `ticket` was created, as far as this epoch remembers.
+  bool HasLaterNotice(const LeaseTicket& ticket, FileId file, NoticeKind kind) const;
   // Whether a kWrite lease that was granted in `generation` covers the writes that have succeeded so far.
   bool IsWriteLeaseValid(uint64_t generation) const;
   // Whether no other client can have a kContents lease, because the cluster has no leader. Writes then

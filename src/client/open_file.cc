@@ -18,7 +18,8 @@ constexpr size_t kMaxExtentCount = 1 << 20;
 class OpenFile final : public FileHandle, public std::enable_shared_from_this<OpenFile> {
  public:
   OpenFile(HandleAccess access, const OpenRequest& request, const OpenReply& reply,
-           uint64_t contents_grant_number, uint64_t write_behind_bytes)
+           uint64_t contents_grant_number, uint64_t write_behind_bytes,
+           std::shared_ptr<BufferGrant> buffer_grant)
       : access_(std::move(access)),
         context_(access_.file->context),
         attributes_(reply.file.attributes),
@@ -27,6 +28,8 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
         contents_grant_number_(contents_grant_number),
         write_behind_setting_(reply.write_behind_bytes),
         write_behind_bytes_(write_behind_bytes),
+        buffer_grant_(std::move(buffer_grant)),
+        earlier_failure_count_(access_.file->write_behind.failure_count()),
         session_key_(context_.session.AddHandle(access_.handle)),
         access_recorder_(context_, request, attributes_) {}
 
@@ -37,6 +40,11 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
   }
   std::optional<uint64_t> GetWriteBehindSetting() const override { return write_behind_setting_; }
   void SetWriteBehindBytes(uint64_t byte_count) override { write_behind_bytes_ = byte_count; }
+  bool HasBufferedWrites() const override { return !access_.file->write_behind.IsEmpty(); }
+  std::optional<Error> GetBufferedWriteError() const override {
+    const WriteBehindBuffer& buffer = access_.file->write_behind;
+    return buffer.failure_count() == earlier_failure_count_ ? std::nullopt : buffer.last_error();
+  }
   FileStatistics GetStatistics() const override { return access_.handle->source().statistics; }
 
   void DiscardModificationTime() override { access_.handle->DiscardModificationTime(); }
@@ -137,9 +145,10 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
           });
     }
     WriteBehindBuffer& buffer = access_.file->write_behind;
-    if (byte_count != 0 && byte_count <= write_behind_bytes_ && !is_write_back) {
-      buffer.Write(access_.file, access_.handle, extents, write_behind_bytes_, MakeDeadline(options),
-                   TrackOperation(std::move(done)));
+    if (byte_count != 0 && byte_count <= write_behind_bytes_ && !is_write_back &&
+        (buffer_grant_ ? buffer_grant_->AdmitWrite() : !context_.options.needs_buffer_grants)) {
+      buffer.Write(access_.file, access_.handle, buffer_grant_, extents, write_behind_bytes_,
+                   MakeDeadline(options), TrackOperation(std::move(done)));
     } else if (buffer.IsEmpty()) {
       const Deadline deadline = MakeDeadline(options);
       StartWrite(access_, extents, deadline,
@@ -255,6 +264,7 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
     saved.view.generation = access_.file->layouts->generation();
     saved.view.segment_size = access_.file->layouts->segment_size();
     saved.write_behind_bytes = write_behind_bytes_;
+    saved.buffer_grant_number = buffer_grant_ ? buffer_grant_->number() : 0;
     return saved;
   }
 
@@ -266,6 +276,7 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
     RunWhenDrained([this, done = std::move(done)]() mutable {
       HandleState& handle = *access_.handle;
       context_.session.RemoveHandle(session_key_);
+      if (buffer_grant_) access_.file->write_behind.RemoveGrant(buffer_grant_);
       access_.file->log_order_reader->RemoveHandle(handle);
       if (handle.is_writable()) access_.file->write_lease->RemoveHandle(handle);
       if (--access_.file->handle_count == 0) context_.open_files.erase(handle.file());
@@ -401,6 +412,8 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
   const uint64_t contents_grant_number_;
   const std::optional<uint64_t> write_behind_setting_;
   uint64_t write_behind_bytes_;
+  const std::shared_ptr<BufferGrant> buffer_grant_;  // May be null.
+  const uint64_t earlier_failure_count_;
   const uint64_t session_key_;
   AccessRecorder access_recorder_;
   bool is_closing_ = false;
@@ -434,9 +447,19 @@ std::shared_ptr<FileHandle> CreateFileHandle(ClientContext& context, const OpenR
   const bool has_contents_lease =
       reply.lease.has_contents &&
       context.leases.IsGrantCurrent(ticket, handle->file(), NoticeKind::kContentsChanged);
-  auto open_file =
-      std::make_shared<OpenFile>(HandleAccess{file, handle}, request, reply,
-                                 has_contents_lease ? reply.lease.number : 0, write_behind_bytes);
+  std::shared_ptr<BufferGrant> buffer_grant;
+  if (reply.buffer_grant_number != 0) {
+    // A restored handle has no ticket.
+    buffer_grant =
+        std::make_shared<BufferGrant>(context, handle, reply.buffer_grant_number,
+                                      ticket.time == TimePoint() ? std::nullopt : std::optional(ticket.time));
+    file->write_behind.AddGrant(buffer_grant);
+    if (context.leases.HasLaterNotice(ticket, handle->file(), NoticeKind::kRevokeBuffer))
+      file->write_behind.RevokeGrants(file);
+  }
+  auto open_file = std::make_shared<OpenFile>(HandleAccess{file, handle}, request, reply,
+                                              has_contents_lease ? reply.lease.number : 0, write_behind_bytes,
+                                              std::move(buffer_grant));
 
   // Caching the remaining layouts now lets the handle work through an outage of the metadata servers.
   const uint64_t size = reply.file.attributes.size;

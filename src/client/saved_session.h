@@ -27,6 +27,7 @@ struct SavedHandle {
   FileView view;  // Without segments, and with a size of zero.
   WriteReport report;
   uint64_t write_behind_bytes = 0;
+  uint64_t buffer_grant_number = 0;
 };
 
 }  // namespace fairfs

@@ -63,5 +63,28 @@ TEST_F(WriteBehindTest, SyncAndCloseReportEachFailureOnce) {
   EXPECT_ERROR(Close(*file), ErrorCode::kNoSpace);
 }
 
+TEST_F(WriteBehindTest, LongListHasBoundedWritesInFlight) {
+  const auto file = Open(first, "file", kMiB);
+  ASSERT_OK(Write(*file, 0, "a"));
+  ASSERT_OK(Sync(*file));
+  const std::string data = "b";
+  std::vector<WriteExtent> extents(6000, WriteExtent{0, data});
+  for (size_t index = 0; index < extents.size(); ++index) extents[index].offset = 2 * index;
+  size_t pending_count = 0;
+  size_t max_pending_count = 0;
+  first.transport.interceptor = [&](const Address&, const Message& request, Callback<Message>& done) {
+    if (request.type != WriteRequest::kType) return false;
+    max_pending_count = std::max(max_pending_count, ++pending_count);
+    done = [&, done = std::move(done)](Result<Message> reply) mutable {
+      --pending_count;
+      done(std::move(reply));
+    };
+    return false;
+  };
+  ASSERT_OK(Wait<void>([&](auto done) { file->WriteList(extents, {}, std::move(done)); }));
+  ASSERT_OK(Sync(*file));
+  EXPECT_LE(max_pending_count, 4096);
+}
+
 }  // namespace
 }  // namespace fairfs

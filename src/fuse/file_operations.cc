@@ -47,10 +47,14 @@ OpenRequest BuildOpenRequest(const KernelRequest& request, PathReference path, i
   return open;
 }
 
+bool MayBufferWrites(int flags) {
+  return (flags & O_ACCMODE) != O_RDONLY && (flags & (O_DSYNC | O_APPEND)) == 0;
+}
+
 // The process's setting overrides the file's, which overrides the mount's.
 uint64_t ChooseWriteBehindBytes(const MountState& mount, const FileHandle& file, int flags,
                                 std::optional<uint64_t> process_setting) {
-  if ((flags & O_ACCMODE) == O_RDONLY || (flags & (O_DSYNC | O_APPEND)) != 0) return 0;
+  if (!MayBufferWrites(flags)) return 0;
   return std::min(process_setting.value_or(file.GetWriteBehindSetting().value_or(mount.write_behind_bytes)),
                   kMaxWriteBehindBytes);
 }
@@ -79,6 +83,9 @@ void OpenHandle(const KernelRequest& request, OpenRequest open, int flags, const
     }
     process_setting = **setting;
   }
+  open.buffers_by_default =
+      MayBufferWrites(flags) && process_setting.value_or(request.mount().write_behind_bytes) != 0;
+  open.obeys_write_behind_attribute = MayBufferWrites(flags) && !process_setting;
   auto finish = [flags, process_setting, on_success](const KernelRequest& self,
                                                      std::shared_ptr<FileHandle> file) {
     const uint64_t write_behind_bytes = ChooseWriteBehindBytes(self.mount(), *file, flags, process_setting);
@@ -178,25 +185,35 @@ void Create(fuse_req_t raw_request, fuse_ino_t parent, const char* name, mode_t 
       });
 }
 
-// Invokes `done` with the errno of the handle's writes.
+// Waits for the handle's writes and for the buffered writes of the file, and invokes `done` with their errno.
+// Each close of a copy of the descriptor calls this, as in a child that exits, so it consumes no error.
 void SyncHandle(const std::shared_ptr<MountHandle>& handle, const CallOptions& options,
                 absl::AnyInvocable<void(int)> done) {
-  auto finish = [handle, done = std::move(done)](Result<void> result) mutable {
-    if (const std::optional<Error> earlier = std::exchange(handle->sync_error, {}))
-      result = tl::unexpected(*earlier);
-    done(result ? 0 : ConvertToErrno(result.error().code));
+  Task finish = [handle, options, done = std::move(done)]() mutable {
+    if (options.cancellation && options.cancellation->IsCancelled()) return done(EINTR);
+    std::optional<Error> error = handle->sync_error;
+    if (!error) error = handle->file->GetBufferedWriteError();
+    done(error ? ConvertToErrno(error->code) : 0);
   };
-  if (!std::exchange(handle->is_dirty, false) && handle->running_sync_count == 0) return finish({});
-  handle->file->Sync(options, std::move(finish));
+  if (!handle->is_dirty && handle->running_sync_count == 0 && !handle->file->HasBufferedWrites())
+    return finish();
+  SyncForOtherCaller(handle, options, std::move(finish));
 }
 
-// The kernel cannot interrupt a flush of an exiting process, so that one gets a reply after a short wait
-// and the work continues without it.
-void ReplyIfExiting(const std::shared_ptr<std::optional<KernelRequest>>& pending) {
-  (*pending)->mount().loop.ScheduleAfter(kExitPollInterval, [pending] {
-    if (!*pending) return;
-    const ProcessStatus status = ReadProcessStatus((*pending)->GetThreadId());
-    if (!status.is_exiting && !status.is_being_killed) return ReplyIfExiting(pending);
+// The kernel cannot interrupt a flush, so a process that is being killed gets a reply after a short wait and
+// the work continues without it. A normal exit waits for buffered data, as a close does.
+void ReplyIfExiting(const std::shared_ptr<std::optional<KernelRequest>>& pending,
+                    const std::shared_ptr<MountHandle>& handle) {
+  (*pending)->mount().loop.ScheduleAfter(kExitPollInterval, [pending, weak_handle = std::weak_ptr(handle)] {
+    const std::shared_ptr<MountHandle> flushed = weak_handle.lock();
+    if (!*pending || !flushed) return;
+    const uint32_t thread_id = (*pending)->GetThreadId();
+    const ProcessStatus status = ReadProcessStatus(thread_id);
+    const bool may_abandon =
+        status.is_exiting
+            ? !flushed->is_writable || !flushed->file->HasBufferedWrites() || HasDiedOfSignal(thread_id)
+            : status.is_being_killed;
+    if (!may_abandon) return ReplyIfExiting(pending, flushed);
     (*pending)->ReplyError(EINTR);
     pending->reset();
   });
@@ -207,13 +224,14 @@ void Flush(fuse_req_t raw_request, fuse_ino_t, fuse_file_info* info) {
   MountState& mount = (*pending)->mount();
   const std::shared_ptr<MountHandle> handle = (*pending)->GetHandle(info).shared_from_this();
   SyncHandle(handle, {kNoTimeout}, [&mount, pending, handle, owner = info->lock_owner](int error_number) {
+    if (!handle->is_writable) error_number = 0;
     if (!*pending) return;  // The release of the handle releases its locks.
     ReleaseLocks(mount, *handle, owner, [pending, error_number] {
       if (*pending) (*pending)->ReplyError(error_number);
       pending->reset();
     });
   });
-  if (*pending) ReplyIfExiting(pending);
+  if (*pending) ReplyIfExiting(pending, handle);
 }
 
 // Nobody waits for this reply. The next holder of a lock must see the write-behind data, so that goes first.
@@ -233,6 +251,8 @@ void Sync(fuse_req_t raw_request, fuse_ino_t, int, fuse_file_info* info) {
   const KernelRequest request(raw_request);
   const std::shared_ptr<MountHandle> handle = request.GetHandle(info).shared_from_this();
   SyncHandle(handle, request.options(), [request, handle](int error_number) {
+    // Buffered data that has been lost stays lost, so that error lasts as long as the descriptor.
+    if (error_number != EINTR && !handle->has_write_behind) handle->sync_error.reset();
     if (error_number != 0) return request.ReplyError(error_number);
     handle->file->WaitForAnnouncement(
         request.options(),

@@ -2,7 +2,10 @@
 
 #include <fcntl.h>
 #include <poll.h>
+#include <spdlog/spdlog.h>
 #include <sys/mount.h>
+
+#include <thread>
 
 #include "cluster/process.h"
 #include "common/cluster_config.h"
@@ -18,6 +21,10 @@ namespace {
 
 constexpr Duration kConnectTimeout = 15s;
 constexpr Duration kSessionCloseTimeout = 2s;
+// For the buffered writes that remain when the mount ends. Those of open descriptors remain only if it was
+// forced to end, which must also work with the servers down.
+constexpr Duration kClosedFileFlushTimeout = 30min;
+constexpr Duration kOpenFileFlushTimeout = 10s;
 constexpr unsigned kMaxBackgroundRequestCount = 1024;
 // A program that makes one call after another sends its next request within this time. Waking the loop for
 // each would take longer than most requests do (journal/everyday-speed.md).
@@ -95,6 +102,31 @@ void UnmountSession(fuse_session* session, const std::string& directory, bool is
   if (poll(&device, 1, 0) == 0) std::ignore = Unmount(directory, UnmountMode::kLazy);
 }
 
+// A killed process does not wait for its buffered writes, so they can outlast the mount point.
+Result<void> FlushBufferedWrites(MountState& state) {
+  const std::vector<std::shared_ptr<MountHandle>> handles = state.files.ListHandles();
+  const bool has_open_writer = std::ranges::any_of(handles, [](const auto& handle) {
+    return handle->has_write_behind && handle->is_dirty && handle->file->HasBufferedWrites();
+  });
+  const auto flushed = std::make_shared<std::optional<Result<void>>>();
+  state.client.FlushBufferedWrites({has_open_writer ? kOpenFileFlushTimeout : kClosedFileFlushTimeout},
+                                   [flushed, &loop = state.loop](Result<void> result) {
+                                     *flushed = std::move(result);
+                                     loop.Stop();
+                                   });
+  // A termination signal and the agent's exit stop the loop too.
+  while (!*flushed) state.loop.Run();
+  for (const std::shared_ptr<MountHandle>& handle : handles) {
+    if (const std::optional<Error> error = handle->file->GetBufferedWriteError();
+        error && handle->has_write_behind)
+      spdlog::error("write-behind data of inode {} is lost: {}", handle->id, error->message);
+  }
+  if (**flushed) return {};
+  spdlog::error("the mount ends without having stored its write-behind data: {}",
+                (*flushed)->error().message);
+  return **flushed;
+}
+
 }  // namespace
 
 Result<void> Unmount(const std::string& directory, UnmountMode mode) {
@@ -135,7 +167,8 @@ Result<void> RunMount(const MountOptions& options, std::unique_ptr<SavedMount> s
                      .is_zero_copy = true,
                      .max_read_ahead_bytes = *read_ahead_bytes,
                      .closes_in_background = true,
-                     .saved_session = is_resumed ? std::optional(saved->session) : std::nullopt});
+                     .saved_session = is_resumed ? std::optional(saved->session) : std::nullopt,
+                     .needs_buffer_grants = true});
   const RequestContext own_context{{geteuid(), getegid()}};
   if (is_resumed) {
     client.CallMetadata(KeepAliveRequest{own_context}, {kNoTimeout}, [](const Result<KeepAliveReply>&) {});
@@ -163,11 +196,13 @@ Result<void> RunMount(const MountOptions& options, std::unique_ptr<SavedMount> s
   TimePoint request_time;
   loop->SetIdlePolicy([&] { return IdlePolicy{.poll_end_time = request_time + kRequestPollTime}; });
   loop->WatchDescriptor(fuse_session_fd(session), [&] {
-    for (int count = 0; is_serving && count < kRequestsPerTurn && state.channel.ReceiveRequest(); ++count) {
+    // The device stays readable after an unmount, and FlushBufferedWrites may run the loop for long.
+    if (!is_serving) return std::this_thread::sleep_for(1ms);
+    for (int count = 0; count < kRequestsPerTurn && state.channel.ReceiveRequest(); ++count) {
       ++state.kernel_request_count;
     }
     request_time = loop->GetTime();
-    if (is_serving && fuse_session_exited(session) != 0) loop->Stop();
+    if (fuse_session_exited(session) != 0) loop->Stop();
   });
   leases.WaitForRegistration(std::move(on_ready));
   loop->Run();
@@ -176,10 +211,12 @@ Result<void> RunMount(const MountOptions& options, std::unique_ptr<SavedMount> s
   restarter.Cancel();
   UnmountSession(session, options.directory, is_resumed);
   state.read_cache.Clear();
+  const Result<void> flushed = FlushBufferedWrites(state);
   // The kernel does not wait for the last handles to close. With the servers down the session expires
   // instead.
-  return RunUntilComplete<void>(
-      *loop, [&](auto done) { client.CloseSession({kSessionCloseTimeout}, std::move(done)); });
+  FAIRFS_RETURN_IF_ERROR(RunUntilComplete<void>(
+      *loop, [&](auto done) { client.CloseSession({kSessionCloseTimeout}, std::move(done)); }));
+  return flushed;
 }
 
 }  // namespace fairfs

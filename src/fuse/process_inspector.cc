@@ -2,6 +2,7 @@
 
 #include <sys/syscall.h>
 #include <sys/uio.h>
+#include <sys/wait.h>
 
 #include <algorithm>
 #include <array>
@@ -42,6 +43,17 @@ char ReadThreadState(uint32_t thread_id) {
   return state;
 }
 
+// Returns the field `number` of /proc/PID/stat as proc(5) counts them, from 4 on, or zero.
+uint64_t ReadStatField(uint32_t thread_id, int number) {
+  const std::string text = ReadProcessFile(fmt::format("{0}/task/{0}", thread_id), "stat");
+  std::istringstream fields(text.substr(text.rfind(')') + 1));
+  std::string skipped;
+  for (int index = 3; index < number; ++index) fields >> skipped;
+  uint64_t value = 0;
+  fields >> value;
+  return value;
+}
+
 Result<SystemCall> ReadSystemCall(uint32_t thread_id) {
   // The thread may not yet have gone to sleep after it has queued its request.
   constexpr int kMaxAttemptCount = 1000;
@@ -77,6 +89,11 @@ ProcessStatus ReadProcessStatus(uint32_t thread_id) {
   status.is_being_killed = ((pending_signals | shared_signals) >> (SIGKILL - 1) & 1) != 0;
   status.is_exiting = text.find("\nVmSize:") == std::string::npos;
   return status;
+}
+
+bool HasDiedOfSignal(uint32_t thread_id) {
+  constexpr int kExitCodeField = 52;
+  return WIFSIGNALED(static_cast<int>(ReadStatField(thread_id, kExitCodeField)));
 }
 
 std::optional<Duration> ReadCpuTimeIfRunnable(uint32_t thread_id) {

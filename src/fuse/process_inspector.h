@@ -21,6 +21,8 @@ struct ProcessStatus {
 
 // Does not block on the process.
 ProcessStatus ReadProcessStatus(uint32_t thread_id);
+// Returns whether an exiting thread is known to have been terminated by a signal.
+bool HasDiedOfSignal(uint32_t thread_id);
 
 // Returns the thread's CPU time, unless it is blocked, stopped or gone.
 std::optional<Duration> ReadCpuTimeIfRunnable(uint32_t thread_id);

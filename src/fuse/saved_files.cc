@@ -13,13 +13,14 @@ void OpenFileTable::Save(SavedMount& saved) const {
     SavedFile& saved_file = saved.files.emplace_back(file.kernel->Save());
     for (const std::shared_ptr<MountHandle>& handle : file.kernel->handles()) {
       SavedHandle saved_handle = handle->file->Save();
-      SavedDescriptor descriptor{.number = handle->number,
-                                 .handle = saved_handle.id,
-                                 .is_readable = handle->is_readable,
-                                 .is_writable = handle->is_writable,
-                                 .is_appending = handle->is_appending,
-                                 .has_read_pages = handle->has_read_pages,
-                                 .sync_error = handle->sync_error};
+      SavedDescriptor descriptor{
+          .number = handle->number,
+          .handle = saved_handle.id,
+          .is_readable = handle->is_readable,
+          .is_writable = handle->is_writable,
+          .is_appending = handle->is_appending,
+          .has_read_pages = handle->has_read_pages,
+          .sync_error = handle->sync_error ? handle->sync_error : handle->file->GetBufferedWriteError()};
       for (const auto& [owner, setter] : file.lock_owners) {
         if (setter == handle.get()) descriptor.lock_owners.push_back({owner.first, owner.second});
       }

@@ -90,6 +90,9 @@ Result<OpenReply> FileLeaseTable::Execute(Operation& operation, const OpenReques
   reply->directory = RetainDirectoryLease(operation, request.path.base, request.directory_grant);
   // A holder's cached data and exact size assume that nobody else writes.
   if (request.is_writable) NotifyOthers(FileId{reply->file.attributes.inode}, LeaseKind::kContents);
+  buffer_grants_.GrantBuffering(
+      operation, request,
+      writers_.CountHandles(FileId{reply->file.attributes.inode}, operation.context.id.client), *reply);
   if (request.lease_epoch == 0) return reply;
   const Result<Inode> inode = LoadInode(operation.transaction, FileId{reply->file.attributes.inode});
   LeaseHolder* holder = FindHolder(operation, request.lease_epoch);
@@ -308,6 +311,7 @@ void FileLeaseTable::RemoveLease(LeaseHolder& holder, FileId id, LeaseKind kind)
 
 void FileLeaseTable::HandleAcknowledgement(LeaseHolder& holder, const LeaseNotice& notice, bool is_retained) {
   if (notice.kind == NoticeKind::kDrainWrites) return writers_.HandleAcknowledgement(holder, notice);
+  if (notice.kind == NoticeKind::kRevokeBuffer) return;
   const LeaseKind kind = GetLeaseKind(notice.kind);
   Lease* lease = FindLease(holder, notice.file, kind);
   if (lease == nullptr || lease->notice_sequence != notice.sequence) return;

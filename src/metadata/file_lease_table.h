@@ -6,6 +6,7 @@
 
 #include <array>
 
+#include "metadata/buffer_grants.h"
 #include "metadata/lease_holders.h"
 #include "metadata/operation.h"
 #include "metadata/writer_tracker.h"
@@ -19,6 +20,7 @@ class FileLeaseTable final : private LeaseHolders::Observer {
   FileLeaseTable(SpeculativeState& state, const ClusterMap& map, bool has_previous_sessions);
 
   LeaseHolders& holders() { return holders_; }
+  BufferGrantTable& buffer_grants() { return buffer_grants_; }
   // Answers every waiting request with `error`.
   void FailRequests(const Error& error);
 
@@ -112,6 +114,7 @@ class FileLeaseTable final : private LeaseHolders::Observer {
   absl::flat_hash_map<std::pair<ClientId, uint64_t>, std::shared_ptr<NoticeBarrier>> mutation_barriers_;
   LeaseHolders holders_;
   WriterTracker writers_{executor_, holders_};
+  BufferGrantTable buffer_grants_{executor_, holders_};
   Lifetime lifetime_;
 };
 

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "common/parse.h"
+#include "metadata/buffer_grants.h"
 #include "metadata/cluster_state.h"
 #include "metadata/operations.h"
 #include "metadata/paths.h"
@@ -149,6 +150,8 @@ Result<Inode> OpenExistingFile(Operation& operation, Inode inode, const OpenRequ
   const uint32_t mask = (request.is_readable || !request.is_writable ? read_mask : 0) |
                         (request.is_writable || request.truncate ? W_OK : 0);
   FAIRFS_RETURN_IF_ERROR(CheckAccess(operation.credentials(), inode, mask));
+  if (request.is_writable || request.truncate)
+    FAIRFS_RETURN_IF_ERROR(WaitForBufferedWrites(operation, inode));
   FAIRFS_RETURN_IF_ERROR(request.truncate ? SetSize(operation, inode, 0)
                                           : operation.WaitForTruncation(inode));
   return inode;
@@ -236,6 +239,7 @@ Result<TruncateReply> Execute(Operation& operation, const TruncateRequest& reque
   if (request.size > GetMaxSize(*inode)) {
     return MakeError(ErrorCode::kFileTooLarge, "size {} exceeds {}", request.size, GetMaxSize(*inode));
   }
+  FAIRFS_RETURN_IF_ERROR(WaitForBufferedWrites(operation, *inode));
   if (request.grow_only) {
     FAIRFS_RETURN_IF_ERROR(operation.WaitForTruncation(*inode));
     if (request.size > inode->attributes.size) {

@@ -203,6 +203,8 @@ void Leader::ExecuteRequest(std::unique_ptr<ClientRequest> request) {
   queue_.Charge(request->job, transaction.access_count(), transaction.Submit());
   const std::shared_ptr<NoticeBarrier> barrier = leases_.EndRequest();
 
+  if (operation.blocking_file && operation.blocking_grant)
+    leases_.buffer_grants().RevokeGrant(*operation.blocking_file, *operation.blocking_grant);
   if (operation.blocking_file && executor_.GetTime() - request->arrival_time < kMaxBlockedTime &&
       blocked_requests_.size() < kMaxBlockedRequestCount) {
     blocked_requests_.emplace(*operation.blocking_file, std::move(request));
@@ -283,6 +285,12 @@ void Leader::HandleCommit(const WriteSet& writes) {
   cluster_.HandleCommit(writes);
   jobs_.HandleCommit(writes);
   reclaimer_.HandleCommit(writes);
+  for (const auto& [key, value] : writes) {
+    if (blocked_requests_.empty()) break;
+    if (GetTable(key) != Table::kInode) continue;
+    if (const FileId file{GetKeyInteger(key, 0)}; leases_.buffer_grants().IsRevoking(file))
+      ResumeBlockedRequests(file);
+  }
   queue_.SetJobTable(jobs_.GetTable());
   queue_.StartNextBatch();
   ScheduleExecution();

@@ -23,6 +23,8 @@ struct Operation {
   std::optional<FileId> blocking_file;
   // Set with a success: the reply is withheld until this truncation is complete.
   std::optional<Truncation> awaited_truncation;
+  // Set with `blocking_file` if the request waits for the release of this grant.
+  std::optional<BufferGrantRecord> blocking_grant;
 
   const Credentials& credentials() const { return context.credentials; }
 

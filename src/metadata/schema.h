@@ -65,6 +65,15 @@ struct AclEntry {
 };
 using Acl = std::vector<AclEntry>;
 
+// See metadata/buffer_grants.h.
+struct BufferGrantRecord {
+  static constexpr size_t kRequiredFieldCount = 3;
+
+  ClientId client;
+  uint64_t number = 0;        // Unique for the client.
+  uint32_t handle_count = 0;  // With HandleRecord::is_buffering. Zero once the client's session has expired.
+};
+
 struct Inode {
   static constexpr size_t kRequiredFieldCount = 14;
 
@@ -91,7 +100,13 @@ struct Inode {
   Acl access_acl;                         // Empty if the mode says everything.
   Acl default_acl;
   FileTime writer_loss_time;  // When a write was last abandoned, or a writer's session ended. Zero if never.
+  std::optional<BufferGrantRecord> buffer_grant;
 
+  // Keeps an unused grant if its client may return from a session expiry with buffered writes.
+  void RemoveBufferingHandle() {
+    if (!buffer_grant || buffer_grant->handle_count == 0) return;
+    if (--buffer_grant->handle_count == 0 && !has_lost_writer) buffer_grant.reset();
+  }
   // Truncations and moves draw from one sequence, because both are fenced by an object's generation.
   uint64_t GetNextGeneration() const { return std::max(generation, move_generation) + 1; }
   FileId GetId() const { return FileId{attributes.inode}; }
@@ -135,6 +150,7 @@ struct HandleRecord {
   FileId file;
   bool is_readable = false;
   bool is_writable = false;
+  bool is_buffering = false;  // It counts in Inode::buffer_grant.
 };
 
 struct HeldLock {

@@ -39,6 +39,9 @@ struct OpenReply {
   LeaseGrant lease;
   std::optional<uint64_t> write_behind_bytes;  // From kWriteBehindAttribute, if the handle is writable.
   std::optional<FileAttributes> directory;     // See DirectoryGrant.
+  // Not zero if the handle may buffer writes. Another client's writable open or truncation then waits until
+  // the handle is closed, or has answered a kRevokeBuffer notice with a SetBufferingRequest.
+  uint64_t buffer_grant_number = 0;
 };
 
 // Opens a regular file (kIsDirectory for a directory). The handle keeps an unlinked file alive. While a
@@ -61,6 +64,25 @@ struct OpenRequest {
   bool keeps_access_time = false;      // As O_NOATIME.
   LeaseEpoch lease_epoch = 0;          // Asks for the kContents and kWrite leases that conflict with none.
   DirectoryGrant directory_grant;
+  // A mount asks for a buffer grant with these. The second lets kWriteBehindAttribute override the first.
+  bool buffers_by_default = false;
+  bool obeys_write_behind_attribute = false;
+};
+
+struct SetBufferingReply {
+  bool is_buffering = false;  // False after a release, or if the grant has ended.
+};
+
+// Releases or confirms a handle's part of a buffer grant. A confirmation also succeeds for a handle that was
+// reopened after a session expiry, unless another client has opened the file for writing or truncated it.
+struct SetBufferingRequest {
+  FAIRFS_METADATA_REQUEST(597, SetBufferingReply, true);
+
+  RequestContext context;
+  FileId file;
+  HandleId handle = 0;
+  uint64_t grant_number = 0;
+  bool is_buffering = false;
 };
 
 inline constexpr Duration kAccessTimeResolution = 24h;

@@ -51,6 +51,8 @@ enum class NoticeKind : uint8_t {
   // The holder acknowledges once the writes that it has in flight have ended. It ends no lease, so it may
   // stay unacknowledged for any time.
   kDrainWrites,
+  // The holder acknowledges at once, flushes its buffer, and releases its OpenReply::buffer_grant_number.
+  kRevokeBuffer,
 };
 
 struct LeaseNotice {

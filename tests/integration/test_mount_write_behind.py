@@ -1,0 +1,113 @@
+"""The order, the acknowledgement and the errors of write-behind data on a mount."""
+import contextlib
+import errno
+import os
+import select
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
+from pathlib import Path
+
+import pytest
+from conftest import Cluster, list_processes, wait_until
+from mount_support import mount_cluster, pause_processes, start_python
+
+MIB = 1 << 20
+WRITER = """
+    descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT)
+    print(flush=True)
+    input()
+    os.write(descriptor, b"data")
+    print(flush=True)
+    input()"""
+
+
+def pause_storage(cluster: Cluster) -> contextlib.AbstractContextManager[None]:
+    return pause_processes(*(cluster.get_pid(f"storage-{index}") for index in range(4)))
+
+
+@pytest.fixture
+def buffered_mounts(mounts: list[Path]) -> list[Path]:
+    os.setxattr(mounts[0], "user.fairfs.write_behind", b"8MiB")
+    return mounts
+
+
+def start_writer(path: Path) -> subprocess.Popen:
+    """Return a process that has opened `path`, writes after one line of input, and exits after another."""
+    writer = start_python(WRITER, path, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    writer.stdout.readline()
+    return writer
+
+
+def trigger_write(writer: subprocess.Popen) -> None:
+    print(file=writer.stdin, flush=True)
+    assert select.select([writer.stdout], [], [], 60)[0], "the write was not buffered"
+
+
+def test_open_on_another_mount_waits_for_buffered_data(cluster: Cluster, buffered_mounts: list[Path]) -> None:
+    with ThreadPoolExecutor() as pool, open(buffered_mounts[0] / "f", "wb", 0) as first:
+        with pause_storage(cluster):
+            first.write(b"fill")
+            opening = pool.submit(open, buffered_mounts[1] / "f", "r+b", 0)
+            assert not wait([opening], timeout=5).done
+        with opening.result() as second:
+            second.write(b"da")
+            with pause_storage(cluster):
+                writes = [pool.submit(os.pwrite, file.fileno(), b"ta", 2) for file in (first, second)]
+                assert not wait(writes, timeout=0.5).done
+            assert [write.result() for write in writes] == [2, 2]
+    assert (buffered_mounts[1] / "f").read_bytes() == b"data"
+
+
+@pytest.mark.parametrize("case", ["concurrent_close", "other_descriptor"])
+def test_fsync_waits_for_all_buffered_data(cluster: Cluster, buffered_mounts: list[Path], case: str) -> None:
+    path = buffered_mounts[0] / "f"
+    with ThreadPoolExecutor() as pool, open(path, "wb", 0) as writer, open(path, "r+b", 0) as other:
+        with pause_storage(cluster):
+            writer.write(b"data")
+            if case == "concurrent_close":
+                pool.submit(os.close, os.dup(writer.fileno()))
+                time.sleep(0.3)
+            sync = pool.submit(os.fsync, (writer if case == "concurrent_close" else other).fileno())
+            assert not wait([sync], timeout=0.5).done
+        sync.result()
+
+
+def test_normal_exit_waits_for_buffered_data(cluster: Cluster, buffered_mounts: list[Path]) -> None:
+    writer = start_writer(buffered_mounts[0] / "f")
+    with pause_storage(cluster):
+        trigger_write(writer)
+        print(file=writer.stdin, flush=True)
+        with pytest.raises(subprocess.TimeoutExpired):
+            writer.wait(timeout=3)
+    assert writer.wait() == 0 and (buffered_mounts[1] / "f").read_bytes() == b"data"
+
+
+def test_umount_stores_buffered_data_of_killed_process(cluster: Cluster, tmp_path: Path) -> None:
+    with mount_cluster(cluster, tmp_path / "mount", "-o", "write_behind=8MiB") as root:
+        writer = start_writer(root / "killed")
+        with pause_storage(cluster):
+            trigger_write(writer)
+            writer.terminate()
+            writer.wait(timeout=60)
+            wait_until(lambda: cluster.run("umount", root, check=False).returncode == 0)
+            time.sleep(3)
+            assert list_processes(root)
+        wait_until(lambda: not list_processes(root))
+    cluster.run("get", "/killed", tmp_path / "killed")
+    assert (tmp_path / "killed").read_bytes() == b"data"
+
+
+def test_close_of_a_copy_does_not_consume_the_error(start_cluster) -> None:
+    cluster = start_cluster("--servers", 2, "--disk-size", "64MiB")
+    with mount_cluster(cluster, cluster.directory / "a", "-o", "write_behind=128MiB") as root:
+        first, second = (os.open(root / "f", os.O_WRONLY | os.O_CREAT) for _ in range(2))
+        os.write(second, b"x")
+        for _ in range(100):
+            os.write(first, b"x" * MIB)
+        subprocess.run(["true"], check=True)
+        for call in (os.fsync, os.close):
+            for descriptor in (first, second):
+                with pytest.raises(OSError) as failure:
+                    call(descriptor)
+                assert failure.value.errno == errno.ENOSPC
