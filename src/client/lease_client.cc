@@ -102,9 +102,14 @@ LeaseTicket LeaseClient::CreateTicket() const {
   return {IsValid() ? epoch_ : 0, write_generation_, received_sequence_, executor_.GetTime()};
 }
 
-bool LeaseClient::IsGrantCurrent(const LeaseTicket& ticket, FileId file, NoticeKind kind) const {
+bool LeaseClient::IsGrantCurrent(const LeaseTicket& ticket, FileId file, NoticeKind kind,
+                                 uint64_t grant_number) const {
+  const bool is_released = std::ranges::any_of(recent_releases_, [&](const auto& releases) {
+    const auto release = releases.find(std::pair(file, static_cast<LeaseKind>(kind)));
+    return release != releases.end() && release->second >= grant_number;
+  });
   return IsValid() && ticket.epoch == epoch_ && executor_.GetTime() - ticket.time < kTicketLifetime &&
-         !HasLaterNotice(ticket, file, kind);
+         !is_released && !HasLaterNotice(ticket, file, kind);
 }
 
 bool LeaseClient::HasLaterNotice(const LeaseTicket& ticket, FileId file, NoticeKind kind) const {
@@ -116,6 +121,9 @@ bool LeaseClient::HasLaterNotice(const LeaseTicket& ticket, FileId file, NoticeK
 
 void LeaseClient::Release(const LeaseRelease& release) {
   if (epoch_ == 0 || release.grant_number == 0) return;
+  ForgetOldEvents();
+  uint64_t& released_number = recent_releases_[0][{release.file, release.kind}];
+  released_number = std::max(released_number, release.grant_number);
   releases_.push_back(release);
   if (releases_.size() >= kMaxPollItemCount) SchedulePoll();
 }
@@ -204,12 +212,16 @@ void LeaseClient::Renew(TimePoint expiry_time) {
   expiry_timer_ = executor_.ScheduleAt(expiry_time, [this] { ExpireCache(); });
 }
 
+void LeaseClient::ForgetOldEvents() {
+  if (executor_.GetTime() - period_start_time_ < kTicketLifetime) return;
+  period_start_time_ = executor_.GetTime();
+  recent_notices_[1] = std::exchange(recent_notices_[0], {});
+  recent_releases_[1] = std::exchange(recent_releases_[0], {});
+}
+
 void LeaseClient::HandleNotice(const LeaseNotice& notice) {
   received_sequence_ = notice.sequence;
-  if (executor_.GetTime() - period_start_time_ >= kTicketLifetime) {
-    period_start_time_ = executor_.GetTime();
-    recent_notices_[1] = std::exchange(recent_notices_[0], {});
-  }
+  ForgetOldEvents();
   recent_notices_[0][{notice.file, notice.kind}] = notice.sequence;
   NoticeCallback done = [this, epoch = epoch_, sequence = notice.sequence](bool is_retained) {
     if (epoch != epoch_) return;
@@ -249,6 +261,7 @@ void LeaseClient::EndEpoch() {
   acknowledgements_.clear();
   releases_.clear();
   recent_notices_ = {};
+  recent_releases_ = {};
 }
 
 }  // namespace fairfs

@@ -69,9 +69,9 @@ class LeaseClient {
   void WaitForRegistration(Task done);
 
   LeaseTicket CreateTicket() const;
-  // Whether a grant in the reply to the request of `ticket` is still in force. `kind` is the notice that
-  // would have ended it.
-  bool IsGrantCurrent(const LeaseTicket& ticket, FileId file, NoticeKind kind) const;
+  // Whether the grant `grant_number` in the reply to the request of `ticket` is still in force. `kind` is the
+  // notice that would have ended it. The release of a later grant also ends it.
+  bool IsGrantCurrent(const LeaseTicket& ticket, FileId file, NoticeKind kind, uint64_t grant_number) const;
   // Whether a notice of `kind` has arrived since `ticket` was created, as far as this epoch remembers.
   bool HasLaterNotice(const LeaseTicket& ticket, FileId file, NoticeKind kind) const;
   // Whether a kWrite lease that was granted in `generation` covers the writes that have succeeded so far.
@@ -91,6 +91,7 @@ class LeaseClient {
   void HandlePollReply(const PollLeasesRequest& request, TimePoint send_time, PollLeasesReply reply);
   void HandleNotice(const LeaseNotice& notice);
   void RecordConfirmation(TimePoint end_time);
+  void ForgetOldEvents();
   void Renew(TimePoint expiry_time);
   void ExpireCache();
   void EmptyCache();
@@ -133,6 +134,8 @@ class LeaseClient {
   std::vector<LeaseRelease> releases_;
   // The sequence of the last notice of each file and kind, in this period and in the previous one.
   std::array<absl::flat_hash_map<std::pair<FileId, NoticeKind>, uint64_t>, 2> recent_notices_;
+  // The highest released grant number of each file and kind, in the same periods.
+  std::array<absl::flat_hash_map<std::pair<FileId, LeaseKind>, uint64_t>, 2> recent_releases_;
   TimePoint period_start_time_;
 };
 

@@ -154,9 +154,17 @@ TEST_F(LeaseTest, HolderThatPollsWithoutAcknowledgingExpires) {
 TEST_F(LeaseTest, NoticeThatOvertakesGrantVoidsIt) {
   const LeaseTicket ticket = leases.CreateTicket();
   CountGrantedInodeLeases(second, "new");
-  EXPECT_TRUE(leases.IsGrantCurrent(ticket, kRootDirectory, NoticeKind::kRevokeInode));
+  EXPECT_TRUE(leases.IsGrantCurrent(ticket, kRootDirectory, NoticeKind::kRevokeInode, 1));
   ASSERT_OK(Call(first, MakeNodeRequest{.path = {.path = "new"}}));
-  EXPECT_FALSE(leases.IsGrantCurrent(ticket, kRootDirectory, NoticeKind::kRevokeInode));
+  EXPECT_FALSE(leases.IsGrantCurrent(ticket, kRootDirectory, NoticeKind::kRevokeInode, 1));
+}
+
+TEST_F(LeaseTest, ReleaseOfLaterGrantVoidsOvertakenGrant) {
+  const LeaseTicket ticket = leases.CreateTicket();
+  leases.Release({kRootDirectory, LeaseKind::kContents, /*grant_number=*/5});
+  EXPECT_FALSE(leases.IsGrantCurrent(ticket, kRootDirectory, NoticeKind::kContentsChanged, 4));
+  EXPECT_TRUE(leases.IsGrantCurrent(ticket, kRootDirectory, NoticeKind::kContentsChanged, 6));
+  EXPECT_TRUE(leases.IsGrantCurrent(ticket, kRootDirectory, NoticeKind::kRevokeInode, 4));
 }
 
 TEST_F(LeaseTest, BackgroundRequestSharesNextCommit) {

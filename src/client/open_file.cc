@@ -446,7 +446,7 @@ std::shared_ptr<FileHandle> CreateFileHandle(ClientContext& context, const OpenR
   file->settled_size->Record(reply.file.generation, reply.file.attributes.size);
   const bool has_contents_lease =
       reply.lease.has_contents &&
-      context.leases.IsGrantCurrent(ticket, handle->file(), NoticeKind::kContentsChanged);
+      context.leases.IsGrantCurrent(ticket, handle->file(), NoticeKind::kContentsChanged, reply.lease.number);
   std::shared_ptr<BufferGrant> buffer_grant;
   if (reply.buffer_grant_number != 0) {
     // A restored handle has no ticket.

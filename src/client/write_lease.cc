@@ -35,7 +35,7 @@ void WriteLease::RecordGrant(const LeaseTicket& ticket, const LeaseGrant& grant)
                       ? std::max(grant_number_, grant.number)
                       : grant.number;
   if (grant.has_write && !handles_.empty() &&
-      context_.leases.IsGrantCurrent(ticket, file_, NoticeKind::kRevokeWrite)) {
+      context_.leases.IsGrantCurrent(ticket, file_, NoticeKind::kRevokeWrite, grant.number)) {
     generation_ = ticket.write_generation;
   }
 }

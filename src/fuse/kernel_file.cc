@@ -147,9 +147,7 @@ void KernelFile::RemoveHandle(const MountHandle& handle) {
     lease_attempt_time_ = {};
     return Advance();
   }
-  if (context_.read_cache.GetGrantNumber(file_) == 0)
-    leases_.Release({file_, LeaseKind::kContents, grant_number_});
-  EndLease();
+  context_.read_cache.HasKeptHandle(file_) ? EndLease() : ReleaseLease();
 }
 
 SavedFile KernelFile::Save() const {
@@ -330,6 +328,8 @@ void KernelFile::AcquireLease() {
     file->AcquireContentsLease(
         epoch, is_optional, {kLeaderUnreachableTime},
         [this, self, file, epoch, is_optional](Result<LeaseGrant> grant) {
+          // The leader has one grant for each file, so a release would end the lease of a later open.
+          if (handles_.empty()) return FinishStep();
           if (!grant && ClassifyError(grant.error().code) == ErrorClass::kPermanent)
             return HandleLostHandle();
           if (!grant || !grant->has_contents || epoch != leases_.CreateTicket().epoch) {
@@ -343,7 +343,6 @@ void KernelFile::AcquireLease() {
           had_no_other_writer_ = false;
           lease_failure_count_ = 0;
           unleased_page_version_ = original_pages_.version();
-          if (handles_.empty()) ReleaseLease();
           Refresh();
         });
   });

@@ -93,7 +93,7 @@ std::shared_ptr<CachedInode> MetadataCache::Insert(const LeaseTicket& ticket, co
   const auto lease = std::ranges::lower_bound(leases.files, file, {}, &InodeLease::file);
   if (lease == leases.files.end() || lease->file != file ||
       ticket.time <= change_times_[file.value % change_times_.size()] ||
-      !leases_.IsGrantCurrent(ticket, file, NoticeKind::kRevokeInode)) {
+      !leases_.IsGrantCurrent(ticket, file, NoticeKind::kRevokeInode, leases.grant_number)) {
     return nullptr;
   }
   std::shared_ptr<CachedInode>& inode = inodes_[file];
@@ -132,7 +132,9 @@ void MetadataCache::FinishChange(const DirectoryChange& change, const std::strin
   if (!change.directory || !attributes) return;
   CachedInode& old = *change.directory;
   const FileId id{attributes->inode};
-  if (inodes_.contains(id) || !leases_.IsGrantCurrent(change.ticket, id, NoticeKind::kRevokeInode)) return;
+  if (inodes_.contains(id) ||
+      !leases_.IsGrantCurrent(change.ticket, id, NoticeKind::kRevokeInode, change.grant.number))
+    return;
   // A new object, because replies that were requested for the old one must not extend this one.
   CachedInode& directory = *(inodes_[id] = std::make_shared<CachedInode>(
                                  CachedInode{.attributes = *attributes,

@@ -77,6 +77,10 @@ uint64_t MountReadCache::GetGrantNumber(FileId file) const {
   return entry == files_.end() || !leases_.IsValid() ? 0 : entry->second->grant_number;
 }
 
+bool MountReadCache::HasKeptHandle(FileId file) const {
+  return GetGrantNumber(file) != 0 && !files_.at(file)->handles.empty();
+}
+
 MountReadCache::CachedFile& MountReadCache::AddFile(FileId file, uint64_t size, uint64_t grant_number) {
   std::shared_ptr<CachedFile>& cached = files_[file];
   if (!cached) {

@@ -41,6 +41,9 @@ class MountReadCache {
   std::shared_ptr<FileHandle> FindHandle(const OpenRequest& open);
   // Zero unless the file is cached.
   uint64_t GetGrantNumber(FileId file) const;
+  // The leader ends the lease with the file's last handle and sends no notice, so only a kept handle lets the
+  // data outlive the descriptors.
+  bool HasKeptHandle(FileId file) const;
   // The caller ends the lease.
   void Erase(FileId file);
   void Clear();
