@@ -15,7 +15,7 @@ void QueryAttributes(ClientContext& context, const RequestContext& caller, FileI
   Callback<void> query = [&context, caller, file, deadline,
                           done = std::move(done)](Result<void> flushed) mutable {
     if (!flushed) return done(ForwardError(flushed));
-    QuerySize(context, caller, file, deadline, [done = std::move(done)](Result<SizeSnapshot> size) mutable {
+    QuerySize(context, {caller, file}, deadline, [done = std::move(done)](Result<SizeSnapshot> size) mutable {
       done(size ? Result<FileAttributes>(size->attributes) : ForwardError(size));
     });
   };
@@ -104,6 +104,7 @@ Result<uint64_t> ChooseReadAheadBytes() {
 }
 
 void ClientContext::ReclaimWriteLeases() {
+  session.CheckHandles();
   for (const auto& [id, file] : open_files) file->write_lease->Reclaim();
 }
 
@@ -212,7 +213,7 @@ std::shared_ptr<FileHandle> ClientCore::RestoreHandle(const SavedHandle& saved) 
   return CreateFileHandle(
       *context_, request,
       {.handle = saved.id, .file = saved.view, .buffer_grant_number = saved.buffer_grant_number},
-      LeaseTicket(), saved.write_behind_bytes, saved.report);
+      LeaseTicket(), saved.write_behind_bytes, &saved);
 }
 
 void ClientCore::CloseSession(const CallOptions& options, Callback<void> done) {

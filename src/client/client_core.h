@@ -101,6 +101,10 @@ class FileHandle {
   // Waits for earlier writes, returns any write-behind error, and records the size and modification time.
   virtual void Sync(const CallOptions& options, Callback<void> done) = 0;
 
+  // A handle whose session has expired while it had a lock gives kIoError for reads, writes and truncations,
+  // except Prefetch, until a SetLock through it locks again. A caller that serves reads from a cache must use
+  // Read while this returns false.
+  virtual bool AreLocksCurrent() const = 0;
   // A conflict gives kWouldBlock unless `wait` is set.
   virtual void SetLock(const FileLock& lock, bool wait, const CallOptions& options, Callback<void> done) = 0;
   virtual void TestLock(const FileLock& lock, const CallOptions& options,

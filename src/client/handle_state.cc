@@ -3,9 +3,19 @@
 #include "client/shared_file.h"
 
 namespace fairfs {
+namespace {
+
+// A wait for the leader's confirmation checks this often whether the cluster has no leader.
+constexpr Duration kOutageCheckInterval = 50ms;
+
+bool HasSameOwner(const FileLock& first, const FileLock& second) {
+  return first.kind == second.kind && first.owner == second.owner;
+}
+
+}  // namespace
 
 HandleState::HandleState(ClientContext& context, const OpenRequest& request, const OpenReply& reply,
-                         const WriteReport& report)
+                         TimePoint send_time, const WriteReport& report)
     : context_(context),
       open_request_{.context = request.context,
                     .path = {.base = FileId{reply.file.attributes.inode}},
@@ -16,6 +26,10 @@ HandleState::HandleState(ClientContext& context, const OpenRequest& request, con
       source_{NoteTracker(ClientId{context.executor.GenerateRandom()}, context.executor.GetTime())},
       report_(report) {
   SetCapability(reply.file.capability);
+  // A retry may have got the recorded reply of a session that has expired since.
+  may_be_lost_ = true;
+  RecordConfirmation(send_time, reply.file.generation);
+  source_.may_write = [this] { return AreLocksCurrent(); };
 }
 
 SavedHandle HandleState::Save() const {
@@ -25,7 +39,9 @@ SavedHandle HandleState::Save() const {
           .is_writable = open_request_.is_writable,
           .is_for_execution = open_request_.is_for_execution,
           .view = {.capability = capability_},
-          .report = report_};
+          .report = report_,
+          .locks = locks_,
+          .has_lost_lock = has_lost_lock_};
 }
 
 void HandleState::SetCapability(const Capability& capability) {
@@ -52,32 +68,110 @@ void HandleState::RenewCapability(const Deadline& deadline, Callback<void> done)
                  });
 }
 
-void HandleState::Maintain(bool has_session_expired) {
-  // Setting the time, which only success moves again, makes a failed attempt repeat.
-  if (has_session_expired) renewal_time_ = TimePoint::min();
-  if (context_.executor.GetTime() >= renewal_time_ && renewal_waiters_.empty()) {
+void HandleState::Maintain() {
+  if ((may_be_lost_ || context_.executor.GetTime() >= renewal_time_) && renewal_waiters_.empty())
     RenewCapability({}, [](Result<void>) {});
+}
+
+void HandleState::RecordConfirmation(TimePoint send_time, uint64_t generation) {
+  confirmed_generation_ = std::max(confirmed_generation_, generation);
+  const TimePoint end_time = send_time + ComputeSessionLease(kKeepAliveInterval);
+  if (context_.executor.GetTime() < end_time && id_ != lost_id_) may_be_lost_ = false;
+  ExtendConfirmation(end_time);
+}
+
+void HandleState::ExtendConfirmation(TimePoint end_time) {
+  if (!may_be_lost_) confirmed_until_ = std::max(confirmed_until_, end_time);
+}
+
+bool HandleState::IsConfirmed() const {
+  // Time without a leader does not count towards the expiry of a session.
+  return !may_be_lost_ && (!HasConfirmationEnded() || context_.leases.HasNoLeaderSince(confirmed_until_));
+}
+
+void HandleState::Confirm(uint64_t generation, const Deadline& deadline, Callback<void> done) {
+  if (IsConfirmed() && IsConfirmedIn(generation)) return done({});
+  const TimePoint now = context_.executor.GetTime();
+  if (deadline.HasPassed(now))
+    return done(deadline.MakeExpiryError(false, "waiting for the metadata servers to confirm the handle"));
+  RenewCapability({std::min(deadline.time, now + kOutageCheckInterval), deadline.cancellation},
+                  [this, self = shared_from_this(), generation, deadline,
+                   done = std::move(done)](Result<void> renewed) mutable {
+                    if (!renewed && ClassifyError(renewed.error().code) == ErrorClass::kPermanent)
+                      return done(std::move(renewed));
+                    Confirm(generation, deadline, std::move(done));
+                  });
+}
+
+void HandleState::AddLock(const FileLock& lock) {
+  FileLock merged = lock;
+  std::erase_if(locks_, [&](const FileLock& held) {
+    if (!HasSameOwner(held, lock) || held.end < lock.begin || lock.end < held.begin) return false;
+    merged.begin = std::min(merged.begin, held.begin);
+    merged.end = std::max(merged.end, held.end);
+    return true;
+  });
+  locks_.push_back(merged);
+  has_lost_lock_ = false;
+}
+
+void HandleState::RemoveLock(const FileLock& range) {
+  for (const FileLock& held : std::exchange(locks_, {})) {
+    if (!HasSameOwner(held, range) || held.end <= range.begin || range.end <= held.begin) {
+      locks_.push_back(held);
+      continue;
+    }
+    if (held.begin < range.begin) locks_.emplace_back(held).end = range.begin;
+    if (range.end < held.end) locks_.emplace_back(held).begin = range.end;
   }
+}
+
+Result<void> HandleState::CheckLocks(uint64_t loss_count) const {
+  if (!has_lost_lock_ && loss_count == lock_loss_count_) return {};
+  return MakeError(ErrorCode::kIoError, "the session has expired, and its lock on file {} is lost", file());
+}
+
+void HandleState::VerifyLocks(uint64_t loss_count, const Deadline& deadline, Callback<void> done) {
+  if (locks_.empty()) return done(CheckLocks(loss_count));
+  Confirm(
+      /*generation=*/0, deadline,
+      [this, self = shared_from_this(), loss_count, done = std::move(done)](Result<void> confirmed) mutable {
+        done(confirmed ? CheckLocks(loss_count) : std::move(confirmed));
+      });
+}
+
+void HandleState::RestoreLocks(const SavedHandle& saved) {
+  locks_ = saved.locks;
+  has_lost_lock_ = saved.has_lost_lock;
 }
 
 void HandleState::Reopen(HandleId lost_id, const Deadline& deadline, Callback<void> done) {
   if (id_ != lost_id) return done({});
+  if (std::exchange(lost_id_, lost_id) != lost_id) {
+    ++loss_count_;
+    // A session loses its handles and its locks together.
+    if (!std::exchange(locks_, {}).empty()) {
+      has_lost_lock_ = true;
+      ++lock_loss_count_;
+    }
+    may_be_lost_ = true;
+  }
   reopen_waiters_.push_back(context_.deadlines.Guard(deadline, false, "reopening the file", std::move(done)));
   if (reopen_waiters_.size() > 1) return;
-  context_.metadata.Call(open_request_, {}, [self = shared_from_this()](Result<OpenReply> reply) {
-    self->HandleReopenReply(std::move(reply));
-  });
+  open_request_.reopen_capability = capability_;
+  context_.metadata.Call(
+      open_request_, {},
+      [self = shared_from_this(), send_time = context_.executor.GetTime()](Result<OpenReply> reply) {
+        self->HandleReopenReply(send_time, std::move(reply));
+      });
 }
 
-void HandleState::HandleReopenReply(Result<OpenReply> reply) {
+void HandleState::HandleReopenReply(TimePoint send_time, Result<OpenReply> reply) {
   if (reply) {
     id_ = reply->handle;
     SetCapability(reply->file.capability);
-    if (is_closed_) {
-      Close([](Result<void>) {});
-    } else if (is_writable()) {
-      context_.open_files.at(file())->write_lease->Reclaim();
-    }
+    RecordConfirmation(send_time, reply->file.generation);
+    if (!is_closed_ && is_writable()) context_.open_files.at(file())->write_lease->Reclaim();
   }
   for (Callback<void>& waiter : std::exchange(reopen_waiters_, {})) {
     waiter(reply ? Result<void>() : ForwardError(reply));
@@ -108,32 +202,50 @@ Result<void> HandleState::TakeDeferredError() {
 void HandleState::ReportUnknownOutcome() {
   report_.has_unknown_outcome = true;
   if (unreported_outcome_count_++ != 0) return;
-  context_.metadata.Call(
-      CloseRequest{caller(), file(), id_, {.has_unknown_outcome = true}, /*keep_open=*/true}, {},
-      [self = shared_from_this()](const Result<EmptyReply>&) {
-        if (std::exchange(self->unreported_outcome_count_, 0) > 1) self->ReportUnknownOutcome();
-      });
+  CallWithHandle(CloseRequest{.file = file(), .report = {.has_unknown_outcome = true}, .keep_open = true}, {},
+                 [self = shared_from_this()](const Result<EmptyReply>&) {
+                   if (std::exchange(self->unreported_outcome_count_, 0) > 1) self->ReportUnknownOutcome();
+                 });
 }
 
 void HandleState::SendReport(bool has_writes_in_flight, const Deadline& deadline, Callback<void> done) {
   if (reported_write_count_ == write_count_) return context_.PostResult(std::move(done), {});
   const WriteReport report{report_.generation, has_writes_in_flight ? 0 : report_.data_end,
                            report_.modification_time};
-  context_.metadata.Call(CloseRequest{caller(), file(), id_, report, /*keep_open=*/true}, deadline,
-                         [self = shared_from_this(), write_count = write_count_,
-                          done = std::move(done)](Result<EmptyReply> reply) mutable {
-                           if (!reply) return done(ForwardError(reply));
-                           self->reported_write_count_ = std::max(self->reported_write_count_, write_count);
-                           done({});
-                         });
+  CallWithHandle(CloseRequest{.file = file(), .report = report, .keep_open = true}, deadline,
+                 [self = shared_from_this(), write_count = write_count_,
+                  done = std::move(done)](Result<EmptyReply> reply) mutable {
+                   if (!reply) return done(ForwardError(reply));
+                   self->reported_write_count_ = std::max(self->reported_write_count_, write_count);
+                   done({});
+                 });
 }
 
 void HandleState::Close(Callback<void> done) {
   is_closed_ = true;
   if (reported_write_count_ == write_count_) report_.modification_time.reset();
+  SendClose(std::move(done));
+}
+
+void HandleState::SendClose(Callback<void> done) {
+  if (!reopen_waiters_.empty()) {
+    reopen_waiters_.emplace_back([self = shared_from_this(), done = std::move(done)](
+                                     const Result<void>&) mutable { self->SendClose(std::move(done)); });
+    return;
+  }
   CloseRequest request{caller(), file(), id_, report_};
   request.context.is_background = !is_writable() || context_.options.closes_in_background;
-  context_.metadata.Call(std::move(request), {}, DiscardValue<EmptyReply>(std::move(done)));
+  context_.metadata.Call(
+      std::move(request), {},
+      [this, self = shared_from_this(), id = id_, done = std::move(done)](Result<EmptyReply> reply) mutable {
+        if (reply) return done({});
+        if (reply.error().code != ErrorCode::kStaleHandle) return done(ForwardError(reply));
+        // The loss of the handle has left the size inexact, so only the other fields need a new one.
+        if (!report_.modification_time && !report_.has_unknown_outcome) return done({});
+        Reopen(id, {}, [self, done = std::move(done)](Result<void> reopened) mutable {
+          reopened ? self->SendClose(std::move(done)) : done(std::move(reopened));
+        });
+      });
 }
 
 }  // namespace fairfs

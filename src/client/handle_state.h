@@ -10,7 +10,8 @@ namespace fairfs {
 
 class HandleState : public std::enable_shared_from_this<HandleState> {
  public:
-  HandleState(ClientContext& context, const OpenRequest& request, const OpenReply& reply,
+  // `send_time` precedes the execution of `request`.
+  HandleState(ClientContext& context, const OpenRequest& request, const OpenReply& reply, TimePoint send_time,
               const WriteReport& report);
 
   FileId file() const { return open_request_.path.base; }
@@ -30,13 +31,18 @@ class HandleState : public std::enable_shared_from_this<HandleState> {
     request.context = caller();
     request.handle = id_;
     auto handle_reply = [this, self = shared_from_this(), request, deadline,
+                         send_time = context_.executor.GetTime(),
                          done = std::move(done)](Result<typename Request::Reply> reply) mutable {
+      if constexpr (std::is_same_v<typename Request::Reply, FileView>) {
+        if (reply && request.handle == id_) RecordConfirmation(send_time, reply->generation);
+      }
       if (reply || reply.error().code != ErrorCode::kStaleHandle || is_closed_) return done(std::move(reply));
       Reopen(request.handle, deadline,
              [this, self, request, deadline, done = std::move(done)](Result<void> reopened) mutable {
+               if (reopened && std::is_same_v<Request, TruncateRequest>)
+                 reopened = CheckLocks(lock_loss_count_);
                if (!reopened) return done(ForwardError(reopened));
-               request.handle = id_;
-               context_.metadata.Call(std::move(request), deadline, std::move(done));
+               CallWithHandle(std::move(request), deadline, std::move(done));
              });
     };
     context_.metadata.Call(std::move(request), deadline, std::move(handle_reply));
@@ -46,11 +52,42 @@ class HandleState : public std::enable_shared_from_this<HandleState> {
   void RenewCapability(const Deadline& deadline, Callback<void> done);
   // Renews the capability in the background once half of its lifetime has passed, or to find out whether
   // the handle has survived an expiry of the session.
-  void Maintain(bool has_session_expired);
+  void Maintain();
+
+  // Whether the leader may have released the handle. It then serves no read or write until it is confirmed.
+  bool MayBeLost() const { return may_be_lost_; }
+  void MarkPossiblyLost() { may_be_lost_ = true; }
+  // The leader has kept this client's handles so far, and keeps them until `end_time`.
+  void ExtendConfirmation(TimePoint end_time);
+  bool HasConfirmationEnded() const { return context_.executor.GetTime() >= confirmed_until_; }
+  // Whether the leader has the handle now, and with it the file and the locks.
+  bool IsConfirmed() const;
+  // Whether the handle has been open in the file's `generation` or a later one. The leader takes the size for
+  // exact unless it knows, or has lost in this generation, every handle that writes.
+  bool IsConfirmedIn(uint64_t generation) const { return generation <= confirmed_generation_; }
+  // Runs `done` once IsConfirmed and IsConfirmedIn hold, at once if they do now. Reopens a lost handle.
+  void Confirm(uint64_t generation, const Deadline& deadline, Callback<void> done);
+
+  // These follow the successful SetLockRequests of this handle, and the unlocks of all handles of its file.
+  void AddLock(const FileLock& lock);
+  void RemoveLock(const FileLock& range);
+  bool HasLocks() const { return !locks_.empty(); }
+  // Increases whenever the handle is found lost, or lost while it had locks.
+  uint64_t loss_count() const { return loss_count_; }
+  uint64_t lock_loss_count() const { return lock_loss_count_; }
+  // Whether a read or write needs no call of VerifyLocks now.
+  bool AreLocksCurrent() const { return !has_lost_lock_ && (locks_.empty() || IsConfirmed()); }
+  // Returns kIoError if a lock has been lost since lock_loss_count() was `loss_count`, or since the last
+  // AddLock.
+  Result<void> CheckLocks(uint64_t loss_count) const;
+  // As CheckLocks, once the handle is confirmed.
+  void VerifyLocks(uint64_t loss_count, const Deadline& deadline, Callback<void> done);
+  void RestoreLocks(const SavedHandle& saved);
 
   // Counts a write when it starts. Returns the total length of the earlier ones.
   uint64_t AddWrittenBytes(uint64_t length) { return std::exchange(written_bytes_, written_bytes_ + length); }
   void RecordWrite(uint64_t generation, uint64_t data_end);
+  bool HasUnreportedWrites() const { return reported_write_count_ != write_count_; }
   void DiscardModificationTime() { reported_write_count_ = write_count_; }
   // Tells the leader in the background that an abandoned write may still take effect.
   void ReportUnknownOutcome();
@@ -66,14 +103,24 @@ class HandleState : public std::enable_shared_from_this<HandleState> {
 
  private:
   void SetCapability(const Capability& capability);
+  void RecordConfirmation(TimePoint send_time, uint64_t generation);
+  void SendClose(Callback<void> done);
   // Replaces `lost_id`, unless that has happened already.
   void Reopen(HandleId lost_id, const Deadline& deadline, Callback<void> done);
-  void HandleReopenReply(Result<OpenReply> reply);
+  void HandleReopenReply(TimePoint send_time, Result<OpenReply> reply);
 
   ClientContext& context_;
   OpenRequest open_request_;  // Opens the same file by id.
   HandleId id_;
   bool is_closed_ = false;
+  bool may_be_lost_ = false;
+  TimePoint confirmed_until_;
+  uint64_t confirmed_generation_ = 0;
+  HandleId lost_id_ = 0;  // The last one that the leader has refused.
+  uint64_t loss_count_ = 0;
+  std::vector<FileLock> locks_;  // The ranges that are locked in any mode.
+  bool has_lost_lock_ = false;
+  uint64_t lock_loss_count_ = 0;
   Capability capability_;
   TimePoint renewal_time_;
   std::vector<Callback<void>> renewal_waiters_;

@@ -61,6 +61,11 @@ bool LeaseClient::HaveAllLeasesExpired() {
   return outage && outage->length >= kLeaseExpiryTime + kHeartbeatInterval;
 }
 
+bool LeaseClient::HasNoLeaderSince(TimePoint time) {
+  const std::optional<LeaderWitness::Outage> outage = witness_.FindOutage();
+  return outage && outage->start_time < time;
+}
+
 bool LeaseClient::MayWriteWithoutLeader(uint64_t generation) {
   const std::optional<LeaderWitness::Outage> outage = witness_.FindOutage();
   // A leader that stopped before it could give up on this writer has granted no conflicting lease.

@@ -65,6 +65,8 @@ class LeaseClient {
   bool IsLeaderUnreachable() const;
   // Whether the cluster has had no leader for so long that no client has a lease. False at the first call.
   bool HaveAllLeasesExpired();
+  // Whether the cluster has had no leader from before `time` until now. False at the first call.
+  bool HasNoLeaderSince(TimePoint time);
   // Runs `done` once IsValid or IsLeaderUnreachable holds; at once if it does now.
   void WaitForRegistration(Task done);
 

@@ -9,13 +9,33 @@ namespace {
 // Appends hold their lock for milliseconds, so their waiters poll more often.
 constexpr uint32_t kMaxAppendBackoffStep = 3;
 
+// An append is protected by the conditions of its writes, so the loss of its lock is no error.
+void RecordLockChange(const HandleAccess& access, const FileLock& lock) {
+  if (lock.kind == LockKind::kAppend || access.handle->is_closed()) return;
+  std::vector<std::shared_ptr<HandleState>>& holders = access.file->lock_holders;
+  if (lock.mode == LockMode::kUnlocked) {
+    for (const std::shared_ptr<HandleState>& holder : holders) holder->RemoveLock(lock);
+    std::erase_if(holders, [](const auto& holder) { return !holder->HasLocks(); });
+    return;
+  }
+  access.handle->AddLock(lock);
+  if (std::ranges::find(holders, access.handle) == holders.end()) holders.push_back(access.handle);
+}
+
 void AttemptLock(HandleAccess access, const FileLock& lock, bool wait, uint32_t conflict_count,
                  Deadline deadline, Callback<void> done) {
   HandleState& handle = *access.handle;
   handle.CallWithHandle(
       SetLockRequest{.file = handle.file(), .lock = lock}, deadline,
-      [=, access = std::move(access), done = std::move(done)](Result<EmptyReply> reply) mutable {
-        if (reply) return done({});
+      [=, loss_count = handle.loss_count(), access = std::move(access),
+       done = std::move(done)](Result<EmptyReply> reply) mutable {
+        // The grant may belong to the handle that has been lost.
+        if (reply && lock.mode != LockMode::kUnlocked && loss_count != access.handle->loss_count())
+          return AttemptLock(access, lock, wait, conflict_count, deadline, std::move(done));
+        if (reply) {
+          RecordLockChange(access, lock);
+          return done({});
+        }
         if (!wait || reply.error().code != ErrorCode::kWouldBlock) return done(ForwardError(reply));
         Executor& executor = access.file->context.executor;
         const uint32_t step =
@@ -69,25 +89,79 @@ class Append : public std::enable_shared_from_this<Append> {
   }
 
   void QueryEnd() {
-    access_.file->sizes->Query(access_.handle->caller(), deadline_,
+    access_.file->sizes->Query(*access_.handle, deadline_,
                                [this, self = shared_from_this()](Result<SizeSnapshot> snapshot) {
                                  if (!snapshot) return ReleaseLock(ForwardError(snapshot));
                                  access_.file->layouts->ObserveGeneration(snapshot->generation);
-                                 WriteAt(snapshot->attributes.size);
+                                 offset_ = snapshot->attributes.size;
+                                 ReserveRange(snapshot->generation);
                                });
   }
 
-  void WriteAt(uint64_t offset) {
-    const Result<void> checked = CheckWriteRange(*access_.file, offset, data_.size());
+  // The head is the part of the record that one atomic write covers with any stripe unit.
+  size_t GetHeadLength() const {
+    return std::min<uint64_t>(data_.size(), kMinStripeUnit - offset_ % kMinStripeUnit);
+  }
+
+  void ReserveRange(uint64_t generation) {
+    const Result<void> checked = CheckWriteRange(*access_.file, offset_, data_.size());
     if (!checked) return ReleaseLock(ForwardError(checked));
+    if (GetHeadLength() == data_.size()) return WriteHead(generation);
+    context_.metadata.Call(
+        ReserveAppendRequest{access_.handle->caller(), access_.handle->file(), generation,
+                             offset_ + data_.size()},
+        deadline_, [this, self = shared_from_this(), generation](Result<AppendReservation> reservation) {
+          if (reservation) return reservation->is_held ? WriteHead(generation) : AcquireLock();
+          if (reservation.error().code != ErrorCode::kOutcomeUnknown)
+            return ReleaseLock(ForwardError(reservation));
+          ReleaseLock(deadline_.MakeExpiryError(false, "reserving the range of the append"));
+        });
+  }
+
+  // Two appends with the same offset conflict in their heads, so the loser has written nothing.
+  void WriteHead(uint64_t generation) {
     done_ = context_.deadlines.Guard(deadline_, true, "the append is still in progress", std::move(done_));
-    StartAppendingWrite(access_, {offset, data_},
-                        [this, self = shared_from_this(), offset](Result<void> written) {
-                          // The lock expired with the session, or a plain write got there first.
-                          if (!written && written.error().code == ErrorCode::kAlreadyExists)
+    StartAppendingWrite(access_, {offset_, std::span(data_).first(GetHeadLength())}, {generation},
+                        [this, self = shared_from_this(), generation](Result<void> written) {
+                          if (written) return WriteTail({generation}, offset_ + data_.size());
+                          // The lock expired with the session, or a plain write or a truncation came first.
+                          const ErrorCode code = written.error().code;
+                          if (code == ErrorCode::kAlreadyExists || code == ErrorCode::kStaleGeneration)
                             return AcquireLock();
-                          ReleaseLock(written ? Result<uint64_t>(offset) : ForwardError(written));
+                          ReleaseLock(ForwardError(written));
                         });
+  }
+
+  void WriteTail(const AppendPart& part, uint64_t end) {
+    const uint64_t begin = offset_ + GetHeadLength();
+    if (end <= begin) return ReleaseLock(offset_);
+    StartAppendingWrite(access_, {begin, std::span(data_).subspan(GetHeadLength(), end - begin)}, part,
+                        [this, self = shared_from_this()](Result<void> written) {
+                          if (written) return ReleaseLock(offset_);
+                          if (written.error().code == ErrorCode::kStaleGeneration) return HandleTruncation();
+                          FailAfterHead(std::move(written.error()));
+                        });
+  }
+
+  // If the truncation has removed the head, the append starts again. Otherwise it precedes the truncation.
+  void HandleTruncation() {
+    context_.metadata.Call(ReserveAppendRequest{access_.handle->caller(), access_.handle->file()}, {},
+                           [this, self = shared_from_this()](Result<AppendReservation> reservation) {
+                             if (!reservation) return FailAfterHead(std::move(reservation.error()));
+                             if (!reservation->is_held)
+                               return FailAfterHead({ErrorCode::kOutcomeUnknown,
+                                                     "the session expired and the file was truncated"});
+                             if (reservation->end <= offset_) return AcquireLock();
+                             access_.file->layouts->ObserveGeneration(reservation->generation);
+                             WriteTail({reservation->generation, /*is_repeated=*/true},
+                                       std::min<uint64_t>(reservation->end, offset_ + data_.size()));
+                           });
+  }
+
+  void FailAfterHead(Error error) {
+    if (ClassifyError(error.code) == ErrorClass::kRetryable || error.code == ErrorCode::kAlreadyExists)
+      error = {ErrorCode::kOutcomeUnknown, "partly written: " + error.message};
+    ReleaseLock(tl::unexpected(std::move(error)));
   }
 
   void ReleaseLock(Result<uint64_t> result) {
@@ -110,6 +184,7 @@ class Append : public std::enable_shared_from_this<Append> {
   ClientContext& context_;
   const std::vector<char> data_;
   const Deadline deadline_;
+  uint64_t offset_ = 0;
   Callback<uint64_t> done_;
   Task on_idle_;
 };

@@ -14,6 +14,27 @@ class LockingTest : public ClientTest {
   Result<uint64_t> Append(FileHandle& file, std::string_view data, const CallOptions& options = {}) {
     return Wait<uint64_t>([&](auto done) { file.Append(data, options, std::move(done)); });
   }
+
+  // Starts an append by the first client, whose writes are lost after `write_count` have been sent.
+  void StartStalledAppend(FileHandle& file, std::string_view data, size_t write_count) {
+    drop_message = [this, write_count](const Envelope& envelope) mutable {
+      if (envelope.type != WriteRequest::kType || envelope.source != "first") return false;
+      is_stalled |= write_count-- == 0;
+      return is_stalled;
+    };
+    file.Append(data, {}, [this](Result<uint64_t> offset) { stalled_offset = std::move(offset); });
+    executor.RunFor(1s);
+  }
+
+  Result<uint64_t> FinishStalledAppend() {
+    drop_message = nullptr;
+    isolated_hosts = {};
+    FAIRFS_CHECK(executor.RunUntil([&] { return stalled_offset.has_value(); }));
+    return *stalled_offset;
+  }
+
+  bool is_stalled = false;
+  std::optional<Result<uint64_t>> stalled_offset;
 };
 
 TEST_F(LockingTest, WaiterGetsTheLockAfterItsRelease) {
@@ -76,6 +97,50 @@ TEST_F(LockingTest, AppendThatLosesItsLockDoesNotOverwriteLaterAppend) {
   ASSERT_TRUE(executor.RunUntil([&] { return slow_offset.has_value(); }));
   EXPECT_EQ(slow_offset->value_or(0), 4);
   EXPECT_EQ(Read(*other, 0, 100), "nextslow");
+}
+
+TEST_F(LockingTest, AppendStartsAgainAfterATruncation) {
+  const auto appender = Open(first);
+  const auto other = Open(second);
+  ASSERT_OK(Write(*other, 0, "old"));
+  StartStalledAppend(*appender, "record", /*write_count=*/0);
+  ASSERT_OK(Truncate(*other, 0));
+  EXPECT_EQ(FinishStalledAppend().value_or(1), 0);
+  EXPECT_EQ(Read(*other, 0, 100), "record");
+}
+
+TEST_F(LockingTest, PartlyWrittenAppendStartsAgainAfterATruncation) {
+  const auto appender = Open(first);
+  const auto other = Open(second);
+  ASSERT_OK(Write(*other, kMiB - 11, "x"));
+  const std::string record = GenerateBytes(100);
+  StartStalledAppend(*appender, record, /*write_count=*/1);
+  ASSERT_OK(Truncate(*other, 0));
+  EXPECT_EQ(FinishStalledAppend().value_or(1), 0);
+  EXPECT_TRUE(Read(*other, 0, 2 * kMiB) == record);
+}
+
+TEST_F(LockingTest, AppendPrecedesATruncationThatKeepsItsHead) {
+  const auto appender = Open(first);
+  const auto other = Open(second);
+  ASSERT_OK(Write(*other, kMiB - 11, "x"));
+  const std::string record = GenerateBytes(100);
+  StartStalledAppend(*appender, record, /*write_count=*/1);
+  ASSERT_OK(Truncate(*other, kMiB + 20));
+  EXPECT_EQ(FinishStalledAppend().value_or(1), kMiB - 10);
+  EXPECT_TRUE(Read(*other, kMiB - 10, 200) == record.substr(0, 30));
+}
+
+TEST_F(LockingTest, PartlyWrittenAppendKeepsItsRangeAfterItsSessionExpires) {
+  const auto appender = Open(first);
+  const auto other = Open(second);
+  ASSERT_OK(Write(*other, kMiB - 11, "x"));
+  const std::string record = GenerateBytes(100);
+  StartStalledAppend(*appender, record, /*write_count=*/1);
+  isolated_hosts = {"first"};
+  EXPECT_EQ(Append(*other, "next").value_or(0), kMiB + 90);
+  EXPECT_EQ(FinishStalledAppend().value_or(1), kMiB - 10);
+  EXPECT_TRUE(Read(*other, kMiB - 10, 200) == record + "next");
 }
 
 }  // namespace

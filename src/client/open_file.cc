@@ -56,7 +56,8 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
   void Read(uint64_t offset, std::span<char> data, const CallOptions& options,
             Callback<size_t> done) override {
     if (CheckAccess(access_.handle->is_readable())) RecordRead();
-    Prefetch(offset, data, options, std::move(done));
+    Prefetch(offset, data, options,
+             VerifyLocksAfter(/*is_write=*/false, MakeDeadline(options), std::move(done)));
   }
 
   void Prefetch(uint64_t offset, std::span<char> data, const CallOptions& options,
@@ -70,7 +71,8 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
   void ReadList(std::span<const ReadExtent> extents, const CallOptions& options,
                 Callback<std::vector<size_t>> done) override {
     if (CheckAccess(access_.handle->is_readable())) RecordRead();
-    ReadExtents(extents, options, std::move(done));
+    ReadExtents(extents, options,
+                VerifyLocksAfter(/*is_write=*/false, MakeDeadline(options), std::move(done)));
   }
 
   void ReadExtents(std::span<const ReadExtent> extents, const CallOptions& options,
@@ -128,7 +130,7 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
 
   void SubmitWrite(std::span<const WriteExtent> extents, bool is_write_back, const CallOptions& options,
                    Callback<void> done, std::optional<WriteCondition> condition = std::nullopt) {
-    Result<void> checked = CheckAccess(access_.handle->is_writable(), "writing", extents.size());
+    Result<void> checked = CheckWriteAccess(extents.size());
     uint64_t byte_count = 0;
     for (const WriteExtent& extent : extents) {
       if (checked) checked = CheckWriteRange(*access_.file, extent.offset, extent.data.size());
@@ -169,7 +171,7 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
   }
 
   void Append(std::span<const char> data, const CallOptions& options, Callback<uint64_t> done) override {
-    const Result<void> checked = CheckAccess(access_.handle->is_writable(), "writing");
+    const Result<void> checked = CheckWriteAccess();
     if (!checked) return context_.PostResult(std::move(done), ForwardError(checked));
     RunWithoutSetIdBits(options, std::move(done), [this, data](const Deadline& deadline, auto tracked) {
       // The append may outlast its callback, and a Close must still wait for it.
@@ -184,7 +186,7 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
       return context_.PostResult(std::move(done), ForwardError(checked));
     }
     RunAfterBufferedWrites(options, std::move(done), [this](const Deadline& deadline, auto tracked) {
-      access_.file->sizes->Query(access_.handle->caller(), deadline,
+      access_.file->sizes->Query(*access_.handle, deadline,
                                  [done = std::move(tracked)](Result<SizeSnapshot> size) mutable {
                                    done(size ? Result<FileAttributes>(size->attributes) : ForwardError(size));
                                  });
@@ -193,19 +195,19 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
 
   void Truncate(uint64_t size, bool grow_only, const CallOptions& options,
                 Callback<FileAttributes> done) override {
-    Result<void> checked = CheckAccess(access_.handle->is_writable(), "writing");
+    Result<void> checked = CheckWriteAccess();
     if (checked) checked = CheckWriteRange(*access_.file, size, 0);
     if (!checked) return context_.PostResult(std::move(done), ForwardError(checked));
     const TruncateRequest request{
         .path = {.base = access_.handle->file()}, .size = size, .grow_only = grow_only};
     RunAfterBufferedWrites(options, std::move(done), [this, request](const Deadline& deadline, auto tracked) {
-      access_.handle->CallWithHandle(request, deadline,
-                                     [this, done = std::move(tracked)](Result<TruncateReply> reply) mutable {
-                                       if (!reply) return done(ForwardError(reply));
-                                       access_.file->layouts->ObserveGeneration(reply->generation);
-                                       prefetched_index_ = 0;
-                                       done(reply->attributes);
-                                     });
+      auto finish = [this, done = std::move(tracked)](Result<TruncateReply> reply) mutable {
+        if (!reply) return done(ForwardError(reply));
+        access_.file->layouts->ObserveGeneration(reply->generation);
+        prefetched_index_ = 0;
+        done(reply->attributes);
+      };
+      access_.handle->CallWithHandle(request, deadline, std::move(finish));
     });
   }
 
@@ -224,6 +226,8 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
     RunWhenDrained([report = std::move(report)]() mutable { report({}); });
   }
 
+  bool AreLocksCurrent() const override { return access_.handle->AreLocksCurrent(); }
+
   void SetLock(const FileLock& lock, bool wait, const CallOptions& options, Callback<void> done) override {
     if (const Result<void> checked = CheckAccess(); !checked)
       return context_.PostResult(std::move(done), checked);
@@ -237,7 +241,11 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
           access.file->write_lease->WaitForAnnouncement(
               deadline,
               [access, lock, wait, deadline, done = std::move(done)](Result<void> announced) mutable {
-                if (!announced) return done(std::move(announced));
+                // Sync reports a refused announcement, which must not keep the lock held.
+                if (!announced && (lock.mode != LockMode::kUnlocked ||
+                                   ClassifyError(announced.error().code) != ErrorClass::kPermanent)) {
+                  return done(std::move(announced));
+                }
                 SetFileLock(access, lock, wait, deadline, std::move(done));
               });
         });
@@ -278,6 +286,7 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
       context_.session.RemoveHandle(session_key_);
       if (buffer_grant_) access_.file->write_behind.RemoveGrant(buffer_grant_);
       access_.file->log_order_reader->RemoveHandle(handle);
+      std::erase(access_.file->lock_holders, access_.handle);
       if (handle.is_writable()) access_.file->write_lease->RemoveHandle(handle);
       if (--access_.file->handle_count == 0) context_.open_files.erase(handle.file());
       if (!handle.is_writable()) {
@@ -305,6 +314,29 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
     return MakeError(ErrorCode::kLimitExceeded, "extent count {} exceeds {}", extent_count, kMaxExtentCount);
   }
 
+  Result<void> CheckWriteAccess(size_t extent_count = 0) const {
+    FAIRFS_RETURN_IF_ERROR(CheckAccess(access_.handle->is_writable(), "writing", extent_count));
+    return access_.handle->CheckLocks(access_.handle->lock_loss_count());
+  }
+
+  // Makes an operation that starts now fail unless the handle's locks last until its end.
+  template <typename T>
+  Callback<T> VerifyLocksAfter(bool is_write, const Deadline& deadline, Callback<T> done) {
+    const std::shared_ptr<HandleState>& handle = access_.handle;
+    if (!handle->HasLocks() && handle->AreLocksCurrent()) return done;
+    return [handle, is_write, deadline, loss_count = handle->lock_loss_count(),
+            done = std::move(done)](Result<T> result) mutable {
+      if (!result) return done(std::move(result));
+      handle->VerifyLocks(loss_count, deadline,
+                          [is_write, result, done = std::move(done)](Result<void> verified) mutable {
+                            if (verified) return done(std::move(result));
+                            if (is_write && ClassifyError(verified.error().code) == ErrorClass::kRetryable)
+                              verified.error().code = ErrorCode::kOutcomeUnknown;
+                            done(ForwardError(verified));
+                          });
+    };
+  }
+
   // Makes Sync and Close wait until the returned callback has run, and keeps this handle alive until then.
   template <typename T>
   Callback<T> TrackOperation(Callback<T> done) {
@@ -319,6 +351,7 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
   template <typename T>
   Callback<T> TrackWrite(bool is_write_back, const Deadline& deadline, Callback<T> done) {
     WriteLease& lease = *access_.file->write_lease;
+    done = VerifyLocksAfter(/*is_write=*/true, deadline, std::move(done));
     return [&lease, is_write_back, deadline, sequence = lease.BeginWrite(),
             done = std::move(done)](Result<T> result) mutable {
       lease.EndWrite(sequence);
@@ -338,7 +371,12 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
           access_.file, [self = shared_from_this(), task = std::move(task)]() mutable {
             if (!self->access_.handle->is_writable()) return task();
             self->access_.file->write_lease->WaitForAnnouncement(
-                {}, [self, task = std::move(task)](Result<void>) mutable { task(); });
+                {}, [self, task = std::move(task)](Result<void> announced) mutable {
+                  HandleState& handle = *self->access_.handle;
+                  if (!announced && handle.HasUnreportedWrites())
+                    handle.RecordDeferredError(announced.error());
+                  task();
+                });
           });
     }
   }
@@ -428,10 +466,14 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
 
 std::shared_ptr<FileHandle> CreateFileHandle(ClientContext& context, const OpenRequest& request,
                                              OpenReply reply, const LeaseTicket& ticket,
-                                             uint64_t write_behind_bytes, const WriteReport& report) {
-  const auto handle = std::make_shared<HandleState>(context, request, reply, report);
+                                             uint64_t write_behind_bytes, const SavedHandle* saved) {
+  const auto handle = std::make_shared<HandleState>(context, request, reply,
+                                                    saved != nullptr ? TimePoint::min() : ticket.time,
+                                                    saved != nullptr ? saved->report : WriteReport());
   std::shared_ptr<SharedFile>& file = context.open_files[handle->file()];
   if (!file) file = std::make_shared<SharedFile>(context, handle->file(), reply.file.segment_size);
+  if (saved != nullptr) handle->RestoreLocks(*saved);
+  if (handle->HasLocks()) file->lock_holders.push_back(handle);
   // A parallel job starts its I/O in a burst, which should not also have to set up every connection.
   const bool is_parallel = ++file->handle_count >= kMinParallelHandleCount;
   if (is_parallel) context.map_cache.ConnectToShards(Lane::kData);

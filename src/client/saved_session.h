@@ -28,6 +28,8 @@ struct SavedHandle {
   WriteReport report;
   uint64_t write_behind_bytes = 0;
   uint64_t buffer_grant_number = 0;
+  std::vector<FileLock> locks;  // Set through this handle.
+  bool has_lost_lock = false;
 };
 
 }  // namespace fairfs

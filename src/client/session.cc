@@ -8,9 +8,18 @@
 namespace fairfs {
 
 uint64_t Session::AddHandle(std::shared_ptr<HandleState> handle) {
+  if (handles_.empty()) contact_time_ = executor_.GetTime();
   handles_.emplace(++last_key_, std::move(handle));
   ScheduleKeepAlive();
   return last_key_;
+}
+
+void Session::CheckHandles() {
+  for (const auto& [key, handle] : handles_) {
+    if ((!handle->is_writable() && !handle->HasLocks()) || !handle->HasConfirmationEnded()) continue;
+    handle->MarkPossiblyLost();
+    handle->Maintain();
+  }
 }
 
 void Session::Close(bool has_leases, const Deadline& deadline, Callback<void> done) {
@@ -32,7 +41,8 @@ void Session::SendKeepAlive() {
     return;
   }
   metadata_.Call(KeepAliveRequest{{.credentials = metadata_.last_credentials()}},
-                 {executor_.GetTime() + kSessionTimeout}, [this](Result<KeepAliveReply> reply) {
+                 {executor_.GetTime() + kSessionTimeout},
+                 [this, send_time = executor_.GetTime()](Result<KeepAliveReply> reply) {
                    is_keep_alive_pending_ = false;
                    interval_ = std::max(reply ? reply->interval : 0s, kKeepAliveInterval);
                    ScheduleKeepAlive();
@@ -40,7 +50,14 @@ void Session::SendKeepAlive() {
                    const bool has_expired =
                        std::exchange(expiry_count_, reply->expiry_count) != reply->expiry_count;
                    if (has_expired) spdlog::warn("the fairfs session expired and lost its locks");
-                   for (const auto& [key, handle] : handles_) handle->Maintain(has_expired);
+                   // The leader forgets `expiry_count` after twice kMaxRetryAge.
+                   const bool may_have_expired =
+                       executor_.GetTime() - std::exchange(contact_time_, send_time) >= kMaxRetryAge;
+                   for (const auto& [key, handle] : handles_) {
+                     if (has_expired || may_have_expired) handle->MarkPossiblyLost();
+                     handle->ExtendConfirmation(send_time + ComputeSessionLease(interval_));
+                     handle->Maintain();
+                   }
                  });
 }
 

@@ -11,6 +11,10 @@ namespace fairfs {
 
 class HandleState;
 
+// How long after sending a request that is answered a client may rely on its session, if clock rates differ
+// by 20%.
+constexpr Duration ComputeSessionLease(Duration interval) { return ComputeSessionTimeout(interval) * 5 / 6; }
+
 class Session {
  public:
   Session(Executor& executor, MetadataClient& metadata) : executor_(executor), metadata_(metadata) {}
@@ -20,6 +24,8 @@ class Session {
   uint64_t AddHandle(std::shared_ptr<HandleState> handle);
   void RemoveHandle(uint64_t key) { handles_.erase(key); }
   size_t GetHandleCount() const { return handles_.size(); }
+  // For a new lease epoch: checks the handles that write or have locks, if the session may have expired.
+  void CheckHandles();
   // With `has_leases`, tells the leader also if no session has started.
   void Close(bool has_leases, const Deadline& deadline, Callback<void> done);
 
@@ -32,6 +38,7 @@ class Session {
   uint64_t last_key_ = 0;
   std::map<uint64_t, std::shared_ptr<HandleState>> handles_;
   uint32_t expiry_count_ = 0;
+  TimePoint contact_time_;  // When the last answered keep-alive was sent, or the first handle was added.
   Duration interval_ = kKeepAliveInterval;
   bool is_keep_alive_pending_ = false;
 };

@@ -26,10 +26,10 @@ void SettledSize::Advance(const HandleAccess& access, uint64_t size, const Deadl
     waiters_.push_back(
         context_.deadlines.Guard(deadline, false, "waiting for the writes in flight", std::move(done)));
     if (std::exchange(is_running_, true)) return;
-    DrainWrites({access.handle->caller(), access.handle->file()}, snapshot->generation,
-                snapshot->attributes.size);
+    DrainWrites({access.handle->caller(), access.handle->file(), /*ticket=*/0, access.handle->capability()},
+                snapshot->generation, snapshot->attributes.size);
   };
-  access.file->sizes->Query(access.handle->caller(), deadline, std::move(finish));
+  access.file->sizes->Query(*access.handle, deadline, std::move(finish));
 }
 
 void SettledSize::DrainWrites(const DrainWritesRequest& request, uint64_t generation, uint64_t size) {
@@ -37,7 +37,8 @@ void SettledSize::DrainWrites(const DrainWritesRequest& request, uint64_t genera
       request, {},
       [this, self = shared_from_this(), request, generation, size](Result<DrainWritesReply> reply) {
         if (reply && reply->ticket != 0)
-          return DrainWrites({request.context, request.file, reply->ticket}, generation, size);
+          return DrainWrites({request.context, request.file, reply->ticket, request.capability}, generation,
+                             size);
         if (!reply && reply.error().code == ErrorCode::kWouldBlock) {
           DrainWrites(request, generation, size);
           return RunWaiters({});

@@ -29,7 +29,8 @@ struct SharedFile {
   const std::shared_ptr<WriteLease> write_lease;
   const std::shared_ptr<LogOrderReader> log_order_reader;
   WriteBehindBuffer write_behind;
-  std::deque<Task> append_queue;  // Starts each waiting append.
+  std::vector<std::shared_ptr<HandleState>> lock_holders;  // An unlock through any handle affects these.
+  std::deque<Task> append_queue;                           // Starts each waiting append.
   bool is_appending = false;
   uint32_t handle_count = 0;
 };

@@ -9,9 +9,12 @@ namespace {
 // Walks backwards over the allocated segments until one holds data.
 class SizeQuery : public std::enable_shared_from_this<SizeQuery> {
  public:
-  SizeQuery(ClientContext& context, const RequestContext& caller, FileId file, Deadline deadline,
+  SizeQuery(ClientContext& context, GetLastSegmentsRequest request, Deadline deadline,
             Callback<SizeSnapshot> done)
-      : context_(context), request_{caller, file}, deadline_(std::move(deadline)), done_(std::move(done)) {}
+      : context_(context),
+        request_(std::move(request)),
+        deadline_(std::move(deadline)),
+        done_(std::move(done)) {}
 
   void FetchSegments(uint32_t end_index) {
     request_.end_index = end_index;
@@ -99,14 +102,16 @@ class SizeQuery : public std::enable_shared_from_this<SizeQuery> {
 
 }  // namespace
 
-void QuerySize(ClientContext& context, const RequestContext& caller, FileId file, const Deadline& deadline,
+void QuerySize(ClientContext& context, GetLastSegmentsRequest request, const Deadline& deadline,
                Callback<SizeSnapshot> done) {
-  std::make_shared<SizeQuery>(context, caller, file, deadline, std::move(done))->FetchSegments(UINT32_MAX);
+  std::make_shared<SizeQuery>(context, std::move(request), deadline, std::move(done))
+      ->FetchSegments(UINT32_MAX);
 }
 
-void SizeQueryBatcher::Query(const RequestContext& caller, const Deadline& deadline,
+void SizeQueryBatcher::Query(const HandleState& handle, const Deadline& deadline,
                              Callback<SizeSnapshot> done) {
-  caller_ = caller;
+  request_.context = handle.caller();
+  request_.capability = handle.capability();
   waiters_.push_back(
       {deadline, context_.deadlines.Guard(deadline, false, "waiting for the file size", std::move(done))});
   StartNextQuery();
@@ -119,7 +124,7 @@ void SizeQueryBatcher::StartNextQuery() {
   });
   if (waiters_.empty()) return;
   is_running_ = true;
-  QuerySize(context_, caller_, file_, context_.MakeSharedDeadline(),
+  QuerySize(context_, request_, context_.MakeSharedDeadline(),
             [this, self = shared_from_this(),
              batch = std::exchange(waiters_, {})](Result<SizeSnapshot> size) mutable {
               if (size || ClassifyError(size.error().code) == ErrorClass::kPermanent) {

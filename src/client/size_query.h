@@ -14,15 +14,17 @@ struct SizeSnapshot {
   uint64_t settled_size = 0;  // See SettledSize.
 };
 
-void QuerySize(ClientContext& context, const RequestContext& caller, FileId file, const Deadline& deadline,
+class HandleState;
+
+void QuerySize(ClientContext& context, GetLastSegmentsRequest request, const Deadline& deadline,
                Callback<SizeSnapshot> done);
 
 // Runs one query at a time for one file. Callers that arrive during a query share the next one.
 class SizeQueryBatcher : public std::enable_shared_from_this<SizeQueryBatcher> {
  public:
-  SizeQueryBatcher(ClientContext& context, FileId file) : context_(context), file_(file) {}
+  SizeQueryBatcher(ClientContext& context, FileId file) : context_(context), request_{.file = file} {}
 
-  void Query(const RequestContext& caller, const Deadline& deadline, Callback<SizeSnapshot> done);
+  void Query(const HandleState& handle, const Deadline& deadline, Callback<SizeSnapshot> done);
   void DiscardWaiters() { waiters_.clear(); }
 
  private:
@@ -34,8 +36,7 @@ class SizeQueryBatcher : public std::enable_shared_from_this<SizeQueryBatcher> {
   void StartNextQuery();
 
   ClientContext& context_;
-  const FileId file_;
-  RequestContext caller_;
+  GetLastSegmentsRequest request_;  // For the last caller.
   std::vector<Waiter> waiters_;
   bool is_running_ = false;
 };

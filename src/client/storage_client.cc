@@ -149,6 +149,12 @@ void StorageClient::SendAttempt(PendingRequest& pending, Channel* channel) {
   request.tag.client_wait = pending.send_time - request.operation_start_time;
   request.tag.note = request.source->notes.BuildNote(pending.send_time);
   if (request.kind == RequestKind::kRead) return SendRead(address, pending, attempt);
+  if (request.source->may_write && !request.source->may_write()) {
+    return executor_.Post([this, attempt] {
+      HandleAttemptResult(attempt,
+                          MakeError(ErrorCode::kCapabilityExpired, "the handle may have lost a lock"));
+    });
+  }
   // Computed as late as possible, so that the socket copies the payload from the processor's cache.
   if (pending.checksums.empty()) pending.checksums = ComputeBlockChecksums(request.payload.view());
   SendWrite(address, pending, attempt);

@@ -18,6 +18,8 @@ namespace fairfs {
 struct RequestSource {
   NoteTracker notes;
   FileStatistics statistics;
+  // Asked before each attempt of a write, which fails with kCapabilityExpired if this returns false.
+  std::function<bool()> may_write;
 
   void RecordReceipt(const ServiceReceipt& receipt, Duration client_wait) {
     notes.RecordReceipt(receipt);

@@ -46,6 +46,7 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
         is_write_(is_write),
         deadline_(std::move(deadline)),
         start_time_(context_.executor.GetTime()),
+        lock_loss_count_(access_.handle->lock_loss_count()),
         tag_{.job = access_.handle->capability().job, .ordering_key = context_.executor.GetWallTime()} {}
   virtual ~Transfer() = default;
 
@@ -107,6 +108,7 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
     context_.executor.ScheduleAfter(
         delay, [this, self = shared_from_this(), piece, code, generation = target.generation] {
           if (code == ErrorCode::kStaleGeneration) return RetryPiece(piece);
+          if (code == ErrorCode::kCapabilityExpired && !MayUseHandle()) return RetryPiece(piece);
           auto resume = [this, self, piece](Result<void> result) {
             if (result || ClassifyError(result.error().code) != ErrorClass::kPermanent)
               return RetryPiece(piece);
@@ -116,6 +118,18 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
             return access_.handle->RenewCapability(deadline_, std::move(resume));
           layouts_.RequestMove(*access_.handle, piece.offset, generation, deadline_, std::move(resume));
         });
+  }
+
+  // Repeats `piece` once the leader has confirmed the handle.
+  void RetryWhenConfirmed(const Piece& piece) {
+    context_.executor.Post([this, self = shared_from_this(), piece] {
+      access_.handle->Confirm(is_write_ ? layouts_.generation() : 0, deadline_,
+                              [this, self, piece](Result<void> checked) {
+                                if (checked && is_write_)
+                                  checked = access_.handle->CheckLocks(lock_loss_count_);
+                                checked ? RetryPiece(piece) : FailPiece(piece, std::move(checked.error()));
+                              });
+    });
   }
 
   // Called for each successful reply of a storage server.
@@ -131,6 +145,13 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
   std::optional<Error>& error() { return error_; }
 
  private:
+  bool MayUseHandle() const {
+    const HandleState& handle = *access_.handle;
+    if (handle.MayBeLost()) return false;
+    return !is_write_ || (handle.IsConfirmedIn(layouts_.generation()) && handle.AreLocksCurrent() &&
+                          handle.lock_loss_count() == lock_loss_count_);
+  }
+
   uint64_t EstimateFragmentCount(const Piece& piece) const {
     const StripeMap* map = layouts_.FindLayout(GetSegmentIndex(piece.GetEnd() - 1, layouts_.segment_size()));
     const uint64_t unit = map == nullptr ? kMaxStripeUnit : map->layout().stripe_unit;
@@ -187,7 +208,9 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
 
     const uint32_t unit = map->layout().stripe_unit;
     const Piece piece = TakePiece(AlignDown(offset, unit) + unit);
+    if (!MayUseHandle()) return RetryWhenConfirmed(piece);
     HandleState& handle = *access_.handle;
+    tag_.job = handle.capability().job;
     SendPiece(piece, {.target = {.object = {map->GetGroup(offset), handle.file(), index},
                                  .generation = layouts_.GetTargetGeneration(*map),
                                  .capability = handle.capability(),
@@ -214,6 +237,7 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
   const bool is_write_;
   const Deadline deadline_;
   const TimePoint start_time_;
+  const uint64_t lock_loss_count_;
   RequestTag tag_;
   absl::InlinedVector<Piece, 1> waiting_;  // The last is the next to start.
   uint32_t active_count_ = 0;
@@ -269,7 +293,7 @@ class ReadTransfer final : public Transfer {
     if (piece.known_size_generation == piece.generation) known_size = std::max(known_size, piece.known_size);
     if (reply.valid_length != 0) known_size = std::max(known_size, piece.offset + reply.valid_length);
     if (known_size >= piece.GetEnd()) return DeliverData(piece, known_size, reply);
-    access().file->sizes->Query(access().handle->caller(), deadline(),
+    access().file->sizes->Query(*access().handle, deadline(),
                                 [=, this, self = shared_from_this(),
                                  reply = std::move(reply)](Result<SizeSnapshot> snapshot) mutable {
                                   if (!snapshot) return FailPiece(piece, std::move(snapshot.error()));
@@ -302,6 +326,8 @@ class ReadTransfer final : public Transfer {
     const uint64_t hole_end =
         end > piece.offset + reply.valid_length ? end : std::min(end, piece.offset + reply.hole_end);
     if (hole_end > std::max(piece.offset, piece.settled_size)) return RetryWhenSettled(piece, hole_end);
+    // A file that was deleted after the session had expired also reads as holes.
+    if (hole_end > piece.offset && !access().handle->IsConfirmed()) return RetryWhenConfirmed(piece);
     if (reply.payload.empty()) {
       std::memset(piece.data, 0, end - piece.offset);
     } else {
@@ -351,16 +377,23 @@ bool RefutesAllAttempts(ErrorCode code, const WriteIdentity& write) {
 class WriteTransfer final : public Transfer {
  public:
   WriteTransfer(HandleAccess access, uint64_t lowest_offset, Deadline deadline,
-                std::optional<WriteCondition> condition, Callback<void> done)
+                std::optional<WriteCondition> condition, Callback<void> done,
+                std::optional<AppendPart> part = std::nullopt)
       : Transfer(std::move(access), /*is_write=*/true, std::move(deadline)),
         lowest_offset_(lowest_offset),
         condition_(std::move(condition)),
+        append_part_(part),
         done_(std::move(done)) {
     this->access().file->settled_size->BeginWrite(lowest_offset_);
   }
 
  private:
   void SendPiece(Piece piece, StorageRequest request) override {
+    if (append_part_ && piece.generation != append_part_->generation) {
+      return context().executor.Post([this, self = shared_from_this(), piece] {
+        FailPiece(piece, {ErrorCode::kStaleGeneration, "the file was truncated during an append"});
+      });
+    }
     if (ReplacesCachedData() &&
         (piece.write.sequence == 0 || request.target.object.group != piece.written_group))
       return QueryVersionLimit(piece, std::move(request));
@@ -418,6 +451,9 @@ class WriteTransfer final : public Transfer {
     // If no attempt has taken effect or ever will, the next one is a new write.
     if (reply || !piece.write.may_have_taken_effect || RefutesAllAttempts(reply.error().code, piece.write))
       context().storage.EndWrite(std::exchange(piece.write, {}));
+    if (!reply && reply.error().code == ErrorCode::kAlreadyExists && append_part_ &&
+        append_part_->is_repeated)
+      return EndPiece(piece);
     if (!reply) return HandleStorageError(piece, sent.target, std::move(reply.error()));
     access().handle->RecordWrite(piece.generation, reply->data_end);
     has_taken_effect_ = true;
@@ -444,7 +480,7 @@ class WriteTransfer final : public Transfer {
     if (has_unknown_outcome_) access().handle->ReportUnknownOutcome();
     const bool implies_no_effect = ClassifyError(error()->code) == ErrorClass::kRetryable ||
                                    (error()->code == ErrorCode::kAlreadyExists && !ReplacesCachedData());
-    if (has_taken_effect_ && implies_no_effect) {
+    if (has_taken_effect_ && implies_no_effect && error()->code != ErrorCode::kStaleGeneration) {
       *error() = {ErrorCode::kOutcomeUnknown, "partly written: " + error()->message};
     }
     done_(tl::unexpected(std::move(*error())));
@@ -452,6 +488,7 @@ class WriteTransfer final : public Transfer {
 
   const uint64_t lowest_offset_;
   const std::optional<WriteCondition> condition_;
+  const std::optional<AppendPart> append_part_;
   Callback<void> done_;
   bool has_taken_effect_ = false;
   bool has_unknown_outcome_ = false;
@@ -475,8 +512,11 @@ void StartWrite(HandleAccess access, std::span<const WriteExtent> extents, Deadl
       ->Start(extents);
 }
 
-void StartAppendingWrite(HandleAccess access, const WriteExtent& extent, Callback<void> done) {
-  StartWrite(std::move(access), {&extent, 1}, Deadline{}, std::move(done), WriteCondition());
+void StartAppendingWrite(HandleAccess access, const WriteExtent& extent, const AppendPart& part,
+                         Callback<void> done) {
+  std::make_shared<WriteTransfer>(std::move(access), extent.offset, Deadline{}, WriteCondition(),
+                                  std::move(done), part)
+      ->Start(std::span(&extent, 1));
 }
 
 }  // namespace fairfs

@@ -15,7 +15,14 @@ void StartRead(HandleAccess access, std::span<const ReadExtent> extents, bool is
 void StartWrite(HandleAccess access, std::span<const WriteExtent> extents, Deadline deadline,
                 Callback<void> done, std::optional<WriteCondition> condition = std::nullopt);
 
-// Never overwrites data. Fails with kAlreadyExists if that left all of `extent` unwritten.
-void StartAppendingWrite(HandleAccess access, const WriteExtent& extent, Callback<void> done);
+struct AppendPart {
+  uint64_t generation = 0;   // Of the file. The write takes effect in no other.
+  bool is_repeated = false;  // Stripe units that hold data are skipped, because an earlier call wrote them.
+};
+
+// Never overwrites data. Fails with kAlreadyExists if that left all of `extent` unwritten, and with
+// kStaleGeneration, after writing any part, if the file has been truncated.
+void StartAppendingWrite(HandleAccess access, const WriteExtent& extent, const AppendPart& part,
+                         Callback<void> done);
 
 }  // namespace fairfs

@@ -72,30 +72,40 @@ void WriteLease::WaitForAnnouncement(const Deadline& deadline, Callback<void> do
   announcement_waiters_.emplace_back(
       ended_count_, context_.deadlines.Guard(deadline, true, "waiting for other clients to drop their caches",
                                              std::move(done)));
+  Announce();
   RunAnnouncementWaiters();
 }
 
-void WriteLease::Announce() {
+void WriteLease::Announce(size_t refusal_count) {
   if (IsAnnounced() || handles_.empty() || std::exchange(is_announcing_, true)) return;
   needs_reclaim_ = false;
   announcement_time_ = context_.executor.GetTime();
   const LeaseTicket ticket = context_.leases.CreateTicket();
-  const std::shared_ptr<HandleState> handle = handles_.back();
+  const std::shared_ptr<HandleState> handle = handles_[handles_.size() - 1 - refusal_count];
   AcquireLeaseRequest request{.file = file_, .epoch = ticket.epoch, .kind = LeaseKind::kWrite};
   // A new leader takes any further handles for those of an unknown writer, which costs only time.
   for (size_t index = 0; index < std::min(handles_.size(), kMaxAnnouncedHandleCount); ++index)
     request.writable_handles.push_back(handles_[index]->id());
-  handle->CallWithHandle(
-      std::move(request), {},
-      [this, self = shared_from_this(), handle, ticket, count = ended_count_](Result<LeaseGrant> grant) {
-        is_announcing_ = false;
-        if (grant) RecordGrant(ticket, *grant);
-        // Any other failure is permanent: the file is gone, or this client may no longer open it.
-        if (grant || !handle->is_closed())
-          announced_count_ = IsHeld() && !needs_reclaim_ ? ended_count_ : count;
-        Announce();
-        RunAnnouncementWaiters();
-      });
+  handle->CallWithHandle(std::move(request), {},
+                         [this, self = shared_from_this(), handle, ticket, refusal_count,
+                          count = ended_count_](Result<LeaseGrant> grant) {
+                           is_announcing_ = false;
+                           if (grant) {
+                             RecordGrant(ticket, *grant);
+                             announced_count_ = IsHeld() && !needs_reclaim_ ? ended_count_ : count;
+                           } else if (!handle->is_closed()) {
+                             // The file is gone, or this handle may no longer be opened.
+                             Revoke();
+                             if (refusal_count + 1 < handles_.size()) return Announce(refusal_count + 1);
+                             return FailAnnouncementWaiters(grant.error());
+                           }
+                           Announce();
+                           RunAnnouncementWaiters();
+                         });
+}
+
+void WriteLease::FailAnnouncementWaiters(const Error& error) {
+  for (auto& [count, done] : std::exchange(announcement_waiters_, {})) done(tl::unexpected(error));
 }
 
 void WriteLease::RunAnnouncementWaiters() {

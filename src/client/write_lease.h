@@ -31,7 +31,8 @@ class WriteLease : public std::enable_shared_from_this<WriteLease> {
   void WaitForWrites(Task done);
 
   bool IsAnnounced() const { return announced_count_ == ended_count_; }
-  // Invokes `done` once the writes that have ended are announced, or the cluster has no leader.
+  // Invokes `done` once the writes that have ended are announced, or the cluster has no leader. Fails if
+  // the leader refuses every handle.
   void WaitForAnnouncement(const Deadline& deadline, Callback<void> done);
 
   void DiscardWaiters();
@@ -39,7 +40,9 @@ class WriteLease : public std::enable_shared_from_this<WriteLease> {
  private:
   void RecordGrant(const LeaseTicket& ticket, const LeaseGrant& grant);
   bool IsHeld() const { return context_.leases.IsWriteLeaseValid(generation_); }
-  void Announce();
+  // Uses the last handle but `refusal_count`.
+  void Announce(size_t refusal_count = 0);
+  void FailAnnouncementWaiters(const Error& error);
   void RunAnnouncementWaiters();
 
   ClientContext& context_;

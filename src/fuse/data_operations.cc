@@ -75,7 +75,7 @@ void Read(fuse_req_t raw_request, fuse_ino_t, size_t size, off_t offset, fuse_fi
   // Only a read that fills the page cache has no owner.
   if (info->lock_owner == 0) return ReadPages(request, handle, offset, size);
   Callback<Buffer> reply = request.MakeContinuation<Buffer>(ReplyData);
-  if ((info->flags & O_DIRECT) != 0)
+  if ((info->flags & O_DIRECT) != 0 || !handle.file->AreLocksCurrent())
     return ReadUncached(*handle.file, offset, size, request.options(), std::move(reply));
   CacheForReadAhead(request, handle);
   request.mount().read_cache.Read(*handle.file, offset, size, &handle.read_sequence, request.options(),

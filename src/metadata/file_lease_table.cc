@@ -68,11 +68,15 @@ void FileLeaseTable::FailRequests(const Error& error) {
   writers_.FailRequests(error);
 }
 
+bool FileLeaseTable::IsNamespaceRequest(MessageType type) {
+  return type <= OpenRequest::kType || type == LookUpRequest::kType || type == LeasedListRequest::kType ||
+         type == PreviewScanRequest::kType || type == ApplyScanRequest::kType ||
+         type == GetPathUsageRequest::kType;
+}
+
 void FileLeaseTable::BeginRequest(MessageType type, const RequestId& id) {
   request_ = id;
-  // The other requests belong to the data path, which a holder may need before it can acknowledge.
-  is_namespace_request_ =
-      type <= OpenRequest::kType || type == LookUpRequest::kType || type == LeasedListRequest::kType;
+  is_namespace_request_ = IsNamespaceRequest(type);
   const auto earlier = mutation_barriers_.find(std::pair(id.client, id.sequence));
   if (earlier != mutation_barriers_.end()) request_barrier_ = earlier->second;
 }
@@ -168,7 +172,7 @@ Result<LeaseGrant> FileLeaseTable::Execute(Operation& operation, const AcquireLe
 }
 
 Result<DrainWritesReply> FileLeaseTable::Execute(Operation& operation, const DrainWritesRequest& request) {
-  const Result<Inode> inode = LoadReachableInode(operation, request.file);
+  const Result<Inode> inode = LoadOpenInode(operation, request.file, request.capability);
   if (!inode) return ForwardError(inode);
   if (inode->writer_count == 0) return DrainWritesReply();
   if (!writers_.IsTicketValid(request.ticket))
@@ -198,10 +202,11 @@ Result<LookUpReply> FileLeaseTable::Execute(Operation& operation, const LookUpRe
 }
 
 Result<LeasedListReply> FileLeaseTable::Execute(Operation& operation, const LeasedListRequest& request) {
-  Result<ListReply> page =
-      fairfs::Execute(operation, ListRequest{.path = {request.directory},
-                                             .cookie = request.cookie,
-                                             .max_entry_count = request.max_entry_count});
+  // A trusted mount's kernel has checked the read permission when the directory was opened.
+  Result<ListReply> page = ListDirectory(
+      operation,
+      {.path = {request.directory}, .cookie = request.cookie, .max_entry_count = request.max_entry_count},
+      /*needs_read_permission=*/!operation.peer.is_server);
   if (!page) return ForwardError(page);
   LeasedListReply reply{std::move(*page)};
   LeaseHolder* holder = FindHolder(operation, request.epoch);

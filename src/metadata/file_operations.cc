@@ -35,6 +35,29 @@ FileView BuildView(Operation& operation, const Inode& inode, const HandleRecord&
   return view;
 }
 
+// Whether a leader has issued `capability` to the caller for a handle of `file`, and it has not expired.
+bool IsHandleCapability(Operation& operation, FileId file, const Capability& capability) {
+  if (capability.file != file || (!capability.is_readable && !capability.is_writable)) return false;
+  if (operation.peer.is_server) return true;  // It could sign its own.
+  Capability expected = capability;
+  expected.signature = {};
+  if (operation.sign_capability) operation.sign_capability(expected);
+  uint8_t difference = 0;  // The comparison takes constant time.
+  for (size_t index = 0; index < expected.signature.size(); ++index)
+    difference |= expected.signature[index] ^ capability.signature[index];
+  return difference == 0 && expected.signature != Capability().signature &&
+         capability.uid == operation.credentials().uid &&
+         operation.transaction.time() < capability.expiry_time;
+}
+
+// Whether `request` asks for no more than the rights of a lost handle.
+bool IsAuthorizedReopen(Operation& operation, const OpenRequest& request) {
+  const std::optional<Capability>& capability = request.reopen_capability;
+  return capability && request.path.path.empty() && !request.create && !request.truncate &&
+         request.is_readable == capability->is_readable && request.is_writable == capability->is_writable &&
+         IsHandleCapability(operation, request.path.base, *capability);
+}
+
 Result<void> CheckRegular(const Inode& inode, std::string_view path) {
   if (inode.attributes.type == FileType::kRegular) return {};
   if (inode.IsDirectory()) return MakeError(ErrorCode::kIsDirectory, "'{}' is a directory", path);
@@ -50,11 +73,6 @@ Result<void> CheckSegmentCount(uint32_t count) {
   if (count <= kMaxSegmentsPerRequest) return {};
   return MakeError(ErrorCode::kInvalidArgument, "count {} exceeds {} segments", count,
                    kMaxSegmentsPerRequest);
-}
-
-// Segment indexes have 32 bits.
-uint64_t GetMaxSize(const Inode& inode) {
-  return std::min(kMaxFileSize / inode.segment_size, uint64_t{UINT32_MAX} - 1) * inode.segment_size;
 }
 
 Result<void> RaiseCharge(Transaction& transaction, Inode& inode, uint64_t charged_bytes) {
@@ -79,7 +97,9 @@ Result<void> SetSize(Operation& operation, Inode& inode, uint64_t size) {
   } else if (!inode.IsSizeExact() || size < inode.attributes.size) {
     inode.generation = inode.GetNextGeneration();
     inode.is_truncating = true;
-    inode.has_lost_writer = false;  // It is fenced, and needs a new handle to learn the generation.
+    // It is fenced, and a handle writes in the new generation only once a leader has confirmed it there.
+    inode.has_lost_writer = false;
+    if (inode.handle_count != 0) ClipAppendReservation(transaction, inode.GetId(), size);
     transaction.Put(MakeKey(Table::kTruncation, inode.GetId()),
                     TruncationRecord{.size = size, .generation = inode.generation});
   }
@@ -136,7 +156,8 @@ Result<Inode> CreateFile(Operation& operation, ResolvedPath& path, const OpenReq
   return inode;
 }
 
-Result<Inode> OpenExistingFile(Operation& operation, Inode inode, const OpenRequest& request) {
+Result<Inode> OpenExistingFile(Operation& operation, Inode inode, const OpenRequest& request,
+                               bool is_authorized) {
   if (request.create && request.exclusive) {
     return MakeError(ErrorCode::kAlreadyExists, "'{}' already exists", request.path.path);
   }
@@ -149,7 +170,7 @@ Result<Inode> OpenExistingFile(Operation& operation, Inode inode, const OpenRequ
   const uint32_t read_mask = request.is_for_execution ? execute_mask : R_OK;
   const uint32_t mask = (request.is_readable || !request.is_writable ? read_mask : 0) |
                         (request.is_writable || request.truncate ? W_OK : 0);
-  FAIRFS_RETURN_IF_ERROR(CheckAccess(operation.credentials(), inode, mask));
+  if (!is_authorized) FAIRFS_RETURN_IF_ERROR(CheckAccess(operation.credentials(), inode, mask));
   if (request.is_writable || request.truncate)
     FAIRFS_RETURN_IF_ERROR(WaitForBufferedWrites(operation, inode));
   FAIRFS_RETURN_IF_ERROR(request.truncate ? SetSize(operation, inode, 0)
@@ -167,14 +188,27 @@ Result<HandleRecord> LoadHandle(Operation& operation, FileId file, HandleId hand
                    handle, file);
 }
 
+Result<Inode> LoadOpenInode(Operation& operation, FileId file, const std::optional<Capability>& capability) {
+  if (capability && IsHandleCapability(operation, file, *capability))
+    return LoadInode(operation.transaction, file);
+  return LoadReachableInode(operation, file);
+}
+
 Result<OpenReply> Execute(Operation& operation, const OpenRequest& request) {
-  const bool follow_symlink = request.follow_symlink && !(request.create && request.exclusive);
-  Result<ResolvedPath> path = ResolvePath(operation, request.path, SelectLastComponent(follow_symlink));
-  if (!path) return ForwardError(path);
-  std::optional<Inode>& existing = path->inode;
-  const bool is_created = !existing;
-  Result<Inode> inode = existing ? OpenExistingFile(operation, std::move(*existing), request)
-                                 : CreateFile(operation, *path, request);
+  bool is_created = false;
+  Result<Inode> inode;
+  if (IsAuthorizedReopen(operation, request)) {
+    inode = LoadInode(operation.transaction, request.path.base);
+    if (inode) inode = OpenExistingFile(operation, std::move(*inode), request, /*is_authorized=*/true);
+  } else {
+    const bool follow_symlink = request.follow_symlink && !(request.create && request.exclusive);
+    Result<ResolvedPath> path = ResolvePath(operation, request.path, SelectLastComponent(follow_symlink));
+    if (!path) return ForwardError(path);
+    std::optional<Inode>& existing = path->inode;
+    is_created = !existing;
+    inode = existing ? OpenExistingFile(operation, std::move(*existing), request, /*is_authorized=*/false)
+                     : CreateFile(operation, *path, request);
+  }
   if (!inode) return ForwardError(inode);
 
   Transaction& transaction = operation.transaction;
@@ -204,11 +238,14 @@ Result<EmptyReply> Execute(Operation& operation, const CloseRequest& request) {
   // A delayed attempt of the abandoned open could still execute, and nobody would close its handle.
   if (!handle && request.file == FileId{} && request.handle >= operation.context.id.completed_below)
     return MakeError(ErrorCode::kUnavailable, "request {} is not yet below completed_below", request.handle);
-  if (!handle || (request.file != FileId{} && request.file != handle->file)) return EmptyReply();
+  const WriteReport& report = request.report;
+  if (!handle || (request.file != FileId{} && request.file != handle->file)) {
+    if (report.data_end == 0 && !report.modification_time && !report.has_unknown_outcome) return EmptyReply();
+    return ForwardError(LoadHandle(operation, request.file, request.handle));
+  }
   Result<Inode> inode = LoadInode(transaction, handle->file);
   if (!inode) return ForwardError(inode);
   if (handle->is_writable) {
-    const WriteReport& report = request.report;
     if (report.generation == inode->generation && !inode->is_truncating) {
       inode->attributes.size =
           std::max(inode->attributes.size, std::min(report.data_end, GetMaxSize(*inode)));
@@ -230,12 +267,17 @@ Result<EmptyReply> Execute(Operation& operation, const CloseRequest& request) {
 }
 
 Result<TruncateReply> Execute(Operation& operation, const TruncateRequest& request) {
-  Result<Inode> inode = ResolveInode(operation, request.path, /*follow_symlink=*/true);
+  bool has_writable_handle = false;
+  if (request.handle != 0 && request.path.path.empty()) {
+    const Result<HandleRecord> handle = LoadHandle(operation, request.path.base, request.handle);
+    if (!handle) return ForwardError(handle);
+    has_writable_handle = handle->is_writable;
+  }
+  Result<Inode> inode = has_writable_handle ? LoadInode(operation.transaction, request.path.base)
+                                            : ResolveInode(operation, request.path, /*follow_symlink=*/true);
   if (!inode) return ForwardError(inode);
   FAIRFS_RETURN_IF_ERROR(CheckRegular(*inode, request.path.path));
-  const Result<HandleRecord> handle = LoadHandle(operation, inode->GetId(), request.handle);
-  if (!handle || !handle->is_writable)
-    FAIRFS_RETURN_IF_ERROR(CheckAccess(operation.credentials(), *inode, W_OK));
+  if (!has_writable_handle) FAIRFS_RETURN_IF_ERROR(CheckAccess(operation.credentials(), *inode, W_OK));
   if (request.size > GetMaxSize(*inode)) {
     return MakeError(ErrorCode::kFileTooLarge, "size {} exceeds {}", request.size, GetMaxSize(*inode));
   }
@@ -309,7 +351,7 @@ Result<FileView> Execute(Operation& operation, const MoveSegmentRequest& request
 
 Result<FileView> Execute(Operation& operation, const GetLastSegmentsRequest& request) {
   FAIRFS_RETURN_IF_ERROR(CheckSegmentCount(request.count));
-  const Result<Inode> inode = LoadReachableInode(operation, request.file);
+  const Result<Inode> inode = LoadOpenInode(operation, request.file, request.capability);
   if (!inode) return ForwardError(inode);
   FAIRFS_RETURN_IF_ERROR(CheckRegular(*inode, fmt::format("inode {}", request.file)));
   FAIRFS_RETURN_IF_ERROR(operation.WaitForTruncation(*inode));

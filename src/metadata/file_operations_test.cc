@@ -59,6 +59,83 @@ TEST_F(FileTest, SizeIsExactOnceEveryWriterHasClosed) {
   EXPECT_FALSE(client.Stat("a")->is_size_exact);
 }
 
+TEST_F(FileTest, ReportOfLostHandleIsRefused) {
+  const OpenReply open = client.OpenForWriting("a").value();
+  KeepAlive(other, 2 * kSessionTimeout);
+  EXPECT_ERROR(client.Close(open, {.data_end = 900}), ErrorCode::kStaleHandle);
+  EXPECT_OK(client.Close(open));
+}
+
+TEST_F(FileTest, OnlyAValidCapabilityReplacesThePermissions) {
+  TestClient user(cluster, /*uid=*/1000, /*has_cluster_key=*/false);
+  TestClient stranger(cluster, /*uid=*/1001, /*has_cluster_key=*/false);
+  ASSERT_OK(client.MakeDirectory("directory"));
+  ASSERT_OK(client.MakeFile("directory/a"));
+  const OpenReply open = user.Call(OpenRequest{.path = {.path = "directory/a"}}).value();
+  const Capability capability = open.file.capability;
+  const Capability size_capability = user.Call(GetLastSegmentsRequest{.file = capability.file})->capability;
+  ASSERT_OK(user.Close(open));
+  for (const char* path : {"directory/a", "directory"})
+    ASSERT_OK(client.Call(SetAttributesRequest{.path = {.path = path}, .mode = 0700}));
+  const auto reopen = [&](TestClient& caller, const Capability& proof, bool is_writable) {
+    return caller.Call(OpenRequest{.path = {capability.file},
+                                   .is_readable = proof.is_readable,
+                                   .is_writable = is_writable,
+                                   .reopen_capability = proof});
+  };
+  Capability forged = capability;
+  forged.is_writable = true;
+  EXPECT_ERROR(reopen(user, forged, /*is_writable=*/true), ErrorCode::kPermissionDenied);
+  EXPECT_ERROR(reopen(user, capability, /*is_writable=*/true), ErrorCode::kPermissionDenied);
+  EXPECT_ERROR(reopen(user, size_capability, /*is_writable=*/false), ErrorCode::kPermissionDenied);
+  EXPECT_ERROR(reopen(stranger, capability, /*is_writable=*/false), ErrorCode::kPermissionDenied);
+  EXPECT_ERROR(user.Call(GetLastSegmentsRequest{.file = capability.file}), ErrorCode::kPermissionDenied);
+  EXPECT_OK(user.Call(GetLastSegmentsRequest{.file = capability.file, .capability = capability}));
+  EXPECT_OK(reopen(user, capability, /*is_writable=*/false));
+}
+
+TEST_F(FileTest, OpenFileOutlivesTheChangeOfItsJobsOwner) {
+  TestClient user(cluster, /*uid=*/1000, /*has_cluster_key=*/false);
+  ASSERT_OK(client.Call(SetJobRequest{.name = "ocean"}));
+  user.context.job = "ocean";
+  const OpenReply open = user.OpenForWriting("a").value();
+  ASSERT_OK(client.Call(SetJobRequest{.name = "ocean", .owner_uid = 1001}));
+  EXPECT_ERROR(user.OpenForWriting("a"), ErrorCode::kNotPermitted);
+  EXPECT_EQ(user.Allocate(open, 1, 1).value_or(FileView()).capability.job, MakeJobId("user.1000"));
+  EXPECT_OK(user.Close(open, {.data_end = 1}));
+}
+
+TEST_F(FileTest, ChangeIsHiddenWhileAHolderMayServeTheOldName) {
+  ASSERT_OK(client.MakeFile("a"));
+  for (const bool is_leader_killed : {false, true}) {
+    TestClient holder(cluster);
+    const LeaseEpoch epoch = holder.Call(PollLeasesRequest{.incarnation = 1, .is_caching = true})->epoch;
+    const TimePoint expiry_time = cluster.executor.GetTime() + kFileLeaseDuration;
+    ASSERT_OK(holder.Call(LookUpRequest{.epoch = epoch, .base = kRootDirectory, .name = "a"}));
+    client.Send(client.Prepare(MakeNodeRequest{.path = {.path = is_leader_killed ? "b" : "c"}}),
+                [](const Result<FileAttributes>&) {});
+    cluster.executor.RunFor(50ms);
+    if (is_leader_killed) {
+      cluster.Kill(cluster.WaitForLeader());
+      ASSERT_OK(other.Stat("b"));
+    } else {
+      ASSERT_OK(other.Call(
+          PreviewScanRequest{.parameters = {.top = kRootDirectory, .ranges = {{kRootDirectory}}}}));
+    }
+    EXPECT_GE(cluster.executor.GetTime(), expiry_time) << "is_leader_killed " << is_leader_killed;
+    cluster.executor.RunFor(5s);
+  }
+}
+
+TEST_F(FileTest, MountListsAnOpenDirectoryWithoutReadPermission) {
+  const FileId directory{client.MakeDirectory("directory", 0711)->inode};
+  TestClient mount(cluster);
+  mount.context.credentials = {.uid = 1000, .gid = 1000};
+  TestClient user(cluster, /*uid=*/1000, /*has_cluster_key=*/false);
+  EXPECT_OK(mount.Call(LeasedListRequest{.directory = directory}));
+  EXPECT_ERROR(user.Call(LeasedListRequest{.directory = directory}), ErrorCode::kPermissionDenied);
+}
+
 TEST_F(FileTest, ExplicitModificationTimeOutlivesEarlierWrites) {
   const OpenReply open = client.OpenForWriting("a").value();
   const WallTime write_time = cluster.executor.GetWallTime();

@@ -22,6 +22,11 @@ void DropLink(Transaction& transaction, Inode& inode);
 Result<void> AllocateInode(Transaction& transaction, Inode& inode);
 void CreateRootIfMissing(Transaction& transaction);
 
+// Segment indexes have 32 bits.
+inline uint64_t GetMaxSize(const Inode& inode) {
+  return std::min(kMaxFileSize / inode.segment_size, uint64_t{UINT32_MAX} - 1) * inode.segment_size;
+}
+
 // Returns the value of kWriteBehindAttribute.
 std::optional<std::string> LoadWriteBehindSetting(Transaction& transaction, const Inode& inode);
 

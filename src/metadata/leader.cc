@@ -37,6 +37,24 @@ Result<void> RestrictCredentials(const Peer& peer, Credentials& credentials) {
   return {};
 }
 
+// Whether `message` belongs to the use of a file that is already open.
+bool IsForOpenFile(const Message& message) {
+  if (message.type == OpenRequest::kType) {
+    const Result<OpenRequest> open = DecodeMessage<OpenRequest>(message.body);
+    return open && open->reopen_capability;
+  }
+  if (message.type == TruncateRequest::kType) {
+    const Result<TruncateRequest> truncation = DecodeMessage<TruncateRequest>(message.body);
+    return truncation && truncation->handle != 0;
+  }
+  constexpr std::array kTypes{
+      CloseRequest::kType,         GetSegmentsRequest::kType,  GetLastSegmentsRequest::kType,
+      MoveSegmentRequest::kType,   SetLockRequest::kType,      TestLockRequest::kType,
+      ReserveAppendRequest::kType, AcquireLeaseRequest::kType, DrainWritesRequest::kType,
+      RecordAccessRequest::kType,  SetBufferingRequest::kType};
+  return std::ranges::find(kTypes, message.type) != kTypes.end();
+}
+
 // Converts a recorded outcome to a reply, unless its truncation is still in progress.
 Result<std::string> ReleaseReply(Operation& operation, ReplyRecord record) {
   if (record.error) return tl::unexpected(std::move(*record.error));
@@ -152,7 +170,12 @@ Result<void> Leader::Admit(ClientRequest& request) {
   const uint32_t uid = context.credentials.uid;
   const bool is_administrator =
       request.peer.is_server && (uid == request.peer.uid || !options_.are_peers_authenticated);
-  FAIRFS_RETURN_IF_ERROR(jobs_.ResolveJob(context.job, uid, is_administrator));
+  if (const Result<void> resolved = jobs_.ResolveJob(context.job, uid, is_administrator); !resolved) {
+    if (!IsForOpenFile(request.message)) return resolved;
+    // The job has got another owner since the open, so the user's own job is charged.
+    context.job.clear();
+    FAIRFS_RETURN_IF_ERROR(jobs_.ResolveJob(context.job, uid, is_administrator));
+  }
   jobs_.RecordRequest(context.job);
   job_activity_.RecordRequest(request.message.type, context);
   request.job = MakeJobId(context.job);
@@ -213,8 +236,11 @@ void Leader::ExecuteRequest(std::unique_ptr<ClientRequest> request) {
   Result<Message> reply =
       body ? Result<Message>(Message{request->message.type, std::move(*body)}) : ForwardError(body);
   DelayReply(barrier, request->done);
-  if (route.is_mutation || request->message.type == AcquireLeaseRequest::kType)
+  // This leader does not know which changes the holders of an earlier one have missed.
+  if (route.is_mutation || request->message.type == AcquireLeaseRequest::kType ||
+      FileLeaseTable::IsNamespaceRequest(request->message.type)) {
     DelayReply(leases_.holders().previous_term_barrier(), request->done);
+  }
   if (state_.IsConfirmed(transaction.required_batch())) return request->done(std::move(reply));
   state_.WaitUntilConfirmed(
       transaction.required_batch(),

@@ -33,12 +33,12 @@ const Leader::Route* Leader::FindRoute(MessageType type) {
                   ReadLinkRequest, SetAttributesRequest, ListRequest, GetExtendedAttributeRequest,
                   SetExtendedAttributeRequest, ListExtendedAttributesRequest, GetLayoutPolicyRequest,
                   SetLayoutPolicyRequest, OpenRequest, CloseRequest, TruncateRequest, GetSegmentsRequest,
-                  GetLastSegmentsRequest, MoveSegmentRequest, SetLockRequest, TestLockRequest,
-                  KeepAliveRequest, CloseSessionRequest, SetJobRequest, RemoveJobRequest, SetAccountRequest,
-                  ListJobsRequest, GetUsageRequest, GetClusterStatusRequest, SetDiskModeRequest,
-                  ChangeGroupRequest, AttachGroupsRequest, SetQuotaRequest, ListQuotasRequest,
-                  RemoveQuotaRequest, GetPathUsageRequest, RecordAccessRequest, FindDataRangesRequest,
-                  PreviewScanRequest, ApplyScanRequest, JobActivityRequest>();
+                  GetLastSegmentsRequest, MoveSegmentRequest, SetLockRequest, ReserveAppendRequest,
+                  TestLockRequest, KeepAliveRequest, CloseSessionRequest, SetJobRequest, RemoveJobRequest,
+                  SetAccountRequest, ListJobsRequest, GetUsageRequest, GetClusterStatusRequest,
+                  SetDiskModeRequest, ChangeGroupRequest, AttachGroupsRequest, SetQuotaRequest,
+                  ListQuotasRequest, RemoveQuotaRequest, GetPathUsageRequest, RecordAccessRequest,
+                  FindDataRangesRequest, PreviewScanRequest, ApplyScanRequest, JobActivityRequest>();
   const auto route = routes.find(type);
   return route == routes.end() ? nullptr : &route->second;
 }

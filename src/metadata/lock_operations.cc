@@ -71,6 +71,21 @@ LockList ApplyLock(const LockList& locks, const HeldLock& requested) {
   return result;
 }
 
+bool HoldsAppendLock(const LockList& locks, ClientId client) {
+  return std::ranges::any_of(locks, [&](const HeldLock& held) {
+    return held.client == client && held.lock.kind == LockKind::kAppend &&
+           held.lock.mode == LockMode::kExclusive;
+  });
+}
+
+// Erases the client's reservation, and returns its end or zero.
+uint64_t RemoveAppendReservation(Transaction& transaction, ClientId client, FileId file) {
+  const auto record = transaction.Get<AppendRecord>(MakeKey(Table::kAppend, file));
+  if (!record || record->client != client) return 0;
+  transaction.Erase(MakeKey(Table::kAppend, file));
+  return record->end;
+}
+
 }  // namespace
 
 Result<EmptyReply> Execute(Operation& operation, const SetLockRequest& request) {
@@ -93,9 +108,36 @@ Result<EmptyReply> Execute(Operation& operation, const SetLockRequest& request) 
   if (locks.size() > kMaxLocksPerFile) {
     return MakeError(ErrorCode::kLimitExceeded, "file {} has {} locks", request.file, kMaxLocksPerFile);
   }
+  if (request.lock.kind == LockKind::kAppend && HoldsAppendLock(old_locks, requested.client))
+    RemoveAppendReservation(operation.transaction, requested.client, request.file);
   if (!locks.empty() || !old_locks.empty())
     StoreLocks(operation.transaction, requested.client, request.file, locks);
   return EmptyReply();
+}
+
+Result<AppendReservation> Execute(Operation& operation, const ReserveAppendRequest& request) {
+  Transaction& transaction = operation.transaction;
+  const ClientId client = operation.context.id.client;
+  if (!HoldsAppendLock(LoadLocks(transaction, request.file), client)) return AppendReservation();
+  const Result<Inode> inode = LoadInode(transaction, request.file);
+  if (!inode) return ForwardError(inode);
+  FAIRFS_RETURN_IF_ERROR(operation.WaitForTruncation(*inode));
+  std::string key = MakeKey(Table::kAppend, request.file);
+  if (request.end == 0) {
+    const auto record = transaction.Get<AppendRecord>(key);
+    return record ? AppendReservation{true, inode->generation, record->end} : AppendReservation();
+  }
+  if (request.end > GetMaxSize(*inode))
+    return MakeError(ErrorCode::kFileTooLarge, "end {} exceeds {}", request.end, GetMaxSize(*inode));
+  if (request.generation != inode->generation) return AppendReservation();
+  transaction.Put(std::move(key), AppendRecord{client, request.end});
+  return AppendReservation{true, inode->generation, request.end};
+}
+
+void ClipAppendReservation(Transaction& transaction, FileId file, uint64_t size) {
+  std::string key = MakeKey(Table::kAppend, file);
+  const auto record = transaction.Get<AppendRecord>(key);
+  if (record && size < record->end) transaction.Put(std::move(key), AppendRecord{record->client, size});
 }
 
 Result<TestLockReply> Execute(Operation& operation, const TestLockRequest& request) {
@@ -106,6 +148,16 @@ Result<TestLockReply> Execute(Operation& operation, const TestLockRequest& reque
 
 void ReleaseLocks(Transaction& transaction, ClientId client, FileId file) {
   LockList locks = LoadLocks(transaction, file);
+  // The client may still complete its append, or have written a part of it.
+  const uint64_t end =
+      HoldsAppendLock(locks, client) ? RemoveAppendReservation(transaction, client, file) : 0;
+  if (end != 0) {
+    if (Result<Inode> inode = LoadInode(transaction, file); inode && inode->attributes.size < end) {
+      inode->attributes.size = end;
+      SetChargedBytes(transaction, *inode, std::max(inode->charged_bytes, end));
+      StoreInode(transaction, *inode);
+    }
+  }
   std::erase_if(locks, [&](const HeldLock& held) { return held.client == client; });
   StoreLocks(transaction, client, file, locks);
 }

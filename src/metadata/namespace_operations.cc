@@ -231,13 +231,18 @@ Result<ReadLinkReply> Execute(Operation& operation, const ReadLinkRequest& reque
 }
 
 Result<ListReply> Execute(Operation& operation, const ListRequest& request) {
+  return ListDirectory(operation, request, /*needs_read_permission=*/true);
+}
+
+Result<ListReply> ListDirectory(Operation& operation, const ListRequest& request,
+                                bool needs_read_permission) {
   if (request.max_entry_count == 0) return MakeError(ErrorCode::kInvalidArgument, "max_entry_count is 0");
   const Result<Inode> directory = ResolveInode(operation, request.path, /*follow_symlink=*/true);
   if (!directory) return ForwardError(directory);
   if (!directory->IsDirectory()) {
     return MakeError(ErrorCode::kNotDirectory, "'{}' is not a directory", request.path.path);
   }
-  FAIRFS_RETURN_IF_ERROR(CheckAccess(operation.credentials(), *directory, R_OK));
+  if (needs_read_permission) FAIRFS_RETURN_IF_ERROR(CheckAccess(operation.credentials(), *directory, R_OK));
   const bool may_search = CheckAccess(operation.credentials(), *directory, X_OK).has_value();
 
   Transaction& transaction = operation.transaction;

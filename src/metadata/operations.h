@@ -12,6 +12,7 @@ Result<EmptyReply> Execute(Operation& operation, const RenameRequest& request);
 Result<FileAttributes> Execute(Operation& operation, const LinkRequest& request);
 Result<ReadLinkReply> Execute(Operation& operation, const ReadLinkRequest& request);
 Result<ListReply> Execute(Operation& operation, const ListRequest& request);
+Result<ListReply> ListDirectory(Operation& operation, const ListRequest& request, bool needs_read_permission);
 
 // attribute_operations.cc
 Result<FileAttributes> Execute(Operation& operation, const StatRequest& request);
@@ -42,10 +43,15 @@ Result<FileView> Execute(Operation& operation, const MoveSegmentRequest& request
 Result<FileView> Execute(Operation& operation, const GetLastSegmentsRequest& request);
 // Returns kStaleHandle unless the caller's session has this handle for `file`.
 Result<HandleRecord> LoadHandle(Operation& operation, FileId file, HandleId handle);
+// As LoadReachableInode, but the capability of an open handle also makes `file` reachable.
+Result<Inode> LoadOpenInode(Operation& operation, FileId file, const std::optional<Capability>& capability);
 
 // lock_operations.cc
 Result<EmptyReply> Execute(Operation& operation, const SetLockRequest& request);
+Result<AppendReservation> Execute(Operation& operation, const ReserveAppendRequest& request);
 Result<TestLockReply> Execute(Operation& operation, const TestLockRequest& request);
+// Lowers the end of the file's AppendRecord, if any, to `size`.
+void ClipAppendReservation(Transaction& transaction, FileId file, uint64_t size);
 void ReleaseLocks(Transaction& transaction, ClientId client, FileId file);
 
 // admin_operations.cc

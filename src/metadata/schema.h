@@ -14,6 +14,7 @@ enum class Table : char {
   kJob = 'J',                // name: JobRecord
   kLeaseHolder = 'L',        // client: LeaseHolderRecord
   kJobTableHeader = 'V',     // JobTableHeader
+  kAppend = 'a',             // file: AppendRecord
   kCounters = 'c',           // Counters
   kDeletion = 'd',           // file: DeletionRecord
   kEntry = 'e',              // directory, cookie, name: FileId
@@ -151,6 +152,14 @@ struct HandleRecord {
   bool is_readable = false;
   bool is_writable = false;
   bool is_buffering = false;  // It counts in Inode::buffer_grant.
+};
+
+// See ReserveAppendRequest. Exists only while `client` has the file's kAppend lock.
+struct AppendRecord {
+  static constexpr size_t kRequiredFieldCount = 2;
+
+  ClientId client;
+  uint64_t end = 0;
 };
 
 struct HeldLock {

@@ -15,11 +15,6 @@ constexpr Duration kClosedSessionRetention = 2min;
 // second.
 constexpr Duration kIntervalPerSession = 1ms;
 
-// Exceeds the lifetime of a lease holder that has been given `interval` twice.
-constexpr Duration ComputeSessionTimeout(Duration interval) {
-  return kSessionTimeout + (interval - kKeepAliveInterval) * 5 / 2;
-}
-
 bool IsReleasing(SessionState state) {
   return state == SessionState::kExpiring || state == SessionState::kClosing;
 }
@@ -60,6 +55,9 @@ Result<void> SessionTable::Renew(ClientId client, const Peer& peer) {
   if (!peer.is_server && peer.uid != session->second.record.peer_uid) {
     return MakeError(ErrorCode::kNotPermitted, "client id {} does not belong to uid {}", client, peer.uid);
   }
+  // An answer would make the client rely on handles and locks that are about to be released.
+  if (session->second.record.state == SessionState::kExpiring)
+    return MakeError(ErrorCode::kUnavailable, "the session of client {} is expiring", client);
   session->second.request_time = state_.executor().GetTime();
   return {};
 }
@@ -213,8 +211,11 @@ void SessionTable::ReleasePage(ClientId client) {
   const auto locked_files =
       transaction.Scan<FileId>(MakePrefixRange(MakeKey(Table::kLockHolder, client)), kReleasePageSize);
   for (const Row<FileId>& row : locked_files) ReleaseLocks(transaction, client, row.record);
-  const auto handles =
-      transaction.Scan<HandleRecord>(MakePrefixRange(MakeKey(Table::kHandle, client)), kReleasePageSize);
+  // The locks go first, because an AppendRecord is valid only while its file is open.
+  const auto handles = locked_files.size() == kReleasePageSize
+                           ? std::vector<Row<HandleRecord>>()
+                           : transaction.Scan<HandleRecord>(MakePrefixRange(MakeKey(Table::kHandle, client)),
+                                                            kReleasePageSize);
   for (const auto& [key, handle] : handles) {
     Result<Inode> inode = LoadInode(transaction, handle.file);
     if (!inode) return state_.ReportDamage(inode.error());

@@ -3,6 +3,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <cstring>
+
+#include "common/checksum.h"
 #include "common/test_support.h"
 #include "fakes/memory_log.h"
 #include "fakes/memory_store.h"
@@ -46,6 +49,12 @@ class PausableExecutor final : public Executor {
   std::vector<Task> held_tasks_;
 };
 
+inline void SignForTest(Capability& capability) {
+  capability.signature = {};
+  const uint32_t checksum = ComputeChecksum(Encode(capability));
+  std::memcpy(capability.signature.data(), &checksum, sizeof(checksum));
+}
+
 class TestCluster {
  public:
   static constexpr uint32_t kDiskCount = 4;
@@ -60,6 +69,7 @@ class TestCluster {
                   {.addresses = cluster.addresses,
                    .index = index,
                    .cache_bytes = 8 * kKiB,
+                   .sign_capability = SignForTest,
                    .are_peers_authenticated = true,
                    .on_failure = [this](const Error& error) { failure = error; }}) {}
 

@@ -20,6 +20,11 @@ inline constexpr Duration kMaxKeepAliveInterval = 55s;
 // A session expires after this long without any request. Time without a leader does not count.
 inline constexpr Duration kSessionTimeout = 20s;
 
+// Exceeds the lifetime of a lease holder that has been given the renewal `interval` twice.
+constexpr Duration ComputeSessionTimeout(Duration interval) {
+  return kSessionTimeout + (interval - kKeepAliveInterval) * 5 / 2;
+}
+
 // A consistent view of a regular file. A layout may name a group that is newer than the client's cluster
 // map; the client then fetches the map.
 struct FileView {
@@ -67,6 +72,8 @@ struct OpenRequest {
   // A mount asks for a buffer grant with these. The second lets kWriteBehindAttribute override the first.
   bool buffers_by_default = false;
   bool obeys_write_behind_attribute = false;
+  // That of a handle of `path.base` that the session has lost. While valid, it replaces the permission check.
+  std::optional<Capability> reopen_capability;
 };
 
 struct SetBufferingReply {
@@ -128,7 +135,7 @@ struct WriteReport {
   bool has_unknown_outcome = false;  // A write may still take effect, so the size stays inexact.
 };
 
-// Succeeds also if the handle or the file no longer exists.
+// Returns kStaleHandle if the session has lost the handle, unless `report` is empty.
 struct CloseRequest {
   FAIRFS_METADATA_REQUEST(551, EmptyReply, true);
 
@@ -150,7 +157,7 @@ struct TruncateRequest {
 
   RequestContext context;
   PathReference path;
-  HandleId handle = 0;  // A writable handle replaces the permission check.
+  HandleId handle = 0;  // A writable handle replaces the permission check. A lost one gives kStaleHandle.
   uint64_t size = 0;
   bool grow_only = false;  // As for fallocate: never shrinks the file and keeps the generation.
 };
@@ -193,7 +200,8 @@ struct GetLastSegmentsRequest {
   RequestContext context;
   FileId file;
   uint32_t end_index = UINT32_MAX;
-  uint32_t count = 4;  // At most kMaxSegmentsPerRequest.
+  uint32_t count = 4;                    // At most kMaxSegmentsPerRequest.
+  std::optional<Capability> capability;  // Of an open handle. Replaces the search permission.
 };
 
 // Acquires, converts or releases a lock, as F_SETLK does. Returns kWouldBlock on a conflict; a client that
@@ -205,6 +213,23 @@ struct SetLockRequest {
   FileId file;
   HandleId handle = 0;  // Not needed to unlock.
   FileLock lock;
+};
+
+struct AppendReservation {
+  bool is_held = false;     // The client has the file's kAppend lock, and its request was applied.
+  uint64_t generation = 0;  // Of the file.
+  uint64_t end = 0;         // As requested, or the lowest size of the truncations since then.
+};
+
+// Records the end of an append that takes several writes, until the kAppend lock is released. If the session
+// ends first, the file grows to that end, so that no other append starts inside the range.
+struct ReserveAppendRequest {
+  FAIRFS_METADATA_REQUEST(559, AppendReservation, true);
+
+  RequestContext context;
+  FileId file;
+  uint64_t generation = 0;  // In which the append got its offset. Nothing is reserved in another one.
+  uint64_t end = 0;         // Zero only returns the present reservation.
 };
 
 struct TestLockReply {

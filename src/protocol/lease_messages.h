@@ -4,6 +4,7 @@
 // carry its notices and renew all of its leases at once.
 #pragma once
 
+#include "protocol/capability.h"
 #include "protocol/namespace_messages.h"
 
 namespace fairfs {
@@ -134,6 +135,7 @@ struct DrainWritesRequest {
   RequestContext context;
   FileId file;
   uint64_t ticket = 0;
+  std::optional<Capability> capability;  // Of an open handle. Replaces the search permission.
 };
 
 struct InodeLease {

@@ -1,0 +1,162 @@
+#include "client/test_fixture.h"
+#include "common/checksum.h"
+
+namespace fairfs {
+namespace {
+
+constexpr FileLock kExclusiveLock{.mode = LockMode::kExclusive};
+
+class SessionExpiryTest : public ClientTest {
+ protected:
+  // Afterwards the first client reaches all servers, but no keep-alive has told it of the expiry.
+  void ExpireFirstSession() {
+    isolated_hosts = {"first"};
+    executor.RunFor(2 * kSessionTimeout);
+    isolated_hosts = {};
+    drop_message = [](const Envelope& envelope) {
+      return envelope.source == "first" && envelope.type == KeepAliveRequest::kType;
+    };
+  }
+
+  std::shared_ptr<FileHandle> OpenAs(TestClient& client, uint32_t uid, OpenRequest request) {
+    request.context.credentials = {.uid = uid, .gid = uid};
+    request.path.path = "file";
+    return Wait<std::shared_ptr<FileHandle>>(
+               [&](auto done) { client.core.Open(request, 0, {}, std::move(done)); })
+        .value();
+  }
+
+  Result<void> SetLock(FileHandle& file, const FileLock& lock) {
+    return Wait<void>([&](auto done) { file.SetLock(lock, /*wait=*/false, {}, std::move(done)); });
+  }
+
+  // Makes the storage servers answer the first client as if they had never had the file.
+  void ForgetDeletedFile() {
+    first.transport.interceptor = [this](const Address&, const Message& request, Callback<Message>& done) {
+      Message reply{request.type};
+      if (request.type == ReadRequest::kType) {
+        const std::string zeros(Decode<ReadRequest>(request.body)->length, 0);
+        reply.body = Encode(ReadReply{{.is_admitted = true}, 0, ComputeChecksum(zeros)});
+        reply.payload = Buffer::CopyFrom(zeros);
+      } else if (request.type == WriteRequest::kType) {
+        reply.body = Encode(WriteReply{{.is_admitted = true}, /*data_end=*/1});
+      } else {
+        return false;
+      }
+      executor.Post([reply, done = std::move(done)]() mutable { done(reply); });
+      return true;
+    };
+  }
+};
+
+TEST_F(SessionExpiryTest, WriteOfLostHandleAfterTruncationIsInTheSize) {
+  const auto older = Open(first);
+  const auto newer = Open(first);
+  ExpireFirstSession();
+  ASSERT_OK(Truncate(*newer, 0));
+  ASSERT_OK(Write(*newer, 0, "head"));
+  ASSERT_OK(Write(*older, 4, "body"));
+  ASSERT_OK(Close(*newer));
+  EXPECT_EQ(GetSize(second), 8);
+  ASSERT_OK(Close(*older));
+  EXPECT_EQ(GetSize(second), 8);
+}
+
+TEST_F(SessionExpiryTest, CloseOfLostHandleRecordsModificationTime) {
+  const auto file = Open(first);
+  executor.RunFor(1s);
+  const WallTime write_time = executor.GetWallTime();
+  ASSERT_OK(Write(*file, 0, "data"));
+  isolated_hosts = {"first"};
+  std::optional<Result<void>> closed;
+  file->Close({}, [&](Result<void> result) { closed = std::move(result); });
+  ExpireFirstSession();
+  ASSERT_TRUE(executor.RunUntil([&] { return closed.has_value(); }));
+  EXPECT_OK(*closed);
+  EXPECT_GE(Call(second, StatRequest{.path = {.path = "file"}}).value().modification_time, write_time);
+}
+
+TEST_F(SessionExpiryTest, HandleKeepsItsRightsAfterTheModeHasChanged) {
+  const auto file = OpenAs(first, 1000, {.is_writable = true, .create = true, .mode = 0444});
+  ExpireFirstSession();
+  EXPECT_OK(Truncate(*file, 0));
+  EXPECT_OK(Write(*file, 5 * kMiB, "x"));
+  EXPECT_OK(Close(*file));
+  EXPECT_EQ(GetSize(second), 5 * kMiB + 1);
+}
+
+TEST_F(SessionExpiryTest, DeletedFileFailsWithoutItsTombstone) {
+  const auto writer = Open(first);
+  ASSERT_OK(Write(*writer, 0, "data"));
+  ASSERT_OK(Sync(*writer));
+  const auto reader = OpenAs(first, 0, {});
+  ASSERT_OK(Call(second, RemoveRequest{.path = {.path = "file"}}));
+  ExpireFirstSession();
+  ForgetDeletedFile();
+  EXPECT_ERROR(TryRead(*reader, 0, 4), ErrorCode::kStaleHandle);
+  EXPECT_ERROR(Write(*writer, 0, "x"), ErrorCode::kStaleHandle);
+}
+
+TEST_F(SessionExpiryTest, HolesAndLockedWritesNeedNoLeader) {
+  const auto file = Open(first);
+  ASSERT_OK(Write(*file, 2, "x"));
+  ASSERT_OK(SetLock(*file, kExclusiveLock));
+  const std::string expected("\0\0x", 3);
+  ASSERT_EQ(Read(*file, 0, 3), expected);
+  isolated_hosts = {"metadata"};
+  executor.RunFor(3 * kSessionTimeout);
+  EXPECT_OK(Write(*file, 2, "x", {.timeout = 1s}));
+  EXPECT_EQ(TryRead(*file, 0, 3, {.timeout = 1s}).value_or(""), expected);
+}
+
+TEST_F(SessionExpiryTest, HandleThatLostItsLockFailsUntilItLocksAgain) {
+  const auto file = Open(first);
+  const auto unlocked = Open(first);
+  const auto other = Open(second);
+  ASSERT_OK(SetLock(*file, kExclusiveLock));
+  ASSERT_OK(Write(*file, 0, "old"));
+  ExpireFirstSession();
+  ASSERT_OK(SetLock(*other, kExclusiveLock));
+  ASSERT_OK(Write(*other, 0, "new"));
+  EXPECT_ERROR(Write(*file, 0, "bad"), ErrorCode::kIoError);
+  EXPECT_ERROR(TryRead(*file, 0, 3), ErrorCode::kIoError);
+  EXPECT_ERROR(Truncate(*file, 0), ErrorCode::kIoError);
+  EXPECT_EQ(Read(*unlocked, 0, 3), "new");
+  EXPECT_ERROR(SetLock(*file, kExclusiveLock), ErrorCode::kWouldBlock);
+  EXPECT_ERROR(Write(*file, 0, "bad"), ErrorCode::kIoError);
+  ASSERT_OK(SetLock(*other, {}));
+  ASSERT_OK(SetLock(*file, kExclusiveLock));
+  EXPECT_OK(Write(*file, 0, "N"));
+  EXPECT_EQ(Read(*file, 0, 3), "New");
+}
+
+TEST_F(SessionExpiryTest, WriteIsNotRetriedAfterItsLockIsLost) {
+  const auto file = Open(first);
+  const auto other = Open(second);
+  ASSERT_OK(SetLock(*file, kExclusiveLock));
+  isolated_hosts = {"first"};
+  std::optional<Result<void>> written;
+  file->Write(0, std::string_view("bad"), {}, [&](Result<void> result) { written = std::move(result); });
+  executor.RunFor(2 * kSessionTimeout);
+  ASSERT_OK(SetLock(*other, kExclusiveLock));
+  ASSERT_OK(Write(*other, 0, "new"));
+  isolated_hosts = {};
+  ASSERT_TRUE(executor.RunUntil([&] { return written.has_value(); }));
+  EXPECT_FALSE(*written);
+  EXPECT_EQ(Read(*other, 0, 3), "new");
+}
+
+TEST_F(SessionExpiryTest, OnlyLocksThatAreStillHeldAreLost) {
+  const auto released = Open(first);
+  const auto partly_released = Open(first);
+  ASSERT_OK(SetLock(*released, {.mode = LockMode::kExclusive, .begin = 0, .end = 10, .owner = 1}));
+  ASSERT_OK(SetLock(*partly_released, {.owner = 1}));
+  ASSERT_OK(SetLock(*partly_released, {.mode = LockMode::kShared, .begin = 0, .end = 10, .owner = 2}));
+  ASSERT_OK(SetLock(*partly_released, {.begin = 0, .end = 9, .owner = 2}));
+  ExpireFirstSession();
+  EXPECT_ERROR(TryRead(*partly_released, 0, 1), ErrorCode::kIoError);
+  EXPECT_OK(Write(*released, 0, "x"));
+}
+
+}  // namespace
+}  // namespace fairfs
