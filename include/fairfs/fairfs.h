@@ -102,6 +102,9 @@ int fairfs_list_directory(fairfs_client* client, const char* path, fairfs_entry_
 int fairfs_make_directory(fairfs_client* client, const char* path, uint32_t mode,
                           const fairfs_call_options* call);
 int fairfs_remove_directory(fairfs_client* client, const char* path, const fairfs_call_options* call);
+/* Removes an entry of any type, with its contents. Follows no symlink, and keeps what is moved out of `path`
+ * meanwhile. The timeout applies to each entry. */
+int fairfs_remove_tree(fairfs_client* client, const char* path, const fairfs_call_options* call);
 int fairfs_unlink(fairfs_client* client, const char* path, const fairfs_call_options* call);
 int fairfs_rename(fairfs_client* client, const char* source, const char* destination, int may_replace,
                   const fairfs_call_options* call);

@@ -1,19 +1,23 @@
 """The declarations of fairfs.h, and calls that raise OSError and that signals can interrupt."""
 import ctypes
 import functools
+import operator
 import os
 import queue
 import sys
 import threading
-from collections.abc import Callable
-from concurrent.futures import Future, wait
+from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
 from ctypes import POINTER, c_char_p, c_int, c_int64, c_size_t, c_uint32, c_uint64, c_void_p
-from typing import Any
+from typing import Any, TypeVar
 
 from fairfs.records import Attributes, Layout
 
 Path = str | os.PathLike[str]
+Item = TypeVar("Item")
 NO_TIMEOUT = 2**63 - 1
+_LIBC = ctypes.CDLL(None)
+_Mutex = c_uint64 * 8  # Holds a pthread_mutex_t, for which zeros are PTHREAD_MUTEX_INITIALIZER.
 
 
 class ClientOptions(ctypes.Structure):
@@ -79,6 +83,7 @@ _OPERATIONS: dict[str, list[Any]] = {
     "list_directory": [c_char_p, EntryVisitor, c_void_p],
     "make_directory": [c_char_p, c_uint32],
     "remove_directory": [c_char_p],
+    "remove_tree": [c_char_p],
     "unlink": [c_char_p],
     "rename": [c_char_p, c_char_p, c_int],
     "link": [c_char_p, c_char_p],
@@ -121,6 +126,7 @@ def encode_text(text: Path) -> bytes:
 
 def check_unsigned(name: str, value: int, bit_count: int = 63) -> int:
     """Return `value`, which ctypes would silently wrap if it were out of range."""
+    value = operator.index(value)
     if not 0 <= value < 1 << bit_count:
         raise ValueError(f"{name} {value} is not in [0, 2**{bit_count})")
     return value
@@ -141,44 +147,92 @@ def check_error(error: int, path: Path | None) -> None:
         raise OSError(library.fairfs_convert_to_errno(error), message, path and os.fspath(path))
 
 
+class _ThreadState(threading.local):
+    options: CallOptions | None = None  # For the calls that this thread makes on behalf of the main thread.
+
+
+_thread_state = _ThreadState()
+
+
 @functools.cache
-def _start_worker(process_id: int) -> queue.SimpleQueue[tuple[Callable[[], None], Future[None]]]:
+def _start_worker(process_id: int) -> queue.SimpleQueue[Callable[[], None]]:
     """Return the queue of this process's worker. Unlike a thread pool, it still runs in exit handlers."""
-    calls: queue.SimpleQueue[tuple[Callable[[], None], Future[None]]] = queue.SimpleQueue()
+    tasks: queue.SimpleQueue[Callable[[], None]] = queue.SimpleQueue()
 
-    def run_call(function: Callable[[], None], future: Future[None]) -> None:
-        if future.set_running_or_notify_cancel():
-            try:
-                function()
-                future.set_result(None)
-            except Exception as error:
-                future.set_exception(error)
-
-    def serve_calls() -> None:
+    def run_tasks() -> None:
         while True:
-            run_call(*calls.get())
+            tasks.get()()
 
-    threading.Thread(target=serve_calls, name="fairfs-calls", daemon=True).start()
-    return calls
+    threading.Thread(target=run_tasks, name="fairfs-calls", daemon=True).start()
+    return tasks
+
+
+def run_interruptibly(function: Callable[[], Item]) -> Item:
+    """Run `function` where no signal handler can interrupt it, and cancel its calls if a handler raises.
+
+    Handlers run only on the main thread, and not during a foreign call, so that thread waits for a worker.
+    """
+    if threading.current_thread() is not threading.main_thread() or sys.is_finalizing():
+        return function()
+    library = load_library()
+    options = CallOptions(0, library.fairfs_create_cancellation())
+    outcomes: queue.SimpleQueue[tuple[Any, BaseException | None]] = queue.SimpleQueue()
+    pending_functions = [function]
+    mutex = _Mutex()
+
+    def run_function() -> None:
+        _LIBC.pthread_mutex_lock(mutex)
+        _thread_state.options = options
+        try:
+            outcomes.put((pending_functions.pop()(), None))
+        except BaseException as exception:
+            outcomes.put((None, exception))
+        _thread_state.options = None
+        _LIBC.pthread_mutex_unlock(mutex)
+
+    # The function uses the caller's buffers until it returns. These steps contain no bytecode, so a further
+    # signal cannot end the wait for it.
+    cancel = functools.partial(library.fairfs_cancel, options.cancellation)
+    cleanup_steps: list[Callable[[], Any]] = [
+        pending_functions.clear,
+        cancel,
+        functools.partial(_LIBC.pthread_mutex_lock, mutex),
+        functools.partial(_LIBC.pthread_mutex_unlock, mutex),
+        functools.partial(library.fairfs_destroy_cancellation, options.cancellation),
+    ]
+    cleanup = map(operator.call, cleanup_steps)
+    try:
+        _start_worker(os.getpid()).put(run_function)
+        result, error = outcomes.get()
+        cleanup_steps.remove(cancel)
+    finally:
+        list(cleanup)
+    if error is None:
+        return result
+    try:
+        raise error
+    finally:
+        del error  # A reference cycle through this frame would keep the caller's files open.
+
+
+def map_concurrently(function: Callable[[Item], Any], items: Iterable[Item], thread_count: int) -> list[Any]:
+    """Return the result of `function` for each item. A signal cancels all of its calls."""
+    items = list(items)
+    if len(items) <= 1:
+        return list(map(function, items))
+
+    def map_items() -> list[Any]:
+        initialize = functools.partial(setattr, _thread_state, "options", _thread_state.options)
+        with ThreadPoolExecutor(thread_count, initializer=initialize) as pool:
+            return list(pool.map(function, items))
+
+    return run_interruptibly(map_items)
 
 
 def call(operation: str, path: Path | None, *arguments: object) -> None:
     """Call fairfs_<operation>. `path` is for the exception."""
-    library = load_library()
-    function = getattr(library, f"fairfs_{operation}")
-    if threading.current_thread() is not threading.main_thread() or sys.is_finalizing():
-        return check_error(function(*arguments, None), path)
-    # Signal handlers run only on the main thread, and not during a foreign call.
-    options = CallOptions(0, library.fairfs_create_cancellation())
-    future: Future[None] = Future()
-    try:
-        _start_worker(os.getpid()).put((lambda: check_error(function(*arguments, options), path), future))
-        future.result()
-    finally:
-        if not future.done() and not future.cancel():
-            library.fairfs_cancel(options.cancellation)
-            wait([future])  # The call uses the caller's buffers until it completes.
-        library.fairfs_destroy_cancellation(options.cancellation)
+    function = getattr(load_library(), f"fairfs_{operation}")
+    run_interruptibly(lambda: check_error(function(*arguments, _thread_state.options), path))
 
 
 class _BufferView(ctypes.Structure):

@@ -127,6 +127,10 @@ class Client:
     def remove_directory(self, path: Path) -> None:
         self._call("remove_directory", path)
 
+    def remove_tree(self, path: Path) -> None:
+        """Remove an entry of any type with its contents, following no symlink."""
+        self._call("remove_tree", path)
+
     def unlink(self, path: Path) -> None:
         self._call("unlink", path)
 

@@ -2,6 +2,7 @@
 import ctypes
 import errno
 import io
+import operator
 import os
 import threading
 from typing import TYPE_CHECKING, Any
@@ -23,7 +24,10 @@ _FLAGS_BY_MODE = {
 
 
 class _Handle:
-    """A fairfs_file of one process. Closing it waits for the calls of other threads."""
+    """A fairfs_file of one process. Closing it waits for the calls of other threads.
+
+    Calls are counted where no signal handler runs, so a handler may close the file.
+    """
 
     def __init__(self, pointer: ctypes.c_void_p, path: str) -> None:
         self._pointer: ctypes.c_void_p | None = pointer
@@ -32,6 +36,12 @@ class _Handle:
         self._condition = threading.Condition()
 
     def call(self, operation: str, *arguments: object) -> None:
+        _library.run_interruptibly(lambda: self._count_call(operation, *arguments))
+
+    def close(self) -> None:
+        _library.run_interruptibly(self._close_after_calls)
+
+    def _count_call(self, operation: str, *arguments: object) -> None:
         with self._condition:
             pointer = self._pointer
             if pointer is None:
@@ -44,7 +54,7 @@ class _Handle:
                 self._call_count -= 1
                 self._condition.notify_all()
 
-    def close(self) -> None:
+    def _close_after_calls(self) -> None:
         with self._condition:
             pointer, self._pointer = self._pointer, None
             self._condition.wait_for(lambda: self._call_count == 0)
@@ -190,6 +200,7 @@ class File(io.RawIOBase):
 
     def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
         self._check_open()
+        offset = operator.index(offset)
         if whence == os.SEEK_CUR:
             offset += self._position
         elif whence == os.SEEK_END:

@@ -1,17 +1,19 @@
 """The fsspec file system for fairfs:// URLs. The method names and signatures are fsspec's."""
+import contextlib
 import datetime
 import errno
-import io
 import os
 import posixpath
 import shutil
 import stat
-from collections.abc import Callable, Iterable
-from concurrent.futures import ThreadPoolExecutor
-from typing import Any, BinaryIO, TypeVar
+from collections.abc import Iterator
+from pathlib import PurePosixPath
+from typing import Any
 
 from fsspec import AbstractFileSystem
 
+from fairfs._buffered import BufferedFile, Reader
+from fairfs._library import map_concurrently
 from fairfs.client import Client
 from fairfs.file import File
 from fairfs.records import Attributes
@@ -20,15 +22,20 @@ _MISSING_ERRORS = (FileNotFoundError, NotADirectoryError)
 _TYPE_NAMES = {stat.S_IFREG: "file", stat.S_IFDIR: "directory", stat.S_IFLNK: "link"}
 _MAX_CONCURRENT_FILE_COUNT = 32
 _BUFFER_SIZE = 1 << 20
-Item = TypeVar("Item")
 
 
-def _map_concurrently(function: Callable[[Item], Any], items: Iterable[Item]) -> list[Any]:
-    items = list(items)
-    if len(items) <= 1:
-        return list(map(function, items))
-    with ThreadPoolExecutor(_MAX_CONCURRENT_FILE_COUNT) as pool:
-        return list(pool.map(function, items))
+class ReadError(RuntimeError):
+    """A failure of `ls` or `cat`, caused by an OSError. fsspec and Zarr would take that for missing data."""
+
+
+@contextlib.contextmanager
+def _convert_to_read_error(*unconverted_types: type[OSError]) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        if isinstance(error, (*_MISSING_ERRORS, *unconverted_types)):
+            raise
+        raise ReadError(str(error)) from error
 
 
 def _describe_entry(path: str, attributes: Attributes) -> dict[str, Any]:
@@ -42,22 +49,6 @@ def _describe_entry(path: str, attributes: Attributes) -> dict[str, Any]:
         "ino": attributes.inode,
         "mtime": attributes.modification_time_ns / 1e9,
     }
-
-
-class _Reader(io.BufferedReader):
-    """Picklable, as dask requires of the files under a lazily loaded data set."""
-
-    def __init__(self, file: File, buffer_size: int, position: int = 0) -> None:
-        file.seek(position)
-        super().__init__(file, buffer_size)
-        self._file, self._buffer_size = file, buffer_size
-
-    def __reduce__(self) -> tuple[Any, ...]:
-        return _Reader, (self._file, self._buffer_size, self.tell())
-
-    @property
-    def size(self) -> int:
-        return self._file.size
 
 
 class FairfsFileSystem(AbstractFileSystem):
@@ -91,19 +82,23 @@ class FairfsFileSystem(AbstractFileSystem):
 
     def ls(self, path: str, detail: bool = False, **options: Any) -> list[Any]:
         path = self._strip_protocol(path)
-        try:
-            entries = {
-                posixpath.join(path, name): attributes
-                for name, attributes in self.client.list_directory(path).items()
-            }
-        except NotADirectoryError:
-            entries = {path: self.client.stat(path)}
-        if not detail:
-            return list(entries)
-        return [
-            _describe_entry(name, attributes) if attributes.is_size_exact else self.info(name)
-            for name, attributes in entries.items()
-        ]
+        with _convert_to_read_error(PermissionError):
+            try:
+                entries = {
+                    posixpath.join(path, name): attributes
+                    for name, attributes in self.client.list_directory(path).items()
+                }
+            except NotADirectoryError:
+                entries = {path: self.client.stat(path)}
+            if not detail:
+                return list(entries)
+            descriptions = []
+            for name, attributes in entries.items():
+                with contextlib.suppress(*_MISSING_ERRORS):  # The entry has been renamed or removed since.
+                    if not attributes.is_size_exact:
+                        attributes = self.client.stat(name, follow_symlink=False)
+                    descriptions.append(_describe_entry(name, attributes))
+            return descriptions
 
     def _get_type(self, path: str) -> str | None:
         """Unlike fsspec's defaults, this does not report an unreachable file as a missing one."""
@@ -144,13 +139,86 @@ class FairfsFileSystem(AbstractFileSystem):
         except IsADirectoryError:
             self.rmdir(path)
 
+    def rm(self, path: Any, recursive: bool = False, maxdepth: int | None = None) -> None:
+        """Unlike fsspec's default, this removes a symlink itself, and nothing in its target."""
+        paths = self._expand_patterns(path)
+        missing_count = 0
+        for entry_path in sorted(paths, reverse=True):
+            try:
+                if recursive:
+                    self._remove_tree(entry_path, maxdepth)
+                else:
+                    self.rm_file(entry_path)
+            except FileNotFoundError:
+                missing_count += 1
+                if not recursive or missing_count == len(paths):
+                    raise
+
+    def _expand_patterns(self, path: Any) -> list[str]:
+        return self.expand_path(path if isinstance(path, (list, tuple, set)) else [path])
+
+    def _is_real_directory(self, path: str) -> bool:
+        return stat.S_ISDIR(self.client.stat(path, follow_symlink=False).mode)
+
+    def _remove_tree(self, path: str, max_depth: int | None) -> None:
+        if max_depth is None:
+            return self.client.remove_tree(path)
+        if max_depth > 0 and self._is_real_directory(path):
+            for name in self.client.list_directory(path):
+                self._remove_tree(posixpath.join(path, name), max_depth - 1)
+        self.rm_file(path)
+
     def mv(self, path1: Any, path2: Any, recursive: bool = False, **options: Any) -> None:
-        """Rename atomically. Lists, patterns and moves into a directory are copied, as fsspec defines."""
-        if isinstance(path1, list) or not self.exists(path1) or self.isdir(path2):
-            return super().mv(path1, path2, recursive=recursive, **options)
-        if self.auto_mkdir:
-            self.client.make_directories(self._parent(path2))
-        self.client.rename(self._strip_protocol(path1), self._strip_protocol(path2))
+        """Move by atomic renames only. fsspec's default copies, and then removes whatever the source has."""
+        moves = self._plan_moves(path1, path2)
+        sources = {PurePosixPath(source) for source, _ in moves}
+        destinations: set[str] = set()
+        for source, destination in moves:
+            ancestors = PurePosixPath(destination, "_").parents
+            if destination in destinations or (source != destination and not sources.isdisjoint(ancestors)):
+                message = "the destination is repeated, or lies in a source"
+                raise OSError(errno.EINVAL, message, source, None, destination)
+            destinations.add(destination)
+        for source, destination in moves:
+            if self.auto_mkdir:
+                self.client.make_directories(self._parent(destination))
+            self._move_entry(source, destination)
+
+    def _plan_moves(self, path1: Any, path2: Any) -> list[tuple[str, str]]:
+        """Return the path and the new path of each entry."""
+        sources = self._find_move_sources(path1)
+        if isinstance(path2, list):
+            return list(zip(sources, self._strip_protocol(path2), strict=True))
+        destination = self._strip_protocol(path2)
+        if len(sources) == 1:
+            is_directory = self._is_real_directory(sources[0])
+            if is_directory or not (os.fspath(path2).endswith("/") or self.isdir(destination)):
+                return [(sources[0], destination)]
+        paths = set(map(PurePosixPath, sources))
+        top_paths = sorted(str(path) for path in paths if paths.isdisjoint(path.parents))
+        parent = posixpath.commonpath([posixpath.dirname(path) for path in top_paths])
+        return [(path, posixpath.join(destination, posixpath.relpath(path, parent))) for path in top_paths]
+
+    def _find_move_sources(self, path: Any) -> list[str]:
+        if isinstance(path, list):
+            return [source for item in path for source in self._find_move_sources(item)]
+        path = self._strip_protocol(path)
+        return [path] if self.exists(path) else self.expand_path(path)
+
+    def _move_entry(self, source: str, destination: str) -> None:
+        """Rename, or merge a directory into an existing one, as fsspec's `copy` does."""
+        try:
+            return self.client.rename(source, destination)
+        except OSError as error:
+            can_merge = error.errno == errno.EXDEV or (
+                error.errno in (errno.ENOTEMPTY, errno.ENOTDIR) and self.isdir(destination)
+            )
+            if not can_merge or not self._is_real_directory(source):
+                raise
+        self.client.make_directories(destination)
+        for name in self.client.list_directory(source):
+            self._move_entry(posixpath.join(source, name), posixpath.join(destination, name))
+        self.client.remove_directory(source)
 
     def cp_file(self, path1: str, path2: str, **options: Any) -> None:
         source_info = self.info(path1)
@@ -178,16 +246,14 @@ class FairfsFileSystem(AbstractFileSystem):
         block_size: int | None = None,
         autocommit: bool = True,
         **options: Any,
-    ) -> File | BinaryIO:
+    ) -> File | BufferedFile:
         if not autocommit:
             raise NotImplementedError("fairfs has no transactions; write to a temporary name and rename it")
         file = self._open_raw(path, mode)
-        if block_size == 0:
+        # A buffer would repeat an append that was interrupted or timed out, but took effect.
+        if block_size == 0 or "a" in mode:
             return file
-        buffer_size = block_size or _BUFFER_SIZE
-        if "+" in mode:
-            return io.BufferedRandom(file, buffer_size)
-        return _Reader(file, buffer_size) if file.readable() else io.BufferedWriter(file, buffer_size)
+        return (BufferedFile if file.writable() else Reader)(file, block_size or _BUFFER_SIZE)
 
     def cat_file(self, path: str, start: int | None = None, end: int | None = None, **options: Any) -> bytes:
         with self._open_raw(path, "rb") as file:
@@ -198,7 +264,8 @@ class FairfsFileSystem(AbstractFileSystem):
         """`on_error` covers only missing files: Zarr would fill in a chunk that failed for another reason."""
         paths = self.expand_path(path, recursive=recursive)
         if not isinstance(path, list) and paths == [self._strip_protocol(path)]:
-            return self.cat_file(path, **options)
+            with _convert_to_read_error(IsADirectoryError):
+                return self.cat_file(path, **options)
 
         def read_file(file_path: str) -> bytes | OSError:
             try:
@@ -208,9 +275,10 @@ class FairfsFileSystem(AbstractFileSystem):
                     raise
                 return error
 
+        results = map_concurrently(read_file, paths, _MAX_CONCURRENT_FILE_COUNT)
         return {
             file_path: result
-            for file_path, result in zip(paths, _map_concurrently(read_file, paths))
+            for file_path, result in zip(paths, results)
             if on_error == "return" or isinstance(result, bytes)
         }
 
@@ -220,4 +288,6 @@ class FairfsFileSystem(AbstractFileSystem):
 
     def pipe(self, path: Any, value: Any = None, **options: Any) -> None:
         values = path if isinstance(path, dict) else {os.fspath(path): value}
-        _map_concurrently(lambda name: self.pipe_file(name, values[name], **options), values)
+        map_concurrently(
+            lambda name: self.pipe_file(name, values[name], **options), values, _MAX_CONCURRENT_FILE_COUNT
+        )

@@ -90,7 +90,14 @@ int RunCommandLine(int argument_count, char** arguments) {
     fmt::print(stderr, "{}", app.help());
     return kUsageExitStatus;
   }
-  const Result<void> result = action->second(options);
+  Result<void> result;
+  try {
+    result = action->second(options);
+  } catch (const std::system_error& error) {  // As from fmt::print, if standard output is full.
+    result = MakeError(ErrorCode::kIoError, "{}", error.what());
+  }
+  if (result && (fflush(stdout) != 0 || ferror(stdout) != 0))
+    result = MakeSystemError(errno, "cannot write standard output");
   if (!result) fmt::print(stderr, "fairfs: {}\n", EscapeText(result.error().message));
   return result ? 0 : 1;
 }

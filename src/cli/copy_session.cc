@@ -1,8 +1,11 @@
 #include "cli/copy_session.h"
 
+#include <absl/strings/numbers.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <csignal>
+#include <filesystem>
 #include <map>
 #include <random>
 
@@ -19,9 +22,7 @@ constexpr Duration kProgressInterval = 200ms;
 
 std::atomic<CancellationToken*> interruption_token = nullptr;
 
-// A second signal ends the process.
-void HandleInterruption(int signal_number) {
-  std::signal(signal_number, SIG_DFL);
+void HandleInterruption(int) {
   if (CancellationToken* token = interruption_token) token->Cancel();
 }
 
@@ -36,21 +37,54 @@ std::optional<std::string> ChooseDestination(const CopyArguments& arguments, boo
   return arguments.destination;
 }
 
+uint32_t GetKeptSetIdBits(const FileAttributes& source, const FileAttributes& copy) {
+  return source.mode & ((source.uid == copy.uid ? S_ISUID : 0) | (source.gid == copy.gid ? S_ISGID : 0));
+}
+
+std::optional<int> FindNamedDescriptor(const std::string& path) {
+  namespace fs = std::filesystem;
+  constexpr int kMaxSymlinkCount = 40;
+  std::error_code error;
+  fs::path current = fs::absolute(path, error);
+  for (int count = 0; count < kMaxSymlinkCount && fs::is_symlink(current, error); ++count) {
+    int descriptor = 0;
+    if (fs::canonical(current.parent_path(), error) ==
+            fmt::format("/proc/{}/fd", fs::read_symlink("/proc/self", error).native()) &&
+        absl::SimpleAtoi(current.filename().native(), &descriptor)) {
+      return descriptor;
+    }
+    current = current.parent_path() / fs::read_symlink(current, error);
+  }
+  return std::nullopt;
+}
+
 CopySession::CopySession(Client& client)
     : client_(client),
       options_{.cancellation = std::make_shared<CancellationToken>()},
       tasks_(kFileThreadCount),
       next_temporary_id_(uint64_t{std::random_device()()} << 32) {
   interruption_token = options_.cancellation.get();
-  for (const int signal_number : {SIGINT, SIGTERM}) std::signal(signal_number, HandleInterruption);
+  for (const int signal_number :
+       {SIGINT, SIGTERM, SIGHUP, SIGQUIT, SIGALRM, SIGUSR1, SIGUSR2, SIGXCPU, SIGXFSZ}) {
+    struct sigaction action {};
+    sigaction(signal_number, nullptr, &action);
+    if (action.sa_handler == SIG_IGN && signal_number != SIGINT && signal_number != SIGTERM)
+      continue;  // nohup
+    std::signal(signal_number, HandleInterruption);
+    handled_signals_.push_back(signal_number);
+  }
   if (isatty(STDERR_FILENO) != 0) {
     progress_thread_ = std::jthread([this](const std::stop_token& stop) { ShowProgress(stop); });
   }
 }
 
 CopySession::~CopySession() {
-  for (const int signal_number : {SIGINT, SIGTERM}) std::signal(signal_number, SIG_DFL);
+  RestoreSignalActions();
   interruption_token = nullptr;
+}
+
+void CopySession::RestoreSignalActions() {
+  for (const int signal_number : handled_signals_) std::signal(signal_number, SIG_DFL);
 }
 
 Result<void> CopySession::CheckInterruption() const {
@@ -110,7 +144,6 @@ Result<void> CopySession::CopyChunks(File& file, uint64_t size, const std::vecto
   while (handles.size() < std::min<uint64_t>(kEventLoopCount, chunk_count / kChunkThreadCount)) {
     Result<std::unique_ptr<File>> handle = open_handle();
     if (!handle) return ForwardError(handle);
-    if ((*handle)->GetInode() != file.GetInode()) break;  // The name now belongs to another file.
     handles.push_back(extra_handles.emplace_back(std::move(*handle)).get());
   }
   ParallelTasks chunk_tasks(kChunkThreadCount);

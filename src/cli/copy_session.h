@@ -1,6 +1,8 @@
 // What put and get share: threads, buffers, progress and interruption.
 #pragma once
 
+#include <fcntl.h>
+
 #include <atomic>
 #include <condition_variable>
 #include <mutex>
@@ -9,6 +11,7 @@
 #include "cli/client_connection.h"
 #include "common/parallel_tasks.h"
 #include "common/units.h"
+#include "protocol/metadata_context.h"
 
 namespace fairfs {
 
@@ -18,10 +21,24 @@ struct CopyArguments {
   bool is_recursive = false;
 };
 
+// Inside a tree, both sides name an entry by its directory and one component, and follow no symlink. So a
+// user who changes the tree during the copy cannot direct it elsewhere. `text` is the whole path, for
+// messages.
+struct LocalPath {
+  int directory = AT_FDCWD;
+  std::string name;
+  std::string text;
+};
+
+struct RemotePath {
+  PathReference reference;
+  std::string text;
+};
+
 // Copies `data.size()` bytes at `offset` through `data`, using `file` for the remote side.
 using ChunkCopier = std::function<Result<void>(File& file, uint64_t offset, std::span<char> data)>;
 
-// Thread-safe. While it exists, SIGINT and SIGTERM cancel the copy, so that it removes its temporary files.
+// Thread-safe. While it exists, termination signals cancel the copy, so that it removes its temporary files.
 class CopySession {
  public:
   static constexpr uint32_t kEventLoopCount = 4;
@@ -36,6 +53,8 @@ class CopySession {
   // For every call that an interruption should end.
   const CallOptions& options() const { return options_; }
   Result<void> CheckInterruption() const;
+  // For a copy that has no temporary file, and that may block in a system call.
+  void RestoreSignalActions();
 
   // Blocks until the buffers for a file of `file_size` bytes fit the memory limit. Destroying the result
   // releases the reservation.
@@ -57,6 +76,7 @@ class CopySession {
 
   Client& client_;
   const CallOptions options_;
+  std::vector<int> handled_signals_;
   ParallelTasks tasks_;
   std::mutex memory_mutex_;
   std::condition_variable memory_released_;
@@ -71,6 +91,13 @@ class CopySession {
 // but is not a directory.
 std::optional<std::string> ChooseDestination(const CopyArguments& arguments, bool is_destination_directory,
                                              bool is_source_directory);
+
+// Returns the set-id bits of `source` that a copy with the owner and group of `copy` keeps.
+uint32_t GetKeptSetIdBits(const FileAttributes& source, const FileAttributes& copy);
+
+// Returns the descriptor of this process that a path such as /dev/stdout names. Opening such a path again
+// would lose the position and the flags of the descriptor.
+std::optional<int> FindNamedDescriptor(const std::string& path);
 
 Result<void> PutPath(Client& client, const CopyArguments& arguments);
 Result<void> GetPath(Client& client, const CopyArguments& arguments);

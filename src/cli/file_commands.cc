@@ -5,8 +5,8 @@
 
 #include "cli/attribute_text.h"
 #include "cli/copy_session.h"
-#include "cli/tree_remover.h"
 #include "client/threaded_client.h"
+#include "client/tree_remover.h"
 
 namespace fairfs {
 namespace {
@@ -107,10 +107,10 @@ Result<void> RemovePath(Client& client, const PathArguments& arguments, const st
   }
   // With a trailing slash, the path of a symlink would name its target.
   const std::string entry_path = path.substr(0, path.find_last_not_of('/') + 1);
-  Result<void> removed = client.Unlink(entry_path);
+  Result<void> removed =
+      arguments.is_recursive ? RemoveTree(GetRuntime(client), path) : client.Unlink(entry_path);
   if (removed || (arguments.is_forced && removed.error().code == ErrorCode::kNotFound)) return {};
-  if (removed.error().code != ErrorCode::kIsDirectory) return removed;
-  if (arguments.is_recursive) return RemoveTree(GetRuntime(client), entry_path);
+  if (arguments.is_recursive || removed.error().code != ErrorCode::kIsDirectory) return removed;
   removed = client.RemoveDirectory(entry_path);
   if (!removed && removed.error().code == ErrorCode::kNotEmpty) removed.error().message += "; use -r";
   return removed;

@@ -9,6 +9,7 @@
 #include <future>
 
 #include "cli/copy_session.h"
+#include "client/threaded_client.h"
 #include "common/buffer.h"
 #include "common/file_descriptor.h"
 
@@ -40,26 +41,44 @@ Result<void> CheckSystemCall(int status, std::string_view action, const std::str
   return MakeSystemError(error_number, fmt::format("cannot {} {}", action, path));
 }
 
+// Closing any duplicate reports the delayed write errors of a network file system.
+Result<void> FlushOutput(const FileDescriptor& output, const std::string& path) {
+  return CheckSystemCall(close(dup(output.get())), "write", path);
+}
+
+struct LocalDirectory {
+  FileDescriptor descriptor;
+  std::string path;
+  std::optional<FileAttributes> source;   // If the copy has created the directory.
+  std::atomic<size_t> pending_count = 1;  // Its listing, and the entries that are not yet created.
+
+  // Sets the final mode after the last entry, because that mode may deny the creation of entries.
+  Result<void> CompleteEntry() {
+    if (--pending_count != 0 || !source) return {};
+    struct stat status {};
+    FAIRFS_RETURN_IF_ERROR(CheckSystemCall(fstat(descriptor.get(), &status), "inspect", path));
+    const uint32_t mode = (source->mode & (ACCESSPERMS | S_ISVTX)) |
+                          GetKeptSetIdBits(*source, {.uid = status.st_uid, .gid = status.st_gid});
+    return CheckSystemCall(fchmod(descriptor.get(), mode), "set the mode of", path);
+  }
+};
+
 class Downloader {
  public:
   explicit Downloader(Client& client) : session_(client), client_(client) {}
 
   Result<void> Run(const std::string& remote, const FileAttributes& attributes, const std::string& local) {
-    FAIRFS_RETURN_IF_ERROR(session_.tasks().Run([&] { return GetEntry(remote, attributes, local); }));
-    // Children come first, because a parent's final mode may deny access to them.
-    std::ranges::sort(final_modes_, std::greater());
-    for (const auto& [path, mode] : final_modes_) {
-      FAIRFS_RETURN_IF_ERROR(CheckSystemCall(chmod(path.c_str(), mode), "set the mode of", path));
-    }
-    return {};
+    return session_.tasks().Run([&] {
+      return GetEntry({{.path = remote}, remote}, attributes, {AT_FDCWD, local, local});
+    });
   }
 
-  // Writes to a pipe or a device, which must not be replaced.
-  Result<void> Stream(const std::string& remote, const std::string& local) {
+  // Writes to `descriptor`, or else to the pipe or device `local`, which must not be replaced.
+  Result<void> Stream(const std::string& remote, const std::string& local, std::optional<int> descriptor) {
+    session_.RestoreSignalActions();
     const Result<std::unique_ptr<File>> file = client_.Open(remote, {}, session_.options());
     if (!file) return ForwardError(file);
-    const FileDescriptor output(local == "-" ? dup(STDOUT_FILENO)
-                                             : open(local.c_str(), O_WRONLY | O_CLOEXEC));
+    const FileDescriptor output(descriptor ? dup(*descriptor) : open(local.c_str(), O_WRONLY | O_CLOEXEC));
     FAIRFS_RETURN_IF_ERROR(CheckSystemCall(output ? 0 : -1, "open", local));
     const Result<FileAttributes> attributes = (*file)->Stat(session_.options());
     if (!attributes) return ForwardError(attributes);
@@ -79,67 +98,84 @@ class Downloader {
       FAIRFS_RETURN_IF_ERROR(WriteLocal(output.get(), local, -1, data->view()));
       session_.CountBytes(data->size());
     }
-    return {};
+    return FlushOutput(output, local);
   }
 
  private:
-  Result<void> GetEntry(const std::string& remote, const FileAttributes& attributes,
-                        const std::string& local) {
+  Result<void> GetEntry(const RemotePath& remote, const FileAttributes& attributes, const LocalPath& local) {
     FAIRFS_RETURN_IF_ERROR(session_.CheckInterruption());
-    if (attributes.type == FileType::kDirectory) return GetDirectory(remote, attributes.mode, local);
+    if (attributes.type == FileType::kDirectory) return GetDirectory(remote.text, attributes, local);
     if (attributes.type != FileType::kRegular && attributes.type != FileType::kSymlink) {
-      fmt::print(stderr, "skipped {}, which is not a file, directory or symlink\n", EscapeText(remote));
+      fmt::print(stderr, "skipped {}, which is not a file, directory or symlink\n", EscapeText(remote.text));
       return {};
     }
-    const std::string temporary = session_.MakeTemporaryPath(local);
-    Result<void> copied = attributes.type == FileType::kSymlink ? GetSymlink(remote, temporary, local)
-                                                                : GetFile(remote, temporary, local);
-    if (copied) copied = CheckSystemCall(rename(temporary.c_str(), local.c_str()), "replace", local);
+    const LocalPath temporary{local.directory, session_.MakeTemporaryPath(local.name), local.text};
+    Result<void> copied =
+        attributes.type == FileType::kSymlink ? GetSymlink(remote, temporary) : GetFile(remote, temporary);
+    if (copied) {
+      copied = CheckSystemCall(
+          renameat(local.directory, temporary.name.c_str(), local.directory, local.name.c_str()), "replace",
+          local.text);
+    }
     if (copied) {
       session_.CountFile();
     } else {
-      unlink(temporary.c_str());
+      unlinkat(local.directory, temporary.name.c_str(), 0);
     }
-    return AddPathToError(remote, std::move(copied));
+    return AddPathToError(remote.text, std::move(copied));
   }
 
-  Result<void> GetDirectory(const std::string& remote, uint32_t mode, const std::string& local) {
+  Result<void> GetDirectory(const std::string& remote, const FileAttributes& attributes,
+                            const LocalPath& local) {
+    const FileId id{attributes.inode};
     Result<std::vector<DirectoryEntry>> entries =
-        AddPathToError(remote, client_.List(remote, session_.options()));
+        AddPathToError(remote, ListDirectory(client_, {id}, session_.options()));
     if (!entries) return ForwardError(entries);
-    if (mkdir(local.c_str(), S_IRWXU) == 0) {
-      const std::lock_guard lock(mutex_);
-      final_modes_.emplace_back(local, mode);
-    } else {
-      // An existing symlink is not followed, so the copy stays inside the destination.
-      const int error_number = errno;
-      struct stat status {};
-      if (lstat(local.c_str(), &status) != 0 || !S_ISDIR(status.st_mode)) {
-        return MakeSystemError(error_number, "cannot create the directory " + local);
-      }
+    const auto directory = std::make_shared<LocalDirectory>();
+    directory->path = local.text;
+    const bool is_created = mkdirat(local.directory, local.name.c_str(), S_IRWXU) == 0;
+    const int creation_error = errno;
+    if (is_created) directory->source = attributes;
+    directory->descriptor =
+        FileDescriptor(openat(local.directory, local.name.c_str(),
+                              (is_created ? O_RDONLY : O_PATH) | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+    if (!directory->descriptor) {
+      const int error_number = is_created || errno == EMFILE ? errno : creation_error;
+      return MakeSystemError(error_number, "cannot create the directory " + local.text);
     }
+    directory->pending_count += entries->size();
     for (DirectoryEntry& entry : *entries) {
-      session_.tasks().Add([this, remote, local, entry = std::move(entry)] {
-        return GetEntry(JoinPath(remote, entry.name), entry.attributes, JoinPath(local, entry.name));
+      session_.tasks().Add([this, id, remote, directory, entry = std::move(entry)]() -> Result<void> {
+        FAIRFS_RETURN_IF_ERROR(
+            GetEntry({{id, entry.name}, JoinPath(remote, entry.name)}, entry.attributes,
+                     {directory->descriptor.get(), entry.name, JoinPath(directory->path, entry.name)}));
+        return directory->CompleteEntry();
       });
     }
-    return {};
+    return directory->CompleteEntry();
   }
 
-  Result<void> GetSymlink(const std::string& remote, const std::string& temporary, const std::string& local) {
-    const Result<std::string> target = client_.ReadLink(remote, session_.options());
-    if (!target) return ForwardError(target);
-    return CheckSystemCall(symlink(target->c_str(), temporary.c_str()), "create", local);
+  Result<void> GetSymlink(const RemotePath& remote, const LocalPath& temporary) {
+    const Result<ReadLinkReply> reply =
+        GetRuntime(client_).CallMetadata(ReadLinkRequest{.path = remote.reference}, session_.options());
+    if (!reply) return ForwardError(reply);
+    return CheckSystemCall(symlinkat(reply->target.c_str(), temporary.directory, temporary.name.c_str()),
+                           "create", temporary.text);
   }
 
-  Result<void> GetFile(const std::string& remote, const std::string& temporary, const std::string& local) {
-    const auto open_handle = [&] { return client_.Open(remote, {}, session_.options()); };
-    const Result<std::unique_ptr<File>> file = open_handle();
+  Result<void> GetFile(const RemotePath& remote, const LocalPath& temporary) {
+    const std::string& local = temporary.text;
+    const bool is_command_argument = temporary.directory == AT_FDCWD;
+    const Result<std::unique_ptr<File>> file = OpenFile(
+        client_, {.path = remote.reference, .follow_symlink = is_command_argument}, session_.options());
     if (!file) return ForwardError(file);
+    const auto open_handle = [&] {
+      return OpenFile(client_, {.path = {FileId{(*file)->GetInode()}}}, session_.options());
+    };
     const Result<FileAttributes> attributes = (*file)->Stat(session_.options());
     if (!attributes) return ForwardError(attributes);
-    const FileDescriptor output(
-        open(temporary.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR));
+    const FileDescriptor output(openat(temporary.directory, temporary.name.c_str(),
+                                       O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR));
     FAIRFS_RETURN_IF_ERROR(CheckSystemCall(output ? 0 : -1, "create", local));
     FAIRFS_RETURN_IF_ERROR(
         CheckSystemCall(ftruncate(output.get(), static_cast<off_t>(attributes->size)), "extend", local));
@@ -158,8 +194,7 @@ class Downloader {
                             }));
     FAIRFS_RETURN_IF_ERROR(
         CheckSystemCall(fchmod(output.get(), attributes->mode & kFileModeBits), "set the mode of", local));
-    // Closing any duplicate reports the delayed write errors of a network file system.
-    return CheckSystemCall(close(dup(output.get())), "write", local);
+    return FlushOutput(output, local);
   }
 
   Result<void> ReadChunk(File& file, uint64_t offset, std::span<char> data) {
@@ -171,8 +206,6 @@ class Downloader {
 
   CopySession session_;
   Client& client_;
-  std::mutex mutex_;
-  std::vector<std::pair<std::string, uint32_t>> final_modes_;  // Of the directories that were created.
 };
 
 }  // namespace
@@ -187,15 +220,19 @@ Result<void> GetPath(Client& client, const CopyArguments& arguments) {
   }
   struct stat status {};
   const bool exists = stat(arguments.destination.c_str(), &status) == 0;
-  if (arguments.destination == "-" || (exists && !S_ISDIR(status.st_mode) && !S_ISREG(status.st_mode))) {
-    return AddPathToError(remote, Downloader(client).Stream(remote, arguments.destination));
+  std::optional<int> descriptor;
+  if (exists && !S_ISDIR(status.st_mode)) descriptor = FindNamedDescriptor(arguments.destination);
+  if (arguments.destination == "-") descriptor = STDOUT_FILENO;
+  if (descriptor || (exists && !S_ISDIR(status.st_mode) && !S_ISREG(status.st_mode))) {
+    return AddPathToError(remote, Downloader(client).Stream(remote, arguments.destination, descriptor));
   }
   const std::optional<std::string> local =
       ChooseDestination(arguments, exists && S_ISDIR(status.st_mode), is_directory);
   if (!local) return MakeError(ErrorCode::kNotDirectory, "{} is not a directory", arguments.destination);
   // As with cp, a symlink that is named as the destination of a file is followed, and not replaced.
   std::error_code error;
-  const std::string resolved = is_directory ? *local : std::filesystem::canonical(*local, error).native();
+  const bool follows_symlink = !is_directory && exists && S_ISREG(status.st_mode);
+  const std::string resolved = follows_symlink ? std::filesystem::canonical(*local, error).native() : *local;
   return Downloader(client).Run(remote, *attributes, error ? *local : resolved);
 }
 

@@ -50,8 +50,13 @@ Result<std::vector<uint32_t>> ParseServers(const std::string& text) {
   return servers;
 }
 
+Result<Layout> FetchLayout(Client& client, const std::string& path) {
+  if (path.empty()) return MakeError(ErrorCode::kInvalidArgument, "the path is empty");
+  return AddPathToError(path, client.GetLayout(path));
+}
+
 Result<void> PrintLayout(Client& client, const LayoutArguments& arguments) {
-  const Result<Layout> layout = AddPathToError(arguments.path, client.GetLayout(arguments.path));
+  const Result<Layout> layout = FetchLayout(client, arguments.path);
   if (!layout) return ForwardError(layout);
   fmt::print("stripe unit: {}\nstripe count: {}\nservers: {}\n",
              layout->stripe_unit == 0 ? "auto" : FormatSize(layout->stripe_unit),
@@ -61,7 +66,7 @@ Result<void> PrintLayout(Client& client, const LayoutArguments& arguments) {
 }
 
 Result<void> SetLayout(Client& client, const LayoutArguments& arguments) {
-  Result<Layout> layout = AddPathToError(arguments.path, client.GetLayout(arguments.path));
+  Result<Layout> layout = FetchLayout(client, arguments.path);
   if (!layout) return ForwardError(layout);
   FAIRFS_RETURN_IF_ERROR(
       ParseOption("--stripe-unit", arguments.stripe_unit, ParseStripeUnit, layout->stripe_unit));

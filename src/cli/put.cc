@@ -1,30 +1,35 @@
 // Copies local files and trees into the file system.
+#include <dirent.h>
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/stat.h>
 
 #include <algorithm>
 #include <deque>
-#include <filesystem>
 #include <future>
 
 #include "cli/copy_session.h"
+#include "client/threaded_client.h"
 #include "common/buffer.h"
 #include "common/file_descriptor.h"
 
 namespace fairfs {
 namespace {
 
-namespace fs = std::filesystem;
-
-constexpr uint32_t kPermissionBits = 07777;
+constexpr uint32_t kPermissionBits = ACCESSPERMS | S_ISVTX;
+constexpr int kInterruptionCheckIntervalMs = 100;
 // These run after an interruption too, so they must not wait long.
 const CallOptions kCleanupOptions{.timeout = 5s};
 
 // Returns the number of bytes read, which is less than `data.size()` only at the end of the input. A negative
 // `offset` reads at the current position.
-Result<size_t> ReadLocal(int descriptor, const std::string& path, off_t offset, std::span<char> data) {
+Result<size_t> ReadLocal(const CopySession& session, int descriptor, const std::string& path, off_t offset,
+                         std::span<char> data) {
   size_t position = 0;
   while (position < data.size()) {
+    FAIRFS_RETURN_IF_ERROR(session.CheckInterruption());
+    pollfd input{.fd = descriptor, .events = POLLIN};
+    if (offset < 0 && poll(&input, 1, kInterruptionCheckIntervalMs) <= 0) continue;
     const size_t length = data.size() - position;
     const ssize_t count = offset < 0 ? read(descriptor, &data[position], length)
                                      : pread(descriptor, &data[position], length, offset + position);
@@ -51,106 +56,185 @@ std::vector<DataRange> ListLocalDataRanges(int descriptor, uint64_t size) {
   return ranges;
 }
 
+struct LocalSource {
+  FileDescriptor descriptor;
+  struct stat status {};
+  std::string path;
+
+  uint32_t GetKeptSetIdBits(const FileAttributes& copy) const {
+    return fairfs::GetKeptSetIdBits({.mode = status.st_mode, .uid = status.st_uid, .gid = status.st_gid},
+                                    copy);
+  }
+};
+
+// Takes `descriptor`, which is negative if a system call has just failed.
+Result<std::shared_ptr<LocalSource>> MakeSource(int descriptor, const std::string& path) {
+  const int error_number = errno;
+  if (descriptor < 0) return MakeSystemError(error_number, "cannot open " + path);
+  auto source = std::make_shared<LocalSource>();
+  source->descriptor = FileDescriptor(descriptor);
+  if (fstat(descriptor, &source->status) != 0) return MakeSystemError(errno, path);
+  source->path = path;
+  return source;
+}
+
+Result<std::vector<std::string>> ListLocalNames(const LocalSource& directory) {
+  dirent** entries = nullptr;
+  const int count = scandirat(directory.descriptor.get(), ".", &entries, nullptr, nullptr);
+  if (count < 0) return MakeSystemError(errno, "cannot list " + directory.path);
+  std::vector<std::string> names;
+  for (dirent* entry : std::span(entries, count)) {
+    if (const std::string_view name = entry->d_name; name != "." && name != "..") names.emplace_back(name);
+    std::free(entry);
+  }
+  std::free(entries);
+  return names;
+}
+
 class Uploader {
  public:
-  explicit Uploader(Client& client) : session_(client), client_(client) {}
+  explicit Uploader(Client& client) : session_(client), client_(client), runtime_(GetRuntime(client)) {}
 
-  Result<void> Run(const std::string& local, const std::string& remote, bool is_directory) {
-    FAIRFS_RETURN_IF_ERROR(session_.tasks().Run(
-        [&] { return is_directory ? PutDirectory(local, remote) : PutFile(local, remote); }));
+  Result<void> Run(const std::shared_ptr<LocalSource>& source, const std::string& remote) {
+    FAIRFS_RETURN_IF_ERROR(session_.tasks().Run([&] {
+      return PutSource(source, {{.path = remote}, remote});
+    }));
     // Children come first, because a parent's final mode may deny access to them.
-    std::ranges::sort(final_modes_, std::greater());
+    std::ranges::reverse(final_modes_);
     for (const auto& [path, mode] : final_modes_) {
-      FAIRFS_RETURN_IF_ERROR(AddPathToError(path, client_.SetAttributes(path, {.mode = mode})));
+      FAIRFS_RETURN_IF_ERROR(AddPathToError(path.text, SetMode(path.reference, mode)));
     }
     return {};
   }
 
  private:
-  Result<void> PutDirectory(const std::string& local, const std::string& remote) {
-    std::error_code error;
-    const auto mode = static_cast<uint32_t>(fs::status(local, error).permissions()) & kPermissionBits;
-    if (error) return MakeSystemError(error.value(), local);
-    FAIRFS_RETURN_IF_ERROR(AddPathToError(remote, MakeDirectory(remote, mode)));
-    for (fs::directory_iterator entry(local, error); !error && entry != fs::directory_iterator();
-         entry.increment(error)) {
-      session_.tasks().Add([this, entry = *entry, remote] {
-        return PutEntry(entry, JoinPath(remote, entry.path().filename()));
+  template <typename Request>
+  Result<void> Send(Request request, const CallOptions& options) {
+    FAIRFS_RETURN_IF_ERROR(runtime_.CallMetadata(std::move(request), options));
+    return {};
+  }
+
+  Result<void> SetMode(const PathReference& path, uint32_t mode) {
+    return Send(SetAttributesRequest{.path = path, .mode = mode}, session_.options());
+  }
+
+  PathReference MakeTemporaryPath(const RemotePath& remote) {
+    return {remote.reference.base, session_.MakeTemporaryPath(remote.reference.path)};
+  }
+
+  Result<void> PutSource(const std::shared_ptr<LocalSource>& source, const RemotePath& remote) {
+    if (S_ISDIR(source->status.st_mode)) return PutDirectory(source, remote);
+    const PathReference temporary = MakeTemporaryPath(remote);
+    return Publish(temporary, remote, WriteFile(*source, temporary));
+  }
+
+  Result<void> PutDirectory(const std::shared_ptr<LocalSource>& source, const RemotePath& remote) {
+    const Result<FileId> id = AddPathToError(remote.text, MakeDirectory(*source, remote));
+    if (!id) return ForwardError(id);
+    const Result<std::vector<std::string>> names = ListLocalNames(*source);
+    if (!names) return ForwardError(names);
+    for (const std::string& name : *names) {
+      session_.tasks().Add([this, source, child = RemotePath{{*id, name}, JoinPath(remote.text, name)}] {
+        const std::string& child_name = child.reference.path;
+        return PutEntry({source->descriptor.get(), child_name, JoinPath(source->path, child_name)}, child);
       });
     }
-    if (error) return MakeSystemError(error.value(), "cannot list " + local);
     return {};
   }
 
-  Result<void> MakeDirectory(const std::string& remote, uint32_t mode) {
-    Result<void> made = client_.MakeDirectory(remote, mode | S_IRWXU, session_.options());
-    if (!made && made.error().code == ErrorCode::kAlreadyExists) {
-      const Result<FileAttributes> existing = client_.Stat(remote, true, session_.options());
-      if (existing && existing->type == FileType::kDirectory) return {};
+  Result<FileId> MakeDirectory(const LocalSource& source, const RemotePath& remote) {
+    const uint32_t mode = source.status.st_mode & kPermissionBits;
+    const Result<FileAttributes> made = runtime_.CallMetadata(
+        MakeNodeRequest{.path = remote.reference, .mode = mode | S_IRWXU}, session_.options());
+    if (!made) {
+      if (made.error().code != ErrorCode::kAlreadyExists) return ForwardError(made);
+      const Result<FileAttributes> existing =
+          runtime_.CallMetadata(StatRequest{.path = remote.reference}, session_.options());
+      if (!existing || existing->type != FileType::kDirectory) return ForwardError(made);
+      return FileId{existing->inode};
     }
+    const FileId id{made->inode};
+    const uint32_t final_mode = (made->mode & (mode | ~S_IRWXU)) | source.GetKeptSetIdBits(*made);
     const std::lock_guard lock(mutex_);
-    if (made && (mode & S_IRWXU) != S_IRWXU) final_modes_.emplace_back(remote, mode);
-    return made;
+    if (final_mode != made->mode) final_modes_.emplace_back(RemotePath{{id}, remote.text}, final_mode);
+    return id;
   }
 
-  Result<void> PutEntry(const fs::directory_entry& entry, const std::string& remote) {
+  Result<void> PutEntry(const LocalPath& local, const RemotePath& remote) {
     FAIRFS_RETURN_IF_ERROR(session_.CheckInterruption());
-    std::error_code error;
-    if (entry.is_symlink(error)) return PutSymlink(entry.path(), remote);
-    if (entry.is_directory(error)) return PutDirectory(entry.path(), remote);
-    if (entry.is_regular_file(error)) return PutFile(entry.path(), remote);
-    if (error) return MakeSystemError(error.value(), entry.path().native());
-    fmt::print(stderr, "skipped {}, which is not a file, directory or symlink\n",
-               EscapeText(entry.path().native()));
-    return {};
-  }
-
-  Result<void> PutSymlink(const std::string& local, const std::string& remote) {
-    std::error_code error;
-    const std::string target = fs::read_symlink(local, error);
-    if (error) return MakeSystemError(error.value(), "cannot read the symlink " + local);
-    const std::string temporary = session_.MakeTemporaryPath(remote);
-    return Publish(temporary, remote, client_.MakeSymlink(target, temporary, session_.options()));
-  }
-
-  Result<void> PutFile(const std::string& local, const std::string& remote) {
-    const FileDescriptor input(open(local.c_str(), O_RDONLY | O_CLOEXEC));
     struct stat status {};
-    if (!input || fstat(input.get(), &status) != 0) {
-      return MakeSystemError(errno, "cannot open " + local);
+    if (fstatat(local.directory, local.name.c_str(), &status, AT_SYMLINK_NOFOLLOW) != 0)
+      return MakeSystemError(errno, local.text);
+    if (S_ISLNK(status.st_mode)) return PutSymlink(local, remote);
+    if (!S_ISDIR(status.st_mode) && !S_ISREG(status.st_mode)) {
+      fmt::print(stderr, "skipped {}, which is not a file, directory or symlink\n", EscapeText(local.text));
+      return {};
     }
-    const std::string temporary = session_.MakeTemporaryPath(remote);
-    return Publish(temporary, remote, WriteFile(input.get(), status, local, temporary));
+    const Result<std::shared_ptr<LocalSource>> source =
+        MakeSource(openat(local.directory, local.name.c_str(),
+                          O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_NOCTTY | O_CLOEXEC),
+                   local.text);
+    if (!source) return ForwardError(source);
+    if ((((*source)->status.st_mode ^ status.st_mode) & S_IFMT) != 0)
+      return MakeError(ErrorCode::kIoError, "the type of {} changed during the copy", local.text);
+    return PutSource(*source, remote);
   }
 
-  Result<void> WriteFile(int input, const struct stat& status, const std::string& local,
-                         const std::string& remote) {
+  Result<void> PutSymlink(const LocalPath& local, const RemotePath& remote) {
+    std::string target(kMaxPathLength + 1, '\0');
+    const ssize_t length = readlinkat(local.directory, local.name.c_str(), target.data(), target.size());
+    if (length < 0) return MakeSystemError(errno, "cannot read the symlink " + local.text);
+    target.resize(length);
+    const PathReference temporary = MakeTemporaryPath(remote);
+    return Publish(
+        temporary, remote,
+        Send(MakeNodeRequest{{}, temporary, FileType::kSymlink, ACCESSPERMS, target}, session_.options()));
+  }
+
+  Result<void> WriteFile(const LocalSource& source, const PathReference& remote) {
+    const int input = source.descriptor.get();
+    const struct stat& status = source.status;
+    const bool is_regular = S_ISREG(status.st_mode);
     // Further handles need write permission, and writes clear the set-id bits.
-    const uint32_t mode = S_ISREG(status.st_mode) ? status.st_mode & kPermissionBits : 0644;
+    uint32_t mode = is_regular ? status.st_mode & kPermissionBits : 0644;
     const uint32_t initial_mode = (mode & ACCESSPERMS) | S_IWUSR;
-    const Result<std::unique_ptr<File>> file = client_.Open(
-        remote, {.write = true, .create = true, .exclusive = true, .mode = initial_mode}, session_.options());
+    const Result<std::unique_ptr<File>> file = OpenFile(
+        client_,
+        {.path = remote, .is_writable = true, .create = true, .exclusive = true, .mode = initial_mode},
+        session_.options());
     if (!file) return ForwardError(file);
+    const PathReference inode{FileId{(*file)->GetInode()}};
     const auto reservation = session_.ReserveMemory(status.st_size);
-    // Pipes and the files of /proc have no meaningful size.
-    Result<void> copied =
-        S_ISREG(status.st_mode) && static_cast<uint64_t>(status.st_size) > CopySession::kChunkSize
-            ? CopyLargeFile(input, status.st_size, local, remote, **file)
-            : CopyStream(input, status, local, **file);
-    if (!copied) std::ignore = (*file)->Close(kCleanupOptions);
-    if (!copied || mode == initial_mode) return copied;
-    return client_.SetAttributes(remote, {.mode = mode}, session_.options());
+    // Pipes and the files of /proc have no meaningful size, and standard input may have been read in part.
+    Result<void> copied = is_regular && static_cast<uint64_t>(status.st_size) > CopySession::kChunkSize &&
+                                  lseek(input, 0, SEEK_CUR) == 0
+                              ? CopyLargeFile(input, status.st_size, source.path, inode, **file)
+                              : CopyStream(input, status, source.path, **file);
+    if (!copied) {
+      std::ignore = (*file)->Close(kCleanupOptions);
+      return copied;
+    }
+    if (is_regular && (status.st_mode & (S_ISUID | S_ISGID)) != 0) {
+      const Result<FileAttributes> copy =
+          runtime_.CallMetadata(StatRequest{.path = inode}, session_.options());
+      if (!copy) return ForwardError(copy);
+      mode |= source.GetKeptSetIdBits(*copy);
+    }
+    return mode == initial_mode ? Result<void>() : SetMode(inode, mode);
   }
 
-  Result<void> CopyLargeFile(int input, uint64_t size, const std::string& local, const std::string& remote,
+  Result<void> CopyLargeFile(int input, uint64_t size, const std::string& local, const PathReference& inode,
                              File& file) {
     const auto open_handle = [&] {
-      return client_.Open(remote, {.read = false, .write = true}, session_.options());
+      return OpenFile(client_, {.path = inode, .is_readable = false, .is_writable = true},
+                      session_.options());
     };
-    return session_.CopyChunks(file, size, ListLocalDataRanges(input, size), open_handle,
+    const std::vector<DataRange> ranges = ListLocalDataRanges(input, size);
+    lseek(input, static_cast<off_t>(size), SEEK_SET);  // Other processes may share the position.
+    return session_.CopyChunks(file, size, ranges, open_handle,
                                [&](File& handle, uint64_t offset, std::span<char> data) -> Result<void> {
                                  const Result<size_t> length =
-                                     ReadLocal(input, local, static_cast<off_t>(offset), data);
+                                     ReadLocal(session_, input, local, static_cast<off_t>(offset), data);
                                  if (!length) return ForwardError(length);
                                  if (*length < data.size())
                                    return MakeError(ErrorCode::kIoError, "{} shrank during the copy", local);
@@ -175,8 +259,9 @@ class Uploader {
         writes.pop_front();
       }
       const Buffer data = Buffer::Allocate(buffer_size);
-      const Result<size_t> length = ReadLocal(input, local, -1, {data.data(), data.size()});
+      const Result<size_t> length = ReadLocal(session_, input, local, -1, {data.data(), data.size()});
       if (!length) return ForwardError(length);
+      // The signal may also have ended the writer of a pipe, so the end of the input proves nothing.
       FAIRFS_RETURN_IF_ERROR(session_.CheckInterruption());
       if (*length < data.size()) {
         FAIRFS_RETURN_IF_ERROR(write_chunk(offset, data.Slice(0, *length)));
@@ -189,28 +274,32 @@ class Uploader {
   }
 
   // Renames `temporary` to `remote` if it has been written, and otherwise removes it.
-  Result<void> Publish(const std::string& temporary, const std::string& remote, Result<void> written) {
-    if (written) written = client_.Rename(temporary, remote, RenameMode::kReplace, session_.options());
+  Result<void> Publish(const PathReference& temporary, const RemotePath& remote, Result<void> written) {
+    if (written) written = Send(RenameRequest{{}, temporary, remote.reference}, session_.options());
     if (written) {
       session_.CountFile();
     } else {
-      std::ignore = client_.Unlink(temporary, kCleanupOptions);
+      std::ignore = Send(RemoveRequest{.path = temporary}, kCleanupOptions);
     }
-    return AddPathToError(remote, std::move(written));
+    return AddPathToError(remote.text, std::move(written));
   }
 
   CopySession session_;
   Client& client_;
+  ClientRuntime& runtime_;
   std::mutex mutex_;
-  std::vector<std::pair<std::string, uint32_t>> final_modes_;  // Of directories that deny their owner access.
+  // Of the new directories that deny their owner access or have set-id bits. Parents come first.
+  std::vector<std::pair<RemotePath, uint32_t>> final_modes_;
 };
 
 }  // namespace
 
 Result<void> PutPath(Client& client, const CopyArguments& arguments) {
-  struct stat status {};
-  if (stat(arguments.source.c_str(), &status) != 0) return MakeSystemError(errno, arguments.source);
-  const bool is_directory = S_ISDIR(status.st_mode);
+  const std::optional<int> descriptor = FindNamedDescriptor(arguments.source);
+  const Result<std::shared_ptr<LocalSource>> source = MakeSource(
+      descriptor ? dup(*descriptor) : open(arguments.source.c_str(), O_RDONLY | O_CLOEXEC), arguments.source);
+  if (!source) return ForwardError(source);
+  const bool is_directory = S_ISDIR((*source)->status.st_mode);
   if (is_directory && !arguments.is_recursive) {
     return MakeError(ErrorCode::kIsDirectory, "{} is a directory; use -r", arguments.source);
   }
@@ -218,7 +307,7 @@ Result<void> PutPath(Client& client, const CopyArguments& arguments) {
   const std::optional<std::string> remote =
       ChooseDestination(arguments, existing && existing->type == FileType::kDirectory, is_directory);
   if (!remote) return MakeError(ErrorCode::kNotDirectory, "{} is not a directory", arguments.destination);
-  return Uploader(client).Run(arguments.source, *remote, is_directory);
+  return Uploader(client).Run(*source, *remote);
 }
 
 }  // namespace fairfs

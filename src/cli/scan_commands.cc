@@ -43,12 +43,18 @@ Result<EntryFilter> ParseFilter(const ScanArguments& arguments) {
   FAIRFS_RETURN_IF_ERROR(ParseOption("--min-size", arguments.min_size, ParseSize, filter.min_size));
   FAIRFS_RETURN_IF_ERROR(ParseOption("--max-size", arguments.max_size, ParseSize, filter.max_size));
   FAIRFS_RETURN_IF_ERROR(ParseOption("--type", arguments.type, ParseType, filter.type));
+  // EntryFilter takes a bound that excludes no size for no condition, but it still selects regular files.
+  if ((arguments.min_size || arguments.max_size) && !filter.HasSizeCondition()) {
+    if (filter.type.value_or(FileType::kRegular) != FileType::kRegular) filter.min_size = 1;
+    filter.type = filter.type.value_or(FileType::kRegular);
+  }
   return filter;
 }
 
-void PrintPath(const ScanArguments& arguments, const std::string& path) {
-  fmt::print("{}{}", arguments.is_null_terminated ? path : EscapeText(path),
-             arguments.is_null_terminated ? '\0' : '\n');
+Result<void> PrintPath(const ScanArguments& arguments, const std::string& path, std::string line = {}) {
+  line += arguments.is_null_terminated ? path + '\0' : EscapeText(path) + '\n';
+  if (fwrite(line.data(), 1, line.size(), stdout) == line.size()) return {};
+  return MakeSystemError(errno, "cannot write standard output");
 }
 
 Result<void> CheckTotals(const TreeScanTotals& totals) {
@@ -68,9 +74,7 @@ Result<void> PrintMatch(ClientRuntime& runtime, const ScanArguments& arguments, 
     if (!exact || !filter.MatchesSize(exact->size)) return {};
     attributes = *exact;
   }
-  if (arguments.is_long) fmt::print("{} ", FormatLongAttributes(attributes));
-  PrintPath(arguments, path);
-  return {};
+  return PrintPath(arguments, path, arguments.is_long ? FormatLongAttributes(attributes) + ' ' : "");
 }
 
 Result<void> FindEntries(ClientRuntime& runtime, const ScanArguments& arguments) {
@@ -92,14 +96,15 @@ Result<void> FindEntries(ClientRuntime& runtime, const ScanArguments& arguments)
 Result<void> PurgeEntries(ClientRuntime& runtime, const ScanArguments& arguments) {
   const Result<EntryFilter> filter = ParseFilter(arguments);
   if (!filter) return ForwardError(filter);
-  if (Encode(*filter) == Encode(EntryFilter())) {
+  if (Encode(*filter) == Encode(EntryFilter{.type = filter->type})) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "give a condition, such as --unused-for 30d; `rm -r` removes everything");
   }
   const auto print_matches = [&](const std::string& directory,
                                  const std::vector<ScanMatch>& matches) -> Result<void> {
     if (arguments.is_quiet) return {};
-    for (const ScanMatch& match : matches) PrintPath(arguments, JoinPath(directory, match.name));
+    for (const ScanMatch& match : matches)
+      FAIRFS_RETURN_IF_ERROR(PrintPath(arguments, JoinPath(directory, match.name)));
     return {};
   };
   const Result<TreeScanTotals> totals =

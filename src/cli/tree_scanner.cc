@@ -58,9 +58,11 @@ class TreeScanner {
   Result<void> ScanRanges(const std::vector<PendingRange>& ranges) {
     ScanParameters parameters{.top = top_, .filter = scan_.filter, .action = scan_.action};
     for (const PendingRange& pending : ranges) parameters.ranges.push_back(pending.range);
-    const Result<ScanReply> reply = scan_.is_preview
-                                        ? runtime_.CallMetadata(PreviewScanRequest{{}, std::move(parameters)})
-                                        : runtime_.CallMetadata(ApplyScanRequest{{}, std::move(parameters)});
+    const Result<ScanReply> reply =
+        scan_.is_preview
+            ? runtime_.CallMetadata(PreviewScanRequest{{}, std::move(parameters)})
+            : runtime_.CallMetadata(ApplyScanRequest{
+                  {}, std::move(parameters), scan_.action == ScanAction::kRemove ? scan_.path : ""});
     if (!reply) return ForwardError(reply);
     if (reply->ranges.size() != ranges.size()) {
       return MakeError(ErrorCode::kProtocolError, "the reply has {} ranges instead of {}",

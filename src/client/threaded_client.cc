@@ -33,16 +33,24 @@ class ThreadedClient final : public Client {
 
   Result<std::unique_ptr<File>> Open(const std::string& path, const OpenOptions& open_options,
                                      const CallOptions& options) override {
+    return Open(BuildOpenRequest(path, open_options), open_options.write_behind_bytes, options);
+  }
+
+  Result<std::unique_ptr<File>> Open(OpenRequest request, uint64_t write_behind_bytes,
+                                     const CallOptions& options) {
     ClientThread& thread = SelectFileThread();
-    return thread.Wait<std::unique_ptr<File>>(
-        [&](auto done) { StartOpen(runtime_, thread, path, open_options, options, std::move(done)); });
+    return thread.Wait<std::unique_ptr<File>>([&](auto done) {
+      StartOpen(runtime_, thread, std::move(request), write_behind_bytes, options, std::move(done));
+    });
   }
 
   void OpenAsync(const std::string& path, const OpenOptions& open_options,
                  Completion<std::unique_ptr<File>> done, const CallOptions& options) override {
     ClientThread& thread = SelectFileThread();
-    thread.Run([=, &thread, runtime = runtime_, done = std::move(done)]() mutable {
-      StartOpen(std::move(runtime), thread, path, open_options, options, std::move(done));
+    thread.Run([=, &thread, runtime = runtime_, request = BuildOpenRequest(path, open_options),
+                done = std::move(done)]() mutable {
+      StartOpen(std::move(runtime), thread, std::move(request), open_options.write_behind_bytes, options,
+                std::move(done));
     });
   }
 
@@ -55,18 +63,7 @@ class ThreadedClient final : public Client {
   }
 
   Result<std::vector<DirectoryEntry>> List(const std::string& path, const CallOptions& options) override {
-    std::vector<DirectoryEntry> entries;
-    ListRequest request{.path = MakePath(path)};
-    while (true) {
-      Result<ListReply> page = runtime_->CallMetadata(request, options);
-      if (!page) return ForwardError(page);
-      std::ranges::move(page->entries, std::back_inserter(entries));
-      if (page->is_last_page || page->entries.empty()) break;
-      request.path = {page->directory, ""};
-      request.cookie = entries.back().cookie;
-    }
-    std::ranges::sort(entries, {}, &DirectoryEntry::name);
-    return entries;
+    return ListDirectory(*this, MakePath(path), options);
   }
 
   Result<void> MakeDirectory(const std::string& path, uint32_t mode, const CallOptions& options) override {
@@ -218,10 +215,8 @@ class ThreadedClient final : public Client {
   // Has its own counter, so that other calls between the opens do not skew the assignment.
   ClientThread& SelectFileThread() { return runtime_->GetThread(next_file_thread_++); }
 
-  static void StartOpen(std::shared_ptr<ClientRuntime> runtime, ClientThread& thread, const std::string& path,
-                        const OpenOptions& open_options, const CallOptions& options,
-                        Callback<std::unique_ptr<File>> done) {
-    OpenRequest request{.context = runtime->caller(),
+  OpenRequest BuildOpenRequest(const std::string& path, const OpenOptions& open_options) const {
+    OpenRequest request{.context = runtime_->caller(),
                         .path = MakePath(path),
                         .is_readable = open_options.read,
                         .is_writable = open_options.write,
@@ -231,7 +226,13 @@ class ThreadedClient final : public Client {
                         .mode = open_options.mode};
     if (!open_options.job.empty()) request.context.job = open_options.job;
     if (open_options.layout) request.policy = ConvertToPolicy(*open_options.layout);
-    thread.core().Open(std::move(request), open_options.write_behind_bytes, options,
+    return request;
+  }
+
+  static void StartOpen(std::shared_ptr<ClientRuntime> runtime, ClientThread& thread, OpenRequest request,
+                        uint64_t write_behind_bytes, const CallOptions& options,
+                        Callback<std::unique_ptr<File>> done) {
+    thread.core().Open(std::move(request), write_behind_bytes, options,
                        [runtime = std::move(runtime), &thread,
                         done = std::move(done)](Result<std::shared_ptr<FileHandle>> handle) mutable {
                          if (handle)
@@ -248,6 +249,27 @@ class ThreadedClient final : public Client {
 }  // namespace
 
 ClientRuntime& GetRuntime(Client& client) { return static_cast<ThreadedClient&>(client).runtime(); }
+
+Result<std::unique_ptr<File>> OpenFile(Client& client, OpenRequest request, const CallOptions& options) {
+  request.context = GetRuntime(client).caller();
+  return static_cast<ThreadedClient&>(client).Open(std::move(request), 0, options);
+}
+
+Result<std::vector<DirectoryEntry>> ListDirectory(Client& client, PathReference path,
+                                                  const CallOptions& options) {
+  std::vector<DirectoryEntry> entries;
+  ListRequest request{.path = std::move(path)};
+  while (true) {
+    Result<ListReply> page = GetRuntime(client).CallMetadata(request, options);
+    if (!page) return ForwardError(page);
+    std::ranges::move(page->entries, std::back_inserter(entries));
+    if (page->is_last_page || page->entries.empty()) break;
+    request.path = {page->directory, ""};
+    request.cookie = entries.back().cookie;
+  }
+  std::ranges::sort(entries, {}, &DirectoryEntry::name);
+  return entries;
+}
 
 Result<std::unique_ptr<Client>> Client::Connect(const ClientOptions& options) {
   Result<std::shared_ptr<ClientRuntime>> runtime = ClientRuntime::Create(options);

@@ -7,5 +7,9 @@ namespace fairfs {
 
 // `client` must come from Client::Connect.
 ClientRuntime& GetRuntime(Client& client);
+// As Client::Open and Client::List, for a path that may be relative to an inode.
+Result<std::unique_ptr<File>> OpenFile(Client& client, OpenRequest request, const CallOptions& options);
+Result<std::vector<DirectoryEntry>> ListDirectory(Client& client, PathReference path,
+                                                  const CallOptions& options);
 
 }  // namespace fairfs

@@ -247,11 +247,14 @@ void MetadataCache::List(const MetadataCaller& caller, FileId directory, uint64_
 
 void MetadataCache::ReadLink(const MetadataCaller& caller, FileId symlink, Callback<std::string> done) {
   const std::shared_ptr<CachedInode> inode = Find(symlink);
-  if (inode && inode->symlink_target) return done(*inode->symlink_target);
+  // Only a request updates the access time.
+  if (inode && inode->symlink_target &&
+      inode->attributes.access_time > executor_.GetWallTime() - kAccessTimeResolution)
+    return done(*inode->symlink_target);
   client_.CallMetadata(ReadLinkRequest{caller.build_context(), {symlink}}, caller.options,
                        [this, inode, symlink, done = std::move(done)](Result<ReadLinkReply> reply) mutable {
                          if (!reply) return done(ForwardError(reply));
-                         if (inode && Find(symlink) == inode) {
+                         if (inode && Find(symlink) == inode && !inode->symlink_target) {
                            inode->symlink_target = reply->target;
                            Charge(*inode, reply->target.size());
                          }

@@ -135,6 +135,13 @@ Result<RemoveReply> Execute(Operation& operation, const RemoveRequest& request) 
   if (!path) return ForwardError(path);
   std::optional<Inode>& inode = path->inode;
   if (!inode) return MakeError(ErrorCode::kNotFound, "'{}' does not exist", request.path.path);
+  if (request.ancestor) {
+    const Result<Inode> ancestor = ResolveInode(operation, *request.ancestor, /*follow_symlink=*/false);
+    if (!ancestor) return ForwardError(ancestor);
+    const Result<bool> is_in_tree = IsInTree(operation.transaction, path->directory, ancestor->GetId());
+    if (!is_in_tree) return ForwardError(is_in_tree);
+    if (!*is_in_tree) return MakeError(ErrorCode::kNotFound, "'{}' has left the tree", request.path.path);
+  }
   FAIRFS_RETURN_IF_ERROR(CheckEntryWritable(operation.credentials(), *path));
   FAIRFS_RETURN_IF_ERROR(CheckRemovable(*inode, request.is_directory, request.path.path));
   RemoveEntry(operation.transaction, path->directory, path->name, *inode);

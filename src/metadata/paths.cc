@@ -101,6 +101,18 @@ Result<Inode> LoadReachableInode(Operation& operation, FileId id) {
                    operation.credentials().uid, id);
 }
 
+Result<bool> IsInTree(Transaction& transaction, const Inode& directory, FileId top) {
+  if (directory.GetId() == top) return true;
+  FileId ancestor = directory.parent;
+  for (int depth = 0; depth < kMaxDirectoryDepth; ++depth) {
+    if (ancestor == top || ancestor == kRootDirectory) return ancestor == top;
+    const Result<Inode> inode = LoadInode(transaction, ancestor);
+    if (!inode) return ForwardError(inode);
+    ancestor = inode->parent;
+  }
+  return MakeError(ErrorCode::kLimitExceeded, "the directory is over {} levels deep", kMaxDirectoryDepth);
+}
+
 Result<void> ValidatePath(std::string_view path) {
   if (path.size() > kMaxPathLength) {
     return MakeError(ErrorCode::kNameTooLong, "path length {} exceeds {}", path.size(), kMaxPathLength);

@@ -3,10 +3,9 @@
 
 #include "metadata/acl.h"
 #include "metadata/operation.h"
+#include "protocol/namespace_messages.h"
 
 namespace fairfs {
-
-inline constexpr int kMaxDirectoryDepth = 4096;
 
 // `mask` is a combination of R_OK, W_OK and X_OK. Returns kPermissionDenied.
 Result<void> CheckAccess(const Credentials& credentials, const Inode& inode, uint32_t mask);
@@ -18,6 +17,9 @@ bool MaySetGroupId(const Credentials& credentials, uint32_t gid);
 // Loads an inode that a request names by id. Ids are easy to guess, so a peer without the cluster key must
 // own the inode, have search permission on every directory above it, or have it open (kPermissionDenied).
 Result<Inode> LoadReachableInode(Operation& operation, FileId id);
+
+// Returns whether `directory` is `top` or lies below it.
+Result<bool> IsInTree(Transaction& transaction, const Inode& directory, FileId top);
 
 struct ResolvedPath {
   // The directory and name of the last component. `name` is empty, and `directory` is meaningless, if the

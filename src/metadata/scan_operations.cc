@@ -11,11 +11,16 @@ bool IsOldEnough(std::optional<Duration> min_age, FileTime time, WallTime now) {
   return !min_age || time <= now - std::max(*min_age, Duration::zero());
 }
 
+// A kernel opens a FIFO, a socket or a device without any request to the file system.
+bool MayBeOpen(const Inode& inode) {
+  return inode.handle_count != 0 || inode.attributes.type >= FileType::kFifo;
+}
+
 // Treats an inexact size as matching.
 bool Matches(const EntryFilter& filter, const Inode& inode, WallTime now) {
   const FileAttributes& attributes = inode.attributes;
   const FileTime use_time =
-      inode.handle_count != 0
+      MayBeOpen(inode)
           ? now
           : std::max({attributes.access_time, attributes.modification_time, attributes.change_time});
   if (filter.HasSizeCondition() && (attributes.type != FileType::kRegular ||
@@ -33,18 +38,6 @@ bool Matches(const EntryFilter& filter, const Inode& inode, WallTime now) {
 // An inexact size is a lower bound.
 bool IsSizeUndecided(const EntryFilter& filter, const Inode& inode) {
   return !inode.IsSizeExact() && (inode.attributes.size < filter.min_size || filter.max_size != UINT64_MAX);
-}
-
-Result<bool> IsInTree(Transaction& transaction, const Inode& directory, FileId top) {
-  if (directory.GetId() == top) return true;
-  FileId ancestor = directory.parent;
-  for (int depth = 0; depth < kMaxDirectoryDepth; ++depth) {
-    if (ancestor == top || ancestor == kRootDirectory) return ancestor == top;
-    const Result<Inode> inode = LoadInode(transaction, ancestor);
-    if (!inode) return ForwardError(inode);
-    ancestor = inode->parent;
-  }
-  return MakeError(ErrorCode::kLimitExceeded, "the directory is over {} levels deep", kMaxDirectoryDepth);
 }
 
 class PageScanner {
@@ -137,7 +130,7 @@ class PageScanner {
   }
 
   void RemoveMatch(Inode& directory, std::string name, Inode& inode, ScannedRange& result) {
-    if (inode.handle_count != 0 || IsSizeUndecided(parameters_.filter, inode)) {
+    if (MayBeOpen(inode) || IsSizeUndecided(parameters_.filter, inode)) {
       ++reply_.skipped_count;
       return;
     }
@@ -148,7 +141,12 @@ class PageScanner {
     if (inode.attributes.type == FileType::kRegular) reply_.removed_bytes += inode.attributes.size;
     if (!is_preview_) {
       RemoveEntry(transaction_, directory, name, inode);
+      const FileTime change_time = inode.attributes.change_time;
       DropLink(transaction_, inode);
+      if (parameters_.filter.min_unused_age && inode.attributes.link_count != 0) {
+        inode.attributes.change_time = change_time;  // The other names of the file must still match.
+        StoreInode(transaction_, inode);
+      }
     }
     result.matches.push_back({std::move(name)});
   }
@@ -167,6 +165,12 @@ Result<ScanReply> Execute(Operation& operation, const PreviewScanRequest& reques
 }
 
 Result<ScanReply> Execute(Operation& operation, const ApplyScanRequest& request) {
+  if (!request.top_path.empty()) {
+    const Result<Inode> top = ResolveInode(operation, {.path = request.top_path}, /*follow_symlink=*/false);
+    if (!top) return ForwardError(top);
+    if (top->GetId() != request.parameters.top)
+      return MakeError(ErrorCode::kNotFound, "'{}' has been replaced during the scan", request.top_path);
+  }
   return PageScanner(operation, request.parameters, /*is_preview=*/false).Run();
 }
 

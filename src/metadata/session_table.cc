@@ -220,8 +220,12 @@ void SessionTable::ReleasePage(ClientId client) {
     Result<Inode> inode = LoadInode(transaction, handle.file);
     if (!inode) return state_.ReportDamage(inode.error());
     inode->has_lost_writer |= handle.is_writable;
-    // The writer has not reported when it last wrote, and a purge must not take the file for unused.
-    if (handle.is_writable) inode->attributes.change_time = inode->writer_loss_time = transaction.time();
+    if (handle.is_writable) {
+      // The writer has not reported when it last wrote, and no purge or backup may take the file for
+      // unchanged.
+      FileAttributes& attributes = inode->attributes;
+      attributes.modification_time = attributes.change_time = inode->writer_loss_time = transaction.time();
+    }
     ReleaseHandle(transaction, key, handle, *inode);
   }
   if (locked_files.size() == kReleasePageSize || handles.size() == kReleasePageSize) {

@@ -8,6 +8,7 @@
 
 namespace fairfs {
 
+inline constexpr int kMaxDirectoryDepth = 4096;
 inline constexpr uint32_t kMaxListPageSize = 1024;
 inline constexpr size_t kMaxExtendedAttributeSize = 64 * kKiB;
 inline constexpr size_t kMaxExtendedAttributeCount = 128;
@@ -51,11 +52,15 @@ struct RemoveReply {
 // Serves unlink and rmdir.
 struct RemoveRequest {
   FAIRFS_METADATA_REQUEST(502, RemoveReply, true);
+  static constexpr size_t kRequiredFieldCount = 4;
 
   RequestContext context;
   PathReference path;
   bool is_directory = false;
   DirectoryGrant directory_grant;
+  // The entry is removed only while it is at most kMaxDirectoryDepth levels below this directory, and
+  // otherwise counts as missing. A symlink in the last component is not followed.
+  std::optional<PathReference> ancestor;
 };
 
 struct RenameRequest {

@@ -39,7 +39,7 @@ struct DirectoryRange {
 
 enum class ScanAction : uint8_t {
   kList,           // A file of inexact size matches any condition on the size, which the client then checks.
-  kRemove,         // Unlinks the matches, except for directories, open files and files of undecided size.
+  kRemove,         // Unlinks the symlinks and files that match, unless they are open or of undecided size.
   kAssignProject,  // Gives every entry the project of its directory. Needs the cluster key.
 };
 
@@ -97,9 +97,11 @@ struct PreviewScanRequest {
 // Tests and changes each entry in one transaction, so a file that has just been used is never removed.
 struct ApplyScanRequest {
   FAIRFS_METADATA_REQUEST(681, ScanReply, true);
+  static constexpr size_t kRequiredFieldCount = 2;
 
   RequestContext context;
   ScanParameters parameters;
+  std::string top_path;  // If not empty, the request fails unless this path still names `parameters.top`.
 };
 
 }  // namespace fairfs

@@ -208,3 +208,27 @@ def test_installed_package_registers_protocol(cluster, directory, tmp_path):
     )
     cluster.run("get", f"{directory}/f", tmp_path / "f")
     assert (tmp_path / "f").read_bytes() == b"x"
+
+
+def test_fsspec_mv_renames_lists_patterns_and_directories(filesystem, directory):
+    def list_files():
+        return {path[len(directory) + 1 :]: filesystem.cat(path) for path in filesystem.find(directory)}
+
+    def move(source, destination):
+        add_prefix = f"{directory}/{{}}".format
+        paths = [add_prefix(path) if isinstance(path, str) else list(map(add_prefix, path))
+                 for path in (source, destination)]
+        filesystem.mv(*paths, recursive=True)
+
+    filesystem.pipe({f"{directory}/{name}": name.encode() for name in ("b", "a", "r1/x", "r2/x", "old/r1/y")})
+    move(["b", "a"], ["new_b", "new_a"])
+    move("r*/x", "old")
+    move("new_*", "top/")
+    move("top", "old")
+    expected = {"old/new_a": b"a", "old/new_b": b"b", "old/r1/x": b"r1/x", "old/r2/x": b"r2/x",
+                "old/r1/y": b"old/r1/y"}
+    assert list_files() == expected
+    for source, destination in ("old/*", "old/r2"), (["old/new_a", "old/new_b"], ["old/new_b", "c"]):
+        with pytest.raises(OSError):
+            move(source, destination)
+    assert list_files() == expected

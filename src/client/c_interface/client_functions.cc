@@ -2,6 +2,8 @@
 #include <cstring>
 
 #include "client/c_interface/conversions.h"
+#include "client/threaded_client.h"
+#include "client/tree_remover.h"
 
 using namespace fairfs;
 
@@ -63,6 +65,12 @@ int fairfs_make_directory(fairfs_client* client, const char* path, uint32_t mode
 int fairfs_remove_directory(fairfs_client* client, const char* path, const fairfs_call_options* call) {
   FAIRFS_REQUIRE(client != nullptr && path != nullptr);
   return ReportResult(client->client->RemoveDirectory(path, ConvertCallOptions(call)));
+}
+
+int fairfs_remove_tree(fairfs_client* client, const char* path, const fairfs_call_options* call) {
+  FAIRFS_REQUIRE(client != nullptr && path != nullptr);
+  return ReportResult(
+      fairfs::RemoveTree(fairfs::GetRuntime(*client->client), path, ConvertCallOptions(call)));
 }
 
 int fairfs_unlink(fairfs_client* client, const char* path, const fairfs_call_options* call) {
