@@ -239,6 +239,12 @@ Json DescribeHealth(const ClusterConfig& config, const Result<ClusterStatus>& st
     document["pending_deletion_count"] = status->pending_deletion_count;
     document["segment_move_count"] = status->segment_move_count;
     document["disks"] = DescribeDisks(config, *status, slots, problems);
+    for (const auto& [key, slot] : slots) {
+      if (slot.read_error_count == 0) continue;
+      document["warnings"].push_back(
+          fmt::format("{} on storage server {} has failed {} reads since it was opened",
+                      GetDiskPath(config, key), key.first, slot.read_error_count));
+    }
     if (document["groups"]["unavailable"] == 0)
       document["health"] = problems.empty() ? "healthy" : "degraded";
   }

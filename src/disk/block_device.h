@@ -15,6 +15,8 @@ class BlockDevice {
   virtual ~BlockDevice() = default;
 
   virtual uint64_t GetSize() const = 0;
+  // False if the disk ends with a partial block, beyond GetSize, that was not all zeros when it was opened.
+  virtual bool IsTailBlank() const { return true; }
   virtual void Read(uint64_t offset, uint64_t length, Callback<Buffer> done) = 0;
   virtual void Write(uint64_t offset, Buffer data, Callback<void> done) = 0;
   // Makes every write that was submitted before this call durable, including those still in progress.

@@ -57,6 +57,7 @@ class ControlledDevice final : public BlockDevice {
   }
 
   uint64_t GetSize() const override { return device_.GetSize(); }
+  bool IsTailBlank() const override { return device_.IsTailBlank(); }
 
   void Read(uint64_t offset, uint64_t length, Callback<Buffer> done) override {
     SynchronizeModel();

@@ -42,6 +42,7 @@ class ModelledDevice final : public BlockDevice {
   uint64_t seek_count() const { return seek_count_; }
 
   uint64_t GetSize() const override { return device_->GetSize(); }
+  bool IsTailBlank() const override { return device_->IsTailBlank(); }
   void Read(uint64_t offset, uint64_t length, Callback<Buffer> done) override;
   void Write(uint64_t offset, Buffer data, Callback<void> done) override;
   void Flush(Callback<void> done) override;

@@ -9,6 +9,7 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
+#include <unistd.h>
 
 #include <deque>
 #include <filesystem>
@@ -47,6 +48,16 @@ bool IsMemoryBacked(int descriptor) {
          fstatfs(descriptor, &file_system) == 0 && file_system.f_type == TMPFS_MAGIC;
 }
 
+// Returns true if the `length` bytes at the aligned `offset`, which end the file, are readable and all zeros.
+bool IsPartialBlockBlank(int descriptor, uint64_t offset, uint64_t length) {
+  if (length == 0) return true;
+  // O_DIRECT needs an aligned length, and returns the bytes up to the end of the file.
+  const Buffer block = Buffer::Allocate(BlockDevice::kBlockSize);
+  return pread(descriptor, block.data(), block.size(), static_cast<off_t>(offset)) ==
+             static_cast<ssize_t>(length) &&
+         block.view().substr(0, length).find_first_not_of('\0') == std::string_view::npos;
+}
+
 class UringDevice final : public BlockDevice {
  public:
   UringDevice(EventLoop& loop, DiskFile file)
@@ -54,6 +65,7 @@ class UringDevice final : public BlockDevice {
         path_(std::move(file.path)),
         file_(std::move(file.descriptor)),
         size_(file.size),
+        is_tail_blank_(file.is_tail_blank),
         mapping_(std::move(file.mapping)) {
     // io_uring hands every tmpfs request to a kernel thread, which costs more than the copy itself.
     if (IsMemoryBacked(file_.get())) return;
@@ -82,6 +94,7 @@ class UringDevice final : public BlockDevice {
   }
 
   uint64_t GetSize() const override { return size_; }
+  bool IsTailBlank() const override { return is_tail_blank_; }
 
   void Read(uint64_t offset, uint64_t length, Callback<Buffer> done) override {
     Result<void> checked = CheckBlockRange(offset, length, size_);
@@ -257,6 +270,7 @@ class UringDevice final : public BlockDevice {
   std::string path_;
   FileDescriptor file_;
   uint64_t size_;
+  bool is_tail_blank_;
   std::unique_ptr<MappedFile> mapping_;
   // Both are empty for a file in memory, whose operations run on the loop's thread.
   std::optional<io_uring> ring_;
@@ -312,7 +326,8 @@ Result<DiskFile> PrepareDiskFile(const DiskFileOptions& options) {
   }
   const uint64_t size = AlignDown(file_size, BlockDevice::kBlockSize);
   auto mapping = IsMemoryBacked(file->get()) ? MappedFile::Open(file->get(), size) : nullptr;
-  return DiskFile{options.path, std::move(*file), size, std::move(mapping)};
+  const bool is_tail_blank = IsPartialBlockBlank(file->get(), size, file_size - size);
+  return DiskFile{options.path, std::move(*file), size, std::move(mapping), is_tail_blank};
 }
 
 std::unique_ptr<BlockDevice> CreateUringDevice(EventLoop& loop, DiskFile file) {

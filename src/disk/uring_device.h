@@ -25,6 +25,7 @@ struct DiskFile {
   FileDescriptor descriptor;
   uint64_t size = 0;
   std::unique_ptr<MappedFile> mapping;  // Only for an allocated file in memory.
+  bool is_tail_blank = true;            // See BlockDevice::IsTailBlank.
 };
 
 // The part of opening a device that may block. Thread-safe.

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <filesystem>
+#include <fstream>
 
 #include "disk/controlled_device.h"
 #include "rpc/loop_test_support.h"
@@ -119,6 +120,15 @@ TEST_P(UringDeviceTest, SlowFactorAppliesToOpenDevice) {
   ASSERT_OK(Flush());
   EXPECT_GE(loop_->GetTime() - start_time, 50ms);
   EXPECT_EQ(ReadModelCounters(options_.path)->flush_count, 1);
+}
+
+TEST_P(UringDeviceTest, ReportsDataInAPartialLastBlock) {
+  std::filesystem::resize_file(options_.path, kDiskSize + 512);
+  ReopenWithModel();
+  EXPECT_TRUE(device_->IsTailBlank());
+  std::ofstream(options_.path, std::ios::app) << std::string(512, 'a');
+  ReopenWithModel();
+  EXPECT_FALSE(device_->IsTailBlank());
 }
 
 INSTANTIATE_TEST_SUITE_P(FileSystems, UringDeviceTest, testing::Values("/dev/shm", "/var/tmp"));

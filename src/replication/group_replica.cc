@@ -233,14 +233,31 @@ bool GroupReplica::IsCommitted(Version version) const {
                    : version < Version{group_->info.epoch, committed_below_};
 }
 
+std::optional<uint64_t> GroupReplica::FindCommittedDataEnd(const ObjectId& object) const {
+  Store& store = group_->disk.GetStore();
+  const std::optional<ObjectSummary> summary = store.FindObject(object);
+  if (!summary) return std::nullopt;
+  // The last byte of data, and the hole of the latest truncation.
+  for (const uint64_t end : {summary->data_end, kMaxFileSize}) {
+    if (end == 0) continue;
+    const std::optional<ReadPlan> plan = store.PlanRead(object, end - 1, /*length=*/1);
+    if (!plan || (!plan->extents.empty() && !IsCommitted(plan->extents.front().extent.version)))
+      return std::nullopt;
+  }
+  return summary->data_end;
+}
+
 void GroupReplica::ServePlan(const ReadRequest& request, ReadPlan plan, bool is_repaired,
                              ReplyCallback<ReadRequest> done) {
   bool is_committed = true;
   const uint64_t data_length = CountDataBytes(plan);
   for (const PlannedExtent& planned : plan.extents) is_committed &= IsCommitted(planned.extent.version);
   const uint64_t end = request.offset + request.length;
-  if (!pipeline_ && (!is_committed || data_length != request.length)) {
-    return done(MakeError(ErrorCode::kUsePrimary, "the range has a hole or a recent write"));
+  std::optional<uint64_t> data_end = end;
+  if (data_length != request.length)
+    data_end = pipeline_ ? pipeline_->GetCommittedDataEnd(plan.object) : FindCommittedDataEnd(plan.object);
+  if (!data_end || (!pipeline_ && !is_committed)) {
+    return done(MakeError(ErrorCode::kUsePrimary, "the range or the end of its object has a recent write"));
   }
   if (!is_committed) {
     return pipeline_->WaitForWrites(
@@ -249,10 +266,7 @@ void GroupReplica::ServePlan(const ReadRequest& request, ReadPlan plan, bool is_
           self.lock()->StartRead(request, is_repaired, std::move(done));
         });
   }
-  const uint64_t valid_end =
-      data_length == request.length
-          ? end
-          : std::clamp(pipeline_->GetCommittedDataEnd(plan.object), request.offset, end);
+  const uint64_t valid_end = std::clamp(*data_end, request.offset, end);
   const uint64_t hole_end = FindLastHoleEnd(plan, valid_end);
   ReadInBatches(
       group_->disk.storage, request.tag, std::move(plan), request.streaming_unit,

@@ -60,6 +60,8 @@ class GroupReplica : public std::enable_shared_from_this<GroupReplica> {
   Result<void> CheckActivePrimary() const;
   Result<void> CheckReadable(const ObjectTarget& target) const;
   bool IsCommitted(Version version) const;
+  // For a secondary. Returns std::nullopt if a write or truncation that may be uncommitted has set the end.
+  std::optional<uint64_t> FindCommittedDataEnd(const ObjectId& object) const;
   // Returns a plan whose result is the concatenated data of the request's ranges.
   Result<ReadPlan> PlanCommittedRanges(const ReadExtentsRequest& request) const;
   void StartRead(const ReadRequest& request, bool is_repaired, ReplyCallback<ReadRequest> done);

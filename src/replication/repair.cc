@@ -179,11 +179,15 @@ Coroutine ScrubObject(std::shared_ptr<GroupContext> group, ObjectId object, uint
       VerifyPage(group, kScrubJob, object, {offset, kMaxFileSize}, repair_result, std::move(resume));
     });
     if (!page && page.error().code == ErrorCode::kCorrupt) page = ScrubReply{.unrepaired_count = 1};
-    if (page) repaired_count = page->repaired_count += repaired_count;
-    if (!page || repair_result || repair_result.error().code != ErrorCode::kUnavailable ||
-        attempt == kMaxScrubAttemptCount || group->is_retired) {
+    if (!page) co_return done(std::move(page));
+    // A repair is read back, because a failing disk may accept writes that it cannot read.
+    const bool has_repairs = page->repaired_count != 0;
+    if (attempt == kMaxScrubAttemptCount) page->unrepaired_count += std::exchange(page->repaired_count, 0);
+    repaired_count = page->repaired_count += repaired_count;
+    const bool should_repeat =
+        repair_result ? has_repairs : repair_result.error().code == ErrorCode::kUnavailable;
+    if (!should_repeat || attempt == kMaxScrubAttemptCount || group->is_retired)
       co_return done(std::move(page));
-    }
   }
 }
 

@@ -5,11 +5,6 @@
 #include <algorithm>
 
 namespace fairfs {
-namespace {
-
-constexpr Duration kMaxStallTime = 30s;
-
-}  // namespace
 
 ServedDisk::ServedDisk(Executor& executor, Transport& transport, LeaderClient& leader, const ClusterMap& map,
                        ShardDisk disk, const DiskOptions& options, Task on_slowdown)
@@ -21,9 +16,10 @@ ServedDisk::ServedDisk(Executor& executor, Transport& transport, LeaderClient& l
       on_slowdown_(std::move(on_slowdown)),
       start_time_(executor.GetTime()),
       incarnation_(executor.GenerateRandom() | 1),
+      device_(executor, *disk.device),
       queue_(executor, options.scheduler),
       admission_(executor, queue_) {
-  Store::Open(executor, *disk.device, options.store,
+  Store::Open(executor, device_, options.store,
               [this, engine_options = options.engine](Result<std::unique_ptr<Store>> store) {
                 HandleOpenedStore(std::move(store), engine_options);
               });
@@ -32,7 +28,7 @@ ServedDisk::ServedDisk(Executor& executor, Transport& transport, LeaderClient& l
 void ServedDisk::HandleOpenedStore(Result<std::unique_ptr<Store>> store, const DiskEngineOptions& options) {
   if (!store) return GoOffline(store.error());
   store_ = std::move(*store);
-  engine_ = std::make_unique<DiskEngine>(executor_, *disk_.device, *store_, queue_, options);
+  engine_ = std::make_unique<DiskEngine>(executor_, device_, *store_, queue_, options);
   engine_->SetSlowdownHandler([this] { executor_.Post([this] { on_slowdown_(); }); });
   opened_sequence_ = store_->GetRecordSequence();
 }
@@ -98,11 +94,8 @@ std::optional<DiskReport> ServedDisk::BuildReport() {
 
 void ServedDisk::CheckHealth() {
   if (failure_) return;
+  if (const std::optional<Error>& failure = device_.failure()) return GoOffline(*failure);
   if (const std::optional<Error>& failure = store_->GetFailure()) return GoOffline(*failure);
-  if (engine_->GetStallTime() > kMaxStallTime) {
-    GoOffline({ErrorCode::kIoError,
-               fmt::format("an operation has taken over {} s", ConvertToSeconds(kMaxStallTime))});
-  }
 }
 
 void ServedDisk::GoOffline(Error error) {

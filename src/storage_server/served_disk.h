@@ -10,6 +10,7 @@
 #include "scheduler/admission_controller.h"
 #include "storage_server/disk_engine.h"
 #include "storage_server/disk_maintenance.h"
+#include "storage_server/monitored_device.h"
 
 namespace fairfs {
 
@@ -65,6 +66,7 @@ class ServedDisk {
   GroupInventory inventory_;
   uint64_t report_count_ = 0;
   std::optional<Error> failure_;
+  MonitoredDevice device_;
   FairQueue queue_;
   AdmissionController admission_;
   std::unique_ptr<Store> store_;

@@ -22,12 +22,11 @@ Coroutine ReadRanges(Context& context, std::span<const DiskRange> ranges, bool s
   BlobContents contents;
   for (const DiskRange& range : ranges) {
     Result<Buffer> data = co_await AwaitRead(context, kUrgentJob, range);
-    // A failure can lose an object for good, so a transient error must not cause one.
     if (!data) data = co_await AwaitRead(context, kUrgentJob, range);
     if (!data && should_salvage) {
       contents.is_restored = true;
       data = co_await AwaitCallback<Buffer>(
-          [&](auto resume) { SalvageRange(context, kUrgentJob, range, std::move(resume)); });
+          [&](auto resume) { SalvageRange(context, kUrgentJob, range, {}, std::move(resume)); });
     }
     if (!data) co_return done(ForwardError(data));
     contents.bytes.append(data->view());
@@ -42,15 +41,18 @@ Coroutine ReadBlob(Context& context, BlobAddress address, Callback<BlobContents>
   Result<BlobContents> contents = co_await AwaitCallback<BlobContents>(
       [&](auto resume) { ReadRanges(context, address.GetContentRanges(), has_parity, std::move(resume)); });
   if (!contents || ComputeChecksum(contents->bytes) == address.checksum) co_return done(std::move(contents));
+  bool has_read_error = contents->is_restored;
   if (has_parity) {
     const Result<BlobContents> parity = co_await AwaitCallback<BlobContents>([&](auto resume) {
       ReadRanges(context, address.GetParityRanges(), /*should_salvage=*/true, std::move(resume));
     });
+    has_read_error |= parity->is_restored;
     RestoreFromParity(parity->bytes, contents->bytes);
     contents->is_restored = true;
     if (ComputeChecksum(contents->bytes) == address.checksum) co_return done(std::move(contents));
   }
-  done(MakeError(ErrorCode::kCorrupt, "checksum mismatch in {} bytes at address {}", contents->bytes.size(),
+  done(MakeError(has_read_error ? ErrorCode::kIoError : ErrorCode::kCorrupt, "{} in {} bytes at address {}",
+                 has_read_error ? "read error" : "checksum mismatch", contents->bytes.size(),
                  address.ranges.empty() ? 0 : address.ranges.front().address));
 }
 
@@ -65,20 +67,40 @@ Coroutine ReadMirroredBlob(Context& context, MirroredBlob blob, Callback<std::st
   done(std::move(contents->bytes));
 }
 
-Coroutine SalvageRange(Context& context, JobId job, DiskRange range, Callback<Buffer> done) {
+Coroutine SalvageRange(Context& context, JobId job, DiskRange range, SalvageOptions options,
+                       Callback<Buffer> done) {
   const Buffer bytes = Buffer::Allocate(range.length);
   std::memset(bytes.data(), 0, range.length);
   const uint64_t end = range.address + range.length;
-  // One at a time, or the scheduler would merge the reads again.
+  std::vector<DiskRange> unread_parts;
   for (DiskRange part{range.address, 0}; part.address < end; part.address += part.length) {
     part.length = std::min(end, AlignUp(part.address + 1, kBlockSize)) - part.address;
-    const Result<Buffer> data = co_await AwaitRead(context, job, part);
-    if (data) {
-      std::ranges::copy(data->view(), bytes.data() + (part.address - range.address));
-    } else {
-      spdlog::error("cannot read the block at address {}: {}", part.address, data.error().message);
-    }
+    unread_parts.push_back(part);
   }
+  Error error;
+  for (uint32_t retry_count = 0;; ++retry_count) {
+    std::vector<DiskRange> failed_parts;
+    // One at a time, or the scheduler would merge the reads again.
+    for (const DiskRange& part : unread_parts) {
+      const Result<Buffer> data = co_await AwaitRead(context, job, part);
+      if (data) {
+        std::ranges::copy(data->view(), bytes.data() + (part.address - range.address));
+      } else {
+        error = data.error();
+        failed_parts.push_back(part);
+      }
+    }
+    unread_parts = std::move(failed_parts);
+    if (unread_parts.empty() || !options.should_retry || retry_count == kReadRetryCount) break;
+    co_await AwaitTask([&](Task resume) {
+      context.executor.ScheduleAfter(kReadRetryInterval, context.lifetime.Guard(std::move(resume)));
+    });
+  }
+  if (!unread_parts.empty()) {
+    spdlog::error("cannot read {} blocks from address {} on: {}", unread_parts.size(),
+                  unread_parts.front().address, error.message);
+  }
+  if (unread_parts.size() > options.max_lost_count) co_return done(tl::unexpected(std::move(error)));
   done(bytes);
 }
 

@@ -61,6 +61,7 @@ void Checkpointer::StartCheckpoint(bool is_full, Task done) {
       snapshot_.emplace(Snapshot{.replay_start = index_.applied_cursor(), .done = std::move(done)});
   EnqueuePages(snapshot);  // First, because it changes directory entries and frees old pages.
   snapshot.rows = index_.TakeChanges(manifest_);
+  manifest_.checkpoint_frames.clear();
   snapshot.empty_zones = zones_.ListEmptyZones();
   EnqueueTask([this, &snapshot] { EnqueueTables(snapshot); });
   const uint64_t row_count = snapshot.rows.objects.size() + snapshot.rows.clients.size();
@@ -108,6 +109,9 @@ void Checkpointer::EnqueueTables(Snapshot& snapshot) {
   chunks.resize(retained_count + contents.size());
   EnqueueMirroredBlobs(std::move(contents), std::span(chunks).subspan(retained_count));
   EnqueueTask([this, &snapshot] {
+    // At least these follow in the same task: two copies, their padding and the frame of AwaitDurability.
+    snapshot.is_appending_manifest = true;
+    RecordCheckpointFrames({log_.head_sequence() + 1, log_.head_sequence() + 4});
     EnqueueMirroredBlobs({Encode(manifest_)}, {&snapshot.manifest_address, 1});
     EnqueueTask([this, &snapshot] { AwaitDurability(snapshot); });
   });
@@ -164,15 +168,24 @@ void Checkpointer::ScheduleBlobs(uint64_t estimated_size) {
                                      context_.lifetime.Guard([this] { AppendBlobs(); }));
 }
 
+void Checkpointer::RecordCheckpointFrames(SequenceRange frames) {
+  std::vector<SequenceRange>& ranges = manifest_.checkpoint_frames;
+  if (ranges.empty() || ranges.back().last + 1 != frames.first) return ranges.push_back(frames);
+  ranges.back().last = frames.last;
+}
+
 void Checkpointer::AppendBlobs() {
   const uint64_t end_position = log_.head_position() + kMaxAppendSize;
-  while (!queued_blobs_.empty() && log_.head_position() < end_position) {
+  while (!queued_blobs_.empty() &&
+         (log_.head_position() < end_position || (snapshot_ && snapshot_->is_appending_manifest))) {
     QueuedBlob& blob = queued_blobs_.front();
     if (blob.bytes) {
       const std::string_view part =
           std::string_view(*blob.bytes).substr(blob.appended_length, kMaxStripeUnit);
       const Result<Frame> frame = log_.AppendFrame(BlobFragment{static_cast<uint32_t>(part.size())}, part, 0);
       if (!frame) return log_.SetFailure(frame.error());
+      if (snapshot_ && !snapshot_->is_appending_manifest)
+        RecordCheckpointFrames({frame->end.sequence, frame->end.sequence});
       blob.address.ranges.insert(blob.address.ranges.end(), frame->ranges.begin(), frame->ranges.end());
       blob.address.checksum = ComputeChecksum(part, blob.address.checksum);
       if (blob.parity) AddToParity(*blob.bytes, blob.appended_length, part.size(), *blob.parity);

@@ -46,6 +46,7 @@ class Checkpointer {
     TableChunk rows;
     std::vector<WrittenPage> pages;
     MirroredBlob manifest_address;
+    bool is_appending_manifest = false;
     bool is_durable = false;
     Task done;
   };
@@ -69,6 +70,7 @@ class Checkpointer {
   void EnqueueMirroredBlobs(std::vector<std::string> contents, std::span<MirroredBlob> blobs);
   void ScheduleBlobs(uint64_t estimated_size);
   void AppendBlobs();
+  void RecordCheckpointFrames(SequenceRange frames);
 
   void EnqueuePages(Snapshot& snapshot);
   void EnqueueTables(Snapshot& snapshot);

@@ -158,7 +158,7 @@ void Cleaner::SalvageMove(ObjectMove& element) {
   ++pending_read_count_;
   // The original checksums make reads of the unreadable blocks fail until they are repaired.
   SalvageRange(context_, controller_.GetCleanerJob(), {element.move.source_address, element.move.length},
-               [this, &element](Result<Buffer> data) {
+               {.should_retry = true}, [this, &element](Result<Buffer> data) {
                  element.data = std::move(*data);
                  if (--pending_read_count_ == 0) WriteBatch();
                });

@@ -64,6 +64,12 @@ struct LogCursor {
   uint64_t sequence = 0;  // Of the last frame before `position`.
 };
 
+// The sequences of consecutive frames.
+struct SequenceRange {
+  uint64_t first = 0;
+  uint64_t last = 0;
+};
+
 struct Superblock {
   static constexpr size_t kRequiredFieldCount = 8;
 

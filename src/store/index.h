@@ -38,6 +38,8 @@ struct Manifest {
   bool has_lost_records = false;
   uint64_t record_sequence = 0;
   std::vector<CompleteEpochRecord> complete_epochs;
+  // The frames of this checkpoint, which have no effect in replay. Empty before format 3.
+  std::vector<SequenceRange> checkpoint_frames;
 };
 
 // Applies frames in log order. A frame whose object needs a page load delays those after it.

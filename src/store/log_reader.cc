@@ -5,6 +5,7 @@
 
 #include "common/checksum.h"
 #include "common/codec.h"
+#include "store/blob_reader.h"
 
 namespace fairfs::store {
 namespace {
@@ -15,6 +16,8 @@ constexpr uint64_t kMinSearchLength = 2 * kMiB;
 constexpr uint64_t kMaxSearchLength = 8 * kMiB;
 constexpr uint64_t kProbeLength = kMaxStripeUnit + 64 * kKiB;
 constexpr uint32_t kMaxProbeCount = 2;
+// In one read. A few count as damaged. Many could hide the end of the log, so the disk is not opened.
+constexpr size_t kMaxUnreadableBlockCount = 8;
 constexpr uint64_t kMaxSequence = uint64_t{1} << 62;
 
 bool VerifyPayload(const LogEntry& entry, std::span<const std::string_view> parts) {
@@ -63,12 +66,20 @@ void LogReader::ReadFrames(Callback<std::vector<Frame>> done) {
   buffer_position_ = first_needed;
   const uint64_t begin = GetBufferEnd();
   const uint64_t length = std::min(kReadSize, AlignUp(begin + 1, context_.geometry.zone_size) - begin);
-  context_.device.Read(zones_.GetAddress(begin), length,
-                       context_.lifetime.Guard([this, done = std::move(done)](Result<Buffer> data) mutable {
-                         if (!data) return done(ForwardError(data));
-                         buffer_.append(data->view());
-                         ReadFrames(std::move(done));
-                       }));
+  const DiskRange range{zones_.GetAddress(begin), length};
+  auto append_data = [this, done = std::move(done)](Result<Buffer> data) mutable {
+    if (!data) return done(ForwardError(data));
+    buffer_.append(data->view());
+    ReadFrames(std::move(done));
+  };
+  context_.device.Read(range.address, length,
+                       context_.lifetime.Guard(
+                           [this, range, append_data = std::move(append_data)](Result<Buffer> data) mutable {
+                             if (data) return append_data(std::move(data));
+                             SalvageRange(context_, kUrgentJob, range,
+                                          {.should_retry = true, .max_lost_count = kMaxUnreadableBlockCount},
+                                          std::move(append_data));
+                           }));
 }
 
 bool LogReader::ScanBuffer() {
@@ -147,10 +158,18 @@ std::vector<Frame> LogReader::AcceptCandidates() {
       break;
     }
     has_skipped_frames_ |= follows_gap;
+    has_skipped_records_ |= MayHaveRecords(sequence - 1);
     accepted_ = candidate.frame.end;
     frames.push_back(std::move(candidate.frame));
   }
   return frames;
+}
+
+bool LogReader::MayHaveRecords(uint64_t last_sequence) const {
+  return last_sequence > accepted_.sequence &&
+         std::ranges::none_of(checkpoint_frames_, [&](const SequenceRange& frames) {
+           return frames.first <= accepted_.sequence + 1 && last_sequence <= frames.last;
+         });
 }
 
 LogCursor LogReader::GetResumeCursor() const {

@@ -14,11 +14,14 @@ class LogReader {
  public:
   LogReader(Context& context, const ZoneTable& zones, const Superblock& superblock);
 
+  // The loss of `frames` is not a loss of records. Must precede ReadFrames.
+  void SetCheckpointFrames(std::vector<SequenceRange> frames) { checkpoint_frames_ = std::move(frames); }
+
   // Returns the next frames to apply, or none at the end of the log.
   void ReadFrames(Callback<std::vector<Frame>> done);
 
   // These are valid at the end of the log.
-  bool HasLostFrames() const { return has_skipped_frames_ || proven_sequence_ > accepted_.sequence; }
+  bool HasLostRecords() const { return has_skipped_records_ || MayHaveRecords(proven_sequence_); }
   LogCursor GetResumeCursor() const;
 
  private:
@@ -33,6 +36,9 @@ class LogReader {
   bool ScanBuffer();
   ParseOutcome ParseFrame();
   std::vector<Frame> AcceptCandidates();
+  bool HasLostFrames() const { return has_skipped_frames_ || proven_sequence_ > accepted_.sequence; }
+  // Returns true unless the frames after the accepted ones, up to `last_sequence`, are all of the checkpoint.
+  bool MayHaveRecords(uint64_t last_sequence) const;
   uint64_t GetBufferEnd() const { return buffer_position_ + buffer_.size(); }
   std::string_view ViewLog(uint64_t position, uint64_t length) const {
     return std::string_view(buffer_).substr(position - buffer_position_, length);
@@ -54,7 +60,9 @@ class LogReader {
   LogCursor parsed_;
   LogCursor accepted_;
   uint64_t proven_sequence_;  // Every frame up to this one was durable.
+  std::vector<SequenceRange> checkpoint_frames_;
   bool has_skipped_frames_ = false;
+  bool has_skipped_records_ = false;
 };
 
 }  // namespace fairfs::store

@@ -33,6 +33,7 @@ class LogWriter {
 
   uint64_t frame_marker() const { return frame_marker_; }
   uint64_t head_position() const { return head_.position; }
+  uint64_t head_sequence() const { return head_.sequence; }
   uint64_t durable_sequence() const { return durable_sequence_; }
   const std::optional<Error>& failure() const { return failure_; }
   // Returns the bytes that can be appended without releasing a zone.

@@ -70,6 +70,7 @@ auto ObjectIndex::Yield() {
 }
 
 Coroutine ObjectIndex::RunLoad(ObjectId object) {
+  uint32_t retry_count = 0;
   while (NeedsLoad(object)) {
     const DirectoryEntry entry = directory_.rows().at(object);
     std::vector<std::shared_ptr<void>> pins;
@@ -79,6 +80,12 @@ Coroutine ObjectIndex::RunLoad(ObjectId object) {
     }
     Result<LoadedPage> loaded =
         co_await AwaitCallback<LoadedPage>([&](auto resume) { ReadPage(entry, std::move(resume)); });
+    if (!loaded && loaded.error().code != ErrorCode::kCorrupt && retry_count++ < kReadRetryCount) {
+      co_await AwaitTask([this](Task resume) {
+        context_.executor.ScheduleAfter(kReadRetryInterval, context_.lifetime.Guard(std::move(resume)));
+      });
+      continue;
+    }
     // The object may have been dropped, and even created again, during the reads.
     DirectoryEntry* current = NeedsLoad(object) ? &directory_.rows().at(object) : nullptr;
     if (current != nullptr && current->base == entry.base && current->delta == entry.delta) {
@@ -300,6 +307,7 @@ Result<void> ObjectIndex::ModifyObject(const ObjectId& object, uint64_t generati
     directory_.MarkChanged(object);
   }
   change(page.extents, [&](uint64_t address, int64_t delta) { AddDataUsage(entry, address, delta); });
+  ReleaseOversizedBase(entry, page);
   UpdateCacheTotals(page, 1);
   largest_dirty_page_bytes_ = std::max(largest_dirty_page_bytes_, page.extents.GetMemoryBytes());
   entry.data_end = page.extents.GetDataEnd();
@@ -332,6 +340,12 @@ void ObjectIndex::ReleaseBase(DirectoryEntry& entry, Page& page) {
   ReleaseBlob(entry.base);
   entry.delta_total_bytes = 0;
   page.base_bytes = 0;
+}
+
+void ObjectIndex::ReleaseOversizedBase(DirectoryEntry& entry, Page& page) {
+  const uint64_t encoded_bytes = page.extents.GetEncodedBytes();
+  if (page.base_bytes > 2 * (encoded_bytes + GetParitySize(encoded_bytes)) + kBlockSize)
+    ReleaseBase(entry, page);
 }
 
 void ObjectIndex::UpdateCacheTotals(const Page& page, int64_t sign) {
@@ -440,6 +454,8 @@ void ObjectIndex::SetPageAddress(const ObjectId& object, bool is_delta, const Bl
   if (page.state == PageState::kWriting) {
     page.state = PageState::kClean;
     page.lru_position = clean_pages_.insert(clean_pages_.end(), object);
+  } else {
+    ReleaseOversizedBase(entry, page);
   }
   UpdateCacheTotals(page, 1);
 }

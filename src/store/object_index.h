@@ -122,6 +122,8 @@ class ObjectIndex {
   // The zones of `blob` are released only by a checkpoint that no longer refers to it.
   void ReleaseBlob(BlobAddress& blob);
   void ReleaseBase(DirectoryEntry& entry, Page& page);
+  // Releases the base of a dirty page that has shrunk, as by a truncation, so that it does not count as used.
+  void ReleaseOversizedBase(DirectoryEntry& entry, Page& page);
   // Adds the page to the cache's totals (`sign` is 1) or subtracts it (`sign` is -1).
   void UpdateCacheTotals(const Page& page, int64_t sign);
   // Frees the object's data and page.

@@ -51,8 +51,12 @@ class Recovery {
     }
     // After a process crash, writes may be visible without being durable.
     device_.Flush(MakeContinuation<void>([this] {
-      device_.Read(0, kFirstZoneAddress,
-                   MakeContinuation<Buffer>([this](Buffer blocks) { SelectSuperblock(blocks); }));
+      // Separate reads, so that a bad sector costs only one copy.
+      device_.Read(0, kBlockSize, lifetime_.Guard([this](const Result<Buffer>& first) {
+        device_.Read(kBlockSize, kBlockSize, lifetime_.Guard([this, first](const Result<Buffer>& second) {
+          SelectSuperblock({first, second});
+        }));
+      }));
     }));
   }
 
@@ -85,20 +89,27 @@ class Recovery {
     }));
   }
 
-  void SelectSuperblock(const Buffer& blocks) {
-    const std::array<Result<Superblock>, kSuperblockCount> copies = {
-        DecodeSuperblock(blocks.view().substr(0, kBlockSize), device_.GetSize()),
-        DecodeSuperblock(blocks.view().substr(kBlockSize), device_.GetSize())};
+  void SelectSuperblock(const std::array<Result<Buffer>, kSuperblockCount>& blocks) {
+    const auto decode_block = [this](const Result<Buffer>& block) -> Result<Superblock> {
+      return block ? DecodeSuperblock(block->view(), device_.GetSize()) : ForwardError(block);
+    };
+    const std::array<Result<Superblock>, kSuperblockCount> copies = {decode_block(blocks[0]),
+                                                                     decode_block(blocks[1])};
     for (const Result<Superblock>& copy : copies) {
       if (!copy && copy.error().code == ErrorCode::kUnsupported) return Finish(ForwardError(copy));
     }
     if (copies[0] || copies[1]) {
       const uint32_t newest =
           !copies[1] || (copies[0] && copies[0]->update_count > copies[1]->update_count) ? 0 : 1;
-      if (blocks.view().substr(0, kBlockSize) == blocks.view().substr(kBlockSize)) {
+      // A copy that stays unreadable has been overwritten, so it cannot return with older contents.
+      const Result<Buffer>& other = blocks[1 - newest];
+      if (other ? other->view() == blocks[newest]->view() : rewrite_count_ != 0) {
         return RestoreCheckpoint(*copies[newest]);
       }
-      return WriteAndReopen((1 - newest) * kBlockSize, blocks.Slice(newest * kBlockSize, kBlockSize));
+      return WriteAndReopen((1 - newest) * kBlockSize, *blocks[newest]);
+    }
+    for (const Result<Buffer>& block : blocks) {
+      if (!block) return Finish(ForwardError(block));
     }
     if (copies[0].error().code == ErrorCode::kNotFound && copies[1].error().code == ErrorCode::kNotFound) {
       return FormatIfBlank();
@@ -116,6 +127,11 @@ class Recovery {
   }
 
   void FormatIfBlank() {
+    if (!device_.IsTailBlank()) {
+      return Finish(MakeError(ErrorCode::kInvalidArgument,
+                              "the disk has no fairfs superblock and is not blank after address {}",
+                              device_.GetSize()));
+    }
     const uint64_t last_address = AlignDown(device_.GetSize(), kBlockSize) - kBlankCheckLength;
     CheckBlank(0, [this, last_address] {
       CheckBlank(last_address, [this] {
@@ -159,6 +175,7 @@ class Recovery {
     if (chunk_index == manifest_.chunks.size()) {
       if (const auto result = store_->index_.FinishRestore(manifest_); !result)
         return Finish(ForwardError(result));
+      reader_->SetCheckpointFrames(manifest_.checkpoint_frames);
       store_->checkpointer_.RestoreManifest(std::move(manifest_));
       return ReplayLog();
     }
@@ -193,7 +210,7 @@ class Recovery {
 
   // The checkpoint's superblock has a new frame marker, which invalidates everything past the torn tail.
   void WriteCheckpoint() {
-    if (reader_->HasLostFrames()) store_->index_.MarkRecordsLost();
+    if (reader_->HasLostRecords()) store_->index_.MarkRecordsLost();
     const LogCursor cursor = reader_->GetResumeCursor();
     store_->index_.SkipTo(cursor);
     store_->log_.Start(cursor, executor_.GenerateRandom() | 1);

@@ -72,6 +72,20 @@ class StoreDamageTest : public testing::Test, protected StoreHarness {
     ASSERT_OK(Append(std::move(write.record), write.payload));
   }
 
+  void FailReads(DiskRange range) {
+    device->SetFaultInjector([range](DiskOperation operation, uint64_t offset, uint64_t length) {
+      return operation == DiskOperation::kRead && offset < range.address + range.length &&
+             range.address < offset + length;
+    });
+  }
+
+  Result<void> OpenWithUnreadableRange(DiskRange range) {
+    return WaitForResult<void>(executor, [&](Callback<void> done) {
+      StartOpen(std::move(done));
+      FailReads(range);
+    });
+  }
+
   void CorruptBlock(uint64_t address) { image->Corrupt(AlignDown(address, kBlockSize), kBlockSize); }
 
   void WriteDurably(uint64_t address, const Buffer& data) {
@@ -356,15 +370,7 @@ TEST_F(StoreDamageTest, OtherFormatVersionIsRefused) {
 
 TEST_F(StoreDamageTest, UnreadableLogFailsOpenAndLosesNothing) {
   WritePieces(2);
-  const auto inject = [](DiskOperation operation, uint64_t, uint64_t length) {
-    return operation == DiskOperation::kRead && length > kPieceSize;
-  };
-  EXPECT_ERROR(WaitForResult<void>(executor,
-                                   [&](Callback<void> done) {
-                                     StartOpen(std::move(done));
-                                     device->SetFaultInjector(inject);
-                                   }),
-               ErrorCode::kIoError);
+  EXPECT_ERROR(OpenWithUnreadableRange({GetFrameAddress(0), kDiskSize}), ErrorCode::kIoError);
   ASSERT_OK(Open());
   EXPECT_EQ(CountPieces(), 2);
 }
@@ -401,6 +407,56 @@ TEST_F(StoreDamageTest, LostPageAccountsForReplayedWrites) {
   const ObjectSummary summary = store->FindObject(kObject).value_or(ObjectSummary{});
   EXPECT_NE(summary.digest, entry.digest);
   EXPECT_EQ(summary.data_end, 2 * kPieceSize);
+}
+
+TEST_F(StoreDamageTest, OneUnreadableSectorOutsideTheRecordsCostsNothing) {
+  for (size_t index = 0; index < 5; ++index) {
+    SCOPED_TRACE(index);
+    Close();
+    image->Wipe();
+    WritePieces(2);
+    ASSERT_OK(Open());
+    const uint64_t page_address = ReadDirectoryEntry().base.ranges.front().address;
+    const std::array<uint64_t, 5> addresses = {0, kBlockSize, page_address,
+                                               ReadSuperblock().manifest.second.ranges.front().address,
+                                               page_address + kMiB};
+    ASSERT_OK(OpenWithUnreadableRange({addresses.at(index), 1}));
+    EXPECT_FALSE(store->HasLostRecords());
+    EXPECT_EQ(VerifyPlan(PlanRead(kObject)).value().size(), 2);
+  }
+}
+
+TEST_F(StoreDamageTest, DamagedBlockOfTheLatestCheckpointIsNoLossOfRecords) {
+  WritePieces(2);
+  ASSERT_OK(Open());
+  CorruptBlock(ReadDirectoryEntry().base.ranges.front().address);
+  ASSERT_OK(Open());
+  EXPECT_FALSE(store->HasLostRecords());
+  EXPECT_EQ(VerifyPlan(PlanRead(kObject)).value().size(), 2);
+}
+
+TEST_F(StoreDamageTest, CleanerWaitsForTransientReadErrorsToEnd) {
+  WritePieces(2);
+  const uint64_t address = PlanPiece(1).blocks.address;
+  std::optional<TimePoint> end_time;
+  device->SetFaultInjector([&](DiskOperation operation, uint64_t offset, uint64_t length) {
+    if (operation != DiskOperation::kRead || address < offset || address >= offset + length) return false;
+    if (!end_time) end_time = executor.GetTime() + 5s;
+    return executor.GetTime() < *end_time;
+  });
+  ForceCleaning();
+  ASSERT_NE(PlanPiece(1).blocks.address, address);
+  EXPECT_OK(VerifyPlan(PlanRead(kObject)));
+}
+
+TEST_F(StoreDamageTest, TruncationFreesTheSpaceOfTheIndexPage) {
+  ASSERT_OK(Open());
+  const uint64_t free_bytes = store->GetUsage().free_bytes;
+  WriteTinyExtents(10'000, 1);
+  ASSERT_OK(Open());
+  ASSERT_LT(store->GetUsage().free_bytes, free_bytes - kMiB);
+  ASSERT_OK(Write(kObject, {0, kMaxFileSize, {Epoch{1}, 2}, /*is_hole=*/true}));
+  EXPECT_EQ(store->GetUsage().free_bytes, free_bytes);
 }
 
 }  // namespace

@@ -260,6 +260,9 @@ TEST_F(RepairTest, ReturningDiskRestoresAnObjectWhoseIndexPageWasLost) {
       EXPECT_THAT(Run(1, MakeRead(0, 3 * kLength)).runs,
                   ElementsAre(DataRun{0, kLength, first_write_}, DataRun{kLength, 2 * kLength},
                               DataRun{2 * kLength, 3 * kLength, write}));
+      // If the intact member has served that read, this is the first access to the damaged page.
+      std::ignore = cluster_->ScrubObjects(cluster_->WaitUntilSettled().value().map);
+      RunFor(1s);
       ExpectIntactReplicas();
       EXPECT_THAT(cluster_->ListViolations(), testing::IsEmpty());
     }

@@ -17,7 +17,9 @@ class SimulatedDisk::ObservedDevice final : public BlockDevice {
         get_true_time_(std::move(get_true_time)),
         device_(executor, disk.image_) {
     device_.SetMaxLatency(disk.options_.max_latency);
-    device_.SetFaultInjector([&disk](DiskOperation operation, uint64_t, uint64_t) {
+    device_.SetFaultInjector([&disk](DiskOperation operation, uint64_t offset, uint64_t length) {
+      if (operation == DiskOperation::kRead && disk.fails_read_ && disk.fails_read_(offset, length))
+        return true;
       if (disk.failing_operation_ != operation) return false;
       disk.failing_operation_.reset();
       disk.has_failed_ |= operation != DiskOperation::kRead;
@@ -31,6 +33,8 @@ class SimulatedDisk::ObservedDevice final : public BlockDevice {
   }
 
   void Write(uint64_t offset, Buffer data, Callback<void> done) override {
+    if (offset < store::kFirstZoneAddress && disk_.is_superblock_hanging_)
+      return hung_writes_.push_back(std::move(done));
     if (offset >= store::kFirstZoneAddress && disk_.failing_operation_ != DiskOperation::kWrite) {
       disk_.writes_.push_back({get_true_time_(), offset, data.size(), disk_.written_bytes_.size()});
       disk_.written_bytes_.append(data.view());
@@ -53,6 +57,7 @@ class SimulatedDisk::ObservedDevice final : public BlockDevice {
   Executor& executor_;
   const std::function<TimePoint()> get_true_time_;
   MemoryDevice device_;
+  std::vector<Callback<void>> hung_writes_;
 };
 
 std::shared_ptr<BlockDevice> SimulatedDisk::OpenDevice(Executor& executor,

@@ -28,6 +28,12 @@ class SimulatedDisk {
 
   // Fails the next operation of this kind. Opening a device cancels a failure that has not happened.
   void FailNext(DiskOperation operation) { failing_operation_ = operation; }
+  // While set, each read fails whose range `fails` returns true for.
+  void SetFailingReads(std::function<bool(uint64_t offset, uint64_t length)> fails) {
+    fails_read_ = std::move(fails);
+  }
+  // While true, writes to the superblock never complete.
+  void SetHangingSuperblock(bool is_hanging) { is_superblock_hanging_ = is_hanging; }
   // Multiplies the service times of the open device, which must be modelled.
   void SetSlowFactor(double factor) { model_.lock()->SetSlowFactor(factor); }
   // Loses, keeps or tears each unflushed write. No device may be open.
@@ -56,6 +62,8 @@ class SimulatedDisk {
   const std::shared_ptr<MemoryImage> image_;
   std::weak_ptr<ModelledDevice> model_;
   std::optional<DiskOperation> failing_operation_;
+  std::function<bool(uint64_t, uint64_t)> fails_read_;
+  bool is_superblock_hanging_ = false;
   bool has_failed_ = false;
   std::vector<LoggedWrite> writes_;
   std::string written_bytes_;  // The data of `writes_`, concatenated.

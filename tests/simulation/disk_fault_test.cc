@@ -1,0 +1,83 @@
+// Disks that fail their reads or hang, and servers that are paused.
+#include "simulation/scenario.h"
+#include "store/format.h"
+
+namespace fairfs {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class DiskFaultTest : public Scenario {
+ protected:
+  // Leaves the data on the disks only, and no index page in memory.
+  void EmptyCaches() {
+    for (int restart = 0; restart < 2; ++restart) {
+      RunFor(2s);
+      RestartServersAfterPowerLoss(PowerLossMode::kDropAll);
+      ASSERT_OK(cluster_->WaitUntilSettled());
+    }
+  }
+
+  static void FailReadsFrom(StorageHost& host, uint64_t address) {
+    host.disks().front().SetFailingReads([address](uint64_t offset, uint64_t) { return offset >= address; });
+  }
+};
+
+TEST_F(DiskFaultTest, TransientReadErrorsOfTheOnlyCopyLoseNothing) {
+  // All blocks fail, or all but the superblock.
+  for (const auto& [address, duration] :
+       {std::pair<uint64_t, Duration>(0, 25s), std::pair<uint64_t, Duration>(store::kFirstZoneAddress, 5s)}) {
+    StartCluster();
+    EmptyCaches();
+    secondary_->Kill();
+    RunFor(3s);
+    FailReadsFrom(*primary_, address);
+    const OperationId read = Submit(1, MakeRead());
+    RunFor(duration);
+    primary_->disks().front().SetFailingReads(nullptr);
+    ExpectSuccess(read);
+    RunFor(30s);
+    ExpectData(2, first_write_);
+  }
+}
+
+TEST_F(DiskFaultTest, DiskThatCannotReadGoesOfflineAndDelaysNoReadOfTheEnd) {
+  StartCluster();
+  const OperationId write = Run(0, MakeWrite()).id;
+  RunFor(1s);
+  const ClusterMap map = cluster_->WaitUntilSettled().value().map;
+  FailReadsFrom(*primary_, 0);
+  for (uint32_t index = 0; index < 6; ++index) {
+    EXPECT_THAT(Run(index % 3, MakeRead(0, 4 * kLength), 3s).runs, ElementsAre(DataRun{0, kLength, write}));
+  }
+  std::ignore = cluster_->ScrubObjects(map);  // In case the other member has served all reads.
+  RunFor(2s);
+  EXPECT_THAT(primary_->reports().at(0).failure, HasSubstr("all reads have failed"));
+}
+
+TEST_F(DiskFaultTest, HungSuperblockWriteTakesTheDiskOffline) {
+  StartCluster({.storage_host_count = 4, .disk = {.size = 32 * kMiB}});
+  primary_->disks().front().SetHangingSuperblock(true);
+  // The idle disk then writes a checkpoint.
+  for (int index = 0; index < 80; ++index) Run(0, MakeWrite(0, 64 * kKiB));
+  RunFor(2s);
+  Run(0, MakeWrite(), 40s);
+  EXPECT_THAT(primary_->reports().at(0).failure, HasSubstr("over 30 s"));
+}
+
+TEST_F(DiskFaultTest, PauseOfAServerIsNotAHungDisk) {
+  for (Duration delay = 0ms; delay < 10ms; delay += 500us) {
+    StartCluster({.storage_host_count = 2, .disk = {.is_modelled = true}});
+    const OperationId write = Submit(0, MakeWrite(0, 64 * kKiB));
+    RunFor(delay);
+    primary_->SetPaused(true);
+    RunFor(40s);
+    primary_->SetPaused(false);
+    ExpectSuccess(write);
+    ASSERT_EQ(primary_->reports().at(0).failure, "");
+  }
+}
+
+}  // namespace
+}  // namespace fairfs
