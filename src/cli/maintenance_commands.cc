@@ -1,4 +1,6 @@
 // fairfs fsck, rebalance and disk.
+#include <fmt/ranges.h>
+
 #include <set>
 #include <thread>
 
@@ -16,6 +18,7 @@ namespace fairfs {
 namespace {
 
 constexpr Duration kPollInterval = 500ms;
+constexpr uint64_t kCapacityPerHeadroomByte = 50;  // A drain leaves 2% of each disk to the applications.
 
 struct MaintenanceArguments {
   bool is_quick = false;
@@ -116,15 +119,53 @@ Result<std::vector<DiskId>> SelectDisks(const ClusterMap& map, const Maintenance
                    arguments.disk ? "disk" : "server", arguments.disk ? *arguments.disk : *arguments.server);
 }
 
+// A group that has a copy on a disk that leaves.
+struct DrainedGroup {
+  uint64_t byte_count = 0;
+  std::set<std::string> kept_domains;  // Of its full copies that stay.
+};
+
+// Returns the groups that must leave `drained` or a disk that is already draining, largest first.
+std::vector<DrainedGroup> ListDrainedGroups(AdminClient& client, const ClusterMap& map,
+                                            const std::vector<DiskId>& drained) {
+  const auto is_leaving = [&](const GroupMember& member) {
+    return map.disks[member.disk.value].mode == DiskMode::kDraining ||
+           std::ranges::count(drained, member.disk) != 0;
+  };
+  std::vector<DrainedGroup> groups;
+  for (const GroupInfo& group : map.groups) {
+    if (std::ranges::none_of(group.members, is_leaving)) continue;
+    DrainedGroup& entry = groups.emplace_back();
+    for (const GroupMember& member : group.members) {
+      if (member.is_synced && !is_leaving(member))
+        entry.kept_domains.insert(map.disks[member.disk.value].failure_domain);
+    }
+    // A group that is changing its epoch counts as empty. The leader starts no copy that does not fit.
+    const auto objects = ListGroupObjects(client, map, group, group.members.front().disk);
+    if (!objects) continue;
+    for (const ObjectSummary& object : *objects) entry.byte_count += object.data_bytes;
+  }
+  std::ranges::sort(groups, std::greater(), &DrainedGroup::byte_count);
+  return groups;
+}
+
 // Refuses a drain that could never finish, or that would leave no room for a second copy.
-Result<void> CheckSpaceToDrain(const ClusterStatus& status, const std::vector<DiskId>& drained) {
+Result<void> CheckSpaceToDrain(AdminClient& client, const ClusterStatus& status,
+                               const std::vector<DiskId>& drained) {
+  const ClusterMap& map = status.map;
+  if (std::ranges::all_of(drained,
+                          [&](DiskId id) { return map.disks[id.value].mode == DiskMode::kDraining; }))
+    return {};
   std::set<std::string> domains;
+  std::vector<std::pair<int64_t, const DiskInfo*>> targets;  // With their spare bytes.
   int64_t spare_bytes = 0;
-  for (const DiskInfo& disk : status.map.disks) {
+  for (const DiskInfo& disk : map.disks) {
     if (!disk.IsPlaceable()) continue;
-    spare_bytes += status.disks.at(disk.id.value).free_bytes;
+    const auto free_bytes = static_cast<int64_t>(status.disks.at(disk.id.value).free_bytes);
+    spare_bytes += free_bytes;
     if (std::ranges::count(drained, disk.id) == 0) {
       domains.insert(disk.failure_domain);
+      targets.emplace_back(free_bytes - disk.capacity_bytes / kCapacityPerHeadroomByte, &disk);
     } else {
       spare_bytes -= disk.capacity_bytes;
     }
@@ -133,6 +174,21 @@ Result<void> CheckSpaceToDrain(const ClusterStatus& status, const std::vector<Di
     return MakeError(ErrorCode::kInvalidArgument, "fewer than two failure domains would remain");
   if (spare_bytes < 0)
     return MakeError(ErrorCode::kNoSpace, "the other disks lack {} for the data", FormatSize(-spare_bytes));
+  // A group moves whole, and only to a failure domain that has no other copy of it.
+  for (DrainedGroup& group : ListDrainedGroups(client, map, drained)) {
+    while (group.byte_count != 0 && group.kept_domains.size() < 2) {
+      auto& [target_bytes, target] = *std::ranges::max_element(targets, {}, [&](const auto& entry) {
+        return std::pair(!group.kept_domains.contains(entry.second->failure_domain), entry.first);
+      });
+      target_bytes -= static_cast<int64_t>(group.byte_count);
+      if (target_bytes < 0) {
+        return MakeError(ErrorCode::kNoSpace,
+                         "the disks outside failure domain [{}] lack the space for a group of {}",
+                         fmt::join(group.kept_domains, ", "), FormatSize(group.byte_count));
+      }
+      group.kept_domains.insert(target->failure_domain);
+    }
+  }
   return {};
 }
 
@@ -142,7 +198,7 @@ Result<void> SetMode(AdminClient& client, const MaintenanceArguments& arguments)
   FAIRFS_RETURN_IF_ERROR(status);
   const Result<std::vector<DiskId>> disks = SelectDisks(status->map, arguments);
   FAIRFS_RETURN_IF_ERROR(disks);
-  if (Mode == DiskMode::kDraining) FAIRFS_RETURN_IF_ERROR(CheckSpaceToDrain(*status, *disks));
+  if (Mode == DiskMode::kDraining) FAIRFS_RETURN_IF_ERROR(CheckSpaceToDrain(client, *status, *disks));
   for (const DiskId disk : *disks)
     FAIRFS_RETURN_IF_ERROR(client.CallLeader(SetDiskModeRequest{.disk = disk, .mode = Mode}));
   const Result<ClusterMap> map = WaitForMap(client, [&](const ClusterStatus& current) {

@@ -251,16 +251,20 @@ std::vector<StripeTarget> ClusterState::SelectGroups(const std::vector<WeightedP
   ClusterMapUpdate changes;
   group_selector_.AgeAllocations(state_.executor().GetTime());
   const bool is_pinned = !policy.servers.empty();
+  std::vector<ServerId> allowed_servers = policy.servers;
+  std::ranges::sort(allowed_servers);
   for (const WeightedPair& pair : pairs) {
     const GroupId new_group{static_cast<uint32_t>(map_.groups.size() + changes.groups.size())};
     const DiskInfo& primary = map_.disks[pair.primary.value];
     const GroupId group = group_selector_.SelectGroup(
-        {primary, map_.disks[pair.secondary.value], is_pinned, byte_count / pairs.size(), new_group},
+        {primary, map_.disks[pair.secondary.value], is_pinned, byte_count / pairs.size(), new_group,
+         allowed_servers},
         [&](GroupId id) { return controller_.monitor().GetStoredGroup(primary, id).byte_count; });
     if (group == new_group) {
       changes.groups.push_back(map_.BuildGroup(group, pair.primary, pair.secondary));
       changes.groups.back().epoch = first_epoch_;
       changes.groups.back().is_pinned = is_pinned;
+      changes.groups.back().allowed_servers = allowed_servers;
     }
     targets.push_back({group, pair.weight});
   }

@@ -15,8 +15,12 @@ constexpr Duration kAllocationHalfLife = 5min;
 
 }  // namespace
 
-GroupSelector::PairKey GroupSelector::MakePairKey(DiskId first, DiskId second, bool is_pinned) {
-  return {std::min(first.value, second.value), std::max(first.value, second.value), is_pinned};
+GroupSelector::PairKey GroupSelector::MakePairKey(DiskId first, DiskId second, bool is_pinned,
+                                                  std::span<const ServerId> allowed_servers) {
+  return {std::min(first.value, second.value),
+          std::max(first.value, second.value),
+          is_pinned,
+          {allowed_servers.begin(), allowed_servers.end()}};
 }
 
 void GroupSelector::IndexGroups(const ClusterMap& map) {
@@ -30,7 +34,8 @@ void GroupSelector::IndexNewGroups(const ClusterMap& map, size_t first_index) {
   for (const GroupInfo& group : std::span(map.groups).subspan(first_index)) {
     for (const GroupMember& member : group.members) ++group_counts_[member.disk.value];
     if (group.is_sealed || !IsMovable(map, group)) continue;
-    pairs_[MakePairKey(group.members[0].disk, group.members[1].disk, group.is_pinned)].push_back(group.id);
+    pairs_[MakePairKey(group.members[0].disk, group.members[1].disk, group.is_pinned, group.allowed_servers)]
+        .push_back(group.id);
   }
 }
 
@@ -42,10 +47,10 @@ void GroupSelector::AgeAllocations(TimePoint now) {
 
 GroupId GroupSelector::SelectGroup(const Allocation& allocation,
                                    absl::FunctionRef<uint64_t(GroupId)> get_stored_bytes) {
-  const auto& [first, second, is_pinned, byte_count, new_group] = allocation;
+  const auto& [first, second, is_pinned, byte_count, new_group, allowed_servers] = allocation;
   const uint64_t max_bytes = std::min(first.capacity_bytes, second.capacity_bytes) / kGroupsPerDiskCapacity;
   std::optional<GroupId> smallest;
-  for (const GroupId group : pairs_[MakePairKey(first.id, second.id, is_pinned)]) {
+  for (const GroupId group : pairs_[MakePairKey(first.id, second.id, is_pinned, allowed_servers)]) {
     expected_bytes_[group.value] = std::max(expected_bytes_[group.value], get_stored_bytes(group));
     if (!smallest || expected_bytes_[group.value] < expected_bytes_[smallest->value]) smallest = group;
   }

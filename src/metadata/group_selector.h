@@ -4,6 +4,8 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
+#include <span>
+
 #include "common/executor.h"
 #include "protocol/cluster_map.h"
 
@@ -18,7 +20,8 @@ class GroupSelector {
     const DiskInfo& second;
     bool is_pinned = false;
     uint64_t byte_count = 0;
-    GroupId new_group;  // The id of the next group that is created.
+    GroupId new_group;                          // The id of the next group that is created.
+    std::span<const ServerId> allowed_servers;  // See GroupInfo.
   };
 
   void IndexGroups(const ClusterMap& map);
@@ -30,9 +33,11 @@ class GroupSelector {
   GroupId SelectGroup(const Allocation& allocation, absl::FunctionRef<uint64_t(GroupId)> get_stored_bytes);
 
  private:
-  using PairKey = std::tuple<uint32_t, uint32_t, bool>;  // The lower disk id, the higher, and `is_pinned`.
+  // The lower disk id, the higher, `is_pinned` and `allowed_servers`.
+  using PairKey = std::tuple<uint32_t, uint32_t, bool, std::vector<ServerId>>;
 
-  static PairKey MakePairKey(DiskId first, DiskId second, bool is_pinned);
+  static PairKey MakePairKey(DiskId first, DiskId second, bool is_pinned,
+                             std::span<const ServerId> allowed_servers);
 
   absl::flat_hash_map<PairKey, std::vector<GroupId>> pairs_;  // The groups that accept new segments.
   std::vector<uint32_t> group_counts_;                        // By disk id.

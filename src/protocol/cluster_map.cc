@@ -21,6 +21,10 @@ const GroupMember* GroupInfo::FindMember(DiskId disk) const {
   return member == members.end() ? nullptr : &*member;
 }
 
+bool GroupInfo::IsServerAllowed(ServerId server) const {
+  return allowed_servers.empty() || std::ranges::count(allowed_servers, server) != 0;
+}
+
 size_t GroupInfo::CountSyncedMembers() const {
   return std::ranges::count(members, true, &GroupMember::is_synced);
 }

@@ -68,8 +68,11 @@ struct GroupInfo {
   // Replacements that take new writes but copy no old data yet, because the failed member may return.
   std::vector<DiskId> deferred_disks;
   bool is_pinned = false;  // Holds the segments of files whose layout policy names their servers.
+  // The servers that those policies name, sorted. Empty for a group from before metadata format 4.
+  std::vector<ServerId> allowed_servers;
 
   const GroupMember* FindMember(DiskId disk) const;
+  bool IsServerAllowed(ServerId server) const;
   size_t CountSyncedMembers() const;
 };
 

@@ -358,7 +358,7 @@ class MapPlanner {
   bool AdjustMembers(GroupInfo& group) {
     std::vector<GroupMember> kept = SelectKeptMembers(group);
     if (kept.size() < kReplicaCount) {
-      if (group.members.size() >= kMaxMemberCount) return false;
+      if (group.members.size() >= kMaxMemberCount) return RemoveSurplusMember(group, kept);
       const std::optional<DiskId> target = GetPlacement().ChooseTarget(group, kept);
       if (!target) return false;
       AddMember(group, *target);
@@ -372,6 +372,27 @@ class MapPlanner {
     if (group.members.size() == kReplicaCount || !std::ranges::all_of(kept, is_confirmed)) return false;
     group.members = std::move(kept);
     return true;
+  }
+
+  // Makes room for a replacement, when those that joined earlier cannot stay either. A synced member goes
+  // only if two confirmed ones in distinct failure domains remain.
+  bool RemoveSurplusMember(GroupInfo& group, const std::vector<GroupMember>& kept) const {
+    std::vector<GroupMember> copies;
+    for (const GroupMember& member : group.members) {
+      if (member.is_synced && copies.size() < kReplicaCount && IsHealthy(group, member) &&
+          monitor_.IsConfirmedAfter(GetDisk(member), {}) && IsInNewDomain(GetDisk(member), copies)) {
+        copies.push_back(member);
+      }
+    }
+    for (auto member = group.members.end(); member-- != group.members.begin() + 1;) {
+      const auto is_in = [&](const std::vector<GroupMember>& members) {
+        return std::ranges::count(members, member->disk, &GroupMember::disk) != 0;
+      };
+      if (is_in(kept) || is_in(copies) || (member->is_synced && copies.size() < kReplicaCount)) continue;
+      group.members.erase(member);
+      return true;
+    }
+    return false;
   }
 
   // The last of `kept` is being backfilled.

@@ -308,5 +308,43 @@ TEST_F(MembershipControllerTest, FailedDiskIsReplacedAtOnce) {
   EXPECT_EQ(DescribeMembers(), "0 2?");
 }
 
+TEST_F(MembershipControllerTest, DrainFinishesAlthoughItsReplacementsAreDrainedToo) {
+  for (const uint64_t index : {4, 5})
+    reports_.push_back(
+        {.uuid = 100 + index, .incarnation = 1, .capacity_bytes = kGiB, .free_bytes = kGiB - index});
+  for (const uint32_t index : {0, 2, 3}) {
+    RunFor(200ms);
+    DiskInfo disk = map_.disks[index];
+    disk.mode = DiskMode::kDraining;
+    map_.CommitChanges({.disks = {disk}});
+  }
+  RunFor(200ms);
+  FinishBackfill(4);
+  EXPECT_EQ(DescribeMembers(), "1 4");
+}
+
+TEST_F(MembershipControllerTest, DrainWaitsForADiskWithSpace) {
+  reports_[2].free_bytes = reports_[3].free_bytes = kMiB;
+  StoreGroups({0, 1}, 100 * kMiB);
+  DiskInfo disk = map_.disks[0];
+  disk.mode = DiskMode::kDraining;
+  map_.CommitChanges({.disks = {disk}});
+  RunFor(1s);
+  EXPECT_EQ(DescribeMembers(), "0 1");
+  reports_[3].free_bytes = kGiB;
+  RunFor(1s);
+  EXPECT_EQ(DescribeMembers(), "0 1 3?");
+}
+
+TEST_F(MembershipControllerTest, ReplacementIsOnAnAllowedServerIfOneIsUp) {
+  map_.groups[0].allowed_servers = {ServerId{0}, ServerId{1}, ServerId{3}};
+  silent_servers_ = {0};
+  RunFor(2s);
+  EXPECT_EQ(DescribeMembers(), "1 3?");
+  silent_servers_ = {0, 3};
+  RunFor(2s);
+  EXPECT_EQ(DescribeMembers(), "1 2?");
+}
+
 }  // namespace
 }  // namespace fairfs

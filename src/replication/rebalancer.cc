@@ -26,7 +26,10 @@ const GroupInfo* ChooseGroup(const ClusterMap& map, const std::vector<uint64_t>&
   const GroupInfo* best = nullptr;
   double best_gain = kMinGainPerGap * gap;
   for (const GroupInfo* group : source.groups) {
-    if (!IsMovable(map, *group) || moving_groups.contains(group->id)) continue;
+    if (!IsMovable(map, *group) || moving_groups.contains(group->id) ||
+        !group->IsServerAllowed(destination.disk->server)) {
+      continue;
+    }
     const DiskId partner = group->members[group->members[0].disk == source.disk->id ? 1 : 0].disk;
     const double bytes = group_bytes[group->id.value];
     const double shift = bytes / source.disk->capacity_bytes + bytes / destination.disk->capacity_bytes;

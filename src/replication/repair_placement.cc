@@ -46,7 +46,8 @@ RepairPlacement::RepairPlacement(std::span<const DiskInfo> disks, std::span<cons
 std::optional<DiskId> RepairPlacement::ChooseTarget(const GroupInfo& group,
                                                     const std::vector<GroupMember>& kept) {
   const std::optional<Candidate> best = FindBestCandidate(group, kept, candidates_);
-  if (!best) return std::nullopt;
+  // A drain waits for space, because filling the disk would make writes fail.
+  if (!best || (best->fit == Fit::kNone && HasTwoCopies(group))) return std::nullopt;
   AddCopy(best->disk, best->missing_bytes);
   return best->disk;
 }
@@ -81,6 +82,10 @@ std::optional<DiskId> RepairPlacement::ChooseEmptierDisk(const GroupInfo& group,
     return std::nullopt;
   const std::optional<Candidate> best = FindBestCandidate(group, kept, candidates_);
   if (!best || best->fit < (spare_bytes < 0 ? Fit::kTight : Fit::kLeavesHeadroom)) return std::nullopt;
+  if (spare_bytes >= 0 && group.IsServerAllowed(disks_[target.value].server) &&
+      !group.IsServerAllowed(disks_[best->disk.value].server)) {
+    return std::nullopt;
+  }
   AddCopy(target, missing_bytes, /*sign=*/-1);
   AddCopy(best->disk, best->missing_bytes);
   return best->disk;
@@ -101,6 +106,14 @@ bool RepairPlacement::MayMemberReturn(const GroupInfo& group) const {
     return !disk.is_up && disk.mode == DiskMode::kActive && (report == nullptr || report->failure.empty()) &&
            !monitor_.WasSuspended(disk) && !candidates_by_slot_.contains(GetSlotKey(disk));
   });
+}
+
+bool RepairPlacement::HasTwoCopies(const GroupInfo& group) const {
+  const DiskInfo& first = disks_[group.members.front().disk.value];
+  return group.members.front().is_synced &&
+         std::ranges::any_of(group.members, [&](const GroupMember& member) {
+           return member.is_synced && disks_[member.disk.value].failure_domain != first.failure_domain;
+         });
 }
 
 std::optional<DiskId> RepairPlacement::FindSource(const GroupInfo& group) const {
@@ -127,7 +140,7 @@ std::optional<RepairPlacement::Candidate> RepairPlacement::FindBestCandidate(
   const int64_t group_bytes = GetGroupBytes(group);
   const std::vector<DiskId> holders = ListHolders(group);
   std::optional<Candidate> best;
-  std::tuple<bool, Fit, bool, bool, int64_t, double> best_score;
+  std::tuple<bool, bool, Fit, bool, bool, int64_t, double> best_score;
   for (const DiskId id : candidates) {
     const DiskInfo& disk = disks_[id.value];
     const DiskState& state = states_[disk.id.value];
@@ -151,7 +164,9 @@ std::optional<RepairPlacement::Candidate> RepairPlacement::FindBestCandidate(
     candidate.is_returned &= candidate.fit != Fit::kNone;
     candidate.is_successor &= state.work_bytes < kMaxSuccessorWorkBytes;
     // The busiest disk sets the duration of a repair, so the work counts before the space.
-    const std::tuple score(candidate.is_returned, candidate.fit, !disk.is_slow, candidate.is_successor,
+    const std::tuple score(candidate.is_returned,
+                           candidate.fit != Fit::kNone && group.IsServerAllowed(disk.server), candidate.fit,
+                           !disk.is_slow, candidate.is_successor,
                            candidate.fit == Fit::kLeavesHeadroom ? -state.work_bytes : 0, spare_fraction);
     if (!best || score > best_score) std::tie(best, best_score) = std::pair(candidate, score);
   }

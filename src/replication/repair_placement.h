@@ -12,8 +12,8 @@ class RepairPlacement {
   RepairPlacement(std::span<const DiskInfo> disks, std::span<const GroupInfo> groups,
                   const DiskMonitor& monitor);
 
-  // Returns a disk in none of the failure domains of `kept`, even if none has the space, because writes need
-  // a second member.
+  // Returns a disk in none of the failure domains of `kept`, even if none has the space if writes need
+  // a second member. Prefers the group's allowed servers.
   std::optional<DiskId> ChooseTarget(const GroupInfo& group, const std::vector<GroupMember>& kept);
   // Returns the failed member if it is back, or its successor if `target` is deferred.
   std::optional<DiskId> ChooseReturnedDisk(const GroupInfo& group, const std::vector<GroupMember>& kept,
@@ -43,6 +43,8 @@ class RepairPlacement {
     bool is_successor = false;  // It is in the slot of a disk that had a full copy, and has little work.
   };
 
+  // True if synced members are in two failure domains.
+  bool HasTwoCopies(const GroupInfo& group) const;
   std::optional<DiskId> FindSource(const GroupInfo& group) const;
   int64_t GetGroupBytes(const GroupInfo& group) const;
   int64_t GetMissingBytes(const GroupInfo& group, DiskId disk) const;

@@ -126,7 +126,10 @@ void SpaceBudget::FailUncoveredWaiters(const Member& member, const ReserveSpaceR
     const auto movable = std::ranges::find(waiters_.rbegin(), waiters_.rend(), false, &Waiter::is_immovable);
     Waiter waiter = TakeWaiter(std::prev(movable == waiters_.rend() ? waiters_.end() : movable.base()));
     const uint64_t free_bytes = reply.free_bytes + (waiter.is_immovable ? reply.overwrite_bytes : 0);
-    waiter.done(free_bytes < waiter.size
+    // A full replacement does not mean that the file's disks are full: the controller chooses another, or the
+    // failed member returns.
+    const bool is_final = !waiter.is_immovable || group_->info.FindMember(member.disk)->is_synced;
+    waiter.done(free_bytes < waiter.size && is_final
                     ? MakeError(ErrorCode::kNoSpace, "disk {} has {} bytes free, and the write needs {}",
                                 member.disk, free_bytes, waiter.size)
                     : MakeError(ErrorCode::kUnavailable, "disk {} has not reserved {} bytes for the write",

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <numeric>
+#include <set>
 
 #include "scheduler/disk_pairing.h"
 #include "scheduler/disk_weights.h"
@@ -47,6 +48,19 @@ bool HasTwoDomains(const ClusterMap& map, const LayoutPolicy& policy, Predicate 
   });
 }
 
+// Returns true if drains have left the servers of `policy` without a second failure domain.
+bool AreServersDrained(const ClusterMap& map, const LayoutPolicy& policy) {
+  if (policy.servers.empty() ||
+      HasTwoDomains(map, policy, [](const DiskInfo& disk) { return disk.mode == DiskMode::kActive; })) {
+    return false;
+  }
+  std::set<std::string_view> domains;
+  for (const DiskInfo& disk : map.disks) {
+    if (std::ranges::count(policy.servers, disk.server) != 0) domains.insert(disk.failure_domain);
+  }
+  return domains.size() > 1;
+}
+
 tl::unexpected<Error> ExplainFailure(const ClusterMap& map, std::span<const PlacementDisk> statuses,
                                      const LayoutPolicy& policy) {
   if (HasTwoDomains(map, policy, [&](const DiskInfo& disk) {
@@ -55,6 +69,12 @@ tl::unexpected<Error> ExplainFailure(const ClusterMap& map, std::span<const Plac
       })) {
     return MakeError(ErrorCode::kUnavailable, "the free space is kept for partly written stripe units");
   }
+  const bool has_space_offline = HasTwoDomains(map, policy, [&](const DiskInfo& disk) {
+    const bool has_report = disk.id.value < statuses.size() && statuses[disk.id.value].free_bytes;
+    return disk.mode == DiskMode::kActive && (has_report ? !statuses[disk.id.value].IsFullOfData()
+                                                         : disk.recorded_free_bytes >= kFirstSegmentSize);
+  });
+  if (has_space_offline) return MakeError(ErrorCode::kUnavailable, "the disks that have free space are down");
   if (HasTwoDomains(map, policy, [](const DiskInfo& disk) { return disk.IsPlaceable(); })) {
     return MakeError(ErrorCode::kNoSpace, "fewer than two failure domains have a disk with free space");
   }
@@ -120,6 +140,12 @@ std::vector<WeightedPair> SamplePairs(const std::vector<WeightedPair>& pairs, si
 Result<std::vector<WeightedPair>> PairAllowedDisks(const ClusterMap& map,
                                                    std::span<const PlacementDisk> statuses,
                                                    const PlacementRequest& request) {
+  // The drains have moved the existing data to other servers, and new data follows it.
+  if (AreServersDrained(map, request.policy)) {
+    PlacementRequest unconstrained = request;
+    unconstrained.policy.servers.clear();
+    return PairAllowedDisks(map, statuses, unconstrained);
+  }
   const PlacementDisk unreported_status;
   std::vector<PairingDisk> disks;
   std::vector<const PlacementDisk*> disk_statuses;

@@ -241,5 +241,21 @@ TEST_F(PlacementTest, IgnoresInvalidLoadReports) {
   }
 }
 
+TEST_F(PlacementTest, WaitsWhileTheDisksWithSpaceAreDown) {
+  BuildCluster(3, 1, 1);
+  for (PlacementDisk& status : statuses_) status.free_bytes = kGiB;
+  statuses_[0].free_bytes = 0;
+  map_.disks[1].is_up = false;
+  EXPECT_ERROR(PlaceSegment(map_, statuses_, {}), ErrorCode::kUnavailable);
+}
+
+TEST_F(PlacementTest, LayoutWhoseServersAreDrainedUsesOthers) {
+  BuildCluster(4, 1, 1);
+  for (const DiskMode mode : {DiskMode::kDraining, DiskMode::kRemoved}) {
+    map_.disks[0].mode = mode;
+    EXPECT_OK(PlaceSegment(map_, statuses_, {.policy = {.servers = {{0}, {1}}}}));
+  }
+}
+
 }  // namespace
 }  // namespace fairfs
