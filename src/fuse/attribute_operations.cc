@@ -30,7 +30,7 @@ void LoadAttributes(const KernelRequest& request, FileId file, Callback<FileAttr
         if (!kernel)
           return mount.client.ResolveSize(request.BuildContext(), *attributes, request.options(),
                                           std::move(done));
-        if (!kernel->IsExact() || kernel->IsShared() || !mount.files.IsOnlyWriter(file))
+        if (!kernel->IsSizeSettled() || kernel->IsShared() || !mount.files.IsOnlyWriter(file))
           return kernel->handles().back()->file->Stat(request.options(), std::move(done));
         attributes->size = kernel->size();
         done(std::move(attributes));
@@ -73,13 +73,21 @@ void GetAttributes(fuse_req_t raw_request, fuse_ino_t node, fuse_file_info* info
 }
 
 // The kernel applies this reply whatever has happened since the request, and no caller sees it.
-void ReplyChangedAttributes(const KernelRequest& request, const FileAttributes& attributes) {
-  const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(FileId{attributes.inode});
-  if (!kernel) return SendAttributes(request, attributes);
-  kernel->WaitForProbes([request, kernel, attributes] {
+void ReplyChangedAttributes(const KernelRequest& request, FileId file, bool is_truncation,
+                            const Result<FileAttributes>& attributes) {
+  Task reply = [request, file, is_truncation, attributes] {
+    if (is_truncation) request.mount().read_cache.EndTruncation(file);
+    const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(file);
+    if (!attributes) {
+      if (kernel && is_truncation) kernel->RecordFailedChange();
+      return request.ReplyError(ConvertToErrno(attributes.error().code));
+    }
+    if (!kernel) return SendAttributes(request, *attributes);
     kernel->RecordSizeAccess(request.GetThreadId());
-    SendAttributes(request, kernel->AdjustAttributes(request.GetThreadId(), attributes));
-  });
+    SendAttributes(request, kernel->AdjustAttributes(request.GetThreadId(), *attributes));
+  };
+  const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(file);
+  kernel&& attributes ? kernel->WaitForProbes(std::move(reply)) : reply();
 }
 
 // Times outside the years 1678 to 2262 are clamped, as on other file systems.
@@ -103,8 +111,13 @@ void ChangeAttributes(const KernelRequest& request, FileId file, const struct st
     change.modification_time = ConvertTime(values.st_mtim, (fields & FUSE_SET_ATTR_MTIME_NOW) != 0);
   if (truncated && !change.mode && !change.uid && !change.gid && !change.access_time &&
       !change.modification_time)
-    return ReplyChangedAttributes(request, *truncated);
-  request.CallMetadata(std::move(change), ReplyChangedAttributes);
+    return ReplyChangedAttributes(request, file, /*is_truncation=*/true, *truncated);
+  change.context = request.BuildContext();
+  request.mount().client.CallMetadata(
+      std::move(change), request.options(),
+      [request, file, is_truncation = truncated.has_value()](const Result<FileAttributes>& attributes) {
+        ReplyChangedAttributes(request, file, is_truncation, attributes);
+      });
 }
 
 // Returns the writable handle of an ftruncate or of an open with O_TRUNC, or null.
@@ -116,6 +129,15 @@ std::shared_ptr<MountHandle> FindTruncatingHandle(const KernelRequest& request, 
   const std::shared_ptr<MountHandle>& handle = kernel->handles().back();
   const bool is_own = handle->opener == std::pair(request.GetThreadId(), fuse_req_ctx(request.get())->uid);
   return is_own && handle->is_writable ? handle : nullptr;
+}
+
+// After a failed asynchronous write past its size, the kernel truncates the file to that size, and ignores
+// the result. That would remove what other clients have just appended. The request equals that of an
+// ftruncate, but no check for file capabilities precedes it.
+bool IsKernelTruncation(const KernelRequest& request, FileId file, uint64_t size) {
+  return !request.walk().FollowsCapabilityCheck() &&
+         request.mount().files.FindKernelFile(file)->MayBeKernelSize(size) &&
+         !IsInTruncateCall(request.GetThreadId());
 }
 
 void SetAttributes(fuse_req_t raw_request, fuse_ino_t node, struct stat* values, int fields,
@@ -135,20 +157,23 @@ void SetAttributes(fuse_req_t raw_request, fuse_ino_t node, struct stat* values,
       ChangeAttributes(request, file, values, fields, std::nullopt);
     });
   }
-  // After a failed asynchronous write past its size, the kernel truncates the file to that size, and ignores
-  // the result. That would remove what other clients have just appended.
-  if (info != nullptr && std::exchange(request.GetHandle(info).has_failed_write, false) &&
-      IsInAsynchronousCall(request.GetThreadId())) {
+  if (info != nullptr && IsKernelTruncation(request, file, values->st_size))
     return request.ReplyError(ECANCELED);
-  }
   const uint64_t size = values->st_size;
-  auto done = request.MakeContinuation<FileAttributes>(
-      [file, size, values = *values, fields](const KernelRequest& self, const FileAttributes& attributes) {
-        self.mount().read_cache.Evict(file);  // This mount gets no notice of its own truncation.
-        if (const auto kernel = self.mount().files.FindKernelFile(file))
-          kernel->RecordTruncation(size, /*grow_only=*/false);
-        ChangeAttributes(self, file, values, fields, attributes);
-      });
+  request.mount().read_cache.BeginTruncation(file);
+  const std::shared_ptr<KernelFile> first_kernel = request.mount().files.FindKernelFile(file);
+  auto done = [request, file, size, values = *values, fields, first_kernel,
+               refresh_count = first_kernel ? first_kernel->refresh_count()
+                                            : 0](const Result<FileAttributes>& attributes) {
+    if (!attributes) return ReplyChangedAttributes(request, file, /*is_truncation=*/true, attributes);
+    Task change = [request, file, values, fields, attributes] {
+      ChangeAttributes(request, file, values, fields, *attributes);
+    };
+    const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(file);
+    if (!kernel) return change();
+    kernel->EndTruncation(kernel != first_kernel || kernel->refresh_count() != refresh_count, size,
+                          request.options(), std::move(change));
+  };
   if (const std::shared_ptr<MountHandle> handle = FindTruncatingHandle(request, file, info))
     return handle->file->Truncate(size, /*grow_only=*/false, request.options(), std::move(done));
   request.mount().client.Truncate({.context = request.BuildContext(), .path = {file}, .size = size},
@@ -192,6 +217,7 @@ void GetExtendedAttribute(fuse_req_t raw_request, fuse_ino_t node, const char* n
                     mount.client.GetMetadataCallCount(), mount.read_cache.miss_count()),
         size);
   }
+  if (std::string_view(name) == "security.capability") request.walk().RecordCapabilityCheck();
   // The kernel and ls ask for security labels all the time.
   if (!std::string_view(name).starts_with("user.") && !IsAclAttribute(name))
     return request.ReplyError(EOPNOTSUPP);

@@ -27,23 +27,12 @@ void ReplyData(const KernelRequest& request, const Buffer& data) {
 }
 
 void ReadPages(const KernelRequest& request, MountHandle& handle, uint64_t offset, size_t size) {
-  const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(handle.id);
-  kernel->WaitUntilExact(request.GetThreadId(), request.options(), [request, kernel, &handle, offset, size] {
-    if (request.options().cancellation->IsCancelled()) return request.ReplyError(EINTR);
-    auto reply = [=, &handle,
-                  generation = kernel->BeginPageRead(handle, offset + size)](Result<Buffer> data) {
-      if (!kernel->EndPageRead(request.GetThreadId(), generation, offset, size,
-                               data ? std::optional(data->view()) : std::nullopt))
-        return ReadPages(request, handle, offset, size);
-      if (!data) return request.ReplyError(ConvertToErrno(data.error().code));
-      ReplyData(request, *data);
-      request.mount().files.RecordPageRead(size);
-    };
-    // A splice keeps the last page while it waits for the next one, so the size must not grow during that
-    // wait.
-    if (kernel->IsExact() && offset >= kernel->size()) return reply(Buffer());
-    request.mount().read_cache.Read(*handle.file, offset, size, nullptr, request.options(), std::move(reply));
-  });
+  request.mount().files.FindKernelFile(handle.id)->ReadPages(
+      handle, request.GetThreadId(), offset, size, request.options(),
+      request.MakeContinuation<Buffer>([size](const KernelRequest& self, const Buffer& data) {
+        ReplyData(self, data);
+        self.mount().files.RecordPageRead(size);
+      }));
 }
 
 // A regular reader of a file that has changed since its open caches it again once nobody writes it.
@@ -59,7 +48,8 @@ void CacheForReadAhead(const KernelRequest& request, MountHandle& handle) {
   Task insert = [&mount, weak_kernel = std::weak_ptr(kernel), weak_handle = handle.weak_from_this()] {
     const std::shared_ptr<KernelFile> leased = weak_kernel.lock();
     const std::shared_ptr<MountHandle> reader = weak_handle.lock();
-    if (!leased || !reader || !leased->IsExact() || leased->IsShared() || leased->CountWritableHandles() != 0)
+    if (!leased || !reader || !leased->IsSizeSettled() || leased->IsShared() ||
+        leased->CountWritableHandles() != 0)
       return;
     mount.read_cache.InsertLeasedFile(reader->id, leased->size(), leased->grant_number());
     reader->has_tried_to_cache = false;
@@ -164,7 +154,7 @@ struct KernelWrite {
   uint64_t offset = 0;
   int open_flags = 0;
   Buffer data;
-  bool is_at_shared_end = false;  // At its arrival.
+  bool is_at_end = false;  // At its arrival.
 };
 
 enum class WritePosition : uint8_t {
@@ -174,7 +164,7 @@ enum class WritePosition : uint8_t {
 };
 
 void StartWrite(const KernelWrite& write, KernelFile& kernel, WritePosition position) {
-  const auto& [request, handle, offset, open_flags, data, is_at_shared_end] = write;
+  const auto& [request, handle, offset, open_flags, data, is_at_end] = write;
   if ((open_flags & O_APPEND) != 0) handle->is_appending = true;  // It may have been set by fcntl.
   handle->writing_thread_id = request.GetThreadId();
   const auto end_write = [write, kernel = kernel.shared_from_this(),
@@ -182,7 +172,6 @@ void StartWrite(const KernelWrite& write, KernelFile& kernel, WritePosition posi
                              const Result<uint64_t>& real_offset) {
     RecordWrite(write.request.mount(), write.handle);
     const int error_number = real_offset ? 0 : ConvertToErrno(real_offset.error().code);
-    write.handle->has_failed_write = !real_offset;
     Task reply = [request = write.request, error_number, size = write.data.size()] {
       if (error_number != 0) return request.ReplyError(error_number == EEXIST ? EAGAIN : error_number);
       fuse_reply_write(request.get(), size);
@@ -214,7 +203,8 @@ void StartWrite(const KernelWrite& write, KernelFile& kernel, WritePosition posi
 void InterruptAppend(const KernelWrite& write, const std::shared_ptr<KernelFile>& kernel) {
   write.handle->is_appending = true;
   kernel->WaitUntilExact(write.request.GetThreadId(), write.request.options(), [write, kernel] {
-    kernel->IsExact() ? write.request.ReplyError(EINTR) : StartWrite(write, *kernel, WritePosition::kEnd);
+    kernel->IsExact() && !kernel->IsSizeUnapplied() ? write.request.ReplyError(EINTR)
+                                                    : StartWrite(write, *kernel, WritePosition::kEnd);
   });
 }
 
@@ -223,28 +213,31 @@ void ResolveWritePosition(const KernelWrite& write, uint32_t attempt_number) {
   const std::shared_ptr<KernelFile> kernel = write.request.mount().files.FindKernelFile(write.handle->id);
   const bool is_unbounded = write.offset >= kUnboundedSize;
   const bool is_appending = (write.open_flags & O_APPEND) != 0;
-  if (is_unbounded && (is_appending || write.handle->has_hidden_write_flags))
-    return StartWrite(write, *kernel, WritePosition::kEnd);
-  if (!is_unbounded && !is_appending && !kernel->MayBeStaleAppend(write.offset))
+  if (!is_unbounded && !is_appending && !kernel->MayBeAppend(write.offset))
     return StartWrite(write, *kernel, WritePosition::kOffset);
   const Result<WriteCall> call = ReadWriteCall(write.request.GetThreadId());
   if (is_appending) {
     const bool is_append = !call || (call->flags & kNoAppendFlag) == 0;
     return StartWrite(write, *kernel, is_append ? WritePosition::kEnd : WritePosition::kOffset);
   }
-  const bool may_extend = write.is_at_shared_end || kernel->MayExtend(write.offset + write.data.size());
+  const bool may_extend = write.is_at_end || kernel->MayExtend(write.offset + write.data.size());
   if (!call && call.error().code == ErrorCode::kWouldBlock && may_extend &&
       attempt_number < kMaxFlagAttemptCount) {
     write.request.mount().loop.ScheduleAfter(
         kFlagAttemptInterval, [write, attempt_number] { ResolveWritePosition(write, attempt_number + 1); });
     return;
   }
-  if (is_unbounded && call && call->is_append_with_position) return InterruptAppend(write, kernel);
-  if (is_unbounded || (call && (call->flags & RWF_APPEND) != 0))
+  if (is_unbounded && call && call->is_append_with_position && !write.handle->has_hidden_write_flags)
+    return InterruptAppend(write, kernel);
+  // An explicit offset of kUnboundedSize or more fails with EFBIG.
+  if (call ? (call->flags & RWF_APPEND) != 0 : is_unbounded && kernel->MayBeKernelSize(write.offset))
     return StartWrite(write, *kernel, WritePosition::kEnd);
-  if (call || !may_extend) return StartWrite(write, *kernel, WritePosition::kOffset);
+  if (call || !may_extend || is_unbounded) return StartWrite(write, *kernel, WritePosition::kOffset);
   write.handle->has_hidden_write_flags |= kernel->IsShared();
-  StartWrite(write, *kernel, write.is_at_shared_end ? WritePosition::kUnknown : WritePosition::kOffset);
+  // No other client can open the file for writing before the buffered data is stored.
+  const bool is_buffered = write.handle->has_write_behind && kernel->IsExact() && !kernel->IsShared();
+  StartWrite(write, *kernel,
+             write.is_at_end && !is_buffered ? WritePosition::kUnknown : WritePosition::kOffset);
 }
 
 void Write(fuse_req_t raw_request, fuse_ino_t, const char* bytes, size_t size, off_t offset,
@@ -255,7 +248,7 @@ void Write(fuse_req_t raw_request, fuse_ino_t, const char* bytes, size_t size, o
   if (info->writepage != 0) return std::make_shared<WriteBack>(request, handle, offset, data)->Start();
   request.DelayCancellation(kWriteCancellationDelay);
   ResolveWritePosition({request, handle, static_cast<uint64_t>(offset), info->flags, data,
-                        request.mount().files.FindKernelFile(handle->id)->IsSharedEnd(offset)},
+                        request.mount().files.FindKernelFile(handle->id)->IsKernelEnd(offset)},
                        /*attempt_number=*/1);
 }
 
@@ -338,14 +331,18 @@ void Allocate(fuse_req_t raw_request, fuse_ino_t, int mode, off_t offset, off_t 
   const KernelRequest request(raw_request);
   if (mode != 0) return request.ReplyError(EOPNOTSUPP);
   const MountHandle& handle = request.GetHandle(info);
-  const uint64_t end = offset + length;
+  const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(handle.id);
+  const KernelFile::Write allocation = kernel->BeginAllocation(request.GetThreadId(), offset + length);
+  request.mount().read_cache.BeginTruncation(handle.id);
   handle.file->Truncate(
-      end, /*grow_only=*/true, request.options(),
-      request.MakeContinuation<FileAttributes>(
-          [&handle, end](const KernelRequest& self, const FileAttributes&) {
-            self.mount().files.FindKernelFile(handle.id)->RecordTruncation(end, /*grow_only=*/true);
-            self.mount().files.FindKernelFile(handle.id)->WaitForProbes([self] { self.ReplyError(0); });
-          }));
+      allocation.end, /*grow_only=*/true, request.options(),
+      [request, kernel, allocation, file = handle.id](const Result<FileAttributes>& attributes) {
+        const int error_number = attributes ? 0 : ConvertToErrno(attributes.error().code);
+        kernel->EndAllocation(allocation, attributes.has_value(), [request, file, error_number] {
+          request.mount().read_cache.EndTruncation(file);
+          request.ReplyError(error_number);
+        });
+      });
 }
 
 }  // namespace

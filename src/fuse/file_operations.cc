@@ -14,7 +14,9 @@ constexpr uint64_t kMaxWriteBehindBytes = kGiB;
 
 // libfuse 3.14 cannot set FOPEN_PARALLEL_DIRECT_WRITES, so the replies to open and create are built here.
 fuse_open_out BuildOpenReply(const MountHandle& handle) {
-  return {.fh = handle.number, .open_flags = FOPEN_DIRECT_IO | FOPEN_PARALLEL_DIRECT_WRITES};
+  // Dropping the pages would lose the data of a read whose buffer is a mapping of them.
+  const uint32_t cache_flag = handle.kernel.lock()->HasReadPages() ? FOPEN_KEEP_CACHE : 0;
+  return {.fh = handle.number, .open_flags = FOPEN_DIRECT_IO | FOPEN_PARALLEL_DIRECT_WRITES | cache_flag};
 }
 
 void CloseHandle(MountState& mount, const MountHandle& handle) {
@@ -145,7 +147,7 @@ void ReplyCreated(const KernelRequest& request, const std::shared_ptr<MountHandl
   files.AddHandle(handle, attributes, handle->file->GetContentsGrantNumber(),
                   is_empty ? std::optional(uint64_t{0}) : std::nullopt, /*done=*/nullptr);
   KernelFile& kernel = *files.FindKernelFile(handle->id);
-  if (is_empty) kernel.RecordTruncation(0, /*grow_only=*/false);
+  if (is_empty) kernel.RecordTruncation(0);
   kernel.RecordSizeAccess(request.GetThreadId());
   if (is_empty) request.walk().FinishCreate(attributes);
   attributes = kernel.AdjustAttributes(request.GetThreadId(), attributes);

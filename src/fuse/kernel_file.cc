@@ -16,6 +16,7 @@ constexpr Duration kFirstProbeTimeout = 500us;
 // This many consecutive notices during local writes show that another client writes in parallel.
 constexpr uint32_t kMinOverlapCount = 3;
 constexpr uint32_t kMaxProbeCount = 1000;
+constexpr Duration kTruncationPollInterval = 1ms;
 // How long a page is kept that was read without a lease, while no metadata server answered.
 constexpr Duration kUnleasedPageLifetime = 1s;
 // A mount tries to acquire the lease again after this time, which doubles with each refusal. Parallel writers
@@ -46,13 +47,22 @@ size_t KernelFile::CountWritableHandles() const {
   return std::ranges::count_if(handles_, [](const auto& handle) { return handle->is_writable; });
 }
 
+bool KernelFile::MayHavePages() const {
+  return has_pages_ || (!is_acquiring_ && std::ranges::any_of(page_reads_, &PageRead::is_fetching));
+}
+
+bool KernelFile::HasWaitingPageRead() const {
+  return std::ranges::any_of(page_reads_,
+                             [&](const auto& read) { return !read->is_fetching || is_acquiring_; });
+}
+
 bool KernelFile::NeedsSize() const {
   return HasHandle([](const MountHandle& handle) { return handle.is_readable || !handle.is_appending; });
 }
 
 // The file position after an append is the kernel's size, so an appender avoids the unbounded one.
 bool KernelFile::NeedsLease() const {
-  return !exact_waiters_.empty() ||
+  return !exact_waiters_.empty() || HasWaitingPageRead() ||
          (HasHandle([](const MountHandle& handle) { return handle.is_appending; }) &&
           (IsUnbounded() || NeedsSize()));
 }
@@ -119,10 +129,15 @@ bool KernelFile::HasBlockedWriter(uint32_t running_thread_id) const {
 
 void KernelFile::AddHandle(std::shared_ptr<MountHandle> handle, uint64_t grant_number, Task done) {
   const bool is_writable = handle->is_writable;
+  handle->kernel = weak_from_this();
   handles_.push_back(std::move(handle));
   UpdateWatch();
   const bool is_first = handles_.size() == 1;
-  if (std::exchange(is_size_known_, false) && grant_number != 0) state_ = State::kExact;
+  if (std::exchange(is_size_known_, false) && grant_number != 0) {
+    state_ = State::kExact;
+    // The kernel ignores the size in a reply if the inode has changed since the request.
+    needs_probe_ = is_size_unconfirmed_ = done != nullptr;
+  }
   if (is_first && (IsUnbounded() || (!done && state_ != State::kExact && NeedsSize()))) MakeUnbounded();
   if (grant_number != 0 && (HasLease() || (is_first && (state_ == State::kExact || NeedsSize())))) {
     grant_number_ = std::max(grant_number_, grant_number);
@@ -158,6 +173,8 @@ SavedFile KernelFile::Save() const {
 
 void KernelFile::Restore(const SavedFile& saved, std::vector<std::shared_ptr<MountHandle>> handles) {
   handles_ = std::move(handles);
+  for (const auto& handle : handles_) handle->kernel = weak_from_this();
+  if (!saved.is_unbounded) RetireSize(size_);
   state_ = saved.is_unbounded ? State::kUnbounded : State::kUnchecked;
   page_end_ = saved.page_end;
   has_pages_ = page_end_ != 0;
@@ -168,6 +185,8 @@ void KernelFile::EndLease() {
   grant_number_ = 0;
   ++lease_generation_;
   RecordChange();
+  if (!page_reads_.empty() || on_held_reads_fetched_)
+    context_.executor.Post([self = shared_from_this()] { self->ContinuePageReads(); });
   for (const auto& pending : invalidations_) {
     context_.executor.Post([self = shared_from_this(), pending] {
       if (*pending) std::exchange(*pending, nullptr)(false);
@@ -212,6 +231,7 @@ void KernelFile::WaitUntilExact(uint32_t thread_id, const CallOptions& options, 
 void KernelFile::HandleNotice(bool is_crowded, NoticeCallback done) {
   is_shared_ = true;
   is_crowded_ = is_crowded;
+  ++remote_change_count_;
   RecordChange();
   // Ranks that open together can become a crowd during the request for the lease.
   needs_unbounded_size_ |= is_crowded && is_acquiring_ && !NeedsLease() && IsLeaseIdle();
@@ -245,6 +265,7 @@ void KernelFile::Advance() {
   step_notices_ = std::exchange(notices_, {});
   current_step_waiters_ = std::exchange(step_waiters_, {});
   const bool needs_refresh = std::exchange(needs_refresh_, false);
+  const bool needs_probe = std::exchange(needs_probe_, false);
   const bool needs_unbounded_size = std::exchange(needs_unbounded_size_, false);
   if (state_ == State::kExact) last_exact_size_ = size_;
   if (handles_.empty()) {
@@ -257,6 +278,7 @@ void KernelFile::Advance() {
       needs_unbounded_size_ = needs_unbounded_size;
     }
     if (needs_refresh || !step_notices_.empty()) return Refresh();
+    if (needs_probe) return ConfirmSize([this] { FinishStep(); });
   } else if (NeedsLease() ? !leases_.IsLeaderUnreachable() : ShouldTryLease()) {
     return AcquireLease();
   } else if (NeedsSize() && !IsUnbounded()) {
@@ -267,14 +289,18 @@ void KernelFile::Advance() {
 
 void KernelFile::FinishStep() {
   const auto self = shared_from_this();
-  is_acquiring_ = false;
+  is_acquiring_ = is_refreshing_ = false;
+  EndHold();
+  if (!HasLease()) {
+    for (Task& send_reply : std::exchange(overtaken_replies_, {})) send_reply();
+  }
   for (NoticeCallback& done : std::exchange(step_notices_, {})) done(HasLease());
   for (Task& done : std::exchange(current_step_waiters_, {})) done();
   RunExactWaiters();
   is_busy_ = false;
   ScheduleLeaseAttempt();
   if (!notices_.empty() || !step_waiters_.empty() || !exact_waiters_.empty() || needs_refresh_ ||
-      needs_unbounded_size_) {
+      HasWaitingPageRead() || needs_unbounded_size_) {
     context_.executor.ScheduleAfter(leases_.IsLeaderUnreachable() ? kRetryInterval : 0s,
                                     [self] { self->Advance(); });
   }
@@ -284,6 +310,7 @@ void KernelFile::HandleLostHandle() {
   is_handle_lost_ = true;
   ReleaseLease();
   RunExactWaiters();
+  ContinuePageReads();
   GiveUpLease();
 }
 
@@ -299,9 +326,11 @@ void KernelFile::RunExactWaiters() {
 
 // Page reads continue meanwhile, because the invalidation waits for them. If there were any, the lease stays.
 void KernelFile::GiveUpLease() {
+  EndHold();
   Task finish = [this, self = shared_from_this(), page_read_count = page_read_count_] {
     WaitForSizeAccesses([this, page_read_count] {
-      if (HasLease() && (page_read_count_ != page_read_count || NeedsLease())) return Refresh();
+      if (HasLease() && (page_read_count_ != page_read_count || !overtaken_replies_.empty() || NeedsLease()))
+        return Refresh();
       if (NeedsSize()) {
         MakeUnbounded();
       } else if (!IsUnbounded()) {
@@ -339,6 +368,7 @@ void KernelFile::AcquireLease() {
             return;
           }
           grant_number_ = grant->number;
+          ++remote_change_count_;
           is_shared_ |= grant->has_other_writers;
           had_no_other_writer_ = false;
           lease_failure_count_ = 0;
@@ -363,36 +393,113 @@ void KernelFile::CheckOtherWriters(Task done) {
       });
 }
 
-// The last page ends in zeros, so it must be gone before the size grows.
 void KernelFile::Refresh() {
-  QuerySize([this, generation = lease_generation_, truncation_count = truncation_count_](uint64_t size) {
-    Task apply = [this, self = shared_from_this(), generation, truncation_count, size] {
-      WaitForSizeAccesses([this, generation, truncation_count, size] {
-        if (generation != lease_generation_ || !HasLease()) return FinishStep();
-        if (truncation_count != truncation_count_) return Refresh();
-        const uint64_t old_size = std::exchange(size_, std::max(size, written_end_));
-        if (std::exchange(state_, State::kExact) == State::kExact) {
-          if (size_ == old_size) return FinishStep();
-          RetireSize(old_size);
-        }
-        ApplySize([this] {
-          size_change_time_ = context_.executor.GetTime();
-          FinishStep();
+  is_refreshing_ = true;
+  EndHold();
+  QuerySize([this](QueriedSize query) {
+    WaitForProbes([this, query] {
+      WaitForSizeAccesses([this, query] {
+        if (!CheckQuery(query)) return;
+        // Without the lease there were no valid pages, and an invalidation would wait for the waiting reads.
+        if (is_acquiring_ || state_ != State::kExact) return ChangeSize(query, [this] { FinishStep(); });
+        // The kernel must not return the zeros after a short read, nor write back the truncated pages.
+        if (std::max(query.size, written_end_) < size_ && overtaken_replies_.empty() && !IsTruncating())
+          return ChangeSize(query, [this] {
+            EndHold();
+            InvalidatePages([this] { FinishStep(); });
+          });
+        InvalidatePages([this, query, old_size = size_, read_number = page_read_count_] {
+          DropLastPage(query, old_size, read_number);
         });
-      });
-    };
-    // Without the lease there were no valid pages, and an invalidation would wait for the waiting reads.
-    WaitForProbes([this, apply = std::move(apply)]() mutable {
-      WaitForSizeAccesses([this, apply = std::move(apply)]() mutable {
-        is_acquiring_ || !HasLease() ? apply() : InvalidatePages(std::move(apply));
       });
     });
   });
 }
 
+bool KernelFile::CheckQuery(const QueriedSize& query) {
+  if (query.lease_generation != lease_generation_ || !HasLease()) {
+    FinishStep();
+  } else if (query.truncation_count != truncation_count_) {
+    Refresh();
+  } else {
+    return true;
+  }
+  return false;
+}
+
+// The last page ends in zeros, and the kernel zeroes that part again at each write-back. So it must be gone
+// before the size grows. Its read cannot wait while an invalidation runs, which would wait for the read.
+void KernelFile::DropLastPage(const QueriedSize& query, uint64_t old_size, uint64_t read_number) {
+  if (!CheckQuery(query)) return;
+  if (std::max(query.size, written_end_) == size_ && size_ == old_size && overtaken_replies_.empty() &&
+      !is_size_unconfirmed_ && !IsTruncating()) {
+    ++refresh_count_;
+    return FinishStep();
+  }
+  auto repeat = [this, query, old_size, number = page_read_count_] { DropLastPage(query, old_size, number); };
+  // ConfirmSize may then have to give the lease up, which needs a file without pages.
+  if (IsTruncating() && has_pages_ && query.size != size_) return InvalidatePages(repeat);
+  if (last_short_read_number_ > read_number)
+    return SendInvalidation(old_size, 0, [repeat](bool) { repeat(); });
+  dropped_read_number_ = last_short_read_number_;
+  ChangeSize(query, [this] { FinishStep(); });
+}
+
+// A probe that meets a locked last page waits for its read, and then zeroes the page past the size that it
+// has applied. So the reads have their data first, and are answered as soon as the size is confirmed.
+void KernelFile::ChangeSize(const QueriedSize& query, Task done) {
+  next_size_ = std::max(query.size, written_end_);
+  held_offset_ = IsTruncating() ? 0 : std::min(*next_size_, state_ == State::kExact ? size_ : kUnboundedSize);
+  Task replace_size = [this, self = shared_from_this(), query, done = std::move(done)]() mutable {
+    if (!CheckQuery(query)) return;
+    next_size_.reset();
+    is_size_unconfirmed_ = true;
+    ++refresh_count_;
+    const uint64_t old_size = std::exchange(size_, std::max(query.size, written_end_));
+    if (std::exchange(state_, State::kExact) == State::kExact && size_ != old_size) RetireSize(old_size);
+    for (Task& send_reply : std::exchange(overtaken_replies_, {})) send_reply();
+    if (replied_end_ <= size_) return ConfirmSize(std::move(done));
+    size_raises_->WaitUntilApplied([this, self, done = std::move(done)]() mutable {
+      replied_end_ = 0;
+      ConfirmSize(std::move(done));
+    });
+  };
+  on_held_reads_fetched_ = [this, replace_size = std::move(replace_size)]() mutable {
+    WaitForSizeAccesses(std::move(replace_size));
+  };
+  ContinuePageReads();
+}
+
+void KernelFile::ConfirmSize(Task done) {
+  ApplySize([this, self = shared_from_this(), done = std::move(done)](bool is_applied) mutable {
+    if (!is_applied && HasLease() && IsTruncating()) {
+      // The truncation may wait for a client that waits for this one.
+      if (!(notices_.empty() && step_notices_.empty()) && !has_pages_) {
+        MakeUnbounded();
+        ReleaseLease();
+        return FinishStep();
+      }
+      if (!overtaken_replies_.empty())
+        return QuerySize([this, done = std::move(done)](QueriedSize query) mutable {
+          ChangeSize(query, std::move(done));
+        });
+      context_.executor.ScheduleAfter(kTruncationPollInterval, [self, done = std::move(done)]() mutable {
+        self->ConfirmSize(std::move(done));
+      });
+      return;
+    }
+    is_size_unapplied_ = !is_applied;
+    // That size gives no false end of file, and the reads that would end at the real one fail.
+    if (!is_applied && !(has_pages_ && last_short_read_number_ > dropped_read_number_))
+      SetUnboundedSize(context_.agent.device(), file_.value);
+    is_size_unconfirmed_ = !is_applied;
+    if (is_refreshing_) size_change_time_ = context_.executor.GetTime();
+    done();
+  });
+}
+
 // An append that has taken `size` as its offset can arrive after the size has changed.
 void KernelFile::RetireSize(uint64_t size) {
-  if (!is_shared_) return;
   context_.executor.ScheduleAfter(kMaxReplyDelay,
                                   [weak = weak_from_this(), entry = replaced_sizes_.insert(size)] {
                                     if (const std::shared_ptr<KernelFile> self = weak.lock())
@@ -400,15 +507,16 @@ void KernelFile::RetireSize(uint64_t size) {
                                   });
 }
 
-void KernelFile::QuerySize(absl::AnyInvocable<void(uint64_t)> done) {
+void KernelFile::QuerySize(absl::AnyInvocable<void(QueriedSize)> done) {
   written_end_ = 0;
   if (handles_.empty()) return FinishStep();
   handles_.back()->file->Stat(
       {NeedsLease() ? kLeaderUnreachableTime : kOptionalRefreshTimeout},
-      [this, self = shared_from_this(), done = std::move(done)](Result<FileAttributes> attributes) mutable {
+      [this, self = shared_from_this(), generation = lease_generation_, truncation_count = truncation_count_,
+       done = std::move(done)](Result<FileAttributes> attributes) mutable {
         if (attributes) {
           attributes_ = *attributes;
-          return done(attributes->size);
+          return done({attributes->size, generation, truncation_count});
         }
         if (ClassifyError(attributes.error().code) == ErrorClass::kPermanent) return HandleLostHandle();
         if (HasLease() && (NeedsLease() || !IsLeaseIdle())) return QuerySize(std::move(done));
@@ -416,7 +524,9 @@ void KernelFile::QuerySize(absl::AnyInvocable<void(uint64_t)> done) {
       });
 }
 
-void KernelFile::ApplySize(Task done) { SendProbe(std::make_shared<SizeProbe>(SizeProbe{std::move(done)})); }
+void KernelFile::ApplySize(absl::AnyInvocable<void(bool)> done) {
+  SendProbe(std::make_shared<SizeProbe>(SizeProbe{std::move(done)}));
+}
 
 // The agent looks the file up, and the kernel applies the size in the reply unless another change of the
 // inode has intervened. Having applied it, the lookup can wait for a page read that waits for this; the next
@@ -427,20 +537,22 @@ void KernelFile::SendProbe(const std::shared_ptr<SizeProbe>& probe) {
   probe_time_ = context_.executor.GetTime();
   const auto send_next = [self = shared_from_this(), probe, number] {
     if (!probe->done || probe->count != number) return;
-    self->state_ == State::kExact ? self->SendProbe(probe) : std::exchange(probe->done, nullptr)();
+    self->state_ == State::kExact ? self->SendProbe(probe) : std::exchange(probe->done, nullptr)(true);
   };
   context_.executor.ScheduleAfter(kFirstProbeTimeout * (1 << std::min(number - 1, 12U)), send_next);
   context_.agent.Send(
       {.kind = AgentCommand::Kind::kStat,
        .path = fmt::format("{}/{}-{}", context_.probe_directory, file_, number)},
       [this, probe, send_next](int64_t kernel_size) {
-        --running_probe_count_;
+        if (--running_probe_count_ == 0) lowest_probed_size_ = kUnboundedSize;
         if (!probe->done) return;
-        if (state_ == State::kExact && !handles_.empty() && static_cast<uint64_t>(kernel_size) != size_) {
+        const bool is_applied =
+            state_ != State::kExact || handles_.empty() || static_cast<uint64_t>(kernel_size) == size_;
+        if (!is_applied && !IsTruncating()) {
           if (kernel_size >= 0 && probe->count < kMaxProbeCount) return send_next();
           spdlog::warn("the kernel's size of inode {} is {} in place of {}", file_, kernel_size, size_);
         }
-        std::exchange(probe->done, nullptr)();
+        std::exchange(probe->done, nullptr)(is_applied);
       });
 }
 
@@ -458,7 +570,10 @@ void KernelFile::WaitForSizeAccesses(Task done) {
 }
 
 FileAttributes KernelFile::AdjustAttributes(uint32_t thread_id, FileAttributes attributes) {
-  if (running_probe_count_ != 0) RecordSizeAccess(thread_id);  // Its reply may do the work of a probe.
+  if (running_probe_count_ != 0) {
+    RecordSizeAccess(thread_id);  // Its reply may do the work of a probe.
+    if (state_ == State::kExact) lowest_probed_size_ = std::min(lowest_probed_size_, size_);
+  }
   attributes_ = attributes;
   if (state_ != State::kUnchecked) attributes.size = IsUnbounded() ? kUnboundedSize : size_;
   return attributes;
@@ -469,7 +584,8 @@ void KernelFile::PrepareAttributeReply(uint32_t thread_id, const CallOptions& op
   size_accesses_->RecordRequest(thread_id);
   Task finish = [this, self = shared_from_this(), thread_id, size, is_seek,
                  send_reply = std::move(send_reply)]() mutable {
-    if (IsExact() && !write_ends_.empty() && size <= *write_ends_.rbegin()) size_ = std::max(size_, size);
+    if (IsExact() && !write_ends_.empty() && size > size_ && size <= *write_ends_.rbegin())
+      RetireSize(std::exchange(size_, size));
     if (is_seek || running_probe_count_ != 0) RecordSizeAccess(thread_id);
     // Without a lease, lseek can only rely on the kernel to apply the reply. The next step undoes that.
     if (is_seek && IsUnbounded()) {
@@ -481,8 +597,16 @@ void KernelFile::PrepareAttributeReply(uint32_t thread_id, const CallOptions& op
       InvalidateAttributes(context_.agent.device(), file_.value);
     send_reply();
   };
-  if (is_seek && (state_ != State::kUnchecked || NeedsSize()))
-    return WaitUntilExact(thread_id, options, std::move(finish));
+  if (is_seek && (state_ != State::kUnchecked || NeedsSize())) {
+    if (!IsExact() || (size == size_ && !is_refreshing_))
+      return WaitUntilExact(thread_id, options, std::move(finish));
+    // Other clients can see a change before this mount has had its notice.
+    needs_refresh_ |= size != size_;
+    step_waiters_.emplace_back([this, thread_id, options, finish = std::move(finish)]() mutable {
+      WaitUntilExact(thread_id, options, std::move(finish));
+    });
+    return Advance();
+  }
   // The caller may go on to map what another client has written but not yet announced.
   const bool is_own_size = size <= size_ || (!write_ends_.empty() && size <= *write_ends_.rbegin());
   if (!HasLease() || (is_own_size && !is_acquiring_ && running_probe_count_ == 0)) return finish();
@@ -491,11 +615,75 @@ void KernelFile::PrepareAttributeReply(uint32_t thread_id, const CallOptions& op
   Advance();
 }
 
-void KernelFile::RecordTruncation(uint64_t size, bool grow_only) {
+void KernelFile::RecordTruncation(uint64_t size) {
   context_.read_cache.Erase(file_);
-  size_ = grow_only ? std::max(size_, size) : size;
+  size_ = size;
   ++truncation_count_;
   RecordChange();
+  for (const auto& read : page_reads_) read->is_outdated = true;
+}
+
+// A step cannot supply the size, because the kernel holds back the write-backs that its invalidation needs.
+void KernelFile::EndTruncation(bool is_refreshed, uint64_t size, const CallOptions& options, Task done) {
+  const bool is_overtaken = is_refreshed && state_ == State::kExact && !handles_.empty();
+  RecordTruncation(is_overtaken ? size_ : size);
+  if (!is_overtaken) return done();
+  handles_.back()->file->Stat(options, [this, self = shared_from_this(), refresh_count = refresh_count_,
+                                        done = std::move(done)](Result<FileAttributes> attributes) mutable {
+    if (!attributes) {
+      RecordFailedChange();
+    } else if (refresh_count == refresh_count_) {
+      RecordTruncation(attributes->size);
+    }
+    done();
+  });
+}
+
+void KernelFile::RecordFailedChange(Task done) {
+  context_.read_cache.Erase(file_);
+  needs_refresh_ = is_shared_ = true;
+  if (done) step_waiters_.push_back(std::move(done));
+  Advance();
+}
+
+KernelFile::Write KernelFile::BeginAllocation(uint32_t thread_id, uint64_t end) const {
+  return {.thread_id = thread_id,
+          .end = end,
+          .refresh_count = refresh_count_,
+          .remote_change_count = remote_change_count_};
+}
+
+void KernelFile::EndAllocation(const Write& allocation, bool is_successful, Task done) {
+  if (!is_successful) {
+    RecordFailedChange();
+    return done();
+  }
+  RecordChange();
+  WaitForProbes(
+      [this, allocation, done = std::move(done)]() mutable { RaiseSize(allocation, std::move(done)); });
+}
+
+void KernelFile::RaiseSize(const Write& write, Task send_reply) {
+  // After an expiry the kernel keeps an old size until the agent has made it unbounded.
+  const bool is_kernel_size_stale = !leases_.IsValid() && (write.end > size_ || IsKernelEnd(write.offset));
+  Task reply = [this, self = shared_from_this(), write, is_kernel_size_stale,
+                send_reply = std::move(send_reply)]() mutable {
+    size_raises_->RecordReply(write.thread_id);
+    if (is_kernel_size_stale) RetireSize(write.end);
+    replied_end_ = std::max(replied_end_, write.end);
+    send_reply();
+  };
+  // A size that was queried meanwhile may precede `write`, or follow a later truncation.
+  if (write.remote_change_count != remote_change_count_) ++truncation_count_;
+  if (HasLease() && write.refresh_count != refresh_count_ && write.end > size_) {
+    ++truncation_count_;
+    needs_refresh_ = true;
+    overtaken_replies_.push_back(std::move(reply));
+    return Advance();
+  }
+  written_end_ = std::max(written_end_, write.end);
+  size_ = std::max(size_, write.end);
+  reply();
 }
 
 std::function<bool()> KernelFile::WatchPages(uint64_t offset, size_t length) {
@@ -508,42 +696,145 @@ std::function<bool()> KernelFile::WatchPages(uint64_t offset, size_t length) {
   };
 }
 
-uint64_t KernelFile::BeginPageRead(MountHandle& handle, uint64_t end) {
-  handle.has_read_pages = has_pages_ = true;
-  ++page_read_count_;
-  ++running_page_read_count_;
-  if (end > page_end_) {
-    page_end_ = end;
+void KernelFile::ReadPages(MountHandle& handle, uint32_t thread_id, uint64_t offset, size_t length,
+                           const CallOptions& options, Callback<Buffer> done) {
+  size_accesses_->RecordRequest(thread_id);
+  use_time_ = context_.executor.GetTime();
+  handle.has_read_pages = true;
+  if (offset + length > page_end_) {
+    page_end_ = offset + length;
     UpdateWatch();
   }
-  return IsExact() ? lease_generation_ : 0;
+  const auto read = std::make_shared<PageRead>(
+      PageRead{handle, thread_id, offset, length, options, std::move(done), ++page_read_count_});
+  page_reads_.push_back(read);
+  ContinuePageRead(read);
 }
 
-bool KernelFile::EndPageRead(uint32_t thread_id, uint64_t lease_generation, uint64_t offset, size_t length,
-                             std::optional<std::string_view> data) {
-  --running_page_read_count_;
-  if (!data) return true;
-  const bool is_short = data->size() < length;
-  if (lease_generation != 0 && (lease_generation != lease_generation_ || !IsExact())) return false;
+// A page must not have bytes past the kernel's size: the kernel would zero them, and a write-back would take
+// the zeros for a change.
+uint64_t KernelFile::GetPageLimit() const {
+  return std::max(next_size_.value_or(size_), durable_ends_.empty() ? 0 : *durable_ends_.rbegin());
+}
+
+void KernelFile::ContinuePageReads() {
+  const auto self = shared_from_this();
+  for (const std::shared_ptr<PageRead>& read : std::vector(page_reads_.begin(), page_reads_.end()))
+    ContinuePageRead(read);
+  if (on_held_reads_fetched_ && std::ranges::none_of(page_reads_, [&](const auto& read) {
+        return read->is_fetching && IsHeld(*read);
+      })) {
+    std::exchange(on_held_reads_fetched_, nullptr)();
+  }
+}
+
+void KernelFile::ContinuePageRead(const std::shared_ptr<PageRead>& read) {
+  if (!read->done || read->is_fetching) return;
+  if (read->options.cancellation->IsCancelled())
+    return FinishPageRead(read, MakeError(ErrorCode::kCancelled, "the page read was cancelled"));
+  const bool is_held = IsHeld(*read);
+  if (!is_held && !MayReadPages() && !is_handle_lost_) {
+    read->data.reset();
+    return Advance();
+  }
+  const bool is_leased = is_held || IsExact();
+  if (!read->data || read->is_outdated || read->lease_generation != (is_leased ? lease_generation_ : 0) ||
+      (is_leased && read->data->size() < read->length && read->limit < GetPageLimit())) {
+    return FetchPages(read);
+  }
+  if (is_held) return;
+  if (is_leased) return AnswerLeasedPageRead(read);
   // Only an exact size ends a splice before the zeros that follow a short read.
-  if (lease_generation == 0 && !is_handle_lost_ && (is_short || IsExact() || !MayReadPages())) return false;
-  if (is_short) RecordSizeAccess(thread_id);
-  if (lease_generation == 0 && !std::exchange(is_invalidation_scheduled_, true)) {
+  if (read->data->size() < read->length && !is_handle_lost_) return FetchPages(read);
+  if (!std::exchange(is_invalidation_scheduled_, true)) {
     context_.executor.ScheduleAfter(kUnleasedPageLifetime, [this, self = shared_from_this()] {
       is_invalidation_scheduled_ = false;
       InvalidatePages(nullptr);
     });
   }
-  // Another client has truncated the file. The kernel may or may not take the size from this short read.
-  if (is_short && offset + data->size() < size_ && IsExact()) {
+  FinishPageRead(read, *read->data);
+}
+
+void KernelFile::FetchPages(const std::shared_ptr<PageRead>& read) {
+  const bool is_leased = IsHeld(*read) || IsExact();
+  read->lease_generation = is_leased ? lease_generation_ : 0;
+  read->limit = is_leased ? GetPageLimit() : UINT64_MAX;
+  read->is_outdated = false;
+  read->data = Buffer();
+  // A splice keeps the last page while it waits for the next one, so the size must not grow during that wait.
+  if (read->offset >= read->limit) return ContinuePageRead(read);
+  read->is_fetching = true;
+  context_.read_cache.Read(*read->handle.file, read->offset,
+                           std::min<uint64_t>(read->length, read->limit - read->offset), nullptr,
+                           read->options, [this, self = shared_from_this(), read](Result<Buffer> data) {
+                             read->is_fetching = false;
+                             if (data) {
+                               read->data = std::move(*data);
+                               ContinuePageRead(read);
+                             } else {
+                               FinishPageRead(read, std::move(data));
+                             }
+                             if (on_held_reads_fetched_)
+                               context_.executor.Post([self] { self->ContinuePageReads(); });
+                           });
+}
+
+void KernelFile::AnswerLeasedPageRead(const std::shared_ptr<PageRead>& read) {
+  const uint64_t end = std::clamp(GetPageLimit(), read->offset, read->offset + read->length);
+  const size_t length = std::min<uint64_t>(end - read->offset, read->data->size());
+  // The file has been truncated. The kernel may ignore the size that a short read implies, so that comes
+  // first, unless an invalidation waits for this read.
+  if (read->offset + length < end) {
     needs_refresh_ = true;
-    context_.executor.Post([self = shared_from_this()] { self->ApplySize([self] { self->Advance(); }); });
+    context_.executor.Post([self = shared_from_this()] { self->Advance(); });
+    if (!IsInvalidating()) return read->data.reset();
   }
-  has_pages_ = true;
-  // Each new mapping starts with no pages, so only reads while such a handle is open can be written back.
-  if (HasHandle([](const MountHandle& handle) { return handle.is_readable && handle.is_writable; }))
-    original_pages_.RecordRead(offset, *data, length);
-  return true;
+  if (length < read->length && is_size_unapplied_) {
+    needs_refresh_ = true;
+    context_.executor.Post([self = shared_from_this()] { self->Advance(); });
+    return FinishPageRead(
+        read, MakeError(ErrorCode::kIoError, "the kernel does not have size {} of file {}", size_, file_));
+  }
+  // A probe from before an expiry would zero these bytes after the reply. If it waits for this read, only an
+  // error releases the page.
+  if (lowest_probed_size_ >= read->offset && lowest_probed_size_ < read->offset + length &&
+      lowest_probed_size_ % getpagesize() != 0) {
+    const TimePoint now = context_.executor.GetTime();
+    if (!read->probe_wait_start_time) read->probe_wait_start_time = now;
+    if (now - *read->probe_wait_start_time >= kMaxReplyDelay / 3)
+      return FinishPageRead(
+          read, MakeError(ErrorCode::kIoError, "a probe of file {} may apply the old size {}", file_,
+                          lowest_probed_size_));
+    read->is_fetching = true;
+    context_.executor.ScheduleAfter(kFirstProbeTimeout, [self = shared_from_this(), read] {
+      read->is_fetching = false;
+      self->ContinuePageReads();
+    });
+    return;
+  }
+  FinishPageRead(read, read->data->Slice(0, length));
+}
+
+void KernelFile::FinishPageRead(const std::shared_ptr<PageRead>& read, Result<Buffer> data) {
+  page_reads_.remove(read);
+  if (data) {
+    has_pages_ = true;
+    last_answered_read_number_ = std::max(last_answered_read_number_, read->number);
+    if (data->size() < read->length) {
+      last_short_read_number_ = std::max(last_short_read_number_, read->number);
+      RecordSizeAccess(read->thread_id);
+    }
+    // Each new mapping starts with no pages, so only reads while such a handle is open can be written back.
+    if (HasHandle([](const MountHandle& handle) { return handle.is_readable && handle.is_writable; }))
+      original_pages_.RecordRead(read->offset, data->view(), read->length);
+  }
+  std::exchange(read->done, nullptr)(std::move(data));
+}
+
+void KernelFile::EndHold() {
+  held_offset_.reset();
+  next_size_.reset();
+  ContinuePageReads();
 }
 
 KernelFile::Write KernelFile::BeginWrite(uint32_t thread_id, uint64_t offset, uint64_t length) {
@@ -558,16 +849,28 @@ KernelFile::Write KernelFile::BeginWrite(uint32_t thread_id, uint64_t offset, ui
   return {thread_id,
           offset,
           end,
-          page_read_count_ - running_page_read_count_,
+          page_read_count_ - page_reads_.size(),
+          refresh_count_,
+          remote_change_count_,
           !is_copying_ && (!IsExact() || write_time_ - size_change_time_ < kRetryInterval),
           is_extending};
 }
 
-bool KernelFile::IsSharedEnd(uint64_t offset) const {
-  return (state_ == State::kExact && is_shared_ && offset == size_) || replaced_sizes_.contains(offset);
+bool KernelFile::IsKernelEnd(uint64_t offset) const {
+  return (state_ == State::kExact && offset == size_) || replaced_sizes_.contains(offset);
 }
 
-bool KernelFile::MayBeStaleAppend(uint64_t offset) const {
+bool KernelFile::MayBeKernelSize(uint64_t size) const {
+  if (size < kUnboundedSize) return state_ == State::kUnchecked || IsKernelEnd(size);
+  // Each append raises the unbounded size.
+  return size - kUnboundedSize < kUnboundedSize / 2 &&
+         (!IsExact() || is_size_unapplied_ ||
+          context_.executor.GetTime() - size_change_time_ < kMaxReplyDelay);
+}
+
+// Another client can open the file and append while this write is in flight, even if none has it open now.
+bool KernelFile::MayBeAppend(uint64_t offset) const {
+  if (!leases_.IsValid() || IsKernelEnd(offset)) return true;
   if (!IsUnbounded()) return is_shared_ || !IsExact();
   return offset <= last_exact_size_ && context_.executor.GetTime() - size_change_time_ < kMaxReplyDelay;
 }
@@ -576,6 +879,11 @@ void KernelFile::EndWrite(const Write& write, std::optional<uint64_t> offset, Ta
   write_time_ = context_.executor.GetTime();
   if (write.is_extending && !has_parallel_writers_ && HasBlockedWriter(write.thread_id))
     AllowParallelWrites();
+  if (!offset) {
+    if (write.offset < kUnboundedSize) write_ends_.erase(write_ends_.find(write.end));
+    RecordFailedChange();
+    return done();
+  }
   if (write.offset >= kUnboundedSize) {
     // The kernel raises its size by such an append even if that has become exact meanwhile.
     Task finish = [self = shared_from_this(), write, done = std::move(done)]() mutable {
@@ -592,37 +900,38 @@ void KernelFile::EndWrite(const Write& write, std::optional<uint64_t> offset, Ta
     return InvalidatePages(
         [this, finish = std::move(finish)]() mutable { WaitForSizeAccesses(std::move(finish)); });
   }
-  Task finish = [this, self = shared_from_this(), write, offset, done = std::move(done)]() mutable {
-    write_ends_.erase(write_ends_.find(write.end));
-    if (!offset) {
-      // Any part of a failed write may have taken effect, so it counts as another client's change.
-      needs_refresh_ = is_shared_ = true;
-      Advance();
-      return done();
-    }
-    written_end_ = std::max(written_end_, write.end);
-    size_ = std::max(size_, write.end);
-    if (*offset != write.offset && HasLease()) {
-      needs_refresh_ = true;
-      step_waiters_.push_back(std::move(done));
-      return Advance();
-    }
+  for (const auto& read : page_reads_) read->is_outdated |= is_acquiring_;
+  Task reply = [this, self = shared_from_this(), write, done = std::move(done)]() mutable {
     // The kernel does not raise its size for an asynchronous write that began below the unbounded one.
-    if (state_ == State::kExact && write.may_miss_size && write.end == size_)
-      return ApplySize(std::move(done));
-    done();
+    if (state_ != State::kExact || !write.may_miss_size || write.end != size_) return done();
+    ApplySize([this, self, done = std::move(done)](bool is_applied) mutable {
+      if (is_applied) return done();
+      is_size_unconfirmed_ = true;
+      RecordFailedChange(std::move(done));
+    });
   };
-  if (!IsExact() || (write.page_read_count == page_read_count_ && running_probe_count_ == 0)) return finish();
+  Task finish = [this, self = shared_from_this(), write, offset, end = durable_ends_.insert(write.end),
+                 reply = std::move(reply)]() mutable {
+    write_ends_.erase(write_ends_.find(write.end));
+    durable_ends_.erase(end);
+    if (*offset == write.offset || !HasLease()) return RaiseSize(write, std::move(reply));
+    needs_refresh_ = true;
+    step_waiters_.emplace_back(
+        [this, write, reply = std::move(reply)]() mutable { RaiseSize(write, std::move(reply)); });
+    Advance();
+  };
+  if (state_ != State::kExact || (write.page_read_count == page_read_count_ && running_probe_count_ == 0))
+    return finish();
   // A page that was read during the write may lack it.
   WaitForProbes([this, write, finish = std::move(finish)]() mutable {
-    if (!IsExact() || !has_pages_) return finish();
+    if (!IsExact() || !MayHavePages()) return finish();
     SendInvalidation(write.offset, write.end - write.offset,
                      [finish = std::move(finish)](bool) mutable { finish(); });
   });
 }
 
 bool KernelFile::TryBeginCopy() {
-  if (is_busy_ || handles_.size() != 1 || has_pages_ || running_probe_count_ != 0 ||
+  if (is_busy_ || handles_.size() != 1 || has_pages_ || !page_reads_.empty() || running_probe_count_ != 0 ||
       (HasLease() && is_shared_))
     return false;
   is_busy_ = is_copying_ = true;
@@ -652,13 +961,13 @@ void KernelFile::RunInvalidationWaiters() {
 }
 
 void KernelFile::InvalidatePages(Task done) {
-  if (!has_pages_ || handles_.empty()) return done ? done() : void();
+  if (!MayHavePages() || handles_.empty()) return done ? done() : void();
   SendInvalidation(0, 0,
                    [this, page_read_count = page_read_count_, version = original_pages_.version(),
                     done = std::move(done)](bool is_complete) mutable {
                      if (is_complete) {
                        original_pages_.Forget(version);
-                       has_pages_ = page_read_count != page_read_count_;
+                       has_pages_ = last_answered_read_number_ > page_read_count;
                      }
                      if (done) done();
                    });
@@ -667,6 +976,8 @@ void KernelFile::InvalidatePages(Task done) {
 void KernelFile::SendInvalidation(uint64_t offset, uint64_t length, absl::AnyInvocable<void(bool)> done) {
   const auto pending = *invalidations_.insert(std::make_shared<decltype(done)>(std::move(done))).first;
   RunInvalidationWaiters();
+  if (HasWaitingPageRead())
+    context_.executor.Post([self = shared_from_this()] { self->ContinuePageReads(); });
   context_.agent.Send({AgentCommand::Kind::kInvalidate, file_.value, offset, length},
                       [this, self = shared_from_this(), pending](int64_t) {
                         invalidations_.erase(pending);

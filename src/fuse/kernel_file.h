@@ -7,6 +7,7 @@
 #pragma once
 
 #include <functional>
+#include <list>
 #include <memory>
 #include <set>
 
@@ -19,11 +20,14 @@
 
 namespace fairfs {
 
+class KernelFile;
+
 struct MountHandle : std::enable_shared_from_this<MountHandle> {
   uint64_t number = 0;  // The FUSE file handle.
   FileId id;
   std::pair<uint32_t, uint32_t> opener;  // Its thread id and uid.
   std::shared_ptr<FileHandle> file;
+  std::weak_ptr<KernelFile> kernel;
   bool is_readable = false;
   bool is_writable = false;
   bool is_appending = false;
@@ -32,7 +36,6 @@ struct MountHandle : std::enable_shared_from_this<MountHandle> {
   // It has written beside another client with flags that the mount cannot read. Only an unbounded size shows
   // which of such writes are appends.
   bool has_hidden_write_flags = false;
-  bool has_failed_write = false;  // The last one, and no truncation has followed.
   bool has_read_pages = false;
   ReadSequence read_sequence;
   bool has_tried_to_cache = false;  // An attempt to get the lease for read-ahead is running or has failed.
@@ -73,6 +76,12 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   bool IsUnbounded() const { return state_ == State::kUnbounded; }
   // Whether the kernel's size and pages include every acknowledged write.
   bool IsExact() const { return state_ == State::kExact && HasLease() && !is_acquiring_; }
+  // Whether a probe has failed, so that the kernel may have the unbounded size although IsExact holds.
+  bool IsSizeUnapplied() const { return is_size_unapplied_; }
+  // Whether `size` is exact and no change of it is in progress.
+  bool IsSizeSettled() const {
+    return IsExact() && !needs_refresh_ && !is_refreshing_ && notices_.empty() && !IsTruncating();
+  }
   // Whether another client may be writing although the size is exact.
   bool IsShared() const { return is_shared_; }
   // Asks the leader whether IsShared still holds.
@@ -95,13 +104,19 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   // A lookup that applies a size goes on to zero and drop the cached bytes past it, at any later time. This
   // runs `done` once such lookups have ended, so that the file may grow.
   void WaitForProbes(Task done);
-  void RecordTruncation(uint64_t size, bool grow_only);
+  // For a truncation whose reply no other change can have overtaken.
+  void RecordTruncation(uint64_t size);
+  // Increases whenever a queried size replaces `size`.
+  uint64_t refresh_count() const { return refresh_count_; }
+  // Runs `done` when AdjustAttributes has the size for the reply. `is_refreshed` says that a size has been
+  // queried during the truncation.
+  void EndTruncation(bool is_refreshed, uint64_t size, const CallOptions& options, Task done);
 
-  // A read into the page cache. BeginPageRead follows WaitUntilExact. If EndPageRead returns false, the read
-  // must be repeated from WaitUntilExact on.
-  uint64_t BeginPageRead(MountHandle& handle, uint64_t end);
-  bool EndPageRead(uint32_t thread_id, uint64_t lease_generation, uint64_t offset, size_t length,
-                   std::optional<std::string_view> data);
+  // A read into the page cache. `done` must send the reply.
+  void ReadPages(MountHandle& handle, uint32_t thread_id, uint64_t offset, size_t length,
+                 const CallOptions& options, Callback<Buffer> done);
+  // Whether the kernel may have pages, and all of them were read since the file was opened.
+  bool HasReadPages() const { return last_answered_read_number_ != 0; }
 
   // A write other than a write-back, at the kernel's offsets. `done` runs when it may be answered.
   struct Write {
@@ -109,6 +124,8 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
     uint64_t offset = 0;
     uint64_t end = 0;
     uint64_t page_read_count = 0;
+    uint64_t refresh_count = 0;
+    uint64_t remote_change_count = 0;
     bool may_miss_size = false;
     bool is_extending = false;  // The kernel's other writes of the file wait for it.
   };
@@ -116,14 +133,22 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   // `offset` is where the data went, which for an append may differ from the kernel's; absent after a
   // failure.
   void EndWrite(const Write& write, std::optional<uint64_t> offset, Task done);
-  // Whether a write at `offset` may be an append at a size that was out of date.
-  bool MayBeStaleAppend(uint64_t offset) const;
+  // The same for a fallocate, after which the kernel also raises its size to `end`.
+  Write BeginAllocation(uint32_t thread_id, uint64_t end) const;
+  void EndAllocation(const Write& allocation, bool is_successful, Task done);
+  // Any part of a failed change may have taken effect. Runs `done`, which is optional, once the size and the
+  // pages show that.
+  void RecordFailedChange(Task done = nullptr);
+  // Whether a write at `offset` may be an append at the kernel's size.
+  bool MayBeAppend(uint64_t offset) const;
   // Whether such a write extends the file, so that its caller waits even if it is asynchronous.
   bool MayExtend(uint64_t end) const {
     return state_ != State::kExact || end > std::min(size_, last_exact_size_);
   }
-  // Whether `offset` is the kernel's exact size, or was just now, and another client may extend the file.
-  bool IsSharedEnd(uint64_t offset) const;
+  // Whether `offset` is the kernel's exact size, or was its size just now.
+  bool IsKernelEnd(uint64_t offset) const;
+  // Whether the kernel can have put `size` in a request by itself.
+  bool MayBeKernelSize(uint64_t size) const;
   // Gives the lease up unless something needs it, and then runs `done`.
   void RequestUnboundedSize(Task done);
 
@@ -132,7 +157,7 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   bool TryBeginCopy();
   // Whether something waits for the end of the copy.
   bool ShouldEndCopy() const {
-    return !notices_.empty() || !step_waiters_.empty() || !exact_waiters_.empty();
+    return !notices_.empty() || !step_waiters_.empty() || !exact_waiters_.empty() || !page_reads_.empty();
   }
   // The reply must be sent in the same task.
   void EndCopy(uint32_t thread_id);
@@ -159,8 +184,33 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   };
 
   struct SizeProbe {
-    Task done;  // Null once it has run.
+    absl::AnyInvocable<void(bool)> done;  // Null once it has run.
     uint32_t count = 0;
+  };
+
+  // A size, and the state at the start of its query.
+  struct QueriedSize {
+    uint64_t size = 0;
+    uint64_t lease_generation = 0;
+    uint64_t truncation_count = 0;
+  };
+
+  // The kernel keeps its pages locked until the reply.
+  struct PageRead {
+    MountHandle& handle;
+    uint32_t thread_id = 0;
+    uint64_t offset = 0;
+    size_t length = 0;
+    CallOptions options;
+    Callback<Buffer> done;  // Null once it has run.
+    uint64_t number = 0;    // In the order of arrival.
+    bool is_fetching = false;
+    // Of the last fetch.
+    std::optional<Buffer> data;
+    uint64_t lease_generation = 0;  // Zero without a lease.
+    uint64_t limit = 0;
+    bool is_outdated = false;
+    std::optional<TimePoint> probe_wait_start_time;
   };
 
   bool HasLease() const { return grant_number_ != 0 && leases_.IsValid(); }
@@ -169,6 +219,10 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
     return !is_copying_ && (IsExact() || (had_no_other_writer_ && leases_.IsLeaderUnreachable() &&
                                           leases_.HaveAllLeasesExpired()));
   }
+  // The kernel ignores the sizes in all other replies during its truncation or fallocate.
+  bool IsTruncating() const { return context_.read_cache.IsTruncating(file_); }
+  bool MayHavePages() const;
+  bool HasWaitingPageRead() const;
   bool NeedsSize() const;
   bool NeedsLease() const;
   bool IsLeaseIdle() const;
@@ -194,12 +248,33 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   void RunExactWaiters();
   void HandleLostHandle();
 
-  void QuerySize(absl::AnyInvocable<void(uint64_t)> done);
+  void QuerySize(absl::AnyInvocable<void(QueriedSize)> done);
+  // Returns false, having ended or restarted the step, if a later event has overtaken the query.
+  bool CheckQuery(const QueriedSize& query);
+  // Drops the pages that were read after `read_number` and end at `old_size`, and then changes the size.
+  void DropLastPage(const QueriedSize& query, uint64_t old_size, uint64_t read_number);
+  void ChangeSize(const QueriedSize& query, Task done);
+  void ConfirmSize(Task done);
+  // The kernel raises its size to the end of `write` after `send_reply`.
+  void RaiseSize(const Write& write, Task send_reply);
   void WaitForSizeAccesses(Task done);
-  // Makes the kernel's size equal `size_`.
-  void ApplySize(Task done);
+  // Makes the kernel's size equal `size_`. The argument of `done` is false if the kernel has another size.
+  void ApplySize(absl::AnyInvocable<void(bool)> done);
   void RetireSize(uint64_t size);
   void SendProbe(const std::shared_ptr<SizeProbe>& probe);
+
+  // The size at which page reads end.
+  uint64_t GetPageLimit() const;
+  bool IsHeld(const PageRead& read) const {
+    return held_offset_ && HasLease() && read.offset + read.length > *held_offset_;
+  }
+  void ContinuePageReads();
+  void ContinuePageRead(const std::shared_ptr<PageRead>& read);
+  void FetchPages(const std::shared_ptr<PageRead>& read);
+  void AnswerLeasedPageRead(const std::shared_ptr<PageRead>& read);
+  void FinishPageRead(const std::shared_ptr<PageRead>& read, Result<Buffer> data);
+  void EndHold();
+
   void RunInvalidationWaiters();
   // `length` 0 means all pages. `done` also runs if the lease ends first, because the invalidation may then
   // wait for a page read that waits for the next lease. Its argument is false in that case.
@@ -226,7 +301,11 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   bool is_busy_ = false;
   bool is_acquiring_ = false;
   bool is_copying_ = false;
+  bool is_refreshing_ = false;
   bool needs_refresh_ = false;
+  bool needs_probe_ = false;
+  bool is_size_unconfirmed_ = false;  // The next refresh probes even if the size is unchanged.
+  bool is_size_unapplied_ = false;
   bool needs_unbounded_size_ = false;
   bool is_crowded_ = false;  // As of the last notice.
   bool has_parallel_writers_ = false;
@@ -243,20 +322,36 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
 
   const std::shared_ptr<ReplyTracker> size_accesses_ = std::make_shared<ReplyTracker>(context_.executor);
   uint32_t running_probe_count_ = 0;
-  TimePoint probe_time_;          // Of the last one.
-  TimePoint size_change_time_;    // Between an exact and an unbounded size.
-  uint64_t last_exact_size_ = 0;  // Before the unbounded one, or before the running step.
+  TimePoint probe_time_;                          // Of the last one.
+  uint64_t lowest_probed_size_ = kUnboundedSize;  // That a running probe may have applied.
+  TimePoint size_change_time_;                    // Between an exact and an unbounded size.
+  uint64_t last_exact_size_ = 0;                  // Before the unbounded one, or before the running step.
   // Earlier sizes, with which the kernel may yet send an append.
   std::multiset<uint64_t> replaced_sizes_;
-  std::multiset<uint64_t> write_ends_;  // Of the writes in flight.
-  uint64_t written_end_ = 0;            // Of the writes that have ended during a size query.
-  uint64_t truncation_count_ = 0;
+  std::multiset<uint64_t> write_ends_;    // Of the writes in flight.
+  uint64_t written_end_ = 0;              // Of the writes that have ended during a size query.
+  std::multiset<uint64_t> durable_ends_;  // Of the writes that have succeeded and are not yet answered.
+  // The threads that may yet raise the kernel's size, to at most `replied_end_`.
+  const std::shared_ptr<ReplyTracker> size_raises_ = std::make_shared<ReplyTracker>(context_.executor);
+  uint64_t replied_end_ = 0;
+  // Replies that make the kernel raise its size, although another client may since have truncated the file.
+  std::vector<Task> overtaken_replies_;
+  uint64_t truncation_count_ = 0;     // A size query that spans an increase is repeated.
+  uint64_t refresh_count_ = 0;        // Of the queried sizes that have replaced `size_`.
+  uint64_t remote_change_count_ = 0;  // Notices and grants.
   uint64_t change_count_ = 0;
 
   bool has_pages_ = false;
   uint64_t page_end_ = 0;
   uint64_t page_read_count_ = 0;
-  uint32_t running_page_read_count_ = 0;
+  std::list<std::shared_ptr<PageRead>> page_reads_;
+  uint64_t last_answered_read_number_ = 0;
+  uint64_t last_short_read_number_ = 0;
+  uint64_t dropped_read_number_ = 0;  // The kernel has no last page of this read or an earlier one.
+  // While the size changes, the reads that end past this offset get their data but no reply.
+  std::optional<uint64_t> held_offset_;
+  std::optional<uint64_t> next_size_;  // Until it replaces `size_`.
+  Task on_held_reads_fetched_;
   std::set<std::shared_ptr<absl::AnyInvocable<void(bool)>>> invalidations_;
   bool is_invalidation_scheduled_ = false;
   std::vector<std::weak_ptr<Task>> invalidation_waiters_;

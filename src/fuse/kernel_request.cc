@@ -94,6 +94,9 @@ void SyncForOtherCaller(const std::shared_ptr<MountHandle>& handle, const CallOp
     } else if (!result) {
       handle->sync_error = result.error();
     }
+    // The size has counted buffered data that the servers have refused.
+    const std::shared_ptr<KernelFile> kernel = handle->kernel.lock();
+    if (kernel && handle->file->GetBufferedWriteError()) kernel->RecordFailedChange();
     done();
   });
 }

@@ -13,12 +13,19 @@ namespace fairfs {
 // One thread's consecutive lookups, and the requests that follow them.
 class PathWalk {
  public:
-  void RecordRequest() { ++request_count_; }
+  void RecordRequest() {
+    ++request_count_;
+    follows_capability_check_ = std::exchange(is_capability_check_, false);
+  }
   // Each of these follows the RecordRequest of its request.
   void BeginLookup();
   void BeginReadLink() { --request_count_; }
   // For a request that may be a permission check within a walk.
   void RecordPermissionCheck() { request_count_ -= request_count_ != 0 ? 1 : 0; }
+
+  // The kernel reads security.capability before each truncation that a program asks for.
+  void RecordCapabilityCheck() { is_capability_check_ = true; }
+  bool FollowsCapabilityCheck() const { return follows_capability_check_; }
 
   // The kernel's next request after a create is a permission check, which needs no newer attributes.
   void FinishCreate(const FileAttributes& attributes);
@@ -62,6 +69,8 @@ class PathWalk {
   uint64_t request_count_ = 0;  // Since the last lookup.
   uint64_t lookup_count_ = 0;
   bool is_retry_ = false;
+  bool is_capability_check_ = false;
+  bool follows_capability_check_ = false;
   std::pair<NodeId, uint64_t> reported_size_;
   FileId moved_directory_;
   std::optional<std::pair<uint64_t, FileAttributes>> created_;  // With `request_count_` at the create.

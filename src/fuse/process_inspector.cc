@@ -68,7 +68,9 @@ Result<SystemCall> ReadSystemCall(uint32_t thread_id) {
   SystemCall call;
   fields >> call.number >> std::hex;
   for (uint64_t& argument : call.arguments) fields >> argument;
-  if (!fields)
+  // A worker of io_uring has no stack pointer, and shows the call during which it was started.
+  uint64_t stack_pointer = 0;
+  if (!(fields >> stack_pointer) || stack_pointer == 0)
     return MakeError(ErrorCode::kUnsupported, "the system call of thread {} is unreadable", thread_id);
   return call;
 }
@@ -119,9 +121,9 @@ Result<WriteCall> ReadWriteCall(uint32_t thread_id) {
   return MakeError(ErrorCode::kUnsupported, "the flags of system call {} are unreadable", call->number);
 }
 
-bool IsInAsynchronousCall(uint32_t thread_id) {
+bool IsInTruncateCall(uint32_t thread_id) {
   const Result<SystemCall> call = ReadSystemCall(thread_id);
-  return call && (call->number == SYS_io_submit || call->number == SYS_io_uring_enter);
+  return call && call->number == SYS_ftruncate;
 }
 
 bool MayBeRenaming(uint32_t thread_id) {

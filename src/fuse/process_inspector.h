@@ -37,8 +37,8 @@ struct WriteCall {
 // Returns the write in which the thread waits. Fails with kWouldBlock while it runs, and with kUnsupported
 // for AIO and io_uring or without permission to trace it.
 Result<WriteCall> ReadWriteCall(uint32_t thread_id);
-// Returns whether the thread is known to wait in AIO or io_uring.
-bool IsInAsynchronousCall(uint32_t thread_id);
+// Returns whether the thread is known to wait in ftruncate.
+bool IsInTruncateCall(uint32_t thread_id);
 // Returns false if the thread is known to wait in a call that does not rename.
 bool MayBeRenaming(uint32_t thread_id);
 

@@ -102,7 +102,7 @@ void MountReadCache::Insert(const OpenRequest& open, uint64_t erasure_count,
   const FileAttributes& attributes = file->GetAttributes();
   const FileId id{attributes.inode};
   if (file->GetContentsGrantNumber() == 0 || !attributes.is_size_exact || attributes.link_count == 0 ||
-      erasure_count != GetErasureCount(id))
+      erasure_count != GetErasureCount(id) || IsTruncating(id))
     return;
   std::vector<KeptHandle>& handles = AddFile(id, attributes.size, file->GetContentsGrantNumber()).handles;
   std::erase_if(handles, [&](const KeptHandle& handle) { return Matches(handle, open); });
@@ -137,6 +137,16 @@ void MountReadCache::Clear() {
 void MountReadCache::Evict(FileId file) {
   if (!is_open_(file)) leases_.Release({file, LeaseKind::kContents, GetGrantNumber(file)});
   Erase(file);
+}
+
+void MountReadCache::BeginTruncation(FileId file) {
+  truncated_files_.insert(file);
+  Evict(file);
+}
+
+void MountReadCache::EndTruncation(FileId file) {
+  truncated_files_.erase(truncated_files_.find(file));
+  Evict(file);
 }
 
 void MountReadCache::EnforceLimits() {

@@ -6,6 +6,7 @@
 #include <array>
 #include <deque>
 #include <list>
+#include <set>
 
 #include "client/client_core.h"
 #include "common/lifetime.h"
@@ -49,6 +50,10 @@ class MountReadCache {
   void Clear();
   // Erases the file, and releases its lease unless it is open.
   void Evict(FileId file);
+  // This mount gets no notice of its own truncation or fallocate, so the file is not cached meanwhile.
+  void BeginTruncation(FileId file);
+  void EndTruncation(FileId file);
+  bool IsTruncating(FileId file) const { return truncated_files_.contains(file); }
   void SetOpenPredicate(std::function<bool(FileId)> is_open) { is_open_ = std::move(is_open); }
 
   // Reads through the cache; `done` may run before this returns. Without `sequence` the read is for a
@@ -118,6 +123,7 @@ class MountReadCache {
   std::function<bool(FileId)> is_open_;
   absl::flat_hash_map<FileId, std::shared_ptr<CachedFile>> files_;
   std::list<FileId> use_order_;  // The least recently used is first.
+  std::multiset<FileId> truncated_files_;
   uint64_t byte_count_ = 0;
   uint64_t miss_count_ = 0;
   const std::shared_ptr<const bool> reader_token_ = std::make_shared<bool>();

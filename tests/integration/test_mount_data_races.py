@@ -1,18 +1,24 @@
 """Cached data and sizes of a mount when a call is overtaken by another call or by the end of a lease."""
 import contextlib
+import ctypes
+import errno
+import mmap
 import os
+import subprocess
 import sys
+import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from conftest import REPOSITORY, Cluster
-from mount_support import mount_cluster, pause_processes, run_shell
+from conftest import REPOSITORY, Cluster, wait_until
+from mount_support import mount_cluster, pause_processes, run_shell, start_python
+from test_mount_kernel_size import get_cached_size
 
 sys.path.insert(0, str(REPOSITORY / "tests/audit"))
-from read_paths import find_mount_process  # noqa: E402
+from read_paths import call_aio, find_mount_process  # noqa: E402
 
 MIB = 1 << 20
 
@@ -32,6 +38,16 @@ def pause_lease_holder(root: Path, path: Path) -> Iterator[None]:
         time.sleep(1.5)
         with pause_processes(find_mount_process(root)):
             yield
+
+
+def pause_storage(cluster: Cluster) -> contextlib.AbstractContextManager[None]:
+    return pause_processes(*(cluster.get_pid(f"storage-{index}") for index in range(4)))
+
+
+def send_file(descriptor: int) -> bytes:
+    """Return the result of one sendfile, which uses the kernel's size and pages."""
+    with open(os.memfd_create("copy"), "rb", 0) as copy:
+        return os.pread(copy.fileno(), os.sendfile(copy.fileno(), descriptor, 0, MIB), 0)
 
 
 def test_data_cached_after_open_ends_with_last_close(mounts: list[Path]) -> None:
@@ -57,3 +73,204 @@ def test_open_that_is_overtaken_by_close_follows_later_writes(mounts: list[Path]
         with open(mounts[1] / "f", "r+b", 0) as writer:
             writer.write(b"newer")
         assert file.seek(0, os.SEEK_END) == 5
+
+
+def test_write_back_of_last_page_keeps_later_writes(mounts: list[Path]) -> None:
+    record, record_count = b"P" * 64, 600
+    (mounts[1] / "f").write_bytes(record)
+    source = """
+        import ctypes, itertools
+        libc = ctypes.CDLL(None)
+        libc.mmap.restype = ctypes.c_void_p
+        descriptor, size = os.open(sys.argv[1], os.O_RDWR), int(sys.argv[2])
+        address = libc.mmap(None, size, 3, 1, descriptor, 0)
+        mapping, end = (ctypes.c_ubyte * size).from_address(address), 0
+        print(flush=True)
+        os.set_blocking(0, False)
+        for value in itertools.cycle(range(1, 256)):
+            for line in sys.stdin.readlines():
+                end = int(line)
+            mapping[max(end - 64, 0)] = value
+            assert libc.msync(ctypes.c_void_p(address), size, 4) == 0
+            if end == size:
+                break"""
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with start_python(source, mounts[0] / "f", 64 * record_count, **pipes) as mapper:
+        mapper.stdout.readline()
+        with open(mounts[1] / "f", "r+b", 0) as writer:
+            for index in range(1, record_count):
+                os.pwrite(writer.fileno(), record, 64 * index)
+                print(64 * (index + 1), file=mapper.stdin, flush=True)
+    assert mapper.returncode == 0
+    data = (mounts[1] / "f").read_bytes()
+    assert [index for index in range(record_count) if data[64 * index + 1 :][:63] != record[1:]] == []
+
+
+@pytest.mark.parametrize(
+    "change_size, final_size",
+    [
+        pytest.param(lambda descriptor: os.pwrite(descriptor, b"a", 9999), 5000, id="pwrite"),
+        pytest.param(lambda descriptor: os.posix_fallocate(descriptor, 0, 9999), 5000, id="fallocate-shrunk"),
+        pytest.param(lambda descriptor: os.posix_fallocate(descriptor, 0, 5000), 9999, id="fallocate-grown"),
+        pytest.param(lambda descriptor: os.ftruncate(descriptor, 5000), 9999, id="ftruncate"),
+    ],
+)
+def test_size_change_that_is_overtaken_by_truncation_leaves_real_size(
+    mounts: list[Path], third_root: Path, change_size: Callable[[int], object], final_size: int
+) -> None:
+    (mounts[0] / "f").write_bytes(b"x")
+    with open(mounts[0] / "f", "r+b", 0) as first, open(mounts[1] / "f", "r+b", 0) as second:
+        with ThreadPoolExecutor() as pool, pause_lease_holder(third_root, mounts[1] / "f"):
+            calls = [pool.submit(change_size, first.fileno())]
+            time.sleep(0.2)
+            calls.append(pool.submit(os.ftruncate, second.fileno(), final_size))
+            time.sleep(1.4)
+        for call in calls:
+            call.result()
+        data = os.pread(second.fileno(), MIB, 0)
+        assert len(send_file(first.fileno())) == first.seek(0, os.SEEK_END) == len(data)
+
+
+def test_size_does_not_go_back_during_own_truncation(
+    cluster: Cluster, mounts: list[Path], third_root: Path
+) -> None:
+    with open(mounts[0] / "f", "w+b", 0) as file:
+        file.write(bytes(2000))
+        os.fsync(file.fileno())
+        with ThreadPoolExecutor() as pool, open(third_root / mounts[0].name / "f", "rb", 0) as holder:
+            holder.seek(0, os.SEEK_END)
+            (mounts[0] / "f").chmod(0o664)
+            time.sleep(1.5)
+            with pause_processes(find_mount_process(third_root)):
+                pool.submit(file.truncate, 1000)
+                wait_until(lambda: (mounts[1] / "f").stat().st_size == 1000)
+                assert os.fstat(file.fileno()).st_size == 1000
+
+
+def test_write_of_other_mount_during_fallocate_changes_size(mounts: list[Path]) -> None:
+    """The kernel ignores the sizes in replies while a fallocate is in progress."""
+
+    def allocate_until(event: threading.Event) -> None:
+        while not event.is_set():
+            os.posix_fallocate(file.fileno(), 0, 100)
+
+    (mounts[0] / "f").write_bytes(b"x" * 1000)
+    with open(mounts[0] / "f", "r+b", 0) as file, open(mounts[1] / "f", "r+b", 0) as writer:
+        for size in range(2000, 7000, 1000):
+            written_event = threading.Event()
+            with ThreadPoolExecutor() as pool:
+                pool.submit(allocate_until, written_event)
+                os.pwrite(writer.fileno(), b"x" * 1000, size - 1000)
+                written_event.set()
+            assert len(send_file(file.fileno())) == size
+
+
+def test_open_whose_size_query_spans_close_of_writer_has_real_size(cluster: Cluster, mounts: list[Path]) -> None:
+    """The notice of the close makes the kernel ignore the size in the reply to the permission check."""
+    with open(mounts[0] / "f", "wb", 0) as writer, ThreadPoolExecutor() as pool:
+        writer.write(b"x" * 5000)
+        time.sleep(1.5)
+        with pause_storage(cluster):
+            pending_open = pool.submit(open, mounts[1] / "f", "rb", 0)
+            time.sleep(0.3)
+            writer.close()
+            time.sleep(0.3)
+    with pending_open.result() as reader:
+        assert len(send_file(reader.fileno())) == 5000
+
+
+def test_sendfile_that_waits_through_two_leases_returns_no_zeros(cluster: Cluster, mounts: list[Path]) -> None:
+    """A probe of the first size would wait for the last page, and zero it after the file has grown."""
+    (mounts[0] / "f").write_bytes(b"a" * 5000)
+    reader_pid = find_mount_process(mounts[1].parent)
+    with open(mounts[1] / "f", "rb", 0) as reader, ThreadPoolExecutor() as pool:
+        with contextlib.ExitStack() as second_pause:
+            with pause_storage(cluster):
+                with pause_processes(reader_pid):
+                    wait_until(lambda: get_cached_size(reader.fileno()) == 1 << 62)
+                    pending_data = pool.submit(send_file, reader.fileno())
+                    time.sleep(0.2)
+                time.sleep(1)
+                second_pause.enter_context(pause_processes(reader_pid))
+            with open(mounts[0] / "f", "ab", 0) as writer:
+                writer.write(b"b" * 5000)
+        assert pending_data.result() in (b"a" * 5000, b"a" * 5000 + b"b" * 5000)
+        assert send_file(reader.fileno()) == b"a" * 5000 + b"b" * 5000
+
+
+@pytest.mark.parametrize("is_lease_expired", [False, True])
+def test_dirty_page_does_not_undo_truncation(mounts: list[Path], is_lease_expired: bool) -> None:
+    (mounts[0] / "f").write_bytes(b"o" * MIB)
+    with open(mounts[0] / "f", "r+b") as file, mmap.mmap(file.fileno(), MIB) as mapping:
+        mapping[:5] = mapping[MIB - 5 :] = b"dirty"
+        with pause_processes(*[find_mount_process(mounts[0].parent)] * is_lease_expired):
+            os.truncate(mounts[1] / "f", 3)
+        mapping.flush()
+        assert (mounts[1] / "f").stat().st_size == 3
+        assert (mounts[1] / "f").read_bytes() == b"dir"
+
+
+def test_append_flag_is_not_buffered(cluster: Cluster, mounts: list[Path]) -> None:
+    source = """
+        descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT)
+        print(flush=True)
+        input()
+        os.pwritev(descriptor, [b"line"], 0, os.RWF_APPEND)
+        print(flush=True)"""
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with start_python(source, mounts[0] / "f", env={"FAIRFS_WRITE_BEHIND": "1MiB"}, **pipes) as writer:
+        writer.stdout.readline()
+        with ThreadPoolExecutor() as pool, pause_storage(cluster):
+            print(file=writer.stdin, flush=True)
+            returned_line = pool.submit(writer.stdout.readline)
+            time.sleep(1)
+            assert not returned_line.done()
+    assert (mounts[1] / "f").read_bytes() == b"line"
+
+
+def test_asynchronous_write_that_fails_in_kernel_truncates_nothing(mounts: list[Path]) -> None:
+    """The mount sees no write, only the kernel's truncation, which would show in the modification time."""
+    with open(mounts[0] / "f", "w+b", 0) as file:
+        file.write(b"data")
+        os.utime(file.fileno(), (1, 1))
+        with pytest.raises(OSError) as failure:
+            call_aio(1, file.fileno(), (ctypes.c_char * 1).from_address(4096), 4)
+        assert failure.value.errno == errno.EFAULT and os.fstat(file.fileno()).st_mtime == 1
+        file.truncate(4)
+        assert os.fstat(file.fileno()).st_mtime != 1
+
+
+@pytest.mark.parametrize("offset", [1 << 62, (1 << 63) - 3])
+def test_write_past_size_limit_fails(mounts: list[Path], offset: int) -> None:
+    (mounts[0] / "f").write_bytes(b"hello")
+    with open(mounts[0] / "f", "r+b", 0) as file, pytest.raises(OSError) as failure:
+        os.pwrite(file.fileno(), b"XY", offset)
+    assert failure.value.errno == errno.EFBIG and (mounts[1] / "f").read_bytes() == b"hello"
+
+
+def open_locally(paths: list[Path]) -> None:
+    os.close(os.open(paths[0], os.O_RDONLY))
+
+
+def write_remotely(paths: list[Path]) -> None:
+    os.close(os.open(paths[1], os.O_WRONLY))
+
+
+@pytest.mark.parametrize("use_file", [open_locally, write_remotely])
+def test_read_into_mapping_reaches_file(
+    cluster: Cluster, mounts: list[Path], use_file: Callable[[list[Path]], None]
+) -> None:
+    """The kernel pins the pages of the buffer, so they must stay in the file until the data has arrived."""
+    (mounts[1] / "input").write_bytes(b"n" * 8192)
+    (mounts[1] / "f").write_bytes(b"o" * 16384)
+    with open(mounts[0] / "f", "r+b") as file, open(mounts[0] / "input", "rb", 0) as source:
+        with mmap.mmap(file.fileno(), 16384) as mapping, memoryview(mapping) as view:
+            assert mapping[:] == b"o" * 16384
+            with ThreadPoolExecutor() as pool, pause_storage(cluster):
+                pool.submit(lambda: source.readinto(view[:8192]))
+                time.sleep(0.3)
+                pool.submit(use_file, [root / "f" for root in mounts])
+                time.sleep(0.5)
+            mapping.flush()
+    data = (mounts[1] / "f").read_bytes()
+    assert (data.count(b"n"), data.count(b"o")) == (8192, 8192)
