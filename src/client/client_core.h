@@ -38,6 +38,8 @@ struct WriteCondition {
   // Returns whether the caller knows every write to the range so far. Those may then be replaced, and no
   // later one, however long this write is delayed. If it is null, no data may be replaced.
   std::function<bool()> is_cache_current;
+  bool may_replace_any_data = false;  // Overrides the above.
+  bool keeps_size = false;            // The bytes past the end of the file are discarded.
 };
 
 // An open regular file. Buffers must stay valid until the callback runs, and are not touched afterwards.

@@ -24,7 +24,7 @@ struct Piece {
   uint32_t refusal_count = 0;  // With kNoSpace.
   uint64_t extent_length = 0;
   uint64_t generation = 0;  // Of the file, at the last attempt.
-  // Reads: the file had at least this size in this generation before the next attempt.
+  // The file had at least this size in this generation before the next attempt.
   uint64_t known_size = 0;
   uint64_t known_size_generation = 0;
   uint64_t settled_size = 0;  // In `generation`, before the last attempt.
@@ -87,6 +87,12 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
 
   void RetryPiece(const Piece& piece) {
     waiting_.push_back(piece);
+    EndPiece(piece);
+  }
+
+  // Repeats only the bytes before `end`.
+  void ShortenPiece(const Piece& piece, uint64_t end) {
+    if (end > piece.offset) waiting_.emplace_back(piece).length = end - piece.offset;
     EndPiece(piece);
   }
 
@@ -394,10 +400,30 @@ class WriteTransfer final : public Transfer {
         FailPiece(piece, {ErrorCode::kStaleGeneration, "the file was truncated during an append"});
       });
     }
+    // A piece whose earlier attempt may have taken effect can only be repeated whole.
+    if (condition_ && condition_->keeps_size && piece.write.sequence == 0 &&
+        piece.GetEnd() > piece.settled_size &&
+        (piece.known_size_generation != piece.generation || piece.GetEnd() > piece.known_size)) {
+      return ClipToSize(piece);
+    }
     if (ReplacesCachedData() &&
         (piece.write.sequence == 0 || request.target.object.group != piece.written_group))
       return QueryVersionLimit(piece, std::move(request));
     SendWrite(piece, std::move(request));
+  }
+
+  // The size never falls within a generation, and the storage servers refuse a piece of an earlier one.
+  void ClipToSize(Piece piece) {
+    access().file->sizes->Query(
+        *access().handle, deadline(),
+        [this, self = shared_from_this(), piece](Result<SizeSnapshot> snapshot) mutable {
+          if (!snapshot) return FailPiece(piece, std::move(snapshot.error()));
+          access().file->layouts->ObserveGeneration(snapshot->generation);
+          access().file->settled_size->Record(snapshot->generation, snapshot->settled_size);
+          piece.known_size = snapshot->attributes.size;
+          piece.known_size_generation = snapshot->generation;
+          ShortenPiece(piece, std::min(piece.GetEnd(), piece.known_size));
+        });
   }
 
   bool ReplacesCachedData() const { return condition_ && condition_->is_cache_current; }
@@ -436,7 +462,7 @@ class WriteTransfer final : public Transfer {
     request.kind = RequestKind::kWrite;
     request.write = piece.write;
     request.settled_prefix = {piece.generation, access().file->settled_size->GetLowestWriteOffset()};
-    if (condition_) request.version_limit = piece.version_limit;
+    if (condition_ && !condition_->may_replace_any_data) request.version_limit = piece.version_limit;
     request.payload = context().options.is_zero_copy
                           ? Buffer(std::shared_ptr<char>(std::shared_ptr<char>(), piece.data), piece.length)
                           : Buffer::CopyFrom({piece.data, piece.length});

@@ -10,6 +10,7 @@ namespace {
 constexpr int kNoAppendFlag = 0x20;  // RWF_NOAPPEND, since Linux 6.9.
 // A write-back with more changed runs than this for each page sends whole pages if that is safe.
 constexpr size_t kMaxRunsPerPage = 4;
+constexpr uint64_t kMaxAtomicStoreSize = 16;
 // A storage server also refuses such a write-back if it has just defragmented the range.
 constexpr uint32_t kMaxJoinedAttemptCount = 3;
 // One request can have more changed runs than a FileHandle accepts in one call.
@@ -77,7 +78,15 @@ void RecordWrite(MountState& mount, const std::shared_ptr<MountHandle>& handle) 
   mount.files.Find(handle->id)->last_writer = handle;
 }
 
-// Writes the changed bytes of mapped pages.
+// Whether one store to a mapping may have made two of the sorted `changes`.
+bool SplitsWord(std::span<const WriteExtent> changes) {
+  return std::ranges::adjacent_find(changes, [](const WriteExtent& first, const WriteExtent& second) {
+           return (first.offset + first.data.size() - 1) / kMaxAtomicStoreSize ==
+                  second.offset / kMaxAtomicStoreSize;
+         }) != changes.end();
+}
+
+// Writes the changed bytes of mapped pages. A store cannot extend a file, so neither does this.
 class WriteBack : public std::enable_shared_from_this<WriteBack> {
  public:
   WriteBack(KernelRequest request, std::shared_ptr<MountHandle> handle, uint64_t offset, Buffer data)
@@ -90,12 +99,13 @@ class WriteBack : public std::enable_shared_from_this<WriteBack> {
         are_pages_current_(kernel_->WatchPages(offset_, data_.size())) {}
 
   void Start() {
-    if (changes_.size() <= kMaxRunsPerPage * DivideRoundingUp(data_.size(), size_t(getpagesize())) ||
-        !are_pages_current_)
-      return SendChanges();
+    const bool has_many_runs =
+        changes_.size() > kMaxRunsPerPage * DivideRoundingUp(data_.size(), size_t(getpagesize()));
+    if (!are_pages_current_ || (!has_many_runs && !SplitsWord(changes_))) return SendChanges();
     request_.mount().metadata.LookUp(
         GetDaemonCaller(), handle_->id, "", [self = shared_from_this()](const Result<FileAttributes>&) {
-          self->is_only_writer_ = self->request_.mount().files.IsOnlyWriter(self->handle_->id);
+          self->is_only_writer_ =
+              !self->kernel_->IsShared() || self->request_.mount().files.IsOnlyWriter(self->handle_->id);
           self->SendJoinedChanges(/*attempt_number=*/1);
         });
   }
@@ -104,7 +114,8 @@ class WriteBack : public std::enable_shared_from_this<WriteBack> {
   void SendChanges(size_t first_index = 0) {
     const size_t count = std::min(changes_.size() - first_index, kMaxBatchExtentCount);
     handle_->file->WriteBack(
-        std::span(changes_).subspan(first_index, count), std::nullopt, request_.options(),
+        std::span(changes_).subspan(first_index, count),
+        WriteCondition{.may_replace_any_data = true, .keeps_size = true}, request_.options(),
         [self = shared_from_this(), end_index = first_index + count](const Result<void>& written) {
           written&& end_index < self->changes_.size() ? self->SendChanges(end_index) : self->Finish(written);
         });
@@ -115,7 +126,8 @@ class WriteBack : public std::enable_shared_from_this<WriteBack> {
   void SendJoinedChanges(uint32_t attempt_number) {
     if (!is_only_writer_ || !are_pages_current_() || attempt_number > kMaxJoinedAttemptCount)
       return SendChanges();
-    handle_->file->WriteBack(JoinExtents(changes_, getpagesize()), WriteCondition{are_pages_current_},
+    handle_->file->WriteBack(JoinExtents(changes_, getpagesize()),
+                             WriteCondition{.is_cache_current = are_pages_current_, .keeps_size = true},
                              request_.options(),
                              [self = shared_from_this(), attempt_number](const Result<void>& written) {
                                if (written || written.error().code != ErrorCode::kAlreadyExists)

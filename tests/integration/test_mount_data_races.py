@@ -165,37 +165,50 @@ def test_write_of_other_mount_during_fallocate_changes_size(mounts: list[Path]) 
             assert len(send_file(file.fileno())) == size
 
 
-def test_open_whose_size_query_spans_close_of_writer_has_real_size(cluster: Cluster, mounts: list[Path]) -> None:
+def test_open_during_close_of_writer_has_real_size(cluster: Cluster, mounts: list[Path]) -> None:
     """The notice of the close makes the kernel ignore the size in the reply to the permission check."""
     with open(mounts[0] / "f", "wb", 0) as writer, ThreadPoolExecutor() as pool:
         writer.write(b"x" * 5000)
         time.sleep(1.5)
         with pause_storage(cluster):
-            pending_open = pool.submit(open, mounts[1] / "f", "rb", 0)
+            pending_open = pool.submit(os.open, mounts[1] / "f", os.O_RDONLY)
             time.sleep(0.3)
             writer.close()
             time.sleep(0.3)
-    with pending_open.result() as reader:
-        assert len(send_file(reader.fileno())) == 5000
+    data = send_file(pending_open.result())
+    os.close(pending_open.result())
+    assert len(data) == 5000
 
 
-def test_sendfile_that_waits_through_two_leases_returns_no_zeros(cluster: Cluster, mounts: list[Path]) -> None:
+def test_splice_that_spans_two_leases_returns_no_zeros(cluster: Cluster, mounts: list[Path]) -> None:
     """A probe of the first size would wait for the last page, and zero it after the file has grown."""
-    (mounts[0] / "f").write_bytes(b"a" * 5000)
+
+    def splice_file(descriptor: int) -> bytes:
+        read_end, write_end = os.pipe()
+        with open(read_end, "rb", 0) as pipe, open(write_end, "wb", 0):
+            os.splice(descriptor, write_end, MIB, offset_src=0)
+            time.sleep(0.2)  # The pipe refers to the pages.
+            return pipe.read(MIB)
+
+    names = [str(index) for index in range(16)]
+    for name in names:
+        (mounts[0] / name).write_bytes(b"a" * 1000)
     reader_pid = find_mount_process(mounts[1].parent)
-    with open(mounts[1] / "f", "rb", 0) as reader, ThreadPoolExecutor() as pool:
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(len(names)) as pool:
+        descriptors = [stack.enter_context(open(mounts[1] / name, "rb", 0)).fileno() for name in names]
         with contextlib.ExitStack() as second_pause:
             with pause_storage(cluster):
                 with pause_processes(reader_pid):
-                    wait_until(lambda: get_cached_size(reader.fileno()) == 1 << 62)
-                    pending_data = pool.submit(send_file, reader.fileno())
+                    wait_until(lambda: all(get_cached_size(number) == 1 << 62 for number in descriptors))
+                    results = pool.map(splice_file, descriptors)
                     time.sleep(0.2)
                 time.sleep(1)
                 second_pause.enter_context(pause_processes(reader_pid))
-            with open(mounts[0] / "f", "ab", 0) as writer:
-                writer.write(b"b" * 5000)
-        assert pending_data.result() in (b"a" * 5000, b"a" * 5000 + b"b" * 5000)
-        assert send_file(reader.fileno()) == b"a" * 5000 + b"b" * 5000
+            for name in names:
+                with open(mounts[0] / name, "ab", 0) as writer:
+                    writer.write(b"b" * 1000)
+        assert set(results) <= {b"a" * 1000, b"a" * 1000 + b"b" * 1000}
+        assert set(map(send_file, descriptors)) == {b"a" * 1000 + b"b" * 1000}
 
 
 @pytest.mark.parametrize("is_lease_expired", [False, True])
@@ -252,11 +265,18 @@ def open_locally(paths: list[Path]) -> None:
     os.close(os.open(paths[0], os.O_RDONLY))
 
 
-def write_remotely(paths: list[Path]) -> None:
-    os.close(os.open(paths[1], os.O_WRONLY))
+def map_locally(paths: list[Path]) -> None:
+    with open(paths[0], "rb") as file:
+        mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ).close()
 
 
-@pytest.mark.parametrize("use_file", [open_locally, write_remotely])
+@pytest.mark.parametrize(
+    "use_file",
+    [
+        open_locally,
+        pytest.param(map_locally, marks=pytest.mark.xfail(reason="LOSS8: each mmap drops the file's pages")),
+    ],
+)
 def test_read_into_mapping_reaches_file(
     cluster: Cluster, mounts: list[Path], use_file: Callable[[list[Path]], None]
 ) -> None:
