@@ -1,4 +1,5 @@
 // fairfs metadata backup | restore | attach
+#include <algorithm>
 #include <memory>
 #include <thread>
 
@@ -19,50 +20,59 @@ struct Arguments {
   std::string path;
   uint32_t index = 0;
   bool is_forced = false;
+  std::vector<std::string> drained_servers;
 };
 
-// The restored map does not know the disks that were added after the backup, but the cluster file does.
-Result<void> CheckDisksReport(const ClusterConfig& config, const ClusterStatus& status) {
+// The restored map knows neither the disks that were added after the backup nor which servers are drained
+// now, so every disk of the cluster file must report.
+Result<std::vector<DiskId>> ListConfiguredDisks(const ClusterConfig& config, const ClusterStatus& status,
+                                                const std::vector<std::string>& drained_servers) {
+  std::vector<DiskId> ids;
   for (uint32_t server = 0; server < config.storage_servers.size(); ++server) {
+    if (std::ranges::count(drained_servers, std::to_string(server)) != 0) continue;
     const std::vector<DiskConfig>& disks = config.storage_servers[server].disks;
     for (uint32_t slot = 0; slot < disks.size(); ++slot) {
-      const auto is_accounted_for = [&](const DiskInfo& disk) {
-        return disk.server.value == server && disk.slot == slot && disk.is_up &&
-               status.disks.at(disk.id.value).heartbeat_age;
-      };
-      const auto is_retired = [&](const DiskInfo& disk) {
-        return disk.server.value != server || disk.mode == DiskMode::kRemoved;
-      };
-      const bool is_known = std::ranges::count(status.map.disks, ServerId{server}, &DiskInfo::server) != 0;
-      if (std::ranges::any_of(status.map.disks, is_accounted_for) ||
-          (is_known && std::ranges::all_of(status.map.disks, is_retired))) {
-        continue;
+      const auto disk = std::ranges::find_if(status.map.disks, [&](const DiskInfo& info) {
+        return info.server.value == server && info.slot == slot && info.is_up &&
+               status.disks.at(info.id.value).heartbeat_age;
+      });
+      if (disk == status.map.disks.end()) {
+        return MakeError(
+            ErrorCode::kUnavailable,
+            "{0} on storage server {1} is offline; start it, or pass --drained-server {1} if the "
+            "server has been drained, or --force if the disk is permanently lost",
+            disks[slot].path, server);
       }
-      return MakeError(
-          ErrorCode::kUnavailable,
-          "{} on storage server {} is offline; start it, or pass --force if it is permanently lost",
-          disks[slot].path, server);
+      ids.push_back(disk->id);
     }
   }
-  return {};
+  if (ids.empty())
+    return MakeError(ErrorCode::kInvalidArgument, "--drained-server names every storage server");
+  return ids;
 }
 
-Result<void> TryAttach(AdminClient& client, bool is_forced) {
+Result<void> TryAttach(AdminClient& client, bool is_forced, const std::vector<std::string>& drained_servers) {
   const Result<ClusterStatus> status = client.CallLeader(GetClusterStatusRequest{});
   FAIRFS_RETURN_IF_ERROR(status);
-  if (!is_forced) FAIRFS_RETURN_IF_ERROR(CheckDisksReport(client.config(), *status));
-  FAIRFS_RETURN_IF_ERROR(client.CallLeader(AttachGroupsRequest{}));
+  AttachGroupsRequest request;
+  if (!is_forced) {
+    Result<std::vector<DiskId>> disks = ListConfiguredDisks(client.config(), *status, drained_servers);
+    FAIRFS_RETURN_IF_ERROR(disks);
+    request.required_disks = std::move(*disks);
+  }
+  FAIRFS_RETURN_IF_ERROR(client.CallLeader(request));
   return {};
 }
 
-Result<void> Attach(const GlobalOptions& options, bool is_forced) {
+Result<void> Attach(const GlobalOptions& options, bool is_forced,
+                    const std::vector<std::string>& drained_servers = {}) {
   const auto client = AdminClient::Connect(options.config_path);
   if (!client) return ForwardError(client);
   const auto deadline = std::chrono::steady_clock::now() + kAttachTimeout;
   // Even with --force, disks that are still starting get until the deadline.
   while (true) {
     const bool is_last = std::chrono::steady_clock::now() >= deadline;
-    Result<void> attached = TryAttach(**client, is_forced && is_last);
+    Result<void> attached = TryAttach(**client, is_forced && is_last, drained_servers);
     if (attached || is_last || ClassifyError(attached.error().code) == ErrorClass::kPermanent)
       return attached;
     std::this_thread::sleep_for(kPollInterval);
@@ -99,7 +109,11 @@ void RegisterCommands(Command root) {
 
   metadata.AddSubcommand("attach", "Finish a restore: find the disks that hold each replica group")
       .AddOption("--force", arguments->is_forced, "Give up any data that only offline disks hold")
-      .SetAction([arguments](const GlobalOptions& options) { return Attach(options, arguments->is_forced); });
+      .AddOption("--drained-server", arguments->drained_servers,
+                 "The indexes of storage servers that have been drained and switched off")
+      .SetAction([arguments](const GlobalOptions& options) {
+        return Attach(options, arguments->is_forced, arguments->drained_servers);
+      });
 
   metadata.AddSubcommand("accept-loss", "Give up the metadata changes that only absent servers hold")
       .SetAction([](const GlobalOptions& options) -> Result<void> {

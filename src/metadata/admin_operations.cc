@@ -108,9 +108,9 @@ Result<EmptyReply> Execute(Operation& operation, const ChangeGroupRequest& reque
   return EmptyReply();
 }
 
-Result<EmptyReply> Execute(Operation& operation, const AttachGroupsRequest& /*request*/) {
+Result<EmptyReply> Execute(Operation& operation, const AttachGroupsRequest& request) {
   FAIRFS_RETURN_IF_ERROR(CheckAdministrator(operation));
-  FAIRFS_RETURN_IF_ERROR(operation.cluster.AttachGroups());
+  FAIRFS_RETURN_IF_ERROR(operation.cluster.AttachGroups(request.required_disks));
   return EmptyReply();
 }
 

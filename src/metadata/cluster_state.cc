@@ -162,8 +162,8 @@ Result<void> ClusterState::ChangeGroup(const ChangeGroupRequest& request) {
   return {};
 }
 
-Result<void> ClusterState::AttachGroups() {
-  Result<std::vector<GroupInfo>> groups = PlanAttachment(map_, controller_, first_epoch_);
+Result<void> ClusterState::AttachGroups(const std::vector<DiskId>& required_disks) {
+  Result<std::vector<GroupInfo>> groups = PlanAttachment(map_, controller_, first_epoch_, required_disks);
   if (!groups) return ForwardError(groups);
   SubmitChanges({.groups = std::move(*groups)});
   return {};

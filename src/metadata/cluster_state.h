@@ -24,7 +24,8 @@ class ClusterState {
   void HandleHeartbeat(const HeartbeatRequest& heartbeat);
   Result<void> SetDiskMode(DiskId id, DiskMode mode);
   Result<void> ChangeGroup(const ChangeGroupRequest& request);
-  Result<void> AttachGroups();
+  Result<void> AttachGroups(const std::vector<DiskId>& required_disks);
+  bool is_awaiting_attachment() const { return is_awaiting_attachment_; }
 
   Result<void> ValidatePolicy(const LayoutPolicy& policy) const;
   uint64_t GetSegmentSize(const LayoutPolicy& policy) const;

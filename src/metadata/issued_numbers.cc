@@ -70,10 +70,6 @@ Result<std::string> SkipIssuedNumbers(std::string_view key, std::string_view val
         inode.has_lost_writer = inode.first_segment || inode.has_later_segments;  // It may have grown.
         return RaiseNumber(inode.generation, now, kGenerationsPerSecond);
       });
-    case Table::kTruncation:
-      return UpdateRecord<TruncationRecord>(value, [&](TruncationRecord& truncation) {
-        return RaiseNumber(truncation.generation, now, kGenerationsPerSecond);
-      });
     case Table::kGroup:
       return UpdateRecord<GroupInfo>(value, [&](GroupInfo& group) {
         DetachGroup(group);
@@ -81,13 +77,17 @@ Result<std::string> SkipIssuedNumbers(std::string_view key, std::string_view val
         return RaiseNumber(group.epoch.value, now, kEpochsPerSecond);
       });
     case Table::kDisk:
-      return UpdateRecord<DiskInfo>(
-          value, [&](DiskInfo& disk) { return RaiseNumber(disk.modified_version, now, kVersionsPerSecond); });
+      return UpdateRecord<DiskInfo>(value, [&](DiskInfo& disk) {
+        static_assert(kVersionsPerSecond == kGenerationsPerSecond, "restore_stamp is the floor of both");
+        disk.restore_stamp = ComputeFloor(now, kVersionsPerSecond);
+        return RaiseNumber(disk.modified_version, now, kVersionsPerSecond);
+      });
     case Table::kJobTableHeader:
       return UpdateRecord<JobTableHeader>(value, [&](JobTableHeader& header) {
         return RaiseNumber(header.version, now, kVersionsPerSecond);
       });
     default:
+      // A TruncationRecord keeps its generation, so it changes no object that it has already reached.
       return std::string(value);
   }
 }

@@ -121,6 +121,12 @@ void Leader::FindDeletedFiles(const FindDeletedFilesRequest& request, Callback<F
     return done(MakeError(ErrorCode::kLimitExceeded, "file count {} exceeds {}", request.files.size(),
                           kMaxFindDeletedFileCount));
   }
+  if (request.file_system_id != 0 && request.file_system_id != cluster_.map().GetIdentity().id) {
+    return done(MakeError(ErrorCode::kInvalidArgument, "file_system_id {:x} is not this file system's",
+                          request.file_system_id));
+  }
+  // Until then, the administrator may still restore a later backup.
+  if (cluster_.is_awaiting_attachment()) return done(FindDeletedFilesReply());
   Transaction transaction(state_);
   const Counters counters = transaction.Get<Counters>(MakeKey(Table::kCounters)).value_or(Counters());
   FindDeletedFilesReply reply;

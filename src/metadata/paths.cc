@@ -239,7 +239,10 @@ Result<Inode> CreateChild(Operation& operation, ResolvedPath& path, Inode inode,
     inode.extended_attribute_count = 1;
     inode.extended_attribute_bytes = kWriteBehindAttribute.size() + write_behind->size();
   }
-  if (is_regular) inode.segment_size = operation.cluster.GetSegmentSize(inode.policy);
+  if (is_regular) {
+    inode.segment_size = operation.cluster.GetSegmentSize(inode.policy);
+    inode.generation = operation.cluster.map().GetIdentity().restore_stamp;  // Disks refuse lower ones.
+  }
   FAIRFS_RETURN_IF_ERROR(AllocateInode(operation.transaction, inode));
   if (write_behind) {
     operation.transaction.Put(MakeKey(Table::kExtendedAttribute, inode.GetId(), kWriteBehindAttribute),

@@ -145,6 +145,9 @@ struct AttachGroupsRequest {
   FAIRFS_METADATA_REQUEST(621, EmptyReply, true);
 
   RequestContext context;
+  // If not empty, no data is given up: the request fails with kUnavailable unless these disks are up, and
+  // also all former members of each group that no disk holds.
+  std::vector<DiskId> required_disks;
 };
 
 enum class QuotaKind : uint8_t { kUser, kGroup, kProject };

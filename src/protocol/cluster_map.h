@@ -13,7 +13,7 @@ namespace fairfs {
 enum class DiskMode : uint8_t {
   kActive,
   kDraining,  // Takes no new groups or segments; its groups move to other disks.
-  kRemoved,   // Drained, or replaced by a newly formatted disk in the same slot.
+  kRemoved,   // Drained, or see DiskInfo::is_replaced.
 };
 
 struct DiskInfo {
@@ -33,6 +33,10 @@ struct DiskInfo {
   uint64_t modified_version = 0;
   uint64_t recorded_free_bytes = 0;  // A new leader uses this until the disk's first report.
   bool is_slow = false;              // Much slower than its peers; see SlowDiskDetector.
+  // It is kRemoved only because it is down, unused, and a newer disk has its slot. It is active again if it
+  // returns, because slots shift when the list of disks is edited.
+  bool is_replaced = false;
+  uint64_t restore_stamp = 0;  // See FileSystemIdentity. Only that of disk 0 is used.
 
   bool IsPlaceable() const { return is_up && mode == DiskMode::kActive; }
 };
@@ -87,6 +91,16 @@ struct ClusterMapUpdate {
   bool empty() const { return disks.empty() && groups.empty(); }
 };
 
+struct FileSystemIdentity {
+  // The uuid of disk 0, which every cluster map and backup of any release has. Zero if there is no disk yet.
+  uint64_t id = 0;
+  // Zero until the metadata is restored or a loss of it is accepted. It then exceeds every earlier map
+  // version and file generation, and no later one is below it.
+  uint64_t restore_stamp = 0;
+
+  friend bool operator==(const FileSystemIdentity&, const FileSystemIdentity&) = default;
+};
+
 // Entries are never deleted, and an id is the index of its entry.
 struct ClusterMap {
   static constexpr size_t kRequiredFieldCount = 3;
@@ -98,6 +112,10 @@ struct ClusterMap {
   const DiskInfo* FindDisk(DiskId id) const { return id.value < disks.size() ? &disks[id.value] : nullptr; }
   const GroupInfo* FindGroup(GroupId id) const {
     return id.value < groups.size() ? &groups[id.value] : nullptr;
+  }
+
+  FileSystemIdentity GetIdentity() const {
+    return disks.empty() ? FileSystemIdentity() : FileSystemIdentity{disks[0].uuid, disks[0].restore_stamp};
   }
 
   ClusterMapUpdate GetChangesSince(uint64_t known_version) const;

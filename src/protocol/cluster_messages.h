@@ -60,7 +60,8 @@ struct DiskReport {
   Duration stall_time{};                      // The age of the oldest device operation in progress.
   std::vector<StoredGroup> stored_groups;     // In order of id.
   bool is_retired = false;                    // It has seen a cluster map in which it was DiskMode::kRemoved.
-  uint64_t remainder_bytes = 0;  // The part of `free_bytes` that is kept for partly written stripe units.
+  uint64_t remainder_bytes = 0;    // The part of `free_bytes` that is kept for partly written stripe units.
+  FileSystemIdentity file_system;  // See JoinFileSystemRecord.
 };
 
 struct HeartbeatReply {
@@ -104,6 +105,7 @@ struct FindDeletedFilesRequest {
   using Reply = FindDeletedFilesReply;
 
   std::vector<FileId> files;
+  uint64_t file_system_id = 0;  // If not zero, the leader of another file system refuses the request.
 };
 
 struct LeaderSilence {

@@ -23,8 +23,37 @@ bool IsDetached(const GroupInfo& group) {
   return std::ranges::count(group.members, kDetachedIncarnation, &GroupMember::incarnation) != 0;
 }
 
+Result<void> CheckDiskIdentity(const ClusterMap& map, uint64_t uuid, FileSystemIdentity file_system,
+                               bool has_groups) {
+  const FileSystemIdentity expected = map.GetIdentity();
+  if (file_system.id != 0 && file_system.id != expected.id) {
+    return MakeError(
+        ErrorCode::kInvalidArgument,
+        "it belongs to file system {:x}, but the metadata belongs to {}; restore its metadata, or erase it",
+        file_system.id, expected.id == 0 ? "a new one" : fmt::format("{:x}", expected.id));
+  }
+  if (file_system.restore_stamp > expected.restore_stamp) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "it has served the restore with stamp {}, but the metadata is from before it (stamp {})",
+                     file_system.restore_stamp, expected.restore_stamp);
+  }
+  // Disk formats 1 and 2 record no file system. Only a restored map can lack a disk that it has given data.
+  if (file_system.id == 0 && has_groups && std::ranges::count(map.disks, uuid, &DiskInfo::uuid) == 0 &&
+      std::ranges::none_of(map.groups, IsDetached)) {
+    return MakeError(
+        ErrorCode::kInvalidArgument,
+        "it holds data, but the metadata has no disk with uuid {:x}; restore its metadata, or erase it",
+        uuid);
+  }
+  return {};
+}
+
 Result<std::vector<GroupInfo>> PlanAttachment(const ClusterMap& map, const MembershipController& controller,
-                                              Epoch first_epoch) {
+                                              Epoch first_epoch, const std::vector<DiskId>& required_disks) {
+  for (const DiskId id : required_disks) {
+    if (const DiskInfo* disk = map.FindDisk(id); disk == nullptr || !disk->is_up)
+      return MakeError(ErrorCode::kUnavailable, "disk {} is offline", id);
+  }
   std::vector<GroupMember> running_disks;
   std::map<GroupId, std::vector<GroupMember>> holders;
   for (const DiskInfo& disk : map.disks) {
@@ -35,7 +64,8 @@ Result<std::vector<GroupInfo>> PlanAttachment(const ClusterMap& map, const Membe
     }
     if (disk.mode == DiskMode::kRemoved) continue;
     running_disks.push_back({disk.id, disk.incarnation, /*is_synced=*/true});
-    for (const GroupId group : report->retained_groups) holders[group].push_back(running_disks.back());
+    for (const StoredGroup& stored : report->stored_groups)
+      holders[stored.group].push_back(running_disks.back());
   }
   if (running_disks.empty()) return MakeError(ErrorCode::kUnavailable, "no disk is up");
 
@@ -50,6 +80,15 @@ Result<std::vector<GroupInfo>> PlanAttachment(const ClusterMap& map, const Membe
   std::vector<GroupInfo> attached_groups;
   for (GroupInfo& group : groups) {
     if (!IsDetached(group)) continue;
+    for (const GroupMember& member : group.members) {
+      if (required_disks.empty() || !holders[group.id].empty() || map.disks[member.disk.value].is_up)
+        continue;
+      return MakeError(
+          ErrorCode::kUnavailable,
+          "no disk that is up holds group {}, and its member disk {} on storage server {} is offline; "
+          "start it, or pass --force if it is permanently lost",
+          group.id, member.disk, map.disks[member.disk.value].server);
+    }
     std::vector<OnlineCopy> copies;
     for (const GroupMember& holder : holders[group.id])
       copies.push_back(controller.monitor().GetOnlineCopy(map.disks[holder.disk.value], group.id));

@@ -13,11 +13,17 @@ void DetachGroup(GroupInfo& group);
 
 bool IsDetached(const GroupInfo& group);
 
+// Fails if the disk `uuid`, which has recorded `file_system`, must not be used under `map`. `has_groups`
+// tells whether it holds any.
+Result<void> CheckDiskIdentity(const ClusterMap& map, uint64_t uuid, FileSystemIdentity file_system,
+                               bool has_groups);
+
 // Returns the next epoch of each detached group. Every running disk that holds any of its data is a
 // member, so they merge their copies; the controller then reduces them to two. The caller must know that no
 // other disk holds newer data. Fails with kUnavailable if a disk that is up has not reported its groups yet.
-// Groups that only the disks know are added, in an epoch after `first_epoch`.
+// Groups that only the disks know are added, in an epoch after `first_epoch`. See AttachGroupsRequest for
+// `required_disks`.
 Result<std::vector<GroupInfo>> PlanAttachment(const ClusterMap& map, const MembershipController& controller,
-                                              Epoch first_epoch);
+                                              Epoch first_epoch, const std::vector<DiskId>& required_disks);
 
 }  // namespace fairfs

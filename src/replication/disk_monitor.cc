@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <set>
 
+#include "replication/attachment.h"
+
 namespace fairfs {
 namespace {
 
@@ -34,6 +36,8 @@ void DiskMonitor::HandleHeartbeat(const ClusterMap& map, const HeartbeatRequest&
   for (size_t index = disks_by_uuid_.size(); index < map.disks.size(); ++index) {
     disks_by_uuid_[map.disks[index].uuid] = map.disks[index].id;
   }
+  // The sender still serves groups under a map from before the restore. The reply makes it start again.
+  if (heartbeat.map_version != 0 && heartbeat.map_version < map.GetIdentity().restore_stamp) return;
   for (const DiskReport& report : heartbeat.disks) {
     const auto known = disks_by_uuid_.find(report.uuid);
     const uint64_t incarnation =
@@ -51,7 +55,8 @@ void DiskMonitor::HandleHeartbeat(const ClusterMap& map, const HeartbeatRequest&
       observation.report = report;
       observation.report_time = clock_;
       RecordRefusals(map, report);
-    } else if (report.replaced_incarnation == incarnation && report.failure.empty()) {
+    } else if (report.replaced_incarnation == incarnation && report.failure.empty() &&
+               CheckDiskIdentity(map, report.uuid, report.file_system, !report.stored_groups.empty())) {
       registrations_[report.uuid] = {heartbeat.server, heartbeat.failure_domain, heartbeat.address, report};
     }
   }

@@ -178,6 +178,11 @@ class MapPlanner {
       RecordReport(disk);
       if (is_up) RecordOldCopies(disk);
     }
+    if (disk.is_replaced && disk.is_up) {
+      disk.is_replaced = false;
+      disk.mode = DiskMode::kActive;
+      changed_disks_.insert(disk.id);
+    }
     if (const DiskReport* report = monitor_.FindReport(disk);
         disk.mode == DiskMode::kActive && report != nullptr && report->is_retired) {
       spdlog::info("disk {} was removed after the restored backup was made, so it is drained again", disk.id);
@@ -188,10 +193,12 @@ class MapPlanner {
     const auto is_successor = [&](const DiskInfo& other) {
       return other.is_up && other.id > disk.id && other.server == disk.server && other.slot == disk.slot;
     };
-    if (disk.mode == DiskMode::kDraining || (!disk.is_up && std::ranges::any_of(disks_, is_successor))) {
-      disk.mode = DiskMode::kRemoved;
-      changed_disks_.insert(disk.id);
-    }
+    if (disk.mode != DiskMode::kDraining && std::ranges::none_of(disks_, is_successor)) return;
+    // A restored map does not know which disks hold data.
+    if (std::ranges::any_of(map_.groups, IsDetached)) return;
+    disk.is_replaced = disk.mode != DiskMode::kDraining;
+    disk.mode = DiskMode::kRemoved;
+    changed_disks_.insert(disk.id);
   }
 
   std::optional<GroupInfo> PlanSettledGroup(const GroupInfo& group) {

@@ -67,6 +67,15 @@ void HeartbeatSender::RefreshMap() {
 }
 
 void HeartbeatSender::ApplyUpdate(const ClusterMapUpdate& update) {
+  if (is_metadata_replaced_) return;
+  if (!map_.disks.empty() && update.version > map_.version && !update.disks.empty()) {
+    const DiskInfo& first = update.disks.front();
+    if (first.id == DiskId{0} && FileSystemIdentity{first.uuid, first.restore_stamp} != map_.GetIdentity()) {
+      is_metadata_replaced_ = true;
+      return listener_.HandleReplacedMetadata();
+    }
+  }
+  has_map_ = true;
   if (map_.ApplyUpdate(update)) listener_.HandleMapChange();
 }
 

@@ -17,6 +17,8 @@ class HeartbeatSender {
     virtual ~Listener() = default;
     virtual std::vector<DiskReport> BuildDiskReports() = 0;
     virtual void HandleMapChange() = 0;
+    // The leader's map is not a continuation of `map`, which therefore never changes again.
+    virtual void HandleReplacedMetadata() = 0;
     virtual void HandleJobTable(const JobTable& table) = 0;
   };
 
@@ -29,6 +31,9 @@ class HeartbeatSender {
   void SendHeartbeat();
 
   const ClusterMap& map() const { return map_; }
+
+  // False until a leader has answered. An empty `map` means nothing before that.
+  bool has_map() const { return has_map_; }
 
   LeaderSilence GetLeaderSilence() const { return {executor_.GetTime() - reply_time_}; }
   WriterStamp GetWriterStamp(ClientId client) const;
@@ -53,6 +58,8 @@ class HeartbeatSender {
   uint64_t job_table_version_ = 0;
   std::vector<Task> refresh_tasks_;
   bool is_refreshing_ = false;
+  bool has_map_ = false;
+  bool is_metadata_replaced_ = false;
 };
 
 }  // namespace fairfs

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "replication/attachment.h"
+
 namespace fairfs {
 
 ServedDisk::ServedDisk(Executor& executor, Transport& transport, LeaderClient& leader, const ClusterMap& map,
@@ -38,6 +40,27 @@ const DiskInfo* ServedDisk::FindInMap() const {
   return info == map_.disks.end() ? nullptr : &*info;
 }
 
+FileSystemIdentity ServedDisk::GetFileSystem() const {
+  const JoinFileSystemRecord record = store_->GetFileSystem();
+  return {record.id, record.restore_stamp};
+}
+
+Result<void> ServedDisk::CheckIdentity() const {
+  if (!store_ || replicas_) return {};
+  return CheckDiskIdentity(map_, store_->GetUuid(), GetFileSystem(), !store_->ListGroups().empty());
+}
+
+void ServedDisk::JoinFileSystem() {
+  const FileSystemIdentity identity = map_.GetIdentity();
+  if (identity == GetFileSystem() || std::exchange(is_joining_, true)) return;
+  engine_->SubmitWrite({.job = kUrgentJob}, /*is_replica=*/false,
+                       JoinFileSystemRecord{identity.id, identity.restore_stamp}, Buffer(),
+                       [this](const Result<ServiceReceipt>& receipt) {
+                         if (replicas_ || failure_) return;
+                         receipt ? HandleMapChange() : GoOffline(receipt.error());
+                       });
+}
+
 void ServedDisk::HandleMapChange() {
   if (!store_ || failure_) return;
   const DiskInfo* info = FindInMap();
@@ -45,7 +68,10 @@ void ServedDisk::HandleMapChange() {
   if (replicas_ && is_registered) return replicas_->HandleMapChange();
   if (replicas_)
     return GoOffline({ErrorCode::kAlreadyExists, "another process has registered a copy of this disk"});
-  if (!is_registered) return;
+  if (!is_registered || !CheckIdentity()) return;
+  JoinFileSystem();
+  // Tombstones from before a restore would discard writes.
+  if (GetFileSystem().restore_stamp != map_.GetIdentity().restore_stamp) return;
 
   spdlog::info("slot {} is registered as disk {}", disk_.slot, info->id);
   replicas_ = std::make_unique<ReplicaSet>(DiskContext{executor_, transport_, *engine_, map_, info->id},
@@ -82,8 +108,10 @@ std::optional<DiskReport> ServedDisk::BuildReport() {
   }
   if (replicas() != nullptr) {
     replicas_->FillReport(report);
-    if (map_.disks[replicas_->context().disk.value].mode == DiskMode::kRemoved) store_->Retire();
+    const DiskInfo& registered = map_.disks[replicas_->context().disk.value];
+    if (registered.mode == DiskMode::kRemoved && !registered.is_replaced) store_->Retire();
   }
+  report.file_system = GetFileSystem();
   report.is_retired = store_->IsRetired();
   report.seek_time = engine_->GetMeasuredSeekTime();
   report.stall_time = engine_->GetStallTime();

@@ -36,6 +36,10 @@ class ServedDisk {
   void HandleMapChange();
   // Returns std::nullopt until the store is open. Takes the disk offline if it has failed.
   std::optional<DiskReport> BuildReport();
+  // Fails if the store is open and does not belong to the map's file system. It is then neither served nor
+  // changed.
+  Result<void> CheckIdentity() const;
+  void GoOffline(Error error);
 
   uint32_t slot() const { return disk_.slot; }
   uint64_t incarnation() const { return incarnation_; }
@@ -51,8 +55,9 @@ class ServedDisk {
  private:
   void HandleOpenedStore(Result<std::unique_ptr<Store>> store, const DiskEngineOptions& options);
   const DiskInfo* FindInMap() const;
+  FileSystemIdentity GetFileSystem() const;
+  void JoinFileSystem();
   void CheckHealth();
-  void GoOffline(Error error);
 
   Executor& executor_;
   Transport& transport_;
@@ -65,6 +70,7 @@ class ServedDisk {
   uint64_t opened_sequence_ = 0;
   GroupInventory inventory_;
   uint64_t report_count_ = 0;
+  bool is_joining_ = false;
   std::optional<Error> failure_;
   MonitoredDevice device_;
   FairQueue queue_;

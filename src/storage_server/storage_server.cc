@@ -28,9 +28,6 @@ class StorageServer {
 
   Result<void> Run() {
     FAIRFS_RETURN_IF_ERROR(StopOnTerminationSignal(*main_loop_));
-    Buffer::ReserveMemory(
-        server_.shard_count * kInitialReservePerShard,
-        server_.shard_count * kMaxReservePerShard + server_.disks.size() * DiskEngineOptions().cache_bytes);
     std::vector<std::unique_ptr<EventLoop>> loops;
     std::vector<std::jthread> threads;
     for (uint32_t index = 0; index < server_.shard_count; ++index) {
@@ -45,6 +42,8 @@ class StorageServer {
     return {};
   }
 
+  bool is_metadata_replaced() const { return is_metadata_replaced_; }
+
  private:
   void RunShard(EventLoop& loop, uint32_t index) {
     pthread_setname_np(pthread_self(), fmt::format("shard-{}", index).c_str());
@@ -56,7 +55,8 @@ class StorageServer {
                         .address = server_.GetShardAddress(index),
                         .metadata_addresses = config_.ListMetadataAddresses(),
                         .disk = BuildDiskOptions(config_.scheduler),
-                        .capability_key = identity_.capability_key},
+                        .capability_key = identity_.capability_key,
+                        .on_replaced_metadata = [this] { HandleReplacedMetadata(); }},
                        {});
     if (const Result<void> started = shard.Start(); !started) {
       main_loop_->PostFromAnyThread([this, error = started.error()] { StopWithError(error); });
@@ -101,6 +101,14 @@ class StorageServer {
     });
   }
 
+  // Thread-safe.
+  void HandleReplacedMetadata() {
+    main_loop_->PostFromAnyThread([this] {
+      is_metadata_replaced_ = true;
+      main_loop_->Stop();
+    });
+  }
+
   void StopWithError(const Error& error) {
     if (!failure_) failure_ = error;
     main_loop_->Stop();
@@ -112,6 +120,7 @@ class StorageServer {
   const StorageServerConfig& server_;
   const std::unique_ptr<EventLoop> main_loop_ = EventLoop::Create();
   size_t failed_disk_count_ = 0;
+  bool is_metadata_replaced_ = false;
   std::optional<Error> failure_;
 };
 
@@ -124,7 +133,16 @@ Result<void> RunStorageServer(const ClusterConfig& config, ServerId server) {
   }
   Result<ServerIdentity> identity = LoadServerIdentity(config.security, ServerKind::kStorage);
   if (!identity) return ForwardError(identity);
-  return StorageServer(config, server, std::move(*identity)).Run();
+  const StorageServerConfig& entry = config.storage_servers[server.value];
+  Buffer::ReserveMemory(
+      entry.shard_count * kInitialReservePerShard,
+      entry.shard_count * kMaxReservePerShard + entry.disks.size() * DiskEngineOptions().cache_bytes);
+  while (true) {
+    StorageServer instance(config, server, *identity);
+    FAIRFS_RETURN_IF_ERROR(instance.Run());
+    if (!instance.is_metadata_replaced()) return {};
+    spdlog::warn("the metadata has been restored or replaced, so storage server {} starts again", server);
+  }
 }
 
 }  // namespace fairfs

@@ -98,6 +98,7 @@ Result<void> StorageShard::Start() {
 std::vector<DiskReport> StorageShard::BuildDiskReports() {
   std::vector<DiskReport> reports;
   for (const auto& disk : disks_) {
+    if (heartbeats_.has_map() && !disk->CheckIdentity()) continue;
     if (std::optional<DiskReport> report = disk->BuildReport()) reports.push_back(std::move(*report));
   }
   return reports;
@@ -105,6 +106,12 @@ std::vector<DiskReport> StorageShard::BuildDiskReports() {
 
 void StorageShard::HandleMapChange() {
   for (const auto& disk : disks_) disk->HandleMapChange();
+}
+
+void StorageShard::HandleReplacedMetadata() {
+  for (const auto& disk : disks_)
+    disk->GoOffline({ErrorCode::kEpochMismatch, "the metadata has been restored or replaced"});
+  if (options_.on_replaced_metadata) options_.on_replaced_metadata();
 }
 
 Result<ServedDisk*> StorageShard::FindDisk(DiskId id) const {
@@ -143,6 +150,14 @@ void StorageShard::RouteToReplica(Handler handler, bool may_refresh, Request req
   }
   const Result<ServedDisk*> disk = FindDisk(target.disk);
   if (!disk) return done(ForwardError(disk));
+  if constexpr (Request::kAccess == Access::kAnyPeer) {
+    // The client's layout may be one that the metadata has lost.
+    if (request.target.generation < map().GetIdentity().restore_stamp) {
+      return done(MakeError(ErrorCode::kStaleGeneration,
+                            "generation {} of file {} precedes a restore of the metadata",
+                            request.target.generation, request.target.object.file));
+    }
+  }
   if constexpr (std::is_same_v<Request, FenceRequest>) {
     if ((*disk)->replicas()->HasLeftGroup(target.group, target.epoch)) return done(WithPayload<EmptyReply>{});
   }
@@ -246,8 +261,11 @@ void StorageShard::RegisterMemberHandlers() {
 ShardStatistics StorageShard::BuildStatistics() const {
   ShardStatistics statistics{recorder_.ListTotals(), counters_.GetJobStatistics(), {}, GetRelease()};
   for (const auto& disk : disks_) {
+    std::string failure = disk->failure() ? disk->failure()->message : "";
+    if (const Result<void> checked = disk->CheckIdentity(); !checked && heartbeats_.has_map())
+      failure = checked.error().message;
     statistics.slots.push_back(
-        {disk->slot(), disk->incarnation(), disk->failure() ? disk->failure()->message : "",
+        {disk->slot(), disk->incarnation(), std::move(failure),
          disk->engine() != nullptr ? disk->engine()->GetDiskCounters().read_error_count : 0});
   }
   for (const auto& [slot, message] : open_failures_) statistics.slots.push_back({slot, 0, message});

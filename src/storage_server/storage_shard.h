@@ -1,6 +1,7 @@
 // The part of a storage server that runs on one executor and listens on one address.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <vector>
@@ -20,6 +21,9 @@ struct ShardOptions {
   std::vector<Address> metadata_addresses;
   DiskOptions disk;
   CapabilityKey capability_key;
+  // Runs once the metadata has been restored or replaced. The disks stay offline until a new shard opens
+  // them.
+  std::function<void()> on_replaced_metadata;
 };
 
 // Routes requests to the replicas on its disks. Performs I/O only through its arguments.
@@ -40,6 +44,7 @@ class StorageShard final : private HeartbeatSender::Listener {
  private:
   std::vector<DiskReport> BuildDiskReports() override;
   void HandleMapChange() override;
+  void HandleReplacedMetadata() override;
   void HandleJobTable(const JobTable& table) override { counters_.SetJobTable(table); }
 
   Result<ServedDisk*> FindDisk(DiskId id) const;

@@ -7,6 +7,8 @@ constexpr Duration kRetentionTime = 2 * kMaxRetryAge;
 static_assert(kRetentionTime >= 1h, "DeleteFilesRecord promises an hour");
 constexpr Duration kMaxUptime = 24h * 365 * 200;
 constexpr uint64_t kEncodedTombstoneSize = 17;
+// The time of a tombstone from before a restore, which has no effect on writes and never expires.
+constexpr Duration kBeforeRestore = Duration::max();
 
 // Returns the object whose page `entry` changes, or nullptr.
 const ObjectId* FindModifiedObject(const LogEntry& entry) {
@@ -131,6 +133,8 @@ Result<void> Index::ApplyRecord(const Record& record, std::span<const DiskRange>
     for (const RequestEntry& entry : update->requests) requests_.AddRequest(update->group, entry, uptime);
   } else if (const auto* complete = std::get_if<CompleteEpochRecord>(&record)) {
     complete_epochs_[complete->group] = complete->epoch;
+  } else if (const auto* join = std::get_if<JoinFileSystemRecord>(&record)) {
+    JoinFileSystem(*join);
   } else {
     FAIRFS_CHECK(std::holds_alternative<AcknowledgeLossRecord>(record));
     has_lost_records_ = false;
@@ -145,6 +149,26 @@ void Index::DeleteFiles(const std::vector<FileId>& files) {
     tombstones_.MarkChanged(file);
     for (const GroupId group : groups) objects_.DropObjects({group, file}, {group, file, UINT32_MAX});
   }
+}
+
+void Index::JoinFileSystem(const JoinFileSystemRecord& record) {
+  if (record.restore_stamp > file_system_.restore_stamp) {
+    for (auto& [file, deletion_time] : tombstones_.rows()) {
+      deletion_time = kBeforeRestore;
+      tombstones_.MarkChanged(file);
+    }
+  }
+  file_system_ = record;
+}
+
+bool Index::IsFileDeleted(FileId file) const {
+  const auto row = tombstones_.rows().find(file);
+  return row != tombstones_.rows().end() && row->second != kBeforeRestore;
+}
+
+bool Index::WasFileDeletedBeforeRestore(FileId file) const {
+  const auto row = tombstones_.rows().find(file);
+  return row != tombstones_.rows().end() && row->second == kBeforeRestore;
 }
 
 std::vector<GroupId> Index::ListGroups() const {
@@ -169,6 +193,7 @@ TableChunk Index::TakeChanges(Manifest& manifest) {
   manifest.uptime = GetUptime();
   manifest.has_lost_records = has_lost_records_;
   manifest.record_sequence = record_sequence_;
+  manifest.file_system = file_system_;
   manifest.complete_epochs.clear();
   for (const auto& [group, epoch] : complete_epochs_) manifest.complete_epochs.push_back({group, epoch});
   PassState& pass = manifest.pass;
@@ -195,6 +220,7 @@ Result<void> Index::FinishRestore(const Manifest& manifest) {
   uptime_origin_ = context_.executor.GetTime() - manifest.uptime;
   has_lost_records_ = manifest.has_lost_records;
   record_sequence_ = manifest.record_sequence;
+  file_system_ = manifest.file_system;
   for (const auto& [group, epoch] : manifest.complete_epochs) complete_epochs_[group] = epoch;
   FAIRFS_RETURN_IF_ERROR(requests_.FinishRestore());
   return objects_.FinishRestore();

@@ -8,7 +8,7 @@
 
 namespace fairfs::store {
 
-// Maps each deleted file to the store's uptime at its deletion.
+// Maps each deleted file to the store's uptime at its deletion, or to Duration::max() after a restore.
 using TombstoneTable = CheckpointedTable<FileId, Duration>;
 
 struct TableChunk {
@@ -40,6 +40,7 @@ struct Manifest {
   std::vector<CompleteEpochRecord> complete_epochs;
   // The frames of this checkpoint, which have no effect in replay. Empty before format 3.
   std::vector<SequenceRange> checkpoint_frames;
+  JoinFileSystemRecord file_system;
 };
 
 // Applies frames in log order. A frame whose object needs a page load delays those after it.
@@ -61,7 +62,9 @@ class Index {
   ObjectIndex& objects() { return objects_; }
   const ObjectIndex& objects() const { return objects_; }
   const RequestTable& requests() const { return requests_; }
-  bool IsFileDeleted(FileId file) const { return tombstones_.rows().contains(file); }
+  bool IsFileDeleted(FileId file) const;
+  bool WasFileDeletedBeforeRestore(FileId file) const;
+  JoinFileSystemRecord file_system() const { return file_system_; }
   std::vector<GroupId> ListGroups() const;
   uint64_t record_sequence() const { return record_sequence_; }
   bool has_lost_records() const { return has_lost_records_; }
@@ -86,6 +89,7 @@ class Index {
   Result<void> ApplyFrame(const Frame& frame);
   Result<void> ApplyRecord(const Record& record, std::span<const DiskRange> ranges);
   void DeleteFiles(const std::vector<FileId>& files);
+  void JoinFileSystem(const JoinFileSystemRecord& record);
   // Expiry uses the time for which the store has been open, since the wall clock can jump.
   Duration GetUptime() const { return context_.executor.GetTime() - uptime_origin_; }
 
@@ -95,6 +99,7 @@ class Index {
   RequestTable requests_;
   TombstoneTable tombstones_;
   absl::btree_map<GroupId, Epoch> complete_epochs_;
+  JoinFileSystemRecord file_system_;
   bool has_lost_records_ = false;
   uint64_t record_sequence_ = 0;  // Of the last frame with a Record.
   TimePoint uptime_origin_;

@@ -15,6 +15,7 @@ class LogStore final : public Store {
 
   void SetSpareTime(bool has_spare_time) override { space_manager_.SetSpareTime(has_spare_time); }
   uint64_t GetUuid() const override { return checkpointer_.superblock().uuid; }
+  JoinFileSystemRecord GetFileSystem() const override { return index_.file_system(); }
   uint64_t GetDurableSequence() const override { return log_.durable_sequence(); }
   uint64_t GetRecordSequence() const override { return index_.record_sequence(); }
   bool HasLostRecords() const override { return index_.has_lost_records(); }
@@ -38,6 +39,9 @@ class LogStore final : public Store {
   std::vector<GroupId> ListGroups() const override { return index_.ListGroups(); }
   Epoch GetCompleteEpoch(GroupId group) const override { return index_.GetCompleteEpoch(group); }
   bool IsFileDeleted(FileId file) const override { return index_.IsFileDeleted(file); }
+  bool WasFileDeletedBeforeRestore(FileId file) const override {
+    return index_.WasFileDeletedBeforeRestore(file);
+  }
   RequestStatus FindRequest(GroupId group, const RequestId& id) const override {
     return index_.requests().FindRequest(group, id);
   }

@@ -85,7 +85,14 @@ struct CompleteEpochRecord {
   Epoch epoch;
 };
 
+// States that the disk belongs to the file system `id`; see FileSystemIdentity. A higher `restore_stamp` ends
+// the effect of all earlier DeleteFilesRecords, because the restored metadata may have those files again.
+struct JoinFileSystemRecord {
+  uint64_t id = 0;
+  uint64_t restore_stamp = 0;
+};
+
 using Record = std::variant<WriteRecord, DiscardRecord, DropObjectRecord, DropGroupRecord, DeleteFilesRecord,
-                            RequestsRecord, AcknowledgeLossRecord, CompleteEpochRecord>;
+                            RequestsRecord, AcknowledgeLossRecord, CompleteEpochRecord, JoinFileSystemRecord>;
 
 }  // namespace fairfs

@@ -106,6 +106,8 @@ class Store {
   virtual void SetSpareTime(bool has_spare_time) = 0;
 
   virtual uint64_t GetUuid() const = 0;
+  // Returns the last such record, or zeros.
+  virtual JoinFileSystemRecord GetFileSystem() const = 0;
   // Increases with each flush that makes a record durable, and never decreases across a crash.
   virtual uint64_t GetDurableSequence() const = 0;
   // The sequence of the last visible record. The store's own frames, which every Open appends, do not raise
@@ -149,6 +151,8 @@ class Store {
   // Returns the epoch of the group's CompleteEpochRecord, or epoch 0.
   virtual Epoch GetCompleteEpoch(GroupId group) const = 0;
   virtual bool IsFileDeleted(FileId file) const = 0;
+  // True if the file was still known as deleted when the disk learned of a restore.
+  virtual bool WasFileDeletedBeforeRestore(FileId file) const = 0;
   virtual RequestStatus FindRequest(GroupId group, const RequestId& id) const = 0;
   // Returns up to `max_count` entries that follow `after` in order of client and sequence. Each carries its
   // client's `completed_below`.

@@ -96,6 +96,7 @@ class Model {
   }
 
   void ApplyAlternative(const AcknowledgeLossRecord& /*record*/) {}
+  void ApplyAlternative(const JoinFileSystemRecord& /*record*/) {}
   void ApplyAlternative(const CompleteEpochRecord& /*record*/) {}
 
   ModelState state_;
