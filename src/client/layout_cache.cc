@@ -40,6 +40,7 @@ const StripeMap* LayoutCache::FindLayout(uint32_t index) const {
 void LayoutCache::InstallView(FileView view) {
   ObserveGeneration(view.generation);
   if (view.generation < generation_ || view.segments.empty()) return;
+  lost_generations_ = std::move(view.lost_generations);
   const uint32_t recent_index = view.segments.front().index;
   for (SegmentLayout& layout : view.segments) {
     const uint32_t index = layout.index;

@@ -31,6 +31,9 @@ class LayoutCache : public std::enable_shared_from_this<LayoutCache> {
   // The pointer is valid until the next change to the cache.
   const StripeMap* FindLayout(uint32_t index) const;
 
+  // Those of the view that supplied the cached layouts.
+  const std::vector<GenerationRange>& lost_generations() const { return lost_generations_; }
+
   // `view` must be valid. A view of an older generation is ignored.
   void InstallView(FileView view);
   void ObserveGeneration(uint64_t generation);
@@ -67,6 +70,7 @@ class LayoutCache : public std::enable_shared_from_this<LayoutCache> {
   ClientContext& context_;
   const uint64_t segment_size_;
   uint64_t generation_ = 0;
+  std::vector<GenerationRange> lost_generations_;
   std::map<uint32_t, StripeMap> layouts_;
   std::vector<Waiter> waiters_;
   bool is_request_in_flight_ = false;

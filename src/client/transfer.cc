@@ -334,6 +334,18 @@ class ReadTransfer final : public Transfer {
     if (hole_end > std::max(piece.offset, piece.settled_size)) return RetryWhenSettled(piece, hole_end);
     // A file that was deleted after the session had expired also reads as holes.
     if (hole_end > piece.offset && !access().handle->IsConfirmed()) return RetryWhenConfirmed(piece);
+    if (hole_end > piece.offset && (reply.was_deleted || reply.restored_generation != 0)) {
+      const LayoutCache& layouts = *access().file->layouts;
+      const StripeMap* map = layouts.FindLayout(GetSegmentIndex(piece.offset, layouts.segment_size()));
+      if (map == nullptr) return RetryPiece(piece);
+      if (reply.was_deleted ||
+          IsGenerationLost(reply.restored_generation, map->layout(), layouts.lost_generations())) {
+        return FailPiece(piece, {ErrorCode::kCorrupt,
+                                 fmt::format("the data before offset {} of file {} was moved, truncated or "
+                                             "deleted after the restored backup was made",
+                                             hole_end, access().handle->file())});
+      }
+    }
     if (reply.payload.empty()) {
       std::memset(piece.data, 0, end - piece.offset);
     } else {

@@ -30,7 +30,8 @@ FileView BuildView(Operation& operation, const Inode& inode, const HandleRecord&
                                .uid = operation.credentials().uid,
                                .is_readable = handle.is_readable,
                                .is_writable = handle.is_writable,
-                               .expiry_time = operation.transaction.time() + kCapabilityLifetime}};
+                               .expiry_time = operation.transaction.time() + kCapabilityLifetime},
+                .lost_generations = inode.lost_generations};
   if (operation.sign_capability) operation.sign_capability(view.capability);
   return view;
 }

@@ -68,6 +68,12 @@ Result<std::string> SkipIssuedNumbers(std::string_view key, std::string_view val
     case Table::kInode:
       return UpdateRecord<Inode>(value, [&](Inode& inode) {
         inode.has_lost_writer = inode.first_segment || inode.has_later_segments;  // It may have grown.
+        if (inode.has_lost_writer) {
+          // With a writer, any move that has a generation may have been unfinished.
+          inode.lost_generations.push_back(
+              {inode.writer_count == 0 ? inode.GetNextGeneration() : inode.generation + 1,
+               ComputeFloor(now, kGenerationsPerSecond)});
+        }
         return RaiseNumber(inode.generation, now, kGenerationsPerSecond);
       });
     case Table::kGroup:

@@ -102,6 +102,7 @@ struct Inode {
   Acl default_acl;
   FileTime writer_loss_time;  // When a write was last abandoned, or a writer's session ended. Zero if never.
   std::optional<BufferGrantRecord> buffer_grant;
+  std::vector<GenerationRange> lost_generations;  // See FileView.
 
   // Keeps an unused grant if its client may return from a session expiry with buffered writes.
   void RemoveBufferingHandle() {

@@ -35,6 +35,7 @@ struct FileView {
   uint64_t segment_size = 0;
   std::vector<SegmentLayout> segments;
   Capability capability;
+  std::vector<GenerationRange> lost_generations;  // One for each restore that the file has been in.
 };
 
 struct OpenReply {

@@ -56,6 +56,15 @@ bool ContainsOffset(const std::vector<ByteRange>& ranges, uint64_t offset) {
   return range != ranges.end() && range->begin <= offset;
 }
 
+bool IsGenerationLost(uint64_t object_generation, const SegmentLayout& layout,
+                      const std::vector<GenerationRange>& lost_generations) {
+  const auto contains_generation = [&](const GenerationRange& range) {
+    return range.begin <= object_generation && object_generation < range.end;
+  };
+  return std::ranges::any_of(lost_generations, contains_generation) &&
+         std::ranges::count(layout.moves, object_generation, &LayoutMove::generation) == 0;
+}
+
 std::vector<GroupId> ListLayoutGroups(const SegmentLayout& layout) {
   std::vector<GroupId> groups;
   std::ranges::transform(layout.targets, std::back_inserter(groups), &StripeTarget::group);

@@ -72,6 +72,17 @@ struct SegmentLayout {
   std::vector<LayoutMove> moves;  // In order of generation.
 };
 
+// The generations in [begin, end) that a file may have had in changes which a restore has undone.
+struct GenerationRange {
+  uint64_t begin = 0;
+  uint64_t end = 0;
+};
+
+// True if an object of `layout` got `object_generation` from a move or truncation that the metadata has lost.
+// Its holes may then stand for data that was acknowledged.
+bool IsGenerationLost(uint64_t object_generation, const SegmentLayout& layout,
+                      const std::vector<GenerationRange>& lost_generations);
+
 // Returns the groups that may hold data of the segment, in order.
 std::vector<GroupId> ListLayoutGroups(const SegmentLayout& layout);
 

@@ -70,6 +70,10 @@ struct ReadReply {
   // The other synced member streams this stripe unit, or this disk is slow. The rest of the reply is empty.
   bool is_redirected = false;
   uint32_t hole_end = 0;  // In the payload: the end of the last hole within `valid_length`, or 0.
+  // These are set only for a range with a hole, and only if the object has kept its generation since a
+  // restore.
+  uint64_t restored_generation = 0;  // See IsGenerationLost.
+  bool was_deleted = false;          // The restore has undone the deletion of the file, but not of its data.
 };
 
 // Reads a range inside one stripe unit. Sent to any synced member; a secondary may return kUsePrimary.

@@ -167,8 +167,24 @@ void GroupReplica::Seal(const SealObjectRequest& request, Callback<SealObjectRep
     checked = MakeError(ErrorCode::kInvalidArgument, "cannot seal with generation {} and max_gap {}",
                         request.target.generation, request.max_gap);
   }
+  if (checked && GetObjectGeneration(request.target.object) != 0 &&
+      IsFromBeforeRestore(request.target.object)) {
+    checked = MakeError(
+        ErrorCode::kUnavailable,
+        "segment {} of file {} cannot move, because its generation tells whether a restore has lost data",
+        request.target.object.segment, request.target.object.file);
+  }
   if (!checked) return done(ForwardError(checked));
   pipeline_->Seal(request, std::move(done));
+}
+
+uint64_t GroupReplica::GetObjectGeneration(const ObjectId& object) const {
+  const std::optional<ObjectSummary> summary = group_->disk.GetStore().FindObject(object);
+  return summary ? summary->generation : 0;
+}
+
+bool GroupReplica::IsFromBeforeRestore(const ObjectId& object) const {
+  return group_->info.is_sealed && GetObjectGeneration(object) < group_->disk.map.GetIdentity().restore_stamp;
 }
 
 bool GroupReplica::IsStale(const ObjectTarget& target) const {
@@ -268,15 +284,21 @@ void GroupReplica::ServePlan(const ReadRequest& request, ReadPlan plan, bool is_
   }
   const uint64_t valid_end = std::clamp(*data_end, request.offset, end);
   const uint64_t hole_end = FindLastHoleEnd(plan, valid_end);
+  const bool has_restored_hole = data_length != request.length && IsFromBeforeRestore(plan.object);
+  const uint64_t restored_generation = has_restored_hole ? GetObjectGeneration(plan.object) : 0;
+  const bool was_deleted =
+      has_restored_hole && group_->disk.GetStore().WasFileDeletedBeforeRestore(plan.object.file);
   ReadInBatches(
       group_->disk.storage, request.tag, std::move(plan), request.streaming_unit,
-      [self = shared_from_this(), request, is_repaired, valid_end, hole_end,
+      [self = shared_from_this(), request, is_repaired, valid_end, hole_end, restored_generation, was_deleted,
        done = std::move(done)](Result<ServedRead> read) mutable {
         if (read) {
           const ReadReply reply{.receipt = read->receipt,
                                 .valid_length = static_cast<uint32_t>(valid_end - request.offset),
                                 .checksum = ComputeChecksum(read->data.view()),
-                                .hole_end = static_cast<uint32_t>(hole_end - request.offset)};
+                                .hole_end = static_cast<uint32_t>(hole_end - request.offset),
+                                .restored_generation = restored_generation,
+                                .was_deleted = was_deleted};
           return done(WithPayload<ReadReply>{reply, std::move(read->data)});
         }
         if (read.error().code == ErrorCode::kCorrupt && !is_repaired)
