@@ -26,9 +26,18 @@ constexpr std::array<std::string_view, 5> kStateFailures = {
 void DescribeEtcdMembers(const std::vector<Result<ConsensusStatus>>& statuses, size_t member_count,
                          ConsensusState& state) {
   for (const Result<ConsensusStatus>& status : statuses) {
-    if (!status || status->member_failures.size() != member_count) continue;
+    if (!status) continue;
+    if (status->etcd_member_count != 0 && status->etcd_member_count != member_count) {
+      state.membership_failure = fmt::format("etcd has {} members, but the cluster file lists {}",
+                                             status->etcd_member_count, member_count);
+    }
     state.etcd_failures.resize(member_count);
     for (size_t index = 0; index < member_count; ++index) {
+      if (index >= status->member_failures.size()) {
+        state.etcd_failures[index] =
+            fmt::format("etcd member {} is missing from a metadata server's cluster file", index);
+        continue;
+      }
       if (status->member_failures[index].empty()) continue;
       const auto report = std::ranges::find(status->waiting_members, index, &EtcdMemberReport::index);
       if (report != status->waiting_members.end()) {
@@ -48,6 +57,7 @@ void DescribeEtcdMembers(const std::vector<Result<ConsensusStatus>>& statuses, s
 std::vector<std::string> ConsensusState::ListProblems() const {
   std::vector<std::string> problems = etcd_failures;
   problems.insert(problems.end(), metadata_failures.begin(), metadata_failures.end());
+  problems.push_back(membership_failure);
   std::erase(problems, "");
   if (is_log_full)
     problems.emplace_back(

@@ -13,6 +13,7 @@ namespace fairfs {
 struct ConsensusState {
   std::vector<std::string> metadata_failures;
   std::vector<std::string> etcd_failures;  // Has no elements if no metadata server answers.
+  std::string membership_failure;          // Empty if etcd has as many members as the cluster file.
   bool is_log_full = false;
   // No leader can be elected until an absent daemon returns or RestartMetadataLog accepts a loss.
   bool is_in_doubt = false;

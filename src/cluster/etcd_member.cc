@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <set>
 #include <thread>
 
 #include "cluster/admin_client.h"
@@ -38,8 +39,12 @@ constexpr int kMaxMismatchCount = 3;
 // The other members that have answered a linearizable read.
 struct Quorum {
   std::vector<Address> endpoints;
-  LogHead head;
+  LogHead head;  // Of the last of `endpoints`.
 };
+
+bool IsMemberListening(const ListedEtcdMember& member) {
+  return IsListening(member.peer_url.substr(member.peer_url.rfind('/') + 1));
+}
 
 class EtcdLauncher {
  public:
@@ -114,9 +119,17 @@ class EtcdLauncher {
 
   std::optional<Quorum> FindQuorum(const std::vector<Address>& peers) const {
     Quorum quorum;
+    int64_t highest_revision = 0;
     for (const Address& peer : peers) {
-      Result<LogHead> head = ReadHead(peer);
+      int64_t revision = 0;
+      Result<LogHead> head = ReadEtcdHead(peer, config_.name, key_, EtcdRead::kLinearizable, &revision);
       if (!head) continue;
+      // A member with a damaged head has skipped appends.
+      if (revision < highest_revision) {
+        quorum.endpoints.insert(quorum.endpoints.begin(), peer);
+        continue;
+      }
+      highest_revision = revision;
       quorum.endpoints.push_back(peer);
       quorum.head = std::move(*head);
     }
@@ -160,7 +173,10 @@ class EtcdLauncher {
     const Result<std::vector<ListedEtcdMember>> members = programs_.ListMembers(quorum.endpoints.front());
     if (!members) return ForwardError(members);
     const auto listed = std::ranges::find(*members, member_id_, &ListedEtcdMember::id);
-    if (!report_.has_log || listed == members->end() ||
+    // A second bootstrap yields the same member ids, so a log from before a restore could win an election.
+    const bool is_foreign =
+        position.index != 0 && quorum.head.index != 0 && position.log_id != quorum.head.log_id;
+    if (!report_.has_log || is_foreign || listed == members->end() ||
         listed->peer_url != programs_.DescribeMember(report_.index).peer_url) {
       return ReplaceMember(quorum, *members);
     }
@@ -177,7 +193,8 @@ class EtcdLauncher {
       if (!member.is_running || ArePeersStarting()) continue;
       if (const Result<LogHead> head = ReadHead(endpoint, EtcdRead::kLocal)) member.applied = head->GetMark();
     }
-    const auto [action, reason] = DecideEtcdStart(observation, report_.index);
+    const auto [action, reason, is_log_foreign] = DecideEtcdStart(observation, report_.index);
+    if (is_log_foreign) report_.has_log = false;  // Members that are starting reveal no log id.
     if (action != EtcdStartAction::kWaitForLate)
       late_member_deadline_ = Clock::now() + kLateEtcdMemberTimeout;
     if (action == EtcdStartAction::kStart || Clock::now() > late_member_deadline_)
@@ -259,12 +276,27 @@ class EtcdLauncher {
   // Gives this member a new id and no log. May be repeated after a failure.
   Result<void> ReplaceMember(const Quorum& quorum, std::vector<ListedEtcdMember> members) {
     const ListedEtcdMember own = programs_.DescribeMember(report_.index);
+    for (const ListedEtcdMember& member : members) {
+      if (member.name != own.name || member.peer_url == own.peer_url || !IsMemberListening(member)) continue;
+      Report(fmt::format("a member with its name runs at {}; stop the one that has been replaced",
+                         member.peer_url));
+      std::this_thread::sleep_for(kDoubtPollInterval);
+      return {};
+    }
     report_.has_log = false;
     FAIRFS_RETURN_IF_ERROR(
         RetireEtcdLog(member_.directory));  // First, so that a removed id is never started.
+    // A member that never started, at an address which the cluster file no longer has, would keep its vote.
+    std::set<uint64_t> abandoned_ids;
+    for (const ListedEtcdMember& member : members) {
+      bool is_expected = !member.name.empty();
+      for (size_t index = 0; index < config_.etcd_members.size(); ++index)
+        is_expected |= member.peer_url == programs_.DescribeMember(index).peer_url;
+      if (!is_expected && !IsMemberListening(member)) abandoned_ids.insert(member.id);
+    }
     // The name identifies a member that has moved to another address, and the URL one that never started.
     const auto is_predecessor = [&](const ListedEtcdMember& member) {
-      return member.name == own.name || member.peer_url == own.peer_url;
+      return member.name == own.name || member.peer_url == own.peer_url || abandoned_ids.contains(member.id);
     };
     for (const ListedEtcdMember& member : members) {
       if (is_predecessor(member))
@@ -312,6 +344,9 @@ Result<void> RunEtcdMember(const ClusterConfig& config, uint32_t index, bool is_
     return MakeError(ErrorCode::kAlreadyExists, "{} or {} is in use; is etcd member {} already running?",
                      member.client_address, member.peer_address, index);
   }
+  // Otherwise the launcher would add a voting member that cannot start.
+  FAIRFS_RETURN_IF_ERROR(FindFreeAddress(member.client_address));
+  FAIRFS_RETURN_IF_ERROR(FindFreeAddress(member.peer_address));
   FAIRFS_RETURN_IF_ERROR(CreateDirectories(member.directory));
   chmod(member.directory.c_str(), 0700);  // etcd expects this mode.
   const Result<ServerIdentity> identity = LoadServerIdentity(config.security, ServerKind::kMetadata);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <tuple>
 
 namespace fairfs {
 namespace {
@@ -13,13 +14,34 @@ LogMark GetKnownMark(const EtcdMemberObservation& member) {
   return member.report && member.report->has_log ? member.report->position : LogMark();
 }
 
+struct PrevailingLog {
+  uint64_t id = 0;
+  bool has_majority = false;  // Of the members, or of the metadata servers.
+  bool has_rival = false;
+};
+
 // A directory from before a restore has another log id, and its index means nothing.
-uint64_t FindPrevailingLogId(const EtcdObservation& observation) {
-  std::vector<LogMark> marks = observation.witnessed_marks;
-  for (const EtcdMemberObservation& member : observation.members) marks.push_back(GetKnownMark(member));
-  std::map<uint64_t, size_t> counts;
-  for (const LogMark& mark : marks) counts[mark.log_id] += mark.index == 0 ? 0 : 1;
-  return std::ranges::max_element(counts, {}, [](const auto& entry) { return entry.second; })->first;
+PrevailingLog FindPrevailingLog(const EtcdObservation& observation) {
+  struct Counts {
+    size_t member_count = 0;
+    size_t witness_count = 0;
+  };
+  std::map<uint64_t, Counts> logs;
+  for (const LogMark& mark : observation.witnessed_marks) {
+    if (mark.index != 0) ++logs[mark.log_id].witness_count;
+  }
+  for (const EtcdMemberObservation& member : observation.members) {
+    if (const LogMark mark = GetKnownMark(member); mark.index != 0) ++logs[mark.log_id].member_count;
+  }
+  if (logs.empty()) return {};
+  const auto rank = [&](const auto& entry) {
+    const Counts& counts = entry.second;
+    return std::tuple(2 * counts.member_count > observation.members.size(),
+                      2 * counts.witness_count > observation.metadata_server_count,
+                      counts.member_count + counts.witness_count);
+  };
+  const auto best = std::ranges::max_element(logs, {}, rank);
+  return {best->first, std::get<0>(rank(*best)) || std::get<1>(rank(*best)), logs.size() > 1};
 }
 
 class StartPolicy {
@@ -29,7 +51,7 @@ class StartPolicy {
         members_(observation.members),
         own_index_(own_index),
         own_(members_.at(own_index).report.value_or(EtcdMemberReport())),
-        log_id_(FindPrevailingLogId(observation)) {
+        log_(FindPrevailingLog(observation)) {
     for (const EtcdMemberObservation& member : members_)
       required_index_ = std::max(required_index_, GetIndex(GetKnownMark(member)));
     if (observation.is_loss_accepted) return;
@@ -39,6 +61,11 @@ class StartPolicy {
 
   EtcdStartDecision Decide() const {
     if (observation_.witnessed_marks.empty()) return {kWaitInDoubt, "no metadata server answers"};
+    if (log_.has_rival && !log_.has_majority && !observation_.is_loss_accepted)
+      return {kWaitInDoubt, "the servers that are up have different logs, one of which precedes a restore"};
+    if (own_.has_log && IsForeign(own_))
+      return {kWait, "its log precedes a restore, so it joins once the others have a quorum",
+              log_.has_majority};
     const bool is_any_running = std::ranges::any_of(members_, &EtcdMemberObservation::is_running);
     if (!IsMajority([](const EtcdMemberReport& report) { return report.has_log; })) {
       if (observation_.is_loss_accepted && !is_any_running && FindBestMember() == own_index_)
@@ -74,13 +101,17 @@ class StartPolicy {
   }
 
  private:
-  uint64_t GetIndex(const LogMark& mark) const { return mark.log_id == log_id_ ? mark.index : 0; }
+  uint64_t GetIndex(const LogMark& mark) const { return mark.log_id == log_.id ? mark.index : 0; }
+
+  bool IsForeign(const EtcdMemberReport& report) const {
+    return report.position.index != 0 && report.position.log_id != log_.id;
+  }
 
   // Counts the running members and those whose report satisfies `predicate`.
   template <typename Predicate>
   bool IsMajority(Predicate predicate) const {
     const size_t count = std::ranges::count_if(members_, [&](const EtcdMemberObservation& member) {
-      return member.is_running || (member.report && predicate(*member.report));
+      return member.is_running || (member.report && !IsForeign(*member.report) && predicate(*member.report));
     });
     return 2 * count > members_.size();
   }
@@ -109,7 +140,7 @@ class StartPolicy {
   const std::vector<EtcdMemberObservation>& members_;
   const size_t own_index_;
   const EtcdMemberReport own_;
-  const uint64_t log_id_;
+  const PrevailingLog log_;
   uint64_t required_index_ = 0;
 };
 

@@ -41,6 +41,7 @@ enum class EtcdStartAction : uint8_t {
 struct EtcdStartDecision {
   EtcdStartAction action = EtcdStartAction::kWait;
   std::string reason;
+  bool is_log_foreign = false;  // A majority has another log, so the member must never start from its own.
 };
 
 // `observation.members[own_index]` must have a report.

@@ -56,6 +56,14 @@ TEST(EtcdStartPolicyTest, OnlyTheLatestOfAllMembersRunsForElection) {
   EXPECT_EQ(Decide({MakeCopy(30), MakeCopy(30), MakeCopy(30)}, {50}), kWaitInDoubt);
 }
 
+TEST(EtcdStartPolicyTest, LogFromBeforeARestoreNeitherStartsNorVotes) {
+  const Member old_member = MakeOriginal(900, kLogId - 1);
+  EXPECT_EQ(Decide({old_member, MakeStarted(), MakeStarted()}, {5, 5}), kWait);
+  EXPECT_EQ(Decide({old_member, MakeRunning(5), {}}, {5, 5}), kWait);
+  EXPECT_EQ(Decide({MakeOriginal(5), old_member, {}}, {5, 5}), kWaitInDoubt);
+  EXPECT_EQ(Decide({old_member, MakeStarted(), MakeStarted()}, {5}), kWaitInDoubt);
+}
+
 TEST(EtcdStartPolicyTest, AcceptedLossStartsTheBestLogThatIsPresent) {
   EXPECT_EQ(Decide({MakeCopy(30), MakeOriginal(20), {}}, {50}, true), kStart);
   EXPECT_EQ(Decide({MakeOriginal(20), MakeCopy(30), {}}, {50}, true), kWait);

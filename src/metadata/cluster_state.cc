@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <set>
 
 #include "replication/attachment.h"
 #include "replication/rebalancer.h"
@@ -280,6 +281,14 @@ FileSystemUsage ClusterState::GetUsage() const {
     if (disk.IsPlaceable()) usage.free_bytes += controller_.GetFreeBytes(disk) / 2;
   }
   return usage;
+}
+
+size_t ClusterState::CountStorageServers() const {
+  std::set<ServerId> servers;
+  for (const DiskInfo& disk : map_.disks) {
+    if (disk.mode != DiskMode::kRemoved) servers.insert(disk.server);
+  }
+  return servers.size();
 }
 
 std::vector<DiskHealth> ClusterState::GetDiskHealth() const {

@@ -45,6 +45,7 @@ class ClusterState {
 
   FileSystemUsage GetUsage() const;  // Without the file count.
   std::vector<DiskHealth> GetDiskHealth() const;
+  size_t CountStorageServers() const;  // Those with a disk that is not removed.
 
  private:
   struct DiskContact {

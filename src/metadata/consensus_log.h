@@ -41,6 +41,7 @@ struct LogHealth {
   std::vector<std::string> member_failures;  // As in ConsensusStatus.
   double used_fraction = 0;                  // Of the space that the log may occupy.
   bool is_out_of_space = false;              // Appends fail until ReclaimSpace succeeds.
+  uint32_t member_count = 0;                 // Zero if unknown.
 };
 
 // Linearizable. Callbacks run on the caller's executor, never before the call returns, and within a bounded

@@ -16,6 +16,7 @@ void ConsensusReporter::RegisterHandlers(Dispatcher& dispatcher) {
           if (!health) return done(ForwardError(health));
           ConsensusStatus status = BuildStatus();
           status.member_failures = std::move(health->member_failures);
+          status.etcd_member_count = health->member_count;
           done(std::move(status));
         });
       });

@@ -47,6 +47,41 @@ Result<LogHead> DecodeHead(const Result<etcdserverpb::RangeResponse>& response) 
   return head;
 }
 
+Result<EtcdHead> FetchHead(const EtcdConnection& member, const EtcdKeys& keys, Duration timeout) {
+  etcdserverpb::RangeRequest request;
+  request.set_key(keys.GetHeadKey());
+  const Result<etcdserverpb::RangeResponse> response =
+      member.Call(&etcdserverpb::KV::Stub::Range, request, timeout);
+  Result<LogHead> head = DecodeHead(response);
+  if (!head) return ForwardError(head);
+  return EtcdHead{std::move(*head), response->header().revision()};
+}
+
+Result<void> ConfirmHead(const EtcdConnection& member, const EtcdHead& observed,
+                         const std::vector<const EtcdConnection*>& others, const EtcdKeys& keys) {
+  constexpr Duration kTimeout = 400ms;
+  bool is_contradicted = false;
+  for (const EtcdConnection* connection : others) {
+    const Result<EtcdHead> other = FetchHead(*connection, keys, kTimeout);
+    if (!other) continue;
+    // A later read has a lower revision only if that member has skipped appends.
+    if (other->head == observed.head || other->revision < observed.revision) return {};
+    if (other->revision > observed.revision) {
+      const Result<EtcdHead> later = FetchHead(member, keys, kTimeout);
+      if (!later) return ForwardError(later);
+      if (later->revision >= other->revision && later->head != observed.head) return {};
+    }
+    is_contradicted = true;
+  }
+  if (!is_contradicted)
+    return MakeError(ErrorCode::kUnavailable, "no other etcd member confirms the head of the log");
+  return MakeError(
+      ErrorCode::kCorrupt,
+      "its head (entry {}, revision {}) differs from the other members', so a database is damaged; "
+      "restart the member to replace it",
+      observed.head.index, observed.revision);
+}
+
 EtcdConnection::EtcdConnection(Address address, const std::optional<ClusterKey>& key)
     : address_(std::move(address)) {
   std::shared_ptr<grpc::ChannelCredentials> credentials = grpc::InsecureChannelCredentials();
@@ -58,10 +93,16 @@ EtcdConnection::EtcdConnection(Address address, const std::optional<ClusterKey>&
   arguments.SetMaxReceiveMessageSize(static_cast<int>(2 * kEtcdPageEntryCount * kMaxLogEntrySize));
   arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 100);
   arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 200);
+  // TCP's backoff would outlast a partition by up to two minutes. gRPC uses the keepalive timeout as
+  // TCP_USER_TIMEOUT, and the minimum backoff as the timeout of a connection attempt.
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, 10'000);  // etcd refuses pings that are under 5 s apart.
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, 4'000);
+  arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, 6'000);
   arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
   arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
   channel_ = grpc::CreateCustomChannel(address_, credentials, arguments);
-  stubs_ = {etcdserverpb::KV::NewStub(channel_), etcdserverpb::Maintenance::NewStub(channel_)};
+  stubs_ = {etcdserverpb::KV::NewStub(channel_), etcdserverpb::Maintenance::NewStub(channel_),
+            etcdserverpb::Cluster::NewStub(channel_)};
 }
 
 Result<double> EtcdConnection::FetchQuotaBytes(Duration timeout) const {

@@ -4,6 +4,7 @@
 #include <grpcpp/grpcpp.h>
 
 #include <optional>
+#include <vector>
 
 #include "etcd.grpc.pb.h"
 #include "metadata/consensus_log.h"
@@ -58,8 +59,24 @@ class EtcdConnection {
   const Address address_;
   std::optional<TlsCredentials> tls_;
   std::shared_ptr<grpc::Channel> channel_;
-  std::tuple<std::unique_ptr<etcdserverpb::KV::Stub>, std::unique_ptr<etcdserverpb::Maintenance::Stub>>
+  std::tuple<std::unique_ptr<etcdserverpb::KV::Stub>, std::unique_ptr<etcdserverpb::Maintenance::Stub>,
+             std::unique_ptr<etcdserverpb::Cluster::Stub>>
       stubs_;
 };
+
+struct EtcdHead {
+  LogHead head;
+  int64_t revision = 0;  // Of the member's database.
+};
+
+// Makes a linearizable read.
+Result<EtcdHead> FetchHead(const EtcdConnection& member, const EtcdKeys& keys, Duration timeout);
+
+// etcd has no checksum of a value, and each member compares an append with its own copy of the head. So a
+// member with a damaged head forks, and keeps answering. Succeeds once one of `others` confirms `observed`,
+// which `member` has returned. Otherwise fails with kCorrupt if one contradicts it, or else with
+// kUnavailable.
+Result<void> ConfirmHead(const EtcdConnection& member, const EtcdHead& observed,
+                         const std::vector<const EtcdConnection*>& others, const EtcdKeys& keys);
 
 }  // namespace fairfs

@@ -26,8 +26,9 @@ enum class EtcdRead : uint8_t {
   kLocal,         // Returns what the member has applied.
 };
 
-// Blocks for at most 2 s to read the head from the member at `endpoint`.
+// Blocks for at most 2 s to read the head from the member at `endpoint`, and the `revision` of its database.
 Result<LogHead> ReadEtcdHead(const Address& endpoint, std::string_view cluster_name,
-                             const std::optional<ClusterKey>& key, EtcdRead read);
+                             const std::optional<ClusterKey>& key, EtcdRead read,
+                             int64_t* revision = nullptr);
 
 }  // namespace fairfs

@@ -22,6 +22,8 @@ EtcdMaintenance::EtcdMaintenance(EventLoop& loop, const std::deque<EtcdConnectio
       keys_(std::move(keys)),
       handle_leader_(std::move(handle_leader)),
       quota_bytes_(connections.size()),
+      probed_heads_(connections.size()),
+      is_silent_(connections.size()),
       probe_threads_(loop, connections.size()) {}
 
 void EtcdMaintenance::Inspect(Callback<LogHealth> done) {
@@ -40,6 +42,7 @@ void EtcdMaintenance::StartRound() {
           if (usage) {
             round_health_.used_fraction = std::max(round_health_.used_fraction, usage->used_fraction);
             round_health_.is_out_of_space |= usage->is_out_of_space;
+            round_health_.member_count = std::max(round_health_.member_count, usage->member_count);
             if (usage->is_leader) handle_leader_(index);
           } else {
             round_health_.member_failures[index] = usage.error().message;
@@ -59,11 +62,30 @@ Result<etcdserverpb::RangeResponse> EtcdMaintenance::ReadHeadKey(const EtcdConne
   return connection.Call(&KV::Stub::Range, request, kProbeTimeout);
 }
 
+std::vector<const EtcdConnection*> EtcdMaintenance::ListOtherMembers(size_t index, bool is_silent) const {
+  std::vector<const EtcdConnection*> members;
+  for (size_t other = 0; other < connections_.size(); ++other) {
+    if (other != index && is_silent_[other] == is_silent) members.push_back(&connections_[other]);
+  }
+  return members;
+}
+
 // A member answers a linearizable read only once it has applied everything that was committed before it.
 Result<EtcdMaintenance::MemberUsage> EtcdMaintenance::ProbeMember(size_t index) {
   const EtcdConnection& connection = connections_[index];
   double quota_bytes = std::exchange(quota_bytes_[index], 0);  // After a failure it may restart with another.
-  FAIRFS_RETURN_IF_ERROR(ReadHeadKey(connection));
+  const Result<EtcdHead> observed = FetchHead(connection, keys_, kProbeTimeout);
+  is_silent_[index] = !observed;
+  if (!observed) return ForwardError(observed);
+  // The head of a member that has forked never changes.
+  if (std::exchange(probed_heads_[index], observed->head).value_or(observed->head) == observed->head) {
+    const Result<void> confirmed =
+        ConfirmHead(connection, *observed, ListOtherMembers(index, /*is_silent=*/false), keys_);
+    if (!confirmed && confirmed.error().code == ErrorCode::kCorrupt) return ForwardError(confirmed);
+  }
+  const auto list = connection.Call(&etcdserverpb::Cluster::Stub::MemberList,
+                                    etcdserverpb::MemberListRequest(), kProbeTimeout);
+  if (!list) return ForwardError(list);
   const auto status =
       connection.Call(&Maintenance::Stub::Status, etcdserverpb::StatusRequest(), kProbeTimeout);
   if (!status) return ForwardError(status);
@@ -78,7 +100,8 @@ Result<EtcdMaintenance::MemberUsage> EtcdMaintenance::ProbeMember(size_t index) 
   };
   return MemberUsage{static_cast<double>(status->db_size_in_use()) / quota_bytes,
                      std::ranges::any_of(status->errors(), is_space_alarm),
-                     status->leader() == status->header().member_id()};
+                     status->leader() == status->header().member_id(),
+                     static_cast<uint32_t>(list->members_size())};
 }
 
 Result<void> EtcdMaintenance::ReclaimSpace() const {

@@ -16,12 +16,16 @@ class IsolationDetector {
 
   // Called periodically with the leader's view of all metadata servers, which is empty on a follower. Returns
   // true if for several seconds a follower has had heartbeats from more storage servers than the leader, or
-  // the leader has had contact with neither a storage server nor a follower.
-  bool DetectIsolation(const std::vector<MetadataServerStatus>& servers, TimePoint now);
+  // the leader has had contact with no follower and with under half of the `storage_server_count` servers.
+  bool DetectIsolation(const std::vector<MetadataServerStatus>& servers, size_t storage_server_count,
+                       TimePoint now);
 
  private:
   std::map<ServerId, TimePoint> heartbeat_times_;
   uint32_t isolated_check_count_ = 0;  // Unlike a time, this does not advance while the process is paused.
+  // Since a follower last answered. The followers may be dead, so each resignation doubles the timeout.
+  uint32_t resignation_count_ = 0;
+  bool is_resigning_ = false;
 };
 
 inline constexpr Duration kIsolationCheckInterval = 250ms;

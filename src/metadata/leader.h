@@ -26,6 +26,7 @@ class Leader {
 
   // These answer from committed state in memory, without queuing.
   HeartbeatReply HandleHeartbeat(const HeartbeatRequest& request);
+  size_t CountStorageServers() const { return cluster_.CountStorageServers(); }
   MapUpdateCache& map_updates() { return cluster_.committed_updates(); }
 
   void FindDeletedFiles(const FindDeletedFilesRequest& request, Callback<FindDeletedFilesReply> done);

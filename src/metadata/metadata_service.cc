@@ -70,7 +70,9 @@ ReplicaStatus MetadataService::GetStatus() const {
 
 void MetadataService::ResignIfIsolated() {
   const auto servers = leader_ ? poller_.GetServerStatuses() : std::vector<MetadataServerStatus>();
-  if (!isolation_detector_.DetectIsolation(servers, executor_.GetTime())) return;
+  if (!isolation_detector_.DetectIsolation(servers, leader_ ? leader_->CountStorageServers() : 0,
+                                           executor_.GetTime()))
+    return;
   spdlog::warn("metadata server {} resigns: only {} storage servers reach it",
                options_.addresses[options_.index], GetStatus().reporting_server_count);
   replica_.Resign();

@@ -57,6 +57,7 @@ struct ConsensusStatus {
   bool is_log_full = false;           // Changes are refused until the log is trimmed.
   std::vector<uint32_t> map_holders;  // The running storage servers that have received a cluster map.
   std::string release;
+  uint32_t etcd_member_count = 0;  // In etcd's own list. Zero if unknown.
 };
 
 // The reply describes probes of the etcd members that began after the request arrived.
