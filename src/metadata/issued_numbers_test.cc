@@ -1,3 +1,6 @@
+#include "metadata/issued_numbers.h"
+
+#include "metadata/schema.h"
 #include "metadata/test_cluster.h"
 
 namespace fairfs {
@@ -35,6 +38,12 @@ TEST_F(IssuedNumbersTest, NewFileSystemNeitherReusesNorDeletesTheFilesOfAnEarlie
   const FindDeletedFilesRequest request{.files = {old_file, new_file}};
   EXPECT_EQ(client.CallServer(cluster.addresses[cluster.WaitForLeader()], request).value().files,
             std::vector{new_file});
+}
+
+TEST(SkipIssuedNumbersTest, PendingTruncationKeepsItsGeneration) {
+  const std::string record = Encode(TruncationRecord{.size = 0, .generation = 7});
+  const WallTime now = std::chrono::sys_days(std::chrono::year(2026) / 1 / 1);
+  EXPECT_EQ(SkipIssuedNumbers(MakeKey(Table::kTruncation, FileId{2}), record, now).value(), record);
 }
 
 }  // namespace

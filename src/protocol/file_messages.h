@@ -35,7 +35,7 @@ struct FileView {
   uint64_t segment_size = 0;
   std::vector<SegmentLayout> segments;
   Capability capability;
-  std::vector<GenerationRange> lost_generations;  // One for each restore that the file has been in.
+  std::vector<GenerationRange> lost_generations;  // One for each restore since the file was created.
 };
 
 struct OpenReply {

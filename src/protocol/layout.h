@@ -72,14 +72,14 @@ struct SegmentLayout {
   std::vector<LayoutMove> moves;  // In order of generation.
 };
 
-// The generations in [begin, end) that a file may have had in changes which a restore has undone.
+// The generations in [begin, end), which changes that a restore has undone may have given a file.
 struct GenerationRange {
   uint64_t begin = 0;
   uint64_t end = 0;
 };
 
 // True if an object of `layout` got `object_generation` from a move or truncation that the metadata has lost.
-// Its holes may then stand for data that was acknowledged.
+// Its holes may then stand for acknowledged data.
 bool IsGenerationLost(uint64_t object_generation, const SegmentLayout& layout,
                       const std::vector<GenerationRange>& lost_generations);
 

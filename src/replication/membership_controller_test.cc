@@ -4,6 +4,8 @@
 
 #include <set>
 
+#include "replication/attachment.h"
+
 namespace fairfs {
 namespace {
 
@@ -300,6 +302,45 @@ TEST_F(MembershipControllerTest, NewDiskInSameSlotReplacesOldOneAtOnce) {
   reports_[1] = {.uuid = 200, .incarnation = 1, .capacity_bytes = kGiB, .free_bytes = kGiB};
   RunFor(50ms);
   EXPECT_EQ(DescribeMembers(), "0 4?");
+}
+
+TEST_F(MembershipControllerTest, DiskWhoseSlotWasTakenIsActiveWhenItReturns) {
+  const DiskReport late_disk =
+      std::exchange(reports_[3], {.uuid = 200, .incarnation = 1, .capacity_bytes = kGiB});
+  RunFor(1s);
+  EXPECT_EQ(map_.disks[3].mode, DiskMode::kRemoved);
+  reports_[3] = late_disk;
+  reports_[3].slot = 1;
+  Restart(3);
+  RunFor(300ms);
+  EXPECT_EQ(map_.disks[3].mode, DiskMode::kActive);
+}
+
+TEST_F(MembershipControllerTest, RestoredMapRemovesNoDiskBeforeTheAttachment) {
+  DetachGroup(map_.groups[0]);
+  map_.disks[3].mode = DiskMode::kDraining;
+  RunFor(1s);
+  EXPECT_EQ(map_.disks[3].mode, DiskMode::kDraining);
+}
+
+TEST_F(MembershipControllerTest, UnknownDiskWithDataJoinsOnlyARestoredMap) {
+  reports_.push_back({.uuid = 200, .incarnation = 1, .stored_groups = {{GroupId{0}}}});
+  RunFor(1s);
+  EXPECT_EQ(map_.disks.size(), 4);
+  DetachGroup(map_.groups[0]);
+  RunFor(1s);
+  EXPECT_EQ(map_.disks.size(), 5);
+}
+
+TEST_F(MembershipControllerTest, AttachmentNeedsAHolderOrEveryMember) {
+  DetachGroup(map_.groups[0]);
+  silent_servers_ = {1};
+  RunFor(2s);
+  EXPECT_FALSE(PlanAttachment(map_, controller_, Epoch{9}, {DiskId{0}}));
+  StoreGroups({2}, kMiB);
+  EXPECT_FALSE(PlanAttachment(map_, controller_, Epoch{9}, {DiskId{1}}));
+  EXPECT_EQ(PlanAttachment(map_, controller_, Epoch{9}, {DiskId{0}}).value().at(0).members.at(0).disk,
+            DiskId{2});
 }
 
 TEST_F(MembershipControllerTest, FailedDiskIsReplacedAtOnce) {

@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 
-from conftest import BINARY, Cluster, wait_until
+from conftest import BINARY, Cluster, find_free_port, wait_until
 
 StartCluster = Callable[..., Cluster]
 ACCEPT_COMMAND = "`fairfs metadata accept-loss`"
@@ -341,3 +341,59 @@ def test_cluster_recovers_from_an_etcd_that_has_reached_its_quota(
     assert get_file(cluster, "file") == data
     assert "NOSPACE" in "".join(path.read_text() for path in cluster.directory.glob("logs/etcd-*"))
     cluster.run("status", "--wait", 120)
+
+
+def test_member_that_missed_a_restore_is_replaced_without_a_trial(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    cluster = start_cluster("--servers", 2)
+    cluster.run("metadata", "backup", tmp_path / "backup")
+    cluster.control("down")
+    (cluster.directory / "etcd-0").rename(tmp_path / "old")
+    for path in [*cluster.directory.glob("etcd-[0-9]"), *cluster.directory.glob("metadata-[0-9]")]:
+        shutil.rmtree(path)
+    cluster.control("restart", "--etcd", "all")
+    cluster.run("metadata", "restore", tmp_path / "backup")
+    cluster.control("up")
+    cluster.run("metadata", "attach")
+    data = put_file(cluster, "file")
+    control_daemons(cluster, "kill", etcd=[0])
+    shutil.rmtree(cluster.directory / "etcd-0")
+    (tmp_path / "old").rename(cluster.directory / "etcd-0")
+    control_daemons(cluster, "restart", etcd=[0])
+    cluster.run("status", "--wait", 120)
+    log = (cluster.directory / "logs/etcd-0.log").read_text()
+    assert "rejoins with a new id" in log and "it is catching up" not in log
+    assert get_file(cluster, "file") == data
+
+
+def test_member_that_never_started_is_reported(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--servers", 2)
+    host = cluster.load_config()["etcd"][0]["peer_address"].split(":")[0]
+    run_etcdctl(cluster, 0, "member", "add", "extra", f"--peer-urls=https://{host}:{find_free_port(host)}")
+    wait_until(lambda: "etcd has 4 members, but the cluster file lists 3" in list_problems(cluster))
+
+
+def test_member_with_a_damaged_head_is_reported_and_not_used(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--servers", 2)
+    data = put_file(cluster, "file")
+    cluster.control("kill", "--metadata=0", "--metadata=1", "--metadata=2")
+    time.sleep(1)  # etcd commits its database every 100 ms, so that no restart repeats the last append.
+    cluster.control("down")
+    path = cluster.directory / "etcd-0/member/snap/db"
+    contents = path.read_bytes()
+    for server in cluster.load_config()["metadata"]:
+        address = server["address"].encode()
+        contents = contents.replace(address, b"0" + address[1:])
+    path.write_bytes(contents)
+    cluster.control("restart", "--server", "all", "--no-wait")
+
+    def is_reported_or_replaced() -> bool:
+        problems = list_problems(cluster)
+        return "a database is damaged" in problems or (path.parents[2] / "member.replaced").exists()
+
+    wait_until(is_reported_or_replaced)
+    wait_until(lambda: cluster.run("mkdir", "-p", "/later", check=False).returncode == 0)
+    control_daemons(cluster, "restart", etcd=[0])
+    cluster.run("status", "--wait", 120)
+    assert get_file(cluster, "file") == data

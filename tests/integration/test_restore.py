@@ -1,4 +1,5 @@
 """Restoring a metadata backup beside disks that have moved on."""
+import errno
 import json
 import os
 import shutil
@@ -8,14 +9,21 @@ import pytest
 
 from conftest import wait_until
 from mount_support import mount_cluster
-from test_maintenance import MIB, list_disks, put_random_file, read_stored_file
+from test_maintenance import MIB, edit_config, get_disk_path, list_disks, put_random_file, read_stored_file
+from test_moves import fairfs
+
+ONE_METADATA_HOST = ("--metadata-servers", 1, "--etcd-members", 1)
+
+
+def erase_metadata(cluster):
+    for path in [*cluster.directory.glob("etcd-[0-9]"), *cluster.directory.glob("metadata-[0-9]")]:
+        shutil.rmtree(path)
+    cluster.control("restart", "--etcd", "all")
 
 
 def restore_backup(cluster, backup_path):
     cluster.control("down")
-    for path in [*cluster.directory.glob("etcd-[0-9]"), *cluster.directory.glob("metadata-[0-9]")]:
-        shutil.rmtree(path)
-    cluster.control("restart", "--etcd", "all")
+    erase_metadata(cluster)
     cluster.run("metadata", "restore", backup_path, "--index", 0)
     cluster.control("up")
     for disk in list_disks(cluster):
@@ -125,3 +133,113 @@ def test_restore_returns_to_the_backup(start_cluster, tmp_path, later_change):
         assert read_stored_file(cluster, tmp_path) == data
     data = put_random_file(cluster, tmp_path, 5 * MIB)
     assert read_stored_file(cluster, tmp_path) == data
+
+
+def expect_read_error(client, path):
+    with client.open(path, "r") as file, pytest.raises(OSError) as failure:
+        file.read()
+    assert failure.value.errno == errno.EIO
+
+
+def test_disks_refuse_a_new_and_a_foreign_file_system(start_cluster, tmp_path):
+    cluster, other = (start_cluster("--servers", 2, *ONE_METADATA_HOST) for _ in range(2))
+    data = put_random_file(cluster, tmp_path, 4 * MIB)
+    put_random_file(other, tmp_path, 4 * MIB)
+    cluster.run("metadata", "backup", tmp_path / "backup")
+    cluster.control("down")
+
+    edit_config(other, lambda text: text.replace('"storage-0/disk-0"', f'"{get_disk_path(cluster, 0)}"'))
+    other.control("restart", "--server", 0, "--no-wait")
+    wait_until(lambda: "it belongs to file system" in other.run("status").stdout)
+    assert len(list_disks(other)) == 2
+    other.control("down")
+
+    erase_metadata(cluster)
+    cluster.control("restart", "--metadata", 0, "--server", 0, "--server", 1, "--no-wait")
+    wait_until(lambda: cluster.run("status", check=False).stdout.count("belongs to a new one") == 2)
+    assert list_disks(cluster) == []
+    restore_backup(cluster, tmp_path / "backup")
+    assert read_stored_file(cluster, tmp_path) == data
+
+
+def test_restore_beside_running_storage_servers_with_open_files(start_cluster, tmp_path):
+    cluster = start_cluster("--servers", 3, *ONE_METADATA_HOST)
+    data = put_random_file(cluster, tmp_path, 4 * MIB)
+    with fairfs.Client(cluster.config_path) as client, client.open("/open", "w") as file:
+        cluster.run("metadata", "backup", tmp_path / "backup")
+        file.write_at(0, b"a" * 8 * MIB)  # Caches a layout that the backup lacks.
+        cluster.control("restart", "--server", 0)
+        cluster.control("kill", "--metadata", 0, "--etcd", 0)
+        erase_metadata(cluster)
+        cluster.run("metadata", "restore", tmp_path / "backup")
+        cluster.control("restart", "--metadata", 0)
+        cluster.run("metadata", "attach")
+        cluster.run("status", "--wait", 60)
+        file.write_at(0, b"b" * 8 * MIB)
+    assert read_stored_file(cluster, tmp_path) == data
+    with fairfs.Client(cluster.config_path) as client, client.open("/open", "r") as file:
+        assert file.read().count(b"b") == 8 * MIB
+
+
+def test_attach_waits_for_a_server_that_was_drained_at_the_backup(start_cluster, tmp_path):
+    cluster = start_cluster("--servers", 3, *ONE_METADATA_HOST)
+    data = put_random_file(cluster, tmp_path, 4 * MIB)
+    cluster.run("disk", "drain", "--server", 2)
+    cluster.run("metadata", "backup", tmp_path / "backup")
+    cluster.control("down")
+    erase_metadata(cluster)
+    cluster.run("metadata", "restore", tmp_path / "backup")
+    cluster.control("restart", "--metadata", 0, "--server", 0, "--server", 1)
+    assert "storage server 2 is offline" in cluster.run("metadata", "attach", check=False).stderr
+    cluster.run("metadata", "attach", "--drained-server", 2)
+    assert read_stored_file(cluster, tmp_path) == data
+
+
+def test_data_deleted_or_truncated_after_the_backup_gives_eio_until_rewritten(start_cluster, tmp_path):
+    cluster = start_cluster("--servers", 2, *ONE_METADATA_HOST)
+    paths, data = ("/deleted", "/truncated"), os.urandom(3 * MIB)
+    with fairfs.Client(cluster.config_path) as client:
+        for path in (*paths, "/sparse"):
+            with client.open(path, "w") as file:
+                file.write_at(0, data)
+        with client.open("/sparse", "w") as file:
+            file.write_at(3 * MIB, data)
+        cluster.run("metadata", "backup", tmp_path / "backup")
+        client.unlink("/deleted")
+        client.open("/truncated", "w").close()
+    wait_until(lambda: json.loads(cluster.run("status", "--json").stdout)["pending_deletion_count"] == 0)
+    restore_backup(cluster, tmp_path / "backup")
+    with fairfs.Client(cluster.config_path) as client:
+        with client.open("/sparse", "r") as file:
+            assert file.read() == bytes(3 * MIB) + data
+        for path in paths:
+            expect_read_error(client, path)
+            with client.open(path, "w") as file:
+                file.write_at(1000, data)
+        cluster.control("restart", "--server", "all")
+        for path in paths:
+            with client.open(path, "r") as file:
+                assert file.read() == bytes(1000) + data
+    cluster.run("fsck")
+
+
+def test_data_that_followed_a_move_after_the_backup_gives_eio(start_cluster, tmp_path):
+    cluster = start_cluster("--servers", 8, "--disk-size", "128MiB", *ONE_METADATA_HOST)
+    data = os.urandom(50 * MIB)
+    cluster.run("mkdir", "/narrow")
+    cluster.run("layout", "set", "/narrow", "--servers", "0,1")
+    with fairfs.Client(cluster.config_path) as client, client.open("/wide", "w") as file:
+        file.write(data[: 2 * MIB])
+        file.truncate(len(data))
+        cluster.run("metadata", "backup", tmp_path / "backup")
+        with client.open("/narrow/filler", "w") as filler, pytest.raises(OSError):
+            for _ in range(128):
+                filler.write(data[:MIB])
+        file.write(data[2 * MIB :])
+        client.unlink("/narrow/filler")
+    wait_until(lambda: json.loads(cluster.run("status", "--json").stdout)["pending_deletion_count"] == 0)
+    restore_backup(cluster, tmp_path / "backup")
+    with fairfs.Client(cluster.config_path) as client:
+        expect_read_error(client, "/wide")
+        with client.open("/wide", "r") as file:
+            assert file.read_at(0, 2 * MIB) == data[: 2 * MIB]
