@@ -1,6 +1,8 @@
 #include "metadata/request_queue.h"
 
+#include <algorithm>
 #include <limits>
+#include <utility>
 
 namespace fairfs {
 namespace {
@@ -111,10 +113,14 @@ void RequestQueue::StartNextBatch() {
   });
   virtual_time_ -= offset;
   ready_jobs_.clear();
-  max_blocked_weight_ = 0;
+  const double blocked_weight = std::exchange(max_blocked_weight_, 0);
   for (auto& [job, queue] : queues_) {
     queue.tag -= offset;
-    queue.batch_bytes = 0;
+    // What a lighter job has logged beyond its proportion counts against its next batch.
+    const double excess = blocked_weight <= queue.weight
+                              ? 0
+                              : queue.batch_bytes - kMaxBatchBytesPerJob * queue.weight / blocked_weight;
+    queue.batch_bytes = static_cast<size_t>(std::clamp(excess, 0.0, kMaxBatchBytesPerJob / 2.0));
     if (!queue.requests.empty()) MarkReady(job, queue);
   }
 }
