@@ -51,6 +51,8 @@ class FileHandle {
   // As of the open.
   virtual const FileAttributes& GetAttributes() const = 0;
   virtual bool IsCreated() const = 0;
+  // The job that its requests are charged to.
+  virtual JobId GetJob() const = 0;
   // See DirectoryGrant.
   virtual const std::optional<FileAttributes>& GetDirectoryAttributes() const = 0;
   // Returns the size in the file's kWriteBehindAttribute, which applies only if the caller then sets it.

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <pthread.h>
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -70,6 +71,10 @@ bool ClientThread::IsInChildProcess() const { return getpid() != process_id_; }
 Result<void> ClientThread::CheckMayBlock() const {
   if (IsAnyCurrent())
     return MakeError(ErrorCode::kNotPermitted, "a completion must not make a blocking call");
+  return CheckProcess();
+}
+
+Result<void> ClientThread::CheckProcess() const {
   if (!IsInChildProcess()) return {};
   return MakeError(ErrorCode::kNotPermitted, "a client of process {} cannot be used after fork", process_id_);
 }
@@ -108,8 +113,12 @@ Result<std::shared_ptr<ClientRuntime>> ClientRuntime::Create(const ClientOptions
 void ClientRuntime::Destroy(ClientRuntime* runtime) {
   // A child process has none of the threads, and shares the connections with its parent.
   if (!runtime->threads_.empty() && runtime->threads_.front()->IsInChildProcess()) return;
-  if (ClientThread::IsAnyCurrent()) return std::thread([runtime] { delete runtime; }).detach();
-  delete runtime;
+  if (!ClientThread::IsAnyCurrent()) return delete runtime;
+  try {
+    std::thread([runtime] { delete runtime; }).detach();
+  } catch (const std::system_error& error) {
+    spdlog::warn("cannot start a thread to disconnect, so the client stays connected: {}", error.what());
+  }
 }
 
 }  // namespace fairfs

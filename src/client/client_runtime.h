@@ -15,6 +15,8 @@
 
 namespace fairfs {
 
+class ClientRuntime;
+
 // One thread with its event loop, connections and core.
 class ClientThread {
  public:
@@ -31,6 +33,19 @@ class ClientThread {
   static bool IsAnyCurrent() { return current_thread != nullptr; }
   // The thread does not exist in a child of the process that created it.
   bool IsInChildProcess() const;
+
+  // Runs `start(Callback<T>)` on this thread: at once if that is the calling thread. `runtime` lives until
+  // that callback is invoked, which passes its result to `done`. In a child process, `done` fails at once.
+  template <typename T, typename Start>
+  void StartAsync(std::shared_ptr<ClientRuntime> runtime, Completion<T> done, Start start) {
+    if (const Result<void> checked = CheckProcess(); !checked) return done(ForwardError(checked));
+    Run([runtime = std::move(runtime), done = std::move(done), start = std::move(start)]() mutable {
+      start(Callback<T>([runtime = std::move(runtime), done = std::move(done)](Result<T> result) mutable {
+        runtime.reset();  // So that the application's own reference is normally the last.
+        done(std::move(result));
+      }));
+    });
+  }
 
   // Runs `task` on this thread: at once if that is the calling thread.
   template <typename Function>
@@ -58,6 +73,7 @@ class ClientThread {
   }
 
  private:
+  Result<void> CheckProcess() const;
   Result<void> CheckMayBlock() const;
 
   static inline thread_local ClientThread* current_thread = nullptr;

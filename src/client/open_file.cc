@@ -35,6 +35,7 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
 
   const FileAttributes& GetAttributes() const override { return attributes_; }
   bool IsCreated() const override { return is_created_; }
+  JobId GetJob() const override { return access_.handle->capability().job; }
   const std::optional<FileAttributes>& GetDirectoryAttributes() const override {
     return directory_attributes_;
   }

@@ -47,11 +47,13 @@ class ThreadedClient final : public Client {
   void OpenAsync(const std::string& path, const OpenOptions& open_options,
                  Completion<std::unique_ptr<File>> done, const CallOptions& options) override {
     ClientThread& thread = SelectFileThread();
-    thread.Run([=, &thread, runtime = runtime_, request = BuildOpenRequest(path, open_options),
-                done = std::move(done)]() mutable {
-      StartOpen(std::move(runtime), thread, std::move(request), open_options.write_behind_bytes, options,
-                std::move(done));
-    });
+    thread.StartAsync<std::unique_ptr<File>>(
+        runtime_, std::move(done),
+        [=, &thread, runtime = runtime_,
+         request = BuildOpenRequest(path, open_options)](auto finish) mutable {
+          StartOpen(std::move(runtime), thread, std::move(request), open_options.write_behind_bytes, options,
+                    std::move(finish));
+        });
   }
 
   Result<FileAttributes> Stat(const std::string& path, bool follow_symlink,

@@ -75,30 +75,32 @@ class ThreadedFile final : public File {
 
   void ReadAsync(uint64_t offset, std::span<char> data, Completion<size_t> done,
                  const CallOptions& options) override {
-    thread_.Run([=, handle = handle_, done = std::move(done)]() mutable {
-      handle->Read(offset, data, options, std::move(done));
+    thread_.StartAsync<size_t>(runtime_, std::move(done), [=, handle = handle_](auto finish) {
+      handle->Read(offset, data, options, std::move(finish));
     });
   }
 
   void WriteAsync(uint64_t offset, std::span<const char> data, Completion<void> done,
                   const CallOptions& options) override {
-    thread_.Run([=, handle = handle_, done = std::move(done)]() mutable {
-      handle->Write(offset, data, options, std::move(done));
+    thread_.StartAsync<void>(runtime_, std::move(done), [=, handle = handle_](auto finish) {
+      handle->Write(offset, data, options, std::move(finish));
     });
   }
 
   void ReadListAsync(std::vector<ReadExtent> extents, Completion<std::vector<size_t>> done,
                      const CallOptions& options) override {
-    thread_.Run([handle = handle_, extents = std::move(extents), options, done = std::move(done)]() mutable {
-      handle->ReadList(extents, options, std::move(done));
-    });
+    thread_.StartAsync<std::vector<size_t>>(
+        runtime_, std::move(done), [handle = handle_, extents = std::move(extents), options](auto finish) {
+          handle->ReadList(extents, options, std::move(finish));
+        });
   }
 
   void WriteListAsync(std::vector<WriteExtent> extents, Completion<void> done,
                       const CallOptions& options) override {
-    thread_.Run([handle = handle_, extents = std::move(extents), options, done = std::move(done)]() mutable {
-      handle->WriteList(extents, options, std::move(done));
-    });
+    thread_.StartAsync<void>(runtime_, std::move(done),
+                             [handle = handle_, extents = std::move(extents), options](auto finish) {
+                               handle->WriteList(extents, options, std::move(finish));
+                             });
   }
 
   Result<FileAttributes> Stat(const CallOptions& options) override {
@@ -145,12 +147,8 @@ class ThreadedFile final : public File {
 
   void CloseAsync(Completion<void> done, const CallOptions& options) override {
     is_close_requested_ = true;
-    thread_.Run([runtime = runtime_, state = state_, options, done = std::move(done)]() mutable {
-      CloseFile(state, options,
-                [runtime = std::move(runtime), done = std::move(done)](Result<void> closed) mutable {
-                  runtime.reset();  // So that the application's own reference is normally the last.
-                  done(std::move(closed));
-                });
+    thread_.StartAsync<void>(runtime_, std::move(done), [state = state_, options](auto finish) {
+      CloseFile(state, options, std::move(finish));
     });
   }
 

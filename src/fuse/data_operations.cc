@@ -199,8 +199,11 @@ void StartWrite(const KernelWrite& write, KernelFile& kernel, WritePosition posi
   auto finish = [end_write, offset = offset](const Result<void>& written) {
     end_write(written ? Result<uint64_t>(offset) : ForwardError(written));
   };
-  if (position == WritePosition::kOffset && (!handle->has_write_behind || (open_flags & O_DSYNC) == 0))
-    return handle->file->Write(offset, data.view(), request.options(), std::move(finish));
+  if (position == WritePosition::kOffset && (!handle->has_write_behind || (open_flags & O_DSYNC) == 0)) {
+    return ApplyWriterSettings(request, handle, [write, finish] {
+      write.handle->file->Write(write.offset, write.data.view(), write.request.options(), finish);
+    });
+  }
   const WriteExtent extent{offset, data.view()};
   handle->file->WriteBack(
       {&extent, 1}, position == WritePosition::kUnknown ? std::optional(WriteCondition()) : std::nullopt,
@@ -331,11 +334,11 @@ void CopyRange(fuse_req_t raw_request, fuse_ino_t, off_t source_offset, fuse_fil
                off_t destination_offset, fuse_file_info* destination, size_t length, int) {
   const KernelRequest request(raw_request);
   request.DelayCancellation(kWriteCancellationDelay);
-  std::make_shared<RangeCopy>(
+  const std::shared_ptr<MountHandle> writer = request.GetHandle(destination).shared_from_this();
+  const auto copy = std::make_shared<RangeCopy>(
       request, RangeCopy::Position{request.GetHandle(source).shared_from_this(), uint64_t(source_offset)},
-      RangeCopy::Position{request.GetHandle(destination).shared_from_this(), uint64_t(destination_offset)},
-      std::min<uint64_t>(length, kMaxCopyLength))
-      ->Start();
+      RangeCopy::Position{writer, uint64_t(destination_offset)}, std::min<uint64_t>(length, kMaxCopyLength));
+  ApplyWriterSettings(request, writer, [copy] { copy->Start(); });
 }
 
 void Allocate(fuse_req_t raw_request, fuse_ino_t, int mode, off_t offset, off_t length,

@@ -11,6 +11,7 @@ namespace {
 constexpr int kExecutionFlag = 040;  // The kernel's __FMODE_EXEC.
 constexpr Duration kExitPollInterval = 1s;
 constexpr uint64_t kMaxWriteBehindBytes = kGiB;
+constexpr size_t kMaxInspectedWriterCount = 1024;
 
 // libfuse 3.14 cannot set FOPEN_PARALLEL_DIRECT_WRITES, so the replies to open and create are built here.
 fuse_open_out BuildOpenReply(const MountHandle& handle) {
@@ -130,14 +131,23 @@ void OpenExisting(const KernelRequest& request, FileId file, int flags, const Pr
              });
 }
 
+// Waits for the caller's settings unless it is killed.
+template <typename OnSuccess>
+void InspectCaller(const KernelRequest& request, OnSuccess on_success) {
+  const auto is_cancelled = [token = request.options().cancellation] { return token->IsCancelled(); };
+  request.mount().inspector.Inspect(request.GetThreadId(), is_cancelled,
+                                    [request, is_cancelled, on_success](const ProcessSettings& settings) {
+                                      is_cancelled() ? request.ReplyError(EINTR) : on_success(settings);
+                                    });
+}
+
 void Open(fuse_req_t raw_request, fuse_ino_t node, fuse_file_info* info) {
   const KernelRequest request(raw_request);
   const FileId file = GetFileId(node);
   if (node != file.value) return request.ReplyError(ESTALE);
-  request.mount().inspector.Inspect(request.GetThreadId(),
-                                    [request, file, flags = info->flags](const ProcessSettings& settings) {
-                                      OpenExisting(request, file, flags, settings);
-                                    });
+  InspectCaller(request, [request, file, flags = info->flags](const ProcessSettings& settings) {
+    OpenExisting(request, file, flags, settings);
+  });
 }
 
 // The reply sets the kernel's size, so it need not wait for that. It holds a directory lock, so it must not.
@@ -169,22 +179,21 @@ void ReplyCreated(const KernelRequest& request, const std::shared_ptr<MountHandl
 
 void Create(fuse_req_t raw_request, fuse_ino_t parent, const char* name, mode_t mode, fuse_file_info* info) {
   const KernelRequest request(raw_request);
-  request.mount().inspector.Inspect(
-      request.GetThreadId(), [request, path = PathReference{GetFileId(parent), name}, mode,
-                              flags = info->flags](const ProcessSettings& settings) {
-        OpenRequest open = BuildOpenRequest(request, path, flags, settings);
-        open.create = true;
-        open.mode = mode & ALLPERMS;
-        const DirectoryChange change = request.mount().files.BeginDirectoryChange(path.base);
-        open.directory_grant = change.grant;
-        OpenHandle(request, std::move(open), flags, settings,
-                   [flags, change, name = path.path](const KernelRequest& self,
-                                                     const std::shared_ptr<MountHandle>& handle) {
-                     self.mount().metadata.FinishChange(change, name, handle->id,
-                                                        handle->file->GetDirectoryAttributes());
-                     ReplyCreated(self, handle, handle->file->IsCreated() || (flags & O_TRUNC) != 0);
-                   });
-      });
+  InspectCaller(request, [request, path = PathReference{GetFileId(parent), name}, mode,
+                          flags = info->flags](const ProcessSettings& settings) {
+    OpenRequest open = BuildOpenRequest(request, path, flags, settings);
+    open.create = true;
+    open.mode = mode & ALLPERMS;
+    const DirectoryChange change = request.mount().files.BeginDirectoryChange(path.base);
+    open.directory_grant = change.grant;
+    OpenHandle(request, std::move(open), flags, settings,
+               [flags, change, name = path.path](const KernelRequest& self,
+                                                 const std::shared_ptr<MountHandle>& handle) {
+                 self.mount().metadata.FinishChange(change, name, handle->id,
+                                                    handle->file->GetDirectoryAttributes());
+                 ReplyCreated(self, handle, handle->file->IsCreated() || (flags & O_TRUNC) != 0);
+               });
+  });
 }
 
 // Waits for the handle's writes and for the buffered writes of the file, and invokes `done` with their errno.
@@ -263,6 +272,23 @@ void Sync(fuse_req_t raw_request, fuse_ino_t, int, fuse_file_info* info) {
 }
 
 }  // namespace
+
+// A shell opens a redirection before the exec that gives the program its exported variables. The wait has a
+// timeout, because an mmap holds the memory map while it waits for the file's writes.
+void ApplyWriterSettings(const KernelRequest& request, const std::shared_ptr<MountHandle>& handle,
+                         Task done) {
+  if (!handle->has_write_behind || handle->inspected_writers.contains(request.GetThreadId())) return done();
+  request.mount().inspector.Inspect(
+      request.GetThreadId(), /*should_give_up=*/[] { return true; },
+      [handle, thread_id = request.GetThreadId(),
+       done = std::move(done)](const ProcessSettings& settings) mutable {
+        if (handle->inspected_writers.size() >= kMaxInspectedWriterCount) handle->inspected_writers.clear();
+        handle->inspected_writers.insert(thread_id);
+        if (settings.write_behind_bytes && settings.write_behind_bytes->value_or(0) == 0)
+          handle->file->SetWriteBehindBytes(0);
+        done();
+      });
+}
 
 void AddFileOperations(fuse_lowlevel_ops& operations) {
   operations.open = Open;

@@ -14,8 +14,11 @@
 
 namespace fairfs {
 
-Result<void> KernelAgent::Start(int device, std::string mount_directory) {
+Result<void> KernelAgent::Start(int device, dev_t device_number, std::string mount_directory,
+                                std::function<bool()> has_open_files, Task on_ready) {
   device_ = device;
+  device_number_ = device_number;
+  has_open_files_ = std::move(has_open_files);
   mount_directory_ = std::move(mount_directory);
   // With a descriptor of its own, the requests that the daemon has read still end when the daemon dies.
   const FileDescriptor clone(open("/dev/fuse", O_RDWR | O_CLOEXEC | O_NONBLOCK));
@@ -42,6 +45,8 @@ Result<void> KernelAgent::Start(int device, std::string mount_directory) {
   posix_spawn_file_actions_destroy(&actions);
   if (error_number != 0) return MakeSystemError(error_number, "starting fairfs mount-agent");
   loop_.WatchDescriptor(socket_.get(), [this] { ReceiveReplies(); });
+  Send({.kind = AgentCommand::Kind::kSetMount, .node = device_number},
+       [on_ready = std::move(on_ready)](int64_t) mutable { on_ready(); });
   return {};
 }
 
@@ -54,7 +59,7 @@ void KernelAgent::RetirePredecessor(FileDescriptor socket) {
 
 void KernelAgent::Send(AgentCommand command, absl::AnyInvocable<void(int64_t)> done) {
   if (done) callbacks_.emplace(command.id = ++last_id_, std::move(done));
-  if (!command.path.empty()) command.path = (mount_directory_ + "/" + command.path).substr(0, PATH_MAX);
+  command.path.resize(std::min<size_t>(command.path.size(), PATH_MAX));
   const std::string message = Encode(command);
   // ReceiveReplies handles the exit of the agent.
   std::ignore = TEMP_FAILURE_RETRY(send(socket_.get(), message.data(), message.size(), MSG_NOSIGNAL));
@@ -64,6 +69,7 @@ void KernelAgent::ReceiveReplies() {
   AgentReply reply;
   ssize_t size = 0;
   while (socket_ && (size = recv(socket_.get(), &reply, sizeof(reply), MSG_DONTWAIT)) == sizeof(reply)) {
+    if (reply.id == kUnmountReport && !has_open_files_()) Send({.kind = AgentCommand::Kind::kReleaseMount});
     if (auto node = callbacks_.extract(reply.id)) node.mapped()(reply.value);
   }
   if (!socket_ || (size < 0 && errno == EAGAIN)) return;

@@ -6,6 +6,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <functional>
 #include <string>
 
 #include "common/file_descriptor.h"
@@ -34,6 +35,9 @@ struct AgentCommand {
     kExpire,      // Drops the pages of all watched nodes, and makes their sizes unbounded.
     kInvalidate,  // Drops the pages of `node` in `length` bytes from `offset`; all of them if `length` is 0.
     kStat,        // Looks `path` up below the mount point, and returns the kernel's size or an error.
+                  // Those with the same nonzero `node` may share one lookup.
+    kSetMount,    // The mount has the device number `node`.
+    kReleaseMount,  // Answers kUnmountReport: the kernel has no open file, so the connection may end.
   };
 
   Kind kind = Kind::kWatch;
@@ -44,6 +48,9 @@ struct AgentCommand {
   std::string path;
   uint64_t id = 0;  // Zero if no reply is needed.
 };
+
+// The id of a reply that tells the daemon, repeatedly, that its mount has been unmounted.
+inline constexpr uint64_t kUnmountReport = 0;
 
 struct AgentReply {
   uint64_t id = 0;
@@ -64,7 +71,10 @@ class KernelAgent {
   explicit KernelAgent(EventLoop& loop) : loop_(loop) {}
 
   // Runs `fairfs mount-agent`. `device` is the mount's descriptor. Stops `loop` if the agent exits.
-  Result<void> Start(int device, std::string mount_directory);
+  // `on_ready` runs once the agent has found the mount.
+  Result<void> Start(int device, dev_t device_number, std::string mount_directory,
+                     std::function<bool()> has_open_files, Task on_ready);
+  dev_t device_number() const { return device_number_; }
   int device() const { return device_; }
   int socket() const { return socket_.get(); }
   // Whether a command is running that may wait for a request of the kernel.
@@ -80,7 +90,9 @@ class KernelAgent {
 
   EventLoop& loop_;
   int device_ = -1;
+  dev_t device_number_ = 0;
   std::string mount_directory_;
+  std::function<bool()> has_open_files_;
   FileDescriptor socket_;
   uint64_t last_id_ = 0;
   absl::flat_hash_map<uint64_t, absl::AnyInvocable<void(int64_t)>> callbacks_;

@@ -8,6 +8,7 @@
 #include <sys/timerfd.h>
 #include <sys/uio.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <csignal>
@@ -17,8 +18,10 @@
 
 #include "common/buffer.h"
 #include "common/codec.h"
+#include "fuse/command_queue.h"
 #include "fuse/kernel_agent.h"
 #include "fuse/large_requests.h"
+#include "fuse/mount_table.h"
 
 namespace fairfs {
 namespace {
@@ -28,7 +31,8 @@ constexpr Duration kExpiryDelay = 50ms;
 constexpr Duration kMaxExpiryTime = 300ms;
 constexpr Duration kSplitInterval = 5ms;
 constexpr uint64_t kSplitCount = 4;
-// Each page that waits for the daemon needs a thread. The whole node may have only 32,768.
+constexpr Duration kMaintenanceInterval = 20ms;
+// In an expiry, each page that waits for the daemon needs a thread. The whole node may have only 32,768.
 constexpr size_t kMaxThreadCount = 6000;
 constexpr size_t kThreadStackSize = 256 * kKiB;
 
@@ -56,6 +60,7 @@ class AgentProcess {
     std::string message(kMaxAgentMessageSize, 0);
     for (;;) {
       const TimePoint now = clock_->GetTime();
+      if (now >= maintenance_time_) RunMaintenance(now);
       const ssize_t size = recv(kAgentSocketDescriptor, message.data(), message.size(), MSG_DONTWAIT);
       if (size > 0) {
         const std::string_view command(message.data(), size);
@@ -72,6 +77,12 @@ class AgentProcess {
   }
 
  private:
+  // How lookups reach the mount, wherever it has been moved.
+  struct MountRoot {
+    FileDescriptor clone;   // Also works if the mount is covered or lazily unmounted.
+    std::string directory;  // Used without `clone`.
+  };
+
   struct Range {
     NodeId node = 0;
     uint64_t offset = 0;
@@ -80,17 +91,58 @@ class AgentProcess {
   };
 
   // Unlike a timeout of poll, the timer counts the time of a suspension, and so fires as the machine resumes.
-  void WaitForCommandOrExpiry() const {
+  void WaitForCommandOrExpiry() {
     const Duration time = expiry_time_.time_since_epoch();
     const itimerspec setting{.it_value = {time / 1s, (time % 1s).count()}};
     FAIRFS_CHECK(timerfd_settime(timer_.get(), TFD_TIMER_ABSTIME, &setting, nullptr) == 0);
-    std::array<pollfd, 2> descriptors = {{{kAgentSocketDescriptor, POLLIN}, {timer_.get(), POLLIN}}};
-    poll(descriptors.data(), descriptors.size(), -1);
+    std::array<pollfd, 3> descriptors = {
+        {{kAgentSocketDescriptor, POLLIN}, {timer_.get(), POLLIN}, {mount_table_.get(), POLLPRI}}};
+    const bool needs_maintenance =
+        IsCloneUnmounted() || std::ranges::any_of(ListQueues(), &CommandQueue::HasWaitingCommands);
+    poll(descriptors.data(), descriptors.size(),
+         needs_maintenance ? static_cast<int>(kMaintenanceInterval / 1ms) : -1);
+    if (descriptors.back().revents != 0) LocateMount(/*should_clone=*/false);
+  }
+
+  std::array<CommandQueue*, 3> ListQueues() { return {&lookups_, &invalidations_, &expiry_tasks_}; }
+  bool IsCloneUnmounted() const { return !is_mounted_ && root_->clone; }
+
+  void RunMaintenance(TimePoint now) {
+    maintenance_time_ = now + kMaintenanceInterval;
+    for (CommandQueue* queue : ListQueues()) queue->AddThreadsIfStalled(now);
+    const AgentReply report{kUnmountReport};
+    if (IsCloneUnmounted())
+      std::ignore = send(kAgentSocketDescriptor, &report, sizeof(report), MSG_NOSIGNAL | MSG_DONTWAIT);
+  }
+
+  void LocateMount(bool should_clone) {
+    const std::optional<std::string> directory = FindMountPoint(device_number_);
+    is_mounted_ = directory.has_value();
+    if (root_->clone) return;
+    root_ = std::make_shared<MountRoot>(
+        MountRoot{directory && should_clone ? CloneMount(*directory, device_number_) : FileDescriptor(),
+                  directory.value_or("")});
+  }
+
+  static int64_t LookUpSize(const MountRoot& root, const std::string& path) {
+    if (!root.clone && root.directory.empty()) return -ENOENT;
+    struct statx result {};
+    const int status = statx(root.clone ? root.clone.get() : AT_FDCWD,
+                             (root.clone ? path : root.directory + "/" + path).c_str(),
+                             AT_STATX_DONT_SYNC | AT_SYMLINK_NOFOLLOW, STATX_SIZE, &result);
+    return status == 0 ? static_cast<int64_t>(result.stx_size) : -errno;
+  }
+
+  bool HasThreads() {
+    return thread_count_ != 0 || std::ranges::any_of(ListQueues(), [](const CommandQueue* queue) {
+             return queue->GetThreadCount() != 0;
+           });
   }
 
   void Retire() {
+    lookups_.DiscardWaitingCommands();
     shutdown(kAgentSocketDescriptor, SHUT_RDWR);
-    for (; thread_count_ != 0; std::this_thread::sleep_for(kSplitInterval)) {
+    for (; HasThreads(); std::this_thread::sleep_for(kSplitInterval)) {
       if (getppid() != daemon_id_) return Shutdown();
     }
   }
@@ -110,14 +162,19 @@ class AgentProcess {
     }
   }
 
-  // The threads of an expiry end once the daemon serves requests again.
-  void StartThread(const std::function<void()>& task) {
-    while (!TryStartThread(task)) std::this_thread::sleep_for(kSplitInterval);
+  // Runs on another thread, because the daemon may itself be blocked in sending a command.
+  static CommandQueue::Completion MakeReplier(const AgentCommand& command) {
+    return [id = command.id](int64_t value) {
+      const AgentReply reply{id, value};
+      if (id != 0) std::ignore = send(kAgentSocketDescriptor, &reply, sizeof(reply), MSG_NOSIGNAL);
+    };
   }
 
-  static void Reply(const AgentCommand& command, int64_t value) {
-    const AgentReply reply{command.id, value};
-    if (command.id != 0) std::ignore = send(kAgentSocketDescriptor, &reply, sizeof(reply), MSG_NOSIGNAL);
+  static CommandQueue::Call MakeInvalidation(NodeId node, uint64_t offset, uint64_t length) {
+    return [=] {
+      InvalidatePages(kAgentDeviceDescriptor, node, offset, length);
+      return 0;
+    };
   }
 
   void Execute(const AgentCommand& command) {
@@ -133,19 +190,23 @@ class AgentProcess {
         return;
       case AgentCommand::Kind::kExpire:
         Expire();
-        return StartThread([command] { Reply(command, 0); });
+        return expiry_tasks_.Push(/*key=*/0, [] { return 0; }, MakeReplier(command));
       case AgentCommand::Kind::kInvalidate:
-        return StartThread([command] {
-          InvalidatePages(kAgentDeviceDescriptor, command.node, command.offset, command.length);
-          Reply(command, 0);
-        });
+        return invalidations_.Push(/*key=*/0, MakeInvalidation(command.node, command.offset, command.length),
+                                   MakeReplier(command));
       case AgentCommand::Kind::kStat:
-        return StartThread([command] {
-          struct statx result {};
-          const int status = statx(AT_FDCWD, command.path.c_str(), AT_STATX_DONT_SYNC | AT_SYMLINK_NOFOLLOW,
-                                   STATX_SIZE, &result);
-          Reply(command, status == 0 ? static_cast<int64_t>(result.stx_size) : -errno);
-        });
+        return lookups_.Push(
+            command.node, [root = root_, path = command.path] { return LookUpSize(*root, path); },
+            MakeReplier(command));
+      case AgentCommand::Kind::kSetMount:
+        device_number_ = command.node;
+        LocateMount(/*should_clone=*/true);
+        return expiry_tasks_.Push(/*key=*/0, [] { return 0; }, MakeReplier(command));
+      case AgentCommand::Kind::kReleaseMount:
+        // A read of the table that overlaps a change may have missed the mount.
+        LocateMount(/*should_clone=*/false);
+        if (!is_mounted_) root_ = std::make_shared<MountRoot>();
+        return;
     }
   }
 
@@ -192,8 +253,9 @@ class AgentProcess {
     const TimePoint end_time = clock_->GetTime() + kMaxExpiryTime;
     std::vector<Range> ranges;
     for (const auto& [node, page_end] : page_ends_) {
-      while (page_end != 0 && !StartInvalidation({node, 0, page_end}, ranges))
-        std::this_thread::sleep_for(kSplitInterval);
+      if (page_end != 0 &&
+          (thread_count_ >= kMaxThreadCount || !StartInvalidation({node, 0, page_end}, ranges)))
+        expiry_tasks_.Push(node, MakeInvalidation(node, 0, 0), [](int64_t) {});
     }
     while (!ranges.empty() && clock_->GetTime() < end_time) SplitRanges(ranges, end_time);
     for (const auto& [node, page_end] : page_ends_) SetUnboundedSize(kAgentDeviceDescriptor, node);
@@ -203,20 +265,34 @@ class AgentProcess {
 
   // Fails the kernel's requests until no thread waits for one. The exit then aborts the connection.
   void Shutdown() {
-    std::thread([] {
-      const Buffer buffer = Buffer::Allocate(kMaxRequestSize);
-      pollfd device{kAgentDeviceDescriptor, POLLIN};
-      while (poll(&device, 1, -1) >= 0 && (device.revents & POLLERR) == 0) {
-        if (read(device.fd, buffer.data(), buffer.size()) < static_cast<ssize_t>(sizeof(fuse_in_header)))
-          continue;
-        fuse_in_header request{};
-        std::memcpy(&request, buffer.data(), sizeof(request));
-        const fuse_out_header reply{sizeof(fuse_out_header), -ENOTCONN, request.unique};
-        std::ignore = write(device.fd, &reply, sizeof(reply));
-      }
-    }).detach();
+    lookups_.DiscardWaitingCommands();
+    bool has_refusing_thread = true;
+    try {
+      std::thread([] {
+        while (RefuseRequest(/*timeout_ms=*/-1)) continue;
+      }).detach();
+    } catch (const std::system_error&) {
+      has_refusing_thread = false;
+    }
     Expire();
-    while (thread_count_ != 0) std::this_thread::sleep_for(kSplitInterval);
+    while (HasThreads()) {
+      if (has_refusing_thread || !RefuseRequest(kSplitInterval / 1ms))
+        std::this_thread::sleep_for(kSplitInterval);
+    }
+  }
+
+  // Returns false once the connection has ended.
+  static bool RefuseRequest(int timeout_ms) {
+    static const Buffer buffer = Buffer::Allocate(kMaxRequestSize);
+    pollfd device{kAgentDeviceDescriptor, POLLIN};
+    if (poll(&device, 1, timeout_ms) < 0 || (device.revents & POLLERR) != 0) return false;
+    if (read(device.fd, buffer.data(), buffer.size()) < static_cast<ssize_t>(sizeof(fuse_in_header)))
+      return true;
+    fuse_in_header request{};
+    std::memcpy(&request, buffer.data(), sizeof(request));
+    const fuse_out_header reply{sizeof(fuse_out_header), -ENOTCONN, request.unique};
+    std::ignore = write(device.fd, &reply, sizeof(reply));
+    return true;
   }
 
   const std::unique_ptr<Executor> clock_ = EventLoop::Create();
@@ -224,7 +300,16 @@ class AgentProcess {
   const pid_t daemon_id_ = getppid();
   TimePoint expiry_time_ = TimePoint::max();
   absl::flat_hash_map<NodeId, uint64_t> page_ends_;
-  std::atomic<size_t> thread_count_ = 0;
+  std::atomic<size_t> thread_count_ = 0;  // Outside the queues.
+  // A call in one queue may wait for a call in another.
+  CommandQueue lookups_;
+  CommandQueue invalidations_;
+  CommandQueue expiry_tasks_;
+  TimePoint maintenance_time_;
+  const FileDescriptor mount_table_{open(kMountTablePath, O_RDONLY | O_CLOEXEC)};
+  dev_t device_number_ = 0;
+  bool is_mounted_ = false;
+  std::shared_ptr<const MountRoot> root_ = std::make_shared<MountRoot>();
 };
 
 }  // namespace

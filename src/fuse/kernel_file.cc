@@ -542,6 +542,7 @@ void KernelFile::SendProbe(const std::shared_ptr<SizeProbe>& probe) {
   context_.executor.ScheduleAfter(kFirstProbeTimeout * (1 << std::min(number - 1, 12U)), send_next);
   context_.agent.Send(
       {.kind = AgentCommand::Kind::kStat,
+       .node = file_.value,
        .path = fmt::format("{}/{}-{}", context_.probe_directory, file_, number)},
       [this, probe, send_next](int64_t kernel_size) {
         if (--running_probe_count_ == 0) lowest_probed_size_ = kUnboundedSize;

@@ -98,6 +98,9 @@ void SyncForOtherCaller(const std::shared_ptr<MountHandle>& handle, const CallOp
 // Runs `done` once the file's size and modification time include the earlier writes through this mount.
 void SyncLastWriter(const KernelRequest& request, FileId file, Task done);
 
+// Turns the write-behind of `handle` off if the writing process has done so, and then runs `done`.
+void ApplyWriterSettings(const KernelRequest& request, const std::shared_ptr<MountHandle>& handle, Task done);
+
 // Each adds its handlers to `operations`.
 void AddNamespaceOperations(fuse_lowlevel_ops& operations);
 void AddAttributeOperations(fuse_lowlevel_ops& operations);

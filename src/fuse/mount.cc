@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/mount.h>
 
+#include <climits>
 #include <thread>
 
 #include "cluster/process.h"
@@ -12,6 +13,7 @@
 #include "common/parse.h"
 #include "fuse/kernel_request.h"
 #include "fuse/mount_restarter.h"
+#include "fuse/mount_table.h"
 #include "rpc/blocking_call.h"
 #include "rpc/stop_signals.h"
 #include "security/process_identity.h"
@@ -25,7 +27,9 @@ constexpr Duration kSessionCloseTimeout = 2s;
 // forced to end, which must also work with the servers down.
 constexpr Duration kClosedFileFlushTimeout = 30min;
 constexpr Duration kOpenFileFlushTimeout = 10s;
-constexpr unsigned kMaxBackgroundRequestCount = 1024;
+// The protocol's maximum. All jobs share these, and the kernel passes them on in order of arrival, so with a
+// lower limit the waiting requests of one job would keep those of the others from the scheduler.
+constexpr unsigned kMaxBackgroundRequestCount = UINT16_MAX;
 // A program that makes one call after another sends its next request within this time. Waking the loop for
 // each would take longer than most requests do (journal/everyday-speed.md).
 constexpr Duration kRequestPollTime = 250us;
@@ -95,11 +99,30 @@ Result<Session> MountSession(const MountOptions& options, const std::string& clu
   return session;
 }
 
-// libfuse removes only a mount that it has made.
-void UnmountSession(fuse_session* session, const std::string& directory, bool is_resumed) {
-  if (!is_resumed) return fuse_session_unmount(session);
+// libfuse removes only a mount that it has made, and whatever is now at the path of that mount.
+void UnmountSession(fuse_session* session, const std::string& directory, dev_t device_number,
+                    bool is_resumed) {
   pollfd device{fuse_session_fd(session)};
-  if (poll(&device, 1, 0) == 0) std::ignore = Unmount(directory, UnmountMode::kLazy);
+  const bool has_ended = poll(&device, 1, 0) != 0;
+  if (!is_resumed && (has_ended || FindFairfsMount(directory) == device_number))
+    return fuse_session_unmount(session);
+  const std::optional<std::string> mount_point = has_ended ? std::nullopt : FindMountPoint(device_number);
+  if (mount_point && FindFairfsMount(*mount_point) == device_number)
+    std::ignore = Unmount(*mount_point, UnmountMode::kLazy);
+}
+
+// Returns `directory` itself if it does not exist.
+std::string ResolveDirectory(const std::string& directory) {
+  std::array<char, PATH_MAX> path{};
+  return realpath(directory.c_str(), path.data()) == nullptr ? directory : path.data();
+}
+
+// An earlier release has kept the path as it was given. Resolving "." in this mount would wait for this
+// thread.
+dev_t FindDeviceNumber(std::string directory) {
+  while (directory.size() > 1 && (directory.ends_with('/') || directory.ends_with("/.")))
+    directory.pop_back();
+  return FindFairfsMount(ResolveDirectory(directory)).value_or(0);
 }
 
 // A killed process does not wait for its buffered writes, so they can outlast the mount point.
@@ -150,8 +173,13 @@ Result<void> CheckSavedMount(const SavedMount& saved) {
   return {};
 }
 
-Result<void> RunMount(const MountOptions& options, std::unique_ptr<SavedMount> saved, Task on_ready) {
+Result<void> RunMount(MountOptions options, std::unique_ptr<SavedMount> saved, Task on_ready) {
   const bool is_resumed = saved != nullptr;
+  if (!is_resumed) {
+    options.directory = ResolveDirectory(options.directory);
+    if (FindFairfsMount(options.directory))
+      return MakeError(ErrorCode::kAlreadyExists, "fairfs is already mounted on {}", options.directory);
+  }
   const Result<ClusterConfig> config = LoadClusterConfig(options.config_path);
   FAIRFS_RETURN_IF_ERROR(config);
   const Result<TransportOptions> transport_options = LoadClientTransportOptions(config->security);
@@ -183,8 +211,17 @@ Result<void> RunMount(const MountOptions& options, std::unique_ptr<SavedMount> s
       MountSession(options, config->name, is_resumed ? std::optional(saved->device) : std::nullopt, state);
   FAIRFS_RETURN_IF_ERROR(mounted);
   fuse_session* session = mounted->get();
-  if (Result<void> started = state.agent.Start(fuse_session_fd(session), options.directory); !started) {
-    UnmountSession(session, options.directory, is_resumed);
+  const dev_t device_number =
+      is_resumed && saved->device_number != 0 ? saved->device_number : FindDeviceNumber(options.directory);
+  const auto has_open_files = [&state] {
+    return std::ranges::any_of(state.files.ListHandles(),
+                               [](const auto& handle) { return !handle->is_released; });
+  };
+  if (Result<void> started =
+          state.agent.Start(fuse_session_fd(session), device_number, options.directory, has_open_files,
+                            [&] { client.GetLeaseClient().WaitForRegistration(std::move(on_ready)); });
+      !started) {
+    UnmountSession(session, options.directory, device_number, is_resumed);
     return started;
   }
   LeaseClient& leases = client.GetLeaseClient();
@@ -204,14 +241,13 @@ Result<void> RunMount(const MountOptions& options, std::unique_ptr<SavedMount> s
     request_time = loop->GetTime();
     if (fuse_session_exited(session) != 0) loop->Stop();
   });
-  leases.WaitForRegistration(std::move(on_ready));
   loop->Run();
 
   is_serving = false;
   restarter.Cancel();
-  UnmountSession(session, options.directory, is_resumed);
+  UnmountSession(session, options.directory, device_number, is_resumed);
   state.read_cache.Clear();
-  const Result<void> flushed = FlushBufferedWrites(state);
+  Result<void> flushed = FlushBufferedWrites(state);
   // The kernel does not wait for the last handles to close. With the servers down the session expires
   // instead.
   FAIRFS_RETURN_IF_ERROR(RunUntilComplete<void>(

@@ -20,7 +20,7 @@ struct SavedMount;
 
 // Mounts the file system, invokes `on_ready`, and serves it until it is unmounted or SIGTERM arrives. With
 // `saved`, it continues the mount that this process served before its exec.
-Result<void> RunMount(const MountOptions& options, std::unique_ptr<SavedMount> saved, Task on_ready);
+Result<void> RunMount(MountOptions options, std::unique_ptr<SavedMount> saved, Task on_ready);
 
 // Returns an error if RunMount would fail with `saved`. Contacts no server.
 Result<void> CheckSavedMount(const SavedMount& saved);

@@ -117,7 +117,8 @@ SavedMount MountRestarter::SaveMount() const {
                    .session = mount_.client.SaveSession(),
                    .directory_names = mount_.directories.ListNames(),
                    .kernel_request_count = mount_.kernel_request_count,
-                   .is_detached = options_.is_detached};
+                   .is_detached = options_.is_detached,
+                   .device_number = mount_.agent.device_number()};
   mount_.files.Save(saved);
   return saved;
 }

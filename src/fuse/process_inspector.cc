@@ -1,5 +1,6 @@
 #include "fuse/process_inspector.h"
 
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <sys/wait.h>
@@ -8,14 +9,17 @@
 #include <array>
 #include <csignal>
 #include <sstream>
+#include <thread>
 
 #include "client/job_identity.h"
+#include "common/file_io.h"
 #include "common/parse.h"
 
 namespace fairfs {
 namespace {
 
-constexpr Duration kEnvironmentTimeout = 500ms;
+constexpr Duration kInspectionPollInterval = 500ms;
+constexpr size_t kMaxReaderCount = 256;
 constexpr Duration kJobCacheTime = 5s;
 
 std::istringstream GetField(std::string_view status, std::string_view label) {
@@ -29,6 +33,14 @@ ProcessSettings BuildSettings(uint32_t thread_id, std::string_view environment) 
   ProcessSettings settings{IdentifyJob(ReadProcessFile(std::to_string(thread_id), "cgroup"), environment)};
   const std::string_view write_behind = FindEnvironmentValue(environment, "FAIRFS_WRITE_BEHIND");
   if (!write_behind.empty()) settings.write_behind_bytes = ParseSize(write_behind);
+  return settings;
+}
+
+ProcessSettings ReadSettings(uint32_t thread_id) {
+  const std::string environment = ReadJobEnvironment(std::to_string(thread_id));
+  ProcessSettings settings = BuildSettings(thread_id, environment);
+  if (environment.empty() && !ReadSmallFile(fmt::format("/proc/{}/environ", thread_id), /*max_size=*/0))
+    settings.write_behind_bytes = uint64_t{0};
   return settings;
 }
 
@@ -134,40 +146,65 @@ bool MayBeRenaming(uint32_t thread_id) {
   return !call || call->number == SYS_renameat || call->number == SYS_renameat2;
 }
 
-ProcessInspector::ProcessInspector(EventLoop& loop)
-    : loop_(loop), reader_thread_([this] { reader_loop_->Run(); }) {
+ProcessInspector::ProcessInspector(EventLoop& loop) : loop_(loop), readers_(kMaxReaderCount) {
+  readers_.Post([] {});  // A pool without any thread could run a later task on the loop.
   loop_.SchedulePeriodically(kJobCacheTime, [this] { older_jobs_ = std::exchange(recent_jobs_, {}); });
 }
 
-ProcessInspector::~ProcessInspector() {
-  reader_loop_->PostFromAnyThread([this] { reader_loop_->Stop(); });
-  reader_thread_.join();
+// Each thread's directory gets a new inode number. Unlike the start time in its stat file, that is readable
+// without waiting for an exec.
+ProcessInspector::ThreadKey ProcessInspector::IdentifyThread(uint32_t thread_id) {
+  struct stat status {};
+  return {thread_id, stat(fmt::format("/proc/{}", thread_id).c_str(), &status) == 0 ? status.st_ino : 0};
 }
 
-void ProcessInspector::Inspect(uint32_t thread_id, absl::AnyInvocable<void(ProcessSettings)> done) {
-  const auto finish = [this, thread_id, callback = std::make_shared<decltype(done)>(std::move(done))](
-                          ProcessSettings settings) {
-    if (!*callback) return;
-    recent_jobs_[thread_id] = settings.job;
-    std::exchange(*callback, nullptr)(std::move(settings));
-  };
-  const TimerId timer =
-      loop_.ScheduleAfter(kEnvironmentTimeout, [finish, thread_id] { finish(BuildSettings(thread_id, "")); });
-  reader_loop_->PostFromAnyThread([this, thread_id, finish, timer] {
-    ProcessSettings settings = BuildSettings(thread_id, ReadJobEnvironment(std::to_string(thread_id)));
-    loop_.PostFromAnyThread([this, finish, timer, settings = std::move(settings)] {
-      loop_.CancelTimer(timer);
-      finish(settings);
+void ProcessInspector::Inspect(uint32_t thread_id, std::function<bool()> should_give_up,
+                               SettingsCallback done) {
+  const auto inspection =
+      std::make_shared<Inspection>(Inspection{thread_id, std::move(should_give_up), std::move(done)});
+  if (inspection->should_give_up) PollInspection(inspection);
+  const uint32_t process_id = ReadProcessStatus(thread_id).process_id;
+  std::deque<std::shared_ptr<Inspection>>& queue = inspections_[process_id];
+  queue.push_back(inspection);
+  if (queue.size() == 1) ReadNextEnvironment(process_id);
+}
+
+void ProcessInspector::ReadNextEnvironment(uint32_t process_id) {
+  readers_.Post([this, process_id, thread_id = inspections_.at(process_id).front()->thread_id] {
+    const ThreadKey key = IdentifyThread(thread_id);
+    loop_.PostFromAnyThread([this, process_id, key, settings = ReadSettings(thread_id)] {
+      recent_jobs_[key] = settings.job;
+      std::deque<std::shared_ptr<Inspection>>& queue = inspections_.at(process_id);
+      const std::shared_ptr<Inspection> inspection = std::move(queue.front());
+      queue.pop_front();
+      if (queue.empty()) {
+        inspections_.erase(process_id);
+      } else {
+        ReadNextEnvironment(process_id);
+      }
+      if (inspection->done) std::exchange(inspection->done, nullptr)(settings);
     });
   });
 }
 
+void ProcessInspector::PollInspection(const std::weak_ptr<Inspection>& weak_inspection) {
+  loop_.ScheduleAfter(kInspectionPollInterval, [this, weak_inspection] {
+    const std::shared_ptr<Inspection> inspection = weak_inspection.lock();
+    if (!inspection || !inspection->done) return;
+    if (!inspection->should_give_up()) return PollInspection(inspection);
+    ProcessSettings settings = BuildSettings(inspection->thread_id, "");
+    settings.write_behind_bytes = uint64_t{0};
+    std::exchange(inspection->done, nullptr)(std::move(settings));
+  });
+}
+
 std::string ProcessInspector::GetRecentJob(uint32_t thread_id) {
-  const auto [entry, is_new] = recent_jobs_.try_emplace(thread_id);
-  if (!is_new || thread_id == 0) return entry->second;
-  if (const auto older = older_jobs_.find(thread_id); older != older_jobs_.end())
-    entry->second = older->second;
-  Inspect(thread_id, [](const ProcessSettings&) {});
+  if (thread_id == 0) return "";
+  const ThreadKey key = IdentifyThread(thread_id);
+  const auto [entry, is_new] = recent_jobs_.try_emplace(key);
+  if (!is_new) return entry->second;
+  if (const auto older = older_jobs_.find(key); older != older_jobs_.end()) entry->second = older->second;
+  Inspect(thread_id, /*should_give_up=*/nullptr, /*done=*/nullptr);
   return entry->second;
 }
 

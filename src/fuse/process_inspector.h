@@ -3,11 +3,13 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <deque>
+#include <functional>
 #include <optional>
 #include <string>
-#include <thread>
 #include <vector>
 
+#include "common/thread_pool.h"
 #include "rpc/event_loop.h"
 
 namespace fairfs {
@@ -44,29 +46,46 @@ bool MayBeRenaming(uint32_t thread_id);
 
 struct ProcessSettings {
   std::string job;
-  std::optional<Result<uint64_t>> write_behind_bytes;  // From FAIRFS_WRITE_BEHIND.
+  // From FAIRFS_WRITE_BEHIND. Zero if the environment is unreadable, because that may turn it off.
+  std::optional<Result<uint64_t>> write_behind_bytes;
 };
 
 // Reading a process's environment waits for its memory map, which the process may hold while it waits for
-// this mount. So another thread reads it, and a timeout falls back to the cgroup.
+// this mount. So other threads read it, at most one for each process.
 class ProcessInspector {
  public:
-  explicit ProcessInspector(EventLoop& loop);
-  ~ProcessInspector();
+  using SettingsCallback = absl::AnyInvocable<void(ProcessSettings)>;
 
-  // Invokes `done` on the loop, once.
-  void Inspect(uint32_t thread_id, absl::AnyInvocable<void(ProcessSettings)> done);
+  explicit ProcessInspector(EventLoop& loop);
+
+  // Invokes `done` on the loop, once. If `should_give_up` returns true during a long wait, the environment
+  // counts as unreadable.
+  void Inspect(uint32_t thread_id, std::function<bool()> should_give_up, SettingsCallback done);
   // Returns the job that a recent Inspect found for the thread, or "". Starts one if none is recent, so that
   // a process that opens no file is charged for its later requests.
   std::string GetRecentJob(uint32_t thread_id);
 
  private:
+  struct Inspection {
+    uint32_t thread_id = 0;
+    std::function<bool()> should_give_up;
+    SettingsCallback done;  // Null once it has run.
+  };
+
+  // The thread id, and a number that differs for a later thread with that id.
+  using ThreadKey = std::pair<uint32_t, uint64_t>;
+
+  static ThreadKey IdentifyThread(uint32_t thread_id);
+  void ReadNextEnvironment(uint32_t process_id);
+  void PollInspection(const std::weak_ptr<Inspection>& weak_inspection);
+
   EventLoop& loop_;
-  const std::unique_ptr<EventLoop> reader_loop_ = EventLoop::Create();
-  std::thread reader_thread_;
-  // The second generation is discarded periodically, which bounds memory and the effect of pid reuse.
-  absl::flat_hash_map<uint32_t, std::string> recent_jobs_;
-  absl::flat_hash_map<uint32_t, std::string> older_jobs_;
+  // By process id. The first of each is running.
+  absl::flat_hash_map<uint32_t, std::deque<std::shared_ptr<Inspection>>> inspections_;
+  // The second generation is discarded periodically, which bounds memory.
+  absl::flat_hash_map<ThreadKey, std::string> recent_jobs_;
+  absl::flat_hash_map<ThreadKey, std::string> older_jobs_;
+  ThreadPool readers_;
 };
 
 }  // namespace fairfs

@@ -183,7 +183,7 @@ uint64_t MountReadCache::GetReadAheadBytes(const CachedFile& cached) const {
 
 void MountReadCache::FetchChunk(FileHandle& file, const std::shared_ptr<CachedFile>& cached,
                                 ByteRange range) {
-  const auto chunk = std::make_shared<Chunk>(Chunk{range});
+  const auto chunk = std::make_shared<Chunk>(Chunk{range, file.GetJob()});
   for (uint64_t position = range.begin; position < range.end; position += kBlockSize)
     cached->blocks[position / kBlockSize] = chunk;
   cached->chunks.push_back(chunk);
@@ -321,6 +321,10 @@ void MountReadCache::Read(FileHandle& file, uint64_t offset, size_t length, Read
   }
   if (sequence != nullptr) ReadAhead(file, cached, *sequence);
   EnforceLimits();
+  // Another job's fetch waits for that job's share and limit.
+  if (std::ranges::any_of(
+          chunks, [&](const auto& chunk) { return chunk->is_pending && chunk->job != file.GetJob(); }))
+    return ReadUncached(file, offset, length, options, std::move(done));
   const auto read = std::make_shared<PendingRead>(
       PendingRead{file, cached, range, length, options, std::move(chunks), std::move(done)});
   ContinueRead(read);

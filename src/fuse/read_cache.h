@@ -80,6 +80,7 @@ class MountReadCache {
   // Whole blocks that one read fetches. It may outlive its eviction.
   struct Chunk {
     ByteRange range;
+    JobId job;  // Of the fetch.
     bool is_pending = true;
     Buffer data;  // Empty while pending, and after a failure.
     std::vector<Task> waiters;

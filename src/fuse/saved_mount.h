@@ -71,6 +71,7 @@ struct SavedMount {
   uint64_t last_handle_number = 0;
   uint64_t kernel_request_count = 0;
   bool is_detached = false;
+  uint64_t device_number = 0;  // Of the mount, or zero.
 };
 
 }  // namespace fairfs

@@ -191,8 +191,9 @@ std::span<const double> LoadPlanner::GetPreferences(const ClusterMap& map,
     rate = SmoothRate(disk.id, rate, decay);
   }
   start_time_ = now;
-  next_plan_ =
-      std::async(uses_thread_ ? std::launch::async : std::launch::deferred, ComputePlan, std::move(input));
+  // With both policies, the plan is computed on this thread if the system refuses another.
+  next_plan_ = std::async(uses_thread_ ? std::launch::async | std::launch::deferred : std::launch::deferred,
+                          ComputePlan, std::move(input));
   CollectPlan();
   return plan_.preferences;
 }

@@ -116,17 +116,52 @@ static void check_locks(fairfs_client* client) {
   CHECK(fairfs_close(waiter, NULL) == 0);
 }
 
+typedef struct {
+  int error;
+  sem_t finished;
+} completion_result;
+
+static void record_completion(void* user_data, int error, size_t byte_count) {
+  (void)byte_count;
+  completion_result* result = user_data;
+  result->error = error;
+  sem_post(&result->finished);
+}
+
 static void check_fork(fairfs_client* client) {
   fairfs_usage usage;
+  fairfs_file* file = open_file(client, "/fork");
   const pid_t child = fork();
   if (child == 0) {
     const int error = fairfs_get_usage(client, &usage, NULL);
+    completion_result result = {0};
+    sem_init(&result.finished, 0, 0);
+    CHECK(fairfs_write_async(file, 0, "a", 1, record_completion, &result, NULL) == 0);
+    CHECK(sem_trywait(&result.finished) == 0 && fairfs_convert_to_errno(result.error) == EPERM);
     fairfs_disconnect(client);
     _exit(fairfs_convert_to_errno(error) == EPERM ? 0 : 1);
   }
   int status = -1;
   CHECK(waitpid(child, &status, 0) == child && status == 0);
   CHECK(fairfs_get_usage(client, &usage, NULL) == 0 && usage.capacity_bytes > 0);
+  CHECK(fairfs_close(file, NULL) == 0);
+}
+
+/* The test pauses the storage servers between the two lines that this prints. */
+static void check_disconnect(fairfs_client* unused_client) {
+  (void)unused_client;
+  fairfs_client* client = NULL;
+  CHECK(fairfs_connect(NULL, &client) == 0);
+  fairfs_file* file = open_file(client, "/disconnect");
+  CHECK(puts("written") >= 0 && fflush(stdout) == 0 && getchar() == '\n');
+  completion_result result = {0};
+  sem_init(&result.finished, 0, 0);
+  CHECK(fairfs_write_async(file, 0, "a", 1, record_completion, &result, NULL) == 0);
+  CHECK(fairfs_close(file, &(fairfs_call_options){.timeout_ms = 200}) != 0);
+  fairfs_disconnect(client);
+  CHECK(puts("timed out") >= 0 && fflush(stdout) == 0 && getchar() == '\n');
+  alarm(120);
+  CHECK(sem_wait(&result.finished) == 0 && result.error == 0);
 }
 
 /* The test pauses the storage servers between the two lines that this prints. The write is larger than the
@@ -196,6 +231,7 @@ int main(int argument_count, char** arguments) {
                    {"locks", check_locks},
                    {"fork", check_fork},
                    {"descriptors", check_descriptors},
+                   {"disconnect", check_disconnect},
                    {"timeout", check_timeout}};
   for (size_t index = 0; argument_count == 2 && index < sizeof(scenarios) / sizeof(scenarios[0]); ++index) {
     if (strcmp(arguments[1], scenarios[index].name) != 0) continue;
@@ -205,6 +241,6 @@ int main(int argument_count, char** arguments) {
     fairfs_disconnect(client);
     return 0;
   }
-  fputs("usage: c_interface_check names|data|locks|fork|descriptors|timeout\n", stderr);
+  fputs("usage: c_interface_check names|data|locks|fork|descriptors|disconnect|timeout\n", stderr);
   return 2;
 }

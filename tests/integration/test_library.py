@@ -15,10 +15,10 @@ def test_c_interface(cluster: Cluster, scenario: str) -> None:
     subprocess.run([CHECK_PROGRAM, scenario], env=cluster.environment, check=True, timeout=COMMAND_TIMEOUT_S)
 
 
-def test_buffer_is_released_after_a_timeout(cluster: Cluster) -> None:
+def run_with_paused_storage(cluster: Cluster, scenario: str) -> None:
     server_pids = [cluster.get_pid(f"storage-{index}") for index in range(4)]
     with subprocess.Popen(
-        [CHECK_PROGRAM, "timeout"],
+        [CHECK_PROGRAM, scenario],
         env=cluster.environment,
         text=True,
         stdin=subprocess.PIPE,
@@ -36,6 +36,14 @@ def test_buffer_is_released_after_a_timeout(cluster: Cluster) -> None:
                 os.kill(pid, signal.SIGCONT)
         process.communicate("\n", timeout=COMMAND_TIMEOUT_S)
     assert process.returncode == 0
+
+
+def test_buffer_is_released_after_a_timeout(cluster: Cluster) -> None:
+    run_with_paused_storage(cluster, "timeout")
+
+
+def test_completion_runs_after_disconnect(cluster: Cluster) -> None:
+    run_with_paused_storage(cluster, "disconnect")
 
 
 def test_library_exports_only_its_interface() -> None:

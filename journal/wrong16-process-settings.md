@@ -1,0 +1,18 @@
+# WRONG16: a caller's settings were ignored, or taken from another process
+
+**Found by** two model testers.
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| Beside a process with a busy memory map, other processes lost `FAIRFS_WRITE_BEHIND=0` and their job | One thread read all environments, and after 0.5 s an open went on with an empty one | Up to 256 threads read them, one for each process. An open waits for the answer unless it is killed. An unreadable environment turns write-behind off |
+| A process with a reused pid got `EPERM` for another user's job | Recent jobs were kept by thread id | The key includes the inode number of `/proc/TID`, which is new for each thread |
+| `export FAIRFS_WRITE_BEHIND=0; program > file` buffered | The shell opens the file before the `exec`, and `/proc` shows only its first environment | The first write of each thread to a buffering descriptor reads that writer's variable |
+
+The wait of a write has a timeout, because `mmap` can hold the memory map while it waits for that write. The descriptor then stops buffering.
+
+**Remaining.** For a redirection, an exported `FAIRFS_JOB` or a nonzero `FAIRFS_WRITE_BEHIND` still has no effect, because the job and the
+buffer grant come with the open. A shell's variables are in its own memory, so the mount cannot see them then.
+
+**Tests.** `tests/integration/test_mount_isolation.py`.
+
+**Cost.** An open waits while its own process holds its memory map. Each open reads one more file of `/proc`, and each metadata request makes one `stat` there. Not measured.

@@ -1,0 +1,18 @@
+# WRONG27: a stacked or moved mount gave a false end of file
+
+**Found by** a model tester. A second `mount -a` stacked another mount, and `sendfile` of a running job then ended at the file's old size.
+
+**Cause.** `mount` recognizes a mounted entry by its source, which was the cluster's name and not the cluster file, and `fairfs mount` did not
+check. The agent sets the kernel's size by a lookup below the mount's first path, which then led elsewhere.
+
+**Fix.** `mount.fairfs` names the cluster file as the source, and `fairfs mount` refuses a fairfs mount point. The agent identifies its mount by
+device number. Root's agent looks up in a detached copy (`open_tree`), which does not make the mount busy. That copy keeps the connection alive, so the agent
+watches the mount table and drops it once the mount is unmounted and has no open file. Another user's agent follows the path in the mount table. After `SIGTERM`, a mount
+unmounts only itself.
+
+**Remaining.** The lookup still fails for a covered or lazily unmounted mount of a user other than root, and for a file that is opened in a
+lazily unmounted mount after its last file was closed.
+
+**Tests.** `tests/integration/test_mount_point.py`.
+
+**Cost.** `df` shows the cluster file for a mount from `fstab`. Each agent reads the mount table when that changes; not measured.

@@ -1,0 +1,80 @@
+#include "fuse/mount_table.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/mount.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+
+#include <fstream>
+#include <sstream>
+#include <vector>
+
+namespace fairfs {
+namespace {
+
+struct MountEntry {
+  std::string root;
+  std::string mount_point;
+};
+
+// The table has a backslash and three octal digits for each whitespace character and backslash.
+std::string UnescapePath(const std::string& text) {
+  std::string path;
+  for (size_t index = 0; index < text.size(); ++index) {
+    if (text[index] != '\\' || index + 3 >= text.size()) {
+      path += text[index];
+    } else {
+      path += static_cast<char>(std::strtol(text.substr(index + 1, 3).c_str(), nullptr, 8));
+      index += 3;
+    }
+  }
+  return path;
+}
+
+std::vector<MountEntry> ListFairfsMounts(dev_t device_number) {
+  const std::string expected_device = fmt::format("{}:{}", major(device_number), minor(device_number));
+  std::vector<MountEntry> entries;
+  std::ifstream table(kMountTablePath);
+  for (std::string line; std::getline(table, line);) {
+    if (line.find(" - fuse.fairfs ") == std::string::npos) continue;
+    std::string skipped;
+    std::string device;
+    MountEntry entry;
+    std::istringstream(line) >> skipped >> skipped >> device >> entry.root >> entry.mount_point;
+    if (device == expected_device) entries.push_back({entry.root, UnescapePath(entry.mount_point)});
+  }
+  return entries;
+}
+
+std::optional<dev_t> ReadDeviceNumber(int directory, const char* path) {
+  struct statx result {};
+  if (statx(directory, path, AT_STATX_DONT_SYNC | AT_EMPTY_PATH, 0, &result) != 0) return std::nullopt;
+  return makedev(result.stx_dev_major, result.stx_dev_minor);
+}
+
+}  // namespace
+
+std::optional<dev_t> FindFairfsMount(const std::string& directory) {
+  const std::optional<dev_t> device_number = ReadDeviceNumber(AT_FDCWD, directory.c_str());
+  if (!device_number) return std::nullopt;
+  for (const MountEntry& entry : ListFairfsMounts(*device_number)) {
+    if (entry.mount_point == directory) return device_number;
+  }
+  return std::nullopt;
+}
+
+std::optional<std::string> FindMountPoint(dev_t device_number) {
+  for (const MountEntry& entry : ListFairfsMounts(device_number)) {
+    if (entry.root == "/") return entry.mount_point;
+  }
+  return std::nullopt;
+}
+
+FileDescriptor CloneMount(const std::string& directory, dev_t device_number) {
+  FileDescriptor root(open_tree(AT_FDCWD, directory.c_str(), OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC));
+  if (!root || ReadDeviceNumber(root.get(), "") != device_number) return {};
+  return root;
+}
+
+}  // namespace fairfs

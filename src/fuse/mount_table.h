@@ -1,0 +1,25 @@
+// Finds a mount by its device number, which stays the same if the mount is moved or covered.
+//
+// None of these sends a request to the mount, provided that each path is canonical.
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+#include <string>
+
+#include "common/file_descriptor.h"
+
+namespace fairfs {
+
+inline constexpr const char* kMountTablePath = "/proc/self/mountinfo";
+
+// Returns the device number of the topmost mount at `directory` if that is a fairfs mount point.
+std::optional<dev_t> FindFairfsMount(const std::string& directory);
+// Returns where the root of the file system `device_number` is mounted, even if another mount covers it.
+std::optional<std::string> FindMountPoint(dev_t device_number);
+// Returns the root of a detached copy of the mount, or no descriptor without the privilege. Unlike an open
+// directory, it does not make the mount busy, but the connection ends only once it is closed.
+FileDescriptor CloneMount(const std::string& directory, dev_t device_number);
+
+}  // namespace fairfs

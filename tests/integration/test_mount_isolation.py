@@ -1,0 +1,160 @@
+"""What one process or job of a node does must not change the settings or the service of another."""
+import contextlib
+import ctypes
+import os
+import select
+import struct
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from conftest import REPOSITORY, Cluster, list_processes
+from mount_support import mount_cluster, pause_processes, start_python
+from test_mount_coherence import get_parent_pid
+from test_mount_write_behind import pause_storage
+
+sys.path.insert(0, str(REPOSITORY / "tests/audit"))
+from read_paths import find_mount_process  # noqa: E402
+
+MIB = 1 << 20
+NOBODY = 65534
+
+
+def test_agent_has_bounded_threads_when_leases_return(cluster: Cluster, tmp_path: Path) -> None:
+    """Each open file sends size probes, and repeats them while the mount does not answer."""
+    with mount_cluster(cluster, tmp_path / "mount") as root, contextlib.ExitStack() as stack:
+        (root / "many").mkdir()
+        for index in range(900):
+            stack.enter_context(open(root / f"many/{index}", "w+b", 0))
+        pid = find_mount_process(root)
+        (agent,) = (agent for agent in list_processes("mount-agent") if get_parent_pid(agent) == pid)
+        with pause_processes(pid):
+            time.sleep(3)
+        thread_counts = []
+        end_time = time.monotonic() + 4
+        while time.monotonic() < end_time:
+            with pause_processes(pid):
+                time.sleep(0.02)
+                thread_counts.append(len(os.listdir(f"/proc/{agent}/task")))
+            time.sleep(0.02)
+        assert max(thread_counts) < 550
+
+
+def test_exported_variable_applies_to_redirection(cluster: Cluster, mounts: list[Path]) -> None:
+    os.setxattr(mounts[0], "user.fairfs.write_behind", b"1MiB")
+    source = "import os; os.write(2, b'r'); os.read(0, 1); os.write(1, b'data'); os.write(2, b'w')"
+    script = 'export FAIRFS_WRITE_BEHIND=0\n"$0" -c "$1" > "$2"\n'
+    with subprocess.Popen(
+        ["bash", "-c", script, sys.executable, source, mounts[0] / "f"],
+        stdin=subprocess.PIPE,
+        stderr=subprocess.PIPE,
+        bufsize=0,
+    ) as writer:
+        assert writer.stderr.read(1) == b"r"
+        with pause_storage(cluster):
+            writer.stdin.write(b"g")
+            assert not select.select([writer.stderr], [], [], 1)[0]
+        assert writer.wait() == 0
+
+
+def test_blocked_memory_map_hides_no_settings_of_others(cluster: Cluster, mounts: list[Path]) -> None:
+    """A second mmap writes the dirty page back, and holds the lock that a read of the environment needs."""
+    (mounts[0] / "mapped").write_bytes(b".")
+    mapper = start_python(
+        """
+        import ctypes, mmap, threading, time
+        descriptor = os.open(sys.argv[1], os.O_RDWR)
+        mapping = mmap.mmap(descriptor, 0)
+        mapping[0] = 1
+        def open_later():
+            input()
+            os.open(sys.argv[1] + ".directory/other", os.O_RDONLY | os.O_CREAT)
+        os.mkdir(sys.argv[1] + ".directory")
+        map_file = ctypes.CDLL(None).mmap  # Unlike the mmap module, it releases the GIL.
+        print(flush=True)
+        input()
+        threading.Thread(target=open_later).start()
+        map_file(None, ctypes.c_size_t(1), mmap.PROT_READ, mmap.MAP_SHARED, descriptor, ctypes.c_long(0))""",
+        mounts[0] / "mapped",
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+    )
+    mapper.stdout.readline()
+    with pause_storage(cluster):
+        for _ in range(2):
+            print(file=mapper.stdin, flush=True)
+            time.sleep(0.3)
+        opener = start_python(
+            "os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT)",
+            mounts[0] / "f",
+            env={"FAIRFS_WRITE_BEHIND": "invalid"},
+            stderr=subprocess.PIPE,
+        )
+        assert "Invalid argument" in opener.communicate(timeout=60)[1]
+    assert mapper.wait() == 0
+
+
+def test_reused_pid_does_not_inherit_job(cluster: Cluster, mounts: list[Path]) -> None:
+    cluster.run("job", "set", "owned", "--owner", 1234)
+    mounts[0].chmod(0o777)
+    source = """
+        import ctypes, struct, subprocess
+        directory = os.open(sys.argv[1], os.O_RDONLY)
+        os.fchdir(directory)
+        first = subprocess.Popen(["touch", "f"], user=1234, group=1234, env={"FAIRFS_JOB": "owned"})
+        assert first.wait() == 0
+        pid = ctypes.c_int(first.pid)
+        arguments = struct.pack("11Q", 0, 0, 0, 0, 17, 0, 0, 0, ctypes.addressof(pid), 1, 0)
+        child = ctypes.PyDLL(None).syscall(435, arguments, ctypes.c_size_t(len(arguments)))  # clone3
+        if child == 0:
+            os.setgid(int(sys.argv[2]))
+            os.setuid(int(sys.argv[2]))
+            os.mkdir("directory")
+        elif child > 0:
+            assert os.waitpid(child, 0)[1] == 0
+        else:
+            os.mkdir("directory")  # Another process has taken the pid, or the call is not permitted."""
+    assert start_python(source, mounts[0], NOBODY).wait() == 0
+
+
+def test_waiting_asynchronous_reads_leave_room_for_others(cluster: Cluster, mounts: list[Path]) -> None:
+    """Above the mount's limit, the kernel blocks the submissions of all jobs."""
+    read_count = 1500
+    io_setup, io_destroy, io_submit = {"x86_64": (206, 207, 209), "aarch64": (0, 1, 2)}[os.uname().machine]
+    syscall = ctypes.CDLL(None).syscall
+    (mounts[0] / "f").write_bytes(bytes(4096))
+    context, data = ctypes.c_ulong(), ctypes.create_string_buffer(512)
+    with open(os.open(mounts[0] / "f", os.O_RDONLY | os.O_DIRECT), "rb", 0) as file:
+        assert syscall(io_setup, read_count, ctypes.byref(context)) == 0
+        request = ctypes.create_string_buffer(
+            struct.pack("12xIH2xIQQq16x", 0, 0, file.fileno(), ctypes.addressof(data), len(data), 0)
+        )
+        requests = (ctypes.c_void_p * read_count)(*[ctypes.addressof(request)] * read_count)
+        try:
+            with ThreadPoolExecutor() as pool, pause_storage(cluster):
+                submission = pool.submit(syscall, io_submit, context, ctypes.c_long(read_count), requests)
+                assert submission.result(timeout=30) == read_count
+        finally:
+            syscall(io_destroy, context)
+
+
+def test_reader_does_not_wait_for_fetch_of_limited_job(cluster: Cluster, mounts: list[Path]) -> None:
+    cluster.run("job", "set", "limited", "--limit", "16KiB/s")
+    paths = [mounts[0] / str(index) for index in range(8)]
+    for path in paths:
+        (mounts[1] / path.name).write_bytes(bytes(2 * MIB))
+    time.sleep(2)  # The servers learn the limit.
+    readers = [
+        subprocess.Popen(["cat", path], env={"FAIRFS_JOB": "limited"}, stdout=subprocess.DEVNULL)
+        for path in paths
+    ]
+    try:
+        time.sleep(2)
+        # The fetches of the limited job time out after 30 s.
+        subprocess.run(["cat", *paths], stdout=subprocess.DEVNULL, check=True, timeout=25)
+    finally:
+        for reader in readers:
+            reader.kill()
+            reader.wait()
