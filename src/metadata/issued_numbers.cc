@@ -88,6 +88,12 @@ Result<std::string> SkipIssuedNumbers(std::string_view key, std::string_view val
         disk.restore_stamp = ComputeFloor(now, kVersionsPerSecond);
         return RaiseNumber(disk.modified_version, now, kVersionsPerSecond);
       });
+    case Table::kSession:
+      // Its client may hold other locks and handles than the metadata has.
+      return UpdateRecord<SessionRecord>(value, [&](SessionRecord& session) {
+        if (session.state == SessionState::kActive) session.state = SessionState::kExpiring;
+        return RaiseNumber(session.expiry_count, now, kEpochsPerSecond);
+      });
     case Table::kJobTableHeader:
       return UpdateRecord<JobTableHeader>(value, [&](JobTableHeader& header) {
         return RaiseNumber(header.version, now, kVersionsPerSecond);

@@ -40,6 +40,14 @@ TEST_F(IssuedNumbersTest, NewFileSystemNeitherReusesNorDeletesTheFilesOfAnEarlie
             std::vector{new_file});
 }
 
+TEST(SkipIssuedNumbersTest, SessionExpires) {
+  const WallTime now = std::chrono::sys_days(std::chrono::year(2026) / 1 / 1);
+  const std::string key = MakeKey(Table::kSession, ClientId{2});
+  const auto session = Decode<SessionRecord>(SkipIssuedNumbers(key, Encode(SessionRecord()), now).value());
+  EXPECT_EQ(session.value().state, SessionState::kExpiring);
+  EXPECT_NE(session.value().expiry_count, 0);
+}
+
 TEST(SkipIssuedNumbersTest, PendingTruncationKeepsItsGeneration) {
   const std::string record = Encode(TruncationRecord{.size = 0, .generation = 7});
   const WallTime now = std::chrono::sys_days(std::chrono::year(2026) / 1 / 1);

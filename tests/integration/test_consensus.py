@@ -397,3 +397,17 @@ def test_member_with_a_damaged_head_is_reported_and_not_used(start_cluster: Star
     control_daemons(cluster, "restart", etcd=[0])
     cluster.run("status", "--wait", 120)
     assert get_file(cluster, "file") == data
+
+
+@pytest.mark.xfail(reason="LOSS23: the state of the hosts that are up equals that after a power loss")
+def test_rollback_of_a_whole_host_is_detected_while_the_other_witness_is_down(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    cluster = start_cluster("--servers", 2)
+    roll_back_member(cluster, tmp_path, is_whole_host=True)
+    for path in (cluster.directory / "etcd-1/member/wal").glob("*.wal"):
+        path.touch()
+    cluster.control("restart", "--etcd=1", "--etcd=2", "--metadata=1", "--metadata=2", "--no-wait")
+    for _ in range(5):  # Each attempt takes 15 s while the cluster waits.
+        listing = cluster.run("ls", "/", check=False)
+        assert listing.returncode != 0 or "new" in listing.stdout.split()

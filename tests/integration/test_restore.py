@@ -243,3 +243,17 @@ def test_data_that_followed_a_move_after_the_backup_gives_eio(start_cluster, tmp
         expect_read_error(client, "/wide")
         with client.open("/wide", "r") as file:
             assert file.read_at(0, 2 * MIB) == data[: 2 * MIB]
+
+
+@pytest.mark.xfail(reason="LOSS22: a truncation replaces the generation that shows the loss")
+def test_lost_data_still_gives_eio_after_a_truncation_behind_it(start_cluster, tmp_path):
+    cluster = start_cluster("--servers", 2, *ONE_METADATA_HOST)
+    put_random_file(cluster, tmp_path, MIB // 2)
+    cluster.run("metadata", "backup", tmp_path / "backup")
+    with fairfs.Client(cluster.config_path) as client:
+        client.open("/stored", "w").close()
+    restore_backup(cluster, tmp_path / "backup")
+    with fairfs.Client(cluster.config_path) as client:
+        with client.open("/stored", "r+") as file:
+            file.truncate(MIB // 4)
+        expect_read_error(client, "/stored")

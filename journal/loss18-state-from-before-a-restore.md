@@ -1,0 +1,19 @@
+# LOSS18: tombstones, truncations and layouts outlived a restore
+
+**Found by** a model tester. Writes to a file that was deleted after the backup were refused or discarded, a finished truncation
+ran again, and a client wrote to a segment that `accept-loss` had forgotten.
+
+**Cause.** Disks knew nothing of a restore. The restore also raised the generation of each pending truncation above the writes
+that had followed it.
+
+**Fix.** A disk records the restore's stamp before it serves, which ends the effect of its tombstones on writes. It refuses a
+client's generation below the stamp, and new files start at the stamp. A pending truncation keeps its generation, so it changes no
+object that it has reached. Every session in the restored metadata expires.
+
+**Test.** `test_data_deleted_or_truncated_after_the_backup_gives_eio_until_rewritten`,
+`test_restore_beside_running_storage_servers_with_open_files`, `PendingTruncationKeepsItsGeneration`, `SessionExpires`.
+
+**Cost.** Clients lose their locks and unlinked files at `accept-loss`. After a restore, the removal of a file that was never
+written also sends a request to its disks. Not measured.
+
+**What remains.** A client whose whole session was lost learns that its locks are gone only at its next request with that handle.
