@@ -29,7 +29,7 @@ HandleState::HandleState(ClientContext& context, const OpenRequest& request, con
   // A retry may have got the recorded reply of a session that has expired since.
   may_be_lost_ = true;
   RecordConfirmation(send_time, reply.file.generation);
-  source_.may_write = [this] { return AreLocksCurrent(); };
+  source_.may_write = [this] { return MayWrite(); };
 }
 
 SavedHandle HandleState::Save() const {

@@ -62,6 +62,8 @@ class HandleState : public std::enable_shared_from_this<HandleState> {
   bool HasConfirmationEnded() const { return context_.executor.GetTime() >= confirmed_until_; }
   // Whether the leader has the handle now, and with it the file and the locks.
   bool IsConfirmed() const;
+  // No write is sent while the leader may have given up on it.
+  bool MayWrite() const { return !has_lost_lock_ && IsConfirmed(); }
   // Whether the handle has been open in the file's `generation` or a later one. The leader takes the size for
   // exact unless it knows, or has lost in this generation, every handle that writes.
   bool IsConfirmedIn(uint64_t generation) const { return generation <= confirmed_generation_; }

@@ -1,6 +1,7 @@
 #include "client/leader_witness.h"
 
 #include <map>
+#include <set>
 
 #include "common/concurrent_loop.h"
 #include "protocol/cluster_messages.h"
@@ -8,47 +9,53 @@
 namespace fairfs {
 namespace {
 
-// One server alone may have been paused or cut off too.
-constexpr size_t kWitnessCount = 3;
+// More than half of the servers must be silent, or this many of a random sample if that is fewer.
+constexpr size_t kMaxQuorumSize = 5;
+constexpr size_t kWitnessCount = 7;
 constexpr Duration kMinSilence = 4 * kHeartbeatInterval;
 constexpr Duration kQuestionTimeout = 400ms;
 constexpr Duration kAnswerLifetime = 1s;
 
 }  // namespace
 
-std::optional<LeaderWitness::Outage> LeaderWitness::FindOutage() {
+std::optional<LeaderWitness::Outage> LeaderWitness::FindOutage(TimePoint reply_time) {
   const TimePoint now = executor_.GetTime();
   if (now >= answer_time_ + kHeartbeatInterval) AskWitnesses();
-  return now < answer_time_ + kAnswerLifetime ? outage_ : std::nullopt;
+  if (now >= answer_time_ + kAnswerLifetime) return std::nullopt;
+  const TimePoint start_time = std::max(answer_time_ - silence_, reply_time);
+  if (answer_time_ - start_time < kMinSilence) return std::nullopt;
+  return Outage{start_time, answer_time_ - start_time};
 }
 
 void LeaderWitness::AskWitnesses() {
   const std::vector<DiskInfo>& disks = map_cache_.map().disks;
   if (disks.empty() || std::exchange(is_asking_, true)) return;
   std::map<ServerId, Address> witnesses;
+  std::set<ServerId> servers;
   const size_t first_index = executor_.GenerateRandom() % disks.size();
-  for (size_t step = 0; step < disks.size() && witnesses.size() < kWitnessCount; ++step) {
+  for (size_t step = 0; step < disks.size(); ++step) {
     const DiskInfo& disk = disks[(first_index + step) % disks.size()];
-    if (disk.is_up) witnesses.emplace(disk.server, disk.address);
+    if (disk.mode == DiskMode::kRemoved) continue;
+    servers.insert(disk.server);
+    if (disk.is_up && witnesses.size() < kWitnessCount) witnesses.emplace(disk.server, disk.address);
+    if (witnesses.size() == kWitnessCount && servers.size() / 2 >= kMaxQuorumSize) break;
   }
-  const auto min_silence = std::make_shared<std::optional<Duration>>();
+  const size_t quorum_size = std::min(servers.size() / 2 + 1, kMaxQuorumSize);
+  const auto silences = std::make_shared<std::vector<Duration>>();
   RunConcurrentLoop(
       witnesses.size(), witnesses.size(),
-      [this, witnesses, min_silence](size_t index, Callback<void> done) {
+      [this, witnesses, silences](size_t index, Callback<void> done) {
         SendRequest(transport_, std::next(witnesses.begin(), static_cast<ptrdiff_t>(index))->second,
                     GetLeaderSilenceRequest(), kQuestionTimeout,
-                    [min_silence, done = std::move(done)](Result<LeaderSilence> reply) mutable {
-                      if (reply)
-                        *min_silence = std::min(min_silence->value_or(Duration::max()), reply->duration);
+                    [silences, done = std::move(done)](Result<LeaderSilence> reply) mutable {
+                      if (reply) silences->push_back(reply->duration);
                       done({});
                     });
       },
-      [this, min_silence, send_time = executor_.GetTime()](const Result<void>&) {
+      [this, silences, quorum_size, send_time = executor_.GetTime()](const Result<void>&) {
         is_asking_ = false;
         answer_time_ = send_time;
-        const Duration silence = min_silence->value_or(0s);
-        outage_.reset();
-        if (silence >= kMinSilence) outage_ = {send_time - silence, silence};
+        silence_ = silences->size() < quorum_size ? 0s : std::ranges::min(*silences);
       });
 }
 

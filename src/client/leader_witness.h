@@ -1,5 +1,6 @@
 // Tells an outage of the metadata servers from this client being cut off from them, by asking storage
-// servers.
+// servers. Their silence is evidence because a leader that most of them do not hear holds back; see
+// metadata/storage_contact.h.
 #pragma once
 
 #include <optional>
@@ -11,15 +12,16 @@ namespace fairfs {
 class LeaderWitness {
  public:
   struct Outage {
-    TimePoint start_time;  // When a witness last heard from a leader.
+    TimePoint start_time;  // When a witness or this client last heard from a leader.
     Duration length{};
   };
 
   LeaderWitness(Executor& executor, Transport& transport, const ClusterMapCache& map_cache)
       : executor_(executor), transport_(transport), map_cache_(map_cache) {}
 
-  // Returns the outage that recent answers show, if any. Asks again in the background.
-  std::optional<Outage> FindOutage();
+  // Returns the outage that recent answers show, if any. Asks again in the background. `reply_time` is when a
+  // leader last answered this client.
+  std::optional<Outage> FindOutage(TimePoint reply_time);
 
  private:
   void AskWitnesses();
@@ -28,8 +30,8 @@ class LeaderWitness {
   Transport& transport_;
   const ClusterMapCache& map_cache_;
   bool is_asking_ = false;
-  TimePoint answer_time_ = TimePoint::min();  // When the questions of `outage_` were sent.
-  std::optional<Outage> outage_;
+  TimePoint answer_time_ = TimePoint::min();  // When the questions of `silence_` were sent.
+  Duration silence_{};
 };
 
 }  // namespace fairfs

@@ -56,18 +56,22 @@ bool LeaseClient::IsLeaderUnreachable() const {
          (failure_count_ != 0 && executor_.GetTime() - first_failure_time_ >= kLeaderUnreachableTime);
 }
 
+std::optional<LeaderWitness::Outage> LeaseClient::FindOutage() {
+  return witness_.FindOutage(metadata_.reply_time());
+}
+
 bool LeaseClient::HaveAllLeasesExpired() {
-  const std::optional<LeaderWitness::Outage> outage = witness_.FindOutage();
+  const std::optional<LeaderWitness::Outage> outage = FindOutage();
   return outage && outage->length >= kLeaseExpiryTime + kHeartbeatInterval;
 }
 
 bool LeaseClient::HasNoLeaderSince(TimePoint time) {
-  const std::optional<LeaderWitness::Outage> outage = witness_.FindOutage();
+  const std::optional<LeaderWitness::Outage> outage = FindOutage();
   return outage && outage->start_time < time;
 }
 
 bool LeaseClient::MayWriteWithoutLeader(uint64_t generation) {
-  const std::optional<LeaderWitness::Outage> outage = witness_.FindOutage();
+  const std::optional<LeaderWitness::Outage> outage = FindOutage();
   // A leader that stopped before it could give up on this writer has granted no conflicting lease.
   return is_stopped_ || HaveAllLeasesExpired() ||
          (outage && generation == write_generation_ && outage->start_time < confirmed_until_);
@@ -242,6 +246,7 @@ void LeaseClient::HandleNotice(const LeaseNotice& notice) {
 void LeaseClient::ExpireCache() {
   executor_.CancelTimer(expiry_timer_);
   if (cache_ == nullptr || epoch_ == 0 || std::exchange(has_expired_, true)) return;
+  cache_end_time_ = std::min(expiry_time_, executor_.GetTime());
   spdlog::debug("the leases of epoch {} have ended", epoch_);
   EmptyCache();
 }

@@ -67,6 +67,8 @@ class LeaseClient {
   bool HaveAllLeasesExpired();
   // Whether the cluster has had no leader from before `time` until now. False at the first call.
   bool HasNoLeaderSince(TimePoint time);
+  // Whether no leader can have ended the cache's last leases, and so let another client open their files.
+  bool HasNoLeaderSinceExpiry() { return HasNoLeaderSince(cache_end_time_); }
   // Runs `done` once IsValid or IsLeaderUnreachable holds; at once if it does now.
   void WaitForRegistration(Task done);
 
@@ -88,6 +90,7 @@ class LeaseClient {
   void Release(const LeaseRelease& release);
 
  private:
+  std::optional<LeaderWitness::Outage> FindOutage();
   void SendPoll();
   void SchedulePoll();
   void HandlePollReply(const PollLeasesRequest& request, TimePoint send_time, PollLeasesReply reply);
@@ -115,7 +118,8 @@ class LeaseClient {
   uint64_t incarnation_ = 0;
   uint64_t write_generation_ = 1;
   TimePoint expiry_time_;
-  TimePoint confirmed_until_;  // The leader waits for this holder until then.
+  TimePoint cache_end_time_ = TimePoint::min();  // When the cache's leases last ended.
+  TimePoint confirmed_until_;                    // The leader waits for this holder until then.
   uint64_t term_ = 0;
   TimePoint stamp_end_time_;
   bool has_unconfirmed_write_ = false;  // It had no current stamp, and ended after `confirmed_until_`.

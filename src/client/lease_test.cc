@@ -341,6 +341,47 @@ TEST_F(LeaseTest, ActiveWriterContinuesThroughOutageOfMetadataServers) {
   }
 }
 
+TEST_F(LeaseTest, WriteSkipsNoNoticeWhileOnlyTheStorageServersLackTheLeader) {
+  const auto writer = Open(first);
+  const auto reader = OpenForReading(second);
+  cache.is_retaining = true;
+  for (const bool is_writer_cut_off : {false, true}) {
+    ASSERT_TRUE(AcquireContentsLease(*reader));
+    const size_t expiry_count = cache.expiry_count;
+    drop_message = [=](const Envelope& envelope) {
+      return envelope.source == "metadata" && envelope.destination != "second" &&
+             (is_writer_cut_off || envelope.destination != "first");
+    };
+    // The reader acknowledges nothing, so no write may succeed under its lease.
+    executor.RunFor(4s);
+    cache.is_acknowledging = false;
+    const bool is_written = Write(*writer, 0, "data", {.timeout = 1s}).has_value();
+    EXPECT_TRUE(!is_written || cache.expiry_count != expiry_count) << is_writer_cut_off;
+    cache.is_acknowledging = true;
+    drop_message = nullptr;
+    executor.RunFor(10s);
+  }
+}
+
+TEST_F(LeaseTest, OutageAfterAnExpiryDoesNotExtendTheLeases) {
+  const auto writer = Open(second);
+  executor.RunFor(1s);  // Loads the cluster map.
+  const auto has_no_leader_since_expiry = [&] {
+    executor.RunFor(10s);
+    leases.HasNoLeaderSinceExpiry();
+    executor.RunFor(100ms);
+    return leases.HasNoLeaderSinceExpiry();
+  };
+  isolated_hosts = {"metadata"};
+  EXPECT_TRUE(has_no_leader_since_expiry());
+  isolated_hosts = {};
+  executor.RunFor(10s);
+  isolated_hosts = {"second"};
+  executor.RunFor(4s);
+  isolated_hosts = {"metadata"};
+  EXPECT_FALSE(has_no_leader_since_expiry());
+}
+
 TEST_F(LeaseTest, ReaderOfSequentialWriterSeesNoGap) {
   const auto writer = Open(first);
   const auto reader = OpenForReading(second);

@@ -9,6 +9,10 @@ namespace {
 // Appends hold their lock for milliseconds, so their waiters poll more often.
 constexpr uint32_t kMaxAppendBackoffStep = 3;
 
+// An append that gets no reply from the storage servers for this long lets other clients go first. The time
+// doubles with each occurrence, so that a job with a low limit still makes progress.
+constexpr Duration kFirstAppendLockTimeout = 5s;
+
 // An append is protected by the conditions of its writes, so the loss of its lock is no error.
 void RecordLockChange(const HandleAccess& access, const FileLock& lock) {
   if (lock.kind == LockKind::kAppend || access.handle->is_closed()) return;
@@ -78,6 +82,7 @@ class Append : public std::enable_shared_from_this<Append> {
 
  private:
   void AcquireLock() {
+    if (is_yielding_) return RunAfterYield([this] { AcquireLock(); });
     SetFileLock(access_, {LockKind::kAppend, LockMode::kExclusive}, /*wait=*/true, deadline_,
                 [this, self = shared_from_this()](Result<void> locked) {
                   if (locked) return QueryEnd();
@@ -89,14 +94,41 @@ class Append : public std::enable_shared_from_this<Append> {
   }
 
   void QueryEnd() {
-    access_.file->sizes->Query(*access_.handle, deadline_,
+    const Deadline deadline{std::min(deadline_.time, context_.executor.GetTime() + lock_timeout_),
+                            deadline_.cancellation};
+    access_.file->sizes->Query(*access_.handle, deadline,
                                [this, self = shared_from_this()](Result<SizeSnapshot> snapshot) {
+                                 if (!snapshot && snapshot.error().code == ErrorCode::kDeadlineExceeded &&
+                                     !deadline_.HasPassed(context_.executor.GetTime())) {
+                                   return WaitForStorageServers();
+                                 }
                                  if (!snapshot) return ReleaseLock(ForwardError(snapshot));
                                  access_.file->layouts->ObserveGeneration(snapshot->generation);
                                  offset_ = snapshot->attributes.size;
                                  ReserveRange(snapshot->generation);
                                });
   }
+
+  void WaitForStorageServers() {
+    YieldLock();
+    access_.file->sizes->Query(*access_.handle, deadline_,
+                               [this, self = shared_from_this()](Result<SizeSnapshot> snapshot) {
+                                 snapshot ? AcquireLock() : ReleaseLock(ForwardError(snapshot));
+                               });
+  }
+
+  // Releases the lock in the background. Later lock requests wait for that, or it could undo them.
+  void YieldLock() {
+    lock_timeout_ = std::min<Duration>(2 * lock_timeout_, kMaxRetryAge);
+    is_yielding_ = true;
+    SetFileLock(access_, {LockKind::kAppend, LockMode::kUnlocked}, /*wait=*/false, {},
+                [this, self = shared_from_this()](const Result<void>&) {
+                  is_yielding_ = false;
+                  if (after_yield_) std::exchange(after_yield_, nullptr)();
+                });
+  }
+
+  void RunAfterYield(Task task) { is_yielding_ ? void(after_yield_ = std::move(task)) : task(); }
 
   // The head is the part of the record that one atomic write covers with any stripe unit.
   size_t GetHeadLength() const {
@@ -121,8 +153,13 @@ class Append : public std::enable_shared_from_this<Append> {
   // Two appends with the same offset conflict in their heads, so the loser has written nothing.
   void WriteHead(uint64_t generation) {
     done_ = context_.deadlines.Guard(deadline_, true, "the append is still in progress", std::move(done_));
+    // A record without a tail needs no lock any more, because its one write is conditional.
+    const TimerId timer = context_.executor.ScheduleAfter(lock_timeout_, [self = shared_from_this()] {
+      if (self->GetHeadLength() == self->data_.size()) self->YieldLock();
+    });
     StartAppendingWrite(access_, {offset_, std::span(data_).first(GetHeadLength())}, {generation},
-                        [this, self = shared_from_this(), generation](Result<void> written) {
+                        [this, self = shared_from_this(), generation, timer](Result<void> written) {
+                          context_.executor.CancelTimer(timer);
                           if (written) return WriteTail({generation}, offset_ + data_.size());
                           // The lock expired with the session, or a plain write or a truncation came first.
                           const ErrorCode code = written.error().code;
@@ -165,8 +202,10 @@ class Append : public std::enable_shared_from_this<Append> {
   }
 
   void ReleaseLock(Result<uint64_t> result) {
-    SetFileLock(access_, {LockKind::kAppend, LockMode::kUnlocked}, /*wait=*/false, {},
-                [self = shared_from_this()](Result<void>) { self->StartNextAppend(); });
+    RunAfterYield([this] {
+      SetFileLock(access_, {LockKind::kAppend, LockMode::kUnlocked}, /*wait=*/false, {},
+                  [self = shared_from_this()](Result<void>) { self->StartNextAppend(); });
+    });
     done_(std::move(result));
   }
 
@@ -185,6 +224,9 @@ class Append : public std::enable_shared_from_this<Append> {
   const std::vector<char> data_;
   const Deadline deadline_;
   uint64_t offset_ = 0;
+  Duration lock_timeout_ = kFirstAppendLockTimeout;
+  bool is_yielding_ = false;
+  Task after_yield_;
   Callback<uint64_t> done_;
   Task on_idle_;
 };

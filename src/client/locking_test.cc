@@ -143,5 +143,23 @@ TEST_F(LockingTest, PartlyWrittenAppendKeepsItsRangeAfterItsSessionExpires) {
   EXPECT_TRUE(Read(*other, kMiB - 10, 200) == record + "next");
 }
 
+TEST_F(LockingTest, AppenderWithoutStorageServersLetsOthersAppend) {
+  const auto appender = Open(first);
+  const auto other = Open(second);
+  std::string expected;
+  for (const MessageType lost_type : {DataEndRequest::kType, WriteRequest::kType}) {
+    drop_message = [=](const Envelope& envelope) {
+      return envelope.source == "first" && envelope.type == lost_type;
+    };
+    stalled_offset.reset();
+    appender->Append(std::string_view("slow"), {},
+                     [this](Result<uint64_t> offset) { stalled_offset = std::move(offset); });
+    executor.RunFor(1s);
+    EXPECT_OK(Append(*other, "next", {.timeout = 10s}));
+    EXPECT_OK(FinishStalledAppend());
+    EXPECT_EQ(Read(*other, 0, 100), expected += "nextslow");
+  }
+}
+
 }  // namespace
 }  // namespace fairfs

@@ -28,6 +28,8 @@ class MetadataClient {
   uint64_t GetNextSequence() const { return sequences_.next_sequence(); }
   // Credentials that the leader has accepted, for requests that belong to no caller.
   const Credentials& last_credentials() const { return last_credentials_; }
+  // When a leader last answered a request.
+  TimePoint reply_time() const { return reply_time_; }
   Deadline MakeDeadline(const CallOptions& options) const;
 
   // Sets `request.context.id`. A mutation takes effect at most once, however often it is sent.
@@ -46,7 +48,11 @@ class MetadataClient {
   // Makes one attempt.
   template <typename Request>
   void SendOnce(const Request& request, Duration timeout, Callback<typename Request::Reply> done) {
-    leader_.Send(request, timeout, std::move(done));
+    leader_.Send(request, timeout,
+                 [this, done = std::move(done)](Result<typename Request::Reply> reply) mutable {
+                   if (reply) reply_time_ = executor_.GetTime();
+                   done(std::move(reply));
+                 });
   }
 
  private:
@@ -71,6 +77,7 @@ class MetadataClient {
       request.context.id.completed_below = client.sequences_.completed_below();
       client.leader_.Send(request, timeout, [&client, call_id](Result<typename Request::Reply> reply) {
         if (!reply) return client.HandleFailure(call_id, std::move(reply.error()));
+        client.reply_time_ = client.executor_.GetTime();
         if (const auto call = client.RemoveCall(call_id)) {
           auto& typed_call = static_cast<TypedCall&>(*call);
           client.last_credentials_ = std::move(typed_call.request.context.credentials);
@@ -97,6 +104,7 @@ class MetadataClient {
   const Duration default_timeout_;
   const ClientId client_id_;
   Credentials last_credentials_;
+  TimePoint reply_time_ = TimePoint::min();
   SequenceWindow sequences_;
   uint64_t last_call_id_ = 0;
   absl::btree_map<uint64_t, std::unique_ptr<PendingCall>> calls_;

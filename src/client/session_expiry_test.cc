@@ -146,6 +146,58 @@ TEST_F(SessionExpiryTest, WriteIsNotRetriedAfterItsLockIsLost) {
   EXPECT_EQ(Read(*other, 0, 3), "new");
 }
 
+TEST_F(SessionExpiryTest, DelayedRequestDoesNotReplaceTheDataOfTheLocksNextHolder) {
+  const auto file = Open(first);
+  const auto other = Open(second);
+  ASSERT_OK(SetLock(*file, kExclusiveLock));
+  std::optional<std::pair<Address, Message>> delayed;
+  first.transport.interceptor = [&](const Address& address, const Message& request, Callback<Message>&) {
+    if (request.type != WriteRequest::kType) return false;
+    if (!delayed) delayed.emplace(address, request);
+    isolated_hosts = {"first"};
+    return false;
+  };
+  EXPECT_FALSE(Write(*file, 0, "bad", {.timeout = 2 * kSessionTimeout}));
+  ASSERT_OK(SetLock(*other, kExclusiveLock));
+  ASSERT_OK(Write(*other, 0, "new"));
+  second.transport.Call(delayed.value().first, Lane::kData, delayed.value().second, 1s,
+                        [](const Result<Message>&) {});
+  executor.RunFor(1s);
+  EXPECT_EQ(Read(*other, 0, 3), "new");
+}
+
+TEST_F(SessionExpiryTest, OverlappingWritesUnderALockSucceed) {
+  const auto file = Open(first);
+  ASSERT_OK(SetLock(*file, kExclusiveLock));
+  size_t success_count = 0;
+  for (size_t count = 0; count < 20; ++count)
+    file->Write(0, std::string_view("data"), {},
+                [&](Result<void> result) { success_count += result ? 1 : 0; });
+  EXPECT_TRUE(executor.RunUntil([&] { return success_count == 20; }));
+}
+
+TEST_F(SessionExpiryTest, NoWriteIsSentOnceTheSessionMayHaveExpired) {
+  const auto file = Open(first);
+  const auto other = Open(second);
+  drop_message = [](const Envelope& envelope) {
+    return envelope.source == "first" && envelope.destination == "metadata";
+  };
+  executor.RunFor(3min);
+  EXPECT_ERROR(Write(*file, 0, "late", {.timeout = 10s}), ErrorCode::kDeadlineExceeded);
+  EXPECT_EQ(Read(*other, 0, 4), "");
+}
+
+TEST_F(SessionExpiryTest, LeaderThatNoStorageServerHearsKeepsSessions) {
+  const auto file = Open(first);
+  const auto other = Open(second);
+  ASSERT_OK(SetLock(*file, kExclusiveLock));
+  drop_message = [](const Envelope& envelope) {
+    return envelope.source == "metadata" && envelope.destination != "second";
+  };
+  executor.RunFor(2 * kSessionTimeout);
+  EXPECT_ERROR(SetLock(*other, kExclusiveLock), ErrorCode::kWouldBlock);
+}
+
 TEST_F(SessionExpiryTest, OnlyLocksThatAreStillHeldAreLost) {
   const auto released = Open(first);
   const auto partly_released = Open(first);

@@ -151,8 +151,7 @@ void StorageClient::SendAttempt(PendingRequest& pending, Channel* channel) {
   if (request.kind == RequestKind::kRead) return SendRead(address, pending, attempt);
   if (request.source->may_write && !request.source->may_write()) {
     return executor_.Post([this, attempt] {
-      HandleAttemptResult(attempt,
-                          MakeError(ErrorCode::kCapabilityExpired, "the handle may have lost a lock"));
+      HandleAttemptResult(attempt, MakeError(ErrorCode::kCapabilityExpired, "the session may have expired"));
     });
   }
   // Computed as late as possible, so that the socket copies the payload from the processor's cache.

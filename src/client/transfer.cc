@@ -126,6 +126,13 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
         });
   }
 
+  bool MayUseHandle() const {
+    const HandleState& handle = *access_.handle;
+    if (!is_write_) return !handle.MayBeLost();
+    return handle.MayWrite() && handle.IsConfirmedIn(layouts_.generation()) &&
+           handle.lock_loss_count() == lock_loss_count_;
+  }
+
   // Repeats `piece` once the leader has confirmed the handle.
   void RetryWhenConfirmed(const Piece& piece) {
     context_.executor.Post([this, self = shared_from_this(), piece] {
@@ -151,13 +158,6 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
   std::optional<Error>& error() { return error_; }
 
  private:
-  bool MayUseHandle() const {
-    const HandleState& handle = *access_.handle;
-    if (handle.MayBeLost()) return false;
-    return !is_write_ || (handle.IsConfirmedIn(layouts_.generation()) && handle.AreLocksCurrent() &&
-                          handle.lock_loss_count() == lock_loss_count_);
-  }
-
   uint64_t EstimateFragmentCount(const Piece& piece) const {
     const StripeMap* map = layouts_.FindLayout(GetSegmentIndex(piece.GetEnd() - 1, layouts_.segment_size()));
     const uint64_t unit = map == nullptr ? kMaxStripeUnit : map->layout().stripe_unit;
@@ -401,6 +401,8 @@ class WriteTransfer final : public Transfer {
         lowest_offset_(lowest_offset),
         condition_(std::move(condition)),
         append_part_(part),
+        is_under_lock_((!condition_ || condition_->may_replace_any_data) &&
+                       this->access().handle->HasLocks()),
         done_(std::move(done)) {
     this->access().file->settled_size->BeginWrite(lowest_offset_);
   }
@@ -418,7 +420,7 @@ class WriteTransfer final : public Transfer {
         (piece.known_size_generation != piece.generation || piece.GetEnd() > piece.known_size)) {
       return ClipToSize(piece);
     }
-    if (ReplacesCachedData() &&
+    if ((ReplacesCachedData() || is_under_lock_) &&
         (piece.write.sequence == 0 || request.target.object.group != piece.written_group))
       return QueryVersionLimit(piece, std::move(request));
     SendWrite(piece, std::move(request));
@@ -450,7 +452,8 @@ class WriteTransfer final : public Transfer {
         std::move(query), [this, self = shared_from_this(), piece, request = std::move(request)](
                               const StorageRequest& sent, Result<StorageReply> reply) mutable {
           if (!reply) return HandleStorageError(piece, sent.target, std::move(reply.error()));
-          if (!condition_->is_cache_current())
+          if (!MayUseHandle()) return RetryWhenConfirmed(piece);
+          if (!is_under_lock_ && !condition_->is_cache_current())
             return FailPiece(piece, {ErrorCode::kAlreadyExists, "the cached data is out of date"});
           piece.version_limit = reply->next_version;
           SendWrite(piece, std::move(request));
@@ -474,7 +477,8 @@ class WriteTransfer final : public Transfer {
     request.kind = RequestKind::kWrite;
     request.write = piece.write;
     request.settled_prefix = {piece.generation, access().file->settled_size->GetLowestWriteOffset()};
-    if (condition_ && !condition_->may_replace_any_data) request.version_limit = piece.version_limit;
+    if ((condition_ && !condition_->may_replace_any_data) || is_under_lock_)
+      request.version_limit = piece.version_limit;
     request.payload = context().options.is_zero_copy
                           ? Buffer(std::shared_ptr<char>(std::shared_ptr<char>(), piece.data), piece.length)
                           : Buffer::CopyFrom({piece.data, piece.length});
@@ -492,6 +496,12 @@ class WriteTransfer final : public Transfer {
     if (!reply && reply.error().code == ErrorCode::kAlreadyExists && append_part_ &&
         append_part_->is_repeated)
       return EndPiece(piece);
+    if (!reply && reply.error().code == ErrorCode::kAlreadyExists && is_under_lock_) {
+      const Duration delay = ComputeBackoff(context().executor, piece.retry_count++);
+      context().executor.ScheduleAfter(delay,
+                                       [this, self = shared_from_this(), piece] { RetryPiece(piece); });
+      return;
+    }
     if (!reply) return HandleStorageError(piece, sent.target, std::move(reply.error()));
     access().handle->RecordWrite(piece.generation, reply->data_end);
     has_taken_effect_ = true;
@@ -527,6 +537,8 @@ class WriteTransfer final : public Transfer {
   const uint64_t lowest_offset_;
   const std::optional<WriteCondition> condition_;
   const std::optional<AppendPart> append_part_;
+  // However long such a write is delayed, it must not replace the data of the lock's next holder.
+  const bool is_under_lock_;
   Callback<void> done_;
   bool has_taken_effect_ = false;
   bool has_unknown_outcome_ = false;

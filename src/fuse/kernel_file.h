@@ -217,8 +217,9 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   bool HasLease() const { return grant_number_ != 0 && leases_.IsValid(); }
   bool HasHandle(bool (*predicate)(const MountHandle&)) const;
   bool MayReadPages() const {
-    return !is_copying_ && (IsExact() || (had_no_other_writer_ && leases_.IsLeaderUnreachable() &&
-                                          leases_.HaveAllLeasesExpired()));
+    return !is_copying_ &&
+           (IsExact() || (had_no_other_writer_ && leases_.IsLeaderUnreachable() &&
+                          leases_.HaveAllLeasesExpired() && leases_.HasNoLeaderSinceExpiry()));
   }
   // The kernel ignores the sizes in all other replies during its truncation or fallocate.
   bool IsTruncating() const { return context_.read_cache.IsTruncating(file_); }

@@ -41,8 +41,10 @@ static_assert(GetLeaseKind(NoticeKind::kRevokeInode) == LeaseKind::kInode &&
 
 }  // namespace
 
-FileLeaseTable::FileLeaseTable(SpeculativeState& state, const ClusterMap& map, bool has_previous_sessions)
+FileLeaseTable::FileLeaseTable(SpeculativeState& state, const ClusterMap& map,
+                               StorageContact& storage_contact, bool has_previous_sessions)
     : executor_(state.executor()),
+      storage_contact_(storage_contact),
       writer_grace_end_time_(executor_.GetTime() + (has_previous_sessions ? kWriterGraceTime : 0s)),
       disk_return_time_(executor_.GetTime()),
       holders_(state, *this) {
@@ -159,6 +161,8 @@ Result<LeaseGrant> FileLeaseTable::Execute(Operation& operation, const AcquireLe
   }
   FAIRFS_RETURN_IF_ERROR(operation.WaitForTruncation(*inode));
   if (holder == nullptr || !holder->is_caching || MayHaveUnknownWriter(*inode)) return LeaseGrant();
+  if (inode->writer_count > writers_.CountHandles(request.file, client) && storage_contact_.IsIsolated())
+    return LeaseGrant();
   const auto file = files_.find(request.file);
   const size_t holder_count = file == files_.end() ? 0 : file->second[LeaseKind::kContents].size();
   if (request.is_optional && IsCrowded(inode->writer_count, holder_count + 1)) return LeaseGrant();
@@ -268,6 +272,11 @@ bool FileLeaseTable::WatchWriters(FileId id) {
   };
   if (std::ranges::none_of(file[LeaseKind::kContents], has_other_writer))
     return !file[LeaseKind::kContents].empty() && file.writer_loss_time != FileTime();
+  if (storage_contact_.IsIsolated()) {
+    for (const auto& [holder, lease] : file[LeaseKind::kContents]) {
+      if (file.writer_count > writers_.CountHandles(id, holder->client)) holders_.EndEpoch(*holder);
+    }
+  }
   if (MayHaveAbandonedWrites(file.writer_loss_time) || writers_.GetRoundAge(id) > kWatchInterval) {
     NotifyOthers(id, LeaseKind::kContents);
   } else {

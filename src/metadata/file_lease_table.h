@@ -9,6 +9,7 @@
 #include "metadata/buffer_grants.h"
 #include "metadata/lease_holders.h"
 #include "metadata/operation.h"
+#include "metadata/storage_contact.h"
 #include "metadata/writer_tracker.h"
 #include "protocol/cluster_map.h"
 
@@ -17,7 +18,8 @@ namespace fairfs {
 class FileLeaseTable final : private LeaseHolders::Observer {
  public:
   // `has_previous_sessions`: clients may hold kWrite leases of an earlier leader.
-  FileLeaseTable(SpeculativeState& state, const ClusterMap& map, bool has_previous_sessions);
+  FileLeaseTable(SpeculativeState& state, const ClusterMap& map, StorageContact& storage_contact,
+                 bool has_previous_sessions);
 
   LeaseHolders& holders() { return holders_; }
   BufferGrantTable& buffer_grants() { return buffer_grants_; }
@@ -98,6 +100,7 @@ class FileLeaseTable final : private LeaseHolders::Observer {
   void RemoveLease(LeaseHolder& holder, FileId id, LeaseKind kind);
 
   Executor& executor_;
+  StorageContact& storage_contact_;
   const TimePoint writer_grace_end_time_;
   size_t up_disk_count_ = 0;
   TimePoint disk_return_time_;

@@ -88,7 +88,7 @@ Leader::Leader(Executor& executor, Transport& transport, KeyValueStore& store, L
              [this](const WriteSet& writes) { HandleCommit(writes); }),
       cluster_(state_, options.is_placement_load_aware, options.has_planner_thread),
       jobs_(state_),
-      sessions_(state_),
+      sessions_(state_, storage_contact_),
       reclaimer_(state_, transport, cluster_.committed_map(),
                  [this](FileId file) { ResumeBlockedRequests(file); }),
       mover_(state_, transport, cluster_, [this](FileId file) { ResumeBlockedRequests(file); }),
@@ -102,6 +102,7 @@ Leader::Leader(Executor& executor, Transport& transport, KeyValueStore& store, L
 }
 
 HeartbeatReply Leader::HandleHeartbeat(const HeartbeatRequest& request) {
+  storage_contact_.HandleHeartbeat(request);
   cluster_.HandleHeartbeat(request);
   HeartbeatReply reply{.map_update = map_updates().GetChangesSince(request.map_version),
                        .suspensions = leases_.holders().GetSuspensions(request.suspension_version)};

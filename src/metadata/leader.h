@@ -69,8 +69,9 @@ class Leader {
   ClusterState cluster_;
   JobRegistry jobs_;
   JobActivityTable job_activity_{executor_};
+  StorageContact storage_contact_{executor_, cluster_.committed_map()};
   SessionTable sessions_;
-  FileLeaseTable leases_{state_, cluster_.committed_map(),
+  FileLeaseTable leases_{state_, cluster_.committed_map(), storage_contact_,
                          /*has_previous_sessions=*/sessions_.CountActiveSessions() != 0};
   ObjectReclaimer reclaimer_;
   SegmentMover mover_;

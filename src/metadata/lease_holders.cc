@@ -113,6 +113,11 @@ void LeaseHolders::Close(const Peer& peer, ClientId client) {
   if (entry != holders_.end() && MayActFor(peer, entry->second)) Remove(entry->second);
 }
 
+void LeaseHolders::EndEpoch(LeaseHolder& holder) {
+  holder.epoch = 0;
+  if (holder.poll) SendReply(0, {}, std::exchange(holder.poll, nullptr));
+}
+
 void LeaseHolders::HandlePoll(const Peer& peer, const PollLeasesRequest& request, Duration next_wait_time,
                               Callback<PollLeasesReply> done) {
   if (std::max(request.acknowledgements.size(), request.releases.size()) > kMaxPollItemCount) {

@@ -35,7 +35,7 @@ struct PendingNotice {
 struct LeaseHolder {
   ClientId client;
   LeaseHolderRecord record;
-  LeaseEpoch epoch = 0;  // Zero if it registered with an earlier leader.
+  LeaseEpoch epoch = 0;  // Zero after EndEpoch, or if it registered with an earlier leader.
   bool is_caching = false;
   absl::flat_hash_set<FileId> files;  // Those on which it has any lease.
 
@@ -77,6 +77,9 @@ class LeaseHolders {
   LeaseHolder* FindRegistered(ClientId client);
   // Removes the client's registration, if `peer` may act for it.
   void Close(const Peer& peer, ClientId client);
+
+  // Renews no lease of `holder` any more, and tells it to empty its caches and register again.
+  void EndEpoch(LeaseHolder& holder);
 
   // Queues a notice and returns its sequence.
   uint64_t SendNotice(LeaseHolder& holder, FileId file, NoticeKind kind, bool is_crowded = false);

@@ -21,8 +21,9 @@ bool IsReleasing(SessionState state) {
 
 }  // namespace
 
-SessionTable::SessionTable(SpeculativeState& state)
+SessionTable::SessionTable(SpeculativeState& state, StorageContact& storage_contact)
     : state_(state),
+      storage_contact_(storage_contact),
       check_time_(state.executor().GetTime()),
       available_since_(check_time_),
       period_start_time_(check_time_) {
@@ -156,7 +157,8 @@ void SessionTable::UpdateRenewalInterval(size_t session_count) {
 
 void SessionTable::ExpireSessions() {
   const TimePoint now = state_.executor().GetTime();
-  if (now - std::exchange(check_time_, now) > 2 * kCheckInterval || !state_.IsConfirmed(0)) {
+  if (now - std::exchange(check_time_, now) > 2 * kCheckInterval || !state_.IsConfirmed(0) ||
+      storage_contact_.IsIsolated()) {
     available_since_ = now;
   }
   overdue_clients_.clear();

@@ -5,13 +5,14 @@
 
 #include <array>
 
+#include "metadata/storage_contact.h"
 #include "metadata/transaction.h"
 
 namespace fairfs {
 
 class SessionTable {
  public:
-  explicit SessionTable(SpeculativeState& state);
+  SessionTable(SpeculativeState& state, StorageContact& storage_contact);
 
   size_t CountActiveSessions() const;
   // The time between a client's keep-alives or lease polls. It grows with the number of sessions.
@@ -45,6 +46,7 @@ class SessionTable {
   void ContinueReleases();
 
   SpeculativeState& state_;
+  StorageContact& storage_contact_;
   std::map<ClientId, Session> sessions_;
   std::vector<ClientId> overdue_clients_;
   std::deque<ClientId> releasing_clients_;

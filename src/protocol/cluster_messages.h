@@ -83,6 +83,7 @@ struct HeartbeatRequest {
   uint64_t job_table_version = 0;
   std::vector<DiskReport> disks;
   uint64_t suspension_version = 0;
+  Duration leader_silence{};  // See GetLeaderSilenceRequest.
 };
 
 // Storage shards answer this too, from their copy.

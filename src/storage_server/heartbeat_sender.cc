@@ -29,6 +29,7 @@ void HeartbeatSender::SendHeartbeat() {
   request.map_version = map_.version;
   request.job_table_version = job_table_version_;
   request.disks = listener_.BuildDiskReports();
+  request.leader_silence = GetLeaderSilence().duration;
   request.suspension_version = suspensions_.version;
   leader_.Send(request, kLeaderTimeout,
                [this, send_time = executor_.GetTime()](Result<HeartbeatReply> reply) {

@@ -1,0 +1,36 @@
+#include "metadata/storage_contact.h"
+
+#include <algorithm>
+#include <set>
+
+namespace fairfs {
+namespace {
+
+// With the interval of the leader's checks, this ends well before a client concludes that all leases have.
+constexpr Duration kMaxSilence = 1200ms;
+constexpr Duration kCheckInterval = 100ms;
+
+}  // namespace
+
+void StorageContact::HandleHeartbeat(const HeartbeatRequest& request) {
+  TimePoint& time = contact_times_.try_emplace(request.server, start_time_).first->second;
+  time = std::max(time, executor_.GetTime() - std::clamp<Duration>(request.leader_silence, 0s, 1h));
+}
+
+bool StorageContact::IsIsolated() {
+  const TimePoint now = executor_.GetTime();
+  if (now - check_time_ < kCheckInterval) return is_isolated_;
+  check_time_ = now;
+  std::set<ServerId> servers;
+  for (const DiskInfo& disk : map_.disks) {
+    if (disk.mode != DiskMode::kRemoved) servers.insert(disk.server);
+  }
+  const size_t silent_count = std::ranges::count_if(servers, [&](ServerId server) {
+    const auto contact = contact_times_.find(server);
+    return now - (contact == contact_times_.end() ? start_time_ : contact->second) > kMaxSilence;
+  });
+  is_isolated_ = silent_count > servers.size() / 2;
+  return is_isolated_;
+}
+
+}  // namespace fairfs
