@@ -192,7 +192,7 @@ TEST_F(SessionExpiryTest, LeaderThatNoStorageServerHearsKeepsSessions) {
   const auto other = Open(second);
   ASSERT_OK(SetLock(*file, kExclusiveLock));
   drop_message = [](const Envelope& envelope) {
-    return envelope.source == "metadata" && envelope.destination != "second";
+    return (envelope.source == "metadata" && envelope.destination != "second") || envelope.source == "first";
   };
   executor.RunFor(2 * kSessionTimeout);
   EXPECT_ERROR(SetLock(*other, kExclusiveLock), ErrorCode::kWouldBlock);

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "client/test_fixture.h"
 
 namespace fairfs {
@@ -93,6 +95,14 @@ TEST_F(SettledSizeTest, HoleOfDeadWriterIsReadOnceItsSessionHasExpired) {
   const TimePoint start_time = executor.GetTime();
   EXPECT_EQ(ReadRecords(*reader), std::string(kRecordSize, '\0') + data.substr(kRecordSize));
   EXPECT_LT(executor.GetTime() - start_time, kSessionTimeout + 3s);
+}
+
+// Expected to fail; see journal/hang16-dead-writers-holes.md.
+TEST_F(SettledSizeTest, HoleOfDeadWriterIsReadWithinThreeSeconds) {
+  CreateGap();
+  isolated_hosts.insert("first");
+  const bool is_read = TryRead(*reader, 0, data.size(), {3s}).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_read), "is_read");
 }
 
 TEST_F(SettledSizeTest, SilentWriterDoesNotDelayHolesBeforeItsLastWrite) {

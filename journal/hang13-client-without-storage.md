@@ -1,0 +1,18 @@
+# HANG13: a client without storage servers stalled healthy clients (partly fixed)
+
+**Found by** a model tester. One mount's append waited for the whole of another's partition from the storage servers.
+
+**Cause.** The appender held the append lock through a size query and a write without a deadline, while its session stayed alive.
+
+**Fix.** It releases the lock after 5 s without a reply, and takes it again once the storage servers answer. A write that is still in flight is conditional, so it
+either lands at the end or starts again. The time doubles, so that a job with a low limit makes progress.
+
+**Tests.** `AppenderWithoutStorageServersLetsOthersAppend`.
+
+**Cost.** An append that waits 5 s for its job's share can lose its offset and be sent again.
+
+**Still open.**
+
+- An append that stalls while it writes a [reserved range](loss7-append-and-truncation.md) keeps the lock. Giving it up would show readers zeros in a live writer's record.
+- Without a leader, an overwrite waits for a page read of its range on the same mount. The kernel locks the page for the read and for the write's invalidation, and the mount can
+  neither answer the read correctly nor fail it without `SIGBUS`.

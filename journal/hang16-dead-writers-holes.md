@@ -1,0 +1,15 @@
+# HANG16: a hole in a dead writer's last writes is read only after its session expires (open)
+
+**Found by** a model reviewer, in [settled-holes.md](settled-holes.md). Such a read waits 20 to 148 s.
+
+**Cause.** A reader must not return zeros that a write in flight is about to fill, and nothing tells a dead writer from a paused or cut-off one before its session expires.
+
+**Not fixed.** Each shorter wait that was considered trades the delay for a wrong answer or a loss:
+
+| Option | Result |
+| --- | --- |
+| Give up on the writer with its leases, after 2.64 s | A writer that returns fills the hole, after a follower has read zeros. `ReaderWaitsForWriterWhoseLeasesHaveExpired` forbids that |
+| Also fence the writer then | Its write fails after any pause of 3 s, and the follower has still read zeros |
+| Take a closed connection for death | A client closes connections after timeouts too, and a proxy or firewall can reset one |
+
+**Test.** `HoleOfDeadWriterIsReadOnceItsSessionHasExpired` bounds the wait, and `HoleOfDeadWriterIsReadWithinThreeSeconds` is expected to fail.

@@ -1,0 +1,20 @@
+# LOSS21: a client wrote on under a lock that it had lost
+
+**Found by** a model reviewer, in the manual: after a session expiry only a log line said that the locks were gone.
+
+**Cause.** The client did not know which locks it had, or until when its session was certain.
+
+**Fix.** A handle records its locks, and a request that the leader answers confirms the session for 16.7 s.
+
+- After that time a write is not sent, and a read under a lock does not return, until the leader confirms the handle or the storage servers show that there is no leader.
+- A handle that the leader has lost while it had a lock gives `EIO` until it locks again. A mount reads past its cache meanwhile, and a remount keeps the state.
+- A request can wait in a socket for longer than any lease. So a write under a lock first asks the storage server for its next version, and is refused if the
+  range has a later one by the time that it arrives.
+
+**Tests.** `HandleThatLostItsLockFailsUntilItLocksAgain`, `WriteIsNotRetriedAfterItsLockIsLost`, `DelayedRequestDoesNotReplaceTheDataOfTheLocksNextHolder`,
+`OnlyLocksThatAreStillHeldAreLost` and `test_mount_sessions.py`.
+
+**Cost.** One more round trip for each piece of a write under a lock, and retries if such writes overlap; not measured. Read-only descriptors of one user and job can
+share a handle, and then share the error.
+
+**Not covered.** A process that takes an `fcntl` lock through one descriptor and writes through another gets the error only on the first.

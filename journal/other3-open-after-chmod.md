@@ -1,0 +1,14 @@
+# OTHER3: an open file or directory was refused after chmod
+
+**Found by** a model tester. A mount could not list an open directory without read permission, and a library client with over 4,096 handles could not read
+to the end of a file in a directory that had become private.
+
+**Cause.** The leader checked the read permission for each page of a listing. For a size query it searched only the client's first 4,096 handles.
+
+**Fix.** Size queries carry the handle's capability. A mount with the cluster key lists without the check, which its kernel has made at the open.
+
+**Tests.** `MountListsAnOpenDirectoryWithoutReadPermission` and `OnlyAValidCapabilityReplacesThePermissions`.
+
+**Cost.** Two requests have a new field.
+
+**Still open.** A mount without the cluster key needs the read permission for each page, because directories have no handles. `ListDataRanges` still uses the search of 4,096 handles.

@@ -1,0 +1,25 @@
+# WRONG5: clients inferred wrongly that there was no leader
+
+**Found by** two model testers. While the leader was cut off from the storage servers, writes skipped their notices and mappings were stale. A mount that was
+paused before an outage served pages of a file that had got a writer.
+
+**Cause.** Clients took the silence of up to three storage servers as proof that no lease was being renewed, but the leader knew nothing of that. The mount
+took "no other writer when my lease ended" for "no other writer when the outage began".
+
+**Fix.** Both sides now use a majority.
+
+- A client needs the silence of more than half of the storage servers, and counts an outage only from its own last reply from a leader.
+- Heartbeats say when their server last heard a leader. If most have not for 1.2 s, the leader ends the contents leases of files that another client writes, grants no such lease,
+  and expires no session.
+- A mount reads pages without a lease only if the outage began before its leases ended.
+
+**Tests.** `WriteSkipsNoNoticeWhileOnlyTheStorageServersLackTheLeader`, `OutageAfterAnExpiryDoesNotExtendTheLeases` and `LeaderThatNoStorageServerHearsKeepsSessions`.
+
+**Cost.** Without a leader, writes wait if half of the storage servers are unreachable too, and a client asks seven servers in place of three. While more than half are
+down, the locks of dead clients stay, and page reads of files with another writer wait. Heartbeats have a new field.
+
+**Still open.** Both cases need a writer that is cut off from all metadata servers while a reader is not.
+
+- Above nine storage servers a client accepts five silent ones of a sample of seven, because a majority of thousands would be too many questions. A partition
+  that leaves five servers with the writer and most with the leader can therefore still mislead it.
+- A reader that is cut off from the leader in the 1.7 s after most storage servers were does not hear that its leases have ended. They can outlast the writer's wait by about a second.
