@@ -280,7 +280,7 @@ void KernelFile::Advance() {
     if (needs_refresh || !step_notices_.empty()) return Refresh();
     if (needs_probe) return ConfirmSize([this] { FinishStep(); });
   } else if (NeedsLease() ? !leases_.IsLeaderUnreachable() : ShouldTryLease()) {
-    return AcquireLease();
+    return has_failed_size_query_ ? CheckSizeQuery() : AcquireLease();
   } else if (NeedsSize() && !IsUnbounded()) {
     return GiveUpLease();
   }
@@ -342,6 +342,17 @@ void KernelFile::GiveUpLease() {
     });
   };
   HasLease() && !is_acquiring_ ? InvalidatePages(std::move(finish)) : finish();
+}
+
+// With the lease, each write of another client would wait for a size query that fails again.
+void KernelFile::CheckSizeQuery() {
+  handles_.back()->file->Stat(
+      {kOptionalRefreshTimeout}, [this, self = shared_from_this()](const Result<FileAttributes>& attributes) {
+        has_failed_size_query_ =
+            !attributes && ClassifyError(attributes.error().code) != ErrorClass::kPermanent;
+        if (handles_.empty()) return FinishStep();
+        has_failed_size_query_ ? GiveUpLease() : AcquireLease();
+      });
 }
 
 void KernelFile::AcquireLease() {
@@ -520,6 +531,7 @@ void KernelFile::QuerySize(absl::AnyInvocable<void(QueriedSize)> done) {
         }
         if (ClassifyError(attributes.error().code) == ErrorClass::kPermanent) return HandleLostHandle();
         if (HasLease() && (NeedsLease() || !IsLeaseIdle())) return QuerySize(std::move(done));
+        has_failed_size_query_ = true;
         GiveUpLease();
       });
 }

@@ -244,6 +244,7 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   // Starts the next of the following steps that is needed. They run one at a time and end in FinishStep.
   void Advance();
   void GiveUpLease();
+  void CheckSizeQuery();
   void AcquireLease();
   void Refresh();
   void FinishStep();
@@ -302,6 +303,7 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
 
   bool is_busy_ = false;
   bool is_acquiring_ = false;
+  bool has_failed_size_query_ = false;  // The last one.
   bool is_copying_ = false;
   bool is_refreshing_ = false;
   bool needs_refresh_ = false;
