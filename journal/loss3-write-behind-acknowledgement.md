@@ -8,6 +8,9 @@
 | With full disks, `fsync` and `close` succeeded with 108 of 200 MiB stored | Each close of a copy of the descriptor, as in a child, sends a flush, which consumed the error | The file's buffer counts its failures, and each descriptor compares that count with the one at its open. Nothing consumes the error |
 | After `program > file` had exited and a plain `umount`, 307 of 800 MiB were stored | A flush of any exiting process was answered after 1 s, and the mount ended without flushing | Only a process that a signal has ended is answered early. The mount flushes before it closes its session, and logs a failure |
 
+An exit and a shell ignore the error of a close, so `program > file; sync file` would still succeed. The mount therefore logs a failure that
+no `fsync` has reported, and keeps it for the next `fsync` of the file.
+
 **Tests.** `tests/integration/test_mount_write_behind.py`.
 
 **Cost.** A process that exits normally with buffered data waits for the storage servers, and the kernel ignores signals for it meanwhile.

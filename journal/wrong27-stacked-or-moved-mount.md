@@ -10,8 +10,11 @@ device number. Root's agent looks up in a detached copy (`open_tree`), which doe
 watches the mount table and drops it once the mount is unmounted and has no open file. Another user's agent follows the path in the mount table. After `SIGTERM`, a mount
 unmounts only itself.
 
-**Remaining.** The lookup still fails for a covered or lazily unmounted mount of a user other than root, and for a file that is opened in a
+**Remaining.** The lookup still fails for a covered mount of a user other than root, and for a file that is opened in a
 lazily unmounted mount after its last file was closed.
+
+A second tester showed the same cause with a relative mount point whose path was later removed, and with a user's `umount --force`, which only
+detached the mount and failed no call. A mount that its agent can no longer reach after an unmount now ends.
 
 **Tests.** `tests/integration/test_mount_point.py`.
 

@@ -166,6 +166,7 @@ void SetAttributes(fuse_req_t raw_request, fuse_ino_t node, struct stat* values,
                refresh_count = first_kernel ? first_kernel->refresh_count()
                                             : 0](const Result<FileAttributes>& attributes) {
     if (!attributes) return ReplyChangedAttributes(request, file, /*is_truncation=*/true, attributes);
+    if (size == 0) request.mount().files.TakeUnreportedError(file);  // The lost data would be gone too.
     Task change = [request, file, values, fields, attributes] {
       ChangeAttributes(request, file, values, fields, *attributes);
     };

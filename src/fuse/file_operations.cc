@@ -12,6 +12,7 @@ constexpr int kExecutionFlag = 040;  // The kernel's __FMODE_EXEC.
 constexpr Duration kExitPollInterval = 1s;
 constexpr uint64_t kMaxWriteBehindBytes = kGiB;
 constexpr size_t kMaxInspectedWriterCount = 1024;
+constexpr Duration kWriterInspectionTimeout = 5s;
 
 // libfuse 3.14 cannot set FOPEN_PARALLEL_DIRECT_WRITES, so the replies to open and create are built here.
 fuse_open_out BuildOpenReply(const MountHandle& handle) {
@@ -262,8 +263,11 @@ void Sync(fuse_req_t raw_request, fuse_ino_t, int, fuse_file_info* info) {
   const KernelRequest request(raw_request);
   const std::shared_ptr<MountHandle> handle = request.GetHandle(info).shared_from_this();
   SyncHandle(handle, request.options(), [request, handle](int error_number) {
+    if (error_number == EINTR) return request.ReplyError(EINTR);
     // Buffered data that has been lost stays lost, so that error lasts as long as the descriptor.
-    if (error_number != EINTR && !handle->has_write_behind) handle->sync_error.reset();
+    if (!handle->has_write_behind) handle->sync_error.reset();
+    if (const std::optional<Error> error = request.mount().files.TakeUnreportedError(handle->id))
+      error_number = ConvertToErrno(error->code);
     if (error_number != 0) return request.ReplyError(error_number);
     handle->file->WaitForAnnouncement(
         request.options(),
@@ -278,8 +282,12 @@ void Sync(fuse_req_t raw_request, fuse_ino_t, int, fuse_file_info* info) {
 void ApplyWriterSettings(const KernelRequest& request, const std::shared_ptr<MountHandle>& handle,
                          Task done) {
   if (!handle->has_write_behind || handle->inspected_writers.contains(request.GetThreadId())) return done();
+  EventLoop& loop = request.mount().loop;
+  const auto has_timed_out = [&loop, end_time = loop.GetTime() + kWriterInspectionTimeout] {
+    return loop.GetTime() >= end_time;
+  };
   request.mount().inspector.Inspect(
-      request.GetThreadId(), /*should_give_up=*/[] { return true; },
+      request.GetThreadId(), has_timed_out,
       [handle, thread_id = request.GetThreadId(),
        done = std::move(done)](const ProcessSettings& settings) mutable {
         if (handle->inspected_writers.size() >= kMaxInspectedWriterCount) handle->inspected_writers.clear();

@@ -11,6 +11,7 @@
 #include <array>
 
 #include "common/codec.h"
+#include "fuse/mount_table.h"
 
 namespace fairfs {
 
@@ -65,11 +66,18 @@ void KernelAgent::Send(AgentCommand command, absl::AnyInvocable<void(int64_t)> d
   std::ignore = TEMP_FAILURE_RETRY(send(socket_.get(), message.data(), message.size(), MSG_NOSIGNAL));
 }
 
+// Without the agent's lookups, the kernel's sizes would go stale.
+void KernelAgent::HandleUnmount(bool is_reachable) {
+  if (is_reachable ? has_open_files_() : FindMountPoint(device_number_).has_value()) return;
+  Send({.kind = AgentCommand::Kind::kReleaseMount});
+  if (!is_reachable && std::exchange(is_serving_, false)) loop_.Stop();
+}
+
 void KernelAgent::ReceiveReplies() {
   AgentReply reply;
   ssize_t size = 0;
   while (socket_ && (size = recv(socket_.get(), &reply, sizeof(reply), MSG_DONTWAIT)) == sizeof(reply)) {
-    if (reply.id == kUnmountReport && !has_open_files_()) Send({.kind = AgentCommand::Kind::kReleaseMount});
+    if (reply.id == kUnmountReport) HandleUnmount(/*is_reachable=*/reply.value != 0);
     if (auto node = callbacks_.extract(reply.id)) node.mapped()(reply.value);
   }
   if (!socket_ || (size < 0 && errno == EAGAIN)) return;

@@ -49,7 +49,8 @@ struct AgentCommand {
   uint64_t id = 0;  // Zero if no reply is needed.
 };
 
-// The id of a reply that tells the daemon, repeatedly, that its mount has been unmounted.
+// The id of a reply that tells the daemon, repeatedly, that its mount has been unmounted. Its value is 1
+// if the agent can still reach the mount.
 inline constexpr uint64_t kUnmountReport = 0;
 
 struct AgentReply {
@@ -77,6 +78,8 @@ class KernelAgent {
   dev_t device_number() const { return device_number_; }
   int device() const { return device_; }
   int socket() const { return socket_.get(); }
+  // The mount is ending, so its unmount no longer stops the loop.
+  void StopServing() { is_serving_ = false; }
   // Whether a command is running that may wait for a request of the kernel.
   bool IsWaiting() const { return !callbacks_.empty(); }
   // Returns once the agent of the program that this process ran before can no longer change a size.
@@ -86,6 +89,7 @@ class KernelAgent {
   void Send(AgentCommand command, absl::AnyInvocable<void(int64_t)> done = nullptr);
 
  private:
+  void HandleUnmount(bool is_reachable);
   void ReceiveReplies();
 
   EventLoop& loop_;
@@ -94,6 +98,7 @@ class KernelAgent {
   std::string mount_directory_;
   std::function<bool()> has_open_files_;
   FileDescriptor socket_;
+  bool is_serving_ = true;
   uint64_t last_id_ = 0;
   absl::flat_hash_map<uint64_t, absl::AnyInvocable<void(int64_t)>> callbacks_;
 };

@@ -98,20 +98,20 @@ class AgentProcess {
     std::array<pollfd, 3> descriptors = {
         {{kAgentSocketDescriptor, POLLIN}, {timer_.get(), POLLIN}, {mount_table_.get(), POLLPRI}}};
     const bool needs_maintenance =
-        IsCloneUnmounted() || std::ranges::any_of(ListQueues(), &CommandQueue::HasWaitingCommands);
+        ShouldReportUnmount() || std::ranges::any_of(ListQueues(), &CommandQueue::HasWaitingCommands);
     poll(descriptors.data(), descriptors.size(),
          needs_maintenance ? static_cast<int>(kMaintenanceInterval / 1ms) : -1);
     if (descriptors.back().revents != 0) LocateMount(/*should_clone=*/false);
   }
 
   std::array<CommandQueue*, 3> ListQueues() { return {&lookups_, &invalidations_, &expiry_tasks_}; }
-  bool IsCloneUnmounted() const { return !is_mounted_ && root_->clone; }
+  bool ShouldReportUnmount() const { return !is_mounted_ && device_number_ != 0 && !is_released_; }
 
   void RunMaintenance(TimePoint now) {
     maintenance_time_ = now + kMaintenanceInterval;
     for (CommandQueue* queue : ListQueues()) queue->AddThreadsIfStalled(now);
-    const AgentReply report{kUnmountReport};
-    if (IsCloneUnmounted())
+    const AgentReply report{kUnmountReport, root_->clone ? 1 : 0};
+    if (ShouldReportUnmount())
       std::ignore = send(kAgentSocketDescriptor, &report, sizeof(report), MSG_NOSIGNAL | MSG_DONTWAIT);
   }
 
@@ -205,7 +205,8 @@ class AgentProcess {
       case AgentCommand::Kind::kReleaseMount:
         // A read of the table that overlaps a change may have missed the mount.
         LocateMount(/*should_clone=*/false);
-        if (!is_mounted_) root_ = std::make_shared<MountRoot>();
+        is_released_ = !is_mounted_;
+        if (is_released_) root_ = std::make_shared<MountRoot>();
         return;
     }
   }
@@ -309,6 +310,7 @@ class AgentProcess {
   const FileDescriptor mount_table_{open(kMountTablePath, O_RDONLY | O_CLOEXEC)};
   dev_t device_number_ = 0;
   bool is_mounted_ = false;
+  bool is_released_ = false;
   std::shared_ptr<const MountRoot> root_ = std::make_shared<MountRoot>();
 };
 

@@ -244,6 +244,7 @@ Result<void> RunMount(MountOptions options, std::unique_ptr<SavedMount> saved, T
   loop->Run();
 
   is_serving = false;
+  state.agent.StopServing();
   restarter.Cancel();
   UnmountSession(session, options.directory, device_number, is_resumed);
   state.read_cache.Clear();

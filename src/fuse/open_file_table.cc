@@ -1,5 +1,7 @@
 #include "fuse/open_file_table.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "common/codec.h"
@@ -17,6 +19,12 @@ constexpr Duration kMaxKernelLifetime =
 // the subdirectories of a directory that has not changed for this long get one, which makes such waits rare.
 constexpr Duration kMinStableTime = 5s;
 constexpr uint64_t kPageCheckIntervalBytes = 16 * kMiB;
+constexpr size_t kMaxUnreportedErrorCount = 65536;
+
+std::optional<Error> GetUnreportedError(const MountHandle& handle) {
+  return handle.has_write_behind && !handle.is_error_reported ? handle.file->GetBufferedWriteError()
+                                                              : std::nullopt;
+}
 
 uint64_t GetOriginalPageLimit() { return static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * getpagesize() / 8; }
 
@@ -64,12 +72,30 @@ void OpenFileTable::AddHandle(std::shared_ptr<MountHandle> handle, const FileAtt
 
 void OpenFileTable::RemoveHandle(const MountHandle& handle) {
   const auto owner = handles_.extract(handle.number);
+  if (const std::optional<Error> error = GetUnreportedError(handle)) {
+    spdlog::error("write-behind data of inode {} is lost: {}", handle.id, error->message);
+    if (unreported_errors_.size() < kMaxUnreportedErrorCount) unreported_errors_.emplace(handle.id, *error);
+  }
   const auto entry = files_.find(handle.id);
   KernelFile& kernel = *entry->second.kernel;
   kernel.RemoveHandle(handle);
   if (!kernel.handles().empty()) return;
   if (kernel.IsUnbounded()) unbounded_files_[0].insert(entry->first);
   files_.erase(entry);
+}
+
+std::optional<Error> OpenFileTable::TakeUnreportedError(FileId file) {
+  std::optional<Error> result;
+  if (auto node = unreported_errors_.extract(file)) result = std::move(node.mapped());
+  const std::shared_ptr<KernelFile> kernel = FindKernelFile(file);
+  if (!kernel) return result;
+  for (const std::shared_ptr<MountHandle>& handle : kernel->handles()) {
+    if (std::optional<Error> error = GetUnreportedError(*handle)) {
+      handle->is_error_reported = true;
+      result = std::move(error);
+    }
+  }
+  return result;
 }
 
 std::vector<std::shared_ptr<MountHandle>> OpenFileTable::ListHandles() const {

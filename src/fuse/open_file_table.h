@@ -45,6 +45,10 @@ class OpenFileTable final : public LeaseCache {
   MountHandle& GetHandle(uint64_t number) const { return *handles_.at(number); }
   std::vector<std::shared_ptr<MountHandle>> ListHandles() const;
 
+  // Returns a failure of buffered writes that no fsync has reported, also of closed handles. An exit and a
+  // shell ignore the error of a close.
+  std::optional<Error> TakeUnreportedError(FileId file);
+
   // These are in saved_files.cc. The client must be idle.
   void Save(SavedMount& saved) const;
   void Restore(const SavedMount& saved);
@@ -77,6 +81,7 @@ class OpenFileTable final : public LeaseCache {
   std::map<FileId, MountFile> files_;
   absl::flat_hash_map<uint64_t, std::shared_ptr<MountHandle>> handles_;  // By number.
   uint64_t last_handle_number_ = 0;
+  absl::flat_hash_map<FileId, Error> unreported_errors_;  // Of closed handles.
   // Closed in this period or the previous one with an unbounded size, which the kernel may still have.
   std::array<absl::flat_hash_set<FileId>, 2> unbounded_files_;
   std::map<FileId, std::shared_ptr<ReplyTracker>> entry_replies_;  // With timeouts, by directory.

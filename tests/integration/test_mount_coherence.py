@@ -386,9 +386,24 @@ def get_parent_pid(pid: int) -> int | None:
     return None
 
 
-def test_paused_mount_hides_every_dirty_page(mounts: list[Path]) -> None:
+IS_AGENT_TOO_SLOW = pytest.mark.xfail(
+    reason="WRONG21: a loaded node starts too few threads in time", strict=False
+)
+IS_NODE_PAUSED = pytest.mark.xfail(reason="WRONG21: a load from a mapped page runs no code of the mount")
+
+
+@pytest.mark.parametrize(
+    "page_count, case",
+    [
+        (20, "at_once"),
+        (1000, "after_agent"),
+        pytest.param(1000, "at_once", marks=IS_AGENT_TOO_SLOW),
+        pytest.param(20, "paused_agent", marks=IS_NODE_PAUSED),
+    ],
+)
+def test_paused_mount_hides_every_dirty_page(mounts: list[Path], page_count: int, case: str) -> None:
     """The kernel cannot drop a dirty page without the mount, so the agent must keep each one locked."""
-    size = 1000 * PAGE
+    size = page_count * PAGE
     (mounts[1] / "f").write_bytes(b"." * size)
     mapper = start_python(
         """
@@ -404,15 +419,14 @@ def test_paused_mount_hides_every_dirty_page(mounts: list[Path]) -> None:
     )
     mapper.stdout.readline()
     pid = find_mount_process(mounts[0].parent)
-    (agent_threads,) = (
-        Path(f"/proc/{agent}/task") for agent in list_processes("mount-agent") if get_parent_pid(agent) == pid
-    )
-    with pause_processes(pid):
+    (agent,) = (agent for agent in list_processes("mount-agent") if get_parent_pid(agent) == pid)
+    with pause_processes(pid, *([agent] if case == "paused_agent" else [])):
         with open(mounts[1] / "f", "r+b", 0) as writer:
             os.pwrite(writer.fileno(), b"b", size - 1)
-        # On a loaded machine the agent can take longer than the writer waits.
         thread_count = 0
-        while thread_count != (thread_count := len(os.listdir(agent_threads))):
+        while case == "after_agent" and thread_count != (
+            thread_count := len(os.listdir(f"/proc/{agent}/task"))
+        ):
             time.sleep(0.5)
         print(file=mapper.stdin, flush=True)
         time.sleep(0.3)

@@ -10,6 +10,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import pytest
 from conftest import REPOSITORY, Cluster, list_processes
 from mount_support import mount_cluster, pause_processes, start_python
 from test_mount_coherence import get_parent_pid
@@ -158,3 +159,34 @@ def test_reader_does_not_wait_for_fetch_of_limited_job(cluster: Cluster, mounts:
         for reader in readers:
             reader.kill()
             reader.wait()
+
+
+@pytest.mark.xfail(reason="HANG14: the kernel waits uninterruptibly for a write-back and for the inode lock")
+@pytest.mark.parametrize("case", ["dirty_page", "second_append"])
+def test_waiting_process_can_be_killed(cluster: Cluster, mounts: list[Path], case: str) -> None:
+    (mounts[0] / "f").write_bytes(b".")
+    source = """
+        import mmap
+        descriptor = os.open(sys.argv[1], os.O_RDWR | os.O_APPEND)
+        if sys.argv[2] == "dirty_page":
+            mapping = mmap.mmap(descriptor, 0)
+            mapping[0] = 1
+        print(flush=True)
+        input()
+        mapping.flush() if sys.argv[2] == "dirty_page" else os.write(descriptor, b"x")"""
+    processes = []
+    for _ in range(2 if case == "second_append" else 1):
+        processes.append(
+            start_python(source, mounts[0] / "f", case, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        )
+        processes[-1].stdout.readline()
+    try:
+        with pause_storage(cluster):
+            for process in processes:
+                print(file=process.stdin, flush=True)
+                time.sleep(0.5)
+            processes[-1].kill()
+            processes[-1].wait(timeout=8)
+    finally:
+        for process in processes:
+            process.wait()

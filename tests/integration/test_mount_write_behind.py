@@ -47,7 +47,7 @@ def trigger_write(writer: subprocess.Popen) -> None:
 def test_open_on_another_mount_waits_for_buffered_data(cluster: Cluster, buffered_mounts: list[Path]) -> None:
     with ThreadPoolExecutor() as pool, open(buffered_mounts[0] / "f", "wb", 0) as first:
         with pause_storage(cluster):
-            first.write(b"fill")
+            pool.submit(first.write, b"fill").result(timeout=60)
             opening = pool.submit(open, buffered_mounts[1] / "f", "r+b", 0)
             assert not wait([opening], timeout=5).done
         with opening.result() as second:
@@ -64,7 +64,7 @@ def test_fsync_waits_for_all_buffered_data(cluster: Cluster, buffered_mounts: li
     path = buffered_mounts[0] / "f"
     with ThreadPoolExecutor() as pool, open(path, "wb", 0) as writer, open(path, "r+b", 0) as other:
         with pause_storage(cluster):
-            writer.write(b"data")
+            pool.submit(writer.write, b"data").result(timeout=60)
             if case == "concurrent_close":
                 pool.submit(os.close, os.dup(writer.fileno()))
                 time.sleep(0.3)
@@ -111,3 +111,17 @@ def test_close_of_a_copy_does_not_consume_the_error(start_cluster) -> None:
                 with pytest.raises(OSError) as failure:
                     call(descriptor)
                 assert failure.value.errno == errno.ENOSPC
+
+
+def test_later_fsync_reports_the_error_that_an_exit_has_ignored(start_cluster) -> None:
+    cluster = start_cluster("--servers", 2, "--disk-size", "64MiB")
+    with mount_cluster(cluster, cluster.directory / "a", "-o", "write_behind=128MiB") as root:
+        source = """
+            descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT)
+            os.write(descriptor, b"x" * (100 << 20))"""
+        assert start_python(source, root / "f").wait() == 0
+        with open(root / "f", "rb") as file:
+            with pytest.raises(OSError) as failure:
+                os.fsync(file.fileno())
+            assert failure.value.errno == errno.ENOSPC
+            os.fsync(file.fileno())

@@ -1,0 +1,18 @@
+# WRONG21: a paused mount's pages can be stale (open)
+
+**Found by** a model reviewer, in the manual's own limits. The reviewer also found that the test waited for the agent after the other client's
+write had been acknowledged, which hid a late agent.
+
+**Cause.** A load from a mapped page runs no kernel code, so nothing can check a lease when a whole node resumes. While only the mount's main process
+is paused, the agent must lock each dirty page with a thread of its own, within the 0.4 s by which the leader's wait exceeds the lease. At a load
+average of 196 on 32 cores, 1,000 pages were locked in time in 6 of 6 runs, and 2,000 and 4,000 were not in one run each.
+
+**Options, none built.**
+
+- The agent could accept write-backs while the main process is silent. It cannot read only those from the device, and pages whose write-back the main
+  process has already read would each still need a thread.
+- The agent could start before the lease ends. That only widens the margin, and drops the pages of a mount that is merely slow.
+- A limit on the mount's dirty pages needs root, and still depends on the agent's speed.
+
+**Tests.** `test_paused_mount_hides_every_dirty_page` now reads at once after the acknowledgement. It must pass with 20 pages, may fail with 1,000,
+and is expected to fail if the agent is paused too. The earlier case, which shows that the agent does lock 1,000 pages, remains.
