@@ -31,6 +31,9 @@ struct DiskContext {
   ReplicaRunClock run_clock;
   SettledPrefixTable settled_prefixes;
   std::map<GroupId, CopyHistory> copy_histories;
+  // For each group, the lowest version that may have been in progress when an epoch ended; see
+  // UncommittedCopier.
+  std::map<GroupId, Version> first_uncommitted_versions;
 
   Store& GetStore() const { return storage.GetStore(); }
   // Returns true if this disk's copy of `object` can replace the lost pieces that have `version`.

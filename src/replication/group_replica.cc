@@ -58,6 +58,10 @@ void GroupReplica::Start() {
     if (group_->is_retired || !group_->IsPrimary() || !group_->IsSynced()) return;
     ActivateEpoch(group_, leases_, [this, self] {
       pipeline_ = std::make_shared<WritePipeline>(group_);
+      const auto& versions = group_->disk.first_uncommitted_versions;
+      if (const auto first = versions.find(group_->info.id);
+          first != versions.end() && group_->info.CountSyncedMembers() == 1)
+        copier_ = std::make_shared<UncommittedCopier>(group_, first->second);
       on_active_();
       ReleaseEarlyWrites();
     });
@@ -67,6 +71,10 @@ void GroupReplica::Start() {
 void GroupReplica::Retire() {
   group_->is_retired = true;
   group_->disk.space.RemoveGroup(group_->info.id);
+  // A copier that has not finished keeps its lower version for the next epoch.
+  const uint64_t committed_below = pipeline_ ? pipeline_->GetCommittedBelow() : committed_below_;
+  if (committed_below != 0 && (!copier_ || group_->info.CountSyncedMembers() > 1))
+    group_->disk.first_uncommitted_versions[group_->info.id] = {group_->info.epoch, committed_below};
   if (pipeline_) pipeline_->AbandonWrites();
   ReleaseEarlyWrites();
 }
@@ -195,7 +203,9 @@ bool GroupReplica::IsStale(const ObjectTarget& target) const {
 Result<DataEndReply> GroupReplica::GetDataEnd(const ObjectTarget& target) const {
   FAIRFS_RETURN_IF_ERROR(CheckActivePrimary());
   FAIRFS_RETURN_IF_ERROR(CheckReadable(target));
-  return DataEndReply{pipeline_->GetCommittedDataEnd(target.object),
+  const uint64_t data_end = pipeline_->GetCommittedDataEnd(target.object);
+  if (copier_) FAIRFS_RETURN_IF_ERROR(copier_->CheckDataEnd(target.object, data_end));
+  return DataEndReply{data_end,
                       {group_->info.epoch, pipeline_->GetNextSequence()},
                       group_->disk.settled_prefixes.Find(target.object.file)};
 }
@@ -281,6 +291,11 @@ void GroupReplica::ServePlan(const ReadRequest& request, ReadPlan plan, bool is_
         [self = weak_from_this(), request, is_repaired, done = std::move(done)]() mutable {
           self.lock()->StartRead(request, is_repaired, std::move(done));
         });
+  }
+  if (copier_) {
+    Result<void> copied = copier_->CheckPlan(plan);
+    if (copied && data_length != request.length) copied = copier_->CheckDataEnd(plan.object, *data_end);
+    if (!copied) return done(ForwardError(copied));
   }
   const uint64_t valid_end = std::clamp(*data_end, request.offset, end);
   const uint64_t hole_end = FindLastHoleEnd(plan, valid_end);

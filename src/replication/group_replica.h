@@ -6,6 +6,7 @@
 #include "protocol/extent_messages.h"
 #include "replication/group_context.h"
 #include "replication/lease_table.h"
+#include "replication/uncommitted_copier.h"
 #include "replication/write_pipeline.h"
 
 namespace fairfs {
@@ -83,6 +84,7 @@ class GroupReplica : public std::enable_shared_from_this<GroupReplica> {
   std::optional<uint32_t> replica_index_;    // Among the synced members, if there are several.
   std::shared_ptr<WritePipeline> pipeline_;  // Present on an active primary.
 
+  std::shared_ptr<UncommittedCopier> copier_;  // Present on a primary that was the only synced member.
   // The rest is used on the other members.
   uint64_t committed_below_ = 0;  // See LeaseEntry.
   bool is_merged_ = false;

@@ -62,6 +62,7 @@ Result<ReadPlan> GroupReplica::PlanCommittedRanges(const ReadExtentsRequest& req
       return MakeError(ErrorCode::kUnavailable,
                        "range [{}, {}) has a hole, a recent write or too many extents", begin, end);
     }
+    if (copier_) FAIRFS_RETURN_IF_ERROR(copier_->CheckPlan(*plan));
     for (PlannedExtent& planned : plan->extents) {
       planned.extent.offset = packed_plan.length;
       packed_plan.length += planned.extent.length;

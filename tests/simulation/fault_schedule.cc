@@ -322,11 +322,11 @@ Result<void> FaultSchedule::LoseCopyDuringRepair(const ClusterMap& map) {
   };
   StorageHost& stopped_host = get_host(stopped_index);
   StorageHost& host = get_host(1 - stopped_index);
-  // A write in progress at the failover may be read while only `host` has it. It is never acknowledged, so a
-  // loss of everything since the failover may take it back; that variant begins with no write in progress.
+  // Without a third host, a write in progress at the failover can be read while only `host` has it, so the
+  // loss of everything since the failover then begins with no write in progress.
   bool loses_failover = random_.DrawChance(0.5);
   std::vector<decltype(lost_types_)::iterator> lost_mutations;
-  if (loses_failover) {
+  if (loses_failover && cluster_.storage_hosts().size() == 2) {
     for (const MessageType type : {WriteRequest::kType, TruncateObjectRequest::kType})
       lost_mutations.push_back(lost_types_.emplace(type, false));
     RunUntil([] { return false; }, 1s);

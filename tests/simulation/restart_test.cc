@@ -199,6 +199,30 @@ TEST_F(RestartTest, AcceptLossMergesTheFormerMemberAndTheReplacement) {
   ExpectEqualReplicas();
 }
 
+TEST_F(RestartTest, UnacknowledgedWriteThatWasReadSurvivesTheOnlyFullCopy) {
+  for (const bool is_primary_surviving : {true, false}) {
+    StartCluster();
+    StorageHost& survivor = is_primary_surviving ? *primary_ : *secondary_;
+    StorageHost& failed_host = is_primary_surviving ? *secondary_ : *primary_;
+    // The write reaches only the survivor's disk, and its client never repeats it.
+    if (is_primary_surviving) failed_host.Kill();
+    failed_host.disks().front().FailNext(DiskOperation::kWrite);
+    const OperationId write = Submit(0, MakeWrite());
+    RunFor(20ms);
+    GetClient(0).Kill();
+    failed_host.Kill();
+    DropMessages(FetchRequest::kType, /*is_reply=*/false, survivor);
+    RunFor(3s);
+    ExpectData(1, write);
+    WipeDisks(survivor);
+    HealNetwork();
+    for (SimulatedHost* host : cluster_->hosts()) host->Start();
+    ExpectGroupToWait();
+    ASSERT_OK(AcceptLoss());
+    ExpectData(1, write);
+  }
+}
+
 TEST_F(RestartTest, AcceptLossContinuesWithoutTheDeadMember) {
   StartCluster();
   EXPECT_ERROR(AcceptLoss(), ErrorCode::kAlreadyExists);

@@ -1,0 +1,108 @@
+#include "replication/uncommitted_copier.h"
+
+#include <algorithm>
+#include <set>
+
+#include "replication/copy_source.h"
+#include "replication/plan_reader.h"
+
+namespace fairfs {
+namespace {
+
+// A dead member ends the epoch before this expires.
+constexpr Duration kCopyTimeout = 10s;
+
+}  // namespace
+
+bool UncommittedCopier::HasOneFullCopy() const {
+  // Without another member no copy is possible, and reads of acknowledged data must continue.
+  return group_->info.CountSyncedMembers() == 1 && group_->info.members.size() > 1;
+}
+
+bool UncommittedCopier::MayLackCopy(const PlannedExtent& planned) const {
+  // A truncation is repeated on all members before any client has its generation.
+  const Version version = planned.extent.version;
+  return planned.blocks.length != 0 && version >= first_version_ && version.epoch < group_->info.epoch;
+}
+
+Result<void> UncommittedCopier::CheckPlan(const ReadPlan& plan) {
+  if (!HasOneFullCopy()) return {};
+  const auto planned = std::ranges::find_if(
+      plan.extents, [this](const PlannedExtent& element) { return MayLackCopy(element); });
+  return planned == plan.extents.end() ? Result<void>() : CheckWindow(plan.object, planned->extent.offset);
+}
+
+Result<void> UncommittedCopier::CheckDataEnd(const ObjectId& object, uint64_t data_end) {
+  if (!HasOneFullCopy() || data_end == 0) return {};
+  const std::optional<ReadPlan> plan = group_->disk.GetStore().PlanRead(object, data_end - 1, /*length=*/1);
+  return plan ? CheckPlan(*plan) : CheckWindow(object, data_end - 1);
+}
+
+Result<void> UncommittedCopier::CheckWindow(const ObjectId& object, uint64_t offset) {
+  const Window window{object, AlignDown(offset, kMaxStripeUnit)};
+  const auto [entry, is_new] = is_window_copied_.try_emplace(window, false);
+  if (entry->second) return {};
+  if (is_new) {
+    CopyWindow(window, [self = shared_from_this(), window](const Result<void>& copied) {
+      // A full or damaged member is like none.
+      if (copied || copied.error().code == ErrorCode::kNoSpace ||
+          copied.error().code == ErrorCode::kCorrupt) {
+        self->is_window_copied_[window] = true;
+      } else {
+        self->is_window_copied_.erase(window);
+      }
+    });
+  }
+  return MakeError(ErrorCode::kUnavailable, "offset {} of file {} is being copied to a second disk", offset,
+                   object.file);
+}
+
+Coroutine UncommittedCopier::CopyWindow(Window window, Callback<void> done) {
+  const uint64_t end = window.second + kMaxStripeUnit;
+  for (uint64_t offset = window.second; offset < end;) {
+    const Result<ReadPlan> plan = co_await AwaitCallback<ReadPlan>([&](auto resume) {
+      PlanRange(group_->disk, window.first, offset, end - offset, std::move(resume), kMaxBatchExtentCount);
+    });
+    if (!plan) co_return done(ForwardError(plan));
+    FetchRequest request{group_->MakeTarget(group_->disk.disk), kUrgentJob, window.first};
+    for (const PlannedExtent& planned : plan->extents) {
+      if (MayLackCopy(planned)) request.ranges.push_back({planned.extent.offset, planned.extent.end()});
+    }
+    offset += plan->length;
+    if (request.ranges.empty()) continue;
+    const Result<uint64_t> copied_end = co_await AwaitCallback<uint64_t>(
+        [&](auto resume) { CopyRanges(std::move(request), std::move(resume)); });
+    if (!copied_end) co_return done(ForwardError(copied_end));
+    offset = std::min(offset, *copied_end);
+  }
+  done({});
+}
+
+// Returns the offset from which the ranges did not fit in one record.
+Coroutine UncommittedCopier::CopyRanges(FetchRequest request, Callback<uint64_t> done) {
+  Result<WithPayload<FetchReply>> stored = co_await AwaitCallback<WithPayload<FetchReply>>(
+      [&](auto resume) { ReadPieces(group_->disk, request, std::move(resume)); });
+  if (!stored) co_return done(ForwardError(stored));
+  WriteRecord record{.object = request.object, .pieces = std::move(stored->body.pieces)};
+  std::erase_if(record.pieces, [](const Piece& piece) { return piece.checksums.empty(); });
+  // With its request, a retry of the write takes effect only once on that member too.
+  std::set<Version> versions;
+  for (const Piece& piece : record.pieces) versions.insert(piece.extent.version);
+  for (const RequestEntry& entry : group_->disk.GetStore().ListRequests(request.object.group)) {
+    if (versions.contains(entry.version)) record.requests.push_back(entry);
+  }
+  const std::vector<GroupMember> peers = group_->ListPeers();
+  for (const GroupMember& peer : peers) {
+    if (group_->is_retired) co_return done(group_->MakeRetiredError());
+    const Result<WithPayload<EmptyReply>> reply =
+        co_await AwaitCallback<WithPayload<EmptyReply>>([&](auto resume) {
+          SendRequest(group_->disk.transport, group_->GetAddress(peer.disk), Lane::kData,
+                      ReplicateRequest{group_->MakeTarget(peer.disk), 0, group_->MakeTag(kUrgentJob), record},
+                      stored->payload, kCopyTimeout, std::move(resume));
+        });
+    if (!reply) co_return done(ForwardError(reply));
+  }
+  done(stored->body.end);
+}
+
+}  // namespace fairfs
