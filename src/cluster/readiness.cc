@@ -17,7 +17,8 @@ bool HasPendingMerge(const ClusterMap& map, const GroupInfo& group) {
   // The map has no complete epochs. A merge that is possible with the lowest one is possible with any.
   std::vector<OnlineCopy> copies;
   for (const DiskId id : ListHolders(group)) {
-    if (const DiskInfo& disk = map.disks[id.value]; disk.is_up) copies.push_back({id, disk.incarnation});
+    if (const DiskInfo& disk = map.disks[id.value]; disk.is_up)
+      copies.push_back({.disk = id, .incarnation = disk.incarnation, .server = disk.server});
   }
   return PlanMerge(group, std::move(copies)).has_value();
 }

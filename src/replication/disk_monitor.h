@@ -38,7 +38,7 @@ class DiskMonitor {
   // Returns zeros if the disk has not reported the group.
   StoredGroup GetStoredGroup(const DiskInfo& disk, GroupId group) const;
   OnlineCopy GetOnlineCopy(const DiskInfo& disk, GroupId group) const {
-    return {disk.id, disk.incarnation, GetStoredGroup(disk, group).complete_epoch};
+    return {disk.id, disk.incarnation, GetStoredGroup(disk, group).complete_epoch, disk.server};
   }
   // Returns the highest log sequence that any incarnation of the disk has reported.
   uint64_t GetHighestSequence(const DiskInfo& disk) const;

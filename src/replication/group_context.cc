@@ -16,7 +16,8 @@ tl::unexpected<Error> GroupContext::MakeRetiredError() const {
 
 void GroupContext::AppendRecord(JobId job, Record record, Buffer payload, Callback<void> done) const {
   if (is_retired) return done(MakeRetiredError());
-  const uint64_t size = payload.size();
+  // The group serves nothing until its merge ends, and those writes had reserved their space in their epoch.
+  const uint64_t size = job == kRepairJob ? payload.size() : 0;
   if (const Result<void> acquired =
           disk.space.AcquireRepairSpace(size, disk.GetStore().GetUsage().free_bytes);
       !acquired)

@@ -30,6 +30,9 @@ struct DiskContext {
   GrowthTracker growth;
   ReplicaRunClock run_clock;
   SettledPrefixTable settled_prefixes;
+  // Peers that have not answered a large request. Until these times their lease requests are large too, so a
+  // path that drops only large packets counts as a broken link.
+  std::map<DiskId, TimePoint> padding_end_times;
   std::map<GroupId, CopyHistory> copy_histories;
   // For each group, the lowest version that may have been in progress when an epoch ended; see
   // UncommittedCopier.
@@ -42,6 +45,7 @@ struct DiskContext {
            copy_histories[object.group].CanRestore(GetStore().FindObject(object), version,
                                                    GetStore().GetCompleteEpoch(object.group));
   }
+  void RecordUnansweredRequest(DiskId peer) { padding_end_times[peer] = executor.GetTime() + 1min; }
   uint64_t GetFreeBytes() const { return space.AdjustUsage(GetStore().GetUsage()).free_bytes; }
   Result<ReserveSpaceReply> ReserveSpace(const ReserveSpaceRequest& request) {
     return space.ReserveSpace(request, GetStore().GetUsage());
@@ -63,7 +67,8 @@ struct GroupContext {
   RequestTag MakeTag(JobId job) const { return {.job = job, .ordering_key = disk.executor.GetWallTime()}; }
   tl::unexpected<Error> MakeRetiredError() const;
 
-  // Appends `record` as `job`. Fails if the epoch has ended, or if client writes have reserved the space.
+  // Appends `record` as `job`. Fails if the epoch has ended, or if client writes have reserved the space
+  // that kRepairJob needs.
   void AppendRecord(JobId job, Record record, Buffer payload, Callback<void> done) const;
 };
 

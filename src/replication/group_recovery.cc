@@ -1,6 +1,7 @@
 #include "replication/group_recovery.h"
 
 #include <algorithm>
+#include <set>
 
 namespace fairfs {
 namespace {
@@ -36,15 +37,17 @@ std::vector<PastMembership> ListMemberships(const GroupInfo& group) {
 bool HasAllWrites(const GroupInfo& group, const PastMembership& membership,
                   const std::vector<OnlineCopy>& copies) {
   size_t online_count = 0;
+  std::set<ServerId> servers;  // The disks of one server can lose their tails, or be rolled back, together.
   bool has_intact_copy = false;
   for (const GroupMember& member : membership.members) {
     const auto copy = std::ranges::find(copies, member.disk, &OnlineCopy::disk);
     if (copy == copies.end()) continue;
     if (copy->incarnation == member.incarnation) return true;
     ++online_count;
+    servers.insert(copy->server);
     has_intact_copy |= !IsIncomplete(group, member.disk);
   }
-  return has_intact_copy && online_count >= std::min<size_t>(membership.members.size(), 2);
+  return has_intact_copy && (servers.size() >= 2 || online_count == membership.members.size());
 }
 
 // The primary has the highest complete epoch, so it ignores the uncommitted writes of earlier epochs that
@@ -71,6 +74,16 @@ void StartMergingEpoch(GroupInfo& group, std::vector<OnlineCopy> copies) {
 bool IsRunning(std::span<const DiskInfo> disks, const GroupMember& member) {
   const DiskInfo& disk = disks[member.disk.value];
   return disk.is_up && disk.incarnation == member.incarnation;
+}
+
+bool HasTwoFullCopies(std::span<const DiskInfo> disks, const GroupInfo& group) {
+  const std::string* first_domain = nullptr;
+  return std::ranges::any_of(group.members, [&](const GroupMember& member) {
+    if (!member.is_synced) return false;
+    const std::string& domain = disks[member.disk.value].failure_domain;
+    if (first_domain == nullptr) first_domain = &domain;
+    return domain != *first_domain;
+  });
 }
 
 bool IsWaiting(std::span<const DiskInfo> disks, const GroupInfo& group) {

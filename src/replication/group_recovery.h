@@ -16,11 +16,14 @@ struct OnlineCopy {
   DiskId disk;
   uint64_t incarnation = 0;
   Epoch complete_epoch;
+  ServerId server;
 };
 
 // True if the disk is up in the incarnation that `member` names.
 bool IsRunning(std::span<const DiskInfo> disks, const GroupMember& member);
 
+// True if the synced members are in two failure domains. During a move, two of them can be in one.
+bool HasTwoFullCopies(std::span<const DiskInfo> disks, const GroupInfo& group);
 // True if no epoch of the group can become active until a disk returns or the loss is accepted.
 bool IsWaiting(std::span<const DiskInfo> disks, const GroupInfo& group);
 

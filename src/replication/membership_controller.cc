@@ -261,7 +261,8 @@ class MapPlanner {
       RecordReport(disks_[member.disk.value]);
       is_changed = true;
     }
-    if (is_changed && group.CountSyncedMembers() >= kReplicaCount) {
+    if ((is_changed || !group.past_memberships.empty()) && HasTwoFullCopies(disks_, group)) {
+      is_changed = true;
       group.past_memberships.clear();
       group.incomplete_disks.clear();
     }
@@ -285,7 +286,7 @@ class MapPlanner {
         return PlanRecovery(group);
       is_changed = HandleFailedMembers(next, survivor == Survivor::kIntact);
     }
-    if (next.CountSyncedMembers() < kReplicaCount) RecordPastMembership(group, next);
+    if (!HasTwoFullCopies(disks_, next)) RecordPastMembership(group, next);
     is_changed |= AdjustMembers(next);
     if (!is_changed) return std::nullopt;
     std::erase_if(next.deferred_disks, [&](DiskId disk) { return next.FindMember(disk) == nullptr; });
@@ -365,6 +366,7 @@ class MapPlanner {
   bool AdjustMembers(GroupInfo& group) {
     std::vector<GroupMember> kept = SelectKeptMembers(group);
     if (kept.size() < kReplicaCount) {
+      if (CancelMoves(group, kept.size())) return true;
       if (group.members.size() >= kMaxMemberCount) return RemoveSurplusMember(group, kept);
       const std::optional<DiskId> target = GetPlacement().ChooseTarget(group, kept);
       if (!target) return false;
@@ -378,6 +380,16 @@ class MapPlanner {
     };
     if (group.members.size() == kReplicaCount || !std::ranges::all_of(kept, is_confirmed)) return false;
     group.members = std::move(kept);
+    return true;
+  }
+
+  // Lets the leaving members stay if more than `kept_count` members can then be kept, as when the target of
+  // the move has failed or is drained.
+  bool CancelMoves(GroupInfo& group, size_t kept_count) const {
+    GroupInfo cancelled = group;
+    for (GroupMember& member : cancelled.members) member.is_leaving = false;
+    if (SelectKeptMembers(cancelled).size() <= kept_count) return false;
+    group = std::move(cancelled);
     return true;
   }
 
@@ -407,7 +419,7 @@ class MapPlanner {
     const DiskId target = kept.back().disk;
     kept.pop_back();
     std::optional<DiskId> disk;
-    if (group.members.size() == kReplicaCount) disk = GetPlacement().ChooseReturnedDisk(group, kept, target);
+    if (group.members.size() < kMaxMemberCount) disk = GetPlacement().ChooseReturnedDisk(group, kept, target);
     // A target that has begun to copy stays beside the returned disk, and may finish first.
     bool keeps_target = std::ranges::count(group.deferred_disks, target) == 0;
     if (!disk && monitor_.GetClock() >= repair_times_.at(group.id).choice_time + kMinChoiceInterval) {

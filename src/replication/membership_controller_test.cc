@@ -5,6 +5,7 @@
 #include <set>
 
 #include "replication/attachment.h"
+#include "replication/rebalancer.h"
 
 namespace fairfs {
 namespace {
@@ -385,6 +386,33 @@ TEST_F(MembershipControllerTest, ReplacementIsOnAnAllowedServerIfOneIsUp) {
   silent_servers_ = {0, 3};
   RunFor(2s);
   EXPECT_EQ(DescribeMembers(), "1 2?");
+}
+
+TEST_F(MembershipControllerTest, DrainOfTheTargetCancelsAMove) {
+  GroupInfo group = map_.groups[0];
+  StartMove(group, DiskId{0}, map_.disks[2]);
+  DiskInfo target = map_.disks[2];
+  target.mode = DiskMode::kDraining;
+  map_.CommitChanges({.disks = {target}, .groups = {group}});
+  RunFor(1s);
+  EXPECT_EQ(DescribeMembers(), "0 1");
+  EXPECT_TRUE(IsMovable(map_, map_.groups[0]));
+}
+
+TEST_F(MembershipControllerTest, TwoCopiesInOneDomainDoNotReplaceAnOfflineCopy) {
+  DiskInfo target = map_.disks[2];
+  target.failure_domain = map_.disks[0].failure_domain;
+  GroupInfo group = map_.groups[0];
+  StartMove(group, DiskId{0}, target);
+  map_.CommitChanges({.disks = {target}, .groups = {group}});
+  silent_servers_ = {1};
+  RunFor(2s);
+  FinishBackfill(2);
+  ASSERT_EQ(DescribeMembers(), "0 2 3?");
+  EXPECT_THAT(ListHolders(map_.groups[0]), testing::Contains(DiskId{1}));
+  Restart(1);
+  RunFor(300ms);
+  EXPECT_EQ(DescribeMembers(), "0 2 1?");
 }
 
 }  // namespace

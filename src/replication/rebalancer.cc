@@ -32,6 +32,8 @@ const GroupInfo* ChooseGroup(const ClusterMap& map, const std::vector<uint64_t>&
     }
     const DiskId partner = group->members[group->members[0].disk == source.disk->id ? 1 : 0].disk;
     const double bytes = group_bytes[group->id.value];
+    // A small disk must not end fuller than the source was.
+    if (bytes / destination.disk->capacity_bytes > gap) continue;
     const double shift = bytes / source.disk->capacity_bytes + bytes / destination.disk->capacity_bytes;
     const double gain = gap - std::abs(gap - shift);
     if (map.disks[partner.value].failure_domain != destination.disk->failure_domain &&

@@ -29,5 +29,18 @@ TEST(RebalancerTest, MovesLargeAndSmallGroups) {
 
 TEST(RebalancerTest, KeepsTheOnlyGroupOfADisk) { EXPECT_TRUE(PlanMovesToEmptyDisk(1).empty()); }
 
+TEST(RebalancerTest, MovesNoGroupThatOverfillsASmallDisk) {
+  ClusterMap map;
+  for (uint32_t index = 0; index < 3; ++index) {
+    map.disks.push_back({.id = DiskId{index},
+                         .failure_domain = std::to_string(index),
+                         .capacity_bytes = index == 2 ? 54 * kMiB : kGiB,
+                         .is_up = true});
+  }
+  for (uint32_t index = 0; index < 14; ++index)
+    map.groups.push_back(map.BuildGroup(GroupId{index}, DiskId{0}, DiskId{1}));
+  EXPECT_TRUE(PlanMoves(map, std::vector<uint64_t>(14, 55 * kMiB), /*tolerance=*/0.05).empty());
+}
+
 }  // namespace
 }  // namespace fairfs

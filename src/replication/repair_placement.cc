@@ -47,7 +47,7 @@ std::optional<DiskId> RepairPlacement::ChooseTarget(const GroupInfo& group,
                                                     const std::vector<GroupMember>& kept) {
   const std::optional<Candidate> best = FindBestCandidate(group, kept, candidates_);
   // A drain waits for space, because filling the disk would make writes fail.
-  if (!best || (best->fit == Fit::kNone && HasTwoCopies(group))) return std::nullopt;
+  if (!best || (best->fit == Fit::kNone && HasTwoFullCopies(disks_, group))) return std::nullopt;
   AddCopy(best->disk, best->missing_bytes);
   return best->disk;
 }
@@ -106,14 +106,6 @@ bool RepairPlacement::MayMemberReturn(const GroupInfo& group) const {
     return !disk.is_up && disk.mode == DiskMode::kActive && (report == nullptr || report->failure.empty()) &&
            !monitor_.WasSuspended(disk) && !candidates_by_slot_.contains(GetSlotKey(disk));
   });
-}
-
-bool RepairPlacement::HasTwoCopies(const GroupInfo& group) const {
-  const DiskInfo& first = disks_[group.members.front().disk.value];
-  return group.members.front().is_synced &&
-         std::ranges::any_of(group.members, [&](const GroupMember& member) {
-           return member.is_synced && disks_[member.disk.value].failure_domain != first.failure_domain;
-         });
 }
 
 std::optional<DiskId> RepairPlacement::FindSource(const GroupInfo& group) const {

@@ -43,8 +43,6 @@ class RepairPlacement {
     bool is_successor = false;  // It is in the slot of a disk that had a full copy, and has little work.
   };
 
-  // True if synced members are in two failure domains.
-  bool HasTwoCopies(const GroupInfo& group) const;
   std::optional<DiskId> FindSource(const GroupInfo& group) const;
   int64_t GetGroupBytes(const GroupInfo& group) const;
   int64_t GetMissingBytes(const GroupInfo& group, DiskId disk) const;

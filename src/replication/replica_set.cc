@@ -2,7 +2,15 @@
 
 #include <spdlog/spdlog.h>
 
+#include "replication/group_recovery.h"
+
 namespace fairfs {
+namespace {
+
+// Exceeds a jumbo frame.
+constexpr size_t kLeasePaddingSize = 16 * kKiB;
+
+}  // namespace
 
 ReplicaSet::ReplicaSet(DiskContext context, uint64_t incarnation, TimePoint start_time)
     : disk_(std::move(context)), incarnation_(incarnation), leases_(start_time) {
@@ -112,13 +120,17 @@ void ReplicaSet::RenewLeases(bool is_periodic) {
                 [&](const auto& entry) { return !entries_by_peer.contains(entry.first); });
   std::erase_if(refusing_peers_, [&](DiskId peer) { return !entries_by_peer.contains(peer); });
   const TimePoint send_time = disk_.executor.GetTime();
+  std::erase_if(disk_.padding_end_times, [&](const auto& entry) { return entry.second <= send_time; });
   for (auto& [peer, entries] : entries_by_peer) {
     if (is_periodic) ++unanswered_renewal_counts_[peer];
-    SendRequest(disk_.transport, disk_.map.disks[peer.value].address,
-                LeaseRequest{peer, disk_.disk, std::move(entries)}, kLeaseDuration,
-                [this, grantor = peer, send_time](Result<LeaseReply> reply) {
+    const Buffer padding = disk_.padding_end_times.contains(peer)
+                               ? Buffer::CopyFrom(std::string(kLeasePaddingSize, '\0'))
+                               : Buffer();
+    SendRequest(disk_.transport, disk_.map.disks[peer.value].address, Lane::kControl,
+                LeaseRequest{peer, disk_.disk, std::move(entries)}, padding, kLeaseDuration,
+                [this, grantor = peer, send_time](Result<WithPayload<LeaseReply>> reply) {
                   refusing_peers_.erase(grantor);
-                  if (reply) return HandleLeaseReply(grantor, send_time, *reply);
+                  if (reply) return HandleLeaseReply(grantor, send_time, reply->body);
                   if (disk_.executor.GetTime() - send_time < kLeaseRenewalInterval)
                     refusing_peers_.insert(grantor);
                 });
@@ -142,8 +154,8 @@ void ReplicaSet::DropObsoleteGroups() {
     const GroupInfo* group = disk_.map.FindGroup(id);
     // Until the group has two full copies, this one is the second copy of older writes, and it makes a
     // return to the group incremental.
-    if (group == nullptr || group->FindMember(disk_.disk) != nullptr || group->CountSyncedMembers() < 2 ||
-        group->is_merging) {
+    if (group == nullptr || group->FindMember(disk_.disk) != nullptr ||
+        !HasTwoFullCopies(disk_.map.disks, *group) || group->is_merging) {
       continue;
     }
     if (!offers_.HasOffered(*group) || !dropping_groups_.insert(id).second) continue;

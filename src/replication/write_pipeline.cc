@@ -430,6 +430,8 @@ void WritePipeline::WriteCopy(uint64_t sequence, DiskId member, uint32_t attempt
               write.payload, kReplicateTimeout * (attempt + 1),
               [self = shared_from_this(), sequence, member, attempt](Result<WithPayload<EmptyReply>> reply) {
                 if (self->group_->is_retired) return;
+                if (!reply && reply.error().code == ErrorCode::kOutcomeUnknown)
+                  self->group_->disk.RecordUnansweredRequest(member);
                 self->HandleCopyResult(sequence, member, attempt, reply.has_value());
               });
 }

@@ -79,5 +79,17 @@ TEST_F(DiskFaultTest, PauseOfAServerIsNotAHungDisk) {
   }
 }
 
+TEST_F(DiskFaultTest, PathThatDropsLargePacketsCountsAsABrokenLink) {
+  StartCluster();
+  cluster_->network().AddDeliveryFilter([this](const Envelope& envelope, Delivery& delivery) {
+    const auto is_member = [&](std::string_view host) {
+      return host == primary_->name() || host == secondary_->name();
+    };
+    delivery.is_dropped |=
+        envelope.size > 1500 && is_member(envelope.source) && is_member(envelope.destination);
+  });
+  Run(0, MakeWrite(), 15s);
+}
+
 }  // namespace
 }  // namespace fairfs
