@@ -18,6 +18,14 @@ constexpr Duration kMaxRetryDelay = 320ms;
 constexpr size_t kExtentsPerTask = 4096;
 constexpr uint64_t kMaxWritesPerUnit = 16;
 
+// A write also adds an extent, a request entry and possibly an object to the index, which the store counts
+// four times. For a larger write that is a small fraction, which the store's reserve covers.
+constexpr uint64_t kMinReservedSize = 2 * kKiB;
+
+uint64_t ComputeReservedSize(const Buffer& payload) {
+  return payload.empty() ? 0 : std::max<uint64_t>(payload.size(), kMinReservedSize);
+}
+
 bool HaveOverlap(ByteRange left, ByteRange right) { return left.begin < right.end && right.begin < left.end; }
 
 ByteRange GetUnitRange(const WriteRequest& request) {
@@ -133,7 +141,7 @@ void WritePipeline::Write(WriteRequest request, Buffer payload, Callback<WriteRe
                           request.offset));
   }
   const uint64_t remainder_bytes = status.version ? 0 : ComputeNewRemainder(request, payload.size());
-  if (const uint64_t budget_bytes = payload.size() + remainder_bytes;
+  if (const uint64_t budget_bytes = ComputeReservedSize(payload) + remainder_bytes;
       !status.version && !space_->HasBudget(budget_bytes)) {
     return WriteWhenReserved(std::move(request), std::move(payload), budget_bytes, std::move(done));
   }
@@ -177,7 +185,7 @@ void WritePipeline::Rewrite(const ObjectId& object, uint64_t offset, Version ver
                             Callback<WriteReply> done) {
   if (group_->is_retired) return done(group_->MakeRetiredError());
   if (IsBeingFenced(object)) return done(MakeFencingError(object, ErrorCode::kUnavailable));
-  if (!space_->HasBudget(data.size())) {
+  if (!space_->HasBudget(ComputeReservedSize(data))) {
     return done(
         MakeError(ErrorCode::kNoSpace, "group {} has no budget for {} bytes", group_->info.id, data.size()));
   }
@@ -393,7 +401,7 @@ void WritePipeline::StartWrite(const RequestTag& tag, WriteRecord record, Buffer
     ++write.predecessor_count;
   }
   busy.ends[{write.range.begin, sequence}] = write.range.end;
-  space_->RecordWriteStart(payload.size());
+  space_->RecordWriteStart(ComputeReservedSize(payload));
   write.tag = tag;
   write.record = std::move(record);
   write.payload = std::move(payload);
@@ -458,7 +466,7 @@ void WritePipeline::HandleCopyResult(uint64_t sequence, DiskId member, uint32_t 
 std::vector<uint64_t> WritePipeline::CommitWrite(uint64_t sequence) {
   auto node = writes_.extract(sequence);
   PendingWrite& write = node.mapped();
-  space_->RecordWriteCommit(write.payload.size());
+  space_->RecordWriteCommit(ComputeReservedSize(write.payload));
   for (const RequestEntry& entry : write.record.requests) {
     sequence_by_request_.erase(RequestKey(entry.id.client, entry.id.sequence));
   }
