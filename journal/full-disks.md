@@ -43,5 +43,5 @@ Moving half a unit would need no accounting, but a write within one unit would n
 
 ## Not covered
 
-The growth of the index, and a retried write that reaches a member which joined after its first attempt, are not
-reserved. They use the store's reserve of 1/64 of the disk.
+A retried write that reaches a member which joined after its first attempt is not
+reserved, and the growth of the index only [for small writes](hang15-index-growth.md). They use the store's reserve of 1/64 of the disk.

@@ -1,0 +1,10 @@
+# HANG15: a write could wait for ever on a full disk
+
+- **Found by** a model reviewer. In the simulator, 3,000 concurrent writes of 8 bytes on a nearly full disk never ended.
+- **Cause.** A write reserved only its payload, but its index entries count for several hundred bytes. Once they had used up the store's reserve, the
+  copies were retried for ever.
+- **Fix.** A write reserves at least 2 KiB.
+- **Tests.** `FullDiskTest.TinyWritesThatFillTheDisksAreRefusedAndNeverWait`.
+- **Cost.** Fewer tiny writes are in flight on a nearly full disk.
+- **Remaining.** A retried write still reserves nothing on a member that joined after its first attempt. It cannot be refused, because it may have
+  taken effect, so it waits while no disk has space for its second copy.

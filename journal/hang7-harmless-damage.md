@@ -1,0 +1,11 @@
+# HANG7: damage that should be harmless stopped a group or a disk
+
+- **Found by** a model tester. It took a lost page on each member, one bad sector in a superblock copy or the log, or one bad block in the latest
+  checkpoint.
+- **Cause.** No damaged member was demoted without an intact survivor. Both superblock copies were read with one request, and any read error ended the
+  replay. A gap in the checkpoint's own frames counted as lost records.
+- **Fix.** The first damaged member backfills the others, which keep the objects that it lacks, and is demoted next; a page that both have lost
+  becomes `EIO`. The copies are read separately, and a few unreadable log blocks count as damaged. The manifest lists its checkpoint's frames.
+- **Tests.** `RepairTest.MembersWithDifferentLostPagesRepairEachOther`; `StoreDamageTest.OneUnreadableSectorOutsideTheRecordsCostsNothing`,
+  `DamagedBlockOfTheLatestCheckpointIsNoLossOfRecords`.
+- **Cost.** A bad sector in the replayed log delays the start by 10 s. The manifest has a new field.

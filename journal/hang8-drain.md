@@ -1,0 +1,12 @@
+# HANG8: a drain never ended, filled a disk or made writes fail
+
+- **Found by** a model tester. It showed with many disks drained at once, with two racks, and with layouts that name the server. A second tester added
+  the drain of a move's target.
+- **Cause.** A group with four members got no further one, even if those could not stay. The command counted free space in the other copy's rack, and
+  the leader used a target that did not fit. Placement refused a layout with one server left. Nothing cancelled a move.
+- **Fix.** The controller removes a member that cannot stay, cancels a move whose target is gone, and starts no drain's copy that does not fit. The
+  command assigns each group to a disk before it starts. A layout whose servers were drained uses all servers.
+- **Tests.** `MembershipControllerTest.DrainFinishesAlthoughItsReplacementsAreDrainedToo`, `DrainWaitsForADiskWithSpace`,
+  `DrainOfTheTargetCancelsAMove`; `PlacementTest.LayoutWhoseServersAreDrainedUsesOthers`; the tester's
+  `test_drain_fills_the_only_remaining_disk_of_a_rack.py`.
+- **Cost.** The command first lists the objects of the drained groups.

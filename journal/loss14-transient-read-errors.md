@@ -1,0 +1,10 @@
+# LOSS14: half a second of read errors freed intact data
+
+- **Found by** a model tester. While one server was down, 0.5 s of read errors on its partner left a third of the files with `EIO`.
+- **Cause.** A page that failed two reads in a row was freed with its data. The cleaner replaced a block that failed with zeros.
+- **Fix.** `MonitoredDevice` probes three other blocks after a read error. While none is readable the read waits, and after 30 s the disk goes offline
+  and accepts no write. If only some blocks fail, the page loader and the cleaner repeat their reads for 10 s.
+- **Tests.** `DiskFaultTest.TransientReadErrorsOfTheOnlyCopyLoseNothing`; `StoreDamageTest.CleanerWaitsForTransientReadErrorsToEnd`.
+- **Cost.** Bad sectors in a page and its parity delay the object for 10 s, and the disk's other writes too if a write needs that page. A bad sector
+  delays the cleaner by 10 s.
+- **Remaining.** A block that fails for over 10 s while the rest of the disk works counts as lost, even if it would recover later.

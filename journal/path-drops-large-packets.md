@@ -1,0 +1,9 @@
+# A path that dropped only large packets blocked writes
+
+- **Found by** a model tester. With an MTU mismatch between two servers, writes timed out while `status` was healthy.
+- **Cause.** Only the small lease requests detected a broken link.
+- **Fix.** For a minute after a copy goes unanswered, the lease requests to that peer carry 16 KiB. They then fail on such a path, but not under
+  overload.
+- **Tests.** `DiskFaultTest.PathThatDropsLargePacketsCountsAsABrokenLink`.
+- **Cost.** 80 KiB/s to such a peer.
+- **Remaining.** A path between a client and a server is still probed with small requests.
