@@ -181,6 +181,22 @@ TEST_F(FailureTest, DamagedReplyIsReadFromTheOtherReplica) {
   EXPECT_ERROR(TryRead(*file, 0, 4), ErrorCode::kCorrupt);
 }
 
+TEST_F(FailureTest, RepliesThatAreDamagedInTransitAreRetried) {
+  const auto file = Open(first);
+  ASSERT_OK(Write(*file, 0, "data"));
+  executor.RunFor(1s);
+  int read_count = 0;
+  first.transport.interceptor = [&](const Address&, const Message& request, Callback<Message>& done) {
+    if (request.type != ReadRequest::kType || ++read_count > 10) return false;
+    done = [done = std::move(done)](Result<Message> reply) mutable {
+      if (reply) reply->payload = Buffer::CopyFrom("dbta");
+      done(std::move(reply));
+    };
+    return false;
+  };
+  EXPECT_EQ(TryRead(*file, 0, 4).value_or(""), "data");
+}
+
 TEST_F(FailureTest, ReadLeavesAReplicaThatOnlyThisClientCannotReach) {
   const auto file = Open(first);
   ASSERT_OK(Write(*file, 0, "data"));

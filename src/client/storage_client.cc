@@ -259,9 +259,9 @@ void StorageClient::HandleSuccess(PendingRequest& pending, const Attempt& attemp
     if (payload.size() != request.length || result.reply.valid_length > request.length ||
         ComputeChecksum(payload.view()) != result.checksum) {
       if (pending.state != State::kBackingOff) return;
-      return HandleFailure(
-          pending, {ErrorCode::kCorrupt, fmt::format("data at offset {} of file {} fails its checksum",
-                                                     request.offset, request.target.object.file)});
+      return HandleFailure(pending, {ErrorCode::kUnavailable,
+                                     fmt::format("data at offset {} of file {} was damaged in transit",
+                                                 request.offset, request.target.object.file)});
     }
     selector_.RecordReadReceipt(attempt.disk, result.receipt, executor_.GetTime());
   }
