@@ -25,6 +25,10 @@ constexpr double kIdleCapacityFraction = 0.35;
 constexpr uint64_t kMaxUnmeasuredReadCount = 16;
 // A write counts once, so each of its two copies counts half.
 constexpr double kCopyFraction = 0.5;
+// A background job bypasses admission, so its queue may be many seconds long. The age of its requests gives
+// it only these fractions of the disk's time. That lets a repair finish beside jobs of any weight.
+constexpr double kMinRepairFraction = 0.1;
+constexpr double kMinBackgroundFraction = 0.03;
 
 }  // namespace
 
@@ -52,6 +56,8 @@ void FairQueue::RecordRequestSize(Flow& flow, bool is_write, uint64_t bytes) con
 }
 
 void FairQueue::UpdateQueuedTime(Flow& flow) {
+  // Admitted requests do not wait for the queue of a background job, but only for its share.
+  if (IsBackgroundJob(flow.job())) return;
   const double seconds = (flow.queued_cost + flow.reserved_cost) * flow.GetSecondsPerCost();
   queued_seconds_ += seconds - std::exchange(flow.queued_seconds, seconds);
 }
@@ -88,7 +94,9 @@ double FairQueue::ComputePenaltySeconds(const Flow& flow, uint64_t write_bytes) 
 }
 
 QueueHead FairQueue::BuildHead(Flow& flow, const Backlog& backlog) const {
-  const TimePoint arrival_time = backlog.oldest_arrival_time;
+  const TimePoint arrival_time = IsBackgroundJob(flow.job())
+                                     ? std::max(backlog.oldest_arrival_time, flow.aging_start_time)
+                                     : backlog.oldest_arrival_time;
   auto& delayed = flow.delayed_requests;
   delayed.erase(delayed.begin(),
                 std::ranges::lower_bound(delayed, std::pair(arrival_time, TimePoint::min())));
@@ -194,6 +202,11 @@ uint64_t FairQueue::Charge(JobId job, const Slice& slice) {
   flow.is_reading = !slice.is_write;
   flow.round.seconds += seconds;
   served_seconds_ += seconds;
+  if (IsBackgroundJob(job) && flow.head()) {
+    const double min_fraction = job == kRepairJob ? kMinRepairFraction : kMinBackgroundFraction;
+    flow.aging_start_time =
+        std::min(now, flow.head()->arrival_time + ConvertFromSeconds(seconds / min_fraction));
+  }
   if (!slice.is_write) flow.round.read_seconds += seconds;
   if (!slice.is_write && slice.bytes != 0 && slice.device_time > 0s) ++read_slice_count_;
   if (preempting_flow_ != &flow) {

@@ -88,7 +88,7 @@ class FairQueue {
   // Counts `bytes` as queued until they arrive or the round ends. A negative value takes that back.
   void ReserveBytes(JobId job, bool is_write, int64_t bytes);
   void RecordDeferral(JobId job, Duration retry_delay);
-  // Returns the disk time of all queued requests.
+  // Returns the disk time of all queued requests, except those of background jobs.
   double GetQueuedSeconds() const { return queued_seconds_; }
   // Returns the disk time that the disk has recently shown that it can take on.
   double GetCapacitySeconds() const;

@@ -39,6 +39,8 @@ struct Flow : JobTags {
   TimePoint cluster_active_time = TimePoint::min();  // The same on any disk.
   TimePoint backlog_time;  // Since when the job has had a head that `round` does not count.
   TimePoint deferral_end_time;
+  // The queued requests of a background job count as having arrived no earlier than this.
+  TimePoint aging_start_time;
   // The arrival and start times of the queued requests that waited in their clients. Both increase, because a
   // request hides the earlier arrivals that started later.
   std::vector<std::pair<TimePoint, TimePoint>> delayed_requests;

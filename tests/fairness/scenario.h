@@ -31,6 +31,10 @@ struct FairnessJob {
   uint32_t process_count = 64;
   uint64_t request_size = 256 * kKiB;
   double requests_per_s = 0;  // If not 0, Poisson arrivals replace the closed loop.
+  // If not 0, each process accesses its own region of this size sequentially, and starts over at its end.
+  uint64_t region_size = 0;
+  uint64_t input_size = 0;   // Of a reader. If 0, it follows from the job's share.
+  uint32_t stripe_unit = 0;  // See LayoutPolicy.
   NoteFault note_fault = NoteFault::kNone;
   std::vector<double> measured_read_fractions;  // If not empty, the result of ComputeReadFractions.
 

@@ -2,30 +2,11 @@
 
 #include <numeric>
 
+#include "fairness/scenario_builders.h"
 #include "fairness/simulation.h"
 
 namespace fairfs {
 namespace {
-
-// The run time of a simulation is proportional to its bytes, so most tests use a quarter of the reference
-// disk's bandwidth.
-constexpr DiskModel kDisk{.bandwidth_bytes_per_s = 32 * kMiB};
-// A backlogged log is flushed after 20 flush times of transfer.
-constexpr double kDiskRate = kDisk.bandwidth_bytes_per_s * 20.0 / 21;
-
-FairnessJob MakeWriter(std::string name, double weight, uint32_t process_count = 64) {
-  return {.settings = {.name = std::move(name), .weight = weight}, .process_count = process_count};
-}
-
-FairnessJob MakeSmallReader(std::string name) {
-  return {.settings = {.name = std::move(name)},
-          .pattern = FairnessPattern::kRandomRead,
-          .request_size = 4 * kKiB};
-}
-
-FairnessScenario MakeScenario(size_t disk_count, std::vector<FairnessJob> jobs) {
-  return {.disks = std::vector<DiskModel>(disk_count, kDisk), .jobs = std::move(jobs)};
-}
 
 // Job 0 has each process on one pair of 8 disks, and job 1 has the first 4. Each is owed 2 disks' bandwidth.
 constexpr double kPartitionedShare = 2 * kDiskRate;

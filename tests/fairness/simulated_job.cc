@@ -72,7 +72,7 @@ OpenRequest SimulatedJob::BuildOpenRequest(uint64_t file_index) const {
   if (!spec_.IsWriter()) disks = spec_.GetFileDisks(file_index);
   if (spec_.pattern == FairnessPattern::kPinnedWrite)
     disks = {spec_.first_disk + file_index % spec_.process_count % (spec_.disk_count / 2) * 2, 2};
-  open.policy = LayoutPolicy{};
+  open.policy = LayoutPolicy{.stripe_unit = spec_.stripe_unit};
   for (uint32_t index = 0; index < disks.second && disks.second < cluster_disk_count_; ++index)
     open.policy->servers.push_back({disks.first + index});
   return open;
@@ -165,6 +165,8 @@ void SimulatedJob::IssueRequest(Rank rank, TimePoint start_time) {
                                                            : file.next_offset % file.size;
     file.next_offset = offset + size;
   }
+  if (spec_.region_size != 0)
+    offset = rank.index * spec_.region_size + (rank.request_index - 1) * size % spec_.region_size;
   auto done = [this, rank, start_time](const auto& result) {
     FAIRFS_CHECK(result);
     const size_t bin = (executor_.GetTime() - origin_) / kBinTime;

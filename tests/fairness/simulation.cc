@@ -89,7 +89,8 @@ void Simulation::PrepareInputs() {
     const FairnessJob& spec = scenario_.jobs[index];
     if (spec.IsWriter()) continue;
     const uint64_t size = rates[index] * kInputSeconds + 2 * spec.process_count * spec.request_size;
-    jobs_[index].PrepareInput(std::min(size, 2 * scenario_.cache_bytes * spec.disk_count));
+    jobs_[index].PrepareInput(
+        spec.input_size != 0 ? spec.input_size : std::min(size, 2 * scenario_.cache_bytes * spec.disk_count));
     FAIRFS_CHECK(executor_.RunUntil([&] { return jobs_[index].IsIdle(); }, 1h));
   }
 }
@@ -101,6 +102,11 @@ void Simulation::UpdateSettings(const JobSettings& settings) {
                                             .limit_bytes_per_s = settings.limit_bytes_per_s,
                                             .account = settings.account},
                               {}, [](const Result<JobSettings>& reply) { FAIRFS_CHECK(reply); });
+}
+
+void Simulation::DrainDisk(uint32_t disk_index) {
+  administrator_.CallMetadata(SetDiskModeRequest{.disk = {disk_index}, .mode = DiskMode::kDraining}, {},
+                              [](const Result<EmptyReply>& reply) { FAIRFS_CHECK(reply); });
 }
 
 void Simulation::RotateFiles() {

@@ -21,6 +21,7 @@ class Simulation {
   // Makes each striped writer continue in a new file, as when checkpoints rotate.
   void RotateFiles();
   void UpdateSettings(const JobSettings& settings);
+  void DrainDisk(uint32_t disk_index);
   ModelCluster& cluster() { return cluster_; }
 
   const FairnessScenario& scenario() const { return scenario_; }
