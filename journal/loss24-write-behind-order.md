@@ -15,6 +15,8 @@ buffer, and landed on top. A mount buffered whether or not other clients wrote t
   server for its next version, checks that the leader has confirmed the grant in the last 16 s, and the server refuses the piece if the range
   has a later version. After an expiry the leader confirms the grant again unless another writer has come; otherwise the writes give `EIO`.
 
+A first version resumed the blocked open from the commit observer, which sees no inodes, so each such open took 1.5 s.
+
 The library's `write_behind_bytes` is unchanged: its caller chooses it in code, and `Sync` orders the writes.
 
 **Tests.** `BufferGrantTest`, and `test_open_on_another_mount_waits_for_buffered_data`.

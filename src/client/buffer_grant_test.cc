@@ -62,6 +62,14 @@ TEST_F(BufferGrantTest, NothingIsBufferedBesideAnotherWriter) {
   EXPECT_EQ(Read(*other, 0, 10), "data");
 }
 
+TEST_F(BufferGrantTest, BlockedOpenEndsWithTheRelease) {
+  const auto file = OpenBuffered();
+  ASSERT_OK(Write(*file, 0, "data"));
+  const TimePoint start_time = executor.GetTime();
+  Open(second);
+  EXPECT_LT(executor.GetTime() - start_time, 500ms);
+}
+
 TEST_F(BufferGrantTest, ClosedHandleDelaysNoOpen) {
   ASSERT_OK(Close(*OpenBuffered()));
   isolated_hosts = {"mount"};

@@ -92,6 +92,14 @@ const BufferGrantTable::Revocation* BufferGrantTable::FindRevocation(FileId file
   return is_found ? &entry->second : nullptr;
 }
 
+void BufferGrantTable::HandleInodeWrite(FileId file, const std::optional<std::string>& value) {
+  if (!revocations_.contains(file)) return;
+  const Inode inode = value ? Decode<Inode>(*value, UnknownFields::kSkip).value() : Inode();
+  if (inode.buffer_grant && inode.buffer_grant->handle_count != 0) return;
+  revocations_.erase(file);
+  release_observer_(file);
+}
+
 void BufferGrantTable::RevokeGrant(FileId file, const BufferGrantRecord& grant) {
   const Revocation* earlier = FindRevocation(file, grant);
   if (earlier != nullptr && executor_.GetTime() - earlier->notice_time < kMinNoticeInterval) return;

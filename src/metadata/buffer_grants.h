@@ -29,7 +29,11 @@ class BufferGrantTable {
                       OpenReply& reply) const;
   // Asks the client of `grant` to flush its buffer. Each retry of a blocked request repeats this.
   void RevokeGrant(FileId file, const BufferGrantRecord& grant);
-  bool IsRevoking(FileId file) const { return revocations_.contains(file); }
+  // `observer` gets each file whose revoked grant is no longer in use.
+  void SetReleaseObserver(absl::AnyInvocable<void(FileId)> observer) {
+    release_observer_ = std::move(observer);
+  }
+  void HandleInodeWrite(FileId file, const std::optional<std::string>& value);
 
  private:
   struct Revocation {
@@ -43,6 +47,7 @@ class BufferGrantTable {
   Executor& executor_;
   LeaseHolders& holders_;
   absl::flat_hash_map<FileId, Revocation> revocations_;
+  absl::AnyInvocable<void(FileId)> release_observer_;
   Lifetime lifetime_;
 };
 

@@ -355,6 +355,7 @@ void FileLeaseTable::HandleWrites(const WriteSet& writes) {
     const Table table = GetTable(key);
     if (table == Table::kInode) {
       HandleInodeWrite(FileId{GetKeyInteger(key, 0)}, value);
+      buffer_grants_.HandleInodeWrite(FileId{GetKeyInteger(key, 0)}, value);
     } else if (table == Table::kEntry || table == Table::kExtendedAttribute) {
       RevokeInodeLeases(FileId{GetKeyInteger(key, 0)});
     }

@@ -98,6 +98,8 @@ Leader::Leader(Executor& executor, Transport& transport, KeyValueStore& store, L
   CreateRootIfMissing(transaction);
   SkipIssuedFileIds(transaction, executor);
   transaction.Submit();
+  leases_.buffer_grants().SetReleaseObserver(
+      lifetime_.Guard([this](FileId file) { ResumeBlockedRequests(file); }));
   lifetime_.SchedulePeriodically(executor_, kMaxBlockedTime / 4, [this] { ExpireBlockedRequests(); });
 }
 
@@ -318,12 +320,6 @@ void Leader::HandleCommit(const WriteSet& writes) {
   cluster_.HandleCommit(writes);
   jobs_.HandleCommit(writes);
   reclaimer_.HandleCommit(writes);
-  for (const auto& [key, value] : writes) {
-    if (blocked_requests_.empty()) break;
-    if (GetTable(key) != Table::kInode) continue;
-    if (const FileId file{GetKeyInteger(key, 0)}; leases_.buffer_grants().IsRevoking(file))
-      ResumeBlockedRequests(file);
-  }
   queue_.SetJobTable(jobs_.GetTable());
   queue_.StartNextBatch();
   ScheduleExecution();
