@@ -172,8 +172,11 @@ void SetAttributes(fuse_req_t raw_request, fuse_ino_t node, struct stat* values,
     };
     const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(file);
     if (!kernel) return change();
-    kernel->EndTruncation(kernel != first_kernel || kernel->refresh_count() != refresh_count, size,
-                          request.options(), std::move(change));
+    kernel->WaitForProbes(
+        [request, kernel, first_kernel, refresh_count, size, change = std::move(change)]() mutable {
+          kernel->EndTruncation(kernel != first_kernel || kernel->refresh_count() != refresh_count, size,
+                                request.options(), std::move(change));
+        });
   };
   if (const std::shared_ptr<MountHandle> handle = FindTruncatingHandle(request, file, info))
     return handle->file->Truncate(size, /*grow_only=*/false, request.options(), std::move(done));

@@ -95,7 +95,7 @@ class WriteBack : public std::enable_shared_from_this<WriteBack> {
         kernel_(request_.mount().files.FindKernelFile(handle_->id)),
         offset_(offset),
         data_(std::move(data)),
-        changes_(kernel_->original_pages().FindChanges(offset_, data_.view())),
+        changes_(kernel_->BeginWriteBack(offset_, data_.view())),
         are_pages_current_(kernel_->WatchPages(offset_, data_.size())) {}
 
   void Start() {

@@ -17,6 +17,8 @@ constexpr Duration kFirstProbeTimeout = 500us;
 constexpr uint32_t kMinOverlapCount = 3;
 constexpr uint32_t kMaxProbeCount = 1000;
 constexpr Duration kTruncationPollInterval = 1ms;
+constexpr Duration kGrowthHoldTime = 2ms;
+constexpr Duration kShrinkHoldTime = 30ms;
 // How long a page is kept that was read without a lease, while no metadata server answered.
 constexpr Duration kUnleasedPageLifetime = 1s;
 // A mount tries to acquire the lease again after this time, which doubles with each refusal. Parallel writers
@@ -289,6 +291,7 @@ void KernelFile::Advance() {
 
 void KernelFile::FinishStep() {
   const auto self = shared_from_this();
+  if (is_acquiring_ && state_ == State::kExact) size_change_time_ = context_.executor.GetTime();
   is_acquiring_ = is_refreshing_ = false;
   EndHold();
   if (!HasLease()) {
@@ -467,7 +470,13 @@ void KernelFile::ChangeSize(const QueriedSize& query, Task done) {
     is_size_unconfirmed_ = true;
     ++refresh_count_;
     const uint64_t old_size = std::exchange(size_, std::max(query.size, written_end_));
-    if (std::exchange(state_, State::kExact) == State::kExact && size_ != old_size) RetireSize(old_size);
+    const State old_state = std::exchange(state_, State::kExact);
+    if (old_state == State::kExact && size_ != old_size) RetireSize(old_size);
+    const bool is_raised = !overtaken_replies_.empty();
+    if (old_state != State::kUnbounded)
+      LimitHold(old_state == State::kExact && size_ <= old_size ? kShrinkHoldTime : kGrowthHoldTime);
+    // A thread that waits for a held read would count as having raised the size.
+    if (is_raised && !is_acquiring_ && !page_reads_.empty()) EndHold();
     for (Task& send_reply : std::exchange(overtaken_replies_, {})) send_reply();
     if (replied_end_ <= size_) return ConfirmSize(std::move(done));
     size_raises_->WaitUntilApplied([this, self, done = std::move(done)]() mutable {
@@ -481,32 +490,47 @@ void KernelFile::ChangeSize(const QueriedSize& query, Task done) {
   ContinuePageReads();
 }
 
+// Linux 7.3 drops the last page before it raises its size, and so waits for a held read. A truncation can do
+// that after its reply, while the kernel still ignores sizes.
+void KernelFile::LimitHold(Duration timeout) {
+  context_.executor.ScheduleAfter(timeout, [this, self = shared_from_this(), timeout, number = hold_number_] {
+    if (number != hold_number_ || !held_offset_) return;
+    if (page_reads_.empty() || IsTruncating()) return LimitHold(timeout);
+    // A new lease has no pages, and from the unbounded size the kernel's can only fall.
+    is_acquiring_ ? void(SetUnboundedSize(context_.agent.device(), file_.value)) : EndHold();
+  });
+}
+
 void KernelFile::ConfirmSize(Task done) {
   ApplySize([this, self = shared_from_this(), done = std::move(done)](bool is_applied) mutable {
-    if (!is_applied && HasLease() && IsTruncating()) {
-      // The truncation may wait for a client that waits for this one.
-      if (!(notices_.empty() && step_notices_.empty()) && !has_pages_) {
-        MakeUnbounded();
-        ReleaseLease();
-        return FinishStep();
-      }
-      if (!overtaken_replies_.empty())
-        return QuerySize([this, done = std::move(done)](QueriedSize query) mutable {
-          ChangeSize(query, std::move(done));
-        });
-      context_.executor.ScheduleAfter(kTruncationPollInterval, [self, done = std::move(done)]() mutable {
-        self->ConfirmSize(std::move(done));
-      });
-      return;
-    }
+    if (!is_applied && HasLease() && IsTruncating()) return WaitForTruncation(std::move(done));
     is_size_unapplied_ = !is_applied;
     // That size gives no false end of file, and the reads that would end at the real one fail.
     if (!is_applied && !(has_pages_ && last_short_read_number_ > dropped_read_number_))
       SetUnboundedSize(context_.agent.device(), file_.value);
     is_size_unconfirmed_ = !is_applied;
-    if (is_refreshing_) size_change_time_ = context_.executor.GetTime();
     done();
   });
+}
+
+void KernelFile::WaitForTruncation(Task done) {
+  if (!HasLease() || !IsTruncating()) return ConfirmSize(std::move(done));
+  // The truncation may wait for a client that waits for this one.
+  if (!(notices_.empty() && step_notices_.empty()) && !has_pages_) {
+    MakeUnbounded();
+    ReleaseLease();
+    return FinishStep();
+  }
+  if (!overtaken_replies_.empty())
+    return QuerySize(
+        [this, done = std::move(done)](QueriedSize query) mutable { ChangeSize(query, std::move(done)); });
+  // The reply to a truncation applies the size, and the next one may follow at once.
+  context_.executor.ScheduleAfter(
+      kTruncationPollInterval, [self = shared_from_this(), time = size_accesses_->last_reply_time(),
+                                done = std::move(done)]() mutable {
+        time == self->size_accesses_->last_reply_time() ? self->WaitForTruncation(std::move(done))
+                                                        : self->ConfirmSize(std::move(done));
+      });
 }
 
 // An append that has taken `size` as its offset can arrive after the size has changed.
@@ -555,7 +579,7 @@ void KernelFile::SendProbe(const std::shared_ptr<SizeProbe>& probe) {
   context_.agent.Send(
       {.kind = AgentCommand::Kind::kStat,
        .node = file_.value,
-       .path = fmt::format("{}/{}-{}", context_.probe_directory, file_, number)},
+       .path = fmt::format("{}/{}-{}", context_.probe_directory, file_, ++context_.probe_count)},
       [this, probe, send_next](int64_t kernel_size) {
         if (--running_probe_count_ == 0) lowest_probed_size_ = kUnboundedSize;
         if (!probe->done) return;
@@ -597,7 +621,8 @@ void KernelFile::PrepareAttributeReply(uint32_t thread_id, const CallOptions& op
   size_accesses_->RecordRequest(thread_id);
   Task finish = [this, self = shared_from_this(), thread_id, size, is_seek,
                  send_reply = std::move(send_reply)]() mutable {
-    if (IsExact() && !write_ends_.empty() && size > size_ && size <= *write_ends_.rbegin())
+    if (IsExact() && running_probe_count_ == 0 && !write_ends_.empty() && size > size_ &&
+        size <= *write_ends_.rbegin())
       RetireSize(std::exchange(size_, size));
     if (is_seek || running_probe_count_ != 0) RecordSizeAccess(thread_id);
     // Without a lease, lseek can only rely on the kernel to apply the reply. The next step undoes that.
@@ -796,11 +821,11 @@ void KernelFile::AnswerLeasedPageRead(const std::shared_ptr<PageRead>& read) {
   const uint64_t end = std::clamp(GetPageLimit(), read->offset, read->offset + read->length);
   const size_t length = std::min<uint64_t>(end - read->offset, read->data->size());
   // The file has been truncated. The kernel may ignore the size that a short read implies, so that comes
-  // first, unless an invalidation waits for this read.
+  // first, unless an invalidation or a probe may wait for this read.
   if (read->offset + length < end) {
     needs_refresh_ = true;
     context_.executor.Post([self = shared_from_this()] { self->Advance(); });
-    if (!IsInvalidating()) return read->data.reset();
+    if (!IsInvalidating() && running_probe_count_ == 0) return read->data.reset();
   }
   if (length < read->length && is_size_unapplied_) {
     needs_refresh_ = true;
@@ -845,6 +870,7 @@ void KernelFile::FinishPageRead(const std::shared_ptr<PageRead>& read, Result<Bu
 }
 
 void KernelFile::EndHold() {
+  ++hold_number_;
   held_offset_.reset();
   next_size_.reset();
   ContinuePageReads();
@@ -923,14 +949,15 @@ void KernelFile::EndWrite(const Write& write, std::optional<uint64_t> offset, Ta
       RecordFailedChange(std::move(done));
     });
   };
-  Task finish = [this, self = shared_from_this(), write, offset, end = durable_ends_.insert(write.end),
-                 reply = std::move(reply)]() mutable {
+  Task finish = [this, self = shared_from_this(), write, offset, reply = std::move(reply)]() mutable {
     write_ends_.erase(write_ends_.find(write.end));
-    durable_ends_.erase(end);
     if (*offset == write.offset || !HasLease()) return RaiseSize(write, std::move(reply));
     needs_refresh_ = true;
-    step_waiters_.emplace_back(
-        [this, write, reply = std::move(reply)]() mutable { RaiseSize(write, std::move(reply)); });
+    step_waiters_.emplace_back([this, write, reply = std::move(reply)]() mutable {
+      if (write.end <= size_) return RaiseSize(write, std::move(reply));
+      WaitForProbes(
+          [this, write, reply = std::move(reply)]() mutable { RaiseSize(write, std::move(reply)); });
+    });
     Advance();
   };
   if (state_ != State::kExact || (write.page_read_count == page_read_count_ && running_probe_count_ == 0))
@@ -939,7 +966,10 @@ void KernelFile::EndWrite(const Write& write, std::optional<uint64_t> offset, Ta
   WaitForProbes([this, write, finish = std::move(finish)]() mutable {
     if (!IsExact() || !MayHavePages()) return finish();
     SendInvalidation(write.offset, write.end - write.offset,
-                     [finish = std::move(finish)](bool) mutable { finish(); });
+                     [this, end = durable_ends_.insert(write.end), finish = std::move(finish)](bool) mutable {
+                       durable_ends_.erase(end);
+                       finish();
+                     });
   });
 }
 
@@ -959,6 +989,12 @@ void KernelFile::EndCopy(uint32_t thread_id) {
       FinishStep();
     });
   });
+}
+
+std::vector<WriteExtent> KernelFile::BeginWriteBack(uint64_t offset, std::string_view data) {
+  const uint64_t end = offset + data.size();
+  if (original_pages_.RecordKernelEnd(end)) SendInvalidation(end, 1, [](bool) {});
+  return original_pages_.FindChanges(offset, data);
 }
 
 void KernelFile::WaitForInvalidation(std::weak_ptr<Task> done) {

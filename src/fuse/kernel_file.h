@@ -56,6 +56,7 @@ struct KernelFileContext {
   // The agent reaches open files as "ID-NUMBER" in this unlisted directory below the root. Unlike the root,
   // it is never locked by a call that waits for the agent.
   std::string probe_directory;
+  uint64_t probe_count = 0;  // A lookup waits for an earlier one of the same name.
 };
 
 class KernelFile : public std::enable_shared_from_this<KernelFile> {
@@ -165,6 +166,8 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   void EndCopy(uint32_t thread_id);
 
   OriginalPages& original_pages() { return original_pages_; }
+  // Returns the parts of the written-back `data` that a program has changed.
+  std::vector<WriteExtent> BeginWriteBack(uint64_t offset, std::string_view data);
   // Returns null if the range's pages may lack an acknowledged write, and otherwise a function that returns
   // whether the file has had no change since, other than write-backs.
   std::function<bool()> WatchPages(uint64_t offset, size_t length);
@@ -258,7 +261,10 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   // Drops the pages that were read after `read_number` and end at `old_size`, and then changes the size.
   void DropLastPage(const QueriedSize& query, uint64_t old_size, uint64_t read_number);
   void ChangeSize(const QueriedSize& query, Task done);
+  void LimitHold(Duration timeout);
   void ConfirmSize(Task done);
+  // Continues ConfirmSize once the kernel no longer ignores sizes.
+  void WaitForTruncation(Task done);
   // The kernel raises its size to the end of `write` after `send_reply`.
   void RaiseSize(const Write& write, Task send_reply);
   void WaitForSizeAccesses(Task done);
@@ -356,6 +362,7 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   // While the size changes, the reads that end past this offset get their data but no reply.
   std::optional<uint64_t> held_offset_;
   std::optional<uint64_t> next_size_;  // Until it replaces `size_`.
+  uint64_t hold_number_ = 0;
   Task on_held_reads_fetched_;
   std::set<std::shared_ptr<absl::AnyInvocable<void(bool)>>> invalidations_;
   bool is_invalidation_scheduled_ = false;

@@ -28,6 +28,7 @@ void OriginalPages::RecordRead(uint64_t offset, std::string_view data, size_t le
     const auto [entry, is_new] = pages_.try_emplace((offset + position) / page_size_);
     if (is_new) byte_count_ += kPageOverheadBytes;
     entry->second.version = version_;
+    entry->second.kernel_end = SIZE_MAX;
     StoreBytes(entry->second, data.substr(std::min(position, data.size()), page_size_));
   }
 }
@@ -38,6 +39,7 @@ std::vector<WriteExtent> OriginalPages::FindChanges(uint64_t offset, std::string
     const auto page = pages_.find((offset + position) / page_size_);
     for (size_t index = (offset + position) % page_size_; index < page_size_ && position < data.size();
          ++index, ++position) {
+      if (page != pages_.end() && index >= page->second.kernel_end && data[position] == '\0') continue;
       if (page == pages_.end() ||
           data[position] != (index < page->second.bytes.size() ? page->second.bytes[index] : '\0')) {
         AppendExtent({offset + position, {&data[position], 1}}, 1, changes);
@@ -45,6 +47,14 @@ std::vector<WriteExtent> OriginalPages::FindChanges(uint64_t offset, std::string
     }
   }
   return changes;
+}
+
+bool OriginalPages::RecordKernelEnd(uint64_t end) {
+  const auto page = pages_.find(end / page_size_);
+  if (end % page_size_ == 0 || page == pages_.end() || page->second.bytes.size() <= end % page_size_)
+    return false;
+  page->second.kernel_end = std::min<size_t>(page->second.kernel_end, end % page_size_);
+  return true;
 }
 
 void OriginalPages::RecordWriteBack(uint64_t offset, std::string_view data) {

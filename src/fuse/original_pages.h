@@ -20,6 +20,9 @@ class OriginalPages {
   void RecordRead(uint64_t offset, std::string_view data, size_t length);
   // Returns the parts of the written-back `data` that differ. A page without a record differs as a whole.
   std::vector<WriteExtent> FindChanges(uint64_t offset, std::string_view data) const;
+  // A write-back ends at the kernel's size, and may zero the rest of that page. Returns true if the page had
+  // data past `end`. Zeros there are then no changes until the page is read again.
+  bool RecordKernelEnd(uint64_t end);
   void RecordWriteBack(uint64_t offset, std::string_view data);
 
   // Identifies the pages that have been recorded so far.
@@ -35,6 +38,7 @@ class OriginalPages {
  private:
   struct Page {
     uint64_t version = 0;
+    size_t kernel_end = SIZE_MAX;
     std::string bytes;  // Without the trailing zeros.
   };
 
