@@ -472,16 +472,18 @@ void KernelFile::ChangeSize(const QueriedSize& query, Task done) {
     const uint64_t old_size = std::exchange(size_, std::max(query.size, written_end_));
     const State old_state = std::exchange(state_, State::kExact);
     if (old_state == State::kExact && size_ != old_size) RetireSize(old_size);
-    const bool is_raised = !overtaken_replies_.empty();
-    if (old_state != State::kUnbounded)
-      LimitHold(old_state == State::kExact && size_ <= old_size ? kShrinkHoldTime : kGrowthHoldTime);
-    // A thread that waits for a held read would count as having raised the size.
-    if (is_raised && !is_acquiring_ && !page_reads_.empty()) EndHold();
+    const bool is_growing = old_state != State::kExact || (size_ > old_size && overtaken_replies_.empty());
+    if (old_state != State::kUnbounded) LimitHold(is_growing ? kGrowthHoldTime : kShrinkHoldTime);
     for (Task& send_reply : std::exchange(overtaken_replies_, {})) send_reply();
     if (replied_end_ <= size_) return ConfirmSize(std::move(done));
     size_raises_->WaitUntilApplied([this, self, done = std::move(done)]() mutable {
-      replied_end_ = 0;
-      ConfirmSize(std::move(done));
+      // A writer drops its pages before it raises the size, so it may be waiting for a held read.
+      const bool may_raise_later = !size_raises_->IsEmpty() && !page_reads_.empty();
+      if (!may_raise_later) replied_end_ = 0;
+      ConfirmSize([this, may_raise_later, done = std::move(done)]() mutable {
+        if (may_raise_later) needs_refresh_ = is_size_unconfirmed_ = true;
+        done();
+      });
     });
   };
   on_held_reads_fetched_ = [this, replace_size = std::move(replace_size)]() mutable {

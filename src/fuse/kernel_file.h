@@ -343,7 +343,8 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   uint64_t written_end_ = 0;              // Of the writes that have ended during a size query.
   std::multiset<uint64_t> durable_ends_;  // Of the writes that have succeeded and are not yet answered.
   // The threads that may yet raise the kernel's size, to at most `replied_end_`.
-  const std::shared_ptr<ReplyTracker> size_raises_ = std::make_shared<ReplyTracker>(context_.executor);
+  const std::shared_ptr<ReplyTracker> size_raises_ =
+      std::make_shared<ReplyTracker>(context_.executor, /*keeps_waiting_threads=*/true);
   uint64_t replied_end_ = 0;
   // Replies that make the kernel raise its size, although another client may since have truncated the file.
   std::vector<Task> overtaken_replies_;

@@ -19,15 +19,22 @@ void ReplyTracker::RecordReply(uint32_t thread_id) {
 }
 
 void ReplyTracker::WaitUntilApplied(Task done) {
+  size_t waiting_count = 0;
   for (auto entry = replies_.begin(); entry != replies_.end();) {
     Reply& reply = entry->second;
     std::optional<Duration> cpu_time;
-    if (executor_.GetTime() - reply.time <= kMaxReplyDelay) cpu_time = ReadCpuTimeIfRunnable(entry->first);
+    const bool is_recent = executor_.GetTime() - reply.time <= kMaxReplyDelay;
+    if (is_recent) cpu_time = ReadCpuTimeIfRunnable(entry->first);
+    if (is_recent && !cpu_time && keeps_waiting_threads_ && IsWaitingUninterruptibly(entry->first)) {
+      ++waiting_count;
+      ++entry;
+      continue;
+    }
     if (!reply.cpu_time) reply.cpu_time = cpu_time;
     const bool is_applied = !cpu_time || *cpu_time - reply.cpu_time.value_or(0s) > kMaxApplyCpuTime;
     entry = is_applied ? replies_.erase(entry) : std::next(entry);
   }
-  if (replies_.empty()) return done();
+  if (replies_.size() == waiting_count) return done();
   executor_.ScheduleAfter(kCheckInterval, [self = shared_from_this(), done = std::move(done)]() mutable {
     self->WaitUntilApplied(std::move(done));
   });

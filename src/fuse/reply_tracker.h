@@ -15,12 +15,16 @@ inline constexpr Duration kMaxReplyDelay = 1500ms;
 
 class ReplyTracker : public std::enable_shared_from_this<ReplyTracker> {
  public:
-  explicit ReplyTracker(Executor& executor) : executor_(executor) {}
+  // With `keeps_waiting_threads`, a thread in an uninterruptible wait does not delay WaitUntilApplied but
+  // stays recorded.
+  explicit ReplyTracker(Executor& executor, bool keeps_waiting_threads = false)
+      : executor_(executor), keeps_waiting_threads_(keeps_waiting_threads) {}
 
   // The reply must be sent in the same task.
   void RecordReply(uint32_t thread_id);
   // The thread has sent another request, so it has applied the last reply.
   void RecordRequest(uint32_t thread_id) { replies_.erase(thread_id); }
+  bool IsEmpty() const { return replies_.empty(); }
   TimePoint last_reply_time() const { return last_reply_time_; }
   // Runs `done` once every recorded reply has been applied; at once if that is so now.
   void WaitUntilApplied(Task done);
@@ -32,6 +36,7 @@ class ReplyTracker : public std::enable_shared_from_this<ReplyTracker> {
   };
 
   Executor& executor_;
+  const bool keeps_waiting_threads_;
   std::map<uint32_t, Reply> replies_;  // By thread.
   TimePoint last_reply_time_;
 };
