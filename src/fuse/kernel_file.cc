@@ -751,12 +751,6 @@ void KernelFile::ReadPages(MountHandle& handle, uint32_t thread_id, uint64_t off
   ContinuePageRead(read);
 }
 
-// A page must not have bytes past the kernel's size: the kernel would zero them, and a write-back would take
-// the zeros for a change.
-uint64_t KernelFile::GetPageLimit() const {
-  return std::max(next_size_.value_or(size_), durable_ends_.empty() ? 0 : *durable_ends_.rbegin());
-}
-
 void KernelFile::ContinuePageReads() {
   const auto self = shared_from_this();
   for (const std::shared_ptr<PageRead>& read : std::vector(page_reads_.begin(), page_reads_.end()))
@@ -964,13 +958,18 @@ void KernelFile::EndWrite(const Write& write, std::optional<uint64_t> offset, Ta
   };
   if (state_ != State::kExact || (write.page_read_count == page_read_count_ && running_probe_count_ == 0))
     return finish();
-  // A page that was read during the write may lack it.
-  WaitForProbes([this, write, finish = std::move(finish)]() mutable {
-    if (!IsExact() || !MayHavePages()) return finish();
+  DropWrittenPages(write, std::move(finish));
+}
+
+// A page that was read during the write may lack it, as does one that ends at the old size.
+void KernelFile::DropWrittenPages(const Write& write, Task done) {
+  WaitForProbes([this, write, done = std::move(done)]() mutable {
+    if (!IsExact() || !MayHavePages()) return done();
     SendInvalidation(write.offset, write.end - write.offset,
-                     [this, end = durable_ends_.insert(write.end), finish = std::move(finish)](bool) mutable {
-                       durable_ends_.erase(end);
-                       finish();
+                     [this, write, read_number = page_read_count_, done = std::move(done)](bool) mutable {
+                       const bool must_repeat = write.end > size_ && (last_short_read_number_ > read_number ||
+                                                                      running_probe_count_ != 0);
+                       must_repeat ? DropWrittenPages(write, std::move(done)) : done();
                      });
   });
 }

@@ -265,6 +265,7 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   void ConfirmSize(Task done);
   // Continues ConfirmSize once the kernel no longer ignores sizes.
   void WaitForTruncation(Task done);
+  void DropWrittenPages(const Write& write, Task done);
   // The kernel raises its size to the end of `write` after `send_reply`.
   void RaiseSize(const Write& write, Task send_reply);
   void WaitForSizeAccesses(Task done);
@@ -273,8 +274,9 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   void RetireSize(uint64_t size);
   void SendProbe(const std::shared_ptr<SizeProbe>& probe);
 
-  // The size at which page reads end.
-  uint64_t GetPageLimit() const;
+  // A page must not have bytes past the kernel's size: the kernel would zero them, and a write-back would
+  // take the zeros for a change.
+  uint64_t GetPageLimit() const { return next_size_.value_or(size_); }
   bool IsHeld(const PageRead& read) const {
     return held_offset_ && HasLease() && read.offset + read.length > *held_offset_;
   }
@@ -339,9 +341,8 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   uint64_t last_exact_size_ = 0;                  // Before the unbounded one, or before the running step.
   // Earlier sizes, with which the kernel may yet send an append.
   std::multiset<uint64_t> replaced_sizes_;
-  std::multiset<uint64_t> write_ends_;    // Of the writes in flight.
-  uint64_t written_end_ = 0;              // Of the writes that have ended during a size query.
-  std::multiset<uint64_t> durable_ends_;  // Of the writes that have succeeded and are not yet answered.
+  std::multiset<uint64_t> write_ends_;  // Of the writes in flight.
+  uint64_t written_end_ = 0;            // Of the writes that have ended during a size query.
   // The threads that may yet raise the kernel's size, to at most `replied_end_`.
   const std::shared_ptr<ReplyTracker> size_raises_ =
       std::make_shared<ReplyTracker>(context_.executor, /*keeps_waiting_threads=*/true);
