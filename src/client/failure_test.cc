@@ -197,6 +197,14 @@ TEST_F(FailureTest, RepliesThatAreDamagedInTransitAreRetried) {
   EXPECT_EQ(TryRead(*file, 0, 4).value_or(""), "data");
 }
 
+TEST_F(FailureTest, WritesCompleteIfTheirLinkDelaysThemBeyondTheFirstTimeout) {
+  const auto file = Open(first);
+  network.SetDeliveryPolicy([](const Envelope& envelope) {
+    return Delivery{.delay = envelope.type == WriteRequest::kType && envelope.is_reply ? 10s : 0s};
+  });
+  EXPECT_OK(Write(*file, 0, GenerateBytes(8 * kMiB), {.timeout = 2min}));
+}
+
 TEST_F(FailureTest, ReadLeavesAReplicaThatOnlyThisClientCannotReach) {
   const auto file = Open(first);
   ASSERT_OK(Write(*file, 0, "data"));

@@ -236,6 +236,23 @@ TEST_F(LeaseTest, SyncAnnouncesWriteBehindData) {
   EXPECT_EQ(cache.notices, std::vector{NoticeKind::kContentsChanged});
 }
 
+TEST_F(LeaseTest, AppendThatOutlastsItsTimeoutIsAnnounced) {
+  const auto writer = Open(first);
+  const auto reader = OpenForReading(second);
+  cache.is_retaining = true;
+  ASSERT_TRUE(AcquireContentsLease(*reader));
+  RefuseCalls(first, WriteRequest::kType, ErrorCode::kUnavailable);
+  EXPECT_ERROR(
+      Wait<uint64_t>([&](auto done) { writer->Append(std::string_view("data"), {1s}, std::move(done)); }),
+      ErrorCode::kOutcomeUnknown);
+  executor.RunFor(2s);
+  first.transport.interceptor = nullptr;
+  while (GetSize(second) == 0) executor.RunFor(1ms);
+  cache.notices.clear();
+  executor.RunFor(1s);
+  EXPECT_FALSE(cache.notices.empty());
+}
+
 TEST_F(LeaseTest, TruncationIsAnnounced) {
   const auto reader = OpenForReading(second);
   ASSERT_NE(reader->GetContentsGrantNumber(), 0);

@@ -150,9 +150,20 @@ class Append : public std::enable_shared_from_this<Append> {
         });
   }
 
+  // After the deadline the append goes on in the background, and is still a write in flight.
+  void GuardCallback() {
+    done_ =
+        context_.deadlines.Guard<uint64_t>(deadline_, true, "the append is still in progress",
+                                           [this, done = std::move(done_)](Result<uint64_t> result) mutable {
+                                             if (!has_ended_)
+                                               background_sequence_ = access_.file->write_lease->BeginWrite();
+                                             done(std::move(result));
+                                           });
+  }
+
   // Two appends with the same offset conflict in their heads, so the loser has written nothing.
   void WriteHead(uint64_t generation) {
-    done_ = context_.deadlines.Guard(deadline_, true, "the append is still in progress", std::move(done_));
+    if (!std::exchange(has_begun_writing_, true)) GuardCallback();
     // A record without a tail needs no lock any more, because its one write is conditional.
     const TimerId timer = context_.executor.ScheduleAfter(lock_timeout_, [self = shared_from_this()] {
       if (self->GetHeadLength() == self->data_.size()) self->YieldLock();
@@ -202,6 +213,12 @@ class Append : public std::enable_shared_from_this<Append> {
   }
 
   void ReleaseLock(Result<uint64_t> result) {
+    has_ended_ = true;
+    if (background_sequence_) {
+      access_.file->write_lease->EndWrite(*background_sequence_);
+      // This client's own caches have missed the write too, and only this brings them a notice.
+      access_.handle->ReportUnknownOutcome();
+    }
     RunAfterYield([this] {
       SetFileLock(access_, {LockKind::kAppend, LockMode::kUnlocked}, /*wait=*/false, {},
                   [self = shared_from_this()](Result<void>) { self->StartNextAppend(); });
@@ -224,6 +241,9 @@ class Append : public std::enable_shared_from_this<Append> {
   const std::vector<char> data_;
   const Deadline deadline_;
   uint64_t offset_ = 0;
+  bool has_begun_writing_ = false;
+  bool has_ended_ = false;
+  std::optional<uint64_t> background_sequence_;  // From WriteLease::BeginWrite.
   Duration lock_timeout_ = kFirstAppendLockTimeout;
   bool is_yielding_ = false;
   Task after_yield_;

@@ -14,6 +14,8 @@ constexpr Duration kMapPollInterval = 120ms;
 constexpr Duration kMismatchPollInterval = 20ms;
 // A range with very many extents can take longer than one attempt to read, so its timeout doubles.
 constexpr uint32_t kMaxTimeoutExponent = 5;
+// A write's timeout grows at most by the time that all writes in flight take at this rate.
+constexpr uint64_t kMinWriteBytesPerSecond = 256 * kKiB;
 constexpr Duration kMaxRetryDelay = 2s;
 constexpr Duration kChannelLifetime = 10s;
 constexpr uint64_t kInitialWindowBytes = 16 * kMiB;
@@ -189,13 +191,34 @@ void StorageClient::SendWrite(const Address& address, const PendingRequest& pend
   const WriteRequest message{request.target,        request.tag,       id,
                              request.offset,        pending.checksums, request.version_limit,
                              request.settled_prefix};
+  write_bytes_in_flight_ += attempt.length;
+  const Duration timeout = std::min<Duration>(
+      kAttemptTimeout * (1 << write_timeout_exponent_),
+      kAttemptTimeout + 1s * static_cast<int64_t>(write_bytes_in_flight_ / kMinWriteBytesPerSecond));
   SendRequest(
-      transport_, address, Lane::kData, message, request.payload, kAttemptTimeout,
-      [this, attempt](Result<WithPayload<WriteReply>> reply) {
+      transport_, address, Lane::kData, message, request.payload, timeout,
+      [this, attempt, next_hop = pending.next_hop](Result<WithPayload<WriteReply>> reply) {
+        write_bytes_in_flight_ -= attempt.length;
+        if (reply || !prober_.HasFailedProbe(GetAddress(next_hop)))
+          AdaptWriteTimeout(executor_.GetTime() - attempt.send_time);
         if (!reply) return HandleAttemptResult(attempt, ForwardError(reply));
         if (reply->body.receipt.is_admitted) leases_.RecordWriterStamp(attempt.send_time, reply->body.stamp);
         HandleAttemptResult(attempt, AttemptReply{reply->body.receipt, {.data_end = reply->body.data_end}});
       });
+}
+
+// An attempt's time includes its wait for the link. If that is too short, each request is sent just before
+// its timeout, and no reply is in time.
+void StorageClient::AdaptWriteTimeout(Duration latency) {
+  const TimePoint now = executor_.GetTime();
+  const Duration timeout = kAttemptTimeout * (1 << write_timeout_exponent_);
+  if (latency >= timeout / 4) slow_write_time_ = now;
+  if (latency >= timeout * 3 / 4 && write_timeout_exponent_ < kMaxTimeoutExponent) {
+    ++write_timeout_exponent_;
+  } else if (write_timeout_exponent_ != 0 && now - slow_write_time_ >= timeout) {
+    --write_timeout_exponent_;
+    slow_write_time_ = now;
+  }
 }
 
 void StorageClient::HandleAttemptResult(const Attempt& attempt, Result<AttemptReply> result) {

@@ -151,6 +151,7 @@ class StorageClient {
   void SendAttempt(PendingRequest& pending, Channel* channel);
   void SendRead(const Address& address, const PendingRequest& pending, Attempt attempt);
   void SendWrite(const Address& address, const PendingRequest& pending, Attempt attempt);
+  void AdaptWriteTimeout(Duration latency);
   void HandleAttemptResult(const Attempt& attempt, Result<AttemptReply> result);
   void HandleDeferral(PendingRequest& pending, Channel& channel, Duration retry_delay);
   void HandleRedirect(PendingRequest& pending);
@@ -179,6 +180,9 @@ class StorageClient {
   HedgingPolicy small_read_hedging_{/*min_delay=*/10ms, /*initial_delay=*/100ms};
   HedgingPolicy bulk_read_hedging_{/*min_delay=*/250ms, /*initial_delay=*/HedgingPolicy::kMaxDelay};
   SequenceWindow write_sequences_;
+  uint64_t write_bytes_in_flight_ = 0;
+  uint32_t write_timeout_exponent_ = 0;
+  TimePoint slow_write_time_;  // When an attempt last took a quarter of the timeout, or that was lowered.
   uint64_t last_request_id_ = 0;
   absl::btree_map<uint64_t, std::unique_ptr<PendingRequest>> requests_;
   absl::node_hash_map<std::pair<JobId, DiskId>, Channel> channels_;
