@@ -179,7 +179,7 @@ Result<void> Leader::Admit(ClientRequest& request) {
   const uint32_t uid = context.credentials.uid;
   const bool is_administrator =
       request.peer.is_server && (uid == request.peer.uid || !options_.are_peers_authenticated);
-  if (const Result<void> resolved = jobs_.ResolveJob(context.job, uid, is_administrator); !resolved) {
+  if (Result<void> resolved = jobs_.ResolveJob(context.job, uid, is_administrator); !resolved) {
     if (!IsForOpenFile(request.message)) return resolved;
     // The job has got another owner since the open, so the user's own job is charged.
     context.job.clear();
