@@ -78,6 +78,7 @@ Coroutine SalvageRange(Context& context, JobId job, DiskRange range, SalvageOpti
     unread_parts.push_back(part);
   }
   Error error;
+  TimePoint first_error_time;
   for (uint32_t retry_count = 0;; ++retry_count) {
     std::vector<DiskRange> failed_parts;
     // One at a time, or the scheduler would merge the reads again.
@@ -91,7 +92,10 @@ Coroutine SalvageRange(Context& context, JobId job, DiskRange range, SalvageOpti
       }
     }
     unread_parts = std::move(failed_parts);
-    if (unread_parts.empty() || !options.should_retry || retry_count == kReadRetryCount) break;
+    if (retry_count == 0) first_error_time = context.executor.GetTime();
+    if (unread_parts.empty() || !options.should_retry ||
+        HasExhaustedReadRetries(retry_count, context.executor.GetTime() - first_error_time))
+      break;
     co_await AwaitTask([&](Task resume) {
       context.executor.ScheduleAfter(kReadRetryInterval, context.lifetime.Guard(std::move(resume)));
     });

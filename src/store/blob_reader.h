@@ -6,10 +6,13 @@
 
 namespace fairfs::store {
 
-// A block is given up only if it stays unreadable for this many further attempts, because errors can be
-// transient.
-inline constexpr uint32_t kReadRetryCount = 20;
 inline constexpr Duration kReadRetryInterval = 500ms;
+
+// Returns true if a block that has been unreadable for `elapsed_time` may be given up. Errors can be
+// transient, and one attempt can take seconds.
+constexpr bool HasExhaustedReadRetries(uint32_t retry_count, Duration elapsed_time) {
+  return retry_count >= 3 && elapsed_time >= 10s;
+}
 
 struct BlobContents {
   std::string bytes;
@@ -24,7 +27,7 @@ Coroutine ReadBlob(Context& context, BlobAddress address, Callback<BlobContents>
 Coroutine ReadMirroredBlob(Context& context, MirroredBlob blob, Callback<std::string> done);
 
 struct SalvageOptions {
-  bool should_retry = false;  // Repeats the failed reads kReadRetryCount times.
+  bool should_retry = false;  // Repeats the failed reads until HasExhaustedReadRetries.
   size_t max_lost_count = SIZE_MAX;
 };
 

@@ -71,6 +71,7 @@ auto ObjectIndex::Yield() {
 
 Coroutine ObjectIndex::RunLoad(ObjectId object) {
   uint32_t retry_count = 0;
+  TimePoint first_error_time;
   while (NeedsLoad(object)) {
     const DirectoryEntry entry = directory_.rows().at(object);
     std::vector<std::shared_ptr<void>> pins;
@@ -80,7 +81,9 @@ Coroutine ObjectIndex::RunLoad(ObjectId object) {
     }
     Result<LoadedPage> loaded =
         co_await AwaitCallback<LoadedPage>([&](auto resume) { ReadPage(entry, std::move(resume)); });
-    if (!loaded && loaded.error().code != ErrorCode::kCorrupt && retry_count++ < kReadRetryCount) {
+    if (retry_count == 0) first_error_time = context_.executor.GetTime();
+    if (!loaded && loaded.error().code != ErrorCode::kCorrupt &&
+        !HasExhaustedReadRetries(retry_count++, context_.executor.GetTime() - first_error_time)) {
       co_await AwaitTask([this](Task resume) {
         context_.executor.ScheduleAfter(kReadRetryInterval, context_.lifetime.Guard(std::move(resume)));
       });

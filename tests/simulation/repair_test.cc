@@ -1,4 +1,6 @@
 // Every repair ends: with tiny extents, damaged blocks and damaged index pages.
+#include <gtest/gtest-spi.h>
+
 #include "replication/peer_messages.h"
 #include "simulation/scenario.h"
 
@@ -13,6 +15,7 @@ class RepairTest : public Scenario {
 
   // The history checker reports each read that ExpectUnreadable makes.
   void TearDown() override {
+    if (!cluster_) return;
     std::vector<std::string> violations = cluster_->ListViolations();
     for (const std::string& read : unreadable_reads_) {
       std::erase_if(violations,
@@ -412,6 +415,24 @@ TEST_F(RepairTest, MembersWithDifferentLostPagesRepairEachOther) {
   EXPECT_THAT(Run(1, in_second_file(MakeRead(0, 2 * kLength))).runs,
               ElementsAre(DataRun{0, kLength, second_write}, DataRun{kLength, 2 * kLength, second_append}));
   ExpectIntactReplicas();
+}
+
+// An expected failure; see journal/loss12-placeholder-overwrites-copy.md.
+TEST_F(RepairTest, KnownIssuePrimaryThatCrashesAfterAnAppendCannotRestoreALostPage) {
+  StartCluster();
+  EmptyCaches();
+  CorruptIndexPage(*secondary_);
+  DropMessages(HeartbeatRequest::kType, /*is_reply=*/false, *cluster_->FindLeader());
+  Submit(0, MakeWrite(kLength));
+  RunFor(100ms);
+  primary_->Kill();
+  HealNetwork();
+  RunFor(3s);
+  primary_->Start();
+  RunFor(10s);
+  const Operation read = cluster_->WaitForOperation(GetClient(1).Submit(MakeRead(), 30s));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(read.IsSuccessful()), "IsSuccessful");
+  cluster_.reset();
 }
 
 }  // namespace

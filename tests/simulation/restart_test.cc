@@ -1,4 +1,6 @@
 // Disks that restart with a damaged tail, an old or forked image, or nothing, while other copies are offline.
+#include <gtest/gtest-spi.h>
+
 #include "replication/group_recovery.h"
 #include "replication/peer_messages.h"
 #include "simulation/scenario.h"
@@ -221,6 +223,23 @@ TEST_F(RestartTest, UnacknowledgedWriteThatWasReadSurvivesTheOnlyFullCopy) {
     ASSERT_OK(AcceptLoss());
     ExpectData(1, write);
   }
+}
+
+// An expected failure; see journal/wrong23-read-write-vanishes.md.
+TEST_F(RestartTest, KnownIssueWriteThatWasReadWithoutAReplacementVanishesWithItsCopy) {
+  StartCluster({.storage_host_count = 2});
+  secondary_->Kill();
+  const OperationId write = Submit(0, MakeWrite());
+  RunFor(20ms);
+  GetClient(0).Kill();
+  RunFor(3s);
+  ExpectData(1, write);
+  WipeDisks(*primary_);
+  for (SimulatedHost* host : cluster_->hosts()) host->Start();
+  ExpectGroupToWait();
+  ASSERT_OK(AcceptLoss());
+  EXPECT_NONFATAL_FAILURE(ExpectData(1, write), "runs");
+  cluster_.reset();
 }
 
 TEST_F(RestartTest, AcceptLossContinuesWithoutTheDeadMember) {
