@@ -85,6 +85,8 @@ ConsensusState ObserveConsensus(AdminClient& client) {
     if (status) {
       failure =
           kStateFailures[std::min(static_cast<size_t>(status->replica.state), kStateFailures.size() - 1)];
+      if (status->is_superseded)
+        failure = "precedes a restore or an accepted loss; start the hosts that took part in it";
       replica_states.insert(status->replica.state);
       map_holders.insert(status->map_holders.begin(), status->map_holders.end());
       state.is_log_full |= status->is_log_full;

@@ -146,7 +146,7 @@ class EtcdLauncher {
     for (const Result<ConsensusStatus>& status :
          client_.CallMetadataServers(ReportEtcdMemberRequest{report_}, kReportTimeout)) {
       if (!status) continue;
-      observation.witnessed_marks.push_back(status->replica.witnessed);
+      observation.witnessed_marks.push_back(status->is_superseded ? LogMark() : status->replica.witnessed);
       observation.is_loss_accepted |= status->is_loss_accepted;
       for (const EtcdMemberReport& report : status->waiting_members) {
         if (report.index < observation.members.size()) observation.members[report.index].report = report;

@@ -127,7 +127,11 @@ Result<void> LoadBackup(EventLoop& loop, KeyValueStore& store, const std::string
   while (true) {
     const Result<std::string> frame = ReadFrame(file.get(), path);
     if (!frame) return ForwardError(frame);
-    if (frame->empty()) return {};
+    if (frame->empty()) {
+      if (fgetc(file.get()) == EOF) return {};
+      // Zeros are a valid last frame.
+      return MakeError(ErrorCode::kCorrupt, "backup {} is damaged before byte {}", path, ftell(file.get()));
+    }
     const Result<std::vector<Change>> parsed = ParseChanges(*frame);
     if (!parsed) return ForwardError(parsed);
     std::string changes;

@@ -40,7 +40,8 @@ ConsensusStatus ConsensusReporter::BuildStatus() const {
   ConsensusStatus status{.replica = replica_.GetStatus(),
                          .is_loss_accepted = replica_.IsLossAccepted(),
                          .is_log_full = trimmer_.IsLogFull(),
-                         .release = GetRelease()};
+                         .release = GetRelease(),
+                         .is_superseded = is_superseded_};
   const TimePoint now = executor_.GetTime();
   for (const auto& [index, member] : waiting_members_) {
     if (now - member.report_time < kMaxReportAge) status.waiting_members.push_back(member.report);

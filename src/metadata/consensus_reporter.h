@@ -15,6 +15,8 @@ class ConsensusReporter {
 
   void RegisterHandlers(Dispatcher& dispatcher);
   void RecordHeartbeat(const HeartbeatRequest& heartbeat);
+  // See ConsensusStatus::is_superseded.
+  void set_superseded(bool is_superseded) { is_superseded_ = is_superseded; }
 
  private:
   struct WaitingMember {
@@ -28,6 +30,7 @@ class ConsensusReporter {
   ConsensusLog& log_;
   LogReplica& replica_;
   const LogTrimmer& trimmer_;
+  bool is_superseded_ = false;
   std::map<uint32_t, WaitingMember> waiting_members_;
   std::map<ServerId, TimePoint> map_holder_times_;  // When each last reported that it holds a cluster map.
 };

@@ -69,6 +69,8 @@ Result<std::string> SkipIssuedNumbers(std::string_view key, std::string_view val
       return UpdateRecord<Inode>(value, [&](Inode& inode) {
         inode.has_lost_writer = inode.first_segment || inode.has_later_segments;  // It may have grown.
         if (inode.has_lost_writer) {
+          inode.attributes.change_time =
+              now;  // It may have been written, so no purge may take it for unused.
           // With a writer, any move that has a generation may have been unfinished.
           inode.lost_generations.push_back(
               {inode.writer_count == 0 ? inode.GetNextGeneration() : inode.generation + 1,

@@ -40,6 +40,23 @@ TEST_F(IssuedNumbersTest, NewFileSystemNeitherReusesNorDeletesTheFilesOfAnEarlie
             std::vector{new_file});
 }
 
+TEST_F(IssuedNumbersTest, MetadataFromBeforeARestoreServesNothing) {
+  ASSERT_OK(client.MakeFile("old"));
+  const Address leader = cluster.addresses[cluster.WaitForLeader()];
+  const FileSystemIdentity restored{cluster.storage->map.GetIdentity().id, /*restore_stamp=*/5};
+  EXPECT_FALSE(client.CallServer(leader, FindDeletedFilesRequest{.file_system = restored}));
+  EXPECT_FALSE(client.CallServer(leader, HeartbeatRequest{.disks = {{.file_system = restored}}}));
+  EXPECT_ERROR(client.CallServer(leader, client.Prepare(StatRequest())), ErrorCode::kUnavailable);
+  EXPECT_TRUE(client.CallServer(leader, GetConsensusStatusRequest()).value().is_superseded);
+}
+
+TEST(SkipIssuedNumbersTest, FileWithDataCountsAsChanged) {
+  const WallTime now = std::chrono::sys_days(std::chrono::year(2026) / 1 / 1);
+  const std::string record = Encode(Inode{.first_segment = FirstSegmentLayout()});
+  const auto inode = Decode<Inode>(SkipIssuedNumbers(MakeKey(Table::kInode, FileId{2}), record, now).value());
+  EXPECT_EQ(inode.value().attributes.change_time, now);
+}
+
 TEST(SkipIssuedNumbersTest, SessionExpires) {
   const WallTime now = std::chrono::sys_days(std::chrono::year(2026) / 1 / 1);
   const std::string key = MakeKey(Table::kSession, ClientId{2});

@@ -124,9 +124,10 @@ void Leader::FindDeletedFiles(const FindDeletedFilesRequest& request, Callback<F
     return done(MakeError(ErrorCode::kLimitExceeded, "file count {} exceeds {}", request.files.size(),
                           kMaxFindDeletedFileCount));
   }
-  if (request.file_system_id != 0 && request.file_system_id != cluster_.map().GetIdentity().id) {
-    return done(MakeError(ErrorCode::kInvalidArgument, "file_system_id {:x} is not this file system's",
-                          request.file_system_id));
+  if (request.file_system.id != 0 && request.file_system != cluster_.map().GetIdentity()) {
+    return done(MakeError(ErrorCode::kInvalidArgument,
+                          "file system {:x} with restore_stamp {} is not this one", request.file_system.id,
+                          request.file_system.restore_stamp));
   }
   // Until then, the administrator may still restore a later backup.
   if (cluster_.is_awaiting_attachment()) return done(FindDeletedFilesReply());

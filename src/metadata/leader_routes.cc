@@ -48,7 +48,7 @@ bool Leader::IsClientRequest(MessageType type) { return FindRoute(type) != nullp
 Result<KeepAliveReply> Leader::Serve(Operation& operation, const KeepAliveRequest& /*request*/) {
   const uint32_t expiry_count = sessions_.GetExpiryCount(operation.context.id.client);
   if (expiry_count != 0) operation.transaction.DependOnOpenBatch();
-  return KeepAliveReply{expiry_count, sessions_.renewal_interval()};
+  return KeepAliveReply{expiry_count, sessions_.renewal_interval(), options_.addresses};
 }
 
 Result<EmptyReply> Leader::Serve(Operation& operation, const CloseSessionRequest& /*request*/) {

@@ -39,7 +39,10 @@ MetadataService::~MetadataService() = default;
 Result<void> MetadataService::Start() {
   FAIRFS_RETURN_IF_ERROR(transport_.Listen(options_.addresses[options_.index],
                                            std::bind_front(&MetadataService::HandleRequest, this)));
-  executor_.SchedulePeriodically(kIsolationCheckInterval, [this] { ResignIfIsolated(); });
+  executor_.SchedulePeriodically(kIsolationCheckInterval, [this] {
+    if (!disk_restore_stamps_.empty()) CompareWithDisks();
+    ResignIfIsolated();
+  });
   FAIRFS_RETURN_IF_ERROR(replica_.Start());
   poller_.Start();
   trimmer_.Start();
@@ -51,6 +54,12 @@ void MetadataService::HandleRequest(const Peer& peer, Message message, Callback<
   if (!Leader::IsClientRequest(message.type))
     return dispatcher_.Dispatch(peer, std::move(message), std::move(done));
   if (!leader_) return done(MakeNotLeaderError());
+  if (is_superseded_) {
+    return done(
+        MakeError(ErrorCode::kUnavailable,
+                  "the metadata of server {} precedes a restore or an accepted loss that the disks have seen",
+                  options_.addresses[options_.index]));
+  }
   leader_->HandleClientRequest(peer, std::move(message), std::move(done));
 }
 
@@ -58,7 +67,7 @@ void MetadataService::HandleRequest(const Peer& peer, Message message, Callback<
 Result<Message> MetadataService::ServeClusterMap(const Message& message) {
   const Result<GetClusterMapRequest> request = DecodeMessage<GetClusterMapRequest>(message.body);
   if (!request) return ForwardError(request);
-  if (!IsLeader()) return MakeNotLeaderError();
+  if (!IsLeader() || is_superseded_) return MakeNotLeaderError();
   return Message{message.type, leader_->map_updates().EncodeChangesSince(request->known_version)};
 }
 
@@ -66,6 +75,24 @@ ReplicaStatus MetadataService::GetStatus() const {
   ReplicaStatus status = replica_.GetStatus();
   status.reporting_server_count = isolation_detector_.CountReportingServers(executor_.GetTime());
   return status;
+}
+
+void MetadataService::RecordDiskIdentity(const FileSystemIdentity& identity) {
+  if (identity.restore_stamp == 0) return;
+  uint64_t& stamp = disk_restore_stamps_[identity.id];
+  if (identity.restore_stamp <= stamp) return;
+  stamp = identity.restore_stamp;
+  CompareWithDisks();
+}
+
+void MetadataService::CompareWithDisks() {
+  const Result<std::optional<std::string>> value = store_.Get(MakeKey(Table::kDisk, DiskId{0}));
+  const Result<DiskInfo> disk =
+      Decode<DiskInfo>(value.value_or(std::nullopt).value_or(""), UnknownFields::kSkip);
+  const auto stamp = disk ? disk_restore_stamps_.find(disk->uuid) : disk_restore_stamps_.end();
+  is_superseded_ = stamp != disk_restore_stamps_.end() && stamp->second > disk->restore_stamp;
+  // Metadata from after a restore begins with a snapshot, so a store without disks may precede it too.
+  reporter_.set_superseded(is_superseded_ || (!disk && replica_.GetStatus().state == ReplicaState::kNoLog));
 }
 
 void MetadataService::ResignIfIsolated() {
@@ -89,17 +116,22 @@ void MetadataService::RegisterHandlers() {
       [this](const Peer&, const HeartbeatRequest& request, Callback<HeartbeatReply> done) {
         isolation_detector_.RecordHeartbeat(request.server, executor_.GetTime());
         reporter_.RecordHeartbeat(request);
-        if (!leader_) return done(MakeNotLeaderError());
+        for (const DiskReport& report : request.disks) RecordDiskIdentity(report.file_system);
+        if (!leader_ || is_superseded_) return done(MakeNotLeaderError());
         HeartbeatReply reply = leader_->HandleHeartbeat(request);
         // Without a lease there may be another leader, which the sender must look for.
         if (!IsLeader()) return done(MakeNotLeaderError());
+        reply.metadata_addresses = options_.addresses;
         done(std::move(reply));
       });
-  dispatcher_.Register<PollLeasesRequest>(
-      [this](const Peer& peer, const PollLeasesRequest& request, Callback<PollLeasesReply> done) {
-        if (!leader_) return done(MakeNotLeaderError());
-        leader_->PollLeases(peer, request, std::move(done));
-      });
+  dispatcher_.Register<PollLeasesRequest>([this](const Peer& peer, const PollLeasesRequest& request,
+                                                 Callback<PollLeasesReply> done) {
+    if (!leader_) return done(MakeNotLeaderError());
+    leader_->PollLeases(peer, request, [this, done = std::move(done)](Result<PollLeasesReply> reply) mutable {
+      if (reply) reply->metadata_addresses = options_.addresses;
+      done(std::move(reply));
+    });
+  });
   dispatcher_.Register<FindDeletedFilesRequest>(
       [this](const Peer&, const FindDeletedFilesRequest& request, Callback<FindDeletedFilesReply> done) {
         if (!leader_) return done(MakeNotLeaderError());
@@ -114,6 +146,7 @@ void MetadataService::RegisterHandlers() {
 }
 
 void MetadataService::HandleElection() {
+  if (!disk_restore_stamps_.empty()) CompareWithDisks();
   leader_ = std::make_unique<Leader>(executor_, transport_, store_, replica_, poller_, trimmer_, options_);
 }
 

@@ -4,6 +4,7 @@
 // and a MemoryStore. A crash destroys everything but the log state and the image.
 #pragma once
 
+#include <map>
 #include <memory>
 
 #include "metadata/consensus_reporter.h"
@@ -37,6 +38,8 @@ class MetadataService final : private LogReplica::Observer {
   void RegisterHandlers();
   Result<Message> ServeClusterMap(const Message& message);
   void HandleRequest(const Peer& peer, Message message, Callback<Message> done);
+  void RecordDiskIdentity(const FileSystemIdentity& identity);
+  void CompareWithDisks();
   void ResignIfIsolated();
   tl::unexpected<Error> MakeNotLeaderError() const;
 
@@ -51,6 +54,8 @@ class MetadataService final : private LogReplica::Observer {
   SnapshotSource snapshot_source_;
   RequestRelay relay_;
   IsolationDetector isolation_detector_;
+  std::map<uint64_t, uint64_t> disk_restore_stamps_;  // The highest that a disk has reported, by file system.
+  bool is_superseded_ = false;                        // The store precedes a restore that a disk has seen.
   Dispatcher dispatcher_;
   std::unique_ptr<Leader> leader_;
 };

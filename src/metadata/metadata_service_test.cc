@@ -287,6 +287,20 @@ TEST_F(MetadataServiceTest, LeaderThatStorageServersCannotReachResigns) {
   EXPECT_EQ(client.OpenForWriting("f").value().file.segments.size(), 1);
 }
 
+TEST_F(MetadataServiceTest, ClientThatKnowsOnlyTheLeaderLearnsTheOtherAddresses) {
+  const size_t old_leader = cluster.WaitForLeader();
+  const std::unique_ptr<Transport> transport = cluster.network.CreateTransport(cluster.executor, "other");
+  LeaderClient leader(*transport, {cluster.addresses[old_leader]});
+  const auto send_heartbeat = [&] {
+    return WaitForResult<HeartbeatReply>(
+        cluster.executor, [&](auto done) { leader.Send(HeartbeatRequest(), 1s, std::move(done)); });
+  };
+  ASSERT_OK(send_heartbeat());
+  cluster.Kill(old_leader);
+  cluster.executor.RunFor(5s);
+  EXPECT_TRUE(send_heartbeat() || send_heartbeat() || send_heartbeat());
+}
+
 TEST_F(MetadataServiceTest, LeaderStaysWhileAllStorageServersAreDown) {
   const uint64_t term = cluster.log_state.head.term;
   DropHeartbeats();

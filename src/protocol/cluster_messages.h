@@ -68,6 +68,7 @@ struct HeartbeatReply {
   ClusterMapUpdate map_update;
   std::optional<JobTable> job_table;  // Present if newer than `job_table_version`.
   SuspensionList suspensions;
+  std::vector<Address> metadata_addresses;  // See LeaderClient.
 };
 
 // Sent by each storage shard every kHeartbeatInterval. Also registers its disks.
@@ -106,7 +107,7 @@ struct FindDeletedFilesRequest {
   using Reply = FindDeletedFilesReply;
 
   std::vector<FileId> files;
-  uint64_t file_system_id = 0;  // If not zero, the leader of another file system refuses the request.
+  FileSystemIdentity file_system;  // Unless its id is zero, a leader with another one refuses the request.
 };
 
 struct LeaderSilence {

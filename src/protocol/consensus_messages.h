@@ -58,6 +58,8 @@ struct ConsensusStatus {
   std::vector<uint32_t> map_holders;  // The running storage servers that have received a cluster map.
   std::string release;
   uint32_t etcd_member_count = 0;  // In etcd's own list. Zero if unknown.
+  // Its metadata precedes a restore or an accepted loss that a disk has seen, so it confirms no log.
+  bool is_superseded = false;
 };
 
 // The reply describes probes of the etcd members that began after the request arrived.

@@ -249,6 +249,7 @@ struct KeepAliveReply {
   // Increases whenever the session loses handles or locks by expiring.
   uint32_t expiry_count = 0;
   Duration interval{};  // Until the next request. Above kKeepAliveInterval if the leader has many sessions.
+  std::vector<Address> metadata_addresses;  // See LeaderClient.
 };
 
 // Sent periodically by a client that has handles or locks.

@@ -85,6 +85,10 @@ void LeaderClient::PingLeader() {
               }));
 }
 
+void LeaderClient::AddAddresses(const std::vector<Address>& addresses) {
+  for (const Address& address : addresses) FindOrAddAddress(address);
+}
+
 size_t LeaderClient::FindOrAddAddress(const Address& address) {
   const size_t index = std::ranges::find(addresses_, address) - addresses_.begin();
   if (index == addresses_.size()) addresses_.push_back(address);

@@ -15,6 +15,8 @@ namespace fairfs {
 // If a follower names a leader that has just failed to answer, that follower relays the following calls until
 // the leader answers a ping or changes. Requests that only servers may send are never relayed, because the
 // leader must notice that storage servers cannot reach it.
+//
+// It adds the `metadata_addresses` of a reply to its own, because servers may have moved since it started.
 class LeaderClient {
  public:
   LeaderClient(Transport& transport, std::vector<Address> addresses);
@@ -22,9 +24,14 @@ class LeaderClient {
   template <typename Request>
   void Send(const Request& request, Duration timeout, Callback<typename Request::Reply> done) {
     SendMessage({Request::kType, Encode(request)}, Request::kAccess, timeout,
-                [done = std::move(done)](Result<Message> reply) mutable {
+                [this, done = std::move(done)](Result<Message> reply) mutable {
                   if (!reply) return done(ForwardError(reply));
-                  done(DecodeMessage<typename Request::Reply>(reply->body));
+                  Result<typename Request::Reply> decoded =
+                      DecodeMessage<typename Request::Reply>(reply->body);
+                  if constexpr (requires { decoded->metadata_addresses; }) {
+                    if (decoded) AddAddresses(decoded->metadata_addresses);
+                  }
+                  done(std::move(decoded));
                 });
   }
 
@@ -33,6 +40,7 @@ class LeaderClient {
   void SendThroughRelay(size_t relay_index, Message request, Duration timeout, Callback<Message> done);
   void HandleFailure(size_t index, const Error& error);
   void PingLeader();
+  void AddAddresses(const std::vector<Address>& addresses);
   size_t FindOrAddAddress(const Address& address);
 
   Transport& transport_;

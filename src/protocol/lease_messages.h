@@ -91,6 +91,7 @@ struct PollLeasesReply {
   uint64_t term = 0;
   Duration stamp_duration{};
   Duration next_wait_time{};
+  std::vector<Address> metadata_addresses;  // See LeaderClient.
 };
 
 // Idempotent. A poll makes the leader answer the holder's previous one.

@@ -81,7 +81,7 @@ void DiskMaintenance::ProbeIfSlow() {
 }
 
 void DiskMaintenance::CollectOrphans() {
-  FindDeletedFilesRequest request{.file_system_id = disk_.map.GetIdentity().id};
+  FindDeletedFilesRequest request{.file_system = disk_.map.GetIdentity()};
   for (const ObjectSummary& summary : TakeObjects(orphan_cursor_, kOrphanScanObjectCount)) {
     if (request.files.empty() || request.files.back() != summary.object.file)
       request.files.push_back(summary.object.file);

@@ -98,8 +98,12 @@ Result<void> StorageShard::Start() {
 std::vector<DiskReport> StorageShard::BuildDiskReports() {
   std::vector<DiskReport> reports;
   for (const auto& disk : disks_) {
-    if (heartbeats_.has_map() && !disk->CheckIdentity()) continue;
-    if (std::optional<DiskReport> report = disk->BuildReport()) reports.push_back(std::move(*report));
+    std::optional<DiskReport> report = disk->BuildReport();
+    if (!report) continue;
+    // An earlier release would register a foreign disk. Metadata from before a restore must learn of it.
+    if (!heartbeats_.has_map() || disk->CheckIdentity() ||
+        report->file_system.restore_stamp > map().GetIdentity().restore_stamp)
+      reports.push_back(std::move(*report));
   }
   return reports;
 }

@@ -257,3 +257,13 @@ def test_lost_data_still_gives_eio_after_a_truncation_behind_it(start_cluster, t
         with client.open("/stored", "r+") as file:
             file.truncate(MIB // 4)
         expect_read_error(client, "/stored")
+
+
+def test_backup_that_ends_in_zeros_is_refused(start_cluster, tmp_path):
+    cluster = start_cluster("--servers", 2, *ONE_METADATA_HOST)
+    cluster.run("metadata", "backup", tmp_path / "backup")
+    magic, frames = (tmp_path / "backup").read_bytes().split(b"\n", 1)
+    (tmp_path / "backup").write_bytes(magic + b"\n" + bytes(len(frames)))
+    cluster.control("down")
+    erase_metadata(cluster)
+    assert "is damaged" in cluster.run("metadata", "restore", tmp_path / "backup", check=False).stderr
