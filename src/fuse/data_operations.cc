@@ -60,6 +60,20 @@ void CacheForReadAhead(const KernelRequest& request, MountHandle& handle) {
                          std::move(insert));
 }
 
+void ReadDirectly(const KernelRequest& request, const std::shared_ptr<FileHandle>& file, uint64_t offset,
+                  size_t size, Callback<Buffer> reply) {
+  DirectReadLimiter& limiter = request.mount().direct_reads;
+  const JobId job = file->GetJob();
+  Callback<Buffer> finish = [&limiter, job, reply = std::move(reply)](Result<Buffer> data) mutable {
+    limiter.EndRead(job);
+    reply(std::move(data));
+  };
+  limiter.BeginRead(job, request.options(),
+                    [request, file, offset, size, finish = std::move(finish)]() mutable {
+                      ReadUncached(*file, offset, size, request.options(), std::move(finish));
+                    });
+}
+
 void Read(fuse_req_t raw_request, fuse_ino_t, size_t size, off_t offset, fuse_file_info* info) {
   const KernelRequest request(raw_request);
   MountHandle& handle = request.GetHandle(info);
@@ -67,7 +81,7 @@ void Read(fuse_req_t raw_request, fuse_ino_t, size_t size, off_t offset, fuse_fi
   if (info->lock_owner == 0) return ReadPages(request, handle, offset, size);
   Callback<Buffer> reply = request.MakeContinuation<Buffer>(ReplyData);
   if ((info->flags & O_DIRECT) != 0 || !handle.file->AreLocksCurrent())
-    return ReadUncached(*handle.file, offset, size, request.options(), std::move(reply));
+    return ReadDirectly(request, handle.file, offset, size, std::move(reply));
   CacheForReadAhead(request, handle);
   request.mount().read_cache.Read(*handle.file, offset, size, &handle.read_sequence, request.options(),
                                   std::move(reply));

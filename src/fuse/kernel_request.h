@@ -4,6 +4,7 @@
 #include <fuse_lowlevel.h>
 
 #include "client/client_core.h"
+#include "fuse/direct_read_limiter.h"
 #include "fuse/directory_read_ahead.h"
 #include "fuse/directory_tracker.h"
 #include "fuse/kernel_channel.h"
@@ -24,6 +25,7 @@ struct MountState {
   OpenFileTable files{loop, client, agent, metadata, read_cache};
   DirectoryReadAhead directory_read_ahead{loop, client, metadata, read_cache};
   DirectoryTracker directories{loop, client, agent};
+  DirectReadLimiter direct_reads{loop};
   ProcessInspector inspector{loop};
   PathWalkTable walks{loop};
   uint64_t kernel_request_count = 0;
