@@ -47,6 +47,8 @@ enum class ErrorCode : uint16_t {
   kProtocolError = 119,
   kTooManyOpenFiles = 120,  // This process has reached its limit of file descriptors.
   kCrossProject = 121,      // A link or a directory's rename would cross the boundary of a project quota.
+  kTooManyLinks = 122,
+  kTooManyLocks = 123,
 };
 
 enum class ErrorClass : uint8_t { kRetryable, kOutcomeUnknown, kPermanent };

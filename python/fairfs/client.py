@@ -21,7 +21,11 @@ class _Connection:
         library = _library.load_library()
         self.process_id = os.getpid()
         self.handle = ctypes.c_void_p()
-        _library.check_error(library.fairfs_connect(options, self.handle), config_path or None)
+        try:
+            _library.check_error(library.fairfs_connect(options, self.handle), config_path or None)
+        except (FileNotFoundError, NotADirectoryError, IsADirectoryError, PermissionError) as error:
+            # The caller would take these types for an answer about its own path.
+            raise ConnectionError(error.errno, error.strerror, error.filename) from None
         self._finalizer = weakref.finalize(self, library.fairfs_disconnect, self.handle)
         self._finalizer.atexit = False  # Other exit handlers may still use the client.
 

@@ -103,8 +103,10 @@ Json DescribeDisks(const ClusterConfig& config, const ClusterStatus& status,
                      {"is_slow", disk.is_up && disk.is_slow},
                      {"capacity_bytes", disk.capacity_bytes},
                      {"free_bytes", health.free_bytes},
-                     {"utilization", disk.is_up ? health.load.utilization : 0},
-                     {"read_error_count", slot == slots.end() ? 0 : slot->second.read_error_count}});
+                     {"utilization", disk.is_up ? health.load.utilization : 0}});
+    // A counter that fell to zero would make its next value look like new errors.
+    disks.back()["read_error_count"] = nullptr;
+    if (slot != slots.end()) disks.back()["read_error_count"] = slot->second.read_error_count;
     if (disk.mode == DiskMode::kRemoved) continue;
     const double used_fraction = 1 - static_cast<double>(health.free_bytes) / disk.capacity_bytes;
     const std::string name = fmt::format("disk {} ({} on storage server {})", disk.id, path, disk.server);

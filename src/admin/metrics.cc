@@ -102,7 +102,7 @@ std::string FormatMetrics(const Json& sample, const Interval& interval, Duration
   metrics.AddValue("files", "The number of inodes.", {}, sample["usage"]["file_count"]);
   for (const MetricField& metric : kDiskMetrics) {
     for (const Json& disk : sample["disks"]) {
-      if (disk["mode"] == "removed") continue;
+      if (disk["mode"] == "removed" || disk[metric.field].is_null()) continue;
       metrics.AddValue(metric.name, metric.help,
                        {{"disk", disk["id"].dump()}, {"server", disk["server"].dump()}}, disk[metric.field]);
     }

@@ -125,7 +125,18 @@ class Uploader {
   Result<void> PutSource(const std::shared_ptr<LocalSource>& source, const RemotePath& remote) {
     if (S_ISDIR(source->status.st_mode)) return PutDirectory(source, remote);
     const PathReference temporary = MakeTemporaryPath(remote);
-    return Publish(temporary, remote, WriteFile(*source, temporary));
+    return Publish(temporary, remote, WriteFile(*source, temporary, ChooseMode(*source, remote)));
+  }
+
+  // A stream has no mode that could be kept, and must not make a private file readable.
+  uint32_t ChooseMode(const LocalSource& source, const RemotePath& remote) {
+    if (S_ISREG(source.status.st_mode)) return source.status.st_mode & kPermissionBits;
+    const Result<FileAttributes> existing =
+        runtime_.CallMetadata(StatRequest{.path = remote.reference}, session_.options());
+    if (existing && existing->type == FileType::kRegular) return existing->mode & ACCESSPERMS;
+    const mode_t mask = umask(0);
+    umask(mask);
+    return 0644 & ~mask;
   }
 
   Result<void> PutDirectory(const std::shared_ptr<LocalSource>& source, const RemotePath& remote) {
@@ -191,12 +202,11 @@ class Uploader {
         Send(MakeNodeRequest{{}, temporary, FileType::kSymlink, ACCESSPERMS, target}, session_.options()));
   }
 
-  Result<void> WriteFile(const LocalSource& source, const PathReference& remote) {
+  Result<void> WriteFile(const LocalSource& source, const PathReference& remote, uint32_t mode) {
     const int input = source.descriptor.get();
     const struct stat& status = source.status;
     const bool is_regular = S_ISREG(status.st_mode);
     // Further handles need write permission, and writes clear the set-id bits.
-    uint32_t mode = is_regular ? status.st_mode & kPermissionBits : 0644;
     const uint32_t initial_mode = (mode & ACCESSPERMS) | S_IWUSR;
     const Result<std::unique_ptr<File>> file = OpenFile(
         client_,

@@ -47,11 +47,18 @@ Result<QuotaId> ResolveQuotaId(Client& client, const QuotaArguments& arguments) 
 // Gives the existing entries below `path`, if there is one, the project of their directory.
 Result<void> AssignProject(ClientRuntime& runtime, const OptionalText& path) {
   if (!path) return {};
-  const Result<TreeScanTotals> totals =
-      ScanTree(runtime, {.path = *path, .action = ScanAction::kAssignProject, .is_preview = false});
-  if (!totals) return ForwardError(totals);
-  if (totals->failure_count == 0) return {};
-  return MakeError(ErrorCode::kIoError, "{} directories keep their earlier project", totals->failure_count);
+  // An empty scan only reads the counter.
+  const Result<ScanReply> start = runtime.CallMetadata(PreviewScanRequest());
+  if (!start) return ForwardError(start);
+  for (uint64_t move_count = start->unassigned_move_count;;) {
+    const Result<TreeScanTotals> totals =
+        ScanTree(runtime, {.path = *path, .action = ScanAction::kAssignProject, .is_preview = false});
+    if (!totals) return ForwardError(totals);
+    if (totals->failure_count != 0)
+      return MakeError(ErrorCode::kIoError, "{} directories keep their earlier project",
+                       totals->failure_count);
+    if (std::exchange(move_count, totals->unassigned_move_count) == totals->unassigned_move_count) return {};
+  }
 }
 
 Result<void> SetQuota(Client& client, const QuotaArguments& arguments) {

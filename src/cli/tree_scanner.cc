@@ -87,6 +87,7 @@ class TreeScanner {
   Result<void> ReportResults(const std::vector<PendingRange>& ranges, const ScanReply& reply) {
     const std::lock_guard lock(mutex_);
     totals_.entry_count += reply.entry_count;
+    totals_.unassigned_move_count = std::max(totals_.unassigned_move_count, reply.unassigned_move_count);
     totals_.skipped_count += reply.skipped_count;
     totals_.removed_bytes += reply.removed_bytes;
     for (size_t index = 0; index < ranges.size(); ++index) {

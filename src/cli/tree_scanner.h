@@ -21,7 +21,8 @@ struct TreeScanTotals {
   uint64_t match_count = 0;
   uint64_t skipped_count = 0;
   uint64_t removed_bytes = 0;
-  uint64_t failure_count = 0;  // Each has been printed to standard error.
+  uint64_t unassigned_move_count = 0;  // The highest of ScanReply.
+  uint64_t failure_count = 0;          // Each has been printed to standard error.
 };
 
 // Visits the entries below `scan.path`, and follows no symlink among them.

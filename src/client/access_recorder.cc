@@ -4,11 +4,12 @@
 
 namespace fairfs {
 
-AccessRecorder::AccessRecorder(ClientContext& context, const OpenRequest& request,
-                               const FileAttributes& attributes)
+AccessRecorder::AccessRecorder(ClientContext& context, const OpenRequest& request, const OpenReply& reply)
     : context_(context),
       must_clear_set_id_bits_(request.context.credentials.uid != 0 &&
-                              (attributes.mode & (S_ISUID | S_ISGID)) != 0) {
+                              (reply.file.attributes.mode & (S_ISUID | S_ISGID)) != 0),
+      unchecked_end_(reply.is_over_quota ? reply.file.attributes.size : UINT64_MAX) {
+  const FileAttributes& attributes = reply.file.attributes;
   if (request.keeps_access_time) return;
   const WallTime now = context_.executor.GetWallTime();
   next_update_time_ = context_.executor.GetTime();
@@ -31,14 +32,17 @@ void AccessRecorder::RecordRead(const HandleState& handle) {
   context_.metadata.Call(std::move(request), {}, [](const Result<EmptyReply>&) {});
 }
 
-void AccessRecorder::ClearSetIdBits(const HandleState& handle, const Deadline& deadline,
-                                    Callback<void> done) {
-  context_.metadata.Call(RecordAccessRequest{handle.caller(), handle.file(), handle.id(), /*is_write=*/true},
-                         deadline, [this, done = std::move(done)](const Result<EmptyReply>& reply) mutable {
-                           if (!reply) return done(ForwardError(reply));
-                           must_clear_set_id_bits_ = false;
-                           done({});
-                         });
+void AccessRecorder::PrepareWrite(const HandleState& handle, uint64_t end, const Deadline& deadline,
+                                  Callback<void> done) {
+  const bool extends_file = end > unchecked_end_;
+  context_.metadata.Call(
+      RecordAccessRequest{handle.caller(), handle.file(), handle.id(), /*is_write=*/true, extends_file},
+      deadline, [this, extends_file, done = std::move(done)](const Result<EmptyReply>& reply) mutable {
+        if (!reply) return done(ForwardError(reply));
+        must_clear_set_id_bits_ = false;
+        if (extends_file) unchecked_end_ = UINT64_MAX;
+        done({});
+      });
 }
 
 }  // namespace fairfs

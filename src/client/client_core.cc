@@ -93,6 +93,22 @@ void SendOpenRequest(ClientContext& context, const OpenRequest& request, uint64_
   context.leases.WaitForRegistration([open = std::move(open)]() mutable { open({}); });
 }
 
+void SendTruncation(ClientContext& context, TruncateRequest request, const Deadline& deadline,
+                    Callback<FileAttributes> done) {
+  auto finish = [&context, request, deadline, done = std::move(done)](Result<TruncateReply> reply) mutable {
+    if (reply) return done(reply->attributes);
+    if (!request.MayNeedKnownSize(reply.error())) return done(ForwardError(reply));
+    SendStatRequest(
+        context, {request.context, request.path, /*follow_symlink=*/true}, deadline,
+        [&context, request, deadline, done = std::move(done)](Result<FileAttributes> attributes) mutable {
+          if (!attributes) return done(std::move(attributes));
+          request.known_size = attributes->size;
+          SendTruncation(context, std::move(request), deadline, std::move(done));
+        });
+  };
+  context.metadata.Call(std::move(request), deadline, std::move(finish));
+}
+
 }  // namespace
 
 Result<uint64_t> ChooseReadAheadBytes() {
@@ -173,16 +189,12 @@ void ClientCore::Truncate(TruncateRequest request, const CallOptions& options,
                           Callback<FileAttributes> done) {
   ClientContext& context = *context_;
   const Deadline deadline = context.metadata.MakeDeadline(options);
-  WaitForAllBufferedWrites(
-      context, FileId{}, deadline,
-      [&context, request = std::move(request), deadline,
-       done = std::move(done)](Result<void> flushed) mutable {
-        if (!flushed) return done(ForwardError(flushed));
-        context.metadata.Call(std::move(request), deadline,
-                              [done = std::move(done)](Result<TruncateReply> reply) mutable {
-                                done(reply ? Result<FileAttributes>(reply->attributes) : ForwardError(reply));
-                              });
-      });
+  WaitForAllBufferedWrites(context, FileId{}, deadline,
+                           [&context, request = std::move(request), deadline,
+                            done = std::move(done)](Result<void> flushed) mutable {
+                             if (!flushed) return done(ForwardError(flushed));
+                             SendTruncation(context, std::move(request), deadline, std::move(done));
+                           });
 }
 
 void ClientCore::FlushBufferedWrites(const CallOptions& options, Callback<void> done) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "client/client_context.h"
+#include "client/leader_clock.h"
 
 namespace fairfs {
 
@@ -129,6 +130,7 @@ class HandleState : public std::enable_shared_from_this<HandleState> {
   std::vector<Callback<void>> reopen_waiters_;
   RequestSource source_;
   WriteReport report_;
+  LeaderClock leader_clock_{context_.executor};
   uint64_t written_bytes_ = 0;
   uint64_t write_count_ = 0;
   uint64_t reported_write_count_ = 0;

@@ -12,6 +12,7 @@
 #include "client/sequence_window.h"
 #include "protocol/leader_client.h"
 #include "protocol/metadata_context.h"
+#include "protocol/metadata_messages.h"
 
 namespace fairfs {
 
@@ -85,7 +86,14 @@ class MetadataClient {
         }
       });
     }
-    void Fail(Error error) override { done(tl::unexpected(std::move(error))); }
+    void Fail(Error error) override {
+      // The leader sends only codes that every client of this wire format knows.
+      if (error.code == ErrorCode::kLimitExceeded) {
+        if (std::is_same_v<Request, LinkRequest>) error.code = ErrorCode::kTooManyLinks;
+        if (std::is_same_v<Request, SetLockRequest>) error.code = ErrorCode::kTooManyLocks;
+      }
+      done(tl::unexpected(std::move(error)));
+    }
 
     Request request;
     Callback<typename Request::Reply> done;

@@ -31,7 +31,7 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
         buffer_grant_(std::move(buffer_grant)),
         earlier_failure_count_(access_.file->write_behind.failure_count()),
         session_key_(context_.session.AddHandle(access_.handle)),
-        access_recorder_(context_, request, attributes_) {}
+        access_recorder_(context_, request, reply) {}
 
   const FileAttributes& GetAttributes() const override { return attributes_; }
   bool IsCreated() const override { return is_created_; }
@@ -133,14 +133,16 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
                    Callback<void> done, std::optional<WriteCondition> condition = std::nullopt) {
     Result<void> checked = CheckWriteAccess(extents.size());
     uint64_t byte_count = 0;
+    uint64_t end = 0;
     for (const WriteExtent& extent : extents) {
+      if (!extent.data.empty()) end = std::max(end, extent.offset + extent.data.size());
       if (checked) checked = CheckWriteRange(*access_.file, extent.offset, extent.data.size());
       byte_count += extent.data.size();
     }
     if (!checked) return context_.PostResult(std::move(done), checked);
-    if (byte_count != 0 && access_recorder_.MustClearSetIdBits()) {
-      return RunWithoutSetIdBits(
-          options, std::move(done),
+    if (byte_count != 0 && access_recorder_.MustPrepareWrite(end)) {
+      return RunPreparedWrite(
+          end, options, std::move(done),
           [this, is_write_back, condition, copy = std::vector(extents.begin(), extents.end())](
               const Deadline& deadline, auto tracked) {
             StartWrite(access_, copy, deadline, TrackWrite(is_write_back, deadline, std::move(tracked)),
@@ -174,12 +176,14 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
   void Append(std::span<const char> data, const CallOptions& options, Callback<uint64_t> done) override {
     const Result<void> checked = CheckWriteAccess();
     if (!checked) return context_.PostResult(std::move(done), ForwardError(checked));
-    RunWithoutSetIdBits(options, std::move(done), [this, data](const Deadline& deadline, auto tracked) {
-      // The append may outlast its callback, and a Close must still wait for it.
-      const uint64_t sequence = operations_.Allocate();
-      StartAppend(access_, data, deadline, TrackWrite(/*is_write_back=*/false, deadline, std::move(tracked)),
-                  [self = shared_from_this(), sequence] { self->EndOperation(sequence); });
-    });
+    RunPreparedWrite(/*end=*/UINT64_MAX, options, std::move(done),
+                     [this, data](const Deadline& deadline, auto tracked) {
+                       // The append may outlast its callback, and a Close must still wait for it.
+                       const uint64_t sequence = operations_.Allocate();
+                       StartAppend(access_, data, deadline,
+                                   TrackWrite(/*is_write_back=*/false, deadline, std::move(tracked)),
+                                   [self = shared_from_this(), sequence] { self->EndOperation(sequence); });
+                     });
   }
 
   void Stat(const CallOptions& options, Callback<FileAttributes> done) override {
@@ -202,14 +206,27 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
     const TruncateRequest request{
         .path = {.base = access_.handle->file()}, .size = size, .grow_only = grow_only};
     RunAfterBufferedWrites(options, std::move(done), [this, request](const Deadline& deadline, auto tracked) {
-      auto finish = [this, done = std::move(tracked)](Result<TruncateReply> reply) mutable {
-        if (!reply) return done(ForwardError(reply));
+      SendTruncation(request, deadline, std::move(tracked));
+    });
+  }
+
+  void SendTruncation(TruncateRequest request, const Deadline& deadline, Callback<FileAttributes> done) {
+    auto finish = [this, request, deadline, done = std::move(done)](Result<TruncateReply> reply) mutable {
+      if (reply) {
         access_.file->layouts->ObserveGeneration(reply->generation);
         prefetched_index_ = 0;
-        done(reply->attributes);
-      };
-      access_.handle->CallWithHandle(request, deadline, std::move(finish));
-    });
+        return done(reply->attributes);
+      }
+      if (!request.MayNeedKnownSize(reply.error())) return done(ForwardError(reply));
+      access_.file->sizes->Query(
+          *access_.handle, deadline,
+          [this, request, deadline, done = std::move(done)](Result<SizeSnapshot> size) mutable {
+            if (!size) return done(ForwardError(size));
+            request.known_size = size->attributes.size;
+            SendTruncation(std::move(request), deadline, std::move(done));
+          });
+    };
+    access_.handle->CallWithHandle(std::move(request), deadline, std::move(finish));
   }
 
   void Sync(const CallOptions& options, Callback<void> done) override {
@@ -403,12 +420,12 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
 
   // As RunAfterBufferedWrites, but also waits until the set-id bits have been cleared.
   template <typename T, typename Start>
-  void RunWithoutSetIdBits(const CallOptions& options, Callback<T> done, Start start) {
+  void RunPreparedWrite(uint64_t end, const CallOptions& options, Callback<T> done, Start start) {
     RunAfterBufferedWrites(
-        options, std::move(done), [this, start](const Deadline& deadline, Callback<T> tracked) {
-          if (!access_recorder_.MustClearSetIdBits()) return start(deadline, std::move(tracked));
-          access_recorder_.ClearSetIdBits(
-              *access_.handle, deadline,
+        options, std::move(done), [this, end, start](const Deadline& deadline, Callback<T> tracked) {
+          if (!access_recorder_.MustPrepareWrite(end)) return start(deadline, std::move(tracked));
+          access_recorder_.PrepareWrite(
+              *access_.handle, end, deadline,
               [start, deadline, tracked = std::move(tracked)](Result<void> cleared) mutable {
                 if (!cleared) return tracked(ForwardError(cleared));
                 start(deadline, std::move(tracked));

@@ -36,6 +36,8 @@ constexpr auto kErrnoMappings = std::to_array<ErrnoMapping>({
     {ErrorCode::kStaleHandle, ESTALE},
     {ErrorCode::kProtocolError, EPROTO},
     {ErrorCode::kCrossProject, EXDEV},
+    {ErrorCode::kTooManyLinks, EMLINK},
+    {ErrorCode::kTooManyLocks, ENOLCK},
     {ErrorCode::kTooManyOpenFiles, EMFILE},
     {ErrorCode::kTooManyOpenFiles, ENFILE},
 });

@@ -86,6 +86,12 @@ bool IsGroupMember(const Credentials& credentials, uint32_t gid) {
 }
 
 bool IsAccessGranted(const Credentials& credentials, const Inode& inode, uint32_t mask) {
+  if (!credentials.omitted_groups.empty()) {
+    Credentials complete{credentials.uid, credentials.gid, credentials.groups};
+    complete.groups.insert(complete.groups.end(), credentials.omitted_groups.begin(),
+                           credentials.omitted_groups.end());
+    if (!IsAccessGranted(complete, inode, mask)) return false;
+  }
   const FileAttributes& attributes = inode.attributes;
   mask &= S_IRWXO;
   uint32_t granted = attributes.mode;

@@ -27,14 +27,23 @@ Result<void> ChangeOwner(Operation& operation, Inode& inode, uint32_t uid, uint3
   });
 }
 
-Result<void> ChangeMode(const Credentials& credentials, Inode& inode, uint32_t mode) {
+Result<void> ChangeMode(Operation& operation, Inode& inode, uint32_t mode) {
+  const Credentials& credentials = operation.credentials();
   const FileAttributes& attributes = inode.attributes;
   if (attributes.type == FileType::kSymlink) {
     return MakeError(ErrorCode::kUnsupported, "the mode of symlink inode {} is fixed", attributes.inode);
   }
   FAIRFS_RETURN_IF_ERROR(CheckOwner(credentials, inode));
   SetMode(inode, MaySetGroupId(credentials, attributes.gid) ? mode : mode & ~S_ISGID);
-  return {};
+  if (inode.writer_uid.value_or(credentials.uid) == credentials.uid ||
+      !inode.MayHaveWriter(operation.transaction.time()))
+    return {};
+  // Another user can write at any moment, which would clear the set-id bits.
+  const uint32_t requested_mode = attributes.mode;
+  ClearSetIdBits(credentials, inode);
+  if (attributes.mode == requested_mode || !operation.may_wait) return {};
+  operation.blocking_file = inode.GetId();  // A mount closes its handles in the background.
+  return MakeError(ErrorCode::kUnavailable, "another user has inode {} open for writing", inode.GetId());
 }
 
 Result<void> ChangeTimes(Operation& operation, Inode& inode, const SetAttributesRequest& request) {
@@ -130,6 +139,7 @@ Result<EmptyReply> Execute(Operation& operation, const RecordAccessRequest& requ
   FileAttributes& attributes = inode->attributes;
   const WallTime now = operation.transaction.time();
   if (request.is_write) {
+    if (request.extends_file) FAIRFS_RETURN_IF_ERROR(CheckQuota(operation.transaction, *inode, 1));
     const uint32_t old_mode = attributes.mode;
     if (credentials.uid != 0 && attributes.type == FileType::kRegular) ClearSetIdBits(credentials, *inode);
     if (attributes.mode == old_mode) return EmptyReply();
@@ -162,8 +172,7 @@ Result<FileAttributes> Execute(Operation& operation, const SetAttributesRequest&
     FAIRFS_RETURN_IF_ERROR(ChangeOwner(operation, *inode, request.uid.value_or(attributes.uid),
                                        request.gid.value_or(attributes.gid)));
   }
-  if (request.mode)
-    FAIRFS_RETURN_IF_ERROR(ChangeMode(operation.credentials(), *inode, *request.mode & ALLPERMS));
+  if (request.mode) FAIRFS_RETURN_IF_ERROR(ChangeMode(operation, *inode, *request.mode & ALLPERMS));
   if (changes_times) FAIRFS_RETURN_IF_ERROR(ChangeTimes(operation, *inode, request));
   attributes.change_time = operation.transaction.time();
   StoreInode(operation.transaction, *inode);

@@ -13,8 +13,6 @@
 namespace fairfs {
 namespace {
 
-// Long, because open files stay usable while all metadata servers are down.
-constexpr Duration kCapabilityLifetime = 24h;
 constexpr uint32_t kOpenReplySegmentCount = 3;
 
 // The capability grants what `handle` does.
@@ -89,9 +87,23 @@ void MarkModified(Operation& operation, Inode& inode, FileTime time) {
   if (operation.credentials().uid != 0) ClearSetIdBits(operation.credentials(), inode);
 }
 
+// The leader does not see writes, so it must know who could change a set-id program.
+void RecordWriterUid(Operation& operation, Inode& inode) {
+  const Credentials& credentials = operation.credentials();
+  if (!inode.MayHaveWriter(operation.transaction.time())) inode.writer_uid.reset();
+  if (credentials.uid == 0) return;
+  inode.writer_uid =
+      inode.writer_uid.value_or(credentials.uid) == credentials.uid ? credentials.uid : kAnyUid;
+  // Only a holder of the cluster key is trusted to send a RecordAccessRequest before it writes.
+  if (!operation.peer.is_server &&
+      (credentials.uid != inode.attributes.uid || !MaySetGroupId(credentials, inode.attributes.gid)))
+    ClearSetIdBits(credentials, inode);
+}
+
 // Performs step 1 of a truncation (docs/architecture.md), unless no data can lie past `size`.
-Result<void> SetSize(Operation& operation, Inode& inode, uint64_t size) {
+Result<void> SetSize(Operation& operation, Inode& inode, uint64_t size, uint64_t known_size = 0) {
   Transaction& transaction = operation.transaction;
+  const bool is_growing = size > std::max(inode.attributes.size, inode.IsSizeExact() ? 0 : known_size);
   if (inode.is_truncating) {
     // Nothing can extend the file during a truncation, so requests for the same size share one.
     if (inode.attributes.size != size) return operation.WaitForTruncation(inode);
@@ -104,7 +116,7 @@ Result<void> SetSize(Operation& operation, Inode& inode, uint64_t size) {
     transaction.Put(MakeKey(Table::kTruncation, inode.GetId()),
                     TruncationRecord{.size = size, .generation = inode.generation});
   }
-  FAIRFS_RETURN_IF_ERROR(RaiseCharge(transaction, inode, size));
+  if (is_growing) FAIRFS_RETURN_IF_ERROR(RaiseCharge(transaction, inode, size));
   SetChargedBytes(transaction, inode, size);
   inode.attributes.size = size;
   MarkModified(operation, inode, transaction.time());
@@ -215,6 +227,7 @@ Result<OpenReply> Execute(Operation& operation, const OpenRequest& request) {
   Transaction& transaction = operation.transaction;
   // After a failure, the first write asks for the segment again and gets the error.
   if (request.is_writable && !inode->first_segment) std::ignore = AllocateSegment(operation, *inode, 0, 0);
+  if (request.is_writable) RecordWriterUid(operation, *inode);
   ++inode->handle_count;
   if (request.is_writable) ++inode->writer_count;
   StoreInode(transaction, *inode);
@@ -229,7 +242,9 @@ Result<OpenReply> Execute(Operation& operation, const OpenRequest& request) {
       .is_created = is_created,
       .file = BuildView(operation, *inode, handle,
                         LoadSegments(transaction, *inode, 0, count, count, ScanOrder::kAscending)),
-      .write_behind_bytes = request.is_writable ? LoadWriteBehindBytes(transaction, *inode) : std::nullopt};
+      .write_behind_bytes = request.is_writable ? LoadWriteBehindBytes(transaction, *inode) : std::nullopt,
+      .leader_time = std::max(transaction.time(), inode->report_floor + 1ns),
+      .is_over_quota = request.is_writable && !CheckQuota(transaction, *inode, 1)};
 }
 
 Result<EmptyReply> Execute(Operation& operation, const CloseRequest& request) {
@@ -253,7 +268,7 @@ Result<EmptyReply> Execute(Operation& operation, const CloseRequest& request) {
       SetChargedBytes(transaction, *inode, std::max(inode->charged_bytes, inode->attributes.size));
     }
     if (report.modification_time && *report.modification_time > inode->report_floor) {
-      MarkModified(operation, *inode, *report.modification_time);
+      MarkModified(operation, *inode, std::min(*report.modification_time, transaction.time()));
     }
     inode->has_lost_writer |= report.has_unknown_outcome;
     if (report.has_unknown_outcome) inode->writer_loss_time = transaction.time();
@@ -291,7 +306,7 @@ Result<TruncateReply> Execute(Operation& operation, const TruncateRequest& reque
       MarkModified(operation, *inode, operation.transaction.time());
     }
   } else {
-    FAIRFS_RETURN_IF_ERROR(SetSize(operation, *inode, request.size));
+    FAIRFS_RETURN_IF_ERROR(SetSize(operation, *inode, request.size, request.known_size.value_or(0)));
   }
   StoreInode(operation.transaction, *inode);
   inode->is_truncating = false;  // The reply describes the state after the truncation.

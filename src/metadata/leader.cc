@@ -16,6 +16,9 @@ constexpr size_t kMaxPrefetchingRequestCount = 1024;
 constexpr uint32_t kMaxPrefetchesPerRequest = 12;
 constexpr size_t kMaxBlockedRequestCount = 65536;
 constexpr Duration kMaxBlockedTime = 2s;
+// A client repeats a request after 1.5 s. If the leader executed the abandoned attempts, a queue of that
+// length would never shrink, and no reply would be in time.
+constexpr Duration kMaxQueueTime = 1s;
 constexpr size_t kMaxFindDeletedFileCount = 16384;
 
 // Refuses a uid or gid that `peer` has not proved, and drops such supplementary groups: a process keeps
@@ -34,6 +37,12 @@ Result<void> RestrictCredentials(const Peer& peer, Credentials& credentials) {
                      peer.uid, credentials.uid, credentials.gid);
   }
   std::erase_if(credentials.groups, is_foreign);
+  std::ranges::sort(credentials.groups);
+  credentials.omitted_groups = peer.groups;
+  credentials.omitted_groups.push_back(peer.gid);
+  std::erase_if(credentials.omitted_groups, [&](uint32_t gid) {
+    return gid == credentials.gid || std::ranges::binary_search(credentials.groups, gid);
+  });
   return {};
 }
 
@@ -210,6 +219,12 @@ void Leader::ExecuteRequests() {
       is_execution_scheduled_ = false;
       return;
     }
+    if (!std::exchange(request->has_left_queue, true) &&
+        executor_.GetTime() - request->arrival_time > kMaxQueueTime) {
+      request->done(MakeError(ErrorCode::kUnavailable, "job {} has more metadata requests than its share",
+                              request->context.job));
+      continue;
+    }
     state_.SetDeferring(request->context.is_background);
     ExecuteRequest(std::move(request));
     state_.SetDeferring(false);
@@ -223,6 +238,7 @@ void Leader::ExecuteRequest(std::unique_ptr<ClientRequest> request) {
   Transaction transaction(state_, /*may_block=*/request->prefetch_count >= kMaxPrefetchesPerRequest);
   Operation operation{transaction, request->peer, request->context,
                       cluster_,    mover_,        options_.sign_capability};
+  operation.may_wait = executor_.GetTime() - request->arrival_time < kMaxBlockedTime;
   leases_.BeginRequest(request->message.type, request->context.id);
   Result<std::string> body = route.is_mutation ? ExecuteMutation(operation, route, request->message)
                                                : route.execute(*this, operation, request->message.body);

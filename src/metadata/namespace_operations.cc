@@ -50,15 +50,38 @@ tl::unexpected<Error> MakeCrossProjectError(const Inode& inode, const Inode& dir
                    directory.GetId());
 }
 
-// Charges `inode`, which is moving, to the project of `directory`. The top of a project keeps its own.
-Result<void> ChangeProject(Transaction& transaction, Inode& inode, const Inode& directory) {
-  if (inode.project == directory.project || inode.project == inode.GetId()) return {};
-  if (inode.IsDirectory() && inode.attributes.size != 0) {
-    return MakeCrossProjectError(inode, directory);
+// Returns the project that the entries of `directory` have once a `quota set` or `quota remove` is complete.
+FileId FindFinalProject(Transaction& transaction, const Inode& directory) {
+  Result<Inode> ancestor = directory;
+  for (int depth = 0; ancestor && depth < kMaxDirectoryDepth; ++depth) {
+    if (ancestor->project == ancestor->GetId() || ancestor->GetId() == kRootDirectory)
+      return ancestor->project;
+    ancestor = LoadInode(transaction, ancestor->parent);
   }
-  return ChangeChargedInode(transaction, inode, QuotaLimits::kEnforce,
-                            [&] { inode.project = directory.project; });
+  return directory.project;
 }
+
+// Charges `inode`, which gets a name in `directory`, to the project of that. The top of a project keeps its
+// own.
+Result<void> ChangeProject(Transaction& transaction, Inode& inode, const Inode& directory,
+                           bool has_other_name) {
+  if (inode.project == directory.project || inode.project == inode.GetId()) return {};
+  const auto assign_project = [&] { inode.project = directory.project; };
+  const Result<Inode> parent = LoadInode(transaction, inode.parent);
+  const bool has_entries = inode.IsDirectory() && inode.attributes.size != 0;
+  if (!parent || FindFinalProject(transaction, *parent) != FindFinalProject(transaction, directory)) {
+    if (has_entries || has_other_name) return MakeCrossProjectError(inode, directory);
+    return ChangeChargedInode(transaction, inode, QuotaLimits::kEnforce, assign_project);
+  }
+  // The inode stays within one project, whose assignment is in progress.
+  if (!has_entries) return ChangeChargedInode(transaction, inode, QuotaLimits::kIgnore, assign_project);
+  Counters counters = LoadCounters(transaction);
+  ++counters.unassigned_move_count;
+  transaction.Put(MakeKey(Table::kCounters), counters);
+  return {};
+}
+
+bool HasSeveralNames(const Inode& inode) { return !inode.IsDirectory() && inode.attributes.link_count > 1; }
 
 Result<void> CheckRemovable(const Inode& inode, bool expects_directory, std::string_view path) {
   if (expects_directory && !inode.IsDirectory()) {
@@ -189,13 +212,14 @@ Result<EmptyReply> Execute(Operation& operation, const RenameRequest& request) {
   if (replaced) {
     RemoveEntry(transaction, destination_directory, destination->name, *replaced);
     if (is_exchange) {
-      FAIRFS_RETURN_IF_ERROR(ChangeProject(transaction, *replaced, source_directory));
+      FAIRFS_RETURN_IF_ERROR(
+          ChangeProject(transaction, *replaced, source_directory, HasSeveralNames(*replaced)));
       MoveInto(transaction, source_directory, source->name, *replaced);
     } else {
       DropLink(transaction, *replaced);
     }
   }
-  FAIRFS_RETURN_IF_ERROR(ChangeProject(transaction, *moved, destination_directory));
+  FAIRFS_RETURN_IF_ERROR(ChangeProject(transaction, *moved, destination_directory, HasSeveralNames(*moved)));
   MoveInto(transaction, destination_directory, destination->name, *moved);
   return EmptyReply();
 }
@@ -220,7 +244,8 @@ Result<FileAttributes> Execute(Operation& operation, const LinkRequest& request)
   if (attributes.link_count == kMaxLinkCount) {
     return MakeError(ErrorCode::kLimitExceeded, "inode {} has {} links", attributes.inode, kMaxLinkCount);
   }
-  if (inode->project != path->directory.project) return MakeCrossProjectError(*inode, path->directory);
+  FAIRFS_RETURN_IF_ERROR(
+      ChangeProject(operation.transaction, *inode, path->directory, /*has_other_name=*/true));
   FAIRFS_RETURN_IF_ERROR(ChangeChargedInode(operation.transaction, *inode, QuotaLimits::kEnforce,
                                             [&] { ++attributes.link_count; }));
   MoveInto(operation.transaction, path->directory, path->name, *inode);

@@ -13,6 +13,7 @@ constexpr Duration kTruncationTimeout = 2s;
 constexpr Duration kTruncationRetryDelay = 50ms;
 
 constexpr Duration kDeletionInterval = 10ms;
+constexpr size_t kDeletionsPerScanStep = 4096;
 constexpr size_t kFilesPerDeletionRound = 512;
 constexpr size_t kMaxDeletionRoundCount = 16;
 constexpr Duration kDeletionTimeout = 10s;
@@ -38,10 +39,9 @@ ObjectReclaimer::ObjectReclaimer(SpeculativeState& state, Transport& transport, 
   for (const KeyValue& entry : transaction.ScanValues(MakePrefixRange(MakeKey(Table::kTruncation)))) {
     StartTruncation(FileId{GetKeyInteger(entry.key, 0)});
   }
-  for (const KeyValue& entry : transaction.ScanValues(MakePrefixRange(MakeKey(Table::kDeletion)))) {
-    QueueDeletion(FileId{GetKeyInteger(entry.key, 0)});
-  }
+  ScanEarlierDeletions();
   lifetime_.SchedulePeriodically(executor_, kDeletionInterval, [this] {
+    ScanEarlierDeletions();
     StartDeletionRounds();
     PurgeSegmentRecords();
   });
@@ -52,7 +52,10 @@ void ObjectReclaimer::HandleCommit(const WriteSet& writes) {
     if (record) StartTruncation(FileId{GetKeyInteger(key, 0)});
   });
   ForEachWrite<DeletionRecord>(writes, Table::kDeletion, [&](std::string_view key, const auto& record) {
-    if (record) QueueDeletion(FileId{GetKeyInteger(key, 0)});
+    if (!record) return;
+    const FileId file{GetKeyInteger(key, 0)};
+    if (unscanned_deletions_) deletions_during_scan_.insert(file);
+    QueueDeletion(file);
   });
 }
 
@@ -142,6 +145,22 @@ void ObjectReclaimer::RecordTruncatedSegments(FileId file, const std::vector<uin
   transaction.Submit();
   truncating_files_.erase(file);
   on_truncated_(file);
+}
+
+void ObjectReclaimer::ScanEarlierDeletions() {
+  if (!unscanned_deletions_) return;
+  const std::vector<KeyValue> page =
+      Transaction(state_).ScanValues(*unscanned_deletions_, kDeletionsPerScanStep);
+  for (const KeyValue& entry : page) {
+    const FileId file{GetKeyInteger(entry.key, 0)};
+    if (!deletions_during_scan_.contains(file)) QueueDeletion(file);
+  }
+  if (page.size() == kDeletionsPerScanStep) {
+    unscanned_deletions_->begin = page.back().key + '\0';
+  } else {
+    unscanned_deletions_.reset();
+    deletions_during_scan_.clear();
+  }
 }
 
 void ObjectReclaimer::QueueDeletion(FileId file) {

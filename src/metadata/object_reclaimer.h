@@ -28,6 +28,8 @@ class ObjectReclaimer {
   void TruncateObject(const ObjectId& object, const TruncationRecord& record, Callback<void> done);
   void RecordTruncatedSegments(FileId file, const std::vector<uint32_t>& indexes);
 
+  // Queues one page of the deletions of earlier leaders. There may be too many to read within the lease.
+  void ScanEarlierDeletions();
   void QueueDeletion(FileId file);
   void StartDeletionRounds();
   void StartDeletionRound();
@@ -41,6 +43,8 @@ class ObjectReclaimer {
   TruncationObserver on_truncated_;
   std::set<FileId> truncating_files_;
 
+  std::optional<KeyRange> unscanned_deletions_ = MakePrefixRange(MakeKey(Table::kDeletion));
+  std::set<FileId> deletions_during_scan_;
   std::deque<FileId> deleted_files_;   // Their objects are to be deleted next.
   std::deque<KeyRange> purge_ranges_;  // The remaining segment records of files without objects.
   size_t deletion_count_ = 0;

@@ -25,6 +25,7 @@ struct Operation {
   std::optional<Truncation> awaited_truncation;
   // Set with `blocking_file` if the request waits for the release of this grant.
   std::optional<BufferGrantRecord> blocking_grant;
+  bool may_wait = true;  // False once `blocking_file` would no longer delay the request.
 
   const Credentials& credentials() const { return context.credentials; }
 

@@ -11,6 +11,8 @@ namespace fairfs {
 namespace {
 
 constexpr int kMaxSymlinkCount = 40;
+// Of a path and all of its symlinks. This bounds the time for which one request holds the leader.
+constexpr int kMaxComponentCount = 4096;
 constexpr size_t kMaxScannedHandleCount = 4096;
 
 // Removes the first component of `path` and the slashes around it, and returns it.
@@ -128,8 +130,13 @@ Result<ResolvedPath> ResolvePath(Operation& operation, const PathReference& refe
   std::string expanded_path;
   std::string_view path = reference.path;
   FileId base = reference.base;
+  int component_count = 0;
+  // The caller may own `base`, or have it open, inside a private tree.
+  bool may_ascend = operation.peer.is_server || base == kRootDirectory;
   for (int symlink_count = 0; symlink_count <= kMaxSymlinkCount; ++symlink_count) {
-    Result<Inode> start = LoadReachableInode(operation, path.starts_with('/') ? kRootDirectory : base);
+    if (path.starts_with('/')) base = kRootDirectory;
+    Result<Inode> start =
+        symlink_count == 0 ? LoadReachableInode(operation, base) : LoadInode(operation.transaction, base);
     if (!start) return ForwardError(start);
     ResolvedPath resolved{.inode = std::move(*start), .has_trailing_slash = path.ends_with('/')};
     const bool follows_last = last == LastComponent::kFollow ||
@@ -145,6 +152,15 @@ Result<ResolvedPath> ResolvePath(Operation& operation, const PathReference& refe
       }
       if (!resolved.inode)
         return MakeError(ErrorCode::kNotFound, "directory '{}' does not exist", resolved.name);
+      if (++component_count > kMaxComponentCount) {
+        return MakeError(ErrorCode::kNameTooLong, "the path and its symlinks have over {} components",
+                         kMaxComponentCount);
+      }
+      if (name == ".." && resolved.inode->IsDirectory() && !std::exchange(may_ascend, true) &&
+          !AreAncestorsSearchable(operation, resolved.inode->parent)) {
+        return MakeError(ErrorCode::kPermissionDenied, "uid {} may not search a directory above inode {}",
+                         operation.credentials().uid, resolved.inode->GetId());
+      }
       FAIRFS_RETURN_IF_ERROR(LookUpComponent(operation, std::move(*resolved.inode), name, resolved));
       if (resolved.inode && resolved.inode->attributes.type == FileType::kSymlink &&
           (follows_last || !path.empty())) {

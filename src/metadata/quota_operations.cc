@@ -10,7 +10,7 @@ namespace {
 constexpr size_t kMaxListedQuotaCount = 100'000;  // Of each kind.
 
 QuotaStatus BuildStatus(QuotaId id, const QuotaRecord& quota) {
-  return {id, quota.byte_limit, quota.file_limit, quota.used_bytes, quota.file_count};
+  return {id, quota.byte_limit, quota.file_limit, quota.GetUsedBytes(), quota.file_count};
 }
 
 Result<void> ValidateQuotaId(QuotaId id) {
@@ -48,7 +48,7 @@ bool IsVisible(Operation& operation, QuotaId id) {
 // Reports each limit of `quota` that leaves less room than `result` does.
 void ApplyLimits(const QuotaRecord& quota, PathUsage& result) {
   FileSystemUsage& usage = result.usage;
-  const uint64_t free_bytes = quota.byte_limit - std::min(quota.byte_limit, quota.used_bytes);
+  const uint64_t free_bytes = quota.byte_limit - std::min(quota.byte_limit, quota.GetUsedBytes());
   if (quota.byte_limit != 0 && free_bytes <= usage.free_bytes) {
     usage.capacity_bytes = quota.byte_limit;
     usage.free_bytes = free_bytes;

@@ -15,9 +15,9 @@ bool ExceedsLimit(uint64_t used, uint64_t added, uint64_t limit) {
 Result<void> CheckLimits(QuotaId id, const QuotaRecord& quota, uint64_t byte_count, uint64_t file_count) {
   constexpr std::array kKindNames{"user", "group", "the project of directory inode"};
   const char* kind = kKindNames.at(static_cast<size_t>(id.kind));
-  if (ExceedsLimit(quota.used_bytes, byte_count, quota.byte_limit)) {
+  if (ExceedsLimit(quota.GetUsedBytes(), byte_count, quota.byte_limit)) {
     return MakeError(ErrorCode::kQuotaExceeded, "{} {} uses {} bytes of a quota of {} and needs {} more",
-                     kind, id.value, quota.used_bytes, quota.byte_limit, byte_count);
+                     kind, id.value, quota.GetUsedBytes(), quota.byte_limit, byte_count);
   }
   if (ExceedsLimit(quota.file_count, file_count, quota.file_limit)) {
     return MakeError(ErrorCode::kQuotaExceeded, "{} {} has {} files and a quota of {}", kind, id.value,
@@ -39,7 +39,10 @@ Result<void> ReplaceChargeOfQuota(Transaction& transaction, QuotaId id, const Qu
                                        added.byte_count - std::min(added.byte_count, removed.byte_count),
                                        added.file_count - std::min(added.file_count, removed.file_count)));
   }
-  quota.used_bytes += added.byte_count - removed.byte_count;
+  quota.used_bytes_carry +=
+      __builtin_add_overflow(quota.used_bytes, added.byte_count, &quota.used_bytes) ? 1 : 0;
+  quota.used_bytes_carry -=
+      __builtin_sub_overflow(quota.used_bytes, removed.byte_count, &quota.used_bytes) ? 1 : 0;
   quota.file_count += added.file_count - removed.file_count;
   StoreQuota(transaction, id, quota);
   return {};

@@ -19,6 +19,7 @@ struct ClientRequest {
   RequestContext context;
   JobId job;
   TimePoint arrival_time;
+  bool has_left_queue = false;
   uint32_t prefetch_count = 0;
   size_t missing_key_count = 0;  // Of the current prefetch.
   Callback<Message> done;

@@ -62,8 +62,9 @@ class PageScanner {
     files.clear();
     std::vector<std::vector<Row<FileId>>> pages;
     for (const DirectoryRange& range : parameters_.ranges) {
-      pages.push_back(ReadEntries(range, kScanPageSize - std::min(files.size(), kScanPageSize),
-                                  reply_.ranges.emplace_back()));
+      const size_t max_count =
+          transaction_.IsLarge() ? 0 : kScanPageSize - std::min(files.size(), kScanPageSize);
+      pages.push_back(ReadEntries(range, max_count, reply_.ranges.emplace_back()));
       for (const Row<FileId>& row : pages.back()) files.push_back(row.record);
     }
     RequireInodes(transaction_, files);
@@ -73,6 +74,7 @@ class PageScanner {
       FAIRFS_RETURN_IF_ERROR(
           VisitEntries(parameters_.ranges[index].directory, pages[index], reply_.ranges[index]));
     }
+    reply_.unassigned_move_count = LoadCounters(transaction_).unassigned_move_count;
     return std::move(reply_);
   }
 
@@ -103,7 +105,14 @@ class PageScanner {
   Result<void> VisitEntries(FileId directory_id, const std::vector<Row<FileId>>& rows, ScannedRange& result) {
     Result<Inode> directory = LoadInode(transaction_, directory_id);
     if (!directory) return ForwardError(directory);
+    std::optional<uint64_t> previous_cookie;
     for (const auto& [key, file] : rows) {
+      const uint64_t cookie = GetKeyInteger(key, 1);
+      if (std::exchange(previous_cookie, cookie) != cookie && reply_.entry_count != 0 &&
+          transaction_.IsLarge()) {
+        result.next_cookie = cookie;
+        break;
+      }
       Result<Inode> inode = LoadInode(transaction_, file);
       if (!inode) return ForwardError(inode);
       ++reply_.entry_count;

@@ -103,6 +103,8 @@ struct Inode {
   FileTime writer_loss_time;  // When a write was last abandoned, or a writer's session ended. Zero if never.
   std::optional<BufferGrantRecord> buffer_grant;
   std::vector<GenerationRange> lost_generations;  // See FileView.
+  // The user other than root who has opened it for writing since it last had no writer. kAnyUid for several.
+  std::optional<uint32_t> writer_uid;
 
   // Keeps an unused grant if its client may return from a session expiry with buffered writes.
   void RemoveBufferingHandle() {
@@ -114,6 +116,9 @@ struct Inode {
   FileId GetId() const { return FileId{attributes.inode}; }
   bool IsDirectory() const { return attributes.type == FileType::kDirectory; }
   bool IsSizeExact() const { return writer_count == 0 && !has_lost_writer && !is_truncating; }
+  bool MayHaveWriter(WallTime now) const {
+    return writer_count != 0 || (has_lost_writer && now < writer_loss_time + kCapabilityLifetime);
+  }
   FileAttributes GetAttributes() const {
     FileAttributes result = attributes;
     result.is_size_exact = IsSizeExact();
@@ -134,6 +139,7 @@ struct Counters {
   // this range, which QuotaRecounter empties.
   uint64_t recount_begin = 0;
   uint64_t recount_end = UINT64_MAX;
+  uint64_t unassigned_move_count = 0;  // See ScanReply.
 };
 
 struct QuotaRecord {
@@ -144,6 +150,9 @@ struct QuotaRecord {
   uint64_t file_limit = 0;  // 0 is unlimited.
   uint64_t used_bytes = 0;
   uint64_t file_count = 0;
+  int64_t used_bytes_carry = 0;  // In units of 2^64 bytes, which sparse files can reach.
+
+  uint64_t GetUsedBytes() const { return used_bytes_carry > 0 ? UINT64_MAX : used_bytes; }
 };
 
 struct HandleRecord {

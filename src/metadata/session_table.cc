@@ -199,28 +199,38 @@ void SessionTable::ContinueReleases() {
     session.record.state = SessionState::kExpiring;
     releasing_clients_.push_back(client);
   }
-  for (size_t count = 0; count < kReleasePagesPerStep && !releasing_clients_.empty(); ++count) {
+  size_t read_byte_count = 0;
+  for (size_t count = 0; count < kReleasePagesPerStep && !releasing_clients_.empty() &&
+                         read_byte_count <= Transaction::kLargeReadByteCount;
+       ++count) {
     const ClientId client = releasing_clients_.front();
     releasing_clients_.pop_front();
-    ReleasePage(client);
+    read_byte_count += ReleasePage(client);
   }
 }
 
-void SessionTable::ReleasePage(ClientId client) {
+size_t SessionTable::ReleasePage(ClientId client) {
   Session& session = sessions_.at(client);
   SessionRecord& record = session.record;
   Transaction transaction(state_);
   const auto locked_files =
       transaction.Scan<FileId>(MakePrefixRange(MakeKey(Table::kLockHolder, client)), kReleasePageSize);
-  for (const Row<FileId>& row : locked_files) ReleaseLocks(transaction, client, row.record);
+  for (const Row<FileId>& row : locked_files) {
+    if (transaction.IsLarge()) break;
+    ReleaseLocks(transaction, client, row.record);
+  }
   // The locks go first, because an AppendRecord is valid only while its file is open.
   const auto handles = locked_files.size() == kReleasePageSize
                            ? std::vector<Row<HandleRecord>>()
                            : transaction.Scan<HandleRecord>(MakePrefixRange(MakeKey(Table::kHandle, client)),
                                                             kReleasePageSize);
   for (const auto& [key, handle] : handles) {
+    if (transaction.IsLarge()) break;
     Result<Inode> inode = LoadInode(transaction, handle.file);
-    if (!inode) return state_.ReportDamage(inode.error());
+    if (!inode) {
+      state_.ReportDamage(inode.error());
+      return 0;
+    }
     inode->has_lost_writer |= handle.is_writable;
     if (handle.is_writable) {
       // The writer has not reported when it last wrote, and no purge or backup may take the file for
@@ -230,7 +240,8 @@ void SessionTable::ReleasePage(ClientId client) {
     }
     ReleaseHandle(transaction, key, handle, *inode);
   }
-  if (locked_files.size() == kReleasePageSize || handles.size() == kReleasePageSize) {
+  if (locked_files.size() == kReleasePageSize || handles.size() == kReleasePageSize ||
+      transaction.IsLarge()) {
     releasing_clients_.push_back(client);
   } else if (record.state == SessionState::kClosing) {
     record.state = SessionState::kClosed;
@@ -241,6 +252,7 @@ void SessionTable::ReleasePage(ClientId client) {
   if (!locked_files.empty() || !handles.empty()) ++record.expiry_count;
   transaction.Put(MakeKey(Table::kSession, client), record);
   transaction.Submit();
+  return transaction.read_byte_count();
 }
 
 }  // namespace fairfs

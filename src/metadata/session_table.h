@@ -42,7 +42,8 @@ class SessionTable {
   bool IsOverdue(const Session& session) const;
   void UpdateRenewalInterval(size_t session_count);
   void ExpireSessions();
-  void ReleasePage(ClientId client);
+  // Returns the number of bytes that it has read.
+  size_t ReleasePage(ClientId client);
   void ContinueReleases();
 
   SpeculativeState& state_;

@@ -33,6 +33,7 @@ std::optional<std::string_view> Transaction::GetValue(std::string_view key) {
     return std::nullopt;
   }
   required_batch_ = std::max(required_batch_, view->batch);
+  if (view->value) read_byte_count_ += view->value->size();
   return view->value;
 }
 
@@ -49,9 +50,12 @@ std::vector<KeyValue> Transaction::ScanValues(KeyRange range, size_t max_count, 
   Result<std::vector<KeyValue>> entries =
       state_.Scan(std::move(range), max_count, order, writes_, required_batch_);
   access_count_ += 1 + (entries ? entries->size() : 0);
-  if (entries) return std::move(*entries);
-  AbortOnDamage(entries.error());
-  return {};
+  if (!entries) {
+    AbortOnDamage(entries.error());
+    return {};
+  }
+  for (const KeyValue& entry : *entries) read_byte_count_ += entry.value.size();
+  return std::move(*entries);
 }
 
 void Transaction::AddWrite(std::string key, std::optional<std::string> value) {

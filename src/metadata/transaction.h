@@ -19,6 +19,8 @@ struct Row {
 // record and aborts the transaction, whose writes and result are then discarded.
 class Transaction {
  public:
+  static constexpr size_t kLargeReadByteCount = 8 * kMiB;
+
   // With `may_block` false, a read of an inode or directory entry that is not in memory aborts.
   explicit Transaction(SpeculativeState& state, bool may_block = true)
       : state_(state), may_block_(may_block), time_(state.executor().GetWallTime()) {}
@@ -29,6 +31,9 @@ class Transaction {
   const std::vector<std::string>& missing_keys() const { return missing_keys_; }
   // The number of records that have been read or written.
   size_t access_count() const { return access_count_; }
+  // Whether this has held the leader for so long that it should leave further files to another transaction.
+  bool IsLarge() const { return read_byte_count_ > kLargeReadByteCount; }
+  size_t read_byte_count() const { return read_byte_count_; }
   // The last batch that this transaction depends on.
   uint64_t required_batch() const { return required_batch_; }
   void DependOnOpenBatch() { required_batch_ = state_.GetOpenBatch(); }
@@ -98,6 +103,7 @@ class Transaction {
   bool is_aborted_ = false;
   std::vector<std::string> missing_keys_;
   size_t access_count_ = 0;
+  size_t read_byte_count_ = 0;
 };
 
 // Calls `visit(key, optional<Record>)` for each change of `table` among a batch's observed writes.

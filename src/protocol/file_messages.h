@@ -15,6 +15,8 @@
 namespace fairfs {
 
 inline constexpr uint32_t kMaxSegmentsPerRequest = 64;
+// Long, because open files stay usable while all metadata servers are down.
+inline constexpr Duration kCapabilityLifetime = 24h;
 inline constexpr Duration kKeepAliveInterval = 4s;
 inline constexpr Duration kMaxKeepAliveInterval = 55s;
 // A session expires after this long without any request. Time without a leader does not count.
@@ -48,6 +50,9 @@ struct OpenReply {
   // Not zero if the handle may buffer writes. Another client's writable open or truncation then waits until
   // the handle is closed, or has answered a kRevokeBuffer notice with a SetBufferingRequest.
   uint64_t buffer_grant_number = 0;
+  // For the times of WriteReport. It is later than every explicit change of the modification time so far.
+  std::optional<FileTime> leader_time;
+  bool is_over_quota = false;  // A write that extends the file needs a RecordAccessRequest first.
 };
 
 // Opens a regular file (kIsDirectory for a directory). The handle keeps an unlinked file alive. While a
@@ -105,11 +110,13 @@ constexpr bool IsAccessTimeStale(const FileAttributes& attributes, FileTime time
 // set-id bits. Needs the handle or the permission. Idempotent, so it needs no request sequence.
 struct RecordAccessRequest {
   FAIRFS_METADATA_REQUEST(590, EmptyReply, false);
+  static constexpr size_t kRequiredFieldCount = 4;
 
   RequestContext context;
   FileId file;
   HandleId handle = 0;
   bool is_write = false;
+  bool extends_file = false;  // Fails with kQuotaExceeded if a quota of the file has no room.
 };
 
 struct DataRangesReply {
@@ -155,12 +162,19 @@ struct TruncateReply {
 // Sets the size. The reply is sent once the truncation is complete.
 struct TruncateRequest {
   FAIRFS_METADATA_REQUEST(552, TruncateReply, true);
+  static constexpr size_t kRequiredFieldCount = 5;
 
   RequestContext context;
   PathReference path;
   HandleId handle = 0;  // A writable handle replaces the permission check. A lost one gives kStaleHandle.
   uint64_t size = 0;
   bool grow_only = false;  // As for fallocate: never shrinks the file and keeps the generation.
+  // Includes the writes that the leader has no report of. Up to here no quota applies.
+  std::optional<uint64_t> known_size;
+
+  bool MayNeedKnownSize(const Error& error) const {
+    return error.code == ErrorCode::kQuotaExceeded && !grow_only && !known_size;
+  }
 };
 
 // Returns the allocated segments among `count` indexes from `first_index` on, in order, with a fresh

@@ -26,6 +26,8 @@ struct Credentials {
   uint32_t uid = 0;
   uint32_t gid = 0;
   std::vector<uint32_t> groups;
+  // Set by the leader: the user's groups that the request does not name. They only deny access.
+  std::vector<uint32_t> omitted_groups;
 };
 
 struct RequestContext {

@@ -80,10 +80,14 @@ struct ScannedRange {
 };
 
 struct ScanReply {
+  static constexpr size_t kRequiredFieldCount = 4;
+
   std::vector<ScannedRange> ranges;  // Parallel to the request's.
   uint64_t entry_count = 0;          // That were visited.
   uint64_t skipped_count = 0;        // The files that kRemove has left as open or of undecided size.
   uint64_t removed_bytes = 0;        // The sizes of the removed files, for each name.
+  // Grows whenever a directory is renamed that kAssignProject has yet to reach, and may therefore miss.
+  uint64_t unassigned_move_count = 0;
 };
 
 // Returns the reply that ApplyScanRequest would, and changes nothing.

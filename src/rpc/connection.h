@@ -25,6 +25,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   TimePoint receive_time() const { return receive_time_; }
 
  protected:
+  bool has_failed_handshake() const { return has_failed_handshake_; }
+  bool is_established() const { return is_established_; }
   // Runs once the peer is authenticated. Frames are sent and handled only from then on.
   virtual void HandleEstablishment(Peer /*peer*/) {}
   virtual void HandleFrame(Frame frame) = 0;
@@ -85,6 +87,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   TimePoint receive_time_;
   bool is_client_;
   bool is_established_ = false;
+  bool has_failed_handshake_ = false;
   bool expects_large_payload_ = false;
   bool is_receiving_ = true;
   bool is_send_scheduled_ = false;

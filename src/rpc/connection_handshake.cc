@@ -21,7 +21,8 @@ void Connection::StartHandshake(const Authenticator& authenticator) {
 }
 
 void Connection::HandleHandshakeFrame(Frame frame) {
-  if (frame.kind == FrameKind::kError && is_client_) return Close(DecodeErrorFrame(std::move(frame)));
+  if (frame.kind == FrameKind::kError && is_client_)
+    return HandleHandshakeStep(tl::unexpected(DecodeErrorFrame(std::move(frame))));
   if (frame.kind != FrameKind::kHandshake || !handshake_) {
     return HandleHandshakeStep(MakeError(ErrorCode::kPermissionDenied, "this server {} authentication",
                                          options_.authenticator ? "requires" : "has disabled"));
@@ -43,6 +44,7 @@ void Connection::HandleHandshakeFrame(Frame frame) {
 
 void Connection::HandleHandshakeStep(Result<std::string> output) {
   if (!output) {
+    has_failed_handshake_ = true;
     if (!is_client_ && send_queue_.empty()) SendHandshakeFrame(EncodeErrorFrame(0, output.error()));
     return Close(output.error());
   }

@@ -12,9 +12,11 @@ constexpr Duration kReplyPollTime = 400us;
 
 }  // namespace
 
-OutgoingConnection::OutgoingConnection(Reactor& reactor, const TransportOptions& options, Address address,
+OutgoingConnection::OutgoingConnection(Reactor& reactor, const TransportOptions& options,
+                                       AddressResolver& resolver, Address address,
                                        DescriptorReclaimer reclaim_descriptors, Task on_closed)
     : Connection(reactor, options, /*is_client=*/true),
+      resolver_(resolver),
       address_(std::move(address)),
       reclaim_descriptors_(std::move(reclaim_descriptors)),
       on_closed_(std::move(on_closed)) {}
@@ -28,28 +30,29 @@ std::weak_ptr<OutgoingConnection> OutgoingConnection::GetWeakPointer() {
 }
 
 void OutgoingConnection::Start() {
-  const auto resolve = [connection = GetWeakPointer()](Result<std::vector<SocketAddress>> addresses) -> Task {
-    return [connection, addresses = std::move(addresses)]() mutable {
-      if (const auto self = connection.lock()) self->HandleResolution(std::move(addresses));
-    };
-  };
-  Result<std::vector<SocketAddress>> numeric = ResolveAddress(address_, NameLookup::kNumericOnly);
-  if (numeric || numeric.error().code != ErrorCode::kNotFound)
-    return reactor().Post(resolve(std::move(numeric)));
-  reactor().RunInBackground([resolve, address = address_, connection = weak_from_this()]() -> Task {
-    if (connection.expired()) return [] {};
-    return resolve(ResolveAddress(address, NameLookup::kBlocking));
+  resolver_.Resolve(address_, [connection = GetWeakPointer()](Result<std::vector<SocketAddress>> addresses) {
+    if (const auto self = connection.lock()) self->HandleResolution(std::move(addresses));
   });
 }
 
 void OutgoingConnection::HandleResolution(Result<std::vector<SocketAddress>> addresses) {
   if (is_closed()) return;
+  if (!addresses && addresses.error().code == ErrorCode::kTooManyOpenFiles) {
+    const Result<void> reclaimed = reclaim_descriptors_(addresses.error());
+    return reclaimed ? Start() : Close(reclaimed.error());
+  }
   if (!addresses) return Close(addresses.error());
   untried_addresses_.assign(addresses->rbegin(), addresses->rend());
   ConnectToNextAddress({});
 }
 
+void OutgoingConnection::ReportFailedAddress() {
+  const std::optional<SocketAddress> failed = std::exchange(unconfirmed_address_, std::nullopt);
+  if (failed && !is_established()) resolver_.ReportFailure(address_, *failed);
+}
+
 void OutgoingConnection::ConnectToNextAddress(Error last_error) {
+  ReportFailedAddress();
   if (untried_addresses_.empty()) return Close(last_error);
   Result<FileDescriptor> socket = StartConnecting(untried_addresses_.back());
   while (!socket && socket.error().code == ErrorCode::kTooManyOpenFiles) {
@@ -57,6 +60,7 @@ void OutgoingConnection::ConnectToNextAddress(Error last_error) {
       return Close(reclaimed.error());
     socket = StartConnecting(untried_addresses_.back());
   }
+  unconfirmed_address_ = untried_addresses_.back();
   untried_addresses_.pop_back();
   if (!socket) return ConnectToNextAddress(socket.error());
   auto watch = reactor().CreateWatch(std::move(*socket), [this](Readiness) {
@@ -112,7 +116,10 @@ void OutgoingConnection::HandleTimeout(uint64_t call_id) {
   const auto self = shared_from_this();
   PendingCall call = std::move(calls_.extract(call_id).mapped());
   const ErrorCode code = WithdrawFrame(call_id) ? ErrorCode::kUnavailable : ErrorCode::kOutcomeUnknown;
-  if (receive_time() < call.start_time) is_retired_ = true;
+  if (receive_time() < call.start_time) {
+    is_retired_ = true;
+    ReportFailedAddress();
+  }
   CloseIfDrained();
   call.done(MakeError(code, "no reply from {} within {:.3f} s", address_,
                       ConvertToSeconds(reactor().GetTime() - call.start_time)));
@@ -124,9 +131,11 @@ void OutgoingConnection::CloseIfDrained() {
 
 void OutgoingConnection::HandleClose(const Error& reason) {
   connect_watch_.reset();
+  ReportFailedAddress();
   on_closed_();
-  const bool is_final =
-      reason.code == ErrorCode::kPermissionDenied || reason.code == ErrorCode::kTooManyOpenFiles;
+  // A firewall's rejection also gives kPermissionDenied, but it may end, and another route may work.
+  const bool is_final = (reason.code == ErrorCode::kPermissionDenied && has_failed_handshake()) ||
+                        reason.code == ErrorCode::kTooManyOpenFiles;
   const ErrorCode unsent_code = is_final ? reason.code : ErrorCode::kUnavailable;
   for (auto& [call_id, call] : std::exchange(calls_, {})) {
     reactor().CancelTimer(call.timer);

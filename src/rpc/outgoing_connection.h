@@ -3,6 +3,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include "rpc/address_resolver.h"
 #include "rpc/connection.h"
 #include "rpc/socket.h"
 
@@ -16,8 +17,8 @@ using DescriptorReclaimer = absl::AnyInvocable<Result<void>(const Error& shortag
 class OutgoingConnection final : public Connection {
  public:
   // `on_closed` runs before the pending calls fail.
-  OutgoingConnection(Reactor& reactor, const TransportOptions& options, Address address,
-                     DescriptorReclaimer reclaim_descriptors, Task on_closed);
+  OutgoingConnection(Reactor& reactor, const TransportOptions& options, AddressResolver& resolver,
+                     Address address, DescriptorReclaimer reclaim_descriptors, Task on_closed);
   ~OutgoingConnection() override;
 
   void Start();
@@ -44,13 +45,16 @@ class OutgoingConnection final : public Connection {
   std::weak_ptr<OutgoingConnection> GetWeakPointer();
   void HandleResolution(Result<std::vector<SocketAddress>> addresses);
   void ConnectToNextAddress(Error last_error);
+  void ReportFailedAddress();
   void HandleTimeout(uint64_t call_id);
   void CloseIfDrained();
 
+  AddressResolver& resolver_;
   Address address_;
   DescriptorReclaimer reclaim_descriptors_;
   Task on_closed_;
   std::vector<SocketAddress> untried_addresses_;
+  std::optional<SocketAddress> unconfirmed_address_;  // Of this attempt, until the connection is established.
   std::unique_ptr<DescriptorWatch> connect_watch_;
   uint64_t last_call_id_ = 0;
   absl::btree_map<uint64_t, PendingCall> calls_;

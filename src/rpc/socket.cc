@@ -51,7 +51,10 @@ Result<std::vector<SocketAddress>> ResolveAddress(const Address& address, NameLo
   const addrinfo hints{.ai_flags = AI_NUMERICSERV | (lookup == NameLookup::kNumericOnly ? AI_NUMERICHOST : 0),
                        .ai_socktype = SOCK_STREAM};
   addrinfo* first = nullptr;
+  errno = 0;
   if (const int error = getaddrinfo(host.c_str(), std::to_string(port).c_str(), &hints, &first); error != 0) {
+    if (const int error_number = errno; error_number == EMFILE || error_number == ENFILE)
+      return MakeSystemError(error_number, fmt::format("cannot resolve host \"{}\"", host));
     return MakeError(ErrorCode::kNotFound, "cannot resolve host \"{}\": {}", host, gai_strerror(error));
   }
   const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> owner(first, freeaddrinfo);

@@ -66,7 +66,7 @@ class TcpTransport final : public Transport, private ConnectionOwner {
     const auto entry = outgoing_.emplace(outgoing_.end());
     const auto reclaim = [this](const Error& shortage) { return ReclaimDescriptors(shortage); };
     *entry = std::make_shared<OutgoingConnection>(
-        reactor_, options_, address, reclaim, [this, entry, address, lane] {
+        reactor_, options_, resolver_, address, reclaim, [this, entry, address, lane] {
           auto& routes = routes_[static_cast<size_t>(lane)];
           const auto route = routes.find(address);
           if (route != routes.end() && route->second == entry->get()) routes.erase(route);
@@ -170,6 +170,7 @@ class TcpTransport final : public Transport, private ConnectionOwner {
 
   Reactor& reactor_;
   const TransportOptions options_;
+  AddressResolver resolver_{reactor_};
   std::list<Listener> listeners_;
   absl::flat_hash_map<IncomingConnection*, std::shared_ptr<IncomingConnection>> incoming_;
   std::list<std::shared_ptr<OutgoingConnection>> outgoing_;                  // Retired connections too.

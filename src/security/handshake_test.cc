@@ -113,7 +113,7 @@ TEST_F(HandshakeTest, UserOfAnotherMungeRealmIsRefused) {
   StartMunge("other");
   StartServer(key_holder_);
   EXPECT_ERROR(Call(CreateUserAuthenticator(key_.public_key(), {directory_.GetPath("other")}), *loop_),
-               ErrorCode::kPermissionDenied);
+               ErrorCode::kUnavailable);
   EXPECT_TRUE(peers_.empty());
 }
 

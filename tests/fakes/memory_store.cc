@@ -40,6 +40,7 @@ Result<std::vector<KeyValue>> MemoryStore::Scan(const KeyRange& range, size_t ma
     const auto entry = order == ScanOrder::kAscending ? first++ : --last;
     result.push_back({entry->first, entry->second});
   }
+  largest_scan_count_ = std::max(largest_scan_count_, result.size());
   return result;
 }
 

@@ -28,7 +28,10 @@ class MemoryStore final : public KeyValueStore {
   // By default, one Load in 16 takes as long as several commits.
   void DisableSlowLoads() { has_slow_loads_ = false; }
 
+  size_t largest_scan_count() const { return largest_scan_count_; }
+
  private:
+  size_t largest_scan_count_ = 0;
   Executor& executor_;
   MemoryStoreImage& image_;
   MemoryStoreImage entries_;

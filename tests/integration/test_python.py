@@ -232,3 +232,15 @@ def test_fsspec_mv_renames_lists_patterns_and_directories(filesystem, directory)
         with pytest.raises(OSError):
             move(source, destination)
     assert list_files() == expected
+
+
+def test_missing_cluster_file_is_never_a_missing_path(tmp_path):
+    filesystem = FairfsFileSystem(str(tmp_path / "cluster.toml"))
+    for function in (filesystem.exists, filesystem.cat_file):
+        with pytest.raises(ConnectionError):
+            function("/f")
+
+
+def test_position_does_not_wrap_with_a_numpy_offset(client, directory):
+    with client.open(f"{directory}/f", "w") as file:
+        assert type(file.seek(numpy.uint32(2**32 - 4))) is int

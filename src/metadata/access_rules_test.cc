@@ -1,0 +1,55 @@
+// What a client that does not follow the library's rules can reach.
+#include <sys/stat.h>
+
+#include "metadata/test_cluster.h"
+
+namespace fairfs {
+namespace {
+
+class AccessRulesTest : public testing::Test {
+ protected:
+  uint32_t ChangeMode(TestClient& client, const std::string& path, uint32_t mode) {
+    return client.Call(SetAttributesRequest{.path = {.path = path}, .mode = mode}).value().mode;
+  }
+
+  TestCluster cluster{1};
+  TestClient root{cluster};
+  TestClient alice{cluster, 1001, /*has_cluster_key=*/false, /*groups=*/{2000}};
+};
+
+TEST_F(AccessRulesTest, OwnedDirectoryDoesNotOpenThePrivateTreeAboveIt) {
+  ASSERT_OK(root.MakeDirectory("project"));
+  ASSERT_OK(root.MakeDirectory("project/shared", 0777));
+  ASSERT_OK(root.MakeFile("project/shared/results"));
+  const FileId owned{alice.MakeDirectory("project/shared/alice")->inode};
+  ASSERT_OK(alice.Call(
+      MakeNodeRequest{.path = {owned, "link"}, .type = FileType::kSymlink, .symlink_target = "../results"}));
+  EXPECT_OK(alice.Call(OpenRequest{.path = {owned, "../results"}}));
+  ChangeMode(root, "project", 0700);
+  EXPECT_ERROR(alice.Call(OpenRequest{.path = {owned, "../results"}}), ErrorCode::kPermissionDenied);
+  EXPECT_ERROR(alice.Call(OpenRequest{.path = {owned, "link"}}), ErrorCode::kPermissionDenied);
+}
+
+TEST_F(AccessRulesTest, OmittedGroupIsStillDenied) {
+  ASSERT_OK(root.MakeFile("file", 0604));
+  ASSERT_OK(root.Call(SetAttributesRequest{.path = {.path = "file"}, .gid = 2000}));
+  EXPECT_ERROR(alice.Call(OpenRequest{.path = {.path = "file"}}), ErrorCode::kPermissionDenied);
+}
+
+TEST_F(AccessRulesTest, ProgramHasNoSetIdBitsWhileAnotherUserCanWriteIt) {
+  ASSERT_OK(root.MakeFile("program", 06777));
+  const Result<OpenReply> open = alice.OpenForWriting("program");
+  ASSERT_OK(open);
+  EXPECT_EQ(root.Stat("program")->mode, 0777);
+  EXPECT_EQ(ChangeMode(root, "program", 06755), 0755);
+  ASSERT_OK(alice.Close(*open));
+  EXPECT_EQ(ChangeMode(root, "program", 06755), 06755);
+}
+
+TEST_F(AccessRulesTest, OwnerSetsSetIdBitsOnItsOpenFile) {
+  ASSERT_OK(alice.OpenForWriting("program"));
+  EXPECT_EQ(ChangeMode(alice, "program", 06755), 06755);
+}
+
+}  // namespace
+}  // namespace fairfs

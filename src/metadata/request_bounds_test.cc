@@ -1,0 +1,87 @@
+// No request, release or election may hold the leader's thread for long.
+#include "metadata/schema.h"
+#include "metadata/test_cluster.h"
+
+namespace fairfs {
+namespace {
+
+class RequestBoundsTest : public testing::Test {
+ protected:
+  void MakeFileWithLargeAttributes(const std::string& path) {
+    ASSERT_OK(client.MakeFile(path));
+    for (size_t index = 0; index < kMaxExtendedAttributeCount / 2; ++index) {
+      ASSERT_OK(
+          client.Call(SetExtendedAttributeRequest{.path = {.path = path},
+                                                  .name = fmt::format("user.{}", index),
+                                                  .value = std::string(kMaxExtendedAttributeSize, 'x')}));
+    }
+  }
+
+  uint64_t CountFiles() { return client.Call(GetUsageRequest())->file_count; }
+
+  static constexpr size_t kFileCount = 8;
+  TestCluster cluster{1};
+  TestClient client{cluster};
+};
+
+TEST_F(RequestBoundsTest, PathWithTooManyComponentsInItsSymlinksIsRefused) {
+  std::string prefix;
+  while (prefix.size() < 4000) prefix += "./";
+  ASSERT_OK(client.MakeFile("0"));
+  for (int index = 1; index <= 3; ++index) {
+    ASSERT_OK(client.Call(MakeNodeRequest{.path = {.path = std::to_string(index)},
+                                          .type = FileType::kSymlink,
+                                          .symlink_target = prefix + std::to_string(index - 1)}));
+  }
+  EXPECT_OK(client.Call(StatRequest{.path = {.path = "2"}, .follow_symlink = true}));
+  EXPECT_ERROR(client.Call(StatRequest{.path = {.path = "3"}, .follow_symlink = true}),
+               ErrorCode::kNameTooLong);
+}
+
+TEST_F(RequestBoundsTest, PurgeOfLargeAttributesTakesSeveralRequestsAndMissesNoFile) {
+  for (size_t index = 0; index < kFileCount; ++index) MakeFileWithLargeAttributes(std::to_string(index));
+  for (DirectoryRange range{kRootDirectory}; range.first_cookie < range.end_cookie;) {
+    const Result<ScanReply> reply = client.Call(ApplyScanRequest{
+        .parameters = {.top = kRootDirectory, .ranges = {range}, .action = ScanAction::kRemove}});
+    ASSERT_OK(reply);
+    EXPECT_LE(reply->entry_count, 2);
+    range.first_cookie = reply->ranges.at(0).next_cookie;
+  }
+  EXPECT_EQ(CountFiles(), 1);
+}
+
+TEST_F(RequestBoundsTest, SessionWithLargeUnlinkedFilesIsReleasedInSteps) {
+  TestClient holder(cluster);
+  for (size_t index = 0; index < kFileCount; ++index) {
+    MakeFileWithLargeAttributes("file");
+    ASSERT_OK(holder.Call(OpenRequest{.path = {.path = "file"}}));
+    ASSERT_OK(client.Unlink("file"));
+  }
+  holder.Send(holder.Prepare(CloseSessionRequest()), [](const auto&) {});
+  std::set<uint64_t> counts{kFileCount + 1};
+  for (int step = 0; step < 1000 && !counts.contains(1); ++step) {
+    counts.insert(CountFiles());
+    cluster.executor.RunFor(1ms);
+  }
+  EXPECT_EQ(counts, (std::set<uint64_t>{1, 3, 5, 7, 9}));
+}
+
+TEST_F(RequestBoundsTest, NewLeaderReadsPendingDeletionsInPagesAndCompletesThem) {
+  constexpr uint64_t kDeletionCount = 100'000;
+  ASSERT_OK(client.MakeFile("file"));
+  cluster.executor.RunFor(10s);
+  cluster.Kill(0);
+  for (uint64_t file = 1000; file < 1000 + kDeletionCount; ++file)
+    cluster.images[0][MakeKey(Table::kDeletion, file)] = Encode(DeletionRecord());
+  cluster.Start(0);
+  cluster.WaitForLeader();
+  cluster.executor.RunFor(10s);
+  EXPECT_LT(cluster.servers[0]->store.largest_scan_count(), kDeletionCount / 10);
+  EXPECT_EQ(client.Call(GetClusterStatusRequest())->pending_deletion_count, 0);
+  EXPECT_TRUE(cluster.servers[0]
+                  ->store.Scan(MakePrefixRange(MakeKey(Table::kDeletion)), 1, ScanOrder::kAscending)
+                  ->empty());
+}
+
+}  // namespace
+}  // namespace fairfs

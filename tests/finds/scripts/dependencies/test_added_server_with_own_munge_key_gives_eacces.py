@@ -1,0 +1,71 @@
+"""Follows "Add a server" of docs/operations.md while a MUNGE user's job writes and reads files.
+
+The package recommends munge, so `apt install` starts munged on the new host with a newly generated key. The
+manual starts the storage server before it copies the site's MUNGE key. Expected: no request fails (the site's
+key is copied at the end). With --control the new host has the site's key.
+"""
+import collections
+import os
+import sys
+import time
+
+from host_support import IS_CONTROL, MIB, create_cluster, enter_namespaces, get_outcome, start_as
+
+UID = 61001
+FILE_SIZE = 8 * MIB
+
+
+def main():
+    enter_namespaces()
+    with create_cluster(server_count=3) as cluster:
+        cluster.start_munged()
+        cluster.bootstrap()
+        fairfs = cluster.import_fairfs()
+        data = os.urandom(FILE_SIZE)
+        with fairfs.Client() as client:
+            client.make_directory("/scratch", 0o777)
+
+        def write_file(client, path):
+            with client.open(path, "wb") as file:
+                file.write(data)
+            return "ok"
+
+        def read_file(client, path):
+            with client.open(path, "rb") as file:
+                return "ok" if file.read() == data else "wrong data"
+
+        def run_as_user(function, paths):
+            def count_outcomes():
+                client = fairfs.Client(timeout_s=30)
+                return collections.Counter(get_outcome(function, client, path) for path in paths)
+
+            return start_as(UID, count_outcomes)()
+
+        old_paths = [f"/scratch/old-{index}" for index in range(20)]
+        print("writes before the addition:", dict(run_as_user(write_file, old_paths)))
+
+        cluster.start_munged("munge-new", key_name="munge" if IS_CONTROL else "munge-new")
+        cluster.storage_hosts.append("127.0.2.4")
+        cluster.write_config()
+        new_host_config_path = cluster.directory / "cluster-new.toml"  # Differs only in munge_socket.
+        cluster.write_config(new_host_config_path, munge_name="munge-new")
+        cluster.start("storage", 3, config_path=new_host_config_path)
+        cluster.wait_until_healthy()
+        time.sleep(1)
+
+        print("expected: ok for all 20 files in each step")
+        outcomes = [run_as_user(write_file, [f"/scratch/new-{index}" for index in range(20)])]
+        print("writes of new files:", dict(outcomes[-1]))
+        cluster.run("rebalance", "--tolerance", 1)
+        outcomes.append(run_as_user(read_file, old_paths))
+        print("reads of old files after `rebalance`:", dict(outcomes[-1]))
+        print("status:", cluster.run("status").stdout.splitlines()[0])
+
+        cluster.kill_process("munge-new")
+        cluster.start_munged("munge-new", key_name="munge")
+        print("reads with the site's key on the new host:", dict(run_as_user(read_file, old_paths)))
+        return 0 if all(set(outcome) == {"ok"} for outcome in outcomes) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

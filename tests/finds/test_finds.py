@@ -1,0 +1,43 @@
+"""Runs the scripts in bugs.txt. That of a fixed bug must pass; that of an open one is expected to fail."""
+import os
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+DIRECTORY = Path(__file__).resolve().parent
+REPOSITORY = DIRECTORY.parents[1]
+TIMEOUT_S = 300
+BUG_EXIT_STATUS = 1
+ROWS = [line.split() for line in (DIRECTORY / "bugs.txt").read_text().splitlines() if line[:1].isalpha()]
+SCRIPT_ROWS = [row for row in ROWS if not row[2].startswith(("src/", "tests/"))]
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="the scripts use mounts, namespaces and other uids")
+@pytest.mark.parametrize("row", SCRIPT_ROWS, ids=lambda row: "-".join([row[0], *row[2:]]))
+def test_script(row, tmp_path):
+    bug_id, state, name, *arguments = row
+    script = DIRECTORY / "scripts" / (name.replace("/", "/test_") + ".py")
+    environment = {"FAIRFS_BUILD": str(REPOSITORY / "build"), **os.environ, "FAIRFS_SOURCE": str(REPOSITORY)}
+    # SIGINT lets the script stop its cluster. A file instead of a pipe, because daemons inherit it.
+    command = ["timeout", "--signal=INT", "--kill-after=30", str(TIMEOUT_S), sys.executable, "-B", script]
+    with open(tmp_path / "output", "w+", errors="replace") as log:
+        exit_status = subprocess.call(
+            command + arguments, env=environment, stdin=subprocess.DEVNULL, stdout=log, stderr=log
+        )
+        log.seek(0)
+        output = log.read()
+    if state == "open" and exit_status != 0:
+        if exit_status == BUG_EXIT_STATUS and f'File "{script}"' not in output:
+            pytest.xfail(f"{bug_id} is open")
+        pytest.skip(f"the script gave no verdict on {bug_id}: exit status {exit_status}, {output[-300:]}")
+    assert exit_status == 0, output
+
+
+def test_readme_lists_exactly_the_open_bugs():
+    assert {state for _, state, *_ in ROWS} <= {"open", "fixed"}
+    section = (REPOSITORY / "README.md").read_text().partition("## Known issues")[2].partition("\n## ")[0]
+    listed_ids = set(re.findall(r"\b(?:LOSS|WRONG|SEC|HANG|SHARE|OTHER)\d+\b", section))
+    assert listed_ids == {bug_id for bug_id, state, *_ in ROWS if state == "open"}
