@@ -142,6 +142,7 @@ struct ChangeGroupRequest {
 
 // Gives each group that a restore has detached the disks that now hold its data as members.
 struct AttachGroupsRequest {
+  static constexpr size_t kRequiredFieldCount = 1;
   FAIRFS_METADATA_REQUEST(621, EmptyReply, true);
 
   RequestContext context;

@@ -73,6 +73,7 @@ struct HeartbeatReply {
 
 // Sent by each storage shard every kHeartbeatInterval. Also registers its disks.
 struct HeartbeatRequest {
+  static constexpr size_t kRequiredFieldCount = 7;
   static constexpr MessageType kType = 400;
   static constexpr Access kAccess = Access::kServerOnly;
   using Reply = HeartbeatReply;
@@ -102,6 +103,7 @@ struct FindDeletedFilesReply {
 
 // Returns those of `files` that once existed and have been deleted. Used to collect orphaned objects.
 struct FindDeletedFilesRequest {
+  static constexpr size_t kRequiredFieldCount = 1;
   static constexpr MessageType kType = 402;
   static constexpr Access kAccess = Access::kServerOnly;
   using Reply = FindDeletedFilesReply;

@@ -49,6 +49,8 @@ struct EtcdMemberReport {
 };
 
 struct ConsensusStatus {
+  static constexpr size_t kRequiredFieldCount = 7;
+
   ReplicaStatus replica;
   bool is_loss_accepted = false;
   std::vector<EtcdMemberReport> waiting_members;

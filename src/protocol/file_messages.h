@@ -41,6 +41,8 @@ struct FileView {
 };
 
 struct OpenReply {
+  static constexpr size_t kRequiredFieldCount = 6;
+
   HandleId handle = 0;
   bool is_created = false;
   FileView file;  // With the first few allocated segments. Segment 0 is absent if no disk was available.
@@ -58,6 +60,7 @@ struct OpenReply {
 // Opens a regular file (kIsDirectory for a directory). The handle keeps an unlinked file alive. While a
 // writable handle exists, the file's size is inexact.
 struct OpenRequest {
+  static constexpr size_t kRequiredFieldCount = 15;
   FAIRFS_METADATA_REQUEST(550, OpenReply, true);
 
   RequestContext context;
@@ -210,6 +213,7 @@ struct MoveSegmentRequest {
 // without those that end at or below `attributes.size`. Fewer than `count` means that there are no more.
 // Needs no handle; the capability is meant only for DataEndRequest.
 struct GetLastSegmentsRequest {
+  static constexpr size_t kRequiredFieldCount = 4;
   FAIRFS_METADATA_REQUEST(554, FileView, false);
 
   RequestContext context;

@@ -131,6 +131,7 @@ struct DrainWritesReply {
 // makes each retry wait for the same writes, so that a writer that always has some in flight cannot starve
 // the request.
 struct DrainWritesRequest {
+  static constexpr size_t kRequiredFieldCount = 3;
   FAIRFS_METADATA_REQUEST(572, DrainWritesReply, false);
 
   RequestContext context;

@@ -62,6 +62,8 @@ struct WriteRequest {
 };
 
 struct ReadReply {
+  static constexpr size_t kRequiredFieldCount = 5;
+
   ServiceReceipt receipt;
   // The payload has the requested length, with zeros where nothing is stored. The file is known to extend
   // over its first `valid_length` bytes. The rest is a hole or lies past the end of the file.
