@@ -157,6 +157,8 @@ void SetAttributes(fuse_req_t raw_request, fuse_ino_t node, struct stat* values,
       ChangeAttributes(request, file, values, fields, std::nullopt);
     });
   }
+  // The kernel would truncate only the alias. It repeats the lookup, which then returns the file itself.
+  if (node != file.value) return request.ReplyError(ESTALE);
   if (info != nullptr && IsKernelTruncation(request, file, values->st_size))
     return request.ReplyError(ECANCELED);
   const uint64_t size = values->st_size;

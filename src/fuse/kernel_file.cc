@@ -18,7 +18,8 @@ constexpr uint32_t kMinOverlapCount = 3;
 constexpr uint32_t kMaxProbeCount = 1000;
 constexpr Duration kTruncationPollInterval = 1ms;
 constexpr Duration kGrowthHoldTime = 2ms;
-constexpr Duration kShrinkHoldTime = 30ms;
+constexpr Duration kOvertakenHoldTime = 100ms;
+constexpr uint32_t kMaxHeldProbeCount = 50;
 // How long a page is kept that was read without a lease, while no metadata server answered.
 constexpr Duration kUnleasedPageLifetime = 1s;
 // A mount tries to acquire the lease again after this time, which doubles with each refusal. Parallel writers
@@ -472,8 +473,8 @@ void KernelFile::ChangeSize(const QueriedSize& query, Task done) {
     const uint64_t old_size = std::exchange(size_, std::max(query.size, written_end_));
     const State old_state = std::exchange(state_, State::kExact);
     if (old_state == State::kExact && size_ != old_size) RetireSize(old_size);
-    const bool is_growing = old_state != State::kExact || (size_ > old_size && overtaken_replies_.empty());
-    if (old_state != State::kUnbounded) LimitHold(is_growing ? kGrowthHoldTime : kShrinkHoldTime);
+    if (old_state == State::kUnchecked || (old_state == State::kExact && size_ > old_size))
+      LimitHold(overtaken_replies_.empty() ? kGrowthHoldTime : kOvertakenHoldTime);
     for (Task& send_reply : std::exchange(overtaken_replies_, {})) send_reply();
     if (replied_end_ <= size_) return ConfirmSize(std::move(done));
     size_raises_->WaitUntilApplied([this, self, done = std::move(done)]() mutable {
@@ -492,8 +493,7 @@ void KernelFile::ChangeSize(const QueriedSize& query, Task done) {
   ContinuePageReads();
 }
 
-// Linux 7.3 drops the last page before it raises its size, and so waits for a held read. A truncation can do
-// that after its reply, while the kernel still ignores sizes.
+// Linux 7.3 drops the last page before it raises its size, and so waits for a held read.
 void KernelFile::LimitHold(Duration timeout) {
   context_.executor.ScheduleAfter(timeout, [this, self = shared_from_this(), timeout, number = hold_number_] {
     if (number != hold_number_ || !held_offset_) return;
@@ -588,6 +588,8 @@ void KernelFile::SendProbe(const std::shared_ptr<SizeProbe>& probe) {
         const bool is_applied =
             state_ != State::kExact || handles_.empty() || static_cast<uint64_t>(kernel_size) == size_;
         if (!is_applied && !IsTruncating()) {
+          // A truncation can wait for a held read after its reply, while the kernel still ignores sizes.
+          if (probe->count >= kMaxHeldProbeCount && held_offset_ && !next_size_ && !is_acquiring_) EndHold();
           if (kernel_size >= 0 && probe->count < kMaxProbeCount) return send_next();
           spdlog::warn("the kernel's size of inode {} is {} in place of {}", file_, kernel_size, size_);
         }

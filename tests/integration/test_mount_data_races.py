@@ -294,3 +294,26 @@ def test_read_into_mapping_reaches_file(
             mapping.flush()
     data = (mounts[1] / "f").read_bytes()
     assert (data.count(b"n"), data.count(b"o")) == (8192, 8192)
+
+
+@pytest.mark.parametrize("is_open", [False, True])
+def test_killed_truncation_leaves_real_size(cluster: Cluster, mounts: list[Path], is_open: bool) -> None:
+    (mounts[1] / "f").write_bytes(b"x" * 5000)
+    with open(mounts[0] / "f" if is_open else os.devnull, "rb", 0) as file:
+        assert len((mounts[0] / "f").read_bytes()) == 5000
+        source = "print(flush=True); os.truncate(sys.argv[1], 10)"
+        with pause_storage(cluster), start_python(source, mounts[0] / "f", stdout=subprocess.PIPE) as process:
+            process.stdout.readline()
+            time.sleep(0.5)
+            process.kill()
+        size = len((mounts[1] / "f").read_bytes())
+        wait_until(lambda: not is_open or get_cached_size(file.fileno()) == size)
+        assert len((mounts[0] / "f").read_bytes()) == size
+
+
+@pytest.mark.xfail(reason="WRONG20: the kernel shows its unbounded size without a request")
+def test_cached_size_is_real_after_lease_has_expired(mounts: list[Path]) -> None:
+    (mounts[0] / "f").write_bytes(b"old")
+    with open(mounts[0] / "f", "rb", 0) as file, pause_processes(find_mount_process(mounts[0].parent)):
+        (mounts[1] / "f").write_bytes(b"newer")
+        assert get_cached_size(file.fileno()) == 5

@@ -102,18 +102,24 @@ def test_append_flag_beside_crowd_sets_real_position(mounts: list[Path], writer_
 
 
 def test_asynchronous_appends_of_two_mounts_lose_nothing(mounts: list[Path]) -> None:
-    """The mount cannot read the flags of these writes, so it refuses one that collides with another."""
+    """The mount cannot read the flags of these writes, so it refuses one that collides with another.
+
+    The first write beside another writer makes the size unbounded, and the offset then shows each append.
+    """
     source = """
-        import contextlib, ctypes
+        import ctypes
         sys.path.insert(0, sys.argv[3])
         from read_paths import call_aio
-        descriptor, count = os.open(sys.argv[1], os.O_RDWR), 0
+        descriptor, count, refusal_count = os.open(sys.argv[1], os.O_RDWR), 0, 0
         record = ctypes.create_string_buffer(sys.argv[2].encode(), 1)
         print(flush=True)
         input()
         while count < 30:
-            with contextlib.suppress(BlockingIOError):
-                count += call_aio(1, descriptor, record, 0, os.RWF_APPEND)"""
+            try:
+                count += call_aio(1, descriptor, record, 0, os.RWF_APPEND)
+            except BlockingIOError:
+                refusal_count += 1
+                assert refusal_count <= 2"""
     (mounts[0] / "f").touch()
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
     writers = [

@@ -1,0 +1,11 @@
+# LOSS4: `msync` wrote zeros over another mount's write
+
+- **Found by** a model tester. 2 to 3% of the records that one mount appended became zeros while another changed the last page through a mapping.
+- **Cause.** A last page that was read between the invalidation and the new size had bytes past the kernel's size. The kernel zeroes those at a
+  write-back, and the next write-back took the zeros for changes.
+- **Fix.** Page reads end at the size. Before the size grows, the last page is dropped until no read has brought it back, and its read then waits
+  for the new size. If a write-back still ends before a page's data, later zeros there are no changes, and the page is dropped.
+- **Test.** `test_write_back_of_last_page_keeps_later_writes` in `test_mount_data_races.py`.
+- **Cost.** A read of the last page waits up to 2 ms while the file grows. Not measured otherwise.
+- **Failed attempt.** The read waited without a limit. Linux 7.3, unlike 6.12, drops the last page before it raises the size, so each probe
+  waited for that read until the lease expired.

@@ -1,0 +1,19 @@
+# WRONG3: the mount's or the kernel's size stayed wrong
+
+Found by three model testers, as a false end of file, a wrong `SEEK_END` and a short `read`. The first row probably explains the false end of file in audit.md.
+
+| Cause | Fix |
+| --- | --- |
+| An open assumed that the kernel had applied the size in an earlier reply | The first open of a file confirms the size with a probe |
+| The reply to a truncation, write or `fallocate` replaced a size that a later change had set | If a size was queried meanwhile, it is queried again |
+| The probes gave up, because the kernel ignores sizes during a truncation or `fallocate`, and the size counted as exact | The step waits for that call, or makes the size unbounded if a notice waits. After any other failure the size is unbounded and short page reads fail |
+| Refused write-behind data, and a cancelled truncation, left the size as it was | Each failed change is followed by a refresh |
+| `stat` and `SEEK_END` used the old size during a truncation | They query or refresh it, and the file is not cached meanwhile |
+| A truncation through the alias of a hard link changed only the alias's kernel inode | `ESTALE` makes the kernel look the name up again |
+
+- **Tests.** In `test_mount_data_races.py`: `test_open_during_close_of_writer_has_real_size`, `test_size_change_that_is_overtaken_by_truncation_leaves_real_size`,
+  `test_write_of_other_mount_during_fallocate_changes_size`, `test_size_does_not_go_back_during_own_truncation`, `test_killed_truncation_leaves_real_size`.
+- **Cost.** One probe for each first open. @COST@
+- **Still open.** `fuse_write_update_attr` raises the size to the end of a write after any successful reply. If another client has truncated the file meanwhile, the
+  size is too large until the next probe, and a `sendfile` can return zeros up to the end of a page. The mount holds the last page's read meanwhile, unless the writer waits for it.
+- **Failed attempt.** Probing throughout a truncation kept its reply waiting for the probes.
