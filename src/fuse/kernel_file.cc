@@ -18,7 +18,7 @@ constexpr uint32_t kMinOverlapCount = 3;
 constexpr uint32_t kMaxProbeCount = 1000;
 constexpr Duration kTruncationPollInterval = 1ms;
 constexpr Duration kGrowthHoldTime = 2ms;
-constexpr Duration kOvertakenHoldTime = 100ms;
+constexpr Duration kMaxHoldTime = 200ms;
 constexpr uint32_t kMaxHeldProbeCount = 50;
 // How long a page is kept that was read without a lease, while no metadata server answered.
 constexpr Duration kUnleasedPageLifetime = 1s;
@@ -139,7 +139,7 @@ void KernelFile::AddHandle(std::shared_ptr<MountHandle> handle, uint64_t grant_n
   if (std::exchange(is_size_known_, false) && grant_number != 0) {
     state_ = State::kExact;
     // The kernel ignores the size in a reply if the inode has changed since the request.
-    needs_probe_ = is_size_unconfirmed_ = done != nullptr;
+    needs_probe_ = done != nullptr;
   }
   if (is_first && (IsUnbounded() || (!done && state_ != State::kExact && NeedsSize()))) MakeUnbounded();
   if (grant_number != 0 && (HasLease() || (is_first && (state_ == State::kExact || NeedsSize())))) {
@@ -269,6 +269,7 @@ void KernelFile::Advance() {
   current_step_waiters_ = std::exchange(step_waiters_, {});
   const bool needs_refresh = std::exchange(needs_refresh_, false);
   const bool needs_probe = std::exchange(needs_probe_, false);
+  is_size_unconfirmed_ |= needs_probe;
   const bool needs_unbounded_size = std::exchange(needs_unbounded_size_, false);
   if (state_ == State::kExact) last_exact_size_ = size_;
   if (handles_.empty()) {
@@ -473,8 +474,9 @@ void KernelFile::ChangeSize(const QueriedSize& query, Task done) {
     const uint64_t old_size = std::exchange(size_, std::max(query.size, written_end_));
     const State old_state = std::exchange(state_, State::kExact);
     if (old_state == State::kExact && size_ != old_size) RetireSize(old_size);
-    if (old_state == State::kUnchecked || (old_state == State::kExact && size_ > old_size))
-      LimitHold(overtaken_replies_.empty() ? kGrowthHoldTime : kOvertakenHoldTime);
+    // A short read can have lowered the kernel's size, so even a smaller `size_` may raise it.
+    if (old_state != State::kUnbounded)
+      LimitHold(size_ > old_size && overtaken_replies_.empty() ? kGrowthHoldTime : kMaxHoldTime);
     for (Task& send_reply : std::exchange(overtaken_replies_, {})) send_reply();
     if (replied_end_ <= size_) return ConfirmSize(std::move(done));
     size_raises_->WaitUntilApplied([this, self, done = std::move(done)]() mutable {
@@ -482,7 +484,7 @@ void KernelFile::ChangeSize(const QueriedSize& query, Task done) {
       const bool may_raise_later = !size_raises_->IsEmpty() && !page_reads_.empty();
       if (!may_raise_later) replied_end_ = 0;
       ConfirmSize([this, may_raise_later, done = std::move(done)]() mutable {
-        if (may_raise_later) needs_refresh_ = is_size_unconfirmed_ = true;
+        if (may_raise_later) needs_refresh_ = needs_probe_ = true;
         done();
       });
     });
@@ -498,8 +500,10 @@ void KernelFile::LimitHold(Duration timeout) {
   context_.executor.ScheduleAfter(timeout, [this, self = shared_from_this(), timeout, number = hold_number_] {
     if (number != hold_number_ || !held_offset_) return;
     if (page_reads_.empty() || IsTruncating()) return LimitHold(timeout);
+    if (!is_acquiring_) return EndHold();
     // A new lease has no pages, and from the unbounded size the kernel's can only fall.
-    is_acquiring_ ? void(SetUnboundedSize(context_.agent.device(), file_.value)) : EndHold();
+    SetUnboundedSize(context_.agent.device(), file_.value);
+    outdated_probe_id_ = context_.probe_count;
   });
 }
 
@@ -571,6 +575,7 @@ void KernelFile::ApplySize(absl::AnyInvocable<void(bool)> done) {
 // one then confirms the size.
 void KernelFile::SendProbe(const std::shared_ptr<SizeProbe>& probe) {
   const uint32_t number = ++probe->count;
+  const uint64_t id = ++context_.probe_count;
   ++running_probe_count_;
   probe_time_ = context_.executor.GetTime();
   const auto send_next = [self = shared_from_this(), probe, number] {
@@ -581,10 +586,11 @@ void KernelFile::SendProbe(const std::shared_ptr<SizeProbe>& probe) {
   context_.agent.Send(
       {.kind = AgentCommand::Kind::kStat,
        .node = file_.value,
-       .path = fmt::format("{}/{}-{}", context_.probe_directory, file_, ++context_.probe_count)},
-      [this, probe, send_next](int64_t kernel_size) {
+       .path = fmt::format("{}/{}-{}", context_.probe_directory, file_, id)},
+      [this, probe, id, send_next](int64_t kernel_size) {
         if (--running_probe_count_ == 0) lowest_probed_size_ = kUnboundedSize;
         if (!probe->done) return;
+        if (id <= outdated_probe_id_) return send_next();
         const bool is_applied =
             state_ != State::kExact || handles_.empty() || static_cast<uint64_t>(kernel_size) == size_;
         if (!is_applied && !IsTruncating()) {
@@ -821,7 +827,7 @@ void KernelFile::AnswerLeasedPageRead(const std::shared_ptr<PageRead>& read) {
   // The file has been truncated. The kernel may ignore the size that a short read implies, so that comes
   // first, unless an invalidation or a probe may wait for this read.
   if (read->offset + length < end) {
-    needs_refresh_ = true;
+    needs_refresh_ = needs_probe_ = true;
     context_.executor.Post([self = shared_from_this()] { self->Advance(); });
     if (!IsInvalidating() && running_probe_count_ == 0) return read->data.reset();
   }
@@ -943,7 +949,7 @@ void KernelFile::EndWrite(const Write& write, std::optional<uint64_t> offset, Ta
     if (state_ != State::kExact || !write.may_miss_size || write.end != size_) return done();
     ApplySize([this, self, done = std::move(done)](bool is_applied) mutable {
       if (is_applied) return done();
-      is_size_unconfirmed_ = true;
+      needs_probe_ = true;
       RecordFailedChange(std::move(done));
     });
   };

@@ -335,6 +335,7 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
 
   const std::shared_ptr<ReplyTracker> size_accesses_ = std::make_shared<ReplyTracker>(context_.executor);
   uint32_t running_probe_count_ = 0;
+  uint64_t outdated_probe_id_ = 0;                // This probe and earlier ones confirm nothing.
   TimePoint probe_time_;                          // Of the last one.
   uint64_t lowest_probed_size_ = kUnboundedSize;  // That a running probe may have applied.
   TimePoint size_change_time_;                    // Between an exact and an unbounded size.

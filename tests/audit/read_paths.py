@@ -6,6 +6,7 @@ import os
 import platform
 import struct
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 _LIBC = ctypes.CDLL(None, use_errno=True)
@@ -48,12 +49,7 @@ def _read_after_seek(descriptor: int, offset: int, length: int) -> bytes:
 
 def _read_with_sendfile(descriptor: int, offset: int, length: int) -> bytes:
     with open(os.memfd_create("copy"), "rb", 0) as copy:
-        # The teardown of an earlier io_uring interrupts the thread, which shortens a sendfile.
-        while (count := copy.tell()) < length and os.sendfile(
-            copy.fileno(), descriptor, offset + count, length - count
-        ):
-            continue
-        return os.pread(copy.fileno(), count, 0)
+        return os.pread(copy.fileno(), os.sendfile(copy.fileno(), descriptor, offset, length), 0)
 
 
 def _read_with_splice(descriptor: int, offset: int, length: int) -> bytes:
@@ -102,6 +98,12 @@ def _read_with_aio(descriptor: int, offset: int, length: int) -> bytes:
 
 
 def _read_with_io_uring(descriptor: int, offset: int, length: int) -> bytes:
+    """The teardown of a ring interrupts the thread that used it, which would shorten a later sendfile."""
+    with ThreadPoolExecutor(1) as pool:
+        return pool.submit(_read_with_new_ring, descriptor, offset, length).result()
+
+
+def _read_with_new_ring(descriptor: int, offset: int, length: int) -> bytes:
     parameters, data = (ctypes.c_uint32 * 30)(), ctypes.create_string_buffer(length)
     ring = _call_kernel(_IO_URING_SETUP, 1, ctypes.addressof(parameters))
     tail_offset, completion_head_offset, completion_offset = parameters[11], parameters[20], parameters[25]
