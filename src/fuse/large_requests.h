@@ -5,7 +5,7 @@
 // one disk.
 #pragma once
 
-#include <string>
+#include <sys/types.h>
 
 #include "common/file_descriptor.h"
 #include "common/units.h"
@@ -19,16 +19,17 @@ inline constexpr size_t kMaxRequestSize = kMaxRequestDataSize + 4 * kKiB;
 
 // Raises fs.fuse.max_pages_limit (Linux 6.13) for its own lifetime, if it has the kernel's default and this
 // process may. A FUSE connection keeps the limit at the time of its mount, so later mounts of other file
-// systems see the site's value again.
+// systems see the site's value again. A child process restores it, also if this one is killed.
 class RaisedPageLimit {
  public:
-  RaisedPageLimit();
+  explicit RaisedPageLimit(const char* setting_path = "/proc/sys/fs/fuse/max_pages_limit");
   RaisedPageLimit(const RaisedPageLimit&) = delete;
   ~RaisedPageLimit();
 
  private:
-  FileDescriptor setting_;      // Locked against other mounts that are starting.
-  std::string original_value_;  // Empty if the value has not been changed.
+  FileDescriptor setting_;  // Locked against other mounts that are starting.
+  FileDescriptor pipe_;     // The child restores the value once this is closed.
+  pid_t child_id_ = -1;
 };
 
 }  // namespace fairfs
