@@ -3,10 +3,12 @@
 #include <fcntl.h>
 #include <linux/fuse.h>
 #include <spdlog/spdlog.h>
+#include <sys/auxv.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
 
 #include <array>
+#include <bit>
 #include <filesystem>
 #include <fstream>
 
@@ -27,6 +29,19 @@ constexpr Duration kIdleCheckInterval = 2ms;
 void SetInheritance(const SavedMount& saved, bool is_inherited) {
   for (const int descriptor : {saved.device, saved.agent_socket})
     fcntl(descriptor, F_SETFD, is_inherited ? 0 : FD_CLOEXEC);
+}
+
+// Keeps the symlinks in the path that has started this program, because an upgrade may change them.
+std::filesystem::path FindProgramPath() {
+  const std::filesystem::path resolved = std::filesystem::read_symlink("/proc/self/exe");
+  const auto* given = std::bit_cast<const char*>(getauxval(AT_EXECFN));
+  if (given == nullptr) return resolved;
+  std::error_code error;
+  const std::filesystem::path path = std::filesystem::absolute(given, error).lexically_normal();
+  const bool names_descriptor = path.native().starts_with("/proc/") || path.native().starts_with("/dev/fd/");
+  // A resumed mount has a path that is absolute, and that an upgrade may already have changed again.
+  const bool is_usable = path == given || std::filesystem::equivalent(path, "/proc/self/exe", error);
+  return is_usable && !names_descriptor ? path : resolved;
 }
 
 }  // namespace
@@ -53,9 +68,7 @@ Result<SavedMount> LoadSavedMount(const std::string& path) {
 }
 
 MountRestarter::MountRestarter(MountState& mount, MountOptions options)
-    : mount_(mount),
-      options_(std::move(options)),
-      program_path_(std::filesystem::read_symlink("/proc/self/exe")) {}
+    : mount_(mount), options_(std::move(options)), program_path_(FindProgramPath()) {}
 
 bool MountRestarter::HandleRequest(std::string_view request) {
   const auto header = ReadFuseStruct<fuse_in_header>(request);

@@ -186,3 +186,16 @@ def test_only_owner_restarts_and_only_at_mount_point(mounts: list[Path]) -> None
             text=True,
         )
     assert result.returncode == 1 and "only uid 0" in result.stderr
+
+
+def test_upgrade_follows_changed_symlink(cluster: Cluster, tmp_path: Path) -> None:
+    link = tmp_path / "fairfs"
+    link.symlink_to(BINARY)
+    with mount_with_program(cluster, link, tmp_path / "mount") as root:
+        pid = find_mount_process(root)
+        for name in ("second", "third"):
+            install_program(tmp_path / name)
+            link.unlink()
+            link.symlink_to(name)
+            run_fairfs("remount", root)
+            assert os.path.samefile(f"/proc/{pid}/exe", tmp_path / name)
