@@ -11,6 +11,7 @@ constexpr uint64_t kFragmentSize = 4096;
 constexpr uint64_t kAdvertisedFileCapacity = uint64_t{1} << 40;  // There is no inode table to fill.
 
 void SendAttributes(const KernelRequest& request, const FileAttributes& attributes, Duration timeout = 0s) {
+  request.mount().directories.RecordAttributes(attributes);
   struct stat converted = BuildEntry(0, attributes).attr;
   // Programs size their buffers by this. A large one suits writes, and would inflate small random reads.
   const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(FileId{attributes.inode});
@@ -61,8 +62,15 @@ void GetAttributes(fuse_req_t raw_request, fuse_ino_t node, fuse_file_info* info
     return ReplyAttributes(request, node, info != nullptr, *created);
   SyncLastWriter(request, GetFileId(node), [request, node, is_seek = info != nullptr] {
     LoadAttributes(request, GetFileId(node), [request, node, is_seek](Result<FileAttributes> attributes) {
+      // The kernel checks the permissions of a directory before it follows "..".
+      if (attributes && attributes->type == FileType::kDirectory) {
+        return request.mount().directories.VerifyLocation(*attributes, [request, node, is_seek, attributes] {
+          ReplyAttributes(request, node, is_seek, *attributes);
+        });
+      }
       // The file may have been deleted since its lookup.
-      const std::optional<FileAttributes> fallback = request.walk().FindLookupAttributes(node);
+      std::optional<FileAttributes> fallback = request.walk().FindLookupAttributes(node);
+      if (!fallback) fallback = request.mount().directories.FindRemovedAttributes(GetFileId(node));
       if (!attributes && attributes.error().code == ErrorCode::kStaleHandle && fallback &&
           fallback->is_size_exact)
         attributes = *fallback;
@@ -97,6 +105,18 @@ TimeUpdate ConvertTime(const timespec& time, bool is_now) {
                            Duration(time.tv_nsec))};
 }
 
+// A removed directory or special file exists only in this kernel, which has checked the permissions.
+FileAttributes ApplyChange(FileAttributes attributes, const SetAttributesRequest& change, FileTime now) {
+  attributes.mode = change.mode.value_or(attributes.mode);
+  attributes.uid = change.uid.value_or(attributes.uid);
+  attributes.gid = change.gid.value_or(attributes.gid);
+  const auto get_time = [now](const TimeUpdate& update) { return update.is_now ? now : update.time; };
+  if (change.access_time) attributes.access_time = get_time(*change.access_time);
+  if (change.modification_time) attributes.modification_time = get_time(*change.modification_time);
+  attributes.change_time = now;
+  return attributes;
+}
+
 void ChangeAttributes(const KernelRequest& request, FileId file, const struct stat& values, int fields,
                       const std::optional<FileAttributes>& truncated) {
   // A truncation sets the modification time itself, and needs no ownership for it.
@@ -114,8 +134,12 @@ void ChangeAttributes(const KernelRequest& request, FileId file, const struct st
     return ReplyChangedAttributes(request, file, /*is_truncation=*/true, *truncated);
   change.context = request.BuildContext();
   request.mount().client.CallMetadata(
-      std::move(change), request.options(),
-      [request, file, is_truncation = truncated.has_value()](const Result<FileAttributes>& attributes) {
+      change, request.options(),
+      [request, file, change, is_truncation = truncated.has_value()](Result<FileAttributes> attributes) {
+        if (!attributes && attributes.error().code == ErrorCode::kStaleHandle) {
+          if (const auto removed = request.mount().directories.FindRemovedAttributes(file))
+            attributes = ApplyChange(*removed, change, request.mount().loop.GetWallTime());
+        }
         ReplyChangedAttributes(request, file, is_truncation, attributes);
       });
 }
@@ -229,10 +253,14 @@ void GetExtendedAttribute(fuse_req_t raw_request, fuse_ino_t node, const char* n
     return request.ReplyError(EOPNOTSUPP);
   if (name == kAccessAclAttribute) request.walk().RecordPermissionCheck();
   request.mount().metadata.GetExtendedAttribute(
-      request.GetCaller(), GetFileId(node), name,
-      request.MakeContinuation<std::string>([size](const KernelRequest& self, const std::string& value) {
-        ReplyExtendedAttribute(self, value, size);
-      }));
+      request.GetCaller(), GetFileId(node), name, [request, node, size](const Result<std::string>& value) {
+        if (value) return ReplyExtendedAttribute(request, *value, size);
+        // A permission check of a removed directory reads its ACL.
+        const auto removed = request.mount().directories.FindRemovedAttributes(GetFileId(node));
+        const bool is_removed_directory =
+            value.error().code == ErrorCode::kStaleHandle && removed && removed->type == FileType::kDirectory;
+        request.ReplyError(is_removed_directory ? ENODATA : ConvertToErrno(value.error().code));
+      });
 }
 
 void ListExtendedAttributes(fuse_req_t request, fuse_ino_t node, size_t size) {

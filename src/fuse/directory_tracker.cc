@@ -5,20 +5,22 @@ namespace {
 
 // The caller of the lookup may hold a lock that the agent's lookup needs.
 constexpr Duration kRelocationTimeout = 1s;
+constexpr Duration kLookupRetryInterval = 1ms;
 
 ListRequest BuildListRequest(FileId directory, uint64_t cookie, uint32_t entry_count) {
-  return {{{geteuid(), getegid()}}, {directory}, cookie, entry_count};
+  return {BuildDaemonContext(), {directory}, cookie, entry_count};
 }
+
+bool IsTracked(FileType type) { return type != FileType::kRegular && type != FileType::kSymlink; }
 
 }  // namespace
 
 FileId DirectoryTracker::RecordName(const PathReference& name, FileId directory) {
   const Name key{name.base, name.path};
-  const auto entry = directories_.find(key);
-  const FileId previous = entry == directories_.end() ? FileId{} : entry->second;
+  const FileId previous = FindDirectory(name);
   if (previous == directory) return {};
-  Forget(previous);
-  Forget(directory);
+  EraseName(previous);
+  EraseName(directory);
   if (directory != FileId{}) directories_[names_[directory] = key] = directory;
   return previous;
 }
@@ -30,24 +32,101 @@ std::vector<SavedDirectoryName> DirectoryTracker::ListNames() const {
   return names;
 }
 
-void DirectoryTracker::Forget(FileId directory) {
-  if (const auto node = names_.extract(directory)) directories_.erase(node.mapped());
+FileId DirectoryTracker::FindDirectory(const PathReference& name) const {
+  const auto entry = directories_.find({name.base, name.path});
+  return entry == directories_.end() ? FileId{} : entry->second;
 }
 
-void DirectoryTracker::Relocate(FileId directory, Task done) {
+void DirectoryTracker::EraseName(FileId directory) {
+  if (const auto node = names_.extract(directory)) directories_.erase(node.mapped());
+  if (const auto inode = inodes_.find(directory); inode != inodes_.end())
+    inode->second.verified_change_time.reset();
+}
+
+void DirectoryTracker::RecordEntryReply(const FileAttributes& attributes) {
+  if (!IsTracked(attributes.type)) return;
+  KernelInode& inode = inodes_[FileId{attributes.inode}];
+  inode = {inode.reference_count + 1, attributes, attributes.change_time};
+}
+
+void DirectoryTracker::RecordAttributes(const FileAttributes& attributes) {
+  if (IsTracked(attributes.type)) inodes_[FileId{attributes.inode}].attributes = attributes;
+}
+
+void DirectoryTracker::Forget(FileId file, uint64_t reference_count) {
+  if (const auto inode = inodes_.find(file);
+      inode != inodes_.end() && inode->second.reference_count > reference_count) {
+    inode->second.reference_count -= reference_count;
+    return;
+  }
+  inodes_.erase(file);
+  EraseName(file);
+}
+
+std::optional<FileAttributes> DirectoryTracker::FindRemovedAttributes(FileId file) const {
+  const auto inode = inodes_.find(file);
+  if (inode == inodes_.end()) return std::nullopt;
+  FileAttributes attributes = inode->second.attributes;
+  attributes.link_count = 0;
+  if (attributes.type == FileType::kDirectory) attributes.size = 0;
+  return attributes;
+}
+
+std::function<void()> DirectoryTracker::AddTimeout(Task done) {
   const auto finish = [pending = std::make_shared<Task>(std::move(done))] {
     if (*pending) std::exchange(*pending, nullptr)();
   };
   executor_.ScheduleAfter(kRelocationTimeout, finish);
-  FindParent(directory, "", finish);
+  return finish;
+}
+
+void DirectoryTracker::DropOldEntry(const PathReference& name, FileId directory, Task done) {
+  const auto old = names_.find(directory);
+  if (old == names_.end() || old->second.first == name.base) return done();
+  agent_.Send({.kind = AgentCommand::Kind::kInvalidateEntry,
+               .node = old->second.first.value,
+               .path = old->second.second},
+              [finish = AddTimeout(std::move(done))](int64_t) { finish(); });
+}
+
+void DirectoryTracker::VerifyLocation(const FileAttributes& attributes, Task done) {
+  const FileId directory{attributes.inode};
+  if (attributes.type != FileType::kDirectory || directory == kRootDirectory) return done();
+  const auto inode = inodes_.find(directory);
+  if (inode != inodes_.end() && inode->second.verified_change_time == attributes.change_time) return done();
+  const auto entry = names_.find(directory);
+  if (entry == names_.end()) return Relocate(directory, std::move(done));
+  const Name name = entry->second;
+  metadata_.LookUp(GetDaemonCaller(), name.first, name.second,
+                   [this, directory, done = std::move(done)](const Result<FileAttributes>& found) mutable {
+                     if (!found || found->inode != directory.value)
+                       return Relocate(directory, std::move(done));
+                     if (const auto current = inodes_.find(directory); current != inodes_.end())
+                       current->second.verified_change_time = found->change_time;
+                     done();
+                   });
+}
+
+void DirectoryTracker::Relocate(FileId directory, Task done) {
+  FindParent(directory, "", AddTimeout(std::move(done)));
+}
+
+// ESTALE means that a rename holds the mutex that the kernel needs to move its entry.
+void DirectoryTracker::LookUpPath(const std::string& path, TimePoint deadline, Task done) {
+  agent_.Send({.kind = AgentCommand::Kind::kStat, .path = path},
+              [this, path, deadline, done = std::move(done)](int64_t result) mutable {
+                if (result != -ESTALE || executor_.GetTime() >= deadline) return done();
+                executor_.ScheduleAfter(kLookupRetryInterval,
+                                        [this, path, deadline, done = std::move(done)]() mutable {
+                                          LookUpPath(path, deadline, std::move(done));
+                                        });
+              });
 }
 
 void DirectoryTracker::FindParent(FileId directory, std::string path, Task done) {
   if (path.size() > kMaxPathLength) return done();
-  if (directory == kRootDirectory) {
-    return agent_.Send({.kind = AgentCommand::Kind::kStat, .path = std::move(path)},
-                       [done = std::move(done)](int64_t) mutable { done(); });
-  }
+  if (directory == kRootDirectory)
+    return LookUpPath(path, executor_.GetTime() + kRelocationTimeout, std::move(done));
   client_.CallMetadata(
       BuildListRequest(directory, 0, 1), {kRelocationTimeout},
       [this, directory, path = std::move(path), done = std::move(done)](Result<ListReply> page) mutable {

@@ -2,33 +2,63 @@
 //
 // A failed lookup of the old name detaches the kernel's entry, and getcwd below it then gives ENOENT. A
 // lookup of the new path attaches it there.
+//
+// It also keeps the last attributes of the kernel's directories and special files. The kernel opens those
+// without a request, so no handle keeps them on the servers after their removal.
 #pragma once
 
 #include <map>
 
 #include "client/client_core.h"
 #include "fuse/kernel_agent.h"
+#include "fuse/metadata_cache.h"
 #include "fuse/saved_mount.h"
 
 namespace fairfs {
 
 class DirectoryTracker {
  public:
-  DirectoryTracker(Executor& executor, ClientCore& client, KernelAgent& agent)
-      : executor_(executor), client_(client), agent_(agent) {}
+  DirectoryTracker(Executor& executor, ClientCore& client, KernelAgent& agent, MetadataCache& metadata)
+      : executor_(executor), client_(client), agent_(agent), metadata_(metadata) {}
 
   // Records that the kernel now has `directory` under `name`, or no directory if it is zero. Returns the
   // other directory that it had there, or zero.
   FileId RecordName(const PathReference& name, FileId directory);
   std::vector<SavedDirectoryName> ListNames() const;
-  // The kernel no longer has the inode.
-  void Forget(FileId directory);
+  // Returns the directory that the kernel has under `name`, or zero.
+  FileId FindDirectory(const PathReference& name) const;
+
+  // For each reply that gives the kernel a reference to the inode.
+  void RecordEntryReply(const FileAttributes& attributes);
+  // For each other reply with attributes.
+  void RecordAttributes(const FileAttributes& attributes);
+  // The kernel has dropped `reference_count` references.
+  void Forget(FileId file, uint64_t reference_count);
+  // `file` has been deleted. Returns nothing for a regular file or a symlink.
+  std::optional<FileAttributes> FindRemovedAttributes(FileId file) const;
+
+  // Precedes a reply that has `directory` under `name`. Drops the kernel's entry in another parent, which
+  // the kernel cannot move while any rename between directories is running. `done` may run at once.
+  void DropOldEntry(const PathReference& name, FileId directory, Task done);
+  // Relocates the inode if it is a directory that has moved. `done` may run at once.
+  void VerifyLocation(const FileAttributes& attributes, Task done);
   // Looks up the present path of `directory` through the mount. Runs `done` then, or after a timeout.
   void Relocate(FileId directory, Task done);
 
  private:
   using Name = std::pair<FileId, std::string>;
 
+  struct KernelInode {
+    uint64_t reference_count = 0;  // Omits those from before a restart of the mount.
+    FileAttributes attributes;
+    // The change time at which the kernel's entry was last correct. A rename updates that time.
+    std::optional<FileTime> verified_change_time;
+  };
+
+  void EraseName(FileId directory);
+  // Returns a task that runs `done`, unless a timeout has done so.
+  std::function<void()> AddTimeout(Task done);
+  void LookUpPath(const std::string& path, TimePoint deadline, Task done);
   // `path` leads from `directory` to the one that has moved.
   void FindParent(FileId directory, std::string path, Task done);
   void FindName(FileId directory, FileId parent, uint64_t cookie, std::string path, Task done);
@@ -36,6 +66,8 @@ class DirectoryTracker {
   Executor& executor_;
   ClientCore& client_;
   KernelAgent& agent_;
+  MetadataCache& metadata_;
+  absl::flat_hash_map<FileId, KernelInode> inodes_;
   std::map<Name, FileId> directories_;
   std::map<FileId, Name> names_;
 };

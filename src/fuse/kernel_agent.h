@@ -37,7 +37,8 @@ struct AgentCommand {
     kStat,        // Looks `path` up below the mount point, and returns the kernel's size or an error.
                   // Those with the same nonzero `node` may share one lookup.
     kSetMount,    // The mount has the device number `node`.
-    kReleaseMount,  // Answers kUnmountReport: the kernel has no open file, so the connection may end.
+    kReleaseMount,     // Answers kUnmountReport: the kernel has no open file, so the connection may end.
+    kInvalidateEntry,  // Drops the kernel's entry `path` of the directory `node`.
   };
 
   Kind kind = Kind::kWatch;

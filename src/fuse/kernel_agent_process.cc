@@ -194,6 +194,16 @@ class AgentProcess {
       case AgentCommand::Kind::kInvalidate:
         return invalidations_.Push(/*key=*/0, MakeInvalidation(command.node, command.offset, command.length),
                                    MakeReplier(command));
+      case AgentCommand::Kind::kInvalidateEntry:
+        return lookups_.Push(
+            /*key=*/0,
+            [parent = command.node, name = command.path] {
+              Notify(kAgentDeviceDescriptor, FUSE_NOTIFY_INVAL_ENTRY,
+                     fuse_notify_inval_entry_out{parent, static_cast<uint32_t>(name.size())},
+                     {name.c_str(), name.size() + 1});
+              return 0;
+            },
+            MakeReplier(command));
       case AgentCommand::Kind::kStat:
         return lookups_.Push(
             command.node, [root = root_, path = command.path] { return LookUpSize(*root, path); },

@@ -24,7 +24,7 @@ struct MountState {
   MountReadCache read_cache{loop, client.GetLeaseClient()};
   OpenFileTable files{loop, client, agent, metadata, read_cache};
   DirectoryReadAhead directory_read_ahead{loop, client, metadata, read_cache};
-  DirectoryTracker directories{loop, client, agent};
+  DirectoryTracker directories{loop, client, agent, metadata};
   DirectReadLimiter direct_reads{loop};
   ProcessInspector inspector{loop};
   PathWalkTable walks{loop};

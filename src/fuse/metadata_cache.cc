@@ -41,9 +41,17 @@ uint64_t GetLastCookie(const CachedInode& directory) {
 
 }  // namespace
 
-MetadataCaller GetDaemonCaller() {
-  return {[] { return RequestContext{{geteuid(), getegid()}}; }, {kFileLeaseDuration}};
+RequestContext BuildDaemonContext() {
+  RequestContext context{{geteuid(), getegid()}};
+  if (context.credentials.uid == 0) return context;
+  std::vector<gid_t> groups(std::max(getgroups(0, nullptr), 0));
+  groups.resize(std::max(getgroups(static_cast<int>(groups.size()), groups.data()), 0));
+  groups.resize(std::min(groups.size(), kMaxSupplementaryGroupCount));
+  context.credentials.groups.assign(groups.begin(), groups.end());
+  return context;
 }
+
+MetadataCaller GetDaemonCaller() { return {BuildDaemonContext, {kFileLeaseDuration}}; }
 
 MetadataCache::MetadataCache(Executor& executor, ClientCore& client)
     : executor_(executor), client_(client), leases_(client.GetLeaseClient()) {

@@ -53,6 +53,8 @@ struct MetadataCaller {
   CallOptions options;
 };
 
+// Has the user and all groups of this process.
+RequestContext BuildDaemonContext();
 // For the mount's own requests, which give up once the leases have expired.
 MetadataCaller GetDaemonCaller();
 

@@ -8,18 +8,42 @@ namespace {
 
 constexpr size_t kMinDirectoryEntrySize = 32;
 
-// Without a timeout no caller sees the size, and the kernel's size matters only while the file is open.
+// The attributes get no timeout, because a notice cannot invalidate them before the kernel has made the
+// inode. So no caller sees the size, and the kernel's size matters only while the file is open.
 void ReplyNode(const KernelRequest& request, NodeId node, const FileAttributes& attributes,
                Duration entry_timeout = 0s) {
   const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(FileId{node});
   fuse_entry_param entry =
       BuildEntry(node, kernel ? kernel->AdjustAttributes(request.GetThreadId(), attributes) : attributes);
-  const Duration timeout =
-      node == attributes.inode ? request.mount().files.GetAttributeTimeout(attributes) : 0s;
-  entry.attr_timeout = ConvertToSeconds(timeout);
   entry.entry_timeout = ConvertToSeconds(entry_timeout);
-  if (timeout != 0s) request.walk().RecordReportedSize(node, attributes.size);
-  fuse_reply_entry(request.get(), &entry);
+  if (fuse_reply_entry(request.get(), &entry) == 0) request.mount().directories.RecordEntryReply(attributes);
+}
+
+// Returns the directory that the kernel takes to be at `name` in this request, or zero.
+FileId FindKernelDirectory(const KernelRequest& request, const PathReference& name) {
+  return request.walk().FindDirectory(name).value_or(request.mount().directories.FindDirectory(name));
+}
+
+// Sends a rename or a removal. If its expected directory has moved, the kernel must repeat the lookups.
+template <typename Request, typename OnSuccess>
+void ChangeEntry(const KernelRequest& request, Request change, OnSuccess on_success) {
+  change.context = request.BuildContext();
+  const bool has_expected_directory = change.expected_directory != FileId{};
+  request.mount().client.CallMetadata(
+      std::move(change), request.options(),
+      [request, has_expected_directory, on_success](const Result<typename Request::Reply>& reply) {
+        if (reply) return on_success(request, *reply);
+        if (has_expected_directory && reply.error().code == ErrorCode::kStaleHandle) {
+          fuse_reply_err(request.get(), ESTALE);
+          return;
+        }
+        request.ReplyError(ConvertToErrno(reply.error().code));
+      });
+}
+
+// A directory is empty when it is deleted, and stays so.
+int ConvertDirectoryError(const Error& error) {
+  return error.code == ErrorCode::kStaleHandle ? ENOENT : ConvertToErrno(error.code);
 }
 
 // Sends a request that makes the entry `name`, and replies with its inode.
@@ -51,8 +75,9 @@ class Lookup : public std::enable_shared_from_this<Lookup> {
                      attributes_ = *attributes;
                      return PinInode();
                    }
-                   if (attributes.error().code == ErrorCode::kNotFound) RecordDirectory({});
-                   request_.ReplyError(ConvertToErrno(attributes.error().code));
+                   const int error_number = ConvertDirectoryError(attributes.error());
+                   if (error_number == ENOENT) RecordDirectory({});
+                   request_.ReplyError(error_number);
                  });
   }
 
@@ -67,9 +92,14 @@ class Lookup : public std::enable_shared_from_this<Lookup> {
   }
 
   void PinInode() {
+    if (attributes_.type == FileType::kDirectory) {
+      return request_.mount().directories.DropOldEntry(name_, FileId{attributes_.inode},
+                                                       [self = shared_from_this()] { self->SendReply(); });
+    }
     if (!request_.walk().is_retry()) return SendReply();
     ClientCore& client = request_.mount().client;
-    const RequestContext context{{geteuid(), getegid()}};  // The caller may lack read permission.
+    // The caller may lack read permission. On a user's own mount, it may have groups that the daemon lacks.
+    const RequestContext context = geteuid() == 0 ? BuildDaemonContext() : request_.BuildContext();
     const FileId file{attributes_.inode};
     if (attributes_.type == FileType::kSymlink) {
       return client.CallMetadata(ReadLinkRequest{context, {file}}, request_.options(),
@@ -88,6 +118,7 @@ class Lookup : public std::enable_shared_from_this<Lookup> {
   }
 
   void RecordDirectory(FileId directory) {
+    request_.walk().RecordFoundDirectory(name_, directory);
     request_.walk().RecordMovedDirectory(request_.mount().directories.RecordName(name_, directory));
   }
 
@@ -173,15 +204,19 @@ void MakeSpecialNode(fuse_req_t request, fuse_ino_t parent, const char* name, mo
 void Remove(fuse_req_t raw_request, const PathReference& name, bool is_directory) {
   const KernelRequest request(raw_request);
   const DirectoryChange change = request.mount().files.BeginDirectoryChange(name.base);
-  request.CallMetadata(
-      RemoveRequest{.path = name, .is_directory = is_directory, .directory_grant = change.grant},
+  ChangeEntry(
+      request,
+      RemoveRequest{.path = name,
+                    .is_directory = is_directory,
+                    .directory_grant = change.grant,
+                    .expected_directory = is_directory ? FindKernelDirectory(request, name) : FileId{}},
       [change, name](const KernelRequest& self, const RemoveReply& reply) {
         self.mount().metadata.FinishChange(change, name.path, FileId{}, reply.directory);
         self.ReplyError(0);
       });
 }
 
-void Rename(fuse_req_t request, fuse_ino_t parent, const char* name, fuse_ino_t new_parent,
+void Rename(fuse_req_t raw_request, fuse_ino_t parent, const char* name, fuse_ino_t new_parent,
             const char* new_name, unsigned flags) {
   RenameRequest rename{.source = {GetFileId(parent), name}, .destination = {GetFileId(new_parent), new_name}};
   if (flags == RENAME_NOREPLACE) {
@@ -189,11 +224,14 @@ void Rename(fuse_req_t request, fuse_ino_t parent, const char* name, fuse_ino_t 
   } else if (flags == RENAME_EXCHANGE) {
     rename.mode = RenameMode::kExchange;
   } else if (flags != 0) {
-    fuse_reply_err(request, EINVAL);
+    fuse_reply_err(raw_request, EINVAL);
     return;
   }
+  const KernelRequest request(raw_request);
+  if (rename.mode == RenameMode::kReplace)
+    rename.expected_directory = FindKernelDirectory(request, rename.destination);
   // The kernel moves its own entries.
-  KernelRequest(request).CallMetadata(rename, [rename](const KernelRequest& self, const EmptyReply&) {
+  ChangeEntry(request, rename, [rename](const KernelRequest& self, const EmptyReply&) {
     DirectoryTracker& directories = self.mount().directories;
     const FileId replaced =
         directories.RecordName(rename.destination, directories.RecordName(rename.source, {}));
@@ -220,10 +258,10 @@ void ReadDirectory(fuse_req_t raw_request, fuse_ino_t node, size_t size, off_t o
   const KernelRequest request(raw_request);
   request.mount().metadata.List(request.GetCaller(), GetFileId(node), offset,
                                 std::max<size_t>(size / kMinDirectoryEntrySize, 1),
-                                request.MakeContinuation<std::span<const ListedName>>(
-                                    [size](const KernelRequest& self, std::span<const ListedName> names) {
-                                      ReplyDirectoryPage(self, names, size);
-                                    }));
+                                [request, size](const Result<std::span<const ListedName>>& names) {
+                                  if (!names) return request.ReplyError(ConvertDirectoryError(names.error()));
+                                  ReplyDirectoryPage(request, *names, size);
+                                });
 }
 
 }  // namespace
@@ -250,8 +288,9 @@ void AddNamespaceOperations(fuse_lowlevel_ops& operations) {
     MakeEntry(request, path, LinkRequest{.source = {GetFileId(node)}, .destination = path});
   };
   operations.readlink = ReadLink;
-  operations.forget = [](fuse_req_t request, fuse_ino_t node, uint64_t) {
-    static_cast<MountState*>(fuse_req_userdata(request))->directories.Forget(FileId{node});
+  operations.forget = [](fuse_req_t request, fuse_ino_t node, uint64_t reference_count) {
+    static_cast<MountState*>(fuse_req_userdata(request))
+        ->directories.Forget(GetFileId(node), reference_count);
     fuse_reply_none(request);
   };
 }

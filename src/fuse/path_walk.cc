@@ -32,6 +32,12 @@ std::optional<FileAttributes> PathWalk::FindLookupAttributes(NodeId node) const 
   return request_count_ == 1 && node == last_node_ ? std::optional(last_attributes_) : std::nullopt;
 }
 
+std::optional<FileId> PathWalk::FindDirectory(const PathReference& name) const {
+  const auto& [found_name, directory] = found_directory_;
+  return found_name.base == name.base && found_name.path == name.path ? std::optional(directory)
+                                                                      : std::nullopt;
+}
+
 void PathWalk::FinishCreate(const FileAttributes& attributes) { created_ = {request_count_, attributes}; }
 
 std::optional<FileAttributes> PathWalk::TakeCreatedAttributes(NodeId node) {

@@ -37,6 +37,12 @@ class PathWalk {
   // A directory that the last lookup has detached. The kernel then repeats that lookup.
   void RecordMovedDirectory(FileId directory) { moved_directory_ = directory; }
   FileId TakeMovedDirectory() { return std::exchange(moved_directory_, {}); }
+  // `directory` is zero if the lookup of `name` has found no directory.
+  void RecordFoundDirectory(const PathReference& name, FileId directory) {
+    found_directory_ = {name, directory};
+  }
+  // Returns that `directory` if the last lookup was of `name`.
+  std::optional<FileId> FindDirectory(const PathReference& name) const;
 
   // Returns the node id for the reply: `node`, or an alias if the preceding name had the same node id. The
   // kernel reports success for a rename between two names of one node, and sends no request.
@@ -73,6 +79,7 @@ class PathWalk {
   bool follows_capability_check_ = false;
   std::pair<NodeId, uint64_t> reported_size_;
   FileId moved_directory_;
+  std::pair<PathReference, FileId> found_directory_;
   std::optional<std::pair<uint64_t, FileAttributes>> created_;  // With `request_count_` at the create.
   PathReference last_name_;
   NodeId last_node_ = 0;

@@ -96,6 +96,15 @@ Result<void> CheckRemovable(const Inode& inode, bool expects_directory, std::str
   return {};
 }
 
+// After a success, the kernel of a mount treats the directory that it has looked up at `path` as removed.
+Result<void> CheckExpectedDirectory(Transaction& transaction, const ResolvedPath& path, FileId expected) {
+  if (expected == FileId{} || (path.inode && path.inode->GetId() == expected) ||
+      !LoadInode(transaction, expected)) {
+    return {};
+  }
+  return MakeError(ErrorCode::kStaleHandle, "directory inode {} has moved from '{}'", expected, path.name);
+}
+
 // Checks that `inode` may move into `destination`.
 Result<void> CheckMovable(Operation& operation, const Inode& inode, const Inode& destination) {
   if (!inode.IsDirectory() || inode.parent == destination.GetId()) return {};
@@ -166,6 +175,7 @@ Result<RemoveReply> Execute(Operation& operation, const RemoveRequest& request) 
     if (!*is_in_tree) return MakeError(ErrorCode::kNotFound, "'{}' has left the tree", request.path.path);
   }
   FAIRFS_RETURN_IF_ERROR(CheckEntryWritable(operation.credentials(), *path));
+  FAIRFS_RETURN_IF_ERROR(CheckExpectedDirectory(operation.transaction, *path, request.expected_directory));
   FAIRFS_RETURN_IF_ERROR(CheckRemovable(*inode, request.is_directory, request.path.path));
   RemoveEntry(operation.transaction, path->directory, path->name, *inode);
   DropLink(operation.transaction, *inode);
@@ -195,6 +205,8 @@ Result<EmptyReply> Execute(Operation& operation, const RenameRequest& request) {
   if (destination->has_trailing_slash && !is_exchange && !moved->IsDirectory()) {
     return MakeError(ErrorCode::kNotDirectory, "'{}' is not a directory", request.source.path);
   }
+  FAIRFS_RETURN_IF_ERROR(
+      CheckExpectedDirectory(operation.transaction, *destination, request.expected_directory));
   if (replaced && replaced->GetId() == moved->GetId()) return EmptyReply();
   FAIRFS_RETURN_IF_ERROR(CheckEntryWritable(operation.credentials(), *source));
   FAIRFS_RETURN_IF_ERROR(CheckEntryWritable(operation.credentials(), *destination));

@@ -61,15 +61,20 @@ struct RemoveRequest {
   // The entry is removed only while it is at most kMaxDirectoryDepth levels below this directory, and
   // otherwise counts as missing. A symlink in the last component is not followed.
   std::optional<PathReference> ancestor;
+  // The request fails with kStaleHandle if this directory exists and `path` does not name it.
+  FileId expected_directory;
 };
 
 struct RenameRequest {
   FAIRFS_METADATA_REQUEST(503, EmptyReply, true);
+  static constexpr size_t kRequiredFieldCount = 4;
 
   RequestContext context;
   PathReference source;
   PathReference destination;
   RenameMode mode = RenameMode::kReplace;
+  // The request fails with kStaleHandle if this directory exists and `destination` does not name it.
+  FileId expected_directory;
 };
 
 // Creates a hard link. A symlink at `source` is not followed.

@@ -1,0 +1,16 @@
+# WRONG15: the kernel keeps an old mode or parent, or gives ESTALE for a moved directory
+
+**Found by** model testers, in four forms. The tests are in `tests/integration/test_mount_namespace.py`.
+
+| Form | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| `stat` shows a mode from before a `chmod`, just after a first lookup | The notice's invalidation found no kernel inode, and the lookup's reply then applied its 10 ms timeout | Attributes in a lookup's reply have no timeout | The tester's `test_first_lookup_keeps_old_directory_attributes.py` |
+| `..` is the old parent | The kernel follows its own entries, and only a lookup of the old name moved them | The kernel checks a directory's permissions before it follows `..`. If the change time is new, that `getattr` checks the name, and waits until the agent has looked up the new path | `test_parent_follows_move_on_other_mount` |
+| `ESTALE` for a moved directory | `__d_unalias` (fs/dcache.c) fails unless `mutex_trylock` gets `s_vfs_rename_mutex` | The agent drops the old entry before the lookup's reply, so that there is none to move | `test_directory_that_another_mount_has_moved_can_be_moved` |
+
+**Cost.** One more kernel request for each lookup, served from the mount's cache. A first lookup of a moved directory waits for the agent, and dropping the old entry
+detaches mounts below it, as a lookup of the old name always did.
+
+**Still open.** The kernel cannot drop an entry that is in use, so `__d_unalias` can still give `ESTALE` for an open or working directory, and it sends no request that shows the failure.
+The wait for the agent ends after 1 s, because the caller may hold a lock that the agent needs; `..` is then old until the agent has finished. A user's own
+mount finds the new path only if the user may read its ancestors.

@@ -1,0 +1,161 @@
+"""Directories and special files that are moved or removed while a mount's kernel refers to them."""
+import contextlib
+import errno
+import os
+import shutil
+import stat
+import subprocess
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from conftest import REPOSITORY, Cluster, wait_until
+from mount_support import mount_cluster, pause_processes, run_shell, start_python
+from test_mount_races import get_outcome, repeat_in_threads
+
+sys.path.insert(0, str(REPOSITORY / "tests/audit"))
+from read_paths import find_mount_process  # noqa: E402
+
+
+@contextlib.contextmanager
+def open_descriptor(path: Path, flags: int = os.O_RDONLY) -> Iterator[int]:
+    descriptor = os.open(path, flags)
+    try:
+        yield descriptor
+    finally:
+        os.close(descriptor)
+
+
+def wait_for_kernel_function(process: subprocess.Popen[str], *names: str) -> None:
+    wait_until(lambda: any(name in Path(f"/proc/{process.pid}/stack").read_text() for name in names))
+
+
+@contextlib.contextmanager
+def lock_kernel_inode(cluster: Cluster, directory: Path, scratch_directory: Path) -> Iterator[None]:
+    """Hold the kernel's lock of `directory`, with a getdents into a page of a paused mount."""
+    source = """
+        import ctypes, mmap
+        with open(sys.argv[2], "w+b") as file:
+            file.truncate(4096)
+            page = mmap.mmap(file.fileno(), 4096, mmap.MAP_PRIVATE)
+            descriptor = os.open(sys.argv[1], os.O_RDONLY)
+            print(flush=True)
+            input()
+            ctypes.CDLL(None).getdents64(descriptor, ctypes.byref(ctypes.c_char.from_buffer(page)), 4096) """
+    with mount_cluster(cluster, scratch_directory) as root:
+        page_path = root / f"{scratch_directory.parent.name}.page"
+        reader = start_python(source, directory, page_path, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        with reader:
+            reader.stdout.readline()
+            with pause_processes(find_mount_process(root)):
+                print(file=reader.stdin, flush=True)
+                wait_for_kernel_function(reader, "filldir64")
+                yield
+
+
+@pytest.mark.skipif(os.geteuid() != 0 or not os.path.exists("/proc/self/stack"), reason="reads kernel stacks")
+@pytest.mark.parametrize("call", ["os.rename('staging', 'output')", "os.rmdir('output')"])
+def test_directory_survives_call_that_races_with_its_move(
+    cluster: Cluster, mounts: list[Path], tmp_path: Path, call: str
+) -> None:
+    for name in ("output", "staging"):
+        (mounts[0] / name).mkdir()
+    (mounts[0] / "output/result").touch()
+    with open_descriptor(mounts[1] / "output"):
+        with lock_kernel_inode(cluster, mounts[1] / "output", tmp_path / "mount"):
+            caller = start_python(call, cwd=mounts[1])
+            wait_for_kernel_function(caller, "vfs_rename", "vfs_rmdir")
+            os.rename(mounts[0] / "output", mounts[0] / "archive")
+            (mounts[0] / "output").mkdir()
+        assert caller.wait() == 0
+        assert os.listdir(mounts[1] / "archive") == ["result"]
+
+
+@pytest.mark.parametrize("remover_index", [0, 1])
+def test_removed_fifo_keeps_attributes(mounts: list[Path], remover_index: int) -> None:
+    os.mkfifo(mounts[0] / "fifo", 0o600)
+    with open_descriptor(mounts[0] / "fifo", os.O_RDWR) as descriptor:
+        os.unlink(mounts[remover_index] / "fifo")
+        assert os.listdir(mounts[0]) == []
+        status = os.fstat(descriptor)
+        assert (status.st_mode, status.st_nlink) == (stat.S_IFIFO | 0o600, 0)
+        os.fchmod(descriptor, 0o640)
+        assert os.fstat(descriptor).st_mode == stat.S_IFIFO | 0o640
+
+
+@pytest.mark.parametrize("remover_index", [0, 1])
+def test_removed_directory_is_empty(mounts: list[Path], remover_index: int) -> None:
+    (mounts[0] / "work").mkdir()
+    (mounts[0] / "input").touch()
+    with open_descriptor(mounts[0] / "work") as descriptor:
+        os.rmdir(mounts[remover_index] / "work")
+        assert os.listdir(descriptor) == []
+        assert os.fstat(descriptor).st_nlink == 0
+        for function in (os.stat, os.mkdir, os.unlink, os.mkfifo):
+            assert get_outcome(lambda: function("child", dir_fd=descriptor)) == "ENOENT"
+        assert get_outcome(lambda: os.open("child", os.O_CREAT, dir_fd=descriptor)) == "ENOENT"
+        assert os.path.samestat(os.stat("../input", dir_fd=descriptor), os.stat(mounts[0] / "input"))
+
+
+@pytest.mark.parametrize("create", [os.mkdir, os.mkfifo])
+def test_path_exists_while_another_client_replaces_it(mounts: list[Path], create) -> None:
+    def replace_path(index: int) -> None:
+        create(mounts[0] / str(index))
+        os.rename(mounts[0] / str(index), mounts[0] / "path")
+
+    replace_path(0)
+    with repeat_in_threads(replace_path):
+        outcomes = {get_outcome(function, mounts[1] / "path") for function in [os.stat, os.utime] * 150}
+    assert outcomes == {"success"}
+
+
+def test_parent_follows_move_on_other_mount(mounts: list[Path]) -> None:
+    for name in ("running/job", "done"):
+        (mounts[0] / name).mkdir(parents=True)
+    with open_descriptor(mounts[1] / "running/job") as descriptor:
+        os.rename(mounts[0] / "running/job", mounts[0] / "done/job")
+        assert os.stat("..", dir_fd=descriptor).st_ino == os.stat(mounts[0] / "done").st_ino
+
+
+def test_directory_moves_below_its_former_child(mounts: list[Path]) -> None:
+    (mounts[0] / "run/output").mkdir(parents=True)
+    with open_descriptor(mounts[1] / "run/output") as descriptor:
+        os.rename(mounts[0] / "run/output", mounts[0] / "output")
+        os.rename(mounts[0] / "run", mounts[0] / "output/run")
+        assert os.stat("run", dir_fd=descriptor).st_ino == os.stat(mounts[0] / "output/run").st_ino
+
+
+def test_directory_that_another_mount_has_moved_can_be_moved(mounts: list[Path]) -> None:
+    """The rename itself holds the mutex that the kernel needs to move its old entry."""
+    for name in ("first/job", "second", "third"):
+        (mounts[1] / name).mkdir(parents=True)
+    os.rename(mounts[0] / "first/job", mounts[0] / "second/job")
+    os.rename(mounts[1] / "second/job", mounts[1] / "third/job")
+    assert os.listdir(mounts[0] / "third") == ["job"]
+
+
+@pytest.mark.xfail(strict=True, reason="WRONG24: getcwd sends no request to the mount")
+def test_getcwd_follows_rename_without_other_call(mounts: list[Path]) -> None:
+    (mounts[0] / "old").mkdir()
+    source = """
+        os.chdir(sys.argv[2] + "/old")
+        os.rename(sys.argv[1] + "/old", sys.argv[1] + "/new")
+        assert os.getcwd() == sys.argv[2] + "/new" """
+    assert start_python(source, *mounts).wait() == 0
+
+
+@pytest.mark.xfail(strict=True, reason="WRONG28: no handle keeps a regular file that is only bind-mounted")
+def test_bind_mounted_file_survives_its_removal(mounts: list[Path], tmp_path: Path) -> None:
+    (mounts[0] / "file").write_text("data")
+    (tmp_path / "bound").touch()
+    script = f"unshare --mount sh -c 'mount --bind file {tmp_path}/bound && rm file && cat {tmp_path}/bound'"
+    assert run_shell(script, mounts[0]) == "data"
+
+
+@pytest.mark.xfail(strict=True, reason="OTHER8: the leader does not record which files are being executed")
+def test_running_program_cannot_be_written_on_other_mount(mounts: list[Path]) -> None:
+    shutil.copy("/bin/cat", mounts[0] / "cat")
+    with subprocess.Popen([mounts[1] / "cat"], stdin=subprocess.PIPE), pytest.raises(OSError) as failure:
+        os.close(os.open(mounts[0] / "cat", os.O_WRONLY))
+    assert failure.value.errno == errno.ETXTBSY
