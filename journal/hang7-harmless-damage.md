@@ -6,6 +6,7 @@
   replay. A gap in the checkpoint's own frames counted as lost records.
 - **Fix.** The first damaged member backfills the others, which keep the objects that it lacks, and is demoted next; a page that both have lost
   becomes `EIO`. The copies are read separately, and a few unreadable log blocks count as damaged. The manifest lists its checkpoint's frames.
-- **Tests.** `RepairTest.MembersWithDifferentLostPagesRepairEachOther`; `StoreDamageTest.OneUnreadableSectorOutsideTheRecordsCostsNothing`,
+- **Tests.** `RepairTest.MembersWithDifferentLostPagesRepairEachOther`, `PageThatBothMembersHaveLostCostsOnlyItsOldData`;
+  `StoreDamageTest.OneUnreadableSectorOutsideTheRecordsCostsNothing`,
   `DamagedBlockOfTheLatestCheckpointIsNoLossOfRecords`.
 - **Cost.** A bad sector in the replayed log delays the start by 10 s. The manifest has a new field.

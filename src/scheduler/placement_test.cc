@@ -252,7 +252,7 @@ TEST_F(PlacementTest, WaitsWhileTheDisksWithSpaceAreDown) {
 TEST_F(PlacementTest, LayoutWhoseServersAreDrainedUsesOthers) {
   BuildCluster(4, 1, 1);
   for (const DiskMode mode : {DiskMode::kDraining, DiskMode::kRemoved}) {
-    map_.disks[0].mode = mode;
+    map_.disks[3].mode = mode;  // Of server 0.
     EXPECT_OK(PlaceSegment(map_, statuses_, {.policy = {.servers = {{0}, {1}}}}));
   }
 }

@@ -435,5 +435,15 @@ TEST_F(RepairTest, KnownIssuePrimaryThatCrashesAfterAnAppendCannotRestoreALostPa
   cluster_.reset();
 }
 
+TEST_F(RepairTest, PageThatBothMembersHaveLostCostsOnlyItsOldData) {
+  StartCluster();
+  EmptyCaches();
+  CorruptIndexPage(*primary_);
+  CorruptIndexPage(*secondary_);
+  const OperationId append = Run(0, MakeWrite(kLength)).id;
+  ExpectRange(kLength, kLength, append);
+  ExpectUnreadable(0, kLength);
+}
+
 }  // namespace
 }  // namespace fairfs
