@@ -207,7 +207,8 @@ void ClientCore::FlushBufferedWrites(const CallOptions& options, Callback<void> 
 bool ClientCore::IsIdle(size_t handle_count) const {
   return context_->session.GetHandleCount() == handle_count && !context_->metadata.HasPendingMutation() &&
          std::ranges::all_of(context_->open_files, [](const auto& entry) {
-           return entry.second->write_behind.IsEmpty() && !entry.second->is_appending;
+           return entry.second->write_behind.IsEmpty() && !entry.second->is_appending &&
+                  entry.second->lock_queues.empty();
          });
 }
 

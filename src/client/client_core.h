@@ -118,7 +118,12 @@ class FileHandle {
   virtual SavedHandle Save() const = 0;
 
   // Does what Sync does and releases the handle, but not the locks that were set through it.
-  virtual void Close(const CallOptions& options, Callback<void> done) = 0;
+  void Close(const CallOptions& options, Callback<void> done) {
+    CloseAndUnlock({}, options, std::move(done));
+  }
+  // As Close, and then applies `unlocks`. Both go on after a timeout or a cancellation.
+  virtual void CloseAndUnlock(std::vector<FileLock> unlocks, const CallOptions& options,
+                              Callback<void> done) = 0;
 };
 
 struct ClientContext;

@@ -127,6 +127,12 @@ void HandleState::RemoveLock(const FileLock& range) {
   }
 }
 
+bool HandleState::HasLockIn(const FileLock& range) const {
+  return std::ranges::any_of(locks_, [&](const FileLock& held) {
+    return HasSameOwner(held, range) && held.begin < range.end && range.begin < held.end;
+  });
+}
+
 Result<void> HandleState::CheckLocks(uint64_t loss_count) const {
   if (!has_lost_lock_ && loss_count == lock_loss_count_) return {};
   return MakeError(ErrorCode::kIoError, "the session has expired, and its lock on file {} is lost", file());

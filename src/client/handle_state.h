@@ -75,6 +75,7 @@ class HandleState : public std::enable_shared_from_this<HandleState> {
   void AddLock(const FileLock& lock);
   void RemoveLock(const FileLock& range);
   bool HasLocks() const { return !locks_.empty(); }
+  bool HasLockIn(const FileLock& range) const;
   // Increases whenever the handle is found lost, or lost while it had locks.
   uint64_t loss_count() const { return loss_count_; }
   uint64_t lock_loss_count() const { return lock_loss_count_; }

@@ -26,33 +26,122 @@ void RecordLockChange(const HandleAccess& access, const FileLock& lock) {
   if (std::ranges::find(holders, access.handle) == holders.end()) holders.push_back(access.handle);
 }
 
-void AttemptLock(HandleAccess access, const FileLock& lock, bool wait, uint32_t conflict_count,
-                 Deadline deadline, Callback<void> done) {
-  HandleState& handle = *access.handle;
-  handle.CallWithHandle(
-      SetLockRequest{.file = handle.file(), .lock = lock}, deadline,
-      [=, loss_count = handle.loss_count(), access = std::move(access),
-       done = std::move(done)](Result<EmptyReply> reply) mutable {
-        // The grant may belong to the handle that has been lost.
-        if (reply && lock.mode != LockMode::kUnlocked && loss_count != access.handle->loss_count())
-          return AttemptLock(access, lock, wait, conflict_count, deadline, std::move(done));
-        if (reply) {
-          RecordLockChange(access, lock);
-          return done({});
-        }
-        if (!wait || reply.error().code != ErrorCode::kWouldBlock) return done(ForwardError(reply));
-        Executor& executor = access.file->context.executor;
-        const uint32_t step =
-            lock.kind == LockKind::kAppend ? std::min(conflict_count, kMaxAppendBackoffStep) : conflict_count;
-        executor.ScheduleAfter(
-            ComputeBackoff(executor, step), [=, &executor, done = std::move(done)]() mutable {
-              if (deadline.HasPassed(executor.GetTime())) {
-                return done(deadline.MakeExpiryError(false, "a conflicting lock is held"));
-              }
-              AttemptLock(access, lock, wait, conflict_count + 1, deadline, std::move(done));
-            });
-      });
+bool HoldsPartOfRange(const SharedFile& file, const FileLock& range) {
+  return std::ranges::any_of(file.lock_holders, [&](const auto& holder) { return holder->HasLockIn(range); });
 }
+
+// One call of SetFileLock. Each attempt runs until its outcome is known, also after the deadline, and the
+// attempts of one owner run one at a time. So no request can take effect after a later one.
+class LockCall : public std::enable_shared_from_this<LockCall> {
+ public:
+  LockCall(HandleAccess access, const FileLock& lock, bool wait, Deadline deadline, Callback<void> done)
+      : access_(std::move(access)),
+        context_(access_.file->context),
+        lock_(lock),
+        wait_(wait),
+        deadline_(std::move(deadline)) {
+    done_ = context_.deadlines.Guard<void>(
+        deadline_, false, "waiting for a conflicting lock or for the metadata servers",
+        [progress = progress_, deadline = deadline_, done = std::move(done)](Result<void> result) mutable {
+          progress->has_returned = true;
+          if (progress->is_change_irreversible)
+            result = deadline.MakeExpiryError(true, "waiting for the metadata servers");
+          done(std::move(result));
+        });
+  }
+
+  void EnqueueAttempt() {
+    std::weak_ptr<LockQueue>& entry = access_.file->lock_queues[{lock_.kind, lock_.owner}];
+    if (const std::shared_ptr<LockQueue> queue = entry.lock()) {
+      queue->attempts.emplace_back([self = shared_from_this()](std::shared_ptr<LockQueue> acquired) {
+        self->StartAttempt(std::move(acquired));
+      });
+      return;
+    }
+    auto queue = std::make_shared<LockQueue>();
+    entry = queue;
+    StartAttempt(std::move(queue));
+  }
+
+ private:
+  struct Progress {
+    bool has_returned = false;
+    bool is_change_irreversible = false;  // A request is in flight that an unlock of its range cannot undo.
+  };
+
+  void StartAttempt(std::shared_ptr<LockQueue> queue) {
+    queue_ = std::move(queue);
+    // The guard of `done_` reports the expiry.
+    if (deadline_.HasPassed(context_.executor.GetTime())) return EndAttempt();
+    if (lock_.mode != LockMode::kUnlocked && access_.handle->is_closed()) {
+      EndAttempt();
+      return context_.PostResult(std::move(done_), MakeError(ErrorCode::kInvalidArgument, "file {} is closed",
+                                                             access_.handle->file()));
+    }
+    progress_->is_change_irreversible = lock_.mode == LockMode::kUnlocked ||
+                                        lock_.kind == LockKind::kAppend ||
+                                        HoldsPartOfRange(*access_.file, lock_);
+    SendRequest();
+  }
+
+  void SendRequest() {
+    HandleState& handle = *access_.handle;
+    handle.CallWithHandle(
+        SetLockRequest{.file = handle.file(), .lock = lock_}, {},
+        [this, self = shared_from_this(), loss_count = handle.loss_count(),
+         send_time = context_.executor.GetTime()](Result<EmptyReply> reply) {
+          if (!reply && reply.error().code == ErrorCode::kOutcomeUnknown) return SendRequest();
+          // The grant may belong to a lost handle, or be the recorded reply of a session that has expired.
+          if (reply && lock_.mode != LockMode::kUnlocked && !access_.handle->is_closed() &&
+              (loss_count != access_.handle->loss_count() ||
+               context_.executor.GetTime() - send_time >= ComputeSessionLease(kKeepAliveInterval))) {
+            return SendRequest();
+          }
+          HandleOutcome(reply ? Result<void>() : ForwardError(reply));
+        });
+  }
+
+  void HandleOutcome(Result<void> result) {
+    const bool is_irreversible = std::exchange(progress_->is_change_irreversible, false);
+    if (result && progress_->has_returned && !is_irreversible) {
+      // The caller has been told that it has no lock.
+      lock_.mode = LockMode::kUnlocked;
+      progress_->is_change_irreversible = true;
+      return SendRequest();
+    }
+    if (result) RecordLockChange(access_, lock_);
+    EndAttempt();
+    if (result || !wait_ || result.error().code != ErrorCode::kWouldBlock) return done_(std::move(result));
+    const uint32_t step =
+        lock_.kind == LockKind::kAppend ? std::min(conflict_count_, kMaxAppendBackoffStep) : conflict_count_;
+    ++conflict_count_;
+    context_.executor.ScheduleAfter(ComputeBackoff(context_.executor, step),
+                                    [self = shared_from_this()] { self->EnqueueAttempt(); });
+  }
+
+  void EndAttempt() {
+    std::shared_ptr<LockQueue> queue = std::move(queue_);
+    if (queue->attempts.empty()) {
+      access_.file->lock_queues.erase({lock_.kind, lock_.owner});
+      return;
+    }
+    context_.executor.Post([queue = std::move(queue)] {
+      auto start = std::move(queue->attempts.front());
+      queue->attempts.pop_front();
+      start(queue);
+    });
+  }
+
+  const HandleAccess access_;
+  ClientContext& context_;
+  FileLock lock_;
+  const bool wait_;
+  const Deadline deadline_;
+  const std::shared_ptr<Progress> progress_ = std::make_shared<Progress>();
+  Callback<void> done_;
+  std::shared_ptr<LockQueue> queue_;  // Set during an attempt.
+  uint32_t conflict_count_ = 0;
+};
 
 // The appends of one client take turns locally, so they can share one lock owner.
 class Append : public std::enable_shared_from_this<Append> {
@@ -255,7 +344,8 @@ class Append : public std::enable_shared_from_this<Append> {
 
 void SetFileLock(HandleAccess access, const FileLock& lock, bool wait, Deadline deadline,
                  Callback<void> done) {
-  AttemptLock(std::move(access), lock, wait, 0, std::move(deadline), std::move(done));
+  std::make_shared<LockCall>(std::move(access), lock, wait, std::move(deadline), std::move(done))
+      ->EnqueueAttempt();
 }
 
 void StartAppend(HandleAccess access, std::span<const char> data, Deadline deadline, Callback<uint64_t> done,

@@ -5,7 +5,8 @@
 
 namespace fairfs {
 
-// With `wait`, polls until the lock is granted or `deadline` passes.
+// With `wait`, polls until the lock is granted or `deadline` passes. Only kOutcomeUnknown leaves the
+// owner's locks undetermined: a new lock that is granted after `deadline` is released again.
 void SetFileLock(HandleAccess access, const FileLock& lock, bool wait, Deadline deadline,
                  Callback<void> done);
 

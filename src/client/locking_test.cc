@@ -15,6 +15,10 @@ class LockingTest : public ClientTest {
     return Wait<uint64_t>([&](auto done) { file.Append(data, options, std::move(done)); });
   }
 
+  void DropRepliesToFirstClient() {
+    drop_message = [](const Envelope& envelope) { return envelope.destination == "first"; };
+  }
+
   // Starts an append by the first client, whose writes are lost after `write_count` have been sent.
   void StartStalledAppend(FileHandle& file, std::string_view data, size_t write_count) {
     drop_message = [this, write_count](const Envelope& envelope) mutable {
@@ -46,6 +50,82 @@ TEST_F(LockingTest, WaiterGetsTheLockAfterItsRelease) {
   executor.ScheduleAfter(
       1s, [&] { holder->SetLock({}, false, {}, [](Result<void> result) { EXPECT_OK(result); }); });
   EXPECT_OK(SetLock(*waiter, kExclusiveLock, /*wait=*/true, {.timeout = 2s}));
+}
+
+TEST_F(LockingTest, WaiterNoticesItsTimeoutWithinOneCheckInterval) {
+  const auto holder = Open(first);
+  const auto waiter = Open(second);
+  ASSERT_OK(SetLock(*holder, kExclusiveLock, /*wait=*/false));
+  for (Duration timeout = 500ms; timeout < 600ms; timeout += 10ms) {
+    const TimePoint start_time = executor.GetTime();
+    EXPECT_ERROR(SetLock(*waiter, kExclusiveLock, /*wait=*/true, {.timeout = timeout}),
+                 ErrorCode::kDeadlineExceeded);
+    EXPECT_LE(executor.GetTime() - start_time, timeout + 20ms);
+  }
+}
+
+TEST_F(LockingTest, GrantAfterTheTimeoutIsReleased) {
+  const auto late = Open(first);
+  const auto other = Open(second);
+  DropRepliesToFirstClient();
+  EXPECT_ERROR(SetLock(*late, kExclusiveLock, /*wait=*/true, {.timeout = 1s}), ErrorCode::kDeadlineExceeded);
+  drop_message = nullptr;
+  EXPECT_OK(SetLock(*other, kExclusiveLock, /*wait=*/true, {.timeout = 5s}));
+}
+
+TEST_F(LockingTest, ConversionAfterTheTimeoutKeepsTheLock) {
+  const auto late = Open(first);
+  const auto other = Open(second);
+  ASSERT_OK(SetLock(*late, {.mode = LockMode::kShared}, /*wait=*/false));
+  DropRepliesToFirstClient();
+  EXPECT_ERROR(SetLock(*late, kExclusiveLock, /*wait=*/true, {.timeout = 1s}), ErrorCode::kOutcomeUnknown);
+  drop_message = nullptr;
+  EXPECT_FALSE(SetLock(*other, kExclusiveLock, /*wait=*/true, {.timeout = 5s}));
+}
+
+TEST_F(LockingTest, RetriedUnlockDoesNotRemoveALaterLock) {
+  const auto holder = Open(first);
+  const auto other = Open(second);
+  ASSERT_OK(SetLock(*holder, kExclusiveLock, /*wait=*/false));
+  RefuseCalls(first, SetLockRequest::kType, ErrorCode::kUnavailable, /*count=*/1);
+  holder->SetLock({}, /*wait=*/false, {}, [](Result<void> result) { EXPECT_OK(result); });
+  ASSERT_OK(SetLock(*holder, kExclusiveLock, /*wait=*/false));
+  executor.RunFor(1s);
+  EXPECT_ERROR(SetLock(*other, kExclusiveLock, /*wait=*/false), ErrorCode::kWouldBlock);
+}
+
+TEST_F(LockingTest, RecordedGrantOfAnExpiredSessionIsNotReturned) {
+  const auto late = Open(first);
+  const auto other = Open(second);
+  DropRepliesToFirstClient();
+  std::optional<Result<void>> result;
+  late->SetLock(kExclusiveLock, /*wait=*/false, {.timeout = 10min},
+                [&](Result<void> value) { result = value; });
+  executor.RunFor(100ms);
+  isolated_hosts = {"first"};
+  ASSERT_OK(SetLock(*other, kExclusiveLock, /*wait=*/true));
+  isolated_hosts = {};
+  // The lock request gets its reply before any other request finds the handle lost.
+  drop_message = [](const Envelope& envelope) {
+    return envelope.source == "first" && envelope.type == GetSegmentsRequest::kType;
+  };
+  ASSERT_TRUE(executor.RunUntil([&] { return result.has_value(); }));
+  EXPECT_ERROR(result.value_or(Result<void>()), ErrorCode::kWouldBlock);
+}
+
+TEST_F(LockingTest, CloseThatTimesOutReleasesItsLocks) {
+  const auto holder = Open(first);
+  const auto other = Open(second);
+  const auto unrelated = Open(first, "unrelated");
+  ASSERT_OK(SetLock(*holder, kExclusiveLock, /*wait=*/false));
+  isolated_hosts = {"first"};
+  const TimePoint start_time = executor.GetTime();
+  EXPECT_ERROR(
+      Wait<void>([&](auto done) { holder->CloseAndUnlock({FileLock()}, {.timeout = 1s}, std::move(done)); }),
+      ErrorCode::kOutcomeUnknown);
+  EXPECT_LE(executor.GetTime() - start_time, 1020ms);
+  isolated_hosts = {};
+  EXPECT_OK(SetLock(*other, kExclusiveLock, /*wait=*/true, {.timeout = 5s}));
 }
 
 TEST_F(LockingTest, ConcurrentAppendsDoNotOverlap) {

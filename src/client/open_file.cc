@@ -256,16 +256,18 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
         access_.file, deadline,
         [access = access_, lock, wait, deadline, done = std::move(done)](Result<void> flushed) mutable {
           if (!flushed) return done(std::move(flushed));
-          access.file->write_lease->WaitForAnnouncement(
-              deadline,
-              [access, lock, wait, deadline, done = std::move(done)](Result<void> announced) mutable {
-                // Sync reports a refused announcement, which must not keep the lock held.
-                if (!announced && (lock.mode != LockMode::kUnlocked ||
-                                   ClassifyError(announced.error().code) != ErrorClass::kPermanent)) {
-                  return done(std::move(announced));
-                }
-                SetFileLock(access, lock, wait, deadline, std::move(done));
-              });
+          access.file->write_lease->WaitForAnnouncement(deadline, [access, lock, wait, deadline,
+                                                                   done = std::move(done)](
+                                                                      Result<void> announced) mutable {
+            if (!announced && announced.error().code == ErrorCode::kOutcomeUnknown)
+              return done(deadline.MakeExpiryError(false, "waiting for other clients to drop their caches"));
+            // Sync reports a refused announcement, which must not keep the lock held.
+            if (!announced && (lock.mode != LockMode::kUnlocked ||
+                               ClassifyError(announced.error().code) != ErrorClass::kPermanent)) {
+              return done(std::move(announced));
+            }
+            SetFileLock(access, lock, wait, deadline, std::move(done));
+          });
         });
   }
 
@@ -274,12 +276,12 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
     if (const Result<void> checked = CheckAccess(); !checked) {
       return context_.PostResult(std::move(done), ForwardError(checked));
     }
-    context_.metadata.Call(TestLockRequest{access_.handle->caller(), access_.handle->file(), lock},
-                           MakeDeadline(options),
-                           [done = std::move(done)](Result<TestLockReply> reply) mutable {
-                             if (!reply) return done(ForwardError(reply));
-                             done(reply->conflict);
-                           });
+    context_.metadata.Call(
+        TestLockRequest{access_.handle->caller(), access_.handle->file(), lock, access_.handle->capability()},
+        MakeDeadline(options), [done = std::move(done)](Result<TestLockReply> reply) mutable {
+          if (!reply) return done(ForwardError(reply));
+          done(reply->conflict);
+        });
   }
 
   SavedHandle Save() const override {
@@ -294,11 +296,21 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
     return saved;
   }
 
-  void Close(const CallOptions& options, Callback<void> done) override {
+  void CloseAndUnlock(std::vector<FileLock> unlocks, const CallOptions& options,
+                      Callback<void> done) override {
     if (const Result<void> checked = CheckAccess(); !checked)
       return context_.PostResult(std::move(done), checked);
     is_closing_ = true;
     done = context_.deadlines.Guard(MakeDeadline(options), true, "closing the file", std::move(done));
+    // A closed handle gets no further lock, and the next holder sees its writes.
+    for (const FileLock& unlock : unlocks) {
+      done = [access = access_, unlock, done = std::move(done)](Result<void> closed) mutable {
+        SetFileLock(access, unlock, /*wait=*/false, {},
+                    [closed = std::move(closed), done = std::move(done)](Result<void> unlocked) mutable {
+                      done(closed ? std::move(unlocked) : std::move(closed));
+                    });
+      };
+    }
     RunWhenDrained([this, done = std::move(done)]() mutable {
       HandleState& handle = *access_.handle;
       context_.session.RemoveHandle(session_key_);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
 
 #include "client/layout_cache.h"
@@ -12,6 +13,11 @@
 #include "client/write_lease.h"
 
 namespace fairfs {
+
+// The lock requests of one owner that wait for its request in flight, which owns this object.
+struct LockQueue {
+  std::deque<absl::AnyInvocable<void(std::shared_ptr<LockQueue>)>> attempts;
+};
 
 struct SharedFile {
   SharedFile(ClientContext& context, FileId file, uint64_t segment_size)
@@ -31,6 +37,7 @@ struct SharedFile {
   WriteBehindBuffer write_behind;
   std::vector<std::shared_ptr<HandleState>> lock_holders;  // An unlock through any handle affects these.
   std::deque<Task> append_queue;                           // Starts each waiting append.
+  std::map<std::pair<LockKind, uint64_t>, std::weak_ptr<LockQueue>> lock_queues;  // By kind and owner.
   bool is_appending = false;
   uint32_t handle_count = 0;
 };

@@ -14,21 +14,13 @@ struct FileState {
   std::bitset<static_cast<size_t>(LockKind::kAppend) + 1> used_lock_kinds;
 };
 
-// Releases the locks after the handle's writes have ended, so that the next holder sees them.
 void CloseFile(const std::shared_ptr<FileState>& state, const CallOptions& options, Callback<void> done) {
-  if (state->used_lock_kinds.none()) return state->handle->Close(options, std::move(done));
-  state->handle->Sync(options, [state, options, done = std::move(done)](Result<void> synced) mutable {
-    size_t kind = 0;
-    while (kind + 1 < state->used_lock_kinds.size() && !state->used_lock_kinds[kind]) ++kind;
-    state->used_lock_kinds.reset(kind);
-    const FileLock unlock{.kind = static_cast<LockKind>(kind), .owner = state->lock_owner};
-    state->handle->SetLock(
-        unlock, /*wait=*/false, options, [=, done = std::move(done)](Result<void> unlocked) mutable {
-          CloseFile(state, options, [=, done = std::move(done)](Result<void> closed) mutable {
-            done(!synced ? synced : !unlocked ? unlocked : closed);
-          });
-        });
-  });
+  std::vector<FileLock> unlocks;
+  for (size_t kind = 0; kind < state->used_lock_kinds.size(); ++kind) {
+    if (state->used_lock_kinds[kind])
+      unlocks.push_back({.kind = static_cast<LockKind>(kind), .owner = state->lock_owner});
+  }
+  state->handle->CloseAndUnlock(std::move(unlocks), options, std::move(done));
 }
 
 class ThreadedFile final : public File {

@@ -235,14 +235,15 @@ void Flush(fuse_req_t raw_request, fuse_ino_t, fuse_file_info* info) {
   const auto pending = std::make_shared<std::optional<KernelRequest>>(raw_request);
   MountState& mount = (*pending)->mount();
   const std::shared_ptr<MountHandle> handle = (*pending)->GetHandle(info).shared_from_this();
-  SyncHandle(handle, {kNoTimeout}, [&mount, pending, handle, owner = info->lock_owner](int error_number) {
-    if (!handle->is_writable) error_number = 0;
-    if (!*pending) return;  // The release of the handle releases its locks.
-    ReleaseLocks(mount, *handle, owner, [pending, error_number] {
-      if (*pending) (*pending)->ReplyError(error_number);
-      pending->reset();
-    });
-  });
+  SyncHandle(handle, {kNoTimeout},
+             [pending, handle,
+              release_locks = BeginLockRelease(mount, *handle, info->lock_owner)](int error_number) mutable {
+               if (!handle->is_writable) error_number = 0;
+               release_locks([pending, error_number] {
+                 if (*pending) (*pending)->ReplyError(error_number);
+                 pending->reset();
+               });
+             });
   if (*pending) ReplyIfExiting(pending, handle);
 }
 
@@ -253,9 +254,12 @@ void Release(fuse_req_t request, fuse_ino_t, fuse_file_info* info) {
   fuse_reply_err(request, 0);
   handle->is_released = true;
   handle->is_dirty = handle->has_write_behind;
-  SyncHandle(handle, {kNoTimeout}, [&mount, handle](int) {
-    ReleaseLocks(mount, *handle, std::nullopt, [&mount, handle] { CloseHandle(mount, *handle); });
-  });
+  SyncHandle(handle, {kNoTimeout},
+             [&mount, handle, release_locks = BeginLockRelease(mount, *handle, std::nullopt)](int) mutable {
+               release_locks([&mount, handle] {
+                 WaitForLockReleases(mount, handle->id, [&mount, handle] { CloseHandle(mount, *handle); });
+               });
+             });
 }
 
 // The kernel writes mapped pages back through any handle of the file.

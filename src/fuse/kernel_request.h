@@ -4,6 +4,7 @@
 #include <fuse_lowlevel.h>
 
 #include "client/client_core.h"
+#include "client/deadline_monitor.h"
 #include "fuse/direct_read_limiter.h"
 #include "fuse/directory_read_ahead.h"
 #include "fuse/directory_tracker.h"
@@ -28,6 +29,7 @@ struct MountState {
   DirectReadLimiter direct_reads{loop};
   ProcessInspector inspector{loop};
   PathWalkTable walks{loop};
+  DeadlineMonitor deadlines{loop};
   uint64_t kernel_request_count = 0;
   KernelChannel channel{loop, agent};
 };
@@ -110,8 +112,12 @@ void AddFileOperations(fuse_lowlevel_ops& operations);
 void AddDataOperations(fuse_lowlevel_ops& operations);
 void AddLockOperations(fuse_lowlevel_ops& operations);
 
-// Releases the range locks of `range_owner`, or else all locks that were set through `handle`.
-void ReleaseLocks(MountState& mount, const MountHandle& handle, std::optional<uint64_t> range_owner,
-                  Task done);
+// Returns a function that releases the range locks of `range_owner`, or else all locks that were set through
+// `handle`, and then runs its argument. Later lock requests for the file wait until then, because the kernel
+// reuses owner ids.
+absl::AnyInvocable<void(Task)> BeginLockRelease(MountState& mount, const MountHandle& handle,
+                                                std::optional<uint64_t> range_owner);
+// Runs `done` once the releases that have begun have ended. The handle of each must stay open until then.
+void WaitForLockReleases(MountState& mount, FileId file, Task done);
 
 }  // namespace fairfs

@@ -1,6 +1,8 @@
 // fcntl and flock locks. The metadata leader holds them, so they exclude across mounts.
 #include <sys/file.h>
 
+#include <iterator>
+
 #include "common/concurrent_loop.h"
 #include "fuse/kernel_request.h"
 
@@ -20,36 +22,142 @@ FileLock ConvertRangeLock(const struct flock& lock, uint64_t owner) {
           static_cast<uint32_t>(lock.l_pid)};
 }
 
-// The kernel resolves SEEK_END with its own size. If that is unbounded, this moves the range to the real end.
-void ResolveRange(const KernelRequest& request, const MountHandle& handle, FileLock lock,
-                  absl::AnyInvocable<void(const FileLock&)> done) {
-  if (lock.begin < kUnboundedSize - kMaxEndDistance || lock.begin > kUnboundedSize + kMaxEndDistance ||
-      !request.mount().files.FindKernelFile(handle.id)->IsUnbounded()) {
-    return done(lock);
-  }
+using RangeCallback = absl::AnyInvocable<void(const FileLock&)>;
+
+// Moves the range of `lock` so that it begins `offset` bytes after the real end of the file.
+void MoveRangeToEnd(const KernelRequest& request, const MountHandle& handle, FileLock lock, int64_t offset,
+                    RangeCallback done) {
   handle.file->Stat(request.options(),
                     request.MakeContinuation<FileAttributes>(
-                        [lock, done = std::move(done)](const KernelRequest& self,
-                                                       const FileAttributes& attributes) mutable {
-                          const uint64_t excess = kUnboundedSize - attributes.size;
-                          if (lock.begin < excess) return self.ReplyError(EINVAL);
-                          lock.begin -= excess;
-                          if (lock.end != UINT64_MAX) lock.end -= excess;
+                        [lock, offset, done = std::move(done)](const KernelRequest& self,
+                                                               const FileAttributes& attributes) mutable {
+                          int64_t begin = 0;
+                          if (__builtin_add_overflow(attributes.size, offset, &begin))
+                            return self.ReplyError(EOVERFLOW);
+                          if (begin < 0) return self.ReplyError(EINVAL);
+                          if (lock.end != UINT64_MAX) lock.end = begin + (lock.end - lock.begin);
+                          lock.begin = begin;
                           done(lock);
                         }));
 }
 
+// The kernel passes no l_whence, so this reads it from the caller. Without permission to trace the caller,
+// the kernel's range stands.
+void ResolveRangeFromCaller(const KernelRequest& request, const MountHandle& handle, const FileLock& lock,
+                            RangeCallback done) {
+  const auto is_cancelled = [token = request.options().cancellation] { return token->IsCancelled(); };
+  const auto offset = std::make_shared<Result<std::optional<int64_t>>>();
+  request.mount().inspector.Inspect(
+      request.GetThreadId(), is_cancelled,
+      [=, &handle, done = std::move(done)](const ProcessSettings&) mutable {
+        if (is_cancelled()) return request.ReplyError(EINTR);
+        if (!*offset && offset->error().code == ErrorCode::kWouldBlock)
+          return ResolveRangeFromCaller(request, handle, lock, std::move(done));
+        if (!*offset || !**offset) return done(lock);
+        MoveRangeToEnd(request, handle, lock, ***offset, std::move(done));
+      },
+      [offset, thread_id = request.GetThreadId()] { *offset = ReadLockOffsetFromEnd(thread_id); });
+}
+
+// The kernel resolves SEEK_END with its own size, which may be unbounded or, for an appender, outdated.
+void ResolveRange(const KernelRequest& request, const MountHandle& handle, const FileLock& lock,
+                  RangeCallback done) {
+  const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(handle.id);
+  if (lock.kind != LockKind::kRange || kernel->IsExact()) return done(lock);
+  if (!kernel->IsUnbounded()) return ResolveRangeFromCaller(request, handle, lock, std::move(done));
+  if (lock.begin < kUnboundedSize - kMaxEndDistance || lock.begin > kUnboundedSize + kMaxEndDistance)
+    return done(lock);
+  MoveRangeToEnd(request, handle, lock, static_cast<int64_t>(lock.begin - kUnboundedSize), std::move(done));
+}
+
+// Runs `done` once the locks that were closed through this mount are free, unless the request is interrupted.
+void WaitForClosedLocks(const KernelRequest& request, const MountHandle& handle, Task done) {
+  MountState& mount = request.mount();
+  if (mount.files.Find(handle.id)->lock_releases.empty()) return done();
+  Callback<void> resume = mount.deadlines.Guard<void>(
+      {.cancellation = request.options().cancellation}, false, "waiting for earlier unlocks",
+      [request, done = std::move(done)](const Result<void>& waited) mutable {
+        waited ? done() : request.ReplyError(EINTR);
+      });
+  WaitForLockReleases(mount, handle.id, [resume = std::move(resume)]() mutable { resume({}); });
+}
+
+// As FileHandle::SetLock. Only a caller that is being killed gets kOutcomeUnknown.
+void ChangeLock(const KernelRequest& request, const MountHandle& handle, const FileLock& lock, bool wait,
+                Callback<void> done) {
+  handle.file->SetLock(lock, wait, request.options(),
+                       [request, &handle, lock, done = std::move(done)](Result<void> result) mutable {
+                         if (result || result.error().code != ErrorCode::kOutcomeUnknown)
+                           return done(std::move(result));
+                         // This follows the interrupted request, and succeeds if that has taken effect.
+                         const KernelRequest uninterruptible(request.get());
+                         handle.file->SetLock(
+                             lock, /*wait=*/false, uninterruptible.options(),
+                             [uninterruptible, done = std::move(done)](Result<void> repeated) mutable {
+                               done(std::move(repeated));
+                             });
+                       });
+}
+
+// As on a local file system, a conversion that conflicts gives up the old lock, so two do not deadlock.
+void ConvertFlock(const KernelRequest& request, const MountHandle& handle, const FileLock& lock, bool wait,
+                  Callback<void> done) {
+  ChangeLock(request, handle, lock, /*wait=*/false,
+             [request, &handle, lock, wait, done = std::move(done)](Result<void> converted) mutable {
+               if (converted || converted.error().code != ErrorCode::kWouldBlock)
+                 return done(std::move(converted));
+               ChangeLock(request, handle, {.kind = lock.kind, .owner = lock.owner}, /*wait=*/false,
+                          [request, &handle, lock, wait, converted,
+                           done = std::move(done)](Result<void> unlocked) mutable {
+                            if (!unlocked || !wait) return done(unlocked ? converted : unlocked);
+                            ChangeLock(request, handle, lock, wait, std::move(done));
+                          });
+             });
+}
+
+void SetResolvedLock(const KernelRequest& request, const MountHandle& handle, const FileLock& lock,
+                     bool wait) {
+  // Returns whether the owner may have had a lock before.
+  const auto record_owner = [&mount = request.mount(), &handle, lock] {
+    return lock.mode != LockMode::kUnlocked &&
+           !mount.files.Find(handle.id)
+                ->lock_owners.insert_or_assign({lock.kind, lock.owner}, &handle)
+                .second;
+  };
+  Callback<void> reply = [request, record_owner, wait](Result<void> result) {
+    record_owner();  // Another thread's close may have removed it during the wait.
+    const bool is_interrupted = !result && request.options().cancellation->IsCancelled() &&
+                                (wait || result.error().code != ErrorCode::kWouldBlock);
+    request.ReplyError(result ? 0 : is_interrupted ? EINTR : ConvertToErrno(result.error().code));
+  };
+  if (record_owner() && lock.kind == LockKind::kFlock)
+    return ConvertFlock(request, handle, lock, wait, std::move(reply));
+  ChangeLock(request, handle, lock, wait, std::move(reply));
+}
+
 void SetLock(fuse_req_t raw_request, const fuse_file_info* info, const FileLock& lock, bool wait) {
-  const bool is_unlock = lock.mode == LockMode::kUnlocked;
-  const KernelRequest request(raw_request, /*is_interruptible=*/wait && !is_unlock);
+  const KernelRequest request(raw_request, /*is_interruptible=*/wait && lock.mode != LockMode::kUnlocked);
   const MountHandle& handle = request.GetHandle(info);
-  if (!is_unlock) request.mount().files.Find(handle.id)->lock_owners[{lock.kind, lock.owner}] = &handle;
   ResolveRange(request, handle, lock, [request, &handle, wait](const FileLock& resolved) {
-    handle.file->SetLock(resolved, wait, request.options(), [request](Result<void> result) {
-      const bool is_interrupted = !result && request.options().cancellation->IsCancelled();
-      request.ReplyError(result ? 0 : is_interrupted ? EINTR : ConvertToErrno(result.error().code));
-    });
+    WaitForClosedLocks(request, handle, [=, &handle] { SetResolvedLock(request, handle, resolved, wait); });
   });
+}
+
+void TestResolvedLock(const KernelRequest& request, const MountHandle& handle, const FileLock& lock) {
+  handle.file->TestLock(lock, request.options(),
+                        request.MakeContinuation<std::optional<FileLock>>(
+                            [](const KernelRequest& self, const std::optional<FileLock>& conflict) {
+                              struct flock result {};
+                              result.l_type = F_UNLCK;
+                              if (conflict) {
+                                result.l_type = conflict->mode == LockMode::kShared ? F_RDLCK : F_WRLCK;
+                                result.l_start = conflict->begin;
+                                result.l_len =
+                                    conflict->end == UINT64_MAX ? 0 : conflict->end - conflict->begin;
+                                result.l_pid = conflict->pid;
+                              }
+                              fuse_reply_lock(self.get(), &result);
+                            }));
 }
 
 void TestRangeLock(fuse_req_t raw_request, fuse_ino_t, fuse_file_info* info, struct flock* lock) {
@@ -57,40 +165,53 @@ void TestRangeLock(fuse_req_t raw_request, fuse_ino_t, fuse_file_info* info, str
   const MountHandle& handle = request.GetHandle(info);
   ResolveRange(request, handle, ConvertRangeLock(*lock, info->lock_owner),
                [request, &handle](const FileLock& resolved) {
-                 handle.file->TestLock(
-                     resolved, request.options(),
-                     request.MakeContinuation<std::optional<FileLock>>(
-                         [](const KernelRequest& self, const std::optional<FileLock>& conflict) {
-                           struct flock result {};
-                           result.l_type = F_UNLCK;
-                           if (conflict) {
-                             result.l_type = conflict->mode == LockMode::kShared ? F_RDLCK : F_WRLCK;
-                             result.l_start = conflict->begin;
-                             result.l_len = conflict->end == UINT64_MAX ? 0 : conflict->end - conflict->begin;
-                             result.l_pid = conflict->pid;
-                           }
-                           fuse_reply_lock(self.get(), &result);
-                         }));
+                 WaitForClosedLocks(request, handle,
+                                    [=, &handle] { TestResolvedLock(request, handle, resolved); });
                });
+}
+
+void EndLockRelease(MountState& mount, FileId file, LockRelease& release) {
+  release.is_complete = true;
+  std::deque<std::shared_ptr<LockRelease>>& releases = mount.files.Find(file)->lock_releases;
+  std::vector<Task> waiters;
+  while (!releases.empty() && releases.front()->is_complete) {
+    std::ranges::move(releases.front()->waiters, std::back_inserter(waiters));
+    releases.pop_front();
+  }
+  for (Task& waiter : waiters) waiter();
 }
 
 }  // namespace
 
-void ReleaseLocks(MountState& mount, const MountHandle& handle, std::optional<uint64_t> range_owner,
-                  Task done) {
+absl::AnyInvocable<void(Task)> BeginLockRelease(MountState& mount, const MountHandle& handle,
+                                                std::optional<uint64_t> range_owner) {
+  MountFile& state = *mount.files.Find(handle.id);
   std::vector<FileLock> unlocks;
-  std::erase_if(mount.files.Find(handle.id)->lock_owners, [&](const auto& entry) {
+  std::erase_if(state.lock_owners, [&](const auto& entry) {
     const bool is_released =
         range_owner ? entry.first == std::pair(LockKind::kRange, *range_owner) : entry.second == &handle;
     if (is_released) unlocks.push_back({.kind = entry.first.first, .owner = entry.first.second});
     return is_released;
   });
-  RunConcurrentLoop(
-      unlocks.size(), unlocks.size(),
-      [unlocks, file = handle.file](size_t index, Callback<void> unlocked) {
-        file->SetLock(unlocks[index], /*wait=*/false, {kNoTimeout}, std::move(unlocked));
-      },
-      [done = std::move(done)](const Result<void>&) mutable { done(); });
+  if (unlocks.empty()) return [](Task done) { done(); };
+  return [&mount, unlocks, id = handle.id, file = handle.file,
+          release = state.lock_releases.emplace_back(std::make_shared<LockRelease>())](Task done) {
+    RunConcurrentLoop(
+        unlocks.size(), unlocks.size(),
+        [unlocks, file](size_t index, Callback<void> unlocked) {
+          file->SetLock(unlocks[index], /*wait=*/false, {kNoTimeout}, std::move(unlocked));
+        },
+        [&mount, id, release, done = std::move(done)](const Result<void>&) mutable {
+          EndLockRelease(mount, id, *release);
+          done();
+        });
+  };
+}
+
+void WaitForLockReleases(MountState& mount, FileId file, Task done) {
+  const std::deque<std::shared_ptr<LockRelease>>& releases = mount.files.Find(file)->lock_releases;
+  if (releases.empty()) return done();
+  releases.back()->waiters.push_back(std::move(done));
 }
 
 void AddLockOperations(fuse_lowlevel_ops& operations) {

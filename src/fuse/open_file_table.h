@@ -5,6 +5,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <array>
+#include <deque>
 #include <map>
 #include <memory>
 
@@ -21,10 +22,17 @@ inline constexpr NodeId kProbeDirectoryNode = NodeId{1} << 62;
 
 constexpr FileId GetFileId(NodeId node) { return FileId{node & ~kRenameAliasBit}; }
 
+// The unlocks of one flush or release, which may outlast the caller's close.
+struct LockRelease {
+  bool is_complete = false;
+  std::vector<Task> waiters;  // These also wait for the file's earlier releases.
+};
+
 struct MountFile {
   std::shared_ptr<KernelFile> kernel;
   // The owners that may hold locks, and the handle through which each last set one.
   std::map<std::pair<LockKind, uint64_t>, const MountHandle*> lock_owners;
+  std::deque<std::shared_ptr<LockRelease>> lock_releases;  // In progress, in the order of their starts.
   std::weak_ptr<MountHandle> last_writer;
 };
 

@@ -1,5 +1,6 @@
 #include "fuse/process_inspector.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
@@ -7,6 +8,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <csignal>
 #include <sstream>
 #include <thread>
@@ -138,6 +140,20 @@ bool IsInTruncateCall(uint32_t thread_id) {
   return call && call->number == SYS_ftruncate;
 }
 
+Result<std::optional<int64_t>> ReadLockOffsetFromEnd(uint32_t thread_id) {
+  const Result<SystemCall> call = ReadSystemCall(thread_id);
+  if (!call) return ForwardError(call);
+  struct flock lock {};
+  const iovec local{&lock, sizeof(lock)};
+  const iovec remote{std::bit_cast<void*>(call->arguments[2]), sizeof(lock)};
+  int64_t offset = 0;
+  if (call->number != SYS_fcntl || process_vm_readv(thread_id, &local, 1, &remote, 1, 0) != sizeof(lock) ||
+      __builtin_add_overflow(lock.l_start, std::min<int64_t>(lock.l_len, 0), &offset)) {
+    return MakeError(ErrorCode::kUnsupported, "the struct flock of thread {} is unreadable", thread_id);
+  }
+  return lock.l_whence == SEEK_END ? std::optional(offset) : std::nullopt;
+}
+
 bool MayBeRenaming(uint32_t thread_id) {
   const Result<SystemCall> call = ReadSystemCall(thread_id);
 #ifdef SYS_rename
@@ -159,9 +175,9 @@ ProcessInspector::ThreadKey ProcessInspector::IdentifyThread(uint32_t thread_id)
 }
 
 void ProcessInspector::Inspect(uint32_t thread_id, std::function<bool()> should_give_up,
-                               SettingsCallback done) {
-  const auto inspection =
-      std::make_shared<Inspection>(Inspection{thread_id, std::move(should_give_up), std::move(done)});
+                               SettingsCallback done, std::function<void()> read_memory) {
+  const auto inspection = std::make_shared<Inspection>(
+      Inspection{thread_id, std::move(should_give_up), std::move(done), std::move(read_memory)});
   if (inspection->should_give_up) PollInspection(inspection);
   const uint32_t process_id = ReadProcessStatus(thread_id).process_id;
   std::deque<std::shared_ptr<Inspection>>& queue = inspections_[process_id];
@@ -170,7 +186,9 @@ void ProcessInspector::Inspect(uint32_t thread_id, std::function<bool()> should_
 }
 
 void ProcessInspector::ReadNextEnvironment(uint32_t process_id) {
-  readers_.Post([this, process_id, thread_id = inspections_.at(process_id).front()->thread_id] {
+  Inspection& next = *inspections_.at(process_id).front();
+  readers_.Post([this, process_id, thread_id = next.thread_id, read_memory = std::move(next.read_memory)] {
+    if (read_memory) read_memory();
     const ThreadKey key = IdentifyThread(thread_id);
     loop_.PostFromAnyThread([this, process_id, key, settings = ReadSettings(thread_id)] {
       recent_jobs_[key] = settings.job;

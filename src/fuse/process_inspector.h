@@ -44,6 +44,10 @@ bool IsInTruncateCall(uint32_t thread_id);
 // Returns false if the thread is known to wait in a call that does not rename.
 bool MayBeRenaming(uint32_t thread_id);
 
+// Returns the l_start of a struct flock with SEEK_END, plus its l_len if that is negative, for the fcntl in
+// which the thread waits. Fails as ReadWriteCall does. Waits for the memory map of the process.
+Result<std::optional<int64_t>> ReadLockOffsetFromEnd(uint32_t thread_id);
+
 struct ProcessSettings {
   std::string job;
   // From FAIRFS_WRITE_BEHIND. Zero if the environment is unreadable, because that may turn it off.
@@ -59,8 +63,9 @@ class ProcessInspector {
   explicit ProcessInspector(EventLoop& loop);
 
   // Invokes `done` on the loop, once. If `should_give_up` returns true during a long wait, the environment
-  // counts as unreadable.
-  void Inspect(uint32_t thread_id, std::function<bool()> should_give_up, SettingsCallback done);
+  // counts as unreadable. `read_memory` is optional, and runs first on the thread that reads the environment.
+  void Inspect(uint32_t thread_id, std::function<bool()> should_give_up, SettingsCallback done,
+               std::function<void()> read_memory = nullptr);
   // Returns the job that a recent Inspect found for the thread, or "". Starts one if none is recent, so that
   // a process that opens no file is charged for its later requests.
   std::string GetRecentJob(uint32_t thread_id);
@@ -70,6 +75,7 @@ class ProcessInspector {
     uint32_t thread_id = 0;
     std::function<bool()> should_give_up;
     SettingsCallback done;  // Null once it has run.
+    std::function<void()> read_memory;
   };
 
   // The thread id, and a number that differs for a later thread with that id.

@@ -91,6 +91,8 @@ TEST_F(FileTest, OnlyAValidCapabilityReplacesThePermissions) {
   EXPECT_ERROR(reopen(stranger, capability, /*is_writable=*/false), ErrorCode::kPermissionDenied);
   EXPECT_ERROR(user.Call(GetLastSegmentsRequest{.file = capability.file}), ErrorCode::kPermissionDenied);
   EXPECT_OK(user.Call(GetLastSegmentsRequest{.file = capability.file, .capability = capability}));
+  EXPECT_ERROR(stranger.Call(TestLockRequest{.file = capability.file}), ErrorCode::kPermissionDenied);
+  EXPECT_OK(user.Call(TestLockRequest{.file = capability.file, .capability = capability}));
   EXPECT_OK(reopen(user, capability, /*is_writable=*/false));
 }
 
@@ -288,6 +290,14 @@ TEST_F(FileTest, RangeLocksSplitMergeAndConflict) {
   EXPECT_ERROR(SetLock(other, second, LockMode::kShared, 5, 5), ErrorCode::kInvalidArgument);
   ASSERT_OK(client.Call(CloseSessionRequest()));
   EXPECT_OK(SetLock(other, second, LockMode::kExclusive, 0, 100));
+}
+
+TEST_F(FileTest, ReaderCannotTakeTheAppendLock) {
+  const OpenReply writer = client.OpenForWriting("a").value();
+  const OpenReply reader = other.Call(OpenRequest{.path = {.path = "a"}}).value();
+  EXPECT_ERROR(SetLock(other, reader, LockMode::kShared, 0, UINT64_MAX, LockKind::kAppend),
+               ErrorCode::kPermissionDenied);
+  EXPECT_OK(SetLock(client, writer, LockMode::kExclusive, 0, UINT64_MAX, LockKind::kAppend));
 }
 
 TEST_F(FileTest, ExpiredSessionLosesLocksAndLeavesSizeInexactUntilTruncation) {

@@ -93,8 +93,10 @@ Result<EmptyReply> Execute(Operation& operation, const SetLockRequest& request) 
   if (request.lock.mode != LockMode::kUnlocked) {
     const Result<HandleRecord> handle = LoadHandle(operation, request.file, request.handle);
     if (!handle) return ForwardError(handle);
-    if (request.lock.kind != LockKind::kFlock && request.lock.mode == LockMode::kExclusive &&
-        !handle->is_writable) {
+    const bool needs_write_access =
+        request.lock.kind == LockKind::kAppend ||
+        (request.lock.kind == LockKind::kRange && request.lock.mode == LockMode::kExclusive);
+    if (needs_write_access && !handle->is_writable) {
       return MakeError(ErrorCode::kPermissionDenied, "handle {} is not open for writing", request.handle);
     }
   }
@@ -105,7 +107,11 @@ Result<EmptyReply> Execute(Operation& operation, const SetLockRequest& request) 
                      conflict->begin, conflict->end, request.file);
   }
   const LockList locks = ApplyLock(old_locks, requested);
-  if (locks.size() > kMaxLocksPerFile) {
+  // Append locks have their own limit, so that advisory locks cannot make a write fail.
+  const size_t lock_count = std::ranges::count_if(locks, [&](const HeldLock& held) {
+    return (held.lock.kind == LockKind::kAppend) == (request.lock.kind == LockKind::kAppend);
+  });
+  if (lock_count > kMaxLocksPerFile) {
     return MakeError(ErrorCode::kLimitExceeded, "file {} has {} locks", request.file, kMaxLocksPerFile);
   }
   if (request.lock.kind == LockKind::kAppend && HoldsAppendLock(old_locks, requested.client))
@@ -142,6 +148,7 @@ void ClipAppendReservation(Transaction& transaction, FileId file, uint64_t size)
 
 Result<TestLockReply> Execute(Operation& operation, const TestLockRequest& request) {
   FAIRFS_RETURN_IF_ERROR(ValidateLock(request.lock));
+  FAIRFS_RETURN_IF_ERROR(LoadOpenInode(operation, request.file, request.capability));
   return TestLockReply{FindConflict(LoadLocks(operation.transaction, request.file),
                                     {operation.context.id.client, request.lock})};
 }

@@ -261,6 +261,7 @@ struct TestLockRequest {
   RequestContext context;
   FileId file;
   FileLock lock;
+  std::optional<Capability> capability;  // Of an open handle. Replaces the search permission.
 };
 
 struct KeepAliveReply {

@@ -13,6 +13,11 @@ IncomingConnection::~IncomingConnection() { reactor().CancelTimer(stall_timer_);
 
 void IncomingConnection::Start(FileDescriptor socket) { Attach(std::move(socket)); }
 
+void IncomingConnection::HandleEstablishment(Peer peer) {
+  peer_ = std::move(peer);
+  if (const Result<void> admitted = owner_.AdmitPeer(*this); !admitted) Close(admitted.error());
+}
+
 void IncomingConnection::HandleFrame(Frame frame) {
   if (frame.kind != FrameKind::kRequest) {
     return Close(

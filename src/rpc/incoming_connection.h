@@ -12,6 +12,8 @@ class ConnectionOwner {
  public:
   virtual ~ConnectionOwner() = default;
 
+  // Runs once the peer is authenticated. An error closes the connection.
+  virtual Result<void> AdmitPeer(const IncomingConnection& connection) = 0;
   virtual void RemoveConnection(IncomingConnection& connection) = 0;
   // May close any connection.
   virtual void AdjustBufferedBytes(int64_t difference) = 0;
@@ -29,13 +31,14 @@ class IncomingConnection final : public Connection {
   ~IncomingConnection() override;
 
   void Start(FileDescriptor socket);
+  const Peer& peer() const { return peer_; }
   // The memory that waits for the peer: an incomplete request and unsent replies.
   size_t buffered_bytes() const { return buffered_bytes_; }
   // The last time at which the peer sent or accepted a byte, or had nothing buffered.
   TimePoint progress_time() const { return progress_time_; }
 
  private:
-  void HandleEstablishment(Peer peer) override { peer_ = std::move(peer); }
+  void HandleEstablishment(Peer peer) override;
   void HandleFrame(Frame frame) override;
   void HandleClose(const Error& reason) override;
   void HandleProgress() override;

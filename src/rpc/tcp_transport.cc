@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
 
 #include <list>
 
@@ -15,6 +16,8 @@ constexpr int kMaxAcceptCountPerTurn = 64;
 constexpr Duration kAcceptRetryDelay = 100ms;
 constexpr Duration kMinLogInterval = 1s;
 constexpr Duration kMinSilentTimeBeforeReclaim = 250ms;
+// One user may have this many connections for each that remains available to others.
+constexpr uint64_t kMaxUserConnectionRatio = 7;
 
 class TcpTransport final : public Transport, private ConnectionOwner {
  public:
@@ -54,6 +57,12 @@ class TcpTransport final : public Transport, private ConnectionOwner {
     RequestHandler handler;
     std::unique_ptr<DescriptorWatch> watch;
     TimerId retry_timer = 0;
+  };
+
+  struct IncomingEntry {
+    std::shared_ptr<IncomingConnection> connection;
+    int descriptor = -1;
+    bool is_counted_for_user = false;
   };
 
   OutgoingConnection& GetConnection(const Address& address, Lane lane) {
@@ -126,7 +135,7 @@ class TcpTransport final : public Transport, private ConnectionOwner {
       ConnectionOwner& owner = *this;
       auto connection = std::make_shared<IncomingConnection>(reactor_, options_, owner, listener.handler,
                                                              FormatAddress(peer));
-      incoming_.emplace(connection.get(), connection);
+      incoming_.emplace(connection.get(), IncomingEntry{connection, socket.get()});
       connection->Start(std::move(socket));
     }
   }
@@ -139,9 +148,34 @@ class TcpTransport final : public Transport, private ConnectionOwner {
         kAcceptRetryDelay, [&listener] { listener.watch->SetInterest(Readiness::kReadable, true); });
   }
 
+  Result<void> AdmitPeer(const IncomingConnection& connection) override {
+    const Peer& peer = connection.peer();
+    if (peer.is_server) return {};
+    IncomingEntry& entry = incoming_.at(&connection);
+    uint64_t available_count = options_.max_connection_count - incoming_.size();
+    // A new descriptor has the lowest free number, which accounts for the other transports of this process.
+    if (rlimit limit{}; getrlimit(RLIMIT_NOFILE, &limit) == 0)
+      available_count = std::min<uint64_t>(available_count, limit.rlim_cur - entry.descriptor - 1);
+    uint64_t& user_count = user_connection_counts_[peer.uid];
+    if (user_count > available_count * kMaxUserConnectionRatio) {
+      const auto error =
+          MakeError(ErrorCode::kLimitExceeded, "uid {} has {} connections, and {} remain for other users",
+                    peer.uid, user_count, available_count);
+      LogRejection(error.value().message);
+      return error;
+    }
+    ++user_count;
+    entry.is_counted_for_user = true;
+    return {};
+  }
+
   void RemoveConnection(IncomingConnection& connection) override {
     buffered_bytes_ -= connection.buffered_bytes();
-    incoming_.erase(&connection);
+    const auto entry = incoming_.find(&connection);
+    if (entry == incoming_.end()) return;
+    if (entry->second.is_counted_for_user && --user_connection_counts_[connection.peer().uid] == 0)
+      user_connection_counts_.erase(connection.peer().uid);
+    incoming_.erase(entry);
   }
 
   void AdjustBufferedBytes(int64_t difference) override {
@@ -149,8 +183,8 @@ class TcpTransport final : public Transport, private ConnectionOwner {
     if (buffered_bytes_ <= options_.max_buffered_bytes) return;
     // Closes the peers that have stalled for longest, and enough of them to make this scan rare.
     std::vector<std::shared_ptr<IncomingConnection>> candidates;
-    for (const auto& [key, connection] : incoming_) {
-      if (connection->buffered_bytes() != 0) candidates.push_back(connection);
+    for (const auto& [key, entry] : incoming_) {
+      if (entry.connection->buffered_bytes() != 0) candidates.push_back(entry.connection);
     }
     std::ranges::sort(candidates, {}, &IncomingConnection::progress_time);
     for (const auto& connection : candidates) {
@@ -172,8 +206,9 @@ class TcpTransport final : public Transport, private ConnectionOwner {
   const TransportOptions options_;
   AddressResolver resolver_{reactor_};
   std::list<Listener> listeners_;
-  absl::flat_hash_map<IncomingConnection*, std::shared_ptr<IncomingConnection>> incoming_;
-  std::list<std::shared_ptr<OutgoingConnection>> outgoing_;                  // Retired connections too.
+  absl::flat_hash_map<const IncomingConnection*, IncomingEntry> incoming_;
+  absl::flat_hash_map<uint32_t, uint64_t> user_connection_counts_;  // By uid, without the cluster key.
+  std::list<std::shared_ptr<OutgoingConnection>> outgoing_;         // Retired connections too.
   std::array<absl::flat_hash_map<Address, OutgoingConnection*>, 2> routes_;  // For each lane.
   uint64_t buffered_bytes_ = 0;
   TimePoint next_log_time_;

@@ -3,6 +3,7 @@
 
 #include <random>
 
+#include "rpc/authenticator.h"
 #include "rpc/frame.h"
 #include "rpc/loop_test_support.h"
 #include "rpc/socket.h"
@@ -27,6 +28,40 @@ std::string EncodeRequest(Message message) {
   return std::string(header.data(), header.size()) + frame.message.body +
          std::string(frame.message.payload.view());
 }
+
+// The client names its uid, and the server accepts that.
+class UidAuthenticator final : public Authenticator {
+ public:
+  explicit UidAuthenticator(uint32_t uid = 0) : uid_(uid) {}
+
+  std::unique_ptr<Handshake> StartClientHandshake(const Address&) const override {
+    return std::make_unique<UidHandshake>(uid_, /*step_count=*/2);
+  }
+  std::unique_ptr<Handshake> StartServerHandshake(const Address&) const override {
+    return std::make_unique<UidHandshake>(uid_, /*step_count=*/1);
+  }
+
+ private:
+  class UidHandshake final : public Handshake {
+   public:
+    UidHandshake(uint32_t uid, int step_count) : uid_(uid), step_count_(step_count) {}
+
+    Result<std::string> Advance(std::string_view input) override {
+      --step_count_;
+      if (!input.empty()) uid_ = std::stoul(std::string(input));
+      return std::to_string(uid_);
+    }
+    bool MayBlock() const override { return false; }
+    bool IsComplete() const override { return step_count_ == 0; }
+    Peer GetPeer() const override { return {.is_server = false, .uid = uid_}; }
+
+   private:
+    uint32_t uid_;
+    int step_count_;
+  };
+
+  const uint32_t uid_;
+};
 
 class TcpTransportTest : public testing::Test {
  protected:
@@ -247,6 +282,23 @@ TEST_F(TcpTransportTest, RefusesConnectionsAboveLimit) {
   const FileDescriptor socket = ConnectAndSend("f");
   EXPECT_TRUE(RunUntil(*loop_, [&] { return IsClosedByPeer(socket); }));
   EXPECT_OK(Call({kEcho}));
+}
+
+TEST_F(TcpTransportTest, OneUserCannotTakeAllConnections) {
+  constexpr uint32_t kMaxConnectionCount = 16;
+  StartServer(
+      {.authenticator = std::make_shared<UidAuthenticator>(), .max_connection_count = kMaxConnectionCount});
+  std::vector<std::unique_ptr<Transport>> clients;
+  const auto connect_as = [&](uint32_t uid) {
+    client_ = loop_->CreateTransport({.authenticator = std::make_shared<UidAuthenticator>(uid)});
+    const bool is_connected = Call({kEcho}).has_value();
+    clients.push_back(std::move(client_));
+    return is_connected;
+  };
+  size_t connection_count = 0;
+  for (uint32_t index = 0; index < kMaxConnectionCount; ++index) connection_count += connect_as(1000) ? 1 : 0;
+  EXPECT_EQ(connection_count, 14);
+  EXPECT_TRUE(connect_as(1001));
 }
 
 TEST_F(TcpTransportTest, PeerThatReadsNoRepliesIsPausedAndDelaysNobody) {

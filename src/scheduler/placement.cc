@@ -78,13 +78,11 @@ tl::unexpected<Error> ExplainFailure(const ClusterMap& map, std::span<const Plac
   if (HasTwoDomains(map, policy, [](const DiskInfo& disk) { return disk.IsPlaceable(); })) {
     return MakeError(ErrorCode::kNoSpace, "fewer than two failure domains have a disk with free space");
   }
-  const auto is_registered = [&](ServerId server) {
-    return std::ranges::find(map.disks, server, &DiskInfo::server) != map.disks.end();
-  };
+  // A server that has not registered may never do so, so nothing waits for it.
   if (policy.servers.size() == 1 ||
-      (!policy.servers.empty() && std::ranges::all_of(policy.servers, is_registered) &&
-       !HasTwoDomains(map, policy, [](const DiskInfo&) { return true; }))) {
-    return MakeError(ErrorCode::kInvalidArgument, "layout servers [{}] must span two failure domains",
+      (!policy.servers.empty() && !HasTwoDomains(map, policy, [](const DiskInfo&) { return true; }))) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "layout servers [{}] must span two failure domains with registered disks",
                      fmt::join(policy.servers, ", "));
   }
   return MakeError(ErrorCode::kUnavailable, "fewer than two failure domains have an active disk that is up");

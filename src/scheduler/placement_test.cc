@@ -159,6 +159,8 @@ TEST_F(PlacementTest, ErrorsNameTheCause) {
   BuildCluster(4, 1, 2);
   EXPECT_ERROR(PlaceSegment(map_, statuses_, {.policy = {.servers = {{0}, {1}}}}),
                ErrorCode::kInvalidArgument);
+  EXPECT_ERROR(PlaceSegment(map_, statuses_, {.policy = {.servers = {{0}, {99}}}}),
+               ErrorCode::kInvalidArgument);
   statuses_[0].free_bytes = statuses_[1].free_bytes = 0;
   EXPECT_ERROR(PlaceSegment(map_, statuses_, {}), ErrorCode::kNoSpace);
   map_.disks[0].is_up = map_.disks[1].is_up = false;
