@@ -94,6 +94,9 @@ void ChangeLock(const KernelRequest& request, const MountHandle& handle, const F
                          handle.file->SetLock(
                              lock, /*wait=*/false, uninterruptible.options(),
                              [uninterruptible, done = std::move(done)](Result<void> repeated) mutable {
+                               // The registration must not outlive `uninterruptible`, and `request` is
+                               // cancelled already.
+                               fuse_req_interrupt_func(uninterruptible.get(), nullptr, nullptr);
                                done(std::move(repeated));
                              });
                        });

@@ -89,7 +89,8 @@ def test_two_flock_upgrades_take_turns(mounts):
         signal.alarm(30)
         fcntl.flock(descriptor, fcntl.LOCK_EX)
         """
-    with start_worker(source, mounts[0] / "file") as first, start_worker(source, mounts[1] / "file") as second:
+    paths = [mount / "file" for mount in mounts]
+    with start_worker(source, paths[0]) as first, start_worker(source, paths[1]) as second:
         for worker in (first, second):
             worker.stdout.readline()
         for worker in (first, second):
@@ -138,7 +139,8 @@ def test_appenders_lock_the_same_range_from_the_end(mounts, open_file):
     for mount in mounts:
         descriptors.append(open_file(mount / "file", os.O_WRONLY | os.O_APPEND))
         os.write(descriptors[-1], b"x" * 100)
-    assert [try_lock(fcntl.lockf, descriptor, 50, 0, os.SEEK_END) for descriptor in descriptors] == [True, False]
+    assert try_lock(fcntl.lockf, descriptors[0], 50, 0, os.SEEK_END)
+    assert not try_lock(fcntl.lockf, descriptors[1], 50, 0, os.SEEK_END)
     assert try_lock(fcntl.lockf, descriptors[0], 50, 100, os.SEEK_SET)
     assert not try_lock(fcntl.lockf, descriptors[1], 1, 149, os.SEEK_SET)
 

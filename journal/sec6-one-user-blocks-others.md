@@ -1,0 +1,16 @@
+# SEC6: one user blocked others
+
+**Found by** a model tester (the first two rows) and a model reviewer.
+
+| Cause | Fix | Test |
+| --- | --- | --- |
+| Placement waited for a server of the layout that had not registered, so writes and other users' `stat` hung | The registered servers must span two failure domains, or `layout set` and writes fail | `PlacementTest.ErrorsNameTheCause` |
+| A reader's 8,192 locks left no room for the append lock. A reader could also take that lock in shared mode | Append locks have their own limit, and need write access | `permissions/test_reader_locks_block_appends.py`, `FileTest.ReaderCannotTakeTheAppendLock` |
+| One user could take all connections of a server | A user without the cluster key gets at most seven for each that is still available | `TcpTransportTest.OneUserCannotTakeAllConnections` |
+
+`TestLock` now checks access as other requests by inode number do (part of SEC3; `FileTest.OnlyAValidCapabilityReplacesThePermissions`).
+
+**Cost.** One user's jobs get seven eighths of a server's connections. A layout can no longer rely on servers that are yet to be added.
+
+**Open.** A reader can take a lease again and again and answer each notice late, which delays each conflicting change by up to 2.64 s. No fix was tried.
+Connections that have not yet authenticated count for no user.

@@ -1,0 +1,9 @@
+# WRONG24: locks on a directory succeed on two nodes
+
+**Found by** a model reviewer, in the manual's limits.
+
+**Cause.** `fuse_dir_operations` in fs/fuse/dir.c has neither `.lock` nor `.flock`; only `fuse_file_operations` in fs/fuse/file.c has them. Without them,
+`vfs_lock_file` and the `flock` system call in fs/locks.c use the node's own lock table. The kernel sends no request, so a FUSE file system can neither
+answer nor refuse. It sees only the `FUSE_OPENDIR`, which is the same as for a listing.
+
+**No fix is possible** without a change to the kernel. `test_directory_lock_excludes_another_mount` is expected to fail.
