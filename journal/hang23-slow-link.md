@@ -1,4 +1,4 @@
-# HANG23: writes livelocked on a slow link
+# HANG23: transfers livelocked on a slow link (partly fixed)
 
 **Found by** a model tester. With 200 MiB in flight on a link of 100 Mbit/s, the link was full and almost nothing was acknowledged.
 
@@ -10,3 +10,6 @@ It never exceeds 4 s by more than the bytes in flight take at 256 KiB/s, so a li
 **Test.** `WritesCompleteIfTheirLinkDelaysThemBeyondTheFirstTimeout`.
 
 **Cost.** A busy client with slow writes replaces a silently broken connection later; not measured. Failovers follow the cluster map and are not affected.
+
+**Still open.** In the tester's script, writes complete at about 75% of the link's rate, but reads still livelock. Giving reads the same timeout did not help, nor did also
+stopping hedged reads while it is raised. The failing probes of a congested link, which make the client send reads again through a relay, are a suspect that was not examined.
