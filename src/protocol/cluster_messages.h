@@ -65,6 +65,8 @@ struct DiskReport {
 };
 
 struct HeartbeatReply {
+  static constexpr size_t kRequiredFieldCount = 3;
+
   ClusterMapUpdate map_update;
   std::optional<JobTable> job_table;  // Present if newer than `job_table_version`.
   SuspensionList suspensions;

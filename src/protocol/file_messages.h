@@ -265,6 +265,8 @@ struct TestLockRequest {
 };
 
 struct KeepAliveReply {
+  static constexpr size_t kRequiredFieldCount = 2;
+
   // Increases whenever the session loses handles or locks by expiring.
   uint32_t expiry_count = 0;
   Duration interval{};  // Until the next request. Above kKeepAliveInterval if the leader has many sessions.

@@ -81,6 +81,8 @@ struct LeaseRelease {
 };
 
 struct PollLeasesReply {
+  static constexpr size_t kRequiredFieldCount = 6;
+
   // Zero if the leader does not know the holder, which must empty its caches and register again.
   LeaseEpoch epoch = 0;
   Duration duration{};  // From the sending of the poll, on the holder's clock. Never renews past an

@@ -1,0 +1,18 @@
+# OTHER1: quotas were escaped in three ways
+
+Found by a model tester.
+
+**How it showed.** A user over quota extended every existing file to the end of its segment. A renamed hard link took
+its file out of a project. The usage of 512 huge sparse files wrapped to zero.
+
+**Cause.** Only the allocation of a segment was checked. A rename moved the whole charge whatever the link count. The
+sum had 64 bits.
+
+**Fix.** A file that is opened over its quota asks the leader before it grows. The rename of a file with several names
+across a project gives `EXDEV`. The sum has a carry.
+
+**Test.** The five scripts of OTHER1 in tests/finds.
+
+**Cost.** None expected; not measured.
+
+**Failed attempts.** None.
