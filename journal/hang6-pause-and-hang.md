@@ -4,7 +4,10 @@
   of a file waited 30 s for a hung primary.
 - **Cause.** The timeout compared clock times, and saw only the scheduler's operations. Only the primary served a range with a hole.
 - **Fix.** `MonitoredDevice` sees every operation and counts timer expirations, so a pause is one tick. A secondary serves holes (see WRONG17).
+  That passed once and then failed under load, because the hung disk deferred further reads, and a deferred read is never hedged. A disk that has
+  stalled for 1 s now refuses reads that another member can serve (`ReadsThatAHungDiskWouldDeferGoToTheOtherMember`).
 - **Tests.** `DiskFaultTest.PauseOfAServerIsNotAHungDisk`, `HungSuperblockWriteTakesTheDiskOffline`,
   `DiskThatCannotReadGoesOfflineAndDelaysNoReadOfTheEnd`.
 - **Cost.** One more callback for each device operation. Not measured.
 - **Remaining.** A read of a write that the secondary does not know as committed, or of an object that does not exist, still needs the primary.
+  In 4 of 10 runs of the tester's script on a loaded machine, some reads took 4 s instead of 2 s. The cause was not traced.

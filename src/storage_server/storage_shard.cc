@@ -48,6 +48,15 @@ Callback<Reply> OmitPayload(Callback<WithPayload<Reply>> done) {
   };
 }
 
+// A client repeats a deferred read on the same disk, so a disk that hangs must send it to the other member.
+Result<void> CheckNotStalled(ServedDisk& disk, const GroupReplica& replica) {
+  constexpr Duration kMaxReadStallTime = 1s;
+  const Duration stall_time = disk.engine()->GetStallTime();
+  if (stall_time <= kMaxReadStallTime || replica.context()->info.CountSyncedMembers() < 2) return {};
+  return MakeError(ErrorCode::kUnavailable, "an operation of disk {} has been in progress for {:.1f} s",
+                   replica.context()->disk.disk, ConvertToSeconds(stall_time));
+}
+
 // Forwards a request whose capability has been checked.
 template <typename Request>
 void RelayRequest(Transport& transport, const ClusterMap& map, const Request& request, Buffer payload,
@@ -196,10 +205,14 @@ void StorageShard::RegisterClientHandlers() {
       [this](ServedDisk& disk, GroupReplica& replica, const ReadRequest& request, const Buffer&, auto done) {
         // Otherwise the request could wait for admission at both replicas.
         if (replica.ShouldRedirect(request)) return done(WithPayload<ReadReply>{{.is_redirected = true}});
+        if (const Result<void> checked = CheckNotStalled(disk, replica); !checked)
+          return done(ForwardError(checked));
         admitter_.AdmitRead(disk, replica, request, std::move(done));
       });
   RegisterGroupHandler<ReadExtentsRequest>(
       [this](ServedDisk& disk, GroupReplica& replica, const auto& request, const Buffer&, auto done) {
+        if (const Result<void> checked = CheckNotStalled(disk, replica); !checked)
+          return done(ForwardError(checked));
         admitter_.AdmitRead(disk, replica, request, std::move(done));
       });
   RegisterGroupHandler<LocateExtentsRequest>(

@@ -91,5 +91,16 @@ TEST_F(DiskFaultTest, PathThatDropsLargePacketsCountsAsABrokenLink) {
   Run(0, MakeWrite(), 15s);
 }
 
+TEST_F(DiskFaultTest, ReadsThatAHungDiskWouldDeferGoToTheOtherMember) {
+  StartCluster({.storage_host_count = 2, .disk = {.size = 64 * kMiB}});
+  for (uint64_t offset = 0; offset < kMiB; offset += 64 * kKiB) Run(0, MakeWrite(offset, 64 * kKiB));
+  RunFor(1s);
+  FailReadsFrom(*primary_, 0);
+  std::vector<OperationId> reads;
+  for (uint32_t index = 0; index < 48; ++index) reads.push_back(Submit(index % 3, MakeRead(0, kMiB)));
+  RunFor(5s);
+  EXPECT_EQ(std::ranges::count_if(reads, [this](OperationId read) { return IsPending(read); }), 0);
+}
+
 }  // namespace
 }  // namespace fairfs
