@@ -12,6 +12,7 @@ constexpr uint64_t kAdvertisedFileCapacity = uint64_t{1} << 40;  // There is no 
 
 void SendAttributes(const KernelRequest& request, const FileAttributes& attributes, Duration timeout = 0s) {
   request.mount().directories.RecordAttributes(attributes);
+  request.mount().files.RecordPermissions(attributes);
   struct stat converted = BuildEntry(0, attributes).attr;
   // Programs size their buffers by this. A large one suits writes, and would inflate small random reads.
   const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(FileId{attributes.inode});
@@ -75,7 +76,11 @@ void GetAttributes(fuse_req_t raw_request, fuse_ino_t node, fuse_file_info* info
           fallback->is_size_exact)
         attributes = *fallback;
       if (!attributes) return request.ReplyError(ConvertToErrno(attributes.error().code));
-      ReplyAttributes(request, node, is_seek, *attributes);
+      if (is_seek) return ReplyAttributes(request, node, is_seek, *attributes);
+      request.mount().files.RecordPermissions(*attributes);
+      request.mount().files.ApplyPermissions(FileId{node}, [request, node, attributes] {
+        ReplyAttributes(request, node, /*is_seek=*/false, *attributes);
+      });
     });
   });
 }
@@ -168,6 +173,13 @@ void SetAttributes(fuse_req_t raw_request, fuse_ino_t node, struct stat* values,
                    fuse_file_info* info) {
   const KernelRequest request(raw_request);
   const FileId file = GetFileId(node);
+  // The agent's kRefreshPermissions. The kernel adds a mode to it if the file has a set-id bit.
+  if ((fields & ~FUSE_SET_ATTR_MODE) == 0 && request.mount().files.IsApplyingPermissions() &&
+      ReadProcessStatus(request.GetThreadId()).process_id == request.mount().agent.process_id()) {
+    const std::optional<FileAttributes> attributes = request.mount().files.FindKernelAttributes(file);
+    if (!attributes) return request.ReplyError(ENOENT);
+    return ReplyChangedAttributes(request, file, /*is_truncation=*/false, *attributes);
+  }
   if ((fields & FUSE_SET_ATTR_SIZE) == 0) {
     // The time of the last write need not be sent if this replaces it, as tar and cp -p do.
     MountFile* state = request.mount().files.Find(file);

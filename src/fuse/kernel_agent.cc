@@ -45,6 +45,7 @@ Result<void> KernelAgent::Start(int device, dev_t device_number, std::string mou
                                        const_cast<char* const*>(arguments.data()), environ);
   posix_spawn_file_actions_destroy(&actions);
   if (error_number != 0) return MakeSystemError(error_number, "starting fairfs mount-agent");
+  process_id_ = process_id;
   loop_.WatchDescriptor(socket_.get(), [this] { ReceiveReplies(); });
   Send({.kind = AgentCommand::Kind::kSetMount, .node = device_number},
        [on_ready = std::move(on_ready)](int64_t) mutable { on_ready(); });

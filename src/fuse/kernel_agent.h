@@ -37,8 +37,9 @@ struct AgentCommand {
     kStat,        // Looks `path` up below the mount point, and returns the kernel's size or an error.
                   // Those with the same nonzero `node` may share one lookup.
     kSetMount,    // The mount has the device number `node`.
-    kReleaseMount,     // Answers kUnmountReport: the kernel has no open file, so the connection may end.
-    kInvalidateEntry,  // Drops the kernel's entry `path` of the directory `node`.
+    kReleaseMount,        // Answers kUnmountReport: the kernel has no open file, so the connection may end.
+    kInvalidateEntry,     // Drops the kernel's entry `path` of the directory `node`.
+    kRefreshPermissions,  // Makes the kernel send a setattr for `path`, which the daemon does not execute.
   };
 
   Kind kind = Kind::kWatch;
@@ -78,6 +79,7 @@ class KernelAgent {
                      std::function<bool()> has_open_files, Task on_ready);
   dev_t device_number() const { return device_number_; }
   int device() const { return device_; }
+  uint32_t process_id() const { return process_id_; }
   int socket() const { return socket_.get(); }
   // The mount is ending, so its unmount no longer stops the loop.
   void StopServing() { is_serving_ = false; }
@@ -95,6 +97,7 @@ class KernelAgent {
 
   EventLoop& loop_;
   int device_ = -1;
+  uint32_t process_id_ = 0;
   dev_t device_number_ = 0;
   std::string mount_directory_;
   std::function<bool()> has_open_files_;

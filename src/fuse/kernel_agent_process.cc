@@ -133,6 +133,14 @@ class AgentProcess {
     return status == 0 ? static_cast<int64_t>(result.stx_size) : -errno;
   }
 
+  static int64_t RefreshPermissions(const MountRoot& root, const std::string& path) {
+    if (!root.clone && root.directory.empty()) return -ENOENT;
+    const int status = fchownat(root.clone ? root.clone.get() : AT_FDCWD,
+                                (root.clone ? path : root.directory + "/" + path).c_str(),
+                                static_cast<uid_t>(-1), static_cast<gid_t>(-1), AT_SYMLINK_NOFOLLOW);
+    return status == 0 ? 0 : -errno;
+  }
+
   bool HasThreads() {
     return thread_count_ != 0 || std::ranges::any_of(ListQueues(), [](const CommandQueue* queue) {
              return queue->GetThreadCount() != 0;
@@ -203,6 +211,10 @@ class AgentProcess {
                      {name.c_str(), name.size() + 1});
               return 0;
             },
+            MakeReplier(command));
+      case AgentCommand::Kind::kRefreshPermissions:
+        return lookups_.Push(
+            /*key=*/0, [root = root_, path = command.path] { return RefreshPermissions(*root, path); },
             MakeReplier(command));
       case AgentCommand::Kind::kStat:
         return lookups_.Push(

@@ -33,7 +33,7 @@ void SetInheritance(const SavedMount& saved, bool is_inherited) {
 
 // Keeps the symlinks in the path that has started this program, because an upgrade may change them.
 std::filesystem::path FindProgramPath() {
-  const std::filesystem::path resolved = std::filesystem::read_symlink("/proc/self/exe");
+  std::filesystem::path resolved = std::filesystem::read_symlink("/proc/self/exe");
   const auto* given = std::bit_cast<const char*>(getauxval(AT_EXECFN));
   if (given == nullptr) return resolved;
   std::error_code error;
@@ -110,6 +110,8 @@ void MountRestarter::WaitUntilIdle(TimePoint deadline) {
 std::string MountRestarter::DescribeRunningWork() const {
   if (const size_t count = mount_.channel.gate().GetRunningCount(); count != 0)
     return fmt::format("{} of the kernel's requests", count);
+  // The next program would execute the setattr of this agent.
+  if (mount_.files.IsApplyingPermissions()) return "a change of the kernel's permissions";
   absl::flat_hash_set<const FileHandle*> files;
   for (const std::shared_ptr<MountHandle>& handle : mount_.files.ListHandles()) {
     if (handle->is_dirty || handle->running_sync_count != 0 || handle->is_released)

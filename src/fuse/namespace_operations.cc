@@ -16,6 +16,7 @@ void ReplyNode(const KernelRequest& request, NodeId node, const FileAttributes& 
   fuse_entry_param entry =
       BuildEntry(node, kernel ? kernel->AdjustAttributes(request.GetThreadId(), attributes) : attributes);
   entry.entry_timeout = ConvertToSeconds(entry_timeout);
+  request.mount().files.RecordPermissions(attributes);
   if (fuse_reply_entry(request.get(), &entry) == 0) request.mount().directories.RecordEntryReply(attributes);
 }
 
@@ -152,8 +153,8 @@ void ReplyProbeDirectory(const KernelRequest& request) {
 
 void ReplyProbedFile(const KernelRequest& request, const char* name) {
   const FileId file{std::strtoull(name, nullptr, 10)};
-  const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(file);
-  kernel ? ReplyNode(request, file.value, kernel->attributes()) : request.ReplyError(ENOENT);
+  const std::optional<FileAttributes> attributes = request.mount().files.FindKernelAttributes(file);
+  attributes ? ReplyNode(request, file.value, *attributes) : request.ReplyError(ENOENT);
 }
 
 void LookUp(fuse_req_t raw_request, fuse_ino_t parent, const char* name) {

@@ -18,6 +18,8 @@ constexpr Duration kMaxKernelLifetime =
 // Dropping a kernel entry needs the lock of its directory, so a change waits for the timeout instead. Only
 // the subdirectories of a directory that has not changed for this long get one, which makes such waits rare.
 constexpr Duration kMinStableTime = 5s;
+// The caller may hold the inode's lock, which the agent needs.
+constexpr Duration kPermissionTimeout = 1s;
 constexpr uint64_t kPageCheckIntervalBytes = 16 * kMiB;
 constexpr size_t kMaxUnreportedErrorCount = 65536;
 
@@ -63,6 +65,8 @@ void OpenFileTable::AddHandle(std::shared_ptr<MountHandle> handle, const FileAtt
   std::shared_ptr<KernelFile>& kernel = files_[file].kernel;
   if (!kernel) {
     kernel = std::make_shared<KernelFile>(context_, attributes, reported_size);
+    RecordPermissions(attributes);
+    files_.at(file).permissions->is_applied = true;
     InvalidateAttributes(context_.agent.device(), file.value);  // So that lseek asks.
   }
   if (handle->is_writable) context_.read_cache.Erase(file);
@@ -128,6 +132,43 @@ Duration OpenFileTable::GrantEntryTimeout(uint32_t thread_id, const PathReferenc
   if (!replies) replies = std::make_shared<ReplyTracker>(context_.executor);
   replies->RecordReply(thread_id);
   return kKernelTimeout;
+}
+
+void OpenFileTable::RecordPermissions(const FileAttributes& attributes) {
+  MountFile* state = Find(FileId{attributes.inode});
+  const std::array<uint32_t, 3> values = {attributes.mode, attributes.uid, attributes.gid};
+  if (state != nullptr && (!state->permissions || state->permissions->values != values))
+    state->permissions = std::make_shared<KernelPermissions>(KernelPermissions{values});
+}
+
+std::optional<FileAttributes> OpenFileTable::FindKernelAttributes(FileId file) {
+  const MountFile* state = Find(file);
+  if (state == nullptr) return std::nullopt;
+  FileAttributes attributes = state->kernel->attributes();
+  if (state->permissions)
+    std::tie(attributes.mode, attributes.uid, attributes.gid) = std::tuple_cat(state->permissions->values);
+  return attributes;
+}
+
+void OpenFileTable::ApplyPermissions(FileId file, Task done) {
+  const MountFile* state = Find(file);
+  if (state == nullptr || !state->permissions || state->permissions->is_applied) return done();
+  const std::shared_ptr<KernelPermissions> permissions = state->permissions;
+  const auto finish = [pending = std::make_shared<Task>(std::move(done))] {
+    if (*pending) std::exchange(*pending, nullptr)();
+  };
+  context_.executor.ScheduleAfter(kPermissionTimeout, finish);
+  permissions->waiters.emplace_back(finish);
+  if (std::exchange(permissions->is_applying, true)) return;
+  ++permission_refresh_count_;
+  context_.agent.Send(
+      {.kind = AgentCommand::Kind::kRefreshPermissions,
+       .path = fmt::format("{}/{}-{}", context_.probe_directory, file, ++context_.probe_count)},
+      [this, permissions](int64_t) {
+        --permission_refresh_count_;
+        permissions->is_applied = true;  // Another attempt would fail too.
+        for (const auto& waiter : std::exchange(permissions->waiters, {})) waiter();
+      });
 }
 
 DirectoryChange OpenFileTable::BeginDirectoryChange(FileId directory) {

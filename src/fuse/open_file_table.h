@@ -28,12 +28,21 @@ struct LockRelease {
   std::vector<Task> waiters;  // These also wait for the file's earlier releases.
 };
 
+// The mode, uid and gid of an open file in the last reply to the kernel.
+struct KernelPermissions {
+  std::array<uint32_t, 3> values{};
+  bool is_applied = false;
+  bool is_applying = false;
+  std::vector<std::function<void()>> waiters;
+};
+
 struct MountFile {
   std::shared_ptr<KernelFile> kernel;
   // The owners that may hold locks, and the handle through which each last set one.
   std::map<std::pair<LockKind, uint64_t>, const MountHandle*> lock_owners;
   std::deque<std::shared_ptr<LockRelease>> lock_releases;  // In progress, in the order of their starts.
   std::weak_ptr<MountHandle> last_writer;
+  std::shared_ptr<KernelPermissions> permissions;  // Null after a restart, until the first reply.
 };
 
 class OpenFileTable final : public LeaseCache {
@@ -66,6 +75,16 @@ class OpenFileTable final : public LeaseCache {
   // The same for the entry `name` of `directory`, in a reply to the thread that must be sent in this task.
   Duration GrantEntryTimeout(uint32_t thread_id, const PathReference& name, const FileAttributes& attributes);
 
+  // For each reply with the attributes of a file that may be open.
+  void RecordPermissions(const FileAttributes& attributes);
+  // Returns the last attributes of an open file, with the recorded permissions.
+  std::optional<FileAttributes> FindKernelAttributes(FileId file);
+  // Runs `done` once the kernel has the recorded permissions, or after a timeout. It discards the reply to a
+  // lookup or a getattr that overlaps a write, so the agent asks for a setattr, whose reply it always
+  // applies.
+  void ApplyPermissions(FileId file, Task done);
+  bool IsApplyingPermissions() const { return permission_refresh_count_ != 0; }
+
   // As MetadataCache::BeginChange, for the kernel's caches too.
   DirectoryChange BeginDirectoryChange(FileId directory);
 
@@ -94,6 +113,7 @@ class OpenFileTable final : public LeaseCache {
   std::array<absl::flat_hash_set<FileId>, 2> unbounded_files_;
   std::map<FileId, std::shared_ptr<ReplyTracker>> entry_replies_;  // With timeouts, by directory.
   uint64_t unchecked_page_bytes_ = 0;
+  size_t permission_refresh_count_ = 0;  // Of the agent's running commands.
 };
 
 }  // namespace fairfs

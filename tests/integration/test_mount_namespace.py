@@ -135,6 +135,18 @@ def test_directory_that_another_mount_has_moved_can_be_moved(mounts: list[Path])
     assert os.listdir(mounts[0] / "third") == ["job"]
 
 
+def test_permission_check_follows_chmod_while_file_is_written(mounts: list[Path]) -> None:
+    """With 8 writers the kernel's size is unbounded, and it discards each getattr reply."""
+    (mounts[0] / "data").write_bytes(bytes(8 << 16))
+    with contextlib.ExitStack() as stack:
+        files = [stack.enter_context(open_descriptor(mounts[0] / "data", os.O_WRONLY)) for _ in range(8)]
+        stack.enter_context(repeat_in_threads(lambda index: os.pwrite(files[index], b"x", index << 16), 8))
+        for mode in [0o4755, 0o644] * 15:
+            os.chmod(mounts[1] / "data", mode)
+            assert os.access(mounts[0] / "data", os.X_OK) == (mode != 0o644)
+            assert stat.S_IMODE(os.stat(mounts[1] / "data").st_mode) == mode
+
+
 @pytest.mark.xfail(strict=True, reason="WRONG24: getcwd sends no request to the mount")
 def test_getcwd_follows_rename_without_other_call(mounts: list[Path]) -> None:
     (mounts[0] / "old").mkdir()
