@@ -142,6 +142,7 @@ ClientCore::ClientCore(Executor& executor, Transport& transport, ClientCoreOptio
     : context_(std::make_unique<ClientContext>(executor, transport, std::move(options))) {}
 
 ClientCore::~ClientCore() {
+  context_->session.DiscardWaiters();
   // A file owns its waiting operations, and each of those owns the file.
   for (const auto& [id, file] : context_->open_files) {
     file->layouts->DiscardWaiters();

@@ -105,6 +105,12 @@ class HandleState : public std::enable_shared_from_this<HandleState> {
   // Sends them and releases the handle. Retries without a deadline.
   void Close(Callback<void> done);
 
+  // The waiters own this object.
+  void DiscardWaiters() {
+    renewal_waiters_.clear();
+    reopen_waiters_.clear();
+  }
+
  private:
   void SetCapability(const Capability& capability);
   void RecordConfirmation(TimePoint send_time, uint64_t generation);

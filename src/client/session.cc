@@ -14,6 +14,10 @@ uint64_t Session::AddHandle(std::shared_ptr<HandleState> handle) {
   return last_key_;
 }
 
+void Session::DiscardWaiters() {
+  for (const auto& [key, handle] : handles_) handle->DiscardWaiters();
+}
+
 void Session::CheckHandles() {
   for (const auto& [key, handle] : handles_) {
     if ((!handle->is_writable() && !handle->HasLocks()) || !handle->HasConfirmationEnded()) continue;

@@ -23,6 +23,7 @@ class Session {
   // Returns the key for RemoveHandle.
   uint64_t AddHandle(std::shared_ptr<HandleState> handle);
   void RemoveHandle(uint64_t key) { handles_.erase(key); }
+  void DiscardWaiters();
   size_t GetHandleCount() const { return handles_.size(); }
   // For a new lease epoch: checks the handles that write or have locks, if the session may have expired.
   void CheckHandles();
