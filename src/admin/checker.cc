@@ -46,12 +46,13 @@ class Checker {
   Result<CheckReport> Run(bool verifies_data) {
     std::map<GroupId, Copies> differences;
     std::map<DiskId, std::vector<ScrubbedObject>> objects_by_disk;
-    for (const GroupInfo& group : map_.groups) {
+    for (uint32_t index = 0; index < map_.groups.size(); ++index) {
+      const Copies group_copies = ListCopies(GroupId{index});
+      const GroupInfo& group = map_.groups[index];
       ++report_.group_count;
       if (GetGroupState(map_, group) > GroupState::kMoving) {
         report_.problems.push_back(fmt::format("group {} has fewer than two full copies online", group.id));
       }
-      const Copies group_copies = ListCopies(group);
       FAIRFS_RETURN_IF_ERROR(refusal_);
       for (const auto& [object, copies] : group_copies) {
         ++report_.object_count;
@@ -66,7 +67,7 @@ class Checker {
       }
     }
     if (!differences.empty()) std::this_thread::sleep_for(kSettleTime);
-    for (const auto& [group, earlier] : differences) ConfirmDifferences(map_.groups[group.value], earlier);
+    for (const auto& [group, earlier] : differences) ConfirmDifferences(group, earlier);
     ScrubObjects(objects_by_disk);
     return report_;
   }
@@ -78,17 +79,31 @@ class Checker {
            });
   }
 
-  // Returns nothing if a member cannot be listed.
-  Copies ListCopies(const GroupInfo& group) {
+  // Returns nothing if a member cannot be listed. May replace `map_`, because groups move during a check.
+  Copies ListCopies(GroupId group) {
+    for (int failure_count = 1;; ++failure_count) {
+      const Epoch epoch = map_.groups[group.value].epoch;
+      Result<Copies> copies = ListCopiesInEpoch(map_.groups[group.value]);
+      if (copies) return std::move(*copies);
+      if (copies.error().code == ErrorCode::kNotPermitted) {
+        refusal_ = ForwardError(copies);
+        return {};
+      }
+      RefreshMap();
+      if (map_.groups[group.value].epoch != epoch && failure_count < kMaxScrubFailureCount) continue;
+      report_.problems.push_back(copies.error().message);
+      return {};
+    }
+  }
+
+  Result<Copies> ListCopiesInEpoch(const GroupInfo& group) {
     Copies copies;
     for (const GroupMember& member : group.members) {
       if (!member.is_synced) continue;
       const Result<std::vector<ObjectSummary>> objects = ListGroupObjects(client_, map_, group, member.disk);
       if (!objects) {
-        if (objects.error().code == ErrorCode::kNotPermitted) refusal_ = ForwardError(objects);
-        report_.problems.push_back(fmt::format("cannot list group {} on disk {}: {}", group.id, member.disk,
-                                               objects.error().message));
-        return {};
+        return MakeError(objects.error().code, "cannot list group {} on disk {}: {}", group.id, member.disk,
+                         objects.error().message);
       }
       for (const ObjectSummary& summary : *objects)
         copies[summary.object][member.disk] = {summary.digest, summary.generation, summary.data_bytes,
@@ -97,8 +112,10 @@ class Checker {
     return copies;
   }
 
-  void ConfirmDifferences(const GroupInfo& group, const Copies& earlier) {
-    for (const auto& [object, copies] : ListCopies(group)) {
+  void ConfirmDifferences(GroupId id, const Copies& earlier) {
+    const Copies current = ListCopies(id);
+    const GroupInfo& group = map_.groups[id.value];
+    for (const auto& [object, copies] : current) {
       const auto before = earlier.find(object);
       if (before == earlier.end() || AreEqual(group, copies)) continue;
       if (copies != before->second) {

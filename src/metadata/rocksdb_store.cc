@@ -6,8 +6,11 @@
 #include <rocksdb/slice_transform.h>
 #include <rocksdb/table.h>
 #include <rocksdb/write_batch.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
+#include <cstdio>
 #include <mutex>
 
 #include "common/units.h"
@@ -26,6 +29,20 @@ Result<void> ConvertStatus(const rocksdb::Status& status) {
                    status.ToString());
 }
 
+// Replaces RocksDB's log file, whose writer fails an assertion once the disk is full.
+class ForwardingLogger final : public rocksdb::Logger {
+ public:
+  ForwardingLogger() : Logger(rocksdb::InfoLogLevel::WARN_LEVEL) {}
+
+  void LogHeader(const char* /*format*/, va_list /*arguments*/) override {}
+  using Logger::Logv;
+  void Logv(const char* format, va_list arguments) override {
+    std::array<char, 1024> text{};
+    vsnprintf(text.data(), text.size(), format, arguments);
+    spdlog::warn("RocksDB: {}", text.data());
+  }
+};
+
 rocksdb::Options BuildOptions() {
   rocksdb::BlockBasedTableOptions table;
   table.block_cache = rocksdb::NewLRUCache(kBlockCacheBytes);
@@ -43,8 +60,7 @@ rocksdb::Options BuildOptions() {
   // A skip list insertion then searches from the previous one in the same table.
   options.memtable_insert_with_hint_prefix_extractor.reset(rocksdb::NewFixedPrefixTransform(1));
   options.bytes_per_sync = kMiB;  // Keeps large flushes from delaying etcd's fsync on a shared disk.
-  options.keep_log_file_num = 4;
-  options.max_log_file_size = 16 * kMiB;
+  options.info_log = std::make_shared<ForwardingLogger>();
   return options;
 }
 

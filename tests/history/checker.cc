@@ -41,10 +41,7 @@ std::optional<Violation> CheckDataSources(const History& history, const Operatio
 std::optional<Violation> CheckErrors(const FileOperations& operations) {
   TimePoint earliest_unlink = TimePoint::max();
   TimePoint unlink_deadline = TimePoint::max();
-  TimePoint earliest_truncation = TimePoint::max();
   for (const Operation* operation : operations) {
-    if (operation->kind == OperationKind::kTruncate && operation->MayHaveEffect()) {
-      earliest_truncation = std::min(earliest_truncation, operation->start_time);
     }
     if (operation->kind != OperationKind::kUnlink || !operation->MayHaveEffect()) continue;
     // An unlink that found no file cannot explain why the file is missing.
@@ -70,11 +67,7 @@ std::optional<Violation> CheckErrors(const FileOperations& operations) {
     if (ClassifyError(code) == ErrorClass::kPermanent) {
       return BuildViolation(ViolationKind::kUnexpectedError, "the error is not retryable", *operation);
     }
-    // A truncation can remove the only group that would recognize the retry of a write.
-    const bool is_retry_impossible = operation->kind == OperationKind::kWrite &&
-                                     code == ErrorCode::kOutcomeUnknown &&
-                                     operation->end_time > earliest_truncation;
-    if (operation->is_timeout_long && operation->end_time != TimePoint::max() && !is_retry_impossible) {
+    if (operation->is_timeout_long && operation->end_time != TimePoint::max()) {
       return BuildViolation(ViolationKind::kUnexpectedError, "the operation was not retried", *operation);
     }
   }

@@ -149,7 +149,7 @@ def test_fsck_repairs_one_damaged_copy_and_reports_two(start_cluster, tmp_path):
 
 def test_one_fsck_repairs_a_nearly_full_disk(start_cluster, tmp_path):
     cluster = start_cluster("--servers", 2, "--disk-size", "128MiB")
-    data = put_random_file(cluster, tmp_path, list_disks(cluster)[0]["capacity_bytes"] - 8 * MIB)
+    data = put_random_file(cluster, tmp_path, list_disks(cluster)[0]["capacity_bytes"] - 2 * MIB)
     with open(get_disk_path(cluster, 0), "r+b") as disk:
         contents = disk.read()
         for offset in range(0, len(data), MIB):
