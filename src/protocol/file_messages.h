@@ -256,6 +256,7 @@ struct TestLockReply {
 };
 
 struct TestLockRequest {
+  static constexpr size_t kRequiredFieldCount = 3;
   FAIRFS_METADATA_REQUEST(556, TestLockReply, false);
 
   RequestContext context;

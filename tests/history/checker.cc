@@ -42,7 +42,6 @@ std::optional<Violation> CheckErrors(const FileOperations& operations) {
   TimePoint earliest_unlink = TimePoint::max();
   TimePoint unlink_deadline = TimePoint::max();
   for (const Operation* operation : operations) {
-    }
     if (operation->kind != OperationKind::kUnlink || !operation->MayHaveEffect()) continue;
     // An unlink that found no file cannot explain why the file is missing.
     if (operation->error && operation->error->code == ErrorCode::kNotFound) continue;
