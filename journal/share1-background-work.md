@@ -10,6 +10,9 @@ Their queue counted towards the disk's capacity, so admission deferred every cli
 **Fix.** The queues of repair, cleaning and scrubbing do not count in admission. Their requests age only as if they had been admitted at
 10% (repair) or 3% of the disk's time. Beyond that minimum they compete by weight. The minimum lets a repair finish beside jobs with weights in the thousands.
 
+A repair now lasts longer, which `RecoveryTest.SharesRecoverAfterServerRestarts` showed. So placement also steers writers away from the disks that a repair
+uses, and background reads stay sorted by address when they are over a second old.
+
 **Tests.** `BackgroundWorkTest` in `tests/fairness`. Without the fix, its checkpoint gets nothing for 10 s.
 
 **Cost.** Beside backlogged jobs, a repair, drain or `fsck` gets its weight or its minimum, where it took nearly the whole disk. So a repair can

@@ -74,7 +74,8 @@ struct JobLoad {
   float write_fraction = 0;
   float backlog_fraction = 0;  // In which the job has queued work.
   bool is_limited = false;
-  float write_backlog_s = 0;  // The transfer time of the writes that are queued now.
+  float write_backlog_s = 0;      // The transfer time of the writes that are queued now.
+  float reserved_cost_per_s = 0;  // The job's cluster-wide reservation, in the unit of `cost_per_s`.
 };
 
 // What placement knows about the load on a disk.

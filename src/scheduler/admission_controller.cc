@@ -70,7 +70,7 @@ std::optional<ServiceReceipt> AdmissionController::ReserveOrDefer(const RequestT
                                     ConvertToSeconds(kMinRetryDelay), ConvertToSeconds(kMaxRetryDelay)));
   cohort.bytes += bytes;
   cohort.expiry_time = std::max(cohort.expiry_time, now + retry_delay + kRoundTime);
-  queue_.RecordDeferral(tag.job, retry_delay);
+  queue_.RecordDeferral(tag.job, tag.client_wait, retry_delay);
   const double window_bytes = std::clamp<double>(allowance.allowed_bytes, 0, max_admitted_bytes_);
   return ServiceReceipt{.is_admitted = false,
                         .retry_delay = retry_delay,

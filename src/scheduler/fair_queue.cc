@@ -48,6 +48,7 @@ double FairQueue::EstimateCost(bool is_write, double bytes, double request_count
 void FairQueue::RecordRequestSize(Flow& flow, bool is_write, uint64_t bytes) const {
   const double size = std::max<double>(bytes, 1);
   flow.request_cost = EstimateCost(is_write, size, 1);
+  flow.request_bytes = is_write ? size * kCopyFraction : size;
   flow.request_seconds = size / costs_.streaming_bytes_per_s;
   if (is_write) return;
   const bool is_seek_time_known = read_slice_count_ >= kMaxUnmeasuredReadCount;
@@ -67,6 +68,7 @@ void FairQueue::RecordArrival(const RequestTag& tag, bool is_write, uint64_t byt
   Flow& flow = TouchFlow(tag.job, now);
   RecordRequestSize(flow, is_write, bytes);
   flow.reserved_cost = std::max(0.0, flow.reserved_cost - flow.request_cost);
+  if (!flow.head() && !TagQueue::IsAtLimit(flow, now)) flow.exempt_bytes = flow.request_bytes;
   const Duration client_wait = std::clamp<Duration>(tag.client_wait, 0s, kMaxClientAge);
   if (client_wait >= kRoundTime) {
     auto& delayed = flow.delayed_requests;
@@ -111,7 +113,8 @@ QueueHead FairQueue::BuildHead(Flow& flow, const Backlog& backlog) const {
       .penalty_seconds = ComputePenaltySeconds(flow, backlog.write_bytes),
 
       .can_preempt = options_.is_burst_enabled && is_seek_paid && (backlog.is_short || is_seek_bound),
-      .is_aging = options_.is_aging_enabled};
+      .is_aging = options_.is_aging_enabled,
+      .is_exempt_from_limit = flow.exempt_bytes > 0};
   if (options_.is_coordination_enabled && backlog.fragment_count >= kMinStripedFragmentCount)
     head.ordering_key = backlog.ordering_key;
   return head;
@@ -161,7 +164,7 @@ Pick FairQueue::PickNext() {
 
   const Flow* current = turn_.flow;
   if (current == nullptr || !current->head() || turn_.remaining_time <= 0s ||
-      TagQueue::IsAtLimit(*current, now)) {
+      (TagQueue::IsAtLimit(*current, now) && !current->head()->is_exempt_from_limit)) {
     turn_ = {};
     const TagChoice choice = tags_.ChooseJob(now);
     if (choice.job == nullptr) return {.retry_time = tags_.GetRetryTime()};
@@ -231,6 +234,7 @@ uint64_t FairQueue::Charge(JobId job, const Slice& slice) {
   flow.round.cost += cost;
   flow.round_wait_cost += cost * flow.GetWaitSeconds(now);
   flow.round.bytes += bytes * fraction;
+  flow.exempt_bytes -= bytes * fraction;
   flow.estimator.RecordLocalService(cost, flow.GetShareCostPerSecond() * kMaxPredictedSeconds);
   tags_.UpdateService(flow, 0, flow.estimator.GetEstimatedCost(), now);
   tags_.AdvanceFloor(flow, cost, now);
@@ -242,6 +246,8 @@ ByteAllowance FairQueue::ComputeAllowance(const RequestTag& tag, bool is_write, 
   const TimePoint now = executor_.GetTime();
   Flow& flow = TouchFlow(tag.job, now);
   RecordRequestSize(flow, is_write, bytes);
+  // The lead on the limit depends on the size of the job's first requests.
+  if (flow.share().limit_bytes_per_s > 0 && flow.average.sample_weight == 0) UpdateEntitlement(flow, now);
   Allowance allowance{wait_seconds / flow.GetSecondsPerCost(), 1 / flow.GetSecondsPerCost()};
   if (options_.policy != SchedulingPolicy::kArrivalOrder) {
     const double disk_count = flow.estimator.disk_count();
@@ -255,7 +261,8 @@ ByteAllowance FairQueue::ComputeAllowance(const RequestTag& tag, bool is_write, 
                                {.wait_seconds = wait_seconds,
                                 .request_cost = flow.request_cost,
                                 .client_wait = std::clamp<Duration>(tag.client_wait, 0s, kMaxClientAge),
-                                .multiplier = std::min(flow.estimator.GetMultiplier(), disk_count) * depth},
+                                .multiplier = std::min(flow.estimator.GetMultiplier(), disk_count) * depth,
+                                .bytes_per_cost = flow.request_bytes / flow.request_cost},
                                now);
     // The virtual time advances only with service, so an idle disk accepts any job.
     const bool is_idle =
@@ -281,9 +288,13 @@ void FairQueue::ReserveBytes(JobId job, bool is_write, int64_t bytes) {
   UpdateQueuedTime(flow);
 }
 
-void FairQueue::RecordDeferral(JobId job, Duration retry_delay) {
+void FairQueue::RecordDeferral(JobId job, Duration client_wait, Duration retry_delay) {
   const TimePoint now = executor_.GetTime();
   Flow& flow = TouchFlow(job, now);
+  if (client_wait >= flow.max_deferred_wait) {
+    flow.max_deferred_wait = client_wait;
+    flow.max_deferred_wait_expiry_time = now + retry_delay + kRoundTime;
+  }
   flow.deferral_end_time = std::max(flow.deferral_end_time, now + retry_delay);
 }
 

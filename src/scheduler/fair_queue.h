@@ -87,7 +87,7 @@ class FairQueue {
   ByteAllowance ComputeAllowance(const RequestTag& tag, bool is_write, uint64_t bytes, double wait_seconds);
   // Counts `bytes` as queued until they arrive or the round ends. A negative value takes that back.
   void ReserveBytes(JobId job, bool is_write, int64_t bytes);
-  void RecordDeferral(JobId job, Duration retry_delay);
+  void RecordDeferral(JobId job, Duration client_wait, Duration retry_delay);
   // Returns the disk time of all queued requests, except those of background jobs.
   double GetQueuedSeconds() const { return queued_seconds_; }
   // Returns the disk time that the disk has recently shown that it can take on.

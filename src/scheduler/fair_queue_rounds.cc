@@ -97,14 +97,18 @@ void FairQueue::UpdateEntitlement(Flow& flow, TimePoint now) {
   const double fraction = allocation_.ComputeEntitlement(claim, time_weight);
   flow.entitled_fraction = fraction / (1 + fraction * arrived_time_weight_ / time_weight);
   const double cost_per_s = share.weight * flow.entitled_fraction / time_weight;
-  tags_.SetEntitlement(flow,
-                       {.share = share,
-                        .cost_per_s = cost_per_s,
-                        .floor_cost_per_s = ComputeFloorCostPerSecond(flow, share.weight, cost_per_s),
-                        .bytes_per_cost = flow.average.cost > 1 ? flow.average.bytes / flow.average.cost : 1,
-                        .request_cost = flow.request_cost,
-                        .disk_phase = flow.disk_phase},
-                       now);
+  tags_.SetEntitlement(
+      flow,
+      {.share = share,
+       .cost_per_s = cost_per_s,
+       .floor_cost_per_s = ComputeFloorCostPerSecond(flow, share.weight, cost_per_s),
+       .bytes_per_cost = flow.GetBytesPerCost(),
+       .request_cost = flow.request_cost,
+       .disk_phase = flow.disk_phase,
+       .disk_count = flow.estimator.disk_count(),
+       .request_bytes = flow.request_bytes,
+       .wait_seconds = std::max(ConvertToSeconds(flow.max_deferred_wait), flow.GetWaitSeconds(now))},
+      now);
 }
 
 UsageList FairQueue::CloseRound() {
@@ -122,6 +126,7 @@ UsageList FairQueue::CloseRound() {
     const bool is_starting = flow->average.sample_weight == 0 && flow->head();
     if (is_starting || flow->deferral_end_time > now - closed_round_time_) round.backlog_seconds = seconds;
     flow->average.AddRound(round, seconds, decay);
+    if (flow->max_deferred_wait_expiry_time < now) flow->max_deferred_wait = {};
 
     flow->reserved_cost = flow->queued_seconds = 0;
     UpdateQueuedTime(*flow);
@@ -133,12 +138,14 @@ UsageList FairQueue::CloseRound() {
     if (!IsActiveHere(*flow, now)) continue;
     const double entitled_cost_per_s =
         IsClaimingMore(*flow) ? flow->entitled_fraction / flow->GetSecondsPerCost() : round.cost / seconds;
-    usage.push_back({.job = flow->job(),
-                     .cost_per_s = static_cast<float>(round.cost / seconds),
-                     .bytes_per_s = static_cast<float>(round.bytes / seconds),
-                     .entitled_cost_per_s = static_cast<float>(entitled_cost_per_s),
-                     .wait_cost_per_s = static_cast<float>(std::exchange(flow->round_wait_cost, 0) / seconds),
-                     .disk_count = 1});
+    usage.push_back(
+        {.job = flow->job(),
+         .cost_per_s = static_cast<float>(round.cost / seconds),
+         .bytes_per_s = static_cast<float>(round.bytes / seconds),
+         .entitled_cost_per_s = static_cast<float>(entitled_cost_per_s),
+         .wait_cost_per_s = static_cast<float>(std::exchange(flow->round_wait_cost, 0) / seconds),
+         .disk_count = 1,
+         .backlogged_disk_count = flow->average.backlog_seconds > kMinBackloggedFraction ? 1U : 0U});
   }
   RemoveIdleFlows(now);
   UpdateAllocation(now);
@@ -210,9 +217,12 @@ void FairQueue::SetClusterUsage(const UsageList& usage, uint32_t cluster_disk_co
     const double confirmed_cost = flow.estimator.ApplyCounters(cost, entry.disk_count);
     if (cost > 0) flow.disk_phase = ConvertToFraction(executor_.GenerateRandom());
     flow.cluster_cost = flow.cluster_cost * decay + entry.cost_per_s;
+    flow.cluster_bytes = flow.cluster_bytes * decay + entry.bytes_per_s;
     flow.cluster_wait_cost = flow.cluster_wait_cost * decay + entry.wait_cost_per_s;
     tags_.ForgiveDebt(flow, flow.GetMeanWaitSeconds(), now);
-    tags_.UpdateService(flow, confirmed_cost, flow.estimator.GetEstimatedCost(), now);
+    std::optional<double> confirmed_bytes;
+    if (cost > 0) confirmed_bytes = confirmed_cost * entry.bytes_per_s / entry.cost_per_s;
+    tags_.UpdateService(flow, confirmed_cost, flow.estimator.GetEstimatedCost(), now, confirmed_bytes);
   }
   // A changed limit may have made a job eligible.
   if (wake_ && turn_.flow == nullptr && tags_.FindOldestJob() != nullptr) wake_();
@@ -225,6 +235,8 @@ DiskLoad FairQueue::GetLoad() const {
   for (const Flow* flow : active_flows_) {
     const FlowAverage& average = flow->average;
     load.utilization += flow->average.seconds;
+    // A repair keeps its share of a few disks for long, and a striped writer would run at their pace.
+    if (flow->job() == kRepairJob) load.other_fraction += static_cast<float>(average.seconds);
     if (average.seconds < kMinReportedFraction || IsSystemJob(flow->job())) continue;
     load.jobs.push_back(
         {.job = flow->job(),
@@ -233,7 +245,9 @@ DiskLoad FairQueue::GetLoad() const {
          .read_fraction = static_cast<float>(average.read_seconds + average.displaced_seconds),
          .write_fraction = static_cast<float>(std::max(0.0, average.seconds - average.read_seconds)),
          .backlog_fraction = static_cast<float>(average.backlog_seconds),
-         .is_limited = flow->share().limit_bytes_per_s > 0});
+         .is_limited = flow->share().limit_bytes_per_s > 0,
+         .reserved_cost_per_s = static_cast<float>(flow->share().reservation_bytes_per_s *
+                                                   (average.bytes > 1 ? average.cost / average.bytes : 1))});
   }
   load.excess_wait_s = static_cast<float>(excess_wait_s_);
   load.utilization = std::min(load.utilization, 1.0F);

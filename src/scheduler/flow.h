@@ -39,6 +39,8 @@ struct Flow : JobTags {
   TimePoint cluster_active_time = TimePoint::min();  // The same on any disk.
   TimePoint backlog_time;  // Since when the job has had a head that `round` does not count.
   TimePoint deferral_end_time;
+  Duration max_deferred_wait{};  // The age of the oldest request among those deferred recently.
+  TimePoint max_deferred_wait_expiry_time;
   // The queued requests of a background job count as having arrived no earlier than this.
   TimePoint aging_start_time;
   // The arrival and start times of the queued requests that waited in their clients. Both increase, because a
@@ -48,6 +50,10 @@ struct Flow : JobTags {
   // The next request is assumed to be like the latest one.
   double request_cost = 0;
   double request_seconds = 0;
+  double request_bytes = 0;  // A copy of a write counts half.
+  // What is left of a request that found its job below its limit and without a queue. If it waited for the
+  // limit after its first slice, other disks would not learn of the rest and would admit more.
+  double exempt_bytes = 0;
   double queued_cost = 0;
   double reserved_cost = 0;   // Admitted in this round, and not yet in the engine.
   double queued_seconds = 0;  // The disk time of both.
@@ -58,6 +64,7 @@ struct Flow : JobTags {
   double round_wait_cost = 0;  // See JobUsage::wait_cost_per_s.
   // Decaying sums of the counters.
   double cluster_cost = 0;
+  double cluster_bytes = 0;
   double cluster_wait_cost = 0;
 
   FlowUse round;
@@ -73,6 +80,12 @@ struct Flow : JobTags {
     return head() ? ConvertToSeconds(now - head()->arrival_time + GetClientWait(head()->arrival_time)) : 0;
   }
   double GetMeanWaitSeconds() const { return cluster_wait_cost / (cluster_cost + 1); }
+  // Returns the lower of the ratios here and in the cluster. An estimate of service that is too high would
+  // stop a job below its limit, whereas the counters correct one that is too low.
+  double GetBytesPerCost() const {
+    const double local_ratio = average.cost > 1 ? average.bytes / average.cost : 1;
+    return cluster_cost > 1 ? std::min(local_ratio, cluster_bytes / cluster_cost) : local_ratio;
+  }
   double GetSecondsPerCost() const {
     return (average.seconds * average.sample_weight + request_seconds) /
            (average.cost * average.sample_weight + request_cost);

@@ -17,6 +17,7 @@ UsageList MergeUsage(const UsageList& left, const UsageList& right) {
     sum.entitled_cost_per_s += other->entitled_cost_per_s;
     sum.wait_cost_per_s += other->wait_cost_per_s;
     sum.disk_count += other->disk_count;
+    sum.backlogged_disk_count += other->backlogged_disk_count;
     ++other;
   }
   merged.insert(merged.end(), other, right.end());

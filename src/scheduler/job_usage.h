@@ -18,6 +18,7 @@ struct JobUsage {
   float entitled_cost_per_s = 0;
   float wait_cost_per_s = 0;  // `cost_per_s` weighted by the wait, in seconds, of the job's oldest request.
   uint32_t disk_count = 0;    // The disks at which the job is active.
+  uint32_t backlogged_disk_count = 0;  // Those at which it waits most of the time.
 };
 
 // In increasing order of job id.

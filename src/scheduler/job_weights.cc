@@ -8,6 +8,8 @@ namespace {
 
 constexpr std::pair<JobId, double> kSystemWeights[] = {
     {kUrgentJob, 1000}, {kRepairJob, 2}, {kCleanJob, 2}, {kScrubJob, 0.1}};
+// A job that gets this fraction of its limit waits for the limit, and not for its share.
+constexpr double kMinLimitFraction = 0.5;
 
 // The metadata server validates weights. This keeps the tags finite whatever a table contains.
 double ClampWeight(double weight) { return weight > 0 ? std::clamp(weight, 1e-6, 1e9) : 1; }
@@ -55,9 +57,27 @@ void JobWeights::UpdateUsage(const UsageList& usage) {
       weighted_levels[*index] += cost * cost / job->second.share.weight;
     }
   }
+  // A backlogged job uses all of its weight, even if its disks are so contended that its level is lower.
+  std::vector<double> used_weights(accounts_.size());
+  for (const JobUsage& entry : usage) {
+    const auto job = jobs_.find(entry.job);
+    if (job == jobs_.end()) continue;
+    const JobShare& share = job->second.share;
+    if (const std::optional<size_t> index = job->second.account_index) {
+      const bool is_at_limit =
+          share.limit_bytes_per_s > 0 && entry.bytes_per_s >= kMinLimitFraction * share.limit_bytes_per_s;
+      if (entry.backlogged_disk_count > 0 && !is_at_limit) {
+        used_weights[*index] += share.weight;
+      } else if (weighted_levels[*index] > 0) {
+        used_weights[*index] +=
+            std::min(share.weight, entry.cost_per_s * costs[*index] / weighted_levels[*index]);
+      }
+    }
+  }
   for (size_t index = 0; index < accounts_.size(); ++index) {
     accounts_[index].active_weight =
-        weighted_levels[index] > 0 ? costs[index] * costs[index] / weighted_levels[index] : 0;
+        std::max(used_weights[index],
+                 weighted_levels[index] > 0 ? costs[index] * costs[index] / weighted_levels[index] : 0);
   }
 }
 

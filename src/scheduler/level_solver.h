@@ -1,6 +1,7 @@
 // A smooth approximation of the weighted max-min allocation over disks, with writers that can move.
 #pragma once
 
+#include <algorithm>
 #include <span>
 #include <vector>
 
@@ -10,9 +11,11 @@ namespace fairfs {
 struct JobDemand {
   double current_level = 1;
   bool is_backlogged = false;  // Otherwise the job takes no more than it does now.
+  double min_growth = 0;       // Its reservation, relative to its present use.
 
   double ComputeGrowth(double level) const {
-    return is_backlogged || level < current_level ? level / current_level : 1;
+    const double growth = std::max(level / current_level, min_growth);
+    return is_backlogged ? growth : std::min(growth, 1.0);
   }
 };
 

@@ -45,6 +45,7 @@ constexpr double kWaitToleranceSeconds = 0.15;
 struct JobTotals {
   double weight = 1;
   double cost_per_s = 0;
+  double reserved_cost_per_s = 0;
   double time = 0;
   double backlog_time = 0;
   double max_backlog_fraction = 0;
@@ -57,7 +58,9 @@ struct JobTotals {
   // whole without being so at any one disk.
   JobDemand GetDemand() const {
     const bool is_waiting = max_backlog_fraction > 0.85 || backlog_time > std::max(1.0, 2 * time);
-    return {.current_level = cost_per_s / weight, .is_backlogged = is_waiting && !is_limited};
+    return {.current_level = cost_per_s / weight,
+            .is_backlogged = is_waiting && !is_limited,
+            .min_growth = reserved_cost_per_s / cost_per_s};
   }
 };
 
@@ -106,6 +109,8 @@ absl::btree_map<JobId, JobTotals> SumLoads(std::span<const DiskLoad> loads, Leve
       JobTotals& job = jobs[load.job];
       job.weight = load.weight;
       job.is_limited = load.is_limited;
+      if (std::isnormal(load.reserved_cost_per_s))
+        job.reserved_cost_per_s = std::max<double>(job.reserved_cost_per_s, load.reserved_cost_per_s);
       job.cost_per_s += load.cost_per_s;
       job.time += load.read_fraction + load.write_fraction;
       job.backlog_time += load.backlog_fraction;

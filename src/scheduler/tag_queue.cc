@@ -32,6 +32,20 @@ constexpr Duration kDeadlineWait = 1500ms;
 constexpr double kMaxDebtSeconds = 2;
 static_assert(kMaxDebtSeconds >
               (1 + kAgingFactor) * kAdmittedSeconds + kAgingFactor * ConvertToSeconds(kMaxClientAge));
+// If one request on each of a job's disks takes longer than this at its limit, the disks must not serve it
+// together. Each then draws a lead on the limit from an exponential distribution. Only the few highest of any
+// number of such draws lie within the delay of the counters.
+constexpr double kMaxLimitBurstSeconds = 1;
+constexpr double kMaxMeanLeadSeconds = 0.5;
+constexpr double kMeanLeadPerSecond = 0.25;
+// A disk's lead also grows with the logarithm of its oldest request's wait, so that other disks cannot take
+// the whole limit.
+constexpr double kWaitLeadSeconds = 1;
+// Each disk adds up the counters separately. A debt decays with this time constant, so that their errors do.
+constexpr Duration kLimitDebtTime = 60s;
+constexpr Duration kMaxDecayingLimitDebt = 4s;
+// The requests that were admitted before a limit applied have been served and counted after this time.
+constexpr Duration kLimitStartTime = 2500ms;
 // These keep the tags within the range and precision of their types.
 constexpr double kMaxRateStepSeconds = 3600;
 constexpr double kMaxVirtualSeconds = 1e6;
@@ -41,6 +55,11 @@ TimePoint AdvanceRateTag(TimePoint tag, double bytes, double bytes_per_s) {
 }
 
 }  // namespace
+
+TimePoint JobTags::GetLimitTime() const {
+  return AdvanceRateTag(limit_tag_, estimated_cost_ * bytes_per_cost_, share_.limit_bytes_per_s) -
+         limit_lead_;
+}
 
 double JobTags::GetMaxDebt() const {
   return kMaxDebtSeconds * tag_per_s_ +
@@ -85,8 +104,8 @@ void TagQueue::UnindexJob(JobTags& job) {
 void TagQueue::IndexJob(JobTags& job, TimePoint now) {
   if (!job.head_) return;
   const double estimated_bytes = job.estimated_cost_ * job.bytes_per_cost_;
-  if (IsAtLimit(job, now)) {
-    job.indexed_limit_time_ = AdvanceRateTag(job.limit_tag_, estimated_bytes, job.share_.limit_bytes_per_s);
+  if (IsAtLimit(job, now) && !job.head_->is_exempt_from_limit) {
+    job.indexed_limit_time_ = job.GetLimitTime();
     by_limit_[{*job.indexed_limit_time_, job.job_}] = &job;
     return;
   }
@@ -106,10 +125,32 @@ void TagQueue::IndexJob(JobTags& job, TimePoint now) {
     preempting_[{job.head_->arrival_time, job.job_}] = &job;
 }
 
+void TagQueue::UpdateLimit(JobTags& job, const Entitlement& entitlement, TimePoint now) {
+  const double rate = entitlement.share.limit_bytes_per_s;
+  if (rate != job.share_.limit_bytes_per_s) {
+    job.limit_tag_ = std::min(job.limit_tag_, now);
+    job.limit_start_time_ = now + kLimitStartTime;
+  }
+  if (rate == 0) return;
+  if (now >= job.limit_start_time_) {
+    // The requests that have been deferred since then have this lead.
+    const double lead_seconds = kWaitLeadSeconds * std::log1p(ConvertToSeconds(kLimitStartTime));
+    job.limit_tag_ = std::min(job.limit_tag_, now + ConvertFromSeconds(lead_seconds));
+    job.limit_start_time_ = TimePoint::max();
+  }
+  const double burst_seconds = entitlement.disk_count * entitlement.request_bytes / rate;
+  const double mean_lead_seconds =
+      std::clamp(kMeanLeadPerSecond * (burst_seconds - kMaxLimitBurstSeconds), 0.0, kMaxMeanLeadSeconds);
+  // The highest of the disks' draws is about 0.
+  const double draw = -std::log(entitlement.disk_count * (1 - entitlement.disk_phase));
+  job.limit_lead_ =
+      ConvertFromSeconds(mean_lead_seconds * draw + kWaitLeadSeconds * std::log1p(entitlement.wait_seconds));
+}
+
 void TagQueue::SetEntitlement(JobTags& job, const Entitlement& entitlement, TimePoint now) {
   UnindexJob(job);
   const JobShare& share = entitlement.share;
-  if (share.limit_bytes_per_s != job.share_.limit_bytes_per_s) job.limit_tag_ = std::min(job.limit_tag_, now);
+  UpdateLimit(job, entitlement, now);
   const double tag_per_s = entitlement.cost_per_s / share.weight;
   const double floor_multiplier = entitlement.cost_per_s / entitlement.floor_cost_per_s;
   if (job.tag_per_s_ > 0) {
@@ -147,6 +188,7 @@ void TagQueue::RestartJob(JobTags& job, Duration idle_time, TimePoint now) {
   UnindexJob(job);
   job.weight_tag_ = std::max(job.weight_tag_ - ConvertToSeconds(idle_time) * job.tag_per_s_,
                              virtual_time_ - kMaxCreditSeconds / 2 * job.tag_per_s_);
+  job.limit_start_time_ = TimePoint::max();  // An idle job has no admitted work.
   IndexJob(job, now);
 }
 
@@ -158,11 +200,12 @@ void TagQueue::SetHead(JobTags& job, const std::optional<QueueHead>& head, TimeP
   IndexJob(job, now);
 }
 
-void TagQueue::UpdateService(JobTags& job, double confirmed_cost, double estimated_cost, TimePoint now) {
+void TagQueue::UpdateService(JobTags& job, double confirmed_cost, double estimated_cost, TimePoint now,
+                             std::optional<double> confirmed_bytes) {
   UnindexJob(job);
   job.estimated_cost_ = estimated_cost;
   job.weight_tag_ += confirmed_cost / job.share_.weight;
-  const double bytes = confirmed_cost * job.bytes_per_cost_;
+  const double bytes = confirmed_bytes.value_or(confirmed_cost * job.bytes_per_cost_);
   if (const double rate = job.share_.reservation_bytes_per_s; rate > 0)
     job.reservation_tag_ = AdvanceRateTag(job.reservation_tag_, bytes, rate);
   if (const double rate = job.share_.limit_bytes_per_s; rate > 0)
@@ -177,6 +220,9 @@ void TagQueue::ForgiveDebt(JobTags& job, double mean_wait_seconds, TimePoint now
       (job.weight_tag_ - virtual_time_ - burst_debt) / job.tag_per_s_ - kAgingFactor * mean_wait_seconds;
   job.weight_tag_ -= kForgivenFraction * std::clamp(excess_seconds / kTagToleranceSeconds, 0.0, 1.0) *
                      ConvertToSeconds(kRoundTime) * job.tag_per_s_;
+  if (job.limit_tag_ > now)
+    job.limit_tag_ -=
+        std::min<Duration>(job.limit_tag_ - now, kMaxDecayingLimitDebt) / (kLimitDebtTime / kRoundTime);
   IndexJob(job, now);
 }
 
@@ -191,8 +237,7 @@ void TagQueue::AdvanceFloor(JobTags& job, double local_cost, TimePoint now) {
 }
 
 bool TagQueue::IsAtLimit(const JobTags& job, TimePoint now) {
-  const double rate = job.share_.limit_bytes_per_s;
-  return rate > 0 && AdvanceRateTag(job.limit_tag_, job.estimated_cost_ * job.bytes_per_cost_, rate) > now;
+  return job.share_.limit_bytes_per_s > 0 && job.GetLimitTime() > now;
 }
 
 TagChoice TagQueue::ChooseJob(TimePoint now) {
@@ -247,9 +292,8 @@ Allowance TagQueue::ComputeAllowance(const JobTags& job, const AllowanceQuery& q
     return Allowance{seconds * cost_per_s - std::min(query.request_cost, kTagToleranceSeconds * cost_per_s),
                      cost_per_s};
   };
-  const auto compute_rate_allowance = [&](TimePoint tag, double bytes_per_s) {
-    const double cost_per_s = bytes_per_s / job.bytes_per_cost_ / query.multiplier;
-    const TimePoint time = AdvanceRateTag(tag, job.estimated_cost_ * job.bytes_per_cost_, bytes_per_s);
+  const auto compute_rate_allowance = [&](TimePoint time, double bytes_per_s) {
+    const double cost_per_s = bytes_per_s / query.bytes_per_cost / query.multiplier;
     return Allowance{(query.wait_seconds - ConvertToSeconds(time - now)) * cost_per_s, cost_per_s};
   };
   Allowance allowance = compute_tag_allowance(
@@ -257,12 +301,18 @@ Allowance TagQueue::ComputeAllowance(const JobTags& job, const AllowanceQuery& q
   const Allowance floor =
       compute_tag_allowance(job.floor_tag_ + job.GetFloorOffset(query.request_cost), job.floor_multiplier_);
   if (floor.cost >= 0) allowance = std::ranges::max(allowance, floor, {}, &Allowance::cost);
-  if (const double rate = job.share_.reservation_bytes_per_s; rate > 0)
-    allowance =
-        std::ranges::max(allowance, compute_rate_allowance(job.reservation_tag_, rate), {}, &Allowance::cost);
-  if (const double rate = job.share_.limit_bytes_per_s; rate > 0)
-    allowance =
-        std::ranges::min(allowance, compute_rate_allowance(job.limit_tag_, rate), {}, &Allowance::cost);
+  if (const double rate = job.share_.reservation_bytes_per_s; rate > 0) {
+    const TimePoint time =
+        AdvanceRateTag(job.reservation_tag_, job.estimated_cost_ * job.bytes_per_cost_, rate);
+    allowance = std::ranges::max(allowance, compute_rate_allowance(time, rate), {}, &Allowance::cost);
+  }
+  if (const double rate = job.share_.limit_bytes_per_s; rate > 0) {
+    Allowance limit = compute_rate_allowance(job.GetLimitTime(), rate);
+    // A large request is admitted only when it is due, because other disks learn of it only when it is
+    // served.
+    limit.cost -= std::min(query.request_cost, std::max(0.0, query.wait_seconds) * limit.cost_per_s);
+    allowance = std::ranges::min(allowance, limit, {}, &Allowance::cost);
+  }
   return allowance;
 }
 

@@ -21,6 +21,7 @@ struct QueueHead {
   std::optional<WallTime> ordering_key;
   bool can_preempt = false;
   bool is_aging = true;
+  bool is_exempt_from_limit = false;
 };
 
 // One job's state in a TagQueue. A tag is cluster-wide cost divided by weight.
@@ -39,6 +40,8 @@ class JobTags {
 
   double GetWeightTag() const { return weight_tag_ + estimated_cost_ / share_.weight; }
   double GetFloorTag() const { return floor_tag_ + GetFloorOffset(request_cost_); }
+  // Returns when the job is no longer at its limit on this disk. The limit must not be 0.
+  TimePoint GetLimitTime() const;
   // The rest return differences of tags.
   double GetMaxDebt() const;
   // Returns what a request adds to the tag beyond the tolerance. It is zero unless the job is owed only a few
@@ -58,6 +61,9 @@ class JobTags {
   double bytes_per_cost_ = 1;
   double request_cost_ = 0;
   double disk_phase_ = 0;
+  Duration limit_lead_{};
+  // When the work that was admitted without regard to the limit has been served.
+  TimePoint limit_start_time_ = TimePoint::max();
   std::optional<QueueHead> head_;
 
   // These three cover the confirmed service. Bounds apply only to them, so that withdrawing an estimate
@@ -80,10 +86,13 @@ struct Entitlement {
   JobShare share;
   double cost_per_s = 1;        // The cluster-wide rate if the job is backlogged here.
   double floor_cost_per_s = 1;  // The rate on this disk that the job gets whatever it gets elsewhere.
-  double bytes_per_cost = 1;
-  double request_cost = 0;  // Of a typical request.
+  double bytes_per_cost = 1;    // Converts the service for which no counters have arrived.
+  double request_cost = 0;      // Of a typical request.
   // Random in [0, 1). Of a job's disks, the one with the lowest value admits its next large request.
   double disk_phase = 0;
+  double disk_count = 1;     // The disks at which the job is active.
+  double request_bytes = 0;  // Of a typical request. A copy of a write counts half.
+  double wait_seconds = 0;   // Of the oldest request that is queued or deferred here.
 };
 
 enum class TurnReason : uint8_t {
@@ -104,7 +113,8 @@ struct AllowanceQuery {
   double wait_seconds = 0;
   double request_cost = 0;
   Duration client_wait{};
-  double multiplier = 1;  // The job's cluster-wide cost for each unit of cost on this disk.
+  double multiplier = 1;      // The job's cluster-wide cost for each unit of cost on this disk.
+  double bytes_per_cost = 1;  // Of the request.
 };
 
 // The cost on this disk that a job may have queued, and the rate at which the queue drains.
@@ -131,7 +141,9 @@ class TagQueue {
   void SetHead(JobTags& job, const std::optional<QueueHead>& head, TimePoint now);
 
   // Adds `confirmed_cost` to the job's cluster-wide service, and replaces the estimate of the service since.
-  void UpdateService(JobTags& job, double confirmed_cost, double estimated_cost, TimePoint now);
+  // `confirmed_bytes` defaults to `confirmed_cost` times Entitlement::bytes_per_cost.
+  void UpdateService(JobTags& job, double confirmed_cost, double estimated_cost, TimePoint now,
+                     std::optional<double> confirmed_bytes = std::nullopt);
   // Call once in each round. Forgives a little of the debt beyond what the job has on its average disk, where
   // its requests wait for `mean_wait_seconds`.
   void ForgiveDebt(JobTags& job, double mean_wait_seconds, TimePoint now);
@@ -167,6 +179,7 @@ class TagQueue {
 
   static double GetTag(const JobTags& job) { return std::min(job.GetWeightTag(), job.GetFloorTag()); }
   double GetAgedTag(const JobTags& job, TimePoint now) const;
+  static void UpdateLimit(JobTags& job, const Entitlement& entitlement, TimePoint now);
   void IndexJob(JobTags& job, TimePoint now);
   void UnindexJob(JobTags& job);
 

@@ -1,5 +1,6 @@
 #include "scheduler/tag_queue.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -98,6 +99,17 @@ TEST_F(TagQueueTest, OvershootOfTheShareNeverIncreasesADebtAndLeavesItsBoundedPa
   SetShare(job, {}, kShareCostPerSecond * 4);
   SetShare(job, {}, kShareCostPerSecond);
   EXPECT_NEAR(debt_free_seconds - GetAllowedSeconds(job), 0.8 * 1.25 / 4, 0.02);
+}
+
+// Shows a known bug, and fails once that is fixed.
+TEST_F(TagQueueTest, Share9OvershootOfTheShareForgivesMostOfADebt) {
+  JobTags& job = AddJob();
+  Serve(job, 0.8);
+  const double expected_seconds = GetAllowedSeconds(job);
+  SetShare(job, {}, kShareCostPerSecond * 4);
+  SetShare(job, {}, kShareCostPerSecond);
+  const double allowed_seconds = GetAllowedSeconds(job);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(allowed_seconds, expected_seconds, 0.02), "allowed_seconds");
 }
 
 TEST_F(TagQueueTest, NoiseInTheShareForgivesNoDebt) {

@@ -11,6 +11,9 @@ namespace {
 // Record headers and padding are read through. A longer gap would hold cache memory, and the head passes
 // over it in the same time without transferring it.
 constexpr uint64_t kMaxMergedGap = 16 * kKiB;
+// A read pays for up to this part of a chunk that it does not need, so that its neighbour is not queued
+// twice.
+constexpr uint32_t kMaxPrepaidDivisor = 16;
 
 // Returns the bytes of `planned` that the device reads of `chunks` do not pay for.
 uint64_t ClaimPrepaidBytes(std::span<const std::shared_ptr<Chunk>> chunks, const PlannedExtent& planned) {
@@ -119,7 +122,8 @@ void DiskReader::Prefetch(DiskRange range, ChunkList& chunks) {
 Service DiskReader::ServeJob(JobState& job) {
   const TimePoint now = executor_.GetTime();
   const uint64_t max_length = options_.is_merging_enabled ? GetMaxChunkLength() : 0;
-  ChunkList batch = job.reads.PopBatch(now, max_length, kMaxMergedGap, job.IsSorted(options_));
+  ChunkList batch = job.reads.PopBatch(now, max_length, kMaxMergedGap, job.IsSorted(options_),
+                                       /*has_deadline=*/!IsBackgroundJob(job.id));
   Service service;
   for (const auto& chunk : batch) {
     chunk->state = Chunk::State::kInFlight;
@@ -128,7 +132,11 @@ Service DiskReader::ServeJob(JobState& job) {
     if (chunk->waiters.empty()) {
       chunk->prepaid_bytes = 0;
     } else {
+      // A small read pays only for its own part of the blocks. A later read of the rest pays as a cache hit.
+      const bool has_claims = chunk->prepaid_bytes < chunk->range.length;
       service.bytes += chunk->range.length;
+      if (has_claims && chunk->prepaid_bytes > chunk->range.length / kMaxPrepaidDivisor)
+        service.bytes -= std::exchange(chunk->prepaid_bytes, 0);
     }
   }
   const DiskRange range{batch.front()->range.address, batch.back()->end() - batch.front()->range.address};

@@ -52,11 +52,12 @@ void ReadQueue::RewindSweep(TimePoint now) {
   if (std::any_of(first, chunks_.lower_bound(sweep_address_), is_demanded)) sweep_address_ = first->first;
 }
 
-ChunkList ReadQueue::PopBatch(TimePoint now, uint64_t max_length, uint64_t max_gap, bool is_sorted) {
+ChunkList ReadQueue::PopBatch(TimePoint now, uint64_t max_length, uint64_t max_gap, bool is_sorted,
+                              bool has_deadline) {
   if (now - std::max({jump_time_, restart_time_, rewind_time_}) > kRewindInterval) RewindSweep(now);
   if (const TimePoint oldest_time = GetOldestDemandTime(); oldest_time != TimePoint::max()) {
     const uint64_t oldest_address = demands_.front().second->range.address;
-    if (!is_sorted || now - oldest_time > kMaxSortedAge) {
+    if (!is_sorted || (has_deadline && now - oldest_time > kMaxSortedAge)) {
       sweep_address_ = oldest_address;
     } else if (oldest_address < sweep_address_ && now - std::max(oldest_time, restart_time_) > kRestartAge) {
       sweep_address_ = 0;

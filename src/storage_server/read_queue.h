@@ -26,7 +26,8 @@ class ReadQueue {
 
   // Removes the next chunks, which are ascending, span at most `max_length` bytes (unless there is only
   // one) and are at most `max_gap` apart. Requires HasChunks. Unless `is_sorted`, it starts at the oldest.
-  ChunkList PopBatch(TimePoint now, uint64_t max_length, uint64_t max_gap, bool is_sorted);
+  // With `has_deadline`, it also does so if the oldest has waited for long.
+  ChunkList PopBatch(TimePoint now, uint64_t max_length, uint64_t max_gap, bool is_sorted, bool has_deadline);
 
  private:
   using ChunkMap = absl::btree_multimap<uint64_t, std::shared_ptr<Chunk>>;

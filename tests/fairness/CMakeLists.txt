@@ -1,6 +1,6 @@
 # The scenarios move hundreds of gigabytes, so a sanitized build runs only the short ones.
 if(FAIRFS_SANITIZE)
-  set(filter "*Restarts/0:*Absurd*:*WeightChange*:*Admit*:*OnFlash:*Limit*")
+  set(filter "*Restarts/0:*Absurd*:*WeightChange*:*Admit*:*OnFlash:FairnessTest.*Limit*:*NewLimit*")
 endif()
 fairfs_add_component(fairness DEPENDS fairfs_client fairfs_fakes fairfs_storage_server
   TEST_DEPENDS fairfs_allocator TEST_SHARD_COUNT 12 TEST_FILTER ${filter})

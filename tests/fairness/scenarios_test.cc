@@ -169,9 +169,9 @@ TEST(FairnessTest, AbsurdNotesWithoutCountersDoNotStarve) {
 }
 
 TEST(FairnessTest, PlacementSteersWideWriterAroundNarrowWriter) {
-  FairnessScenario scenario = MakeScenario(16, {MakeWriter("wide", 1, 256), MakeWriter("narrow", 1, 64)});
+  FairnessScenario scenario = MakeScenario(32, {MakeWriter("wide", 1, 512), MakeWriter("narrow", 1, 64)});
   // The time to finish what is left of a segment depends on the bandwidth.
-  scenario.disks.assign(16, kReferenceDisk);
+  scenario.disks.assign(32, kReferenceDisk);
   const double disk_rate = kDiskRate * kReferenceDisk.bandwidth_bytes_per_s / kDisk.bandwidth_bytes_per_s;
   scenario.jobs[1].disk_count = 3;
   Simulation simulation(scenario);
@@ -179,13 +179,13 @@ TEST(FairnessTest, PlacementSteersWideWriterAroundNarrowWriter) {
   simulation.RunFor(2s);
   simulation.StartJob(1);
   simulation.RunFor(8s);
-  EXPECT_GT(simulation.GetRate(0, 5s, 10s), 0.95 * 13 * disk_rate / 2);
+  EXPECT_GT(simulation.GetRate(0, 5s, 10s), 0.95 * 29 * disk_rate / 2);
   EXPECT_GT(simulation.GetRate(1, 5s, 10s), 0.95 * 3 * disk_rate / 2);
   EXPECT_LT(simulation.GetMaxQueueTime(), 2s);
 }
 
 TEST(FairnessTest, MoreProcessesBuyNoShare) {
-  Simulation simulation(MakeScenario(8, {MakeWriter("modest", 4), MakeWriter("flood", 1, 5000)}));
+  Simulation simulation(MakeScenario(8, {MakeWriter("modest", 4), MakeWriter("flood", 1, 20000)}));
   simulation.RunFor(14s);
   EXPECT_NEAR(simulation.GetRate(0, 4s, 14s) / simulation.GetRate(1, 4s, 14s), 4, 0.3);
   EXPECT_LT(simulation.GetMaxQueueTime(), 2s);

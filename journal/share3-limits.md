@@ -1,0 +1,25 @@
+# SHARE3: a job with a limit stalled
+
+**Found by** a model tester. A job below its limit waited up to 94 s on idle disks. Setting a limit stopped a running job. A job at its limit
+starved some of its processes for 27 s, or got 12 MiB at once and then nothing for 10 s.
+
+**Causes and fixes.**
+
+- Each disk converted the job's cluster-wide cost to bytes with its own ratio, which is 36 times too high on a disk that has not served the job's small
+  reads. Limits and reservations now use the bytes in the counters.
+- Work that was admitted before a limit was set was charged at the new rate. That debt is now dropped 2.5 s after the change.
+- Each disk has its own copy of the limit's tag, and the lowest copy always won. A disk now gets a lead that grows with the wait of its oldest request, and
+  a debt decays with a time constant of 60 s, so that the copies converge.
+- Every disk admitted a large request at the moment that the limit allowed one. Each now draws a lead from an exponential distribution. It admits a large request
+  only when that is due, and then serves all of it.
+
+**Tests.** The tests with `Limit` in their names in `JobSettingsTest`.
+
+**What remains.** With 1 s of the limit in flight, the slowest read takes about 3 s in virtual time (36 s before), where the promise is 2 s.
+`OpenBugTest` shows it.
+
+**Cost.** In virtual time, a reader with 32 s of its limit in flight got 10% more than its limit over its first minute, and one with 1 s in flight 1% more.
+After an idle second, a job's first large request can wait for a round or two of the counters.
+
+**Failed attempts.** Leads that do not depend on the number of disks left the burst at the start: 27 requests on 64 disks, then 19 s of silence. A lead of
+half the size for old requests left waits of 5.7 s.

@@ -1,0 +1,14 @@
+# SHARE5: an account gained by splitting
+
+**Found by** model testers. An account with 200 jobs, or with one job on uncontended disks, left another account about half of its share.
+Slurm jobs without an account all shared the account `(null)`.
+
+**Cause.** The account's weight was divided by an estimate of its active weight that came from the jobs' recent service alone. A job with less service than
+the others counted as partly idle, even while it waited for a disk. Slurm passes the string `(null)` to the prolog for a job without an account.
+
+**Fix.** The counters carry the number of disks at which a job is backlogged, as an appended field. A backlogged job counts with its whole weight, unless it gets over
+half of its limit. The prolog treats `(null)` as no account. The metadata server's queue needs no change, because all jobs wait in that one queue.
+
+**Tests.** `JobSettingsTest.AccountGainsNothing*`, and the tester's `clients/test_slurm_job_without_account.py`.
+
+**Cost.** Four more bytes for each job in the counters. Servers of the previous release drop the field, so the fix is complete once all are upgraded.

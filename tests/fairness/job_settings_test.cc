@@ -1,0 +1,131 @@
+// Limits, reservations and accounts.
+#include <gtest/gtest.h>
+
+#include "fairness/scenario_builders.h"
+#include "fairness/simulation.h"
+
+namespace fairfs {
+namespace {
+
+// Expects `fraction` of `bytes_per_s` in each window of 10 s between `begin` and now.
+void ExpectMinRate(const Simulation& simulation, size_t job_index, Duration begin, double bytes_per_s,
+                   double fraction = 0.8) {
+  for (; begin + 10s <= simulation.GetElapsedTime(); begin += 1s) {
+    ASSERT_GE(simulation.GetRate(job_index, begin, begin + 10s) / bytes_per_s, fraction)
+        << "from " << ConvertToSeconds(begin) << " s";
+  }
+}
+
+// Stops the job and lets its requests complete, so that the result includes those that have stalled.
+double MeasureMaxLatencySeconds(Simulation& simulation, size_t job_index) {
+  simulation.StopJob(job_index);
+  simulation.RunFor(10s);
+  return ConvertToSeconds(simulation.GetLatencyPercentile(job_index, 1));
+}
+
+FairnessScenario MakeLimitedReaderScenario(size_t disk_count, uint64_t request_size, uint64_t bytes_per_s) {
+  FairnessScenario scenario = MakeScenario(disk_count, {MakeSegmentedReader("archive", 512 * kMiB)});
+  scenario.disks.assign(disk_count, kReferenceDisk);
+  scenario.has_late_timers = true;
+  scenario.jobs[0].request_size = request_size;
+  scenario.jobs[0].settings.limit_bytes_per_s = bytes_per_s;
+  return scenario;
+}
+
+TEST(JobSettingsTest, RandomReaderBelowItsLimitDoesNotWait) {
+  FairnessScenario scenario = MakeLimitedReaderScenario(16, 4 * kKiB, 200 * kKiB);
+  scenario.jobs[0].pattern = FairnessPattern::kRandomRead;
+  scenario.jobs[0].region_size = 0;
+  scenario.jobs[0].requests_per_s = 20;
+  Simulation simulation(scenario);
+  simulation.RunFor(20s);
+  EXPECT_LT(MeasureMaxLatencySeconds(simulation, 0), 0.5);
+}
+
+TEST(JobSettingsTest, NewLimitDoesNotStopARunningJob) {
+  Simulation simulation(MakeScenario(4, {MakeWriter("archive", 1, 256)}));
+  simulation.RunFor(4s);
+  simulation.UpdateSettings({.name = "archive", .limit_bytes_per_s = kMiB});
+  simulation.RunFor(20s);
+  ExpectMinRate(simulation, 0, 6s, kMiB);
+  EXPECT_LT(simulation.GetRate(0, 10s, 24s), 1.2 * kMiB);
+}
+
+TEST(JobSettingsTest, LimitedJobServesAllOfItsProcesses) {
+  Simulation simulation(MakeLimitedReaderScenario(16, 64 * kKiB, 2 * kMiB));
+  simulation.RunFor(30s);
+  ExpectMinRate(simulation, 0, 0s, 2 * kMiB);
+  EXPECT_LT(simulation.GetRate(0, 5s, 30s), 1.1 * 2 * kMiB);
+  // OpenBugTest has the bound of 2 s.
+  EXPECT_LT(MeasureMaxLatencySeconds(simulation, 0), 6);
+}
+
+TEST(JobSettingsTest, LimitedJobWithLargeRequestsRunsSteadily) {
+  for (const size_t disk_count : {2, 16, 64}) {
+    SCOPED_TRACE(disk_count);
+    Simulation simulation(MakeLimitedReaderScenario(disk_count, kMiB, kMiB));
+    simulation.RunFor(60s);
+    // A window has only ten requests.
+    ExpectMinRate(simulation, 0, 0s, kMiB, /*fraction=*/0.5);
+    EXPECT_NEAR(simulation.GetRate(0, 10s, 60s) / kMiB, 1, 0.15);
+  }
+}
+
+TEST(JobSettingsTest, SmallReadsGetTheirWholeReservationAndLimit) {
+  constexpr uint64_t kRate = 512 * kKiB;
+  FairnessScenario scenario = MakeScenario(4, {MakeSmallReader("analysis"), MakeWriter("checkpoint", 2000)});
+  scenario.jobs[0].settings.reservation_bytes_per_s = kRate;
+  scenario.jobs[0].input_size = 512 * kMiB;
+  Simulation simulation(scenario);
+  simulation.RunFor(12s);
+  EXPECT_GT(simulation.GetRate(0, 2s, 12s) / kRate, 0.9);
+  simulation.StopJob(1);
+  simulation.UpdateSettings({.name = "analysis", .limit_bytes_per_s = kRate});
+  simulation.RunFor(13s);
+  EXPECT_NEAR(simulation.GetRate(0, 15s, 25s) / kRate, 1, 0.1);
+}
+
+TEST(JobSettingsTest, PlacementSteersWideWriterAroundAReservation) {
+  FairnessScenario scenario = MakeScenario(8, {MakeWriter("wide", 100, 128), MakeWriter("narrow", 1, 32)});
+  scenario.jobs[1].disk_count = 2;
+  scenario.jobs[1].settings.reservation_bytes_per_s = 28 * kMiB;
+  Simulation simulation(scenario);
+  simulation.StopJob(1);
+  simulation.RunFor(2s);
+  simulation.StartJob(1);
+  simulation.RunFor(23s);
+  ExpectMinRate(simulation, 0, 6s, 3 * kDiskRate);
+  ExpectMinRate(simulation, 1, 6s, 28 * kMiB);
+}
+
+// Job 0 is the only one of its account, and all others share another.
+void AssignAccounts(FairnessScenario& scenario) {
+  scenario.accounts = {{.name = "single"}, {.name = "split"}};
+  for (FairnessJob& job : scenario.jobs) job.settings.account = "split";
+  scenario.jobs[0].settings.account = "single";
+}
+
+TEST(JobSettingsTest, AccountGainsNothingFromAJobOnUncontendedDisks) {
+  FairnessScenario scenario = MakeScenario(4, {MakeWriter("single", 1, 32), MakeWriter("remote", 1, 32)});
+  for (int index = 0; index < 10; ++index)
+    scenario.jobs.push_back(MakeWriter(fmt::format("member-{}", index), 1, 4));
+  for (FairnessJob& job : scenario.jobs) job.disk_count = 2;
+  scenario.jobs[1].first_disk = 2;
+  AssignAccounts(scenario);
+  Simulation simulation(scenario);
+  simulation.RunFor(15s);
+  EXPECT_GT(simulation.GetRate(0, 5s, 15s) / (kDiskRate / 2), 0.9);
+}
+
+TEST(JobSettingsTest, AccountGainsNothingFromHundredsOfJobs) {
+  FairnessScenario scenario = MakeScenario(4, {MakeWriter("single", 1)});
+  for (int index = 0; index < 200; ++index)
+    scenario.jobs.emplace_back(MakeWriter(fmt::format("member-{}", index), 1, 1)).request_size = kMiB;
+  AssignAccounts(scenario);
+  Simulation simulation(scenario);
+  simulation.RunFor(30s);
+  EXPECT_NEAR(simulation.GetRate(0, 10s, 30s) / kDiskRate, 1, 0.2);
+}
+
+}  // namespace
+}  // namespace fairfs
