@@ -357,14 +357,14 @@ TEST(FairnessTest, JobsThatAreOwedFewRequestsGetNeitherMoreNorLess) {
     if (index % 3 == 0) job.pattern = FairnessPattern::kStreamRead;
   }
   Simulation simulation(scenario);
-  simulation.RunFor(19s);
+  simulation.RunFor(16s);
   double read_rate = 0;
   double write_rate = 0;
   for (size_t index = 1; index <= kLightJobCount; ++index)
-    (scenario.jobs[index].IsWriter() ? write_rate : read_rate) += simulation.GetRate(index, 9s, 19s);
-  const double rate_per_weight = simulation.GetRate(0, 9s, 19s) / scenario.jobs[0].settings.weight;
-  EXPECT_NEAR(read_rate / (kLightJobCount / 3.0) / rate_per_weight, 1, 0.2);
-  EXPECT_NEAR(write_rate / (kLightJobCount * 2 / 3.0) / rate_per_weight, 1, 0.2);
+    (scenario.jobs[index].IsWriter() ? write_rate : read_rate) += simulation.GetRate(index, 6s, 16s);
+  const double rate_per_weight = simulation.GetRate(0, 6s, 16s) / scenario.jobs[0].settings.weight;
+  EXPECT_NEAR(read_rate / (kLightJobCount / 3.0) / rate_per_weight, 1, 0.15);
+  EXPECT_NEAR(write_rate / (kLightJobCount * 2 / 3.0) / rate_per_weight, 1, 0.15);
   EXPECT_LT(simulation.GetMaxQueueTime(), 2s);
 }
 
@@ -413,7 +413,7 @@ TEST(FairnessTest, DeepQueuesLeaveMemoryForOtherJobsOnFastDisks) {
 class RandomMixTest : public testing::TestWithParam<uint64_t> {};
 
 TEST_P(RandomMixTest, KeepsThePromises) {
-  Simulation simulation(GenerateMix(GetParam(), {.max_disk_count = 6, .max_job_count = 20}));
+  Simulation simulation(GenerateMix(GetParam(), {.max_disk_count = 12, .max_job_count = 20}));
   const MixResult result = MeasureMix(simulation, 6s, 11s);
   EXPECT_GE(result.min_share, 0.8);
   EXPECT_GT(result.throughput_ratio, 0.9);

@@ -1,0 +1,12 @@
+# SHARE2: a narrow job stalls a wide reader (open)
+
+**Found by** the scaling runs, and reproduced by a model tester: beside a writer of weight 8 on two of twelve servers, reads of a wide reader waited over 20 s.
+
+**Cause.** The reader's requests gather at the two contended disks, which serve it only while its rate in the whole cluster is below its share. In virtual time it
+gets about twice its share of 3.7 MiB/s, but it has 32 MiB in flight, so its slowest read takes 16 s. With equal weights and half a second of the share in flight, one request in
+eight goes to those disks and takes about 5 s.
+
+**Not fixed.** Two changes were considered, and neither was built. A higher floor on the contended disks takes the narrow job's share: a bound of 2 s needs over a quarter of
+those disks in the first case. Delaying the reader's requests on its other disks spreads the wait evenly, but idles those disks for a job whose processes each use their own.
+
+**Tests.** `OpenBugTest.Share2*`, which are expected to fail. The first has the end-to-end bound that commit 69639da removed.

@@ -1,0 +1,9 @@
+# SHARE7: a segmented checkpoint cannot leave a narrow job's disks (open)
+
+**Found by** a model tester. With regions of one stripe for each rank, writes waited 11 s after a narrow job had arrived.
+
+**Cause.** A move keeps short gaps between written stripe units, and it keeps each unit that a rank has begun.
+
+**Failed attempt.** Keeping no gaps lowered the slowest write only from 9.4 s to 8.7 s in virtual time, so that change was dropped. The begun units probably account for the rest. Moving part of a unit needs another layout format.
+
+**Test.** `OpenBugTest.Share7SegmentedCheckpointCannotLeaveContendedDisks`, which is expected to fail.
