@@ -12,14 +12,20 @@ REPOSITORY = DIRECTORY.parents[1]
 TIMEOUT_S = 300
 BUG_EXIT_STATUS = 1
 ROWS = [line.split() for line in (DIRECTORY / "bugs.txt").read_text().splitlines() if line[:1].isalpha()]
-SCRIPT_ROWS = [row for row in ROWS if not row[2].startswith(("src/", "tests/"))]
+SCRIPT_ROWS = [
+    row for row in ROWS if "::" not in row[2] and (row[1] != "manual" or "FAIRFS_MANUAL_FINDS" in os.environ)
+]
+
+
+def get_script_path(name):
+    return DIRECTORY / "scripts" / (name.replace("/", "/test_") + ".py")
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="the scripts use mounts, namespaces and other uids")
 @pytest.mark.parametrize("row", SCRIPT_ROWS, ids=lambda row: "-".join([row[0], *row[2:]]))
 def test_script(row, tmp_path):
     bug_id, state, name, *arguments = row
-    script = DIRECTORY / "scripts" / (name.replace("/", "/test_") + ".py")
+    script = get_script_path(name)
     environment = {"FAIRFS_BUILD": str(REPOSITORY / "build"), **os.environ, "FAIRFS_SOURCE": str(REPOSITORY)}
     # SIGINT lets the script stop its cluster. A file instead of a pipe, because daemons inherit it.
     command = ["timeout", "--signal=INT", "--kill-after=30", str(TIMEOUT_S), sys.executable, "-B", script]
@@ -36,8 +42,14 @@ def test_script(row, tmp_path):
     assert exit_status == 0, output
 
 
+def test_table_names_existing_tests():
+    for _, state, name, *_ in ROWS:
+        assert state in ("open", "fixed", "manual")
+        path, _, test_name = name.partition("::")
+        assert test_name in (REPOSITORY / path if test_name else get_script_path(name)).read_text()
+
+
 def test_readme_lists_exactly_the_open_bugs():
-    assert {state for _, state, *_ in ROWS} <= {"open", "fixed"}
     section = (REPOSITORY / "README.md").read_text().partition("## Known issues")[2].partition("\n## ")[0]
     listed_ids = set(re.findall(r"\b(?:LOSS|WRONG|SEC|HANG|SHARE|OTHER)\d+\b", section))
     assert listed_ids == {bug_id for bug_id, state, *_ in ROWS if state == "open"}
