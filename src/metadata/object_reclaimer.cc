@@ -108,17 +108,27 @@ void ObjectReclaimer::TruncateObject(const ObjectId& object, const TruncationRec
   if (group == nullptr)
     return done(MakeError(ErrorCode::kUnavailable, "group {} is not committed", object.group));
   const DiskInfo& primary = map_.disks[group->members.front().disk.value];
-  const TruncateObjectRequest request{
+  TruncateObjectRequest request{
       .target = {.object = object,
                  .disk = primary.id,
                  .epoch = group->epoch,
                  .generation = record.generation,
                  .capability = {.file = object.file, .job = kUrgentJob, .is_writable = true}},
       .size = record.size};
-  SendRequest(transport_, primary.address, request, kTruncationTimeout,
-              [done = std::move(done)](Result<EmptyReply> reply) mutable {
-                done(reply ? Result<void>() : ForwardError(reply));
-              });
+  const Address& relay_address = map_.disks[group->members.back().disk.value].address;
+  // The primary's heartbeats do not prove that it accepts connections from this host.
+  auto relay = [this, request, relay_address,
+                done = std::move(done)](const Result<EmptyReply>& direct) mutable {
+    if (direct) return done({});
+    if (direct.error().code != ErrorCode::kUnavailable && direct.error().code != ErrorCode::kOutcomeUnknown)
+      return done(ForwardError(direct));
+    request.target.is_relayed = true;
+    SendRequest(transport_, relay_address, request, kTruncationTimeout,
+                [done = std::move(done)](Result<EmptyReply> reply) mutable {
+                  done(reply ? Result<void>() : ForwardError(reply));
+                });
+  };
+  SendRequest(transport_, primary.address, request, kTruncationTimeout, lifetime_.Guard(std::move(relay)));
 }
 
 void ObjectReclaimer::RecordTruncatedSegments(FileId file, const std::vector<uint32_t>& indexes) {

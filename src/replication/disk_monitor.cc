@@ -95,6 +95,7 @@ void DiskMonitor::SuspendUnreachableDisks(const ClusterMap& map) {
     return disk != nullptr && IsConfirmedAfter(*disk, {});
   };
   std::map<DiskId, std::set<DiskId>> unreachable;
+  std::set<std::pair<DiskId, DiskId>> silent_links;  // The second disk does not answer the first.
   std::vector<std::pair<DiskId, DiskId>> broken_links;
   for (const DiskInfo& disk : map.disks) {
     if (!is_reporting(&disk)) continue;
@@ -107,10 +108,11 @@ void DiskMonitor::SuspendUnreachableDisks(const ClusterMap& map) {
       const auto is_mutual = [&](const SilentPeer& entry) {
         return entry.disk == disk.id && entry.silence >= kSuspectSilence;
       };
-      if (std::ranges::none_of(reverse, is_mutual) && peer.silence < 2 * kBrokenSilence) continue;
       unreachable[disk.id].insert(peer.disk);
       unreachable[peer.disk].insert(disk.id);
-      if (peer.silence >= kBrokenSilence) broken_links.emplace_back(disk.id, peer.disk);
+      silent_links.emplace(disk.id, peer.disk);
+      if (peer.silence >= (std::ranges::any_of(reverse, is_mutual) ? kBrokenSilence : 2 * kBrokenSilence))
+        broken_links.emplace_back(disk.id, peer.disk);
     }
   }
   // Suspending the only synced member of a group would not let that group continue.
@@ -119,7 +121,7 @@ void DiskMonitor::SuspendUnreachableDisks(const ClusterMap& map) {
       return group.members.front().disk == disk && group.CountSyncedMembers() == 1 &&
              group.FindMember(other) != nullptr;
     });
-    return std::tuple(!is_only_copy, unreachable[disk].size(), disk);
+    return std::tuple(!is_only_copy, unreachable[disk].size(), silent_links.contains({other, disk}), disk);
   };
   for (const auto& [first, second] : broken_links) {
     if (!IsUp(map.disks[first.value]) || !IsUp(map.disks[second.value])) continue;

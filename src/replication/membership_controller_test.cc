@@ -285,6 +285,13 @@ TEST_F(MembershipControllerTest, BrokenLinkSuspendsTheDiskWithMoreSilentPeers) {
   EXPECT_TRUE(map_.disks[3].is_up);
 }
 
+TEST_F(MembershipControllerTest, DiskThatAcceptsNoConnectionIsSuspendedInsteadOfItsPartner) {
+  reports_[1].silent_peers = {{DiskId{0}, 4s}};
+  RunFor(300ms);
+  EXPECT_FALSE(map_.disks[0].is_up);
+  EXPECT_TRUE(map_.disks[1].is_up);
+}
+
 TEST_F(MembershipControllerTest, SilenceFromBeforeAReturnSuspendsNobody) {
   for (const bool restarts : {true, false}) {
     silent_servers_ = {0};

@@ -142,6 +142,8 @@ void StorageShard::RegisterGroupHandler(Handler handler) {
       const Result<void> allowed = options_.capability_key.CheckAccess(
           peer, request.target.capability, GetAccessRequest(request), executor_.GetWallTime());
       if (!allowed) return done(ForwardError(allowed));
+    }
+    if constexpr (Request::kAccess == Access::kAnyPeer || std::is_same_v<Request, TruncateObjectRequest>) {
       if (std::exchange(request.target.is_relayed, false)) {
         return RelayRequest(transport_, map(), request, std::move(payload), std::move(done));
       }

@@ -24,8 +24,9 @@ class ReleasedDiskTest : public testing::TestWithParam<uint32_t> {
 
 TEST_P(ReleasedDiskTest, HasWhatItsReleaseRead) {
   EXPECT_EQ(DescribeStore(harness_), ReadReleasedFile(GetParam(), "txt"));
+  const std::string expected = DescribeStore(harness_, ExtentBounds::kJoined);
   ASSERT_OK(harness_.Open());
-  EXPECT_EQ(DescribeStore(harness_), ReadReleasedFile(GetParam(), "txt"));
+  EXPECT_EQ(DescribeStore(harness_, ExtentBounds::kJoined), expected);
 }
 
 TEST_P(ReleasedDiskTest, KeepsItsDataWhileEveryZoneIsCleaned) {

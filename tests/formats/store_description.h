@@ -10,24 +10,37 @@ namespace fairfs {
 inline constexpr uint64_t kImageSize = 16 * kMiB;
 inline constexpr uint64_t kImageFileCount = 8;
 
-inline std::string DescribeObject(StoreHarness& harness, const ObjectSummary& summary) {
+// The cleaner may split or join the extents of one write. With kJoined, that does not change the text.
+enum class ExtentBounds : uint8_t { kAsStored, kJoined };
+
+inline std::string DescribeObject(StoreHarness& harness, const ObjectSummary& summary,
+                                  ExtentBounds bounds = ExtentBounds::kAsStored) {
   const ObjectId& object = summary.object;
   std::string text = fmt::format(
       "group {} file {} segment {}: generation {}, end {}, bytes {}, digest {:x}\n", object.group,
       object.file, object.segment, summary.generation, summary.data_end, summary.data_bytes, summary.digest);
   const ReadPlan plan = harness.PlanRead(object).value();
+  std::vector<std::pair<Extent, std::string>> pieces;
   for (const PlannedExtent& planned : plan.extents) {
     const Extent& extent = planned.extent;
-    text += fmt::format(
-        "  {}+{} version {}.{} {}\n", extent.offset, extent.length, extent.version.epoch,
-        extent.version.sequence,
-        extent.is_hole ? "hole"
-                       : fmt::format("{:x}", ComputeChecksum(harness.ReadExtent(planned).value().view())));
+    const Extent* last = pieces.empty() || bounds == ExtentBounds::kAsStored ? nullptr : &pieces.back().first;
+    if (last != nullptr && last->offset + last->length == extent.offset && last->version == extent.version &&
+        last->is_hole == extent.is_hole) {
+      pieces.back().first.length += extent.length;
+    } else {
+      pieces.emplace_back(extent, "");
+    }
+    if (!extent.is_hole) pieces.back().second += harness.ReadExtent(planned).value().view();
+  }
+  for (const auto& [extent, data] : pieces) {
+    text += fmt::format("  {}+{} version {}.{} {}\n", extent.offset, extent.length, extent.version.epoch,
+                        extent.version.sequence,
+                        extent.is_hole ? "hole" : fmt::format("{:x}", ComputeChecksum(data)));
   }
   return text;
 }
 
-inline std::string DescribeStore(StoreHarness& harness) {
+inline std::string DescribeStore(StoreHarness& harness, ExtentBounds bounds = ExtentBounds::kAsStored) {
   const Store& store = *harness.store;
   std::string text = fmt::format("uuid {:x}, record sequence {}, lost records {}\n", store.GetUuid(),
                                  store.GetRecordSequence(), store.HasLostRecords());
@@ -36,7 +49,7 @@ inline std::string DescribeStore(StoreHarness& harness) {
   }
   for (const GroupId group : store.ListGroups()) {
     for (const ObjectSummary& summary : store.ListObjects({.group = group}, 1000))
-      text += DescribeObject(harness, summary);
+      text += DescribeObject(harness, summary, bounds);
     for (const RequestEntry& entry : store.ListRequests(group)) {
       text += fmt::format("group {} request {}.{} above {}: version {}.{}\n", group, entry.id.client,
                           entry.id.sequence, entry.id.completed_below, entry.version.epoch,

@@ -1,0 +1,17 @@
+# HANG28: a truncation hung if the leader could not connect to its primary
+
+Found by a model tester.
+
+**How it showed.** One storage server's firewall admitted everyone but the metadata hosts. `truncate` hung, and so did
+every open of the file.
+
+**Cause.** The leader retried the primary for ever, and that disk was up by its own heartbeats.
+
+**Fix.** An unanswered truncation is sent through the group's other member, as a client's request is.
+
+**Test.** `history/leader_without_storage_port_blocks_truncation` in tests/finds.
+
+**Cost.** Such a truncation takes 2 s for each step. Deletions on that server wait for its orphan scan, and its segments
+do not move.
+
+**Failed attempts.** None.
