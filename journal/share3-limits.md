@@ -16,7 +16,7 @@ starved some of its processes for 27 s, or got 12 MiB at once and then nothing f
 **Tests.** The tests with `Limit` in their names in `JobSettingsTest`.
 
 **What remains.** With 1 s of the limit in flight, the slowest read takes about 3 s in virtual time (36 s before), where the promise is 2 s.
-`OpenBugTest` shows it.
+One process that writes 1 MiB at a time to 64 disks, with a limit of 1 MiB/s, still gets bursts of ten requests and waits of 8 s. `OpenBugTest` shows both.
 
 **Cost.** In virtual time, a reader with 32 s of its limit in flight got 10% more than its limit over its first minute, and one with 1 s in flight 1% more.
 After an idle second, a job's first large request can wait for a round or two of the counters.
