@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "client/test_fixture.h"
 
 namespace fairfs {
@@ -149,6 +151,17 @@ TEST_F(LeaseTest, HolderThatPollsWithoutAcknowledgingExpires) {
   EXPECT_LT(MeasureModeChange(), 3s);
   EXPECT_NE(leases.CreateTicket().epoch, epoch);
   EXPECT_EQ(cache.expiry_count, 1);
+}
+
+// SEC6, expected to fail.
+TEST_F(LeaseTest, KnownIssueHolderThatNeverAcknowledgesDelaysChangesAgain) {
+  cache.is_acknowledging = false;
+  ASSERT_EQ(CountGrantedInodeLeases(second), 2);
+  MeasureModeChange();
+  executor.RunFor(5s);
+  CountGrantedInodeLeases(second);
+  const Duration second_delay = MeasureModeChange();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(second_delay, 1s), "second_delay");
 }
 
 TEST_F(LeaseTest, NoticeThatOvertakesGrantVoidsIt) {

@@ -1,4 +1,5 @@
 // What a client that does not follow the library's rules can reach.
+#include <gtest/gtest-spi.h>
 #include <sys/stat.h>
 
 #include "metadata/test_cluster.h"
@@ -44,6 +45,18 @@ TEST_F(AccessRulesTest, ProgramHasNoSetIdBitsWhileAnotherUserCanWriteIt) {
   EXPECT_EQ(ChangeMode(root, "program", 06755), 0755);
   ASSERT_OK(alice.Close(*open));
   EXPECT_EQ(ChangeMode(root, "program", 06755), 06755);
+}
+
+// SEC7, expected to fail.
+TEST_F(AccessRulesTest, KnownIssueCapabilityOutlivesItsHandle) {
+  const FileId file{root.MakeFile("file", 0666)->inode};
+  const Result<OpenReply> open = alice.OpenForWriting("file");
+  ASSERT_OK(alice.Close(*open));
+  ChangeMode(root, "file", 0600);
+  const bool is_reopened =
+      alice.Call(OpenRequest{.path = {file}, .is_writable = true, .reopen_capability = open->file.capability})
+          .has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_reopened), "is_reopened");
 }
 
 TEST_F(AccessRulesTest, OwnerSetsSetIdBitsOnItsOpenFile) {

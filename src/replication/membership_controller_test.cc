@@ -1,6 +1,7 @@
 #include "replication/membership_controller.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <set>
 
@@ -393,6 +394,24 @@ TEST_F(MembershipControllerTest, ReplacementIsOnAnAllowedServerIfOneIsUp) {
   silent_servers_ = {0, 3};
   RunFor(2s);
   EXPECT_EQ(DescribeMembers(), "1 2?");
+}
+
+// OTHER6, expected to fail.
+TEST_F(MembershipControllerTest, KnownIssueReplacementLeavesTheAllowedServers) {
+  map_.groups[0].allowed_servers = {ServerId{0}, ServerId{1}};
+  silent_servers_ = {0};
+  RunFor(2s);
+  const bool has_other_server =
+      map_.groups[0].FindMember(DiskId{2}) != nullptr || map_.groups[0].FindMember(DiskId{3}) != nullptr;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_other_server), "has_other_server");
+}
+
+// LOSS15, expected to fail. A disk that only an earlier release has served names no file system.
+TEST_F(MembershipControllerTest, KnownIssueForeignDiskOfAnEarlierReleaseJoinsARestoredMap) {
+  DetachGroup(map_.groups[0]);
+  reports_.push_back({.uuid = 200, .incarnation = 1, .stored_groups = {{GroupId{0}}}});
+  RunFor(1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(map_.disks.size(), 4), "disks.size");
 }
 
 TEST_F(MembershipControllerTest, DrainOfTheTargetCancelsAMove) {

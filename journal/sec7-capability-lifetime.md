@@ -1,0 +1,19 @@
+# SEC7: a capability outlives its handle (open)
+
+Found by a model reviewer.
+
+**How it showed.** The manual admits it: a modified client can use a capability after the close, and store data that no
+quota counts. Access by inode number checks only the directory of the newest hard link.
+
+**Cause.** Storage servers check a signature and an expiry time, and know neither handles nor quotas. That is what keeps
+open files usable without a leader.
+
+**Fix.** None was tried. A revocation needs a list at the storage servers or a new generation at each close. Since
+handles reopen with their capability, a modified client can also renew one after its close, which gives it what it would
+have by keeping the file open.
+
+**Test.** `KnownIssueCapabilityOutlivesItsHandle`, which is expected to fail.
+
+**Cost.** None.
+
+**Failed attempts.** None.
