@@ -199,6 +199,7 @@ void KernelFile::EndLease() {
 
 void KernelFile::MakeUnbounded(bool is_applied_by_agent) {
   if (state_ == State::kExact) RetireSize(size_);
+  outgrown_sizes_.clear();
   if (std::exchange(state_, State::kUnbounded) != State::kUnbounded) {
     size_change_time_ = context_.executor.GetTime();
     last_exact_size_ = size_;
@@ -474,6 +475,7 @@ void KernelFile::ChangeSize(const QueriedSize& query, Task done) {
     const uint64_t old_size = std::exchange(size_, std::max(query.size, written_end_));
     const State old_state = std::exchange(state_, State::kExact);
     if (old_state == State::kExact && size_ != old_size) RetireSize(old_size);
+    if (old_state != State::kUnbounded && size_ > old_size) outgrown_sizes_.try_emplace(old_size, false);
     // A short read can have lowered the kernel's size, so even a smaller `size_` may raise it.
     if (old_state != State::kUnbounded)
       LimitHold(size_ > old_size && overtaken_replies_.empty() ? kGrowthHoldTime : kMaxHoldTime);
@@ -515,8 +517,17 @@ void KernelFile::ConfirmSize(Task done) {
     if (!is_applied && !(has_pages_ && last_short_read_number_ > dropped_read_number_))
       SetUnboundedSize(context_.agent.device(), file_.value);
     is_size_unconfirmed_ = !is_applied;
-    done();
+    is_applied ? DropOutgrownPages(std::move(done)) : done();
   });
+}
+
+void KernelFile::DropOutgrownPages(Task done) {
+  const std::map<uint64_t, bool> sizes = std::exchange(outgrown_sizes_, {});
+  const auto first = std::ranges::find_if(sizes, [](const auto& entry) { return entry.second; });
+  if (first == sizes.end()) return done();
+  EndHold();
+  SendInvalidation(first->first, sizes.rbegin()->first - first->first + 1,
+                   [done = std::move(done)](bool) mutable { done(); });
 }
 
 void KernelFile::WaitForTruncation(Task done) {
@@ -869,6 +880,11 @@ void KernelFile::FinishPageRead(const std::shared_ptr<PageRead>& read, Result<Bu
     // Each new mapping starts with no pages, so only reads while such a handle is open can be written back.
     if (HasHandle([](const MountHandle& handle) { return handle.is_readable && handle.is_writable; }))
       original_pages_.RecordRead(read->offset, data->view(), read->length);
+    // The kernel can zero a page past one size, and then write it back up to a later size.
+    for (auto& [size, is_read] : outgrown_sizes_) {
+      if (size >= read->offset && size < read->offset + data->size())
+        is_read |= original_pages_.RecordKernelEnd(size);
+    }
   }
   std::exchange(read->done, nullptr)(std::move(data));
 }

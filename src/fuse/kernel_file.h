@@ -8,6 +8,7 @@
 
 #include <functional>
 #include <list>
+#include <map>
 #include <memory>
 #include <set>
 
@@ -263,6 +264,8 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   void ChangeSize(const QueriedSize& query, Task done);
   void LimitHold(Duration timeout);
   void ConfirmSize(Task done);
+  // Drops the pages that were read past one of `outgrown_sizes_`, now that the kernel has a later size.
+  void DropOutgrownPages(Task done);
   // Continues ConfirmSize once the kernel no longer ignores sizes.
   void WaitForTruncation(Task done);
   void DropWrittenPages(const Write& write, Task done);
@@ -367,6 +370,9 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   std::optional<uint64_t> next_size_;  // Until it replaces `size_`.
   uint64_t hold_number_ = 0;
   Task on_held_reads_fetched_;
+  // Smaller sizes that the kernel may have until `size_` is confirmed. The value is true if a page with data
+  // past that size was read meanwhile, because its hold had timed out. A write-back may zero that data.
+  std::map<uint64_t, bool> outgrown_sizes_;
   std::set<std::shared_ptr<absl::AnyInvocable<void(bool)>>> invalidations_;
   bool is_invalidation_scheduled_ = false;
   std::vector<std::weak_ptr<Task>> invalidation_waiters_;
