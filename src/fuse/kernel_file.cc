@@ -218,6 +218,8 @@ void KernelFile::UpdateWatch() {
   // A power of two keeps the commands few while a file is read from its start.
   std::optional<uint64_t> page_end;
   if (NeedsSize()) page_end = page_end_ == 0 ? 0 : std::bit_ceil(page_end_);
+  // An expiry leaves the pages of an unwatched file, so the next open must drop them.
+  if (!page_end) has_watched_pages_ = false;
   if (std::exchange(watched_page_end_, page_end) == page_end) return;
   context_.agent.Send({.kind = page_end ? AgentCommand::Kind::kWatch : AgentCommand::Kind::kUnwatch,
                        .node = file_.value,
@@ -552,11 +554,13 @@ void KernelFile::WaitForTruncation(Task done) {
 
 // An append that has taken `size` as its offset can arrive after the size has changed.
 void KernelFile::RetireSize(uint64_t size) {
-  context_.executor.ScheduleAfter(kMaxReplyDelay,
-                                  [weak = weak_from_this(), entry = replaced_sizes_.insert(size)] {
-                                    if (const std::shared_ptr<KernelFile> self = weak.lock())
-                                      self->replaced_sizes_.erase(entry);
-                                  });
+  const TimePoint time = replaced_sizes_[size] = context_.executor.GetTime();
+  context_.executor.ScheduleAfter(kMaxReplyDelay, [weak = weak_from_this(), size, time] {
+    const std::shared_ptr<KernelFile> self = weak.lock();
+    if (!self) return;
+    const auto entry = self->replaced_sizes_.find(size);
+    if (entry != self->replaced_sizes_.end() && entry->second == time) self->replaced_sizes_.erase(entry);
+  });
 }
 
 void KernelFile::QuerySize(absl::AnyInvocable<void(QueriedSize)> done) {
@@ -728,6 +732,10 @@ void KernelFile::RaiseSize(const Write& write, Task send_reply) {
   Task reply = [this, self = shared_from_this(), write, is_kernel_size_stale,
                 send_reply = std::move(send_reply)]() mutable {
     size_raises_->RecordReply(write.thread_id);
+    // An append excludes other writes from when it takes its offset, so none can follow at these sizes.
+    if (write.remote_change_count == remote_change_count_)
+      replaced_sizes_.erase(replaced_sizes_.lower_bound(write.offset),
+                            replaced_sizes_.lower_bound(write.end));
     if (is_kernel_size_stale) RetireSize(write.end);
     replied_end_ = std::max(replied_end_, write.end);
     send_reply();
@@ -872,6 +880,7 @@ void KernelFile::FinishPageRead(const std::shared_ptr<PageRead>& read, Result<Bu
   page_reads_.remove(read);
   if (data) {
     has_pages_ = true;
+    has_watched_pages_ = watched_page_end_.has_value();
     last_answered_read_number_ = std::max(last_answered_read_number_, read->number);
     if (data->size() < read->length) {
       last_short_read_number_ = std::max(last_short_read_number_, read->number);

@@ -119,8 +119,8 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   // A read into the page cache. `done` must send the reply.
   void ReadPages(MountHandle& handle, uint32_t thread_id, uint64_t offset, size_t length,
                  const CallOptions& options, Callback<Buffer> done);
-  // Whether the kernel may have pages, and all of them were read since the file was opened.
-  bool HasReadPages() const { return last_answered_read_number_ != 0; }
+  // Whether the kernel may have pages, and the agent has watched the file since they were read.
+  bool HasReadPages() const { return has_watched_pages_; }
 
   // A write other than a write-back, at the kernel's offsets. `done` runs when it may be answered.
   struct Write {
@@ -344,9 +344,9 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   TimePoint size_change_time_;                    // Between an exact and an unbounded size.
   uint64_t last_exact_size_ = 0;                  // Before the unbounded one, or before the running step.
   // Earlier sizes, with which the kernel may yet send an append.
-  std::multiset<uint64_t> replaced_sizes_;
-  std::multiset<uint64_t> write_ends_;  // Of the writes in flight.
-  uint64_t written_end_ = 0;            // Of the writes that have ended during a size query.
+  std::map<uint64_t, TimePoint> replaced_sizes_;  // The value is the time of the last replacement.
+  std::multiset<uint64_t> write_ends_;            // Of the writes in flight.
+  uint64_t written_end_ = 0;                      // Of the writes that have ended during a size query.
   // The threads that may yet raise the kernel's size, to at most `replied_end_`.
   const std::shared_ptr<ReplyTracker> size_raises_ =
       std::make_shared<ReplyTracker>(context_.executor, /*keeps_waiting_threads=*/true);
@@ -359,6 +359,7 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   uint64_t change_count_ = 0;
 
   bool has_pages_ = false;
+  bool has_watched_pages_ = false;
   uint64_t page_end_ = 0;
   uint64_t page_read_count_ = 0;
   std::list<std::shared_ptr<PageRead>> page_reads_;

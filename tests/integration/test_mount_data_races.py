@@ -253,6 +253,34 @@ def test_asynchronous_write_that_fails_in_kernel_truncates_nothing(mounts: list[
         assert os.fstat(file.fileno()).st_mtime != 1
 
 
+def test_asynchronous_overwrite_of_former_end_succeeds(mounts: list[Path]) -> None:
+    """With 8 writable descriptors the size becomes unbounded, and offset 0 is the previous size."""
+    for name in "fgh":
+        with contextlib.ExitStack() as stack:
+            files = [stack.enter_context(open(mounts[0] / name, "w+b", 0)) for _ in range(8)]
+            for data in [b"1" * 4096, b"2" * 4096]:
+                assert call_aio(1, files[0].fileno(), ctypes.create_string_buffer(data, 4096), 0) == 4096
+        assert (mounts[1] / name).read_bytes() == b"2" * 4096
+
+
+def test_open_beside_appender_drops_pages_from_before_expiry(mounts: list[Path]) -> None:
+    """The agent does not watch a file whose only descriptor appends."""
+
+    def send_path() -> bytes:
+        with open(mounts[0] / "f", "rb", 0) as file:
+            return send_file(file.fileno())
+
+    (mounts[1] / "f").write_bytes(b"old")
+    time.sleep(1.5)
+    with open(mounts[0] / "f", "ab", 0):
+        assert send_path() == b"old"
+        time.sleep(0.5)  # The release of the reader is asynchronous.
+        with pause_processes(find_mount_process(mounts[0].parent)), open(mounts[1] / "f", "r+b", 0) as writer:
+            writer.write(b"newer")
+        time.sleep(1)
+        assert send_path() == b"newer"
+
+
 @pytest.mark.parametrize("offset", [1 << 62, (1 << 63) - 3])
 def test_write_past_size_limit_fails(mounts: list[Path], offset: int) -> None:
     (mounts[0] / "f").write_bytes(b"hello")
