@@ -164,9 +164,9 @@ std::shared_ptr<MountHandle> FindTruncatingHandle(const KernelRequest& request, 
 // the result. That would remove what other clients have just appended. The request equals that of an
 // ftruncate, but no check for file capabilities precedes it.
 bool IsKernelTruncation(const KernelRequest& request, FileId file, uint64_t size) {
-  return !request.walk().FollowsCapabilityCheck() &&
-         request.mount().files.FindKernelFile(file)->MayBeKernelSize(size) &&
-         !IsInTruncateCall(request.GetThreadId());
+  if (!request.mount().files.FindKernelFile(file)->MayBeKernelSize(size)) return false;
+  return request.walk().FollowsCapabilityCheck() ? IsInSubmitCall(request.GetThreadId())
+                                                 : !IsInTruncateCall(request.GetThreadId());
 }
 
 void SetAttributes(fuse_req_t raw_request, fuse_ino_t node, struct stat* values, int fields,

@@ -424,6 +424,8 @@ void KernelFile::Refresh() {
         // The kernel must not return the zeros after a short read, nor write back the truncated pages.
         if (std::max(query.size, written_end_) < size_ && overtaken_replies_.empty() && !IsTruncating())
           return ChangeSize(query, [this] {
+            // After an expiry, the invalidation would wait for page reads that wait for the next step.
+            if (!HasLease()) return FinishStep();
             EndHold();
             InvalidatePages([this] { FinishStep(); });
           });
@@ -526,7 +528,7 @@ void KernelFile::ConfirmSize(Task done) {
 void KernelFile::DropOutgrownPages(Task done) {
   const std::map<uint64_t, bool> sizes = std::exchange(outgrown_sizes_, {});
   const auto first = std::ranges::find_if(sizes, [](const auto& entry) { return entry.second; });
-  if (first == sizes.end()) return done();
+  if (first == sizes.end() || !IsExact()) return done();
   EndHold();
   SendInvalidation(first->first, sizes.rbegin()->first - first->first + 1,
                    [done = std::move(done)](bool) mutable { done(); });
@@ -597,7 +599,9 @@ void KernelFile::SendProbe(const std::shared_ptr<SizeProbe>& probe) {
     if (!probe->done || probe->count != number) return;
     self->state_ == State::kExact ? self->SendProbe(probe) : std::exchange(probe->done, nullptr)(true);
   };
-  context_.executor.ScheduleAfter(kFirstProbeTimeout * (1 << std::min(number - 1, 12U)), send_next);
+  // Probes that have returned must not delay the one that follows a blocked probe.
+  context_.executor.ScheduleAfter(
+      kFirstProbeTimeout * (1 << std::min({number - 1, running_probe_count_ - 1, 12U})), send_next);
   context_.agent.Send(
       {.kind = AgentCommand::Kind::kStat,
        .node = file_.value,
@@ -853,27 +857,34 @@ void KernelFile::AnswerLeasedPageRead(const std::shared_ptr<PageRead>& read) {
   if (length < read->length && is_size_unapplied_) {
     needs_refresh_ = true;
     context_.executor.Post([self = shared_from_this()] { self->Advance(); });
-    return FinishPageRead(
-        read, MakeError(ErrorCode::kIoError, "the kernel does not have size {} of file {}", size_, file_));
+    // A splice would return the zeros past `size_`. A mapping shows those anyway, and an error is a SIGBUS.
+    const Result<bool> is_page_fault = IsInPageFault(read->thread_id);
+    if (!is_page_fault && TryDelayPageRead(read)) return;
+    if (!is_page_fault || !*is_page_fault)
+      return FinishPageRead(
+          read, MakeError(ErrorCode::kIoError, "the kernel does not have size {} of file {}", size_, file_));
   }
   // A probe from before an expiry would zero these bytes after the reply. If it waits for this read, only an
   // error releases the page.
   if (lowest_probed_size_ >= read->offset && lowest_probed_size_ < read->offset + length &&
       lowest_probed_size_ % getpagesize() != 0) {
-    const TimePoint now = context_.executor.GetTime();
-    if (!read->probe_wait_start_time) read->probe_wait_start_time = now;
-    if (now - *read->probe_wait_start_time >= kMaxReplyDelay / 3)
-      return FinishPageRead(
-          read, MakeError(ErrorCode::kIoError, "a probe of file {} may apply the old size {}", file_,
-                          lowest_probed_size_));
-    read->is_fetching = true;
-    context_.executor.ScheduleAfter(kFirstProbeTimeout, [self = shared_from_this(), read] {
-      read->is_fetching = false;
-      self->ContinuePageReads();
-    });
-    return;
+    if (TryDelayPageRead(read)) return;
+    return FinishPageRead(read, MakeError(ErrorCode::kIoError, "a probe of file {} may apply the old size {}",
+                                          file_, lowest_probed_size_));
   }
   FinishPageRead(read, read->data->Slice(0, length));
+}
+
+bool KernelFile::TryDelayPageRead(const std::shared_ptr<PageRead>& read) {
+  const TimePoint now = context_.executor.GetTime();
+  if (!read->delay_start_time) read->delay_start_time = now;
+  if (now - *read->delay_start_time >= kMaxReplyDelay / 3) return false;
+  read->is_fetching = true;
+  context_.executor.ScheduleAfter(kFirstProbeTimeout, [self = shared_from_this(), read] {
+    read->is_fetching = false;
+    self->ContinuePageReads();
+  });
+  return true;
 }
 
 void KernelFile::FinishPageRead(const std::shared_ptr<PageRead>& read, Result<Buffer> data) {

@@ -216,7 +216,7 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
     uint64_t lease_generation = 0;  // Zero without a lease.
     uint64_t limit = 0;
     bool is_outdated = false;
-    std::optional<TimePoint> probe_wait_start_time;
+    std::optional<TimePoint> delay_start_time;
   };
 
   bool HasLease() const { return grant_number_ != 0 && leases_.IsValid(); }
@@ -287,6 +287,8 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   void ContinuePageRead(const std::shared_ptr<PageRead>& read);
   void FetchPages(const std::shared_ptr<PageRead>& read);
   void AnswerLeasedPageRead(const std::shared_ptr<PageRead>& read);
+  // Continues `read` after a short delay. Returns false once it has been delayed for too long.
+  bool TryDelayPageRead(const std::shared_ptr<PageRead>& read);
   void FinishPageRead(const std::shared_ptr<PageRead>& read, Result<Buffer> data);
   void EndHold();
 

@@ -140,6 +140,18 @@ bool IsInTruncateCall(uint32_t thread_id) {
   return call && call->number == SYS_ftruncate;
 }
 
+bool IsInSubmitCall(uint32_t thread_id) {
+  const Result<SystemCall> call = ReadSystemCall(thread_id);
+  return call && (call->number == SYS_io_submit || call->number == SYS_io_uring_enter);
+}
+
+Result<bool> IsInPageFault(uint32_t thread_id) {
+  const std::string text = ReadProcessFile(std::to_string(thread_id), "syscall");
+  if (text.starts_with("running"))
+    return MakeError(ErrorCode::kWouldBlock, "thread {} is running", thread_id);
+  return text.starts_with("-1 ");
+}
+
 Result<std::optional<int64_t>> ReadLockOffsetFromEnd(uint32_t thread_id) {
   const Result<SystemCall> call = ReadSystemCall(thread_id);
   if (!call) return ForwardError(call);

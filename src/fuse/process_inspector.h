@@ -41,6 +41,11 @@ struct WriteCall {
 Result<WriteCall> ReadWriteCall(uint32_t thread_id);
 // Returns whether the thread is known to wait in ftruncate.
 bool IsInTruncateCall(uint32_t thread_id);
+// Returns whether the thread is known to wait in io_submit or io_uring_enter.
+bool IsInSubmitCall(uint32_t thread_id);
+// Returns whether the thread waits outside a system call, as in a page fault. Fails with kWouldBlock while it
+// runs.
+Result<bool> IsInPageFault(uint32_t thread_id);
 // Returns false if the thread is known to wait in a call that does not rename.
 bool MayBeRenaming(uint32_t thread_id);
 

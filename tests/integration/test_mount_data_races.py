@@ -241,11 +241,17 @@ def test_append_flag_is_not_buffered(cluster: Cluster, mounts: list[Path]) -> No
     assert (mounts[1] / "f").read_bytes() == b"line"
 
 
-def test_asynchronous_write_that_fails_in_kernel_truncates_nothing(mounts: list[Path]) -> None:
+@pytest.mark.parametrize("checks_capabilities", [False, True])
+def test_asynchronous_write_that_fails_in_kernel_truncates_nothing(
+    mounts: list[Path], checks_capabilities: bool
+) -> None:
     """The mount sees no write, only the kernel's truncation, which would show in the modification time."""
     with open(mounts[0] / "f", "w+b", 0) as file:
         file.write(b"data")
         os.utime(file.fileno(), (1, 1))
+        if checks_capabilities:
+            with contextlib.suppress(OSError):
+                os.getxattr(file.fileno(), "security.capability")
         with pytest.raises(OSError) as failure:
             call_aio(1, file.fileno(), (ctypes.c_char * 1).from_address(4096), 4)
         assert failure.value.errno == errno.EFAULT and os.fstat(file.fileno()).st_mtime == 1
