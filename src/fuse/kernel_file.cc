@@ -423,12 +423,7 @@ void KernelFile::Refresh() {
         if (is_acquiring_ || state_ != State::kExact) return ChangeSize(query, [this] { FinishStep(); });
         // The kernel must not return the zeros after a short read, nor write back the truncated pages.
         if (std::max(query.size, written_end_) < size_ && overtaken_replies_.empty() && !IsTruncating())
-          return ChangeSize(query, [this] {
-            // After an expiry, the invalidation would wait for page reads that wait for the next step.
-            if (!HasLease()) return FinishStep();
-            EndHold();
-            InvalidatePages([this] { FinishStep(); });
-          });
+          return ChangeSize(query, [this] { DropTruncatedPages(); });
         InvalidatePages([this, query, old_size = size_, read_number = page_read_count_] {
           DropLastPage(query, old_size, read_number);
         });
@@ -464,6 +459,16 @@ void KernelFile::DropLastPage(const QueriedSize& query, uint64_t old_size, uint6
     return SendInvalidation(old_size, 0, [repeat](bool) { repeat(); });
   dropped_read_number_ = last_short_read_number_;
   ChangeSize(query, [this] { FinishStep(); });
+}
+
+// The invalidation keeps a dirty page locked during a local truncation, which waits for the probes. So those
+// must have passed the page first.
+void KernelFile::DropTruncatedPages() {
+  EndHold();
+  WaitForProbes([this] {
+    // After an expiry, the invalidation would wait for page reads that wait for the next step.
+    HasLease() ? InvalidatePages([this] { FinishStep(); }) : FinishStep();
+  });
 }
 
 // A probe that meets a locked last page waits for its read, and then zeroes the page past the size that it

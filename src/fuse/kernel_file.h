@@ -261,6 +261,8 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   bool CheckQuery(const QueriedSize& query);
   // Drops the pages that were read after `read_number` and end at `old_size`, and then changes the size.
   void DropLastPage(const QueriedSize& query, uint64_t old_size, uint64_t read_number);
+  // Ends a step that has lowered the size.
+  void DropTruncatedPages();
   void ChangeSize(const QueriedSize& query, Task done);
   void LimitHold(Duration timeout);
   void ConfirmSize(Task done);

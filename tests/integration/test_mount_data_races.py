@@ -223,6 +223,33 @@ def test_dirty_page_does_not_undo_truncation(mounts: list[Path], is_lease_expire
         assert (mounts[1] / "f").read_bytes() == b"dir"
 
 
+def test_page_fault_ends_after_lease_has_expired_during_truncation(mounts: list[Path]) -> None:
+    """The paused agent delays the probe of the smaller size until the lease has expired."""
+    source = """
+        import mmap
+        mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)
+        mapping.madvise(mmap.MADV_RANDOM)
+        print(mapping[0], flush=True)
+        input()
+        print(mapping[1 << 18], flush=True)"""
+    (mounts[0] / "f").write_bytes(b"x" * MIB)
+    mount_pid = find_mount_process(mounts[0].parent)
+    children = Path(f"/proc/{mount_pid}/task/{mount_pid}/children").read_text().split()
+    agent_pids = [int(pid) for pid in children if "mount-agent" in Path(f"/proc/{pid}/cmdline").read_text()]
+    assert agent_pids
+    mapper = start_python(source, mounts[0] / "f", stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    assert mapper.stdout.readline() == "120\n"
+    with pause_processes(*agent_pids):
+        os.truncate(mounts[1] / "f", MIB // 2)
+        time.sleep(3)
+        print(file=mapper.stdin, flush=True)
+        time.sleep(0.5)
+    try:
+        assert mapper.communicate(timeout=60)[0] == "120\n"
+    finally:
+        mapper.kill()
+
+
 def test_append_flag_is_not_buffered(cluster: Cluster, mounts: list[Path]) -> None:
     source = """
         descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT)
