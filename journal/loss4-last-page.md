@@ -5,6 +5,9 @@
   write-back, and the next write-back took the zeros for changes.
 - **Fix.** Page reads end at the size. Before the size grows, the last page is dropped until no read has brought it back, and its read then waits
   for the new size. If a write-back still ends before a page's data, later zeros there are no changes, and the page is dropped.
+- **Second cause,** found by the test itself (6 of 100 runs under load). The 2 ms could end before a slow probe had applied the size. A write-back then zeroed the page
+  past the old size, and was sent up to the new one. Zeros past the old size are now no changes in a page that was read so early, and that page is dropped before the
+  write is acknowledged (0 of 150 runs). A store of zero into the new bytes before that acknowledgement is lost.
 - **Test.** `test_write_back_of_last_page_keeps_later_writes` in `test_mount_data_races.py`.
 - **Cost.** A read of the last page waits up to 2 ms while the file grows. Not measured otherwise.
 - **Failed attempt.** The read waited without a limit. Linux 7.3, unlike 6.12, drops the last page before it raises the size, so each probe

@@ -12,3 +12,6 @@
 - **Still open: the false `EAGAIN`.** `fuse_write_flags` in fs/fuse/file.c sends the descriptor's flags, `O_DSYNC` and `O_SYNC`, but not `IOCB_APPEND`, and
   `generic_write_checks` has already replaced the offset by the size. So an asynchronous append and an overwrite at the end are the same request. If
   another client has just written there, either guess can lose data, and no reply makes the kernel repeat the request.
+
+**A second tester** showed that a `getxattr` of `security.capability` just before the failing AIO write made the kernel's truncation look like an `ftruncate`. The mount now also
+refuses it if the thread is in `io_submit` or `io_uring_enter`. `test_asynchronous_write_that_fails_in_kernel_truncates_nothing` has that case.
