@@ -8,6 +8,7 @@
 
 - After that time a write is not sent, and a read under a lock does not return, until the leader confirms the handle or the storage servers show that there is no leader.
 - A handle that the leader has lost while it had a lock gives `EIO` until it locks again. A mount reads past its cache meanwhile, and a remount keeps the state.
+- An `fcntl` lock belongs to the process, so a mount also checks the handle that set it before a `write` through another descriptor.
 - A request can wait in a socket for longer than any lease. So a write under a lock first asks the storage server for its next version, and is refused if the
   range has a later one by the time that it arrives.
 
@@ -17,4 +18,5 @@
 **Cost.** One more round trip for each piece of a write under a lock, and retries if such writes overlap; not measured. Read-only descriptors of one user and job can
 share a handle, and then share the error.
 
-**Not covered.** A process that takes an `fcntl` lock through one descriptor and writes through another gets the error only on the first.
+**Not covered.** Through a descriptor other than the one that set the `fcntl` lock, only the start of a `write` is checked. A read, a truncation (an expected
+failure), `copy_file_range` and a write that is already sent get no error.

@@ -109,6 +109,8 @@ class FileHandle {
   // except Prefetch, until a SetLock through it locks again. A caller that serves reads from a cache must use
   // Read while this returns false.
   virtual bool AreLocksCurrent() const = 0;
+  // Waits for the leader's confirmation if that is needed, and returns kIoError as a write would.
+  virtual void VerifyLocks(const CallOptions& options, Callback<void> done) = 0;
   // A conflict gives kWouldBlock unless `wait` is set.
   virtual void SetLock(const FileLock& lock, bool wait, const CallOptions& options, Callback<void> done) = 0;
   virtual void TestLock(const FileLock& lock, const CallOptions& options,

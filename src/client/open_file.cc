@@ -246,6 +246,10 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
 
   bool AreLocksCurrent() const override { return access_.handle->AreLocksCurrent(); }
 
+  void VerifyLocks(const CallOptions& options, Callback<void> done) override {
+    access_.handle->VerifyLocks(access_.handle->lock_loss_count(), MakeDeadline(options), std::move(done));
+  }
+
   void SetLock(const FileLock& lock, bool wait, const CallOptions& options, Callback<void> done) override {
     if (const Result<void> checked = CheckAccess(); !checked)
       return context_.PostResult(std::move(done), checked);

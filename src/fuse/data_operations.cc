@@ -276,9 +276,11 @@ void Write(fuse_req_t raw_request, fuse_ino_t, const char* bytes, size_t size, o
   const Buffer data = request.mount().channel.RetainBytes({bytes, size});
   if (info->writepage != 0) return std::make_shared<WriteBack>(request, handle, offset, data)->Start();
   request.DelayCancellation(kWriteCancellationDelay);
-  ResolveWritePosition({request, handle, static_cast<uint64_t>(offset), info->flags, data,
-                        request.mount().files.FindKernelFile(handle->id)->IsKernelEnd(offset)},
-                       /*attempt_number=*/1);
+  const KernelWrite write{
+      request,     handle, static_cast<uint64_t>(offset),
+      info->flags, data,   request.mount().files.FindKernelFile(handle->id)->IsKernelEnd(offset)};
+  VerifyOwnerLocks(request, *handle, info->lock_owner,
+                   [write] { ResolveWritePosition(write, /*attempt_number=*/1); });
 }
 
 // The kernel's own copy makes one durable write of 64 KiB at a time.

@@ -117,6 +117,10 @@ void AddLockOperations(fuse_lowlevel_ops& operations);
 // reuses owner ids.
 absl::AnyInvocable<void(Task)> BeginLockRelease(MountState& mount, const MountHandle& handle,
                                                 std::optional<uint64_t> range_owner);
+// A range lock belongs to the process, so its loss also fails the writes through other descriptors. Runs
+// `done` unless it has replied with that error.
+void VerifyOwnerLocks(const KernelRequest& request, const MountHandle& handle, uint64_t range_owner,
+                      Task done);
 // Runs `done` once the releases that have begun have ended. The handle of each must stay open until then.
 void WaitForLockReleases(MountState& mount, FileId file, Task done);
 

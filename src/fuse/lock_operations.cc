@@ -211,6 +211,17 @@ absl::AnyInvocable<void(Task)> BeginLockRelease(MountState& mount, const MountHa
   };
 }
 
+void VerifyOwnerLocks(const KernelRequest& request, const MountHandle& handle, uint64_t range_owner,
+                      Task done) {
+  const auto& owners = request.mount().files.Find(handle.id)->lock_owners;
+  const auto entry = owners.find({LockKind::kRange, range_owner});
+  if (entry == owners.end() || entry->second == &handle || entry->second->file->AreLocksCurrent())
+    return done();
+  entry->second->file->VerifyLocks(
+      request.options(),
+      request.MakeContinuation<void>([done = std::move(done)](const KernelRequest&) mutable { done(); }));
+}
+
 void WaitForLockReleases(MountState& mount, FileId file, Task done) {
   const std::deque<std::shared_ptr<LockRelease>>& releases = mount.files.Find(file)->lock_releases;
   if (releases.empty()) return done();

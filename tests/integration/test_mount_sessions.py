@@ -43,3 +43,42 @@ def test_descriptor_that_lost_its_lock_fails_until_it_locks_again(start_cluster)
         fcntl.lockf(writer, fcntl.LOCK_EX)
         os.pwrite(writer, b"N", 0)
         assert os.pread(next_writer, 3, 0) == b"New"
+
+
+@pytest.fixture(scope="module")
+def descriptors_after_lock_loss(cluster):
+    """For each of two files: the descriptor whose lock is lost, and another descriptor of this process."""
+    with contextlib.ExitStack() as stack:
+        paused, other = (
+            stack.enter_context(mount_cluster(cluster, cluster.directory / name))
+            for name in ("paused", "other")
+        )
+        descriptors = {}
+        for name in ("written", "truncated"):
+            (other / name).write_bytes(b"old")
+            descriptors[name] = [
+                stack.enter_context(open(paused / name, "r+b", 0)).fileno() for _ in range(2)
+            ]
+            fcntl.lockf(descriptors[name][0], fcntl.LOCK_EX)
+        with pause_processes(*list_processes(paused)):
+            for name in descriptors:
+                with open(other / name, "r+b", 0) as next_holder:
+                    fcntl.lockf(next_holder, fcntl.LOCK_EX)
+                    next_holder.write(b"new")
+        yield descriptors
+
+
+def test_lost_lock_fails_write_through_second_descriptor(descriptors_after_lock_loss):
+    locked, second = descriptors_after_lock_loss["written"]
+    with pytest.raises(OSError) as raised:
+        os.pwrite(second, b"bad", 0)
+    assert raised.value.errno == errno.EIO
+    fcntl.lockf(locked, fcntl.LOCK_EX)
+    os.pwrite(second, b"N", 0)
+    assert os.pread(second, 3, 0) == b"New"
+
+
+@pytest.mark.xfail(strict=True, reason="LOSS21: only a write checks the locks of other descriptors")
+def test_lost_lock_fails_truncation_through_second_descriptor(descriptors_after_lock_loss):
+    with pytest.raises(OSError):
+        os.ftruncate(descriptors_after_lock_loss["truncated"][1], 0)
