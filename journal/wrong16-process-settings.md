@@ -10,9 +10,14 @@
 
 The wait of a write has a timeout, because `mmap` can hold the memory map while it waits for that write. The descriptor then stops buffering.
 
+A second tester found that each new thread's first write could wait for that timeout of 5 s beside an `mmap`, and that
+`( echo header; program ) > file` ignored the program's variable, because the shell had written under the same pid. The mount now reads the variable once for each
+process and program name, and not again for the process that opened the file. The timeout is 1 s. An `exec` that keeps the name still goes unnoticed: the
+files of `/proc` that identify an `exec` wait for it, and it may wait for the mount.
+
 **Remaining.** For a redirection, an exported `FAIRFS_JOB` or a nonzero `FAIRFS_WRITE_BEHIND` still has no effect, because the job and the
 buffer grant come with the open. A shell's variables are in its own memory, so the mount cannot see them then.
 
 **Tests.** `tests/integration/test_mount_isolation.py`.
 
-**Cost.** An open waits while its own process holds its memory map. Each open reads one more file of `/proc`, and each metadata request makes one `stat` there. Not measured.
+**Cost.** An open waits while its own process holds its memory map. Each open reads one more file of `/proc`, and each metadata request makes one `stat` there. Each write of a write-behind descriptor reads the caller's name there. Not measured.

@@ -16,6 +16,14 @@ lazily unmounted mount after its last file was closed.
 A second tester showed the same cause with a relative mount point whose path was later removed, and with a user's `umount --force`, which only
 detached the mount and failed no call. A mount that its agent can no longer reach after an unmount now ends.
 
-**Tests.** `tests/integration/test_mount_point.py`.
+A third tester found three faults in this fix:
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| A `remount` from the previous release deadlocked if the mount point was a symlink to `directory/` | `realpath` sent a request to the mount before that served | The path is resolved with `readlink` alone |
+| `EIO` from `sendfile` in a user's mount after the rename of a parent directory | The mount table raises no event for a rename | A failed lookup reads the table again |
+| `EIO` from `sendfile` in a bind mount after the first mount point was removed | Only entries of the root counted as mounted | Root's agent keeps its copy while any entry remains. An entry in another mount namespace is not seen |
+
+**Tests.** `tests/integration/test_mount_point.py` and `test_own_mount.py`. The `remount` test runs only if `FAIRFS_PREVIOUS_BUILD` names a build of that release.
 
 **Cost.** `df` shows the cluster file for a mount from `fstab`. Each agent reads the mount table when that changes; not measured.

@@ -12,7 +12,7 @@ constexpr int kExecutionFlag = 040;  // The kernel's __FMODE_EXEC.
 constexpr Duration kExitPollInterval = 1s;
 constexpr uint64_t kMaxWriteBehindBytes = kGiB;
 constexpr size_t kMaxInspectedWriterCount = 1024;
-constexpr Duration kWriterInspectionTimeout = 5s;
+constexpr Duration kWriterInspectionTimeout = 1s;
 
 // libfuse 3.14 cannot set FOPEN_PARALLEL_DIRECT_WRITES, so the replies to open and create are built here.
 fuse_open_out BuildOpenReply(const MountHandle& handle) {
@@ -97,6 +97,8 @@ void OpenHandle(const KernelRequest& request, OpenRequest open, int flags, const
     const std::shared_ptr<MountHandle> handle =
         BuildHandle(self, self.mount().read_cache.CloseWithLastOwner(std::move(file)), flags);
     handle->has_write_behind = write_behind_bytes != 0;
+    if (handle->has_write_behind)
+      handle->inspected_writers.insert(IdentifyProgram(ReadProcessStatus(self.GetThreadId()).process_id));
     on_success(self, handle);
   };
   request.mount().client.Open(std::move(open), /*write_behind_bytes=*/0, request.options(),
@@ -221,10 +223,12 @@ void ReplyIfExiting(const std::shared_ptr<std::optional<KernelRequest>>& pending
     if (!*pending || !flushed) return;
     const uint32_t thread_id = (*pending)->GetThreadId();
     const ProcessStatus status = ReadProcessStatus(thread_id);
+    // Other mounts see stored data only once the sync has announced it.
+    const bool has_unacknowledged_data =
+        flushed->is_writable && (flushed->file->HasBufferedWrites() ||
+                                 (flushed->has_write_behind && flushed->running_sync_count != 0));
     const bool may_abandon =
-        status.is_exiting
-            ? !flushed->is_writable || !flushed->file->HasBufferedWrites() || HasDiedOfSignal(thread_id)
-            : status.is_being_killed;
+        status.is_exiting ? !has_unacknowledged_data || HasDiedOfSignal(thread_id) : status.is_being_killed;
     if (!may_abandon) return ReplyIfExiting(pending, flushed);
     (*pending)->ReplyError(EINTR);
     pending->reset();
@@ -285,17 +289,26 @@ void Sync(fuse_req_t raw_request, fuse_ino_t, int, fuse_file_info* info) {
 // timeout, because an mmap holds the memory map while it waits for the file's writes.
 void ApplyWriterSettings(const KernelRequest& request, const std::shared_ptr<MountHandle>& handle,
                          Task done) {
-  if (!handle->has_write_behind || handle->inspected_writers.contains(request.GetThreadId())) return done();
+  if (!handle->has_write_behind) return done();
+  const std::string thread_key = IdentifyProgram(request.GetThreadId());
+  if (handle->inspected_writers.contains(thread_key)) return done();
+  const std::string process_key = IdentifyProgram(ReadProcessStatus(request.GetThreadId()).process_id);
+  const auto record_writer = [handle, thread_key, process_key] {
+    if (handle->inspected_writers.size() >= kMaxInspectedWriterCount) handle->inspected_writers.clear();
+    handle->inspected_writers.insert({thread_key, process_key});
+  };
+  if (handle->inspected_writers.contains(process_key)) {
+    record_writer();
+    return done();
+  }
   EventLoop& loop = request.mount().loop;
   const auto has_timed_out = [&loop, end_time = loop.GetTime() + kWriterInspectionTimeout] {
     return loop.GetTime() >= end_time;
   };
   request.mount().inspector.Inspect(
       request.GetThreadId(), has_timed_out,
-      [handle, thread_id = request.GetThreadId(),
-       done = std::move(done)](const ProcessSettings& settings) mutable {
-        if (handle->inspected_writers.size() >= kMaxInspectedWriterCount) handle->inspected_writers.clear();
-        handle->inspected_writers.insert(thread_id);
+      [handle, record_writer, done = std::move(done)](const ProcessSettings& settings) mutable {
+        record_writer();
         if (settings.write_behind_bytes && settings.write_behind_bytes->value_or(0) == 0)
           handle->file->SetWriteBehindBytes(0);
         done();

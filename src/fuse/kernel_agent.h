@@ -40,6 +40,7 @@ struct AgentCommand {
     kReleaseMount,        // Answers kUnmountReport: the kernel has no open file, so the connection may end.
     kInvalidateEntry,     // Drops the kernel's entry `path` of the directory `node`.
     kRefreshPermissions,  // Makes the kernel send a setattr for `path`, which the daemon does not execute.
+    kRefuseRequests,      // The daemon reads no more requests, so the agent fails them with ENOTCONN.
   };
 
   Kind kind = Kind::kWatch;
@@ -81,8 +82,11 @@ class KernelAgent {
   int device() const { return device_; }
   uint32_t process_id() const { return process_id_; }
   int socket() const { return socket_.get(); }
-  // The mount is ending, so its unmount no longer stops the loop.
-  void StopServing() { is_serving_ = false; }
+  // The mount is ending, so its unmount no longer stops the loop, and device() is about to be closed.
+  void StopServing() {
+    is_serving_ = false;
+    device_ = -1;
+  }
   // Whether a command is running that may wait for a request of the kernel.
   bool IsWaiting() const { return !callbacks_.empty(); }
   // Returns once the agent of the program that this process ran before can no longer change a size.

@@ -81,6 +81,7 @@ class AgentProcess {
   struct MountRoot {
     FileDescriptor clone;   // Also works if the mount is covered or lazily unmounted.
     std::string directory;  // Used without `clone`.
+    dev_t device_number = 0;
   };
 
   struct Range {
@@ -117,28 +118,40 @@ class AgentProcess {
 
   void LocateMount(bool should_clone) {
     const std::optional<std::string> directory = FindMountPoint(device_number_);
-    is_mounted_ = directory.has_value();
+    is_mounted_ = directory || (root_->clone && HasMountEntry(device_number_));
     if (root_->clone) return;
     root_ = std::make_shared<MountRoot>(
         MountRoot{directory && should_clone ? CloneMount(*directory, device_number_) : FileDescriptor(),
-                  directory.value_or("")});
+                  directory.value_or(""), device_number_});
+  }
+
+  // Returns the result of `call(directory_descriptor, path)` for `path` below the mount point.
+  template <typename Call>
+  static int64_t CallInMount(const MountRoot& root, const std::string& path, Call call) {
+    if (root.clone) return call(root.clone.get(), path);
+    if (root.directory.empty()) return -ENOENT;
+    const int64_t result = call(AT_FDCWD, root.directory + "/" + path);
+    if (result >= 0) return result;
+    // The mount table raises no POLLPRI for the rename of a parent directory.
+    const std::string directory = FindMountPoint(root.device_number).value_or(root.directory);
+    return directory == root.directory ? result : call(AT_FDCWD, directory + "/" + path);
   }
 
   static int64_t LookUpSize(const MountRoot& root, const std::string& path) {
-    if (!root.clone && root.directory.empty()) return -ENOENT;
-    struct statx result {};
-    const int status = statx(root.clone ? root.clone.get() : AT_FDCWD,
-                             (root.clone ? path : root.directory + "/" + path).c_str(),
-                             AT_STATX_DONT_SYNC | AT_SYMLINK_NOFOLLOW, STATX_SIZE, &result);
-    return status == 0 ? static_cast<int64_t>(result.stx_size) : -errno;
+    return CallInMount(root, path, [](int directory, const std::string& name) -> int64_t {
+      struct statx result {};
+      const int status =
+          statx(directory, name.c_str(), AT_STATX_DONT_SYNC | AT_SYMLINK_NOFOLLOW, STATX_SIZE, &result);
+      return status == 0 ? static_cast<int64_t>(result.stx_size) : -errno;
+    });
   }
 
   static int64_t RefreshPermissions(const MountRoot& root, const std::string& path) {
-    if (!root.clone && root.directory.empty()) return -ENOENT;
-    const int status = fchownat(root.clone ? root.clone.get() : AT_FDCWD,
-                                (root.clone ? path : root.directory + "/" + path).c_str(),
-                                static_cast<uid_t>(-1), static_cast<gid_t>(-1), AT_SYMLINK_NOFOLLOW);
-    return status == 0 ? 0 : -errno;
+    return CallInMount(root, path, [](int directory, const std::string& name) -> int64_t {
+      const int status = fchownat(directory, name.c_str(), static_cast<uid_t>(-1), static_cast<gid_t>(-1),
+                                  AT_SYMLINK_NOFOLLOW);
+      return status == 0 ? 0 : -errno;
+    });
   }
 
   bool HasThreads() {
@@ -220,6 +233,8 @@ class AgentProcess {
         return lookups_.Push(
             command.node, [root = root_, path = command.path] { return LookUpSize(*root, path); },
             MakeReplier(command));
+      case AgentCommand::Kind::kRefuseRequests:
+        return StartRefusingThread();
       case AgentCommand::Kind::kSetMount:
         device_number_ = command.node;
         LocateMount(/*should_clone=*/true);
@@ -286,20 +301,24 @@ class AgentProcess {
       continue;
   }
 
-  // Fails the kernel's requests until no thread waits for one. The exit then aborts the connection.
-  void Shutdown() {
-    lookups_.DiscardWaitingCommands();
-    bool has_refusing_thread = true;
+  void StartRefusingThread() {
+    if (std::exchange(has_refusing_thread_, true)) return;
     try {
       std::thread([] {
         while (RefuseRequest(/*timeout_ms=*/-1)) continue;
       }).detach();
     } catch (const std::system_error&) {
-      has_refusing_thread = false;
+      has_refusing_thread_ = false;
     }
+  }
+
+  // Fails the kernel's requests until no thread waits for one. The exit then aborts the connection.
+  void Shutdown() {
+    lookups_.DiscardWaitingCommands();
+    StartRefusingThread();
     Expire();
     while (HasThreads()) {
-      if (has_refusing_thread || !RefuseRequest(kSplitInterval / 1ms))
+      if (has_refusing_thread_ || !RefuseRequest(kSplitInterval / 1ms))
         std::this_thread::sleep_for(kSplitInterval);
     }
   }
@@ -333,6 +352,7 @@ class AgentProcess {
   dev_t device_number_ = 0;
   bool is_mounted_ = false;
   bool is_released_ = false;
+  bool has_refusing_thread_ = false;
   std::shared_ptr<const MountRoot> root_ = std::make_shared<MountRoot>();
 };
 

@@ -88,6 +88,13 @@ void KernelChannel::SendRawReply(uint64_t unique, std::string_view body) const {
   std::ignore = write(GetDevice(), reply.data(), reply.size());
 }
 
+void KernelChannel::FailPendingRequests() const {
+  for (const uint64_t unique : gate_.ListPendingRequests()) {
+    const fuse_out_header reply{sizeof(fuse_out_header), -ENOTCONN, unique};
+    std::ignore = write(GetDevice(), &reply, sizeof(reply));
+  }
+}
+
 void KernelChannel::CloseGate() {
   for (const std::string& interrupt : gate_.Close()) ProcessStoredRequest(interrupt);
 }

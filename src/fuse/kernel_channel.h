@@ -32,6 +32,8 @@ class KernelChannel {
   Buffer RetainBytes(std::string_view bytes);
   ssize_t WriteReply(iovec* parts, int part_count);
   void SendRawReply(uint64_t unique, std::string_view body) const;
+  // Replies ENOTCONN to the running and the held requests. The kernel refuses their later replies.
+  void FailPendingRequests() const;
 
   const RequestGate& gate() const { return gate_; }
   void CloseGate();

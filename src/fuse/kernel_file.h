@@ -33,9 +33,9 @@ struct MountHandle : std::enable_shared_from_this<MountHandle> {
   bool is_writable = false;
   bool is_appending = false;
   bool has_write_behind = false;
-  bool is_error_reported = false;        // An fsync of the file has reported its failed buffered write.
-  std::set<uint32_t> inspected_writers;  // The threads whose FAIRFS_WRITE_BEHIND has been applied.
-  uint32_t writing_thread_id = 0;        // Of the last write, or zero.
+  bool is_error_reported = false;           // An fsync of the file has reported its failed buffered write.
+  std::set<std::string> inspected_writers;  // From IdentifyProgram. Their FAIRFS_WRITE_BEHIND is applied.
+  uint32_t writing_thread_id = 0;           // Of the last write, or zero.
   // It has written beside another client with flags that the mount cannot read. Only an unbounded size shows
   // which of such writes are appends.
   bool has_hidden_write_flags = false;

@@ -6,6 +6,8 @@
 #include <sys/mount.h>
 
 #include <climits>
+#include <deque>
+#include <filesystem>
 #include <thread>
 
 #include "cluster/process.h"
@@ -33,6 +35,7 @@ constexpr unsigned kMaxBackgroundRequestCount = UINT16_MAX;
 // A program that makes one call after another sends its next request within this time. Waking the loop for
 // each would take longer than most requests do (journal/everyday-speed.md).
 constexpr Duration kRequestPollTime = 250us;
+constexpr int kMaxSymlinkCount = 40;  // As in the kernel.
 constexpr int kRequestsPerTurn = 16;  // Then replies and timers get their turn.
 
 fuse_lowlevel_ops BuildOperations() {
@@ -117,19 +120,35 @@ std::string ResolveDirectory(const std::string& directory) {
   return realpath(directory.c_str(), path.data()) == nullptr ? directory : path.data();
 }
 
-// An earlier release has kept the path as it was given. Resolving "." in this mount would wait for this
-// thread.
-dev_t FindDeviceNumber(std::string directory) {
-  while (directory.size() > 1 && (directory.ends_with('/') || directory.ends_with("/.")))
-    directory.pop_back();
-  return FindFairfsMount(ResolveDirectory(directory)).value_or(0);
+// An earlier release has kept the path as it was given. For "/", "." or ".." after the mount point, also in
+// the target of a symlink, realpath would send this mount a request and so wait for this thread.
+dev_t FindDeviceNumber(const std::filesystem::path& directory) {
+  std::error_code error;
+  std::filesystem::path resolved = std::filesystem::current_path(error);
+  std::deque<std::filesystem::path> components(directory.begin(), directory.end());
+  for (int symlink_count = 0; !components.empty() && symlink_count <= kMaxSymlinkCount;) {
+    const std::filesystem::path name = std::move(components.front());
+    components.pop_front();
+    if (name.empty() || name == ".") continue;
+    const std::filesystem::path next = name == ".." ? resolved.parent_path() : resolved / name;
+    // Unlike std::filesystem::read_symlink, readlink needs no attributes.
+    std::array<char, PATH_MAX> buffer{};
+    if (readlink(next.c_str(), buffer.data(), buffer.size() - 1) < 0) {
+      resolved = next;
+    } else {
+      const std::filesystem::path target = buffer.data();
+      components.insert(components.begin(), target.begin(), target.end());
+      ++symlink_count;
+    }
+  }
+  return FindFairfsMount(resolved).value_or(0);
 }
 
 // A killed process does not wait for its buffered writes, so they can outlast the mount point.
 Result<void> FlushBufferedWrites(MountState& state) {
   const std::vector<std::shared_ptr<MountHandle>> handles = state.files.ListHandles();
   const bool has_open_writer = std::ranges::any_of(handles, [](const auto& handle) {
-    return handle->has_write_behind && handle->is_dirty && handle->file->HasBufferedWrites();
+    return handle->has_write_behind && !handle->is_released && handle->file->HasBufferedWrites();
   });
   const auto flushed = std::make_shared<std::optional<Result<void>>>();
   state.client.FlushBufferedWrites({has_open_writer ? kOpenFileFlushTimeout : kClosedFileFlushTimeout},
@@ -246,6 +265,9 @@ Result<void> RunMount(MountOptions options, std::unique_ptr<SavedMount> saved, T
   is_serving = false;
   state.agent.StopServing();
   restarter.Cancel();
+  // The connection lasts until the flush has ended, and no caller may wait for that.
+  state.channel.FailPendingRequests();
+  state.agent.Send({.kind = AgentCommand::Kind::kRefuseRequests});
   UnmountSession(session, options.directory, device_number, is_resumed);
   state.read_cache.Clear();
   Result<void> flushed = FlushBufferedWrites(state);

@@ -18,6 +18,8 @@ inline constexpr const char* kMountTablePath = "/proc/self/mountinfo";
 std::optional<dev_t> FindFairfsMount(const std::string& directory);
 // Returns where the root of the file system `device_number` is mounted, even if another mount covers it.
 std::optional<std::string> FindMountPoint(dev_t device_number);
+// Returns whether any directory or file of the file system `device_number` is mounted.
+bool HasMountEntry(dev_t device_number);
 // Returns the root of a detached copy of the mount, or no descriptor without the privilege. Unlike an open
 // directory, it does not make the mount busy, but the connection ends only once it is closed.
 FileDescriptor CloneMount(const std::string& directory, dev_t device_number);

@@ -14,6 +14,7 @@
 #include <thread>
 
 #include "client/job_identity.h"
+#include "common/file_descriptor.h"
 #include "common/file_io.h"
 #include "common/parse.h"
 
@@ -105,6 +106,15 @@ ProcessStatus ReadProcessStatus(uint32_t thread_id) {
   status.is_being_killed = ((pending_signals | shared_signals) >> (SIGKILL - 1) & 1) != 0;
   status.is_exiting = text.find("\nVmSize:") == std::string::npos;
   return status;
+}
+
+std::string IdentifyProgram(uint32_t thread_id) {
+  const FileDescriptor file(open(fmt::format("/proc/{}/comm", thread_id).c_str(), O_RDONLY | O_CLOEXEC));
+  struct stat status {};
+  std::array<char, 64> name{};
+  if (!file || fstat(file.get(), &status) != 0 || read(file.get(), name.data(), name.size() - 1) < 0)
+    return "";
+  return fmt::format("{} {}", status.st_ino, name.data());
 }
 
 bool HasDiedOfSignal(uint32_t thread_id) {

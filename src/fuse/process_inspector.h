@@ -23,6 +23,9 @@ struct ProcessStatus {
 
 // Does not block on the process.
 ProcessStatus ReadProcessStatus(uint32_t thread_id);
+// Returns a key that differs for a later thread with that id, and after the exec of a program with another
+// name. Does not block on the process, as the files that identify an exec exactly would. Empty if it is gone.
+std::string IdentifyProgram(uint32_t thread_id);
 // Returns whether an exiting thread is known to have been terminated by a signal.
 bool HasDiedOfSignal(uint32_t thread_id);
 

@@ -55,6 +55,12 @@ std::vector<std::string> RequestGate::ReadmitHeldRequests(bool is_agent_waiting)
   return admitted;
 }
 
+std::vector<uint64_t> RequestGate::ListPendingRequests() const {
+  std::vector<uint64_t> uniques(running_.begin(), running_.end());
+  for (const std::string& request : held_) uniques.push_back(ReadFuseStruct<fuse_in_header>(request).unique);
+  return uniques;
+}
+
 void RequestGate::RecordAdmission(std::string_view request) {
   const auto header = ReadFuseStruct<fuse_in_header>(request);
   if (header.opcode == FUSE_INTERRUPT) {

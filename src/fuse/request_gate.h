@@ -26,6 +26,8 @@ class RequestGate {
   void Open() { is_closed_ = false; }
   bool IsClosed() const { return is_closed_; }
   size_t GetRunningCount() const { return running_.size(); }
+  // Returns the unique ids of the running and the held requests.
+  std::vector<uint64_t> ListPendingRequests() const;
   // Returns the held requests that may now pass, in order. They count as admitted.
   std::vector<std::string> ReadmitHeldRequests(bool is_agent_waiting);
   const std::vector<std::string>& held_requests() const { return held_; }

@@ -43,10 +43,11 @@ def test_agent_has_bounded_threads_when_leases_return(cluster: Cluster, tmp_path
         assert max(thread_counts) < 550
 
 
-def test_exported_variable_applies_to_redirection(cluster: Cluster, mounts: list[Path]) -> None:
+@pytest.mark.parametrize("command", ['"$0" -c "$1"', '( echo header; exec "$0" -c "$1" )'])
+def test_exported_variable_applies_to_redirection(cluster: Cluster, mounts: list[Path], command: str) -> None:
     os.setxattr(mounts[0], "user.fairfs.write_behind", b"1MiB")
     source = "import os; os.write(2, b'r'); os.read(0, 1); os.write(1, b'data'); os.write(2, b'w')"
-    script = 'export FAIRFS_WRITE_BEHIND=0\n"$0" -c "$1" > "$2"\n'
+    script = f'export FAIRFS_WRITE_BEHIND=0\n{command} > "$2"\n'
     with subprocess.Popen(
         ["bash", "-c", script, sys.executable, source, mounts[0] / "f"],
         stdin=subprocess.PIPE,
@@ -190,3 +191,43 @@ def test_waiting_process_can_be_killed(cluster: Cluster, mounts: list[Path], cas
     finally:
         for process in processes:
             process.wait()
+
+
+@pytest.mark.xfail(
+    strict=True, reason="WRONG16: the shell opens the file, and /proc lacks its exported variables"
+)
+def test_exported_job_applies_to_redirection(cluster: Cluster, mounts: list[Path]) -> None:
+    """The job of another user is refused, which shows whether it was applied."""
+    cluster.run("job", "set", "foreign", "--owner", 1234)
+    mounts[0].chmod(0o777)
+    statuses = [
+        subprocess.run(
+            ["bash", "-c", f"export FAIRFS_JOB=foreign; {command}; exit $?"],
+            cwd=mounts[0],
+            user=NOBODY,
+            group=NOBODY,
+        ).returncode
+        for command in ("touch argument", "/bin/echo data > redirected")
+    ]
+    assert statuses == [1, 1]
+
+
+@pytest.mark.xfail(strict=False, reason="SHARE4: the jobs of a node share the kernel's pages and their reads")
+def test_page_fault_does_not_wait_for_limited_job(
+    cluster: Cluster, mounts: list[Path], tmp_path: Path
+) -> None:
+    cluster.run("job", "set", "limited-mapper", "--limit", "16KiB/s")
+    (mounts[1] / "f").write_bytes(bytes(8 * MIB))
+    time.sleep(2)  # The servers learn the limit.
+    source = "import mmap; mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, prot=mmap.PROT_READ)[:]"
+    mappers = []
+    try:
+        with mount_cluster(cluster, tmp_path / "mount") as root:
+            for job in ("limited-mapper", "unlimited-mapper"):
+                mappers.append(start_python(source, root / mounts[1].name / "f", env={"FAIRFS_JOB": job}))
+                time.sleep(1)
+            assert mappers[-1].wait(timeout=4) == 0
+    finally:
+        for mapper in mappers:
+            mapper.kill()
+            mapper.wait()

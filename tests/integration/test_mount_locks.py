@@ -173,3 +173,13 @@ def test_directory_lock_excludes_another_mount(mounts):
     finally:
         for descriptor in descriptors:
             os.close(descriptor)
+
+
+@pytest.mark.xfail(
+    strict=False, reason="WRONG7: the kernel checks a range from SEEK_END against its old size"
+)
+def test_appender_locks_the_bytes_that_another_mount_has_appended(mounts, open_file):
+    descriptors = [open_file(mount / "file", os.O_WRONLY | os.O_APPEND) for mount in mounts]
+    os.write(descriptors[0], b"x")
+    os.write(descriptors[1], b"x" * 100)
+    assert try_lock(fcntl.lockf, descriptors[0], 50, -50, os.SEEK_END)

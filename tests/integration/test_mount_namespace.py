@@ -171,3 +171,21 @@ def test_running_program_cannot_be_written_on_other_mount(mounts: list[Path]) ->
     with subprocess.Popen([mounts[1] / "cat"], stdin=subprocess.PIPE), pytest.raises(OSError) as failure:
         os.close(os.open(mounts[0] / "cat", os.O_WRONLY))
     assert failure.value.errno == errno.ETXTBSY
+
+
+@pytest.mark.skipif(os.geteuid() != 0 or not os.path.exists("/proc/self/stack"), reason="reads kernel stacks")
+@pytest.mark.xfail(strict=False, reason="WRONG15: the kernel moves an entry only if its rename mutex is free")
+def test_moved_directory_is_found_during_another_rename(
+    cluster: Cluster, mounts: list[Path], tmp_path: Path
+) -> None:
+    for name in ("running/job", "done", "source/entry", "locked"):
+        (mounts[0] / name).mkdir(parents=True)
+    with open_descriptor(mounts[1] / "running/job"):
+        with lock_kernel_inode(cluster, mounts[1] / "locked", tmp_path / "mount"):
+            renamer = start_python("os.rename('source/entry', 'locked/entry')", cwd=mounts[1])
+            wait_for_kernel_function(renamer, "lock_rename", "lock_two_directories")
+            os.rename(mounts[0] / "running/job", mounts[0] / "done/job")
+            caller = start_python("os.stat('done/job')", cwd=mounts[1])
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                caller.wait(timeout=5)
+        assert (renamer.wait(), caller.wait()) == (0, 0)

@@ -1,7 +1,10 @@
 """A mount whose mount point is mounted again, moved, covered or lazily unmounted."""
+import contextlib
 import os
+import shutil
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -65,3 +68,71 @@ def test_open_file_grows_after_change_of_mount_point(
         for _ in range(2):
             cluster.run("umount", root, check=False)
     wait_until(lambda: not list_processes(started_root))
+
+
+def count_sent_bytes(descriptor: int) -> int:
+    with open(os.memfd_create("output"), "wb") as output:
+        offset = 0
+        while count := os.sendfile(output.fileno(), descriptor, offset, 4 * MIB):
+            offset += count
+        return offset
+
+
+def count_sent_bytes_after_growth(descriptor: int, writer_path: Path) -> int:
+    assert count_sent_bytes(descriptor) == MIB
+    with open(writer_path, "ab") as writer:
+        writer.write(b"b" * MIB)
+    return count_sent_bytes(descriptor)
+
+
+def test_open_file_grows_in_remaining_bind_mount(
+    cluster: Cluster, mounts: list[Path], tmp_path: Path
+) -> None:
+    (mounts[0] / "f").write_bytes(b"a" * MIB)
+    bound = tmp_path / "bound"
+    bound.mkdir()
+    with mount_cluster(cluster, tmp_path / "mount") as root:
+        subprocess.run(["mount", "--bind", root / mounts[0].name, bound], check=True)
+        try:
+            cluster.run("umount", root)
+            time.sleep(0.5)  # The agent reads the mount table.
+            with open(bound / "f", "rb", 0) as reader:
+                assert count_sent_bytes_after_growth(reader.fileno(), mounts[0] / "f") == 2 * MIB
+        finally:
+            subprocess.run(["umount", "--lazy", bound], check=True)
+    wait_until(lambda: not list_processes(root))
+
+
+@pytest.mark.xfail(strict=False, reason="WRONG27: the agent drops a detached mount that has no open file")
+def test_file_grows_if_opened_after_lazy_unmount(
+    cluster: Cluster, mounts: list[Path], tmp_path: Path
+) -> None:
+    (mounts[0] / "f").write_bytes(b"a" * MIB)
+    with mount_cluster(cluster, tmp_path / "mount") as root, contextlib.ExitStack() as stack:
+        directory = os.open(root / mounts[0].name, os.O_RDONLY)
+        stack.callback(os.close, directory)
+        subprocess.run(["umount", "--lazy", root], check=True)
+        time.sleep(0.5)  # The agent reads the mount table.
+        descriptor = os.open("f", os.O_RDONLY, dir_fd=directory)
+        stack.callback(os.close, descriptor)
+        assert count_sent_bytes_after_growth(descriptor, mounts[0] / "f") == 2 * MIB
+
+
+@pytest.mark.skipif("FAIRFS_PREVIOUS_BUILD" not in os.environ, reason="needs a build of release 0.2.0")
+@pytest.mark.parametrize("target", ["mount/", "mount/../mount/."])
+def test_remount_from_release_that_kept_an_unresolved_path(
+    cluster: Cluster, tmp_path: Path, target: str
+) -> None:
+    root, program = tmp_path / "mount", tmp_path / "fairfs"
+    root.mkdir()
+    os.symlink(target, tmp_path / "link")
+    shutil.copy(Path(os.environ["FAIRFS_PREVIOUS_BUILD"]) / "bin/fairfs", program)
+    subprocess.run([program, "mount", tmp_path / "link"], env=cluster.environment, check=True)
+    try:
+        program.unlink()
+        shutil.copy(BINARY, program)
+        assert subprocess.Popen([program, "remount", root]).wait(timeout=30) == 0
+        time.sleep(0.5)  # A mount that its agent has not found would end.
+        os.listdir(root)
+    finally:
+        cluster.run("umount", "--force", root, check=False)

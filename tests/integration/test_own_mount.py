@@ -1,0 +1,83 @@
+"""The mount of a user other than root, in the private mount namespace of tests/finds/scripts/permissions."""
+import os
+import subprocess
+import sys
+import textwrap
+from pathlib import Path
+
+import pytest
+from conftest import BINARY, REPOSITORY
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="creates a mount namespace")
+
+PROGRAM = """
+import os
+from site_support import ALICE_UID, call_as, make_home
+from user_mount_support import UserSite, enter_mount_namespace
+
+def run_scenario(own_home, shared_home):
+{body}
+
+enter_mount_namespace()
+with UserSite() as site:
+    home = make_home(site.mount(), "home", ALICE_UID)
+    make_home(site.local_directory, "work", ALICE_UID)
+    root = site.mount_as(ALICE_UID, "local/work/mount")
+    site.mount_points.append(site.local_directory / "renamed/mount")
+    print(call_as(ALICE_UID, run_scenario, root / "home", home))
+"""
+
+
+def run_as_mount_owner(body: str, tmp_path: Path) -> str:
+    """Return the result or errno of `body`, whose parameters are one directory in two mounts."""
+    script_path = tmp_path / "scenario.py"
+    script_path.write_text(PROGRAM.format(body=textwrap.indent(textwrap.dedent(body), "    ")))
+    environment = os.environ | {
+        "FAIRFS_BUILD": str(BINARY.parents[1]),
+        "FAIRFS_SOURCE": str(REPOSITORY),
+        "PYTHONPATH": str(REPOSITORY / "tests/finds/scripts/permissions"),
+    }
+    return subprocess.check_output(
+        [sys.executable, script_path], env=environment, text=True, timeout=300
+    ).strip()
+
+
+def test_open_file_grows_after_rename_of_parent_of_mount_point(tmp_path: Path) -> None:
+    body = """
+        (own_home / "f").write_bytes(bytes(1 << 20))
+        with open(own_home / "f", "rb", 0) as reader:
+            own_home.parents[1].rename(own_home.parents[2] / "renamed")
+            with open(shared_home / "f", "ab") as writer:
+                writer.write(bytes(1 << 20))
+            output, offset = os.memfd_create("output"), 0
+            while count := os.sendfile(output, reader.fileno(), offset, 4 << 20):
+                offset += count
+            return offset"""
+    assert run_as_mount_owner(body, tmp_path) == str(2 << 20)
+
+
+@pytest.mark.xfail(strict=True, reason="OTHER3: without the cluster key, each listing needs read permission")
+def test_open_directory_is_listed_after_chmod(tmp_path: Path) -> None:
+    body = """
+        (own_home / "entry").touch()
+        descriptor = os.open(own_home, os.O_RDONLY)
+        os.fchmod(descriptor, 0o300)
+        return os.listdir(descriptor)"""
+    assert run_as_mount_owner(body, tmp_path) == "['entry']"
+
+
+@pytest.mark.xfail(
+    strict=False, reason="WRONG7: the mount cannot read l_whence from a caller it may not trace"
+)
+def test_appenders_lock_the_same_range_from_the_end(tmp_path: Path) -> None:
+    """The caller has changed its uid without an exec, so it is not dumpable."""
+    body = """
+        import fcntl
+        descriptors = []
+        for home in (own_home, shared_home):
+            descriptors.append(os.open(home / "f", os.O_WRONLY | os.O_APPEND | os.O_CREAT))
+            os.write(descriptors[-1], bytes(100))
+        for descriptor in descriptors:
+            fcntl.lockf(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB, 50, 0, os.SEEK_END)
+        return 'both locks were granted'"""
+    assert run_as_mount_owner(body, tmp_path) == "EAGAIN"
