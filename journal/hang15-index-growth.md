@@ -8,3 +8,4 @@
 - **Cost.** Fewer tiny writes are in flight on a nearly full disk.
 - **Remaining.** A retried write still reserves nothing on a member that joined after its first attempt. It cannot be refused, because it may have
   taken effect, so it waits while no disk has space for its second copy.
+  `FullReplacementTest.KnownIssueRetriedWriteWaitsWhileNoDiskHasSpace` shows it with a write of 32 MiB, and is expected to fail. One of 4 MiB succeeded.

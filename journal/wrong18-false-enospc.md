@@ -10,3 +10,4 @@
 - **Cost.** If a server stays dead and only it had space, writes wait until their deadline instead of failing.
 - **Remaining.** The two cases in docs/moves.md (K17): an overwrite on one full disk, and a segment with 128 KiB of moves. Both need a way to move
   written data, which was not attempted.
+  `MoveTest.KnownIssueOverwriteOnFullServersGetsNoSpace` shows the first with small overwrites, and is expected to fail. Sequential overwrites of 4 MiB succeeded.

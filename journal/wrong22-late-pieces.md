@@ -14,3 +14,4 @@ connection that is silent for 90 s.
 **Still open.** A process can be paused with a piece in its send queue, resume after more than 2 minutes, and die before it reaches the leader. That piece has no notice.
 Only a fence at the storage servers closes this. A new generation for the file would be one, but it blocks the file's opens and size queries while it visits every object,
 and for good if a group is unavailable. It was not built.
+`LateWriteTest.KnownIssueWriteThatArrivesAfterTheLastNoticeIsNotAnnounced` shows it, and is expected to fail. The test delays the request itself, because its network has no send queue.

@@ -16,4 +16,5 @@ Found by three model testers, as a false end of file, a wrong `SEEK_END` and a s
 - **Cost.** One probe for each first open. On a heavily loaded machine, the median open of a cached file took 0.61 to 0.65 ms in place of 0.17 to 0.22 ms (three alternating runs).
 - **Still open.** `fuse_write_update_attr` raises the size to the end of a write after any successful reply. If another client has truncated the file meanwhile, the
   size is too large until the next probe, and a `sendfile` can return zeros up to the end of a page. The mount holds the last page's read meanwhile, unless the writer waits for it.
+  `test_sendfile_has_no_zeros_after_truncation_overtakes_write` shows it, and is expected to fail. It depends on a race, and failed in three of three runs.
 - **Failed attempt.** Probing throughout a truncation kept its reply waiting for the probes.

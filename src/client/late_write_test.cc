@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "client/test_fixture.h"
 
 namespace fairfs {
@@ -104,6 +106,23 @@ TEST_P(DeadWriterTest, WriteIsAnnounced) {
 
 // Before the writer's leases expire, before its session expires, and after that.
 INSTANTIATE_TEST_SUITE_P(SecondsAfterDeath, DeadWriterTest, testing::Values(2, 16, 60));
+
+// WRONG22, expected to fail. The writer is paused with a queued request, sends it on resuming, and dies.
+TEST_F(LateWriteTest, KnownIssueWriteThatArrivesAfterTheLastNoticeIsNotAnnounced) {
+  ASSERT_TRUE(HasOtherWriters());
+  writer->Write(0, std::string_view("late"), {kNoTimeout}, [](const Result<void>&) {});
+  isolated_hosts.insert("first");
+  executor.RunFor(3min);
+  HasOtherWriters();  // Acquires the contents lease.
+  ASSERT_EQ(Read(*reader, 0, 10), "");
+  cache.notice_count = 0;
+  std::ignore = Wait<Message>([&](auto done) {
+    second.transport.Call(held_request.first, Lane::kData, held_request.second, 1s, std::move(done));
+  });
+  executor.RunFor(10s);
+  const bool is_cache_stale = cache.notice_count == 0 && leases.IsValid() && Read(*reader, 0, 10) == "late";
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_cache_stale), "is_cache_stale");
+}
 
 TEST_F(LateWriteTest, IdleWriterCausesNoNotices) {
   ASSERT_TRUE(HasOtherWriters());

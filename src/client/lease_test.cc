@@ -393,6 +393,31 @@ TEST_F(LeaseTest, WriteSkipsNoNoticeWhileOnlyTheStorageServersLackTheLeader) {
   }
 }
 
+// WRONG5, expected to fail. The reader loses the leader shortly after the writer and the storage servers.
+TEST_F(LeaseTest, KnownIssueWriteSkipsTheNoticeOfAReaderThatIsPartitionedLater) {
+  const auto writer = Open(first);
+  const auto reader = OpenForReading(second);
+  cache.is_retaining = true;
+  size_t stale_lease_count = 0;
+  for (Duration delay = 0ms; delay <= 2s; delay += 100ms) {
+    ASSERT_TRUE(AcquireContentsLease(*reader));
+    ASSERT_OK(Write(*writer, 0, "old"));
+    const size_t event_count = cache.notices.size() + cache.expiry_count;
+    drop_message = [this, reader_partition_time = executor.GetTime() + delay](const Envelope& envelope) {
+      const std::set hosts{envelope.source, envelope.destination};
+      return hosts.contains("metadata") &&
+             (!hosts.contains("second") || executor.GetTime() >= reader_partition_time);
+    };
+    if (Write(*writer, 0, "new", {.timeout = 10s}) && leases.IsValid() &&
+        cache.notices.size() + cache.expiry_count == event_count) {
+      ++stale_lease_count;
+    }
+    drop_message = nullptr;
+    executor.RunFor(10s);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stale_lease_count, 0), "stale_lease_count");
+}
+
 TEST_F(LeaseTest, OutageAfterAnExpiryDoesNotExtendTheLeases) {
   const auto writer = Open(second);
   executor.RunFor(1s);  // Loads the cluster map.

@@ -1,4 +1,6 @@
 // Writes whose segments move, against the production servers in virtual time.
+#include <gtest/gtest-spi.h>
+
 #include "client/test_fixture.h"
 
 namespace fairfs {
@@ -201,6 +203,45 @@ INSTANTIATE_TEST_SUITE_P(Patterns, FillTest,
                          testing::Values(std::tuple(96 * kKiB, 1), std::tuple(1536 * kKiB, 1),
                                          std::tuple(700000, 4), std::tuple(700000, 16),
                                          std::tuple(2500000, 4), std::tuple(2500000, 16)));
+
+// WRONG18, expected to fail. The file may use every server, and three of them are empty.
+TEST_F(MoveTest, KnownIssueOverwriteOnFullServersGetsNoSpace) {
+  const std::string data = GenerateBytes(4 * kMiB);
+  const auto file = CreateOnSmallServers(data);
+  FillSmallServers();
+  Result<void> written;
+  // Each overwrite splits an extent, and the index entries use up the disks' reserve.
+  for (uint64_t offset = 0; offset < data.size() && written; offset += 512)
+    written = Write(*file, offset, "new");
+  const bool is_out_of_space = !written && written.error().code == ErrorCode::kNoSpace;
+  EXPECT_OK(Write(*Open(first, "other"), 0, data));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_out_of_space), "is_out_of_space");
+}
+
+class FullReplacementTest : public MoveTest {
+ protected:
+  FullReplacementTest() { disk_sizes = {64 * kMiB, 64 * kMiB, 256 * kMiB, 256 * kMiB}; }
+};
+
+// HANG15, expected to fail. Server 3 fails during a write, and only the full servers can replace it.
+TEST_F(FullReplacementTest, KnownIssueRetriedWriteWaitsWhileNoDiskHasSpace) {
+  const std::string data = GenerateBytes(32 * kMiB);
+  const auto file = Create("file", {.servers = {ServerId{2}, ServerId{3}}});
+  ASSERT_OK(Write(*file, 0, data));
+  FillSmallServers();
+  isolated_hosts = {"storage3"};
+  const auto written = std::make_shared<std::optional<Result<void>>>();
+  file->Write(0, data, {kNoTimeout}, [written](Result<void> result) { *written = std::move(result); });
+  executor.RunFor(30s);
+  const bool has_returned = written->has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_returned), "has_returned");
+
+  // Free space is all that the write waits for.
+  ASSERT_OK(Wait<FileAttributes>(
+      [&](auto done) { first.core.Truncate({.path = {.path = "filler"}}, {}, std::move(done)); }));
+  ASSERT_TRUE(executor.RunUntil([&] { return written->has_value(); }, 60s));
+  EXPECT_OK(**written);
+}
 
 }  // namespace
 }  // namespace fairfs

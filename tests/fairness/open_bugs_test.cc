@@ -120,5 +120,25 @@ TEST(OpenBugTest, Share9RequestOfARandomMixWaitsForSeconds) {
   ExpectExcessiveLatency(MeasureRandomMix(50035).max_latency);
 }
 
+// The writer has 0.65 s of the disks' bandwidth in flight. See journal/hang17-stall-at-peak-load.md.
+TEST(OpenBugTest, Hang17PartitionOfOneServerStallsWritesAtPeakLoad) {
+  FairnessScenario scenario = MakeScenario(8, {MakeWriter("checkpoint", 8, 248)});
+  scenario.disks.assign(8, {.bandwidth_bytes_per_s = 24 * kMiB});
+  Duration max_latency{};
+  for (scenario.seed = 1; scenario.seed <= 3; ++scenario.seed) {
+    Simulation simulation(scenario);
+    simulation.RunFor(3s);
+    simulation.ResetStatistics();
+    simulation.RunFor(3s);
+    EXPECT_LT(simulation.GetLatencyPercentile(0, 1), 1500ms);
+    simulation.cluster().DisconnectServer({0});
+    simulation.RunFor(5s);
+    simulation.cluster().ReconnectServer({0});
+    simulation.RunFor(3s);
+    max_latency = std::max(max_latency, simulation.GetLatencyPercentile(0, 1));
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(ConvertToSeconds(max_latency), 3), "max_latency");
+}
+
 }  // namespace
 }  // namespace fairfs

@@ -378,3 +378,55 @@ def test_cached_size_is_real_after_lease_has_expired(mounts: list[Path]) -> None
     with open(mounts[0] / "f", "rb", 0) as file, pause_processes(find_mount_process(mounts[0].parent)):
         (mounts[1] / "f").write_bytes(b"newer")
         assert get_cached_size(file.fileno()) == 5
+
+
+@pytest.mark.xfail(reason="WRONG3: the kernel raises its size to the end of each successful write")
+def test_sendfile_has_no_zeros_after_truncation_overtakes_write(mounts: list[Path], third_root: Path) -> None:
+    """The files never contain a zero. The readers start after the truncations, before the writes return."""
+    source = """
+        import select
+        descriptor, copy, zero_count = os.open(sys.argv[1], os.O_RDONLY), os.memfd_create("copy"), 0
+        print(flush=True)
+        input()
+        while not select.select([0], [], [], 0)[0]:
+            os.lseek(copy, 0, os.SEEK_SET)
+            zero_count += os.pread(copy, os.sendfile(copy, descriptor, 0, 4096), 0).count(0)
+        print(zero_count)"""
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    for attempt in range(6):
+        names = [f"{attempt}-{index}" for index in range(8)]
+        with contextlib.ExitStack() as stack, ThreadPoolExecutor(2 * len(names)) as pool:
+            for name in names:
+                (mounts[0] / name).write_bytes(b"o" * 2000)
+            local_files, remote_files, holder_files = (
+                [stack.enter_context(open(root / name, mode, 0)) for name in names]
+                for root, mode in [
+                    (mounts[0], "r+b"),
+                    (mounts[1], "r+b"),
+                    (third_root / mounts[0].name, "rb"),
+                ]
+            )
+            readers = [
+                stack.enter_context(start_python(source, mounts[0] / name, **pipes)) for name in names * 2
+            ]
+            for reader in readers:
+                reader.stdout.readline()
+            for name, file in zip(names, holder_files):  # As in pause_lease_holder.
+                file.seek(0, os.SEEK_END)
+                (mounts[1] / name).chmod(0o664)
+            time.sleep(1.5)
+            with pause_processes(find_mount_process(third_root)):
+                calls = [pool.submit(os.pwrite, file.fileno(), b"n" * 3000, 0) for file in local_files]
+                time.sleep(0.2)
+                calls += [pool.submit(os.ftruncate, file.fileno(), 2000) for file in remote_files]
+                time.sleep(0.4)
+                for reader in readers:
+                    print(file=reader.stdin, flush=True)
+                time.sleep(0.2)
+            for call in calls:
+                call.result()
+            time.sleep(0.3)
+            for reader in readers:
+                reader.stdin.close()
+            zero_count = sum(int(reader.stdout.readline()) for reader in readers)
+        assert zero_count == 0

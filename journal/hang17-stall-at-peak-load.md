@@ -1,0 +1,19 @@
+# HANG17: the loss of one server at peak load stalls writes for over 3 s (open)
+
+- **Found by** the benchmark on 64 separate machines ([docs/scaling.md](../docs/scaling.md)). The slowest checkpoint write took 12.0 s after a partition of 5 s, and 8.7 s
+  after a server was destroyed. The target is 3 s.
+- **Cause.** Not traced. In virtual time the stall grows with the bytes in flight, so it is probably the failover plus the queue at the disks that take over.
+- **Fix.** None was attempted.
+- **Test.** `OpenBugTest.Hang17PartitionOfOneServerStallsWritesAtPeakLoad`, which is expected to fail.
+
+The table gives the slowest write in virtual time. One job has 31 processes for each disk of 24 MiB/s, and one server is silently partitioned for 5 s.
+With 8 to 32 servers and the first seed, the result was the same if the server never returned (64 KiB, and 256 KiB on 16 servers).
+
+| Servers | Request | Before the partition, s | After it, s |
+| --- | --- | --- | --- |
+| 8, 16, 32, 64 | 64 KiB | 0.2 to 0.3 | 2.1, 2.4, 2.8, 2.8 |
+| 8 (three seeds) | 256 KiB | 0.8 | 3.1, 3.8, 3.1 |
+| 16 | 256 KiB | 0.9 | 4.3 |
+
+So the test needs four times the benchmark's request size to miss the target. The stalls of 8 to 12 s did not reproduce; the model has none of the benchmark's other jobs, and no TCP.
+The report that one server never answered one client was not examined.
