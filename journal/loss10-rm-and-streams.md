@@ -20,3 +20,6 @@ descriptor. Every command checks standard output before it exits.
 bounded at 4,096 levels, so deeper entries are checked against the nearest ancestor whose depth is a multiple of that.
 
 **Failed attempts.** None.
+
+**Follow-up.** A model tester found that `get` then failed on an inherited nonblocking pipe. It now waits
+(`permissions/get_to_nonblocking_stdout_fails`).

@@ -20,3 +20,7 @@ failures. `mv` of a list also paired the sorted sources with the unsorted destin
 **Cost.** None expected; not measured.
 
 **Failed attempts.** None.
+
+**Follow-up.** A model tester showed that a merge into the source's parent, and a pattern with one match, still
+overwrote files. The first is refused, and the second moves the directory under its own name. Each has a script in
+tests/finds.

@@ -16,3 +16,8 @@ across a project gives `EXDEV`. The sum has a carry.
 **Cost.** None expected; not measured.
 
 **Failed attempts.** None.
+
+**Follow-up.** A model tester found three faults in the first fix. An overwrite of unreported bytes gave `EDQUOT`; the
+client now asks for the real size. A rename used the directory of the newest link as its source, which gave a false
+`EXDEV` and another escape; it now uses its real source, and never moves the charge of a file with several names. Each
+has a script in tests/finds.

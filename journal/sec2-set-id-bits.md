@@ -18,3 +18,7 @@ clears them, because such a client need not report its writes.
 never writes. The bits that a writer itself sets on its open file go at its `fsync` or `close`, not at its next write.
 
 **Failed attempts.** None.
+
+**Follow-up.** The first fix also kept the bits clear for 24 hours after a writer had died, and a model tester found
+`chmod` silently ineffective then. A lost handle now clears them when it reopens
+(`permissions/chmod_drops_set_id_after_dead_writer`).

@@ -17,3 +17,7 @@ leader stores no time from the future.
 
 **Failed attempts.** Sending the age of the write was considered. Its error is the latency of the report, which can undo
 a `utimens` just after the write.
+
+**Follow-up.** A model tester showed that the first fix, which also corrected a clock that was ahead, kept the offset of
+a slow leader after that was set right, and so hid a write. The estimate is now never behind the local clock
+(`permissions/leader_clock_change_hides_modification`).

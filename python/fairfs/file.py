@@ -34,6 +34,12 @@ class _Handle:
         self._path = path
         self._call_count = 0
         self._condition = threading.Condition()
+        self._process_id = os.getpid()
+
+    def __del__(self) -> None:
+        """Close a file whose open or close a signal has interrupted."""
+        if self._pointer and self._process_id == os.getpid():
+            self.close()
 
     def call(self, operation: str, *arguments: object) -> None:
         _library.run_interruptibly(lambda: self._count_call(operation, *arguments))
@@ -106,8 +112,9 @@ class File(io.RawIOBase):
         if layout is not None:
             options.layout = ctypes.pointer(_library.convert_layout(layout))
         pointer = ctypes.c_void_p()
+        handle = _Handle(pointer, self.name)
         self._client._call("open", self.name, flags, permissions, options, pointer)
-        return _Handle(pointer, self.name)
+        return handle
 
     def _reopen(self) -> _Handle:
         handle = self._open_handle(self._flags & (_READ | _WRITE))

@@ -190,9 +190,9 @@ class FairfsFileSystem(AbstractFileSystem):
         if isinstance(path2, list):
             return list(zip(sources, self._strip_protocol(path2), strict=True))
         destination = self._strip_protocol(path2)
-        if len(sources) == 1:
-            is_directory = self._is_real_directory(sources[0])
-            if is_directory or not (os.fspath(path2).endswith("/") or self.isdir(destination)):
+        if len(sources) == 1 and not os.fspath(path2).endswith("/"):
+            is_named = sources[0] == self._strip_protocol(path1)
+            if (self._is_real_directory(sources[0]) and is_named) or not self.isdir(destination):
                 return [(sources[0], destination)]
         paths = set(map(PurePosixPath, sources))
         top_paths = sorted(str(path) for path in paths if paths.isdisjoint(path.parents))
@@ -205,7 +205,7 @@ class FairfsFileSystem(AbstractFileSystem):
         path = self._strip_protocol(path)
         return [path] if self.exists(path) else self.expand_path(path)
 
-    def _move_entry(self, source: str, destination: str) -> None:
+    def _move_entry(self, source: str, destination: str, source_inodes: tuple[int, ...] = ()) -> None:
         """Rename, or merge a directory into an existing one, as fsspec's `copy` does."""
         try:
             return self.client.rename(source, destination)
@@ -216,8 +216,11 @@ class FairfsFileSystem(AbstractFileSystem):
             if not can_merge or not self._is_real_directory(source):
                 raise
         self.client.make_directories(destination)
+        if self.client.stat(destination).inode in source_inodes:
+            raise OSError(errno.EINVAL, "the destination is the source directory", source, None, destination)
+        source_inodes += (self.client.stat(source).inode,)
         for name in self.client.list_directory(source):
-            self._move_entry(posixpath.join(source, name), posixpath.join(destination, name))
+            self._move_entry(posixpath.join(source, name), posixpath.join(destination, name), source_inodes)
         self.client.remove_directory(source)
 
     def cp_file(self, path1: str, path2: str, **options: Any) -> None:

@@ -143,7 +143,8 @@ Result<void> CopySession::CopyChunks(File& file, uint64_t size, const std::vecto
   std::vector<File*> handles{&file};
   while (handles.size() < std::min<uint64_t>(kEventLoopCount, chunk_count / kChunkThreadCount)) {
     Result<std::unique_ptr<File>> handle = open_handle();
-    if (!handle) return ForwardError(handle);
+    if (!handle)
+      break;  // The first handle suffices, and stays valid whatever happens to the names of the file.
     handles.push_back(extra_handles.emplace_back(std::move(*handle)).get());
   }
   ParallelTasks chunk_tasks(kChunkThreadCount);

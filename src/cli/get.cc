@@ -1,5 +1,6 @@
 // Copies files and trees out of the file system.
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -25,6 +26,8 @@ Result<void> WriteLocal(int descriptor, const std::string& path, off_t offset, s
     const size_t length = data.size() - position;
     const ssize_t count = offset < 0 ? write(descriptor, &data[position], length)
                                      : pwrite(descriptor, &data[position], length, offset + position);
+    pollfd output{.fd = descriptor, .events = POLLOUT};
+    if (count < 0 && errno == EAGAIN && poll(&output, 1, -1) >= 0) continue;  // An inherited O_NONBLOCK.
     if (count < 0) return MakeSystemError(errno, "cannot write " + path);
     position += count;
   }

@@ -50,7 +50,9 @@ Result<void> AssignProject(ClientRuntime& runtime, const OptionalText& path) {
   // An empty scan only reads the counter.
   const Result<ScanReply> start = runtime.CallMetadata(PreviewScanRequest());
   if (!start) return ForwardError(start);
-  for (uint64_t move_count = start->unassigned_move_count;;) {
+  constexpr int kMaxScanCount = 32;
+  uint64_t move_count = start->unassigned_move_count;
+  for (int scan_count = 0; scan_count < kMaxScanCount; ++scan_count) {
     const Result<TreeScanTotals> totals =
         ScanTree(runtime, {.path = *path, .action = ScanAction::kAssignProject, .is_preview = false});
     if (!totals) return ForwardError(totals);
@@ -59,6 +61,8 @@ Result<void> AssignProject(ClientRuntime& runtime, const OptionalText& path) {
                        totals->failure_count);
     if (std::exchange(move_count, totals->unassigned_move_count) == totals->unassigned_move_count) return {};
   }
+  return MakeError(ErrorCode::kUnavailable,
+                   "entries were renamed during each of {} scans; repeat the command", kMaxScanCount);
 }
 
 Result<void> SetQuota(Client& client, const QuotaArguments& arguments) {

@@ -26,7 +26,7 @@ HandleState::HandleState(ClientContext& context, const OpenRequest& request, con
       source_{NoteTracker(ClientId{context.executor.GenerateRandom()}, context.executor.GetTime())},
       report_(report) {
   SetCapability(reply.file.capability);
-  if (reply.leader_time) leader_clock_.RecordReply(send_time, *reply.leader_time);
+  if (reply.leader_time) leader_clock_.RecordReply(*reply.leader_time);
   // A retry may have got the recorded reply of a session that has expired since.
   may_be_lost_ = true;
   RecordConfirmation(send_time, reply.file.generation);
@@ -176,7 +176,7 @@ void HandleState::Reopen(HandleId lost_id, const Deadline& deadline, Callback<vo
 void HandleState::HandleReopenReply(TimePoint send_time, Result<OpenReply> reply) {
   if (reply) {
     id_ = reply->handle;
-    if (reply->leader_time) leader_clock_.RecordReply(send_time, *reply->leader_time);
+    if (reply->leader_time) leader_clock_.RecordReply(*reply->leader_time);
     SetCapability(reply->file.capability);
     RecordConfirmation(send_time, reply->file.generation);
     if (!is_closed_ && is_writable()) context_.open_files.at(file())->write_lease->Reclaim();

@@ -1,5 +1,5 @@
 // The metadata leader's wall clock as a client estimates it, so that the times of writes can be compared with
-// the leader's own, however wrong the client's clock is.
+// the leader's own, also if the client's clock is behind.
 #pragma once
 
 #include <algorithm>
@@ -12,11 +12,12 @@ class LeaderClock {
  public:
   explicit LeaderClock(const Executor& executor) : executor_(executor) {}
 
-  // For a reply that has just arrived. A local clock that agrees with it gets no correction.
-  void RecordReply(TimePoint send_time, WallTime leader_time) {
+  // For a reply that has just arrived. The estimate is never behind the local clock: the leader's may be the
+  // wrong one, and it replaces a time from its future with its own.
+  void RecordReply(WallTime leader_time) {
     const WallTime local_time = executor_.GetWallTime();
     receive_time_ = executor_.GetTime();
-    time_at_receipt_ = std::clamp(local_time, leader_time, leader_time + (receive_time_ - send_time));
+    time_at_receipt_ = std::max(local_time, leader_time);
     correction_ = time_at_receipt_ - local_time;
   }
 

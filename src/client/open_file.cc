@@ -210,6 +210,23 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
     });
   }
 
+  void PrepareWrite(uint64_t end, const Deadline& deadline, Callback<void> done) {
+    access_recorder_.PrepareWrite(
+        *access_.handle, end, deadline,
+        [this, end, deadline, done = std::move(done)](Result<void> prepared) mutable {
+          if (prepared || prepared.error().code != ErrorCode::kQuotaExceeded)
+            return done(std::move(prepared));
+          access_.file->sizes->Query(
+              *access_.handle, deadline,
+              [this, end, deadline, prepared, done = std::move(done)](Result<SizeSnapshot> size) mutable {
+                if (!size) return done(ForwardError(size));
+                if (size->attributes.size < end) return done(std::move(prepared));
+                access_recorder_.RecordSize(size->attributes.size);
+                access_recorder_.PrepareWrite(*access_.handle, end, deadline, std::move(done));
+              });
+        });
+  }
+
   void SendTruncation(TruncateRequest request, const Deadline& deadline, Callback<FileAttributes> done) {
     auto finish = [this, request, deadline, done = std::move(done)](Result<TruncateReply> reply) mutable {
       if (reply) {
@@ -440,12 +457,11 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
     RunAfterBufferedWrites(
         options, std::move(done), [this, end, start](const Deadline& deadline, Callback<T> tracked) {
           if (!access_recorder_.MustPrepareWrite(end)) return start(deadline, std::move(tracked));
-          access_recorder_.PrepareWrite(
-              *access_.handle, end, deadline,
-              [start, deadline, tracked = std::move(tracked)](Result<void> cleared) mutable {
-                if (!cleared) return tracked(ForwardError(cleared));
-                start(deadline, std::move(tracked));
-              });
+          PrepareWrite(end, deadline,
+                       [start, deadline, tracked = std::move(tracked)](Result<void> cleared) mutable {
+                         if (!cleared) return tracked(ForwardError(cleared));
+                         start(deadline, std::move(tracked));
+                       });
         });
   }
 

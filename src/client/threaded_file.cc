@@ -147,9 +147,11 @@ class ThreadedFile final : public File {
   Result<std::vector<DataRange>> ListDataRanges(const CallOptions& options) override {
     std::vector<DataRange> ranges;
     while (true) {
-      const Result<DataRangesReply> page = runtime_->CallMetadata(
-          FindDataRangesRequest{.file = FileId{GetInode()}, .offset = ranges.empty() ? 0 : ranges.back().end},
-          options);
+      // The leader knows that the file is open only for the client of the file's own thread.
+      const FindDataRangesRequest request{runtime_->caller(), FileId{GetInode()},
+                                          ranges.empty() ? 0 : ranges.back().end};
+      const Result<DataRangesReply> page = thread_.Wait<DataRangesReply>(
+          [&](auto done) { thread_.core().CallMetadata(request, options, std::move(done)); });
       if (!page) return ForwardError(page);
       for (const ByteRange& range : page->ranges) {
         if (ranges.empty() || ranges.back().end != range.begin) ranges.push_back({range.begin});

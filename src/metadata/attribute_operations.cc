@@ -35,9 +35,7 @@ Result<void> ChangeMode(Operation& operation, Inode& inode, uint32_t mode) {
   }
   FAIRFS_RETURN_IF_ERROR(CheckOwner(credentials, inode));
   SetMode(inode, MaySetGroupId(credentials, attributes.gid) ? mode : mode & ~S_ISGID);
-  if (inode.writer_uid.value_or(credentials.uid) == credentials.uid ||
-      !inode.MayHaveWriter(operation.transaction.time()))
-    return {};
+  if (inode.writer_uid.value_or(credentials.uid) == credentials.uid || inode.writer_count == 0) return {};
   // Another user can write at any moment, which would clear the set-id bits.
   const uint32_t requested_mode = attributes.mode;
   ClearSetIdBits(credentials, inode);

@@ -88,14 +88,15 @@ void MarkModified(Operation& operation, Inode& inode, FileTime time) {
 }
 
 // The leader does not see writes, so it must know who could change a set-id program.
-void RecordWriterUid(Operation& operation, Inode& inode) {
+void RecordWriterUid(Operation& operation, Inode& inode, bool is_reopen) {
   const Credentials& credentials = operation.credentials();
-  if (!inode.MayHaveWriter(operation.transaction.time())) inode.writer_uid.reset();
+  if (inode.writer_count == 0) inode.writer_uid.reset();
   if (credentials.uid == 0) return;
   inode.writer_uid =
       inode.writer_uid.value_or(credentials.uid) == credentials.uid ? credentials.uid : kAnyUid;
-  // Only a holder of the cluster key is trusted to send a RecordAccessRequest before it writes.
-  if (!operation.peer.is_server &&
+  // Only a holder of the cluster key is trusted to send a RecordAccessRequest before it writes, and only for
+  // the bits that the file had at its first open.
+  if ((!operation.peer.is_server || is_reopen) &&
       (credentials.uid != inode.attributes.uid || !MaySetGroupId(credentials, inode.attributes.gid)))
     ClearSetIdBits(credentials, inode);
 }
@@ -227,7 +228,7 @@ Result<OpenReply> Execute(Operation& operation, const OpenRequest& request) {
   Transaction& transaction = operation.transaction;
   // After a failure, the first write asks for the segment again and gets the error.
   if (request.is_writable && !inode->first_segment) std::ignore = AllocateSegment(operation, *inode, 0, 0);
-  if (request.is_writable) RecordWriterUid(operation, *inode);
+  if (request.is_writable) RecordWriterUid(operation, *inode, request.reopen_capability.has_value());
   ++inode->handle_count;
   if (request.is_writable) ++inode->writer_count;
   StoreInode(transaction, *inode);

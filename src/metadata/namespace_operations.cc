@@ -61,27 +61,25 @@ FileId FindFinalProject(Transaction& transaction, const Inode& directory) {
   return directory.project;
 }
 
-// Charges `inode`, which gets a name in `directory`, to the project of that. The top of a project keeps its
-// own.
-Result<void> ChangeProject(Transaction& transaction, Inode& inode, const Inode& directory,
-                           bool has_other_name) {
+// Charges `inode`, which moves from `source` to `directory`, to the project of that. The top of a project
+// keeps its own.
+Result<void> ChangeProject(Transaction& transaction, Inode& inode, const Inode& source,
+                           const Inode& directory) {
   if (inode.project == directory.project || inode.project == inode.GetId()) return {};
-  const auto assign_project = [&] { inode.project = directory.project; };
-  const Result<Inode> parent = LoadInode(transaction, inode.parent);
-  const bool has_entries = inode.IsDirectory() && inode.attributes.size != 0;
-  if (!parent || FindFinalProject(transaction, *parent) != FindFinalProject(transaction, directory)) {
-    if (has_entries || has_other_name) return MakeCrossProjectError(inode, directory);
-    return ChangeChargedInode(transaction, inode, QuotaLimits::kEnforce, assign_project);
+  const bool is_charge_shared =
+      inode.IsDirectory() ? inode.attributes.size != 0 : inode.attributes.link_count > 1;
+  const bool is_crossing = FindFinalProject(transaction, source) != FindFinalProject(transaction, directory);
+  if (!is_charge_shared) {
+    return ChangeChargedInode(transaction, inode, is_crossing ? QuotaLimits::kEnforce : QuotaLimits::kIgnore,
+                              [&] { inode.project = directory.project; });
   }
-  // The inode stays within one project, whose assignment is in progress.
-  if (!has_entries) return ChangeChargedInode(transaction, inode, QuotaLimits::kIgnore, assign_project);
+  if (is_crossing) return MakeCrossProjectError(inode, directory);
+  // The inode stays within one project, whose assignment may be in progress.
   Counters counters = LoadCounters(transaction);
   ++counters.unassigned_move_count;
   transaction.Put(MakeKey(Table::kCounters), counters);
   return {};
 }
-
-bool HasSeveralNames(const Inode& inode) { return !inode.IsDirectory() && inode.attributes.link_count > 1; }
 
 Result<void> CheckRemovable(const Inode& inode, bool expects_directory, std::string_view path) {
   if (expects_directory && !inode.IsDirectory()) {
@@ -224,14 +222,13 @@ Result<EmptyReply> Execute(Operation& operation, const RenameRequest& request) {
   if (replaced) {
     RemoveEntry(transaction, destination_directory, destination->name, *replaced);
     if (is_exchange) {
-      FAIRFS_RETURN_IF_ERROR(
-          ChangeProject(transaction, *replaced, source_directory, HasSeveralNames(*replaced)));
+      FAIRFS_RETURN_IF_ERROR(ChangeProject(transaction, *replaced, destination_directory, source_directory));
       MoveInto(transaction, source_directory, source->name, *replaced);
     } else {
       DropLink(transaction, *replaced);
     }
   }
-  FAIRFS_RETURN_IF_ERROR(ChangeProject(transaction, *moved, destination_directory, HasSeveralNames(*moved)));
+  FAIRFS_RETURN_IF_ERROR(ChangeProject(transaction, *moved, source_directory, destination_directory));
   MoveInto(transaction, destination_directory, destination->name, *moved);
   return EmptyReply();
 }
@@ -256,8 +253,13 @@ Result<FileAttributes> Execute(Operation& operation, const LinkRequest& request)
   if (attributes.link_count == kMaxLinkCount) {
     return MakeError(ErrorCode::kLimitExceeded, "inode {} has {} links", attributes.inode, kMaxLinkCount);
   }
-  FAIRFS_RETURN_IF_ERROR(
-      ChangeProject(operation.transaction, *inode, path->directory, /*has_other_name=*/true));
+  if (inode->project != path->directory.project) {
+    // Within one project, the assignment that is in progress reaches the inode by its earlier name.
+    const Result<Inode> parent = LoadInode(operation.transaction, inode->parent);
+    if (!parent || FindFinalProject(operation.transaction, *parent) !=
+                       FindFinalProject(operation.transaction, path->directory))
+      return MakeCrossProjectError(*inode, path->directory);
+  }
   FAIRFS_RETURN_IF_ERROR(ChangeChargedInode(operation.transaction, *inode, QuotaLimits::kEnforce,
                                             [&] { ++attributes.link_count; }));
   MoveInto(operation.transaction, path->directory, path->name, *inode);

@@ -116,9 +116,6 @@ struct Inode {
   FileId GetId() const { return FileId{attributes.inode}; }
   bool IsDirectory() const { return attributes.type == FileType::kDirectory; }
   bool IsSizeExact() const { return writer_count == 0 && !has_lost_writer && !is_truncating; }
-  bool MayHaveWriter(WallTime now) const {
-    return writer_count != 0 || (has_lost_writer && now < writer_loss_time + kCapabilityLifetime);
-  }
   FileAttributes GetAttributes() const {
     FileAttributes result = attributes;
     result.is_size_exact = IsSizeExact();

@@ -112,8 +112,10 @@ TEST_F(HandshakeTest, UserOfAnotherMungeRealmIsRefused) {
   StartMunge();
   StartMunge("other");
   StartServer(key_holder_);
-  EXPECT_ERROR(Call(CreateUserAuthenticator(key_.public_key(), {directory_.GetPath("other")}), *loop_),
-               ErrorCode::kUnavailable);
+  const auto reply = Call(CreateUserAuthenticator(key_.public_key(), {directory_.GetPath("other")}), *loop_);
+  EXPECT_ERROR(reply, ErrorCode::kUnavailable);
+  ASSERT_FALSE(reply.has_value());
+  EXPECT_NE(reply.error().message.find("on the server: MUNGE: Invalid credential"), std::string::npos);
   EXPECT_TRUE(peers_.empty());
 }
 
