@@ -7,12 +7,21 @@
 | `stat` shows a mode from before a `chmod`, just after a first lookup | The notice's invalidation found no kernel inode, and the lookup's reply then applied its 10 ms timeout | Attributes in a lookup's reply have no timeout | The tester's `test_first_lookup_keeps_old_directory_attributes.py` |
 | Permission checks use the old mode while the node writes the file | `fuse_change_attributes` (fs/fuse/inode.c) discards a reply that overlaps a write or an invalidation | If the mode, uid or gid of an open file is new, `getattr` waits until the agent has called `chown(-1, -1)`. The mount does not execute that `setattr`, and the kernel always applies its reply | `test_permission_check_follows_chmod_while_file_is_written` |
 | `..` is the old parent | The kernel follows its own entries, and only a lookup of the old name moved them | The kernel checks a directory's permissions before it follows `..`. If the change time is new, that `getattr` checks the name, and waits until the agent has looked up the new path | `test_parent_follows_move_on_other_mount` |
-| `ESTALE` for a moved directory | `__d_unalias` (fs/dcache.c) fails unless `mutex_trylock` gets `s_vfs_rename_mutex` | The agent drops the old entry before the lookup's reply, so that there is none to move | `test_directory_that_another_mount_has_moved_can_be_moved` |
+| `ESTALE` for a moved directory | `__d_unalias` (fs/dcache.c) fails unless `mutex_trylock` gets `s_vfs_rename_mutex` | The kernel repeats the call once. The first request of that walk, which holds no lock, waits until the agent has looked up the new path | `test_directory_that_another_mount_has_moved_can_be_moved` |
 
-**Cost.** One more kernel request for each lookup, served from the mount's cache. After a `chmod` of an open file, the next `stat` or open waits for the node's running writes of it. A first lookup of a moved directory waits for the agent, and dropping the old entry
-detaches mounts below it, as a lookup of the old name always did.
+**Cost.** One more kernel request for each lookup, served from the mount's cache. After a `chmod` of an open file, the next `stat` or open waits for the node's running writes of it. The first use of a moved directory lists its ancestors and waits for the agent.
 
-**Still open.** The kernel cannot drop an entry that is in use, so `__d_unalias` can still give `ESTALE` for an open or working directory, and it sends no request that shows the failure.
+**Regressions of the first fixes**, found by a model tester:
+
+| How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| `setxattr` after `chown` or `chmod` of an open file took 1 s, so `cp -a` took 1 s for each such file | Its permission check holds the inode's lock, and waited for the agent's `chown`, which needs that lock | The reply to the node's own `setattr` counts as applied. After another node's change, `getattr` does not wait if the caller's system call holds the lock | `test_setxattr_after_chmod_does_not_wait_for_timeout` |
+| `getcwd` gave `ENOENT` for a moved directory: briefly, or lastingly after a rename had failed with `ESTALE` | The agent dropped the old entry before the lookup's reply. That unhashes an entry that is in use, and only a successful move hashes it again | No entry is dropped; see the fourth form above | `test_getcwd_succeeds_during_lookup_of_new_path`, `test_working_directory_that_another_mount_has_moved_can_be_moved` |
+
+The tester also read that the agent's `chown` would be executed, and clear set-id bits, if the mount could not read `/proc`. The mount now identifies the agent's threads with `tgkill` and signal 0. That has no test.
+
+**Still open.** `__d_unalias` can still give `ESTALE` if the directory moves again during the call, or if the agent cannot move the entry within 1 s.
+A mount that may not trace the caller cannot read its system call, so there a `setxattr` after another node's `chmod` of an open file still waits 1 s.
 The wait for the agent ends after 1 s, because the caller may hold a lock that the agent needs; `..` is then old until the agent has finished. The same holds for the mode, if a running write holds the inode's lock for over 1 s.
 The mode is not refreshed in this way on a read-only mount, for a directory, or after a `chmod` during the file's first open. A user's own
 mount finds the new path only if the user may read its ancestors.

@@ -9,6 +9,7 @@ namespace {
 constexpr std::string_view kRequestCountsAttribute = "user.fairfs.request_counts";
 constexpr uint64_t kFragmentSize = 4096;
 constexpr uint64_t kAdvertisedFileCapacity = uint64_t{1} << 40;  // There is no inode table to fill.
+constexpr Duration kCallerPollInterval = 1ms;
 
 void SendAttributes(const KernelRequest& request, const FileAttributes& attributes, Duration timeout = 0s) {
   request.mount().directories.RecordAttributes(attributes);
@@ -56,6 +57,43 @@ void ReplyAttributes(const KernelRequest& request, NodeId node, bool is_seek,
                                 [request, attributes] { SendAttributes(request, attributes); });
 }
 
+bool IsFromAgent(const KernelRequest& request) {
+  return IsThreadOfProcess(request.GetThreadId(), request.mount().agent.process_id());
+}
+
+// Runs `reply`, unless it is empty, if the caller holds the inode's lock, which the agent's setattr needs.
+void ReplyIfCallerHoldsLock(EventLoop& loop, uint32_t thread_id, const std::shared_ptr<Task>& reply) {
+  if (!*reply) return;
+  const Result<bool> holds_lock = IsInInodeLockingCall(thread_id);
+  if (holds_lock && *holds_lock) return std::exchange(*reply, nullptr)();
+  if (holds_lock || holds_lock.error().code != ErrorCode::kWouldBlock) return;
+  loop.ScheduleAfter(kCallerPollInterval,
+                     [&loop, thread_id, reply] { ReplyIfCallerHoldsLock(loop, thread_id, reply); });
+}
+
+void ReplyWithAppliedPermissions(const KernelRequest& request, NodeId node,
+                                 const FileAttributes& attributes) {
+  const uint32_t thread_id = request.GetThreadId();  // Unavailable after the reply.
+  const auto reply = std::make_shared<Task>(
+      [request, node, attributes] { ReplyAttributes(request, node, /*is_seek=*/false, attributes); });
+  request.mount().files.RecordPermissions(attributes);
+  request.mount().files.ApplyPermissions(FileId{node}, [reply] {
+    if (*reply) std::exchange(*reply, nullptr)();
+  });
+  ReplyIfCallerHoldsLock(request.mount().loop, thread_id, reply);
+}
+
+void ReplyDirectoryAttributes(const KernelRequest& request, NodeId node, bool is_seek,
+                              const FileAttributes& attributes) {
+  DirectoryTracker& directories = request.mount().directories;
+  Task reply = [request, node, is_seek, attributes] { ReplyAttributes(request, node, is_seek, attributes); };
+  const FileId moved_directory = request.walk().TakeMovedDirectory();
+  if (moved_directory == FileId{}) return directories.VerifyLocation(attributes, std::move(reply));
+  directories.Relocate(moved_directory, [&directories, attributes, reply = std::move(reply)]() mutable {
+    directories.VerifyLocation(attributes, std::move(reply));
+  });
+}
+
 // The kernel passes a handle only for lseek.
 void GetAttributes(fuse_req_t raw_request, fuse_ino_t node, fuse_file_info* info) {
   const KernelRequest request(raw_request);
@@ -64,11 +102,8 @@ void GetAttributes(fuse_req_t raw_request, fuse_ino_t node, fuse_file_info* info
   SyncLastWriter(request, GetFileId(node), [request, node, is_seek = info != nullptr] {
     LoadAttributes(request, GetFileId(node), [request, node, is_seek](Result<FileAttributes> attributes) {
       // The kernel checks the permissions of a directory before it follows "..".
-      if (attributes && attributes->type == FileType::kDirectory) {
-        return request.mount().directories.VerifyLocation(*attributes, [request, node, is_seek, attributes] {
-          ReplyAttributes(request, node, is_seek, *attributes);
-        });
-      }
+      if (attributes && attributes->type == FileType::kDirectory)
+        return ReplyDirectoryAttributes(request, node, is_seek, *attributes);
       // The file may have been deleted since its lookup.
       std::optional<FileAttributes> fallback = request.walk().FindLookupAttributes(node);
       if (!fallback) fallback = request.mount().directories.FindRemovedAttributes(GetFileId(node));
@@ -77,10 +112,7 @@ void GetAttributes(fuse_req_t raw_request, fuse_ino_t node, fuse_file_info* info
         attributes = *fallback;
       if (!attributes) return request.ReplyError(ConvertToErrno(attributes.error().code));
       if (is_seek) return ReplyAttributes(request, node, is_seek, *attributes);
-      request.mount().files.RecordPermissions(*attributes);
-      request.mount().files.ApplyPermissions(FileId{node}, [request, node, attributes] {
-        ReplyAttributes(request, node, /*is_seek=*/false, *attributes);
-      });
+      ReplyWithAppliedPermissions(request, node, *attributes);
     });
   });
 }
@@ -96,6 +128,9 @@ void ReplyChangedAttributes(const KernelRequest& request, FileId file, bool is_t
       return request.ReplyError(ConvertToErrno(attributes.error().code));
     }
     if (!kernel) return SendAttributes(request, *attributes);
+    request.mount().files.RecordPermissions(*attributes);
+    // The agent's own change counts only when its call has returned.
+    if (!IsFromAgent(request)) request.mount().files.Find(file)->permissions->is_applied = true;
     kernel->RecordSizeAccess(request.GetThreadId());
     SendAttributes(request, kernel->AdjustAttributes(request.GetThreadId(), *attributes));
   };
@@ -175,7 +210,7 @@ void SetAttributes(fuse_req_t raw_request, fuse_ino_t node, struct stat* values,
   const FileId file = GetFileId(node);
   // The agent's kRefreshPermissions. The kernel adds a mode to it if the file has a set-id bit.
   if ((fields & ~FUSE_SET_ATTR_MODE) == 0 && request.mount().files.IsApplyingPermissions() &&
-      ReadProcessStatus(request.GetThreadId()).process_id == request.mount().agent.process_id()) {
+      IsFromAgent(request)) {
     const std::optional<FileAttributes> attributes = request.mount().files.FindKernelAttributes(file);
     if (!attributes) return request.ReplyError(ENOENT);
     return ReplyChangedAttributes(request, file, /*is_truncation=*/false, *attributes);

@@ -46,7 +46,7 @@ void DirectoryTracker::EraseName(FileId directory) {
 void DirectoryTracker::RecordEntryReply(const FileAttributes& attributes) {
   if (!IsTracked(attributes.type)) return;
   KernelInode& inode = inodes_[FileId{attributes.inode}];
-  inode = {inode.reference_count + 1, attributes, attributes.change_time};
+  inode = {inode.reference_count + 1, attributes, attributes.change_time, inode.is_move_pending};
 }
 
 void DirectoryTracker::RecordAttributes(const FileAttributes& attributes) {
@@ -80,19 +80,19 @@ std::function<void()> DirectoryTracker::AddTimeout(Task done) {
   return finish;
 }
 
-void DirectoryTracker::DropOldEntry(const PathReference& name, FileId directory, Task done) {
+bool DirectoryTracker::DetectPendingMove(const PathReference& name, FileId directory) {
   const auto old = names_.find(directory);
-  if (old == names_.end() || old->second.first == name.base) return done();
-  agent_.Send({.kind = AgentCommand::Kind::kInvalidateEntry,
-               .node = old->second.first.value,
-               .path = old->second.second},
-              [finish = AddTimeout(std::move(done))](int64_t) { finish(); });
+  if (old == names_.end()) return false;
+  bool& is_move_pending = inodes_[directory].is_move_pending;
+  if (old->second.first != name.base) is_move_pending = true;
+  return is_move_pending;
 }
 
 void DirectoryTracker::VerifyLocation(const FileAttributes& attributes, Task done) {
   const FileId directory{attributes.inode};
   if (attributes.type != FileType::kDirectory || directory == kRootDirectory) return done();
   const auto inode = inodes_.find(directory);
+  if (inode != inodes_.end() && inode->second.is_move_pending) return Relocate(directory, std::move(done));
   if (inode != inodes_.end() && inode->second.verified_change_time == attributes.change_time) return done();
   const auto entry = names_.find(directory);
   if (entry == names_.end()) return Relocate(directory, std::move(done));
@@ -108,7 +108,11 @@ void DirectoryTracker::VerifyLocation(const FileAttributes& attributes, Task don
 }
 
 void DirectoryTracker::Relocate(FileId directory, Task done) {
-  FindParent(directory, "", AddTimeout(std::move(done)));
+  FindParent(directory, "", [this, directory, finish = AddTimeout(std::move(done))] {
+    if (const auto inode = inodes_.find(directory); inode != inodes_.end())
+      inode->second.is_move_pending = false;
+    finish();
+  });
 }
 
 // ESTALE means that a rename holds the mutex that the kernel needs to move its entry.

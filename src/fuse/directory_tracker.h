@@ -37,9 +37,10 @@ class DirectoryTracker {
   // `file` has been deleted. Returns nothing for a regular file or a symlink.
   std::optional<FileAttributes> FindRemovedAttributes(FileId file) const;
 
-  // Precedes a reply that has `directory` under `name`. Drops the kernel's entry in another parent, which
-  // the kernel cannot move while any rename between directories is running. `done` may run at once.
-  void DropOldEntry(const PathReference& name, FileId directory, Task done);
+  // Precedes RecordName for a lookup. Returns whether the kernel's entry of `directory` may be in another
+  // parent than `name`. The kernel cannot move it while any rename between directories is running. It then
+  // discards the reply without a message, and repeats the system call once.
+  bool DetectPendingMove(const PathReference& name, FileId directory);
   // Relocates the inode if it is a directory that has moved. `done` may run at once.
   void VerifyLocation(const FileAttributes& attributes, Task done);
   // Looks up the present path of `directory` through the mount. Runs `done` then, or after a timeout.
@@ -53,6 +54,7 @@ class DirectoryTracker {
     FileAttributes attributes;
     // The change time at which the kernel's entry was last correct. A rename updates that time.
     std::optional<FileTime> verified_change_time;
+    bool is_move_pending = false;  // From DetectPendingMove until the end of Relocate.
   };
 
   void EraseName(FileId directory);

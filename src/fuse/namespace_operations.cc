@@ -93,11 +93,7 @@ class Lookup : public std::enable_shared_from_this<Lookup> {
   }
 
   void PinInode() {
-    if (attributes_.type == FileType::kDirectory) {
-      return request_.mount().directories.DropOldEntry(name_, FileId{attributes_.inode},
-                                                       [self = shared_from_this()] { self->SendReply(); });
-    }
-    if (!request_.walk().is_retry()) return SendReply();
+    if (attributes_.type == FileType::kDirectory || !request_.walk().is_retry()) return SendReply();
     ClientCore& client = request_.mount().client;
     // The caller may lack read permission. On a user's own mount, it may have groups that the daemon lacks.
     const RequestContext context = geteuid() == 0 ? BuildDaemonContext() : request_.BuildContext();
@@ -119,8 +115,17 @@ class Lookup : public std::enable_shared_from_this<Lookup> {
   }
 
   void RecordDirectory(FileId directory) {
+    MountState& mount = request_.mount();
     request_.walk().RecordFoundDirectory(name_, directory);
-    request_.walk().RecordMovedDirectory(request_.mount().directories.RecordName(name_, directory));
+    const bool is_move_pending = mount.directories.DetectPendingMove(name_, directory);
+    FileId moved_directory = mount.directories.RecordName(name_, directory);
+    if (moved_directory == FileId{} && is_move_pending &&
+        !IsThreadOfProcess(request_.GetThreadId(), mount.agent.process_id())) {
+      moved_directory = directory;
+      // A repeated walk then sends a getattr before it takes any lock, and that waits for the agent's lookup.
+      InvalidateAttributes(mount.agent.device(), name_.base.value);
+    }
+    request_.walk().RecordMovedDirectory(moved_directory);
   }
 
   void SendReply() {
@@ -164,8 +169,11 @@ void LookUp(fuse_req_t raw_request, fuse_ino_t parent, const char* name) {
     return ReplyProbeDirectory(request);
   const FileId moved_directory = request.walk().TakeMovedDirectory();
   request.walk().BeginLookup();
-  const auto lookup = std::make_shared<Lookup>(request, PathReference{GetFileId(parent), name});
-  if (moved_directory == FileId{}) return lookup->FindInode();
+  const PathReference path{GetFileId(parent), name};
+  const auto lookup = std::make_shared<Lookup>(request, path);
+  // The agent's lookup of `path` would wait for this one.
+  if (moved_directory == FileId{} || moved_directory == request.mount().directories.FindDirectory(path))
+    return lookup->FindInode();
   request.mount().directories.Relocate(moved_directory, [lookup] { lookup->FindInode(); });
 }
 

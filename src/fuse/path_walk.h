@@ -34,7 +34,8 @@ class PathWalk {
   // The lookup or the permission check of an open gives the kernel the size of the file.
   void RecordReportedSize(NodeId node, uint64_t size) { reported_size_ = {node, size}; }
   std::optional<uint64_t> TakeReportedSize(NodeId node);
-  // A directory that the last lookup has detached. The kernel then repeats that lookup.
+  // A directory that the last lookup has detached, or whose entry it may have failed to move. The kernel then
+  // repeats that lookup or the whole walk.
   void RecordMovedDirectory(FileId directory) { moved_directory_ = directory; }
   FileId TakeMovedDirectory() { return std::exchange(moved_directory_, {}); }
   // `directory` is zero if the lookup of `name` has found no directory.

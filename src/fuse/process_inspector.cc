@@ -184,6 +184,25 @@ bool MayBeRenaming(uint32_t thread_id) {
   return !call || call->number == SYS_renameat || call->number == SYS_renameat2;
 }
 
+Result<bool> IsInInodeLockingCall(uint32_t thread_id) {
+  constexpr int64_t kSetxattrat = 463;  // Linux 6.13.
+  constexpr int64_t kRemovexattrat = 466;
+  constexpr auto kLockingCalls = std::to_array<int64_t>(
+      {SYS_setxattr, SYS_lsetxattr, SYS_fsetxattr, kSetxattrat, SYS_removexattr, SYS_lremovexattr,
+       SYS_fremovexattr, kRemovexattrat, SYS_utimensat, SYS_fchown, SYS_fchownat, SYS_ftruncate,
+       SYS_fallocate, SYS_write, SYS_writev, SYS_pwrite64, SYS_pwritev, SYS_pwritev2});
+  const Result<SystemCall> call = ReadSystemCall(thread_id);
+  if (!call) return ForwardError(call);
+#ifdef SYS_chown
+  if (call->number == SYS_chown || call->number == SYS_lchown) return true;
+#endif
+  return std::ranges::count(kLockingCalls, call->number) != 0;
+}
+
+bool IsThreadOfProcess(uint32_t thread_id, uint32_t process_id) {
+  return tgkill(static_cast<pid_t>(process_id), static_cast<pid_t>(thread_id), /*signal=*/0) == 0;
+}
+
 ProcessInspector::ProcessInspector(EventLoop& loop) : loop_(loop), readers_(kMaxReaderCount) {
   readers_.Post([] {});  // A pool without any thread could run a later task on the loop.
   loop_.SchedulePeriodically(kJobCacheTime, [this] { older_jobs_ = std::exchange(recent_jobs_, {}); });

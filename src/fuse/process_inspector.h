@@ -51,6 +51,11 @@ bool IsInSubmitCall(uint32_t thread_id);
 Result<bool> IsInPageFault(uint32_t thread_id);
 // Returns false if the thread is known to wait in a call that does not rename.
 bool MayBeRenaming(uint32_t thread_id);
+// Returns whether the thread waits in a call that checks a file's permissions, if at all, under the lock of
+// its inode. Fails as ReadWriteCall does.
+Result<bool> IsInInodeLockingCall(uint32_t thread_id);
+// Needs no file descriptor. The caller must be permitted to signal `process_id`.
+bool IsThreadOfProcess(uint32_t thread_id, uint32_t process_id);
 
 // Returns the l_start of a struct flock with SEEK_END, plus its l_len if that is negative, for the fcntl in
 // which the thread waits. Fails as ReadWriteCall does. Waits for the memory map of the process.

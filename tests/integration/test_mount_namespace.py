@@ -6,6 +6,7 @@ import shutil
 import stat
 import subprocess
 import sys
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -133,6 +134,47 @@ def test_directory_that_another_mount_has_moved_can_be_moved(mounts: list[Path])
     os.rename(mounts[0] / "first/job", mounts[0] / "second/job")
     os.rename(mounts[1] / "second/job", mounts[1] / "third/job")
     assert os.listdir(mounts[0] / "third") == ["job"]
+
+
+def test_working_directory_that_another_mount_has_moved_can_be_moved(mounts: list[Path]) -> None:
+    for name in ("first/job", "second", "third"):
+        (mounts[1] / name).mkdir(parents=True)
+    with subprocess.Popen(["cat"], stdin=subprocess.PIPE, cwd=mounts[1] / "first/job") as process:
+        os.rename(mounts[0] / "first/job", mounts[0] / "second/job")
+        os.rename(mounts[1] / "second/job", mounts[1] / "third/job")
+        assert os.readlink(f"/proc/{process.pid}/cwd") == str(mounts[1] / "third/job")
+
+
+def test_getcwd_succeeds_during_lookup_of_new_path(mounts: list[Path]) -> None:
+    for name in ("first/job", "second"):
+        (mounts[1] / name).mkdir(parents=True)
+    source = """
+        import select
+        print(flush=True)
+        while not select.select([0], [], [], 0)[0]:
+            os.getcwd() """
+    with start_python(
+        source, cwd=mounts[1] / "first/job", stdin=subprocess.PIPE, stdout=subprocess.PIPE
+    ) as process:
+        process.stdout.readline()
+        for old_path, new_path in [("first/job", "second/job"), ("second/job", "first/job")] * 15:
+            os.rename(mounts[0] / old_path, mounts[0] / new_path)
+            os.stat(mounts[1] / new_path)
+    assert process.returncode == 0
+
+
+@pytest.mark.parametrize("changer_index", [0, 1])
+def test_setxattr_after_chmod_does_not_wait_for_timeout(mounts: list[Path], changer_index: int) -> None:
+    """The timeout of 1 s would delay every call, so the minimum duration does not depend on the load."""
+    durations_s = []
+    with open_descriptor(mounts[0] / "data", os.O_WRONLY | os.O_CREAT) as descriptor:
+        for mode in [0o600, 0o640] * 4:
+            os.chmod(mounts[changer_index] / "data", mode)
+            start_time = time.monotonic()
+            os.setxattr(descriptor, "user.checksum", b"1")
+            durations_s.append(time.monotonic() - start_time)
+            assert stat.S_IMODE(os.fstat(descriptor).st_mode) == mode
+    assert min(durations_s) < 1
 
 
 def test_permission_check_follows_chmod_while_file_is_written(mounts: list[Path]) -> None:
