@@ -20,7 +20,7 @@
 
 The tester also read that the agent's `chown` would be executed, and clear set-id bits, if the mount could not read `/proc`. The mount now identifies the agent's threads with `tgkill` and signal 0. That has no test.
 
-**Still open.** `__d_unalias` can still give `ESTALE` if the directory moves again during the call, or if the agent cannot move the entry within 1 s.
+**Still open.** `__d_unalias` can still give `ESTALE` if the directory moves again during the call, or if the agent cannot move the entry within 1 s (`test_moved_directory_is_found_during_another_rename`, expected to fail). Dropping the entry had avoided that for a directory that is not in use.
 A mount that may not trace the caller cannot read its system call, so there a `setxattr` after another node's `chmod` of an open file still waits 1 s.
 The wait for the agent ends after 1 s, because the caller may hold a lock that the agent needs; `..` is then old until the agent has finished. The same holds for the mode, if a running write holds the inode's lock for over 1 s.
 The mode is not refreshed in this way on a read-only mount, for a directory, or after a `chmod` during the file's first open. A user's own
