@@ -2,6 +2,7 @@
 #include <fcntl.h>
 #include <sys/uio.h>
 
+#include "common/concurrent_loop.h"
 #include "fuse/kernel_request.h"
 
 namespace fairfs {
@@ -74,22 +75,74 @@ void ReadDirectly(const KernelRequest& request, const std::shared_ptr<FileHandle
                     });
 }
 
+void RecordWrite(MountState& mount, const std::shared_ptr<MountHandle>& handle) {
+  handle->is_dirty = true;
+  if (MountFile* file = mount.files.Find(handle->id)) file->last_writer = handle;
+}
+
+// Writes the part `range` of `data` as the write-back of the mapping would.
+void WriteMappedRange(const KernelRequest& request, const MappedRange& range, const Buffer& data,
+                      Callback<void> done) {
+  const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(FileId{range.inode});
+  if (!kernel) return done({});
+  const auto write = [request, range, data, kernel](Callback<void> finish) {
+    const std::shared_ptr<MountHandle> handle = kernel->FindMappableHandle();
+    if (!handle) return finish({});  // Another thread has removed the mapping.
+    const WriteExtent extent{range.file_offset, data.view().substr(range.data_offset, range.length)};
+    handle->file->WriteBack(
+        {&extent, 1}, WriteCondition{.may_replace_any_data = true, .keeps_size = true}, request.options(),
+        [request, data, handle, finish = std::move(finish)](const Result<void>& written) mutable {
+          RecordWrite(request.mount(), handle);
+          if (!written) return finish(written);
+          handle->file->WaitForAnnouncement(request.options(), std::move(finish));
+        });
+  };
+  kernel->BypassPages(range.file_offset, range.length, write, std::move(done));
+}
+
+// The kernel has pinned the pages of the caller's buffer. If those belong to a mapping and have been dropped
+// since, the reply would not reach the mapped file, so the mount writes `data` there itself.
+void ReplyDirectRead(const KernelRequest& request, FileId source, uint64_t offset, TimePoint arrival_time,
+                     const Buffer& data) {
+  MountState& mount = request.mount();
+  if (data.empty() || !mount.files.MayHaveDroppedMappedPages(arrival_time)) return ReplyData(request, data);
+  const auto ranges = std::make_shared<std::vector<MappedRange>>();
+  const auto is_cancelled = [cancellation = request.options().cancellation] {
+    return cancellation->IsCancelled();
+  };
+  mount.inspector.Inspect(
+      request.GetThreadId(), is_cancelled,
+      [request, data, ranges, is_cancelled](const ProcessSettings&) {
+        if (is_cancelled()) return request.ReplyError(EINTR);
+        if (ranges->empty()) return ReplyData(request, data);
+        RunConcurrentLoop(
+            ranges->size(), /*concurrency=*/1,
+            [request, data, ranges](size_t index, Callback<void> done) {
+              WriteMappedRange(request, (*ranges)[index], data, std::move(done));
+            },
+            request.MakeContinuation<void>([data](const KernelRequest& self) { ReplyData(self, data); }));
+      },
+      [ranges, thread_id = request.GetThreadId(), device_number = mount.agent.device_number(), source, offset,
+       length = data.size()] {
+        *ranges = FindMappedReadBuffer(thread_id, device_number, source.value, offset, length);
+      });
+}
+
 void Read(fuse_req_t raw_request, fuse_ino_t, size_t size, off_t offset, fuse_file_info* info) {
   const KernelRequest request(raw_request);
   MountHandle& handle = request.GetHandle(info);
   // Only a read that fills the page cache has no owner.
   if (info->lock_owner == 0) return ReadPages(request, handle, offset, size);
-  Callback<Buffer> reply = request.MakeContinuation<Buffer>(ReplyData);
+  Callback<Buffer> reply =
+      request.MakeContinuation<Buffer>([source = handle.id, offset, time = request.mount().loop.GetTime()](
+                                           const KernelRequest& self, const Buffer& data) {
+        ReplyDirectRead(self, source, offset, time, data);
+      });
   if ((info->flags & O_DIRECT) != 0 || !handle.file->AreLocksCurrent())
     return ReadDirectly(request, handle.file, offset, size, std::move(reply));
   CacheForReadAhead(request, handle);
   request.mount().read_cache.Read(*handle.file, offset, size, &handle.read_sequence, request.options(),
                                   std::move(reply));
-}
-
-void RecordWrite(MountState& mount, const std::shared_ptr<MountHandle>& handle) {
-  handle->is_dirty = true;
-  mount.files.Find(handle->id)->last_writer = handle;
 }
 
 // Whether one store to a mapping may have made two of the sorted `changes`.

@@ -763,7 +763,7 @@ void KernelFile::RaiseSize(const Write& write, Task send_reply) {
 }
 
 std::function<bool()> KernelFile::WatchPages(uint64_t offset, size_t length) {
-  if (!IsExact() || is_busy_ || !write_ends_.empty() ||
+  if (!IsExact() || is_busy_ || !write_ends_.empty() || bypass_count_ != 0 ||
       original_pages_.FindOldestVersion(offset, length) <= unleased_page_version_) {
     return nullptr;
   }
@@ -903,8 +903,10 @@ void KernelFile::FinishPageRead(const std::shared_ptr<PageRead>& read, Result<Bu
       RecordSizeAccess(read->thread_id);
     }
     // Each new mapping starts with no pages, so only reads while such a handle is open can be written back.
-    if (HasHandle([](const MountHandle& handle) { return handle.is_readable && handle.is_writable; }))
+    if (FindMappableHandle()) {
       original_pages_.RecordRead(read->offset, data->view(), read->length);
+      context_.has_mapped_pages = true;
+    }
     // The kernel can zero a page past one size, and then write it back up to a later size.
     for (auto& [size, is_read] : outgrown_sizes_) {
       if (size >= read->offset && size < read->offset + data->size())
@@ -1042,6 +1044,8 @@ void KernelFile::EndCopy(uint32_t thread_id) {
 }
 
 std::vector<WriteExtent> KernelFile::BeginWriteBack(uint64_t offset, std::string_view data) {
+  // Pinned pages are dirty, so a write-back also precedes the invalidation that an mmap makes by itself.
+  context_.mapped_invalidation_time = context_.executor.GetTime();
   const uint64_t end = offset + data.size();
   if (original_pages_.RecordKernelEnd(end)) SendInvalidation(end, 1, [](bool) {});
   return original_pages_.FindChanges(offset, data);
@@ -1072,13 +1076,42 @@ void KernelFile::InvalidatePages(Task done) {
                    });
 }
 
+std::shared_ptr<MountHandle> KernelFile::FindMappableHandle() const {
+  const auto handle = std::ranges::find_if(
+      handles_, [](const auto& other) { return other->is_readable && other->is_writable; });
+  return handle == handles_.end() ? nullptr : *handle;
+}
+
+void KernelFile::BypassPages(uint64_t offset, uint64_t length, absl::AnyInvocable<void(Callback<void>)> write,
+                             Callback<void> done) {
+  ++bypass_count_;
+  RecordChange();
+  Callback<void> finish = [this, self = shared_from_this(), offset, length,
+                           done = std::move(done)](Result<void> written) mutable {
+    for (const auto& read : page_reads_) read->is_outdated = true;
+    SendInvalidation(offset, length, [this, written, done = std::move(done)](bool) mutable {
+      --bypass_count_;
+      done(written);
+    });
+  };
+  SendInvalidation(offset, length, [write = std::move(write), finish = std::move(finish)](bool) mutable {
+    write(std::move(finish));
+  });
+}
+
 void KernelFile::SendInvalidation(uint64_t offset, uint64_t length, absl::AnyInvocable<void(bool)> done) {
   const auto pending = *invalidations_.insert(std::make_shared<decltype(done)>(std::move(done))).first;
   RunInvalidationWaiters();
   if (HasWaitingPageRead())
     context_.executor.Post([self = shared_from_this()] { self->ContinuePageReads(); });
+  const bool may_be_mapped = FindMappableHandle() != nullptr;
+  if (may_be_mapped) ++context_.mapped_invalidation_count;
   context_.agent.Send({AgentCommand::Kind::kInvalidate, file_.value, offset, length},
-                      [this, self = shared_from_this(), pending](int64_t) {
+                      [this, self = shared_from_this(), pending, may_be_mapped](int64_t) {
+                        if (may_be_mapped) {
+                          --context_.mapped_invalidation_count;
+                          context_.mapped_invalidation_time = context_.executor.GetTime();
+                        }
                         invalidations_.erase(pending);
                         if (*pending) std::exchange(*pending, nullptr)(true);
                       });

@@ -58,6 +58,11 @@ struct KernelFileContext {
   // it is never locked by a call that waits for the agent.
   std::string probe_directory;
   uint64_t probe_count = 0;  // A lookup waits for an earlier one of the same name.
+  // Of the files that may have a writable mapping: the running invalidations, and the time of the last sign
+  // of one.
+  uint64_t mapped_invalidation_count = 0;
+  TimePoint mapped_invalidation_time = TimePoint::min();
+  bool has_mapped_pages = false;  // A page of such a file has been read since the last expiry.
 };
 
 class KernelFile : public std::enable_shared_from_this<KernelFile> {
@@ -176,6 +181,12 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   void WaitForInvalidation(std::weak_ptr<Task> done);
   // Drops the kernel's pages and their originals. `done` is optional.
   void InvalidatePages(Task done);
+  // Returns a handle through which the file may have a writable mapping, or null.
+  std::shared_ptr<MountHandle> FindMappableHandle() const;
+  // Runs `write`, which must change the range without the kernel, between two invalidations of the range. The
+  // first writes earlier stores back.
+  void BypassPages(uint64_t offset, uint64_t length, absl::AnyInvocable<void(Callback<void>)> write,
+                   Callback<void> done);
   bool IsInvalidating() const { return !invalidations_.empty(); }
 
   void HandleNotice(bool is_crowded, NoticeCallback done);
@@ -361,6 +372,7 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   uint64_t refresh_count_ = 0;        // Of the queried sizes that have replaced `size_`.
   uint64_t remote_change_count_ = 0;  // Notices and grants.
   uint64_t change_count_ = 0;
+  uint32_t bypass_count_ = 0;  // Of the running calls of BypassPages.
 
   bool has_pages_ = false;
   bool has_watched_pages_ = false;

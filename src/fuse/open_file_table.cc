@@ -239,6 +239,8 @@ void OpenFileTable::HandleRenewal(TimePoint expiry_time) {
 }
 
 void OpenFileTable::HandleExpiry(Task done) {
+  if (std::exchange(context_.has_mapped_pages, false))
+    context_.mapped_invalidation_time = context_.executor.GetTime();
   metadata_.Clear();
   context_.read_cache.Clear();
   std::vector<std::shared_ptr<KernelFile>> files;

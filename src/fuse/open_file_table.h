@@ -55,6 +55,14 @@ class OpenFileTable final : public LeaseCache {
   std::shared_ptr<KernelFile> FindKernelFile(FileId file);
   const std::string& probe_directory() const { return context_.probe_directory; }
 
+  // Whether the pages of a writable mapping may have been dropped since the kernel prepared a request that
+  // arrived at `arrival_time`.
+  bool MayHaveDroppedMappedPages(TimePoint arrival_time) const {
+    return context_.mapped_invalidation_count != 0 ||
+           context_.mapped_invalidation_time > arrival_time - kMaxReplyDelay ||
+           (context_.has_mapped_pages && !context_.client.GetLeaseClient().IsValid());
+  }
+
   // `reported_size` was in the reply that preceded the open. The open may be answered once `done` has run.
   void AddHandle(std::shared_ptr<MountHandle> handle, const FileAttributes& attributes, uint64_t grant_number,
                  std::optional<uint64_t> reported_size, Task done);

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/sysmacros.h>
 #include <sys/uio.h>
 #include <sys/wait.h>
 
@@ -10,6 +11,7 @@
 #include <array>
 #include <bit>
 #include <csignal>
+#include <fstream>
 #include <sstream>
 #include <thread>
 
@@ -90,7 +92,60 @@ Result<SystemCall> ReadSystemCall(uint32_t thread_id) {
   return call;
 }
 
+// Returns where the `length` bytes at `offset` go, if the thread waits in a read or pread of them.
+std::optional<uint64_t> FindReadAddress(uint32_t thread_id, uint64_t source_inode, uint64_t offset,
+                                        uint64_t length) {
+  constexpr int kMaxAttemptCount = 100;
+  Result<SystemCall> call = ReadSystemCall(thread_id);
+  for (int count = 1; !call && call.error().code == ErrorCode::kWouldBlock && count < kMaxAttemptCount;
+       ++count) {
+    std::this_thread::sleep_for(10ms);
+    call = ReadSystemCall(thread_id);
+  }
+  if (!call || (call->number != SYS_read && call->number != SYS_pread64)) return std::nullopt;
+  const std::string descriptor = ReadProcessFile(
+      std::to_string(thread_id), fmt::format("fdinfo/{}", static_cast<int>(call->arguments[0])));
+  uint64_t inode = 0;
+  GetField(descriptor, "\nino:") >> inode;
+  // The kernel splits a large call into requests, and changes the file position after the last one.
+  uint64_t start_offset = call->arguments[3];
+  if (call->number == SYS_read && !(GetField(descriptor, "pos:") >> start_offset)) return std::nullopt;
+  if (inode != source_inode || offset < start_offset || offset - start_offset + length > call->arguments[2])
+    return std::nullopt;
+  return call->arguments[1] + (offset - start_offset);
+}
+
 }  // namespace
+
+std::vector<MappedRange> FindMappedReadBuffer(uint32_t thread_id, dev_t device_number, uint64_t source_inode,
+                                              uint64_t offset, uint64_t length) {
+  const std::optional<uint64_t> address = FindReadAddress(thread_id, source_inode, offset, length);
+  if (!address) return {};
+  const std::string device = fmt::format("{:02x}:{:02x}", major(device_number), minor(device_number));
+  std::vector<MappedRange> ranges;
+  uint64_t position = *address;
+  const uint64_t buffer_end = *address + length;
+  std::ifstream maps(fmt::format("/proc/{}/maps", thread_id));
+  for (std::string line; position < buffer_end && std::getline(maps, line);) {
+    std::istringstream fields(line);
+    uint64_t begin = 0;
+    uint64_t end = 0;
+    uint64_t file_offset = 0;
+    uint64_t inode = 0;
+    char separator = 0;
+    std::string permissions;
+    std::string mapped_device;
+    fields >> std::hex >> begin >> separator >> end >> permissions >> file_offset >> mapped_device >>
+        std::dec >> inode;
+    if (!fields || begin > position) break;
+    if (end <= position) continue;
+    end = std::min(end, buffer_end);
+    if (mapped_device == device && permissions.ends_with('s') && permissions[1] == 'w')
+      ranges.push_back({inode, file_offset + (position - begin), position - *address, end - position});
+    position = end;
+  }
+  return ranges;
+}
 
 ProcessStatus ReadProcessStatus(uint32_t thread_id) {
   const std::string text = ReadProcessFile(std::to_string(thread_id), "status");

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <sys/types.h>
 
 #include <deque>
 #include <functional>
@@ -60,6 +61,20 @@ bool IsThreadOfProcess(uint32_t thread_id, uint32_t process_id);
 // Returns the l_start of a struct flock with SEEK_END, plus its l_len if that is negative, for the fcntl in
 // which the thread waits. Fails as ReadWriteCall does. Waits for the memory map of the process.
 Result<std::optional<int64_t>> ReadLockOffsetFromEnd(uint32_t thread_id);
+
+// A part of a read's data whose destination is a shared mapping.
+struct MappedRange {
+  uint64_t inode = 0;
+  uint64_t file_offset = 0;
+  uint64_t data_offset = 0;
+  uint64_t length = 0;
+};
+
+// For the read or pread of `source_inode` in which the thread waits, returns the parts of the `length` bytes
+// at `offset` that go to writable shared mappings of files on `device_number`. Returns none for other calls,
+// or without permission to trace the thread. Waits for the memory map of the process.
+std::vector<MappedRange> FindMappedReadBuffer(uint32_t thread_id, dev_t device_number, uint64_t source_inode,
+                                              uint64_t offset, uint64_t length);
 
 struct ProcessSettings {
   std::string job;

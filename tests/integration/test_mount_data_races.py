@@ -326,25 +326,32 @@ def open_locally(paths: list[Path]) -> None:
     os.close(os.open(paths[0], os.O_RDONLY))
 
 
+def expire_lease(paths: list[Path]) -> None:
+    with pause_processes(find_mount_process(paths[0].parents[1])):
+        time.sleep(3)
+
+
 def map_locally(paths: list[Path]) -> None:
     with open(paths[0], "rb") as file:
         mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ).close()
 
 
 @pytest.mark.parametrize(
-    "use_file",
+    "use_file, source_index",
     [
-        open_locally,
-        pytest.param(map_locally, marks=pytest.mark.xfail(reason="LOSS8: each mmap drops the file's pages")),
+        (open_locally, 0),
+        (map_locally, 0),
+        (expire_lease, 0),
+        pytest.param(map_locally, 1, marks=pytest.mark.xfail(reason="LOSS8: the mount does not see the read")),
     ],
 )
 def test_read_into_mapping_reaches_file(
-    cluster: Cluster, mounts: list[Path], use_file: Callable[[list[Path]], None]
+    cluster: Cluster, mounts: list[Path], use_file: Callable[[list[Path]], None], source_index: int
 ) -> None:
-    """The kernel pins the pages of the buffer, so they must stay in the file until the data has arrived."""
+    """The kernel pins the pages of the buffer, and the data must reach the file even if they are dropped."""
     (mounts[1] / "input").write_bytes(b"n" * 8192)
     (mounts[1] / "f").write_bytes(b"o" * 16384)
-    with open(mounts[0] / "f", "r+b") as file, open(mounts[0] / "input", "rb", 0) as source:
+    with open(mounts[0] / "f", "r+b") as file, open(mounts[source_index] / "input", "rb", 0) as source:
         with mmap.mmap(file.fileno(), 16384) as mapping, memoryview(mapping) as view:
             assert mapping[:] == b"o" * 16384
             with ThreadPoolExecutor() as pool, pause_storage(cluster):
@@ -355,6 +362,36 @@ def test_read_into_mapping_reaches_file(
             mapping.flush()
     data = (mounts[1] / "f").read_bytes()
     assert (data.count(b"n"), data.count(b"o")) == (8192, 8192)
+
+
+@pytest.mark.parametrize("is_positional", [False, True])
+def test_read_into_mapping_changes_only_its_buffer(mounts: list[Path], is_positional: bool) -> None:
+    """Each read follows a drop of the pages, has unaligned ends, and needs several requests."""
+    data, size = os.urandom(33 * MIB), 35 * MIB
+    (mounts[1] / "input").write_bytes(b"skipped" + data)
+    (mounts[1] / "f").write_bytes(b"o" * size)
+    with open(mounts[0] / "f", "r+b") as file, open(mounts[0] / "input", "rb", 0) as source:
+        for flags in [mmap.MAP_SHARED, mmap.MAP_PRIVATE]:
+            with mmap.mmap(file.fileno(), size - MIB, flags, offset=MIB) as mapping:
+                start = 100 if flags == mmap.MAP_SHARED else 200
+                mapping[99:101] = b"ss"
+                with open(mounts[1] / "f", "r+b", 0) as writer:
+                    writer.write(b"w")
+                source.seek(0 if is_positional else 7)
+                buffer = (ctypes.c_char * (len(data) + 5)).from_buffer(mapping, start)
+                libc, length = ctypes.CDLL(None), ctypes.c_size_t(len(buffer))
+                if is_positional:
+                    assert libc.pread(source.fileno(), buffer, length, ctypes.c_int64(7)) == len(data)
+                else:
+                    assert libc.read(source.fileno(), buffer, length) == len(data)
+                del buffer
+                is_mapping_correct = mapping[start : start + len(data)] == data
+                assert is_mapping_correct
+                mapping.flush()
+    is_file_correct = (mounts[1] / "f").read_bytes() == (b"w".ljust(MIB + 99, b"o") + b"s" + data).ljust(
+        size, b"o"
+    )
+    assert is_file_correct
 
 
 @pytest.mark.parametrize("is_open", [False, True])
