@@ -342,7 +342,7 @@ def map_locally(paths: list[Path]) -> None:
         (open_locally, 0),
         (map_locally, 0),
         (expire_lease, 0),
-        pytest.param(map_locally, 1, marks=pytest.mark.xfail(reason="LOSS8: the mount does not see the read")),
+        pytest.param(map_locally, 1, marks=pytest.mark.xfail(reason="LOSS8: another mount has the read")),
     ],
 )
 def test_read_into_mapping_reaches_file(
