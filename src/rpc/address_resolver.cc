@@ -56,8 +56,9 @@ void AddressResolver::FinishLookup(Entry& entry, const Result<SocketAddresses>& 
 void AddressResolver::ReportFailure(const Address& address, const SocketAddress& failed) {
   const auto entry = entries_.find(address);
   if (entry == entries_.end()) return;
-  std::ranges::stable_partition(entry->second.addresses,
-                                [&](const SocketAddress& other) { return !IsSameAddress(other, failed); });
+  SocketAddresses& addresses = entry->second.addresses;
+  std::stable_partition(addresses.begin(), addresses.end(),
+                        [&](const SocketAddress& other) { return !IsSameAddress(other, failed); });
   entry->second.refresh_time = TimePoint::min();
 }
 
