@@ -17,3 +17,7 @@ object that it has reached. Every session in the restored metadata expires.
 written also sends a request to its disks. Not measured.
 
 **What remains.** A client whose whole session was lost learns that its locks are gone only at its next request with that handle.
+
+**A later find.** A model tester saw sync and close confirm write-behind data whose segment `accept-loss` had forgotten. When a handle with unsynced
+write-behind data is reopened after a restore, its next sync or close now gives `EIO`, even if the data has survived. Every regular file now records the
+lost generations, also one without segments. Test: `test_write_behind_data_that_a_restore_loses_is_not_confirmed`.

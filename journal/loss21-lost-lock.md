@@ -20,3 +20,6 @@ share a handle, and then share the error.
 
 **Not covered.** Through a descriptor other than the one that set the `fcntl` lock, only the start of a `write` is checked. A read, a truncation (an expected
 failure), `copy_file_range` and a write that is already sent get no error.
+
+A model tester showed that a lock from before a `remount` from the previous release is still lost silently. That release saves no locks, and the leader has no
+request that lists those of a client. This is open.

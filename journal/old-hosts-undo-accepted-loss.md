@@ -13,3 +13,7 @@ etcd log and serves no request. The disks refuse it, and the scan for orphans na
 **Cost.** None measured.
 
 **What remains.** Until a storage server reaches them, such hosts serve the old names, and changes to those are lost.
+
+**A regression of this fix.** A model tester found that a restore which was never attached disabled the complete original metadata,
+because disks recorded the stamp when they registered. They now record it, and start to serve, only once the map has groups and none is
+detached. `test_original_metadata_serves_after_an_unattached_restore` shows it.

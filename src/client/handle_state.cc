@@ -176,6 +176,13 @@ void HandleState::Reopen(HandleId lost_id, const Deadline& deadline, Callback<vo
 void HandleState::HandleReopenReply(TimePoint send_time, Result<OpenReply> reply) {
   if (reply) {
     id_ = reply->handle;
+    const std::vector<GenerationRange>& lost_generations = reply->file.lost_generations;
+    if (has_buffered_writes_ && HasUnreportedWrites() && !lost_generations.empty() &&
+        report_.generation < lost_generations.back().end) {
+      RecordDeferredError(
+          {ErrorCode::kIoError,
+           "a restore or an accepted loss of the metadata may have undone the layout of the data"});
+    }
     if (reply->leader_time) leader_clock_.RecordReply(*reply->leader_time);
     SetCapability(reply->file.capability);
     RecordConfirmation(send_time, reply->file.generation);

@@ -91,6 +91,8 @@ class HandleState : public std::enable_shared_from_this<HandleState> {
   // Counts a write when it starts. Returns the total length of the earlier ones.
   uint64_t AddWrittenBytes(uint64_t length) { return std::exchange(written_bytes_, written_bytes_ + length); }
   void RecordWrite(uint64_t generation, uint64_t data_end);
+  // A write has returned before its data was stored.
+  void RecordBufferedWrite() { has_buffered_writes_ = true; }
   bool HasUnreportedWrites() const { return reported_write_count_ != write_count_; }
   void DiscardModificationTime() { reported_write_count_ = write_count_; }
   // Tells the leader in the background that an abandoned write may still take effect.
@@ -139,6 +141,7 @@ class HandleState : public std::enable_shared_from_this<HandleState> {
   WriteReport report_;
   LeaderClock leader_clock_{context_.executor};
   uint64_t written_bytes_ = 0;
+  bool has_buffered_writes_ = false;
   uint64_t write_count_ = 0;
   uint64_t reported_write_count_ = 0;
   uint64_t unreported_outcome_count_ = 0;  // Not zero while a report of unknown outcomes is in flight.

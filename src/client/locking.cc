@@ -143,6 +143,11 @@ class LockCall : public std::enable_shared_from_this<LockCall> {
   uint32_t conflict_count_ = 0;
 };
 
+bool IsUnknownRequestError(const Error& error) {
+  return error.code == ErrorCode::kProtocolError &&
+         error.message.find("unknown message type") != std::string::npos;
+}
+
 // The appends of one client take turns locally, so they can share one lock owner.
 class Append : public std::enable_shared_from_this<Append> {
  public:
@@ -233,6 +238,8 @@ class Append : public std::enable_shared_from_this<Append> {
                              offset_ + data_.size()},
         deadline_, [this, self = shared_from_this(), generation](Result<AppendReservation> reservation) {
           if (reservation) return reservation->is_held ? WriteHead(generation) : AcquireLock();
+          // Under a leader of an earlier release, only the append lock protects the tail.
+          if (IsUnknownRequestError(reservation.error())) return WriteHead(generation);
           if (reservation.error().code != ErrorCode::kOutcomeUnknown)
             return ReleaseLock(ForwardError(reservation));
           ReleaseLock(deadline_.MakeExpiryError(false, "reserving the range of the append"));
@@ -282,17 +289,20 @@ class Append : public std::enable_shared_from_this<Append> {
 
   // If the truncation has removed the head, the append starts again. Otherwise it precedes the truncation.
   void HandleTruncation() {
-    context_.metadata.Call(ReserveAppendRequest{access_.handle->caller(), access_.handle->file()}, {},
-                           [this, self = shared_from_this()](Result<AppendReservation> reservation) {
-                             if (!reservation) return FailAfterHead(std::move(reservation.error()));
-                             if (!reservation->is_held)
-                               return FailAfterHead({ErrorCode::kOutcomeUnknown,
-                                                     "the session expired and the file was truncated"});
-                             if (reservation->end <= offset_) return AcquireLock();
-                             access_.file->layouts->ObserveGeneration(reservation->generation);
-                             WriteTail({reservation->generation, /*is_repeated=*/true},
-                                       std::min<uint64_t>(reservation->end, offset_ + data_.size()));
-                           });
+    context_.metadata.Call(
+        ReserveAppendRequest{access_.handle->caller(), access_.handle->file()}, {},
+        [this, self = shared_from_this()](Result<AppendReservation> reservation) {
+          if (!reservation && IsUnknownRequestError(reservation.error()))
+            return FailAfterHead({ErrorCode::kOutcomeUnknown, "the file was truncated during the append"});
+          if (!reservation) return FailAfterHead(std::move(reservation.error()));
+          if (!reservation->is_held)
+            return FailAfterHead(
+                {ErrorCode::kOutcomeUnknown, "the session expired and the file was truncated"});
+          if (reservation->end <= offset_) return AcquireLock();
+          access_.file->layouts->ObserveGeneration(reservation->generation);
+          WriteTail({reservation->generation, /*is_repeated=*/true},
+                    std::min<uint64_t>(reservation->end, offset_ + data_.size()));
+        });
   }
 
   void FailAfterHead(Error error) {

@@ -152,6 +152,7 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
     WriteBehindBuffer& buffer = access_.file->write_behind;
     if (byte_count != 0 && byte_count <= write_behind_bytes_ && !is_write_back &&
         (buffer_grant_ ? buffer_grant_->AdmitWrite() : !context_.options.needs_buffer_grants)) {
+      access_.handle->RecordBufferedWrite();
       buffer.Write(access_.file, access_.handle, buffer_grant_, extents, write_behind_bytes_,
                    MakeDeadline(options), TrackOperation(std::move(done)));
     } else if (buffer.IsEmpty()) {
@@ -255,7 +256,12 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
                              done = std::move(done)](Result<void> drained) mutable {
       const Result<void> written = drained ? access_.handle->TakeDeferredError() : drained;
       if (!written) return context_.PostResult(std::move(done), written);
-      access_.handle->SendReport(access_.file->write_lease->HasWritesInFlight(), deadline, std::move(done));
+      // A report that reopens the handle may find that earlier writes are lost.
+      access_.handle->SendReport(
+          access_.file->write_lease->HasWritesInFlight(), deadline,
+          [handle = access_.handle, done = std::move(done)](Result<void> reported) mutable {
+            done(reported ? handle->TakeDeferredError() : std::move(reported));
+          });
     };
     report = context_.deadlines.Guard(deadline, true, "waiting for earlier writes", std::move(report));
     RunWhenDrained([report = std::move(report)]() mutable { report({}); });
@@ -344,10 +350,10 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
         handle.Close([](Result<void>) {});
         return context_.PostResult(std::move(done), {});
       }
-      handle.Close(
-          [written = handle.TakeDeferredError(), done = std::move(done)](Result<void> closed) mutable {
-            done(written ? std::move(closed) : std::move(written));
-          });
+      handle.Close([state = access_.handle, done = std::move(done)](Result<void> closed) mutable {
+        Result<void> written = state->TakeDeferredError();
+        done(written ? std::move(closed) : std::move(written));
+      });
     });
   }
 

@@ -71,6 +71,9 @@ Result<std::string> SkipIssuedNumbers(std::string_view key, std::string_view val
         if (inode.has_lost_writer) {
           inode.attributes.change_time =
               now;  // It may have been written, so no purge may take it for unused.
+        }
+        // A file without segments may have lost the allocation of its first one.
+        if (inode.has_lost_writer || inode.segment_size != 0) {
           // With a writer, any move that has a generation may have been unfinished.
           inode.lost_generations.push_back(
               {inode.writer_count == 0 ? inode.GetNextGeneration() : inode.generation + 1,

@@ -130,12 +130,15 @@ struct SealObjectReply {
 // Raises the object's generation to `target.generation`, so that writers with an older layout can add no
 // stripe unit. Creates the object if necessary. Idempotent. Sent to the primary.
 struct SealObjectRequest {
+  static constexpr size_t kRequiredFieldCount = 2;
   static constexpr MessageType kType = 107;
   static constexpr Access kAccess = Access::kServerOnly;
   using Reply = SealObjectReply;
 
   ObjectTarget target;
   uint64_t max_gap = 0;  // Shorter gaps between held units are reported as held.
+  // An object whose generation is in one of these is not sealed, because IsGenerationLost needs it.
+  std::vector<GenerationRange> lost_generations;
 };
 
 struct GrowingObject {

@@ -175,8 +175,12 @@ void GroupReplica::Seal(const SealObjectRequest& request, Callback<SealObjectRep
     checked = MakeError(ErrorCode::kInvalidArgument, "cannot seal with generation {} and max_gap {}",
                         request.target.generation, request.max_gap);
   }
-  if (checked && GetObjectGeneration(request.target.object) != 0 &&
-      IsFromBeforeRestore(request.target.object)) {
+  const auto contains_generation = [&](const GenerationRange& range) {
+    const uint64_t generation = GetObjectGeneration(request.target.object);
+    return range.begin <= generation && generation < range.end;
+  };
+  if (checked && IsFromBeforeRestore(request.target.object) &&
+      std::ranges::any_of(request.lost_generations, contains_generation)) {
     checked = MakeError(
         ErrorCode::kUnavailable,
         "segment {} of file {} cannot move, because its generation tells whether a restore has lost data",

@@ -69,9 +69,11 @@ void ServedDisk::HandleMapChange() {
   if (replicas_)
     return GoOffline({ErrorCode::kAlreadyExists, "another process has registered a copy of this disk"});
   if (!is_registered || !CheckIdentity()) return;
+  const bool has_new_stamp = GetFileSystem().restore_stamp != map_.GetIdentity().restore_stamp;
+  // Recording the stamp disables the original metadata, which stays usable until the restore serves a group.
+  if (has_new_stamp && (map_.groups.empty() || std::ranges::any_of(map_.groups, IsDetached))) return;
   JoinFileSystem();
-  // Tombstones from before a restore would discard writes.
-  if (GetFileSystem().restore_stamp != map_.GetIdentity().restore_stamp) return;
+  if (has_new_stamp) return;  // Tombstones from before a restore would discard writes.
 
   spdlog::info("slot {} is registered as disk {}", disk_.slot, info->id);
   replicas_ = std::make_unique<ReplicaSet>(DiskContext{executor_, transport_, *engine_, map_, info->id},

@@ -10,6 +10,10 @@ constexpr uint64_t kEncodedTombstoneSize = 17;
 // The time of a tombstone from before a restore, which has no effect on writes and never expires.
 constexpr Duration kBeforeRestore = Duration::max();
 
+bool IsTruncationToZero(const Piece& piece) {
+  return piece.extent.is_hole && piece.extent.offset == 0 && piece.extent.end() == kMaxFileSize;
+}
+
 // Returns the object whose page `entry` changes, or nullptr.
 const ObjectId* FindModifiedObject(const LogEntry& entry) {
   if (const auto* relocation = std::get_if<Relocation>(&entry)) return &relocation->object;
@@ -115,6 +119,13 @@ Result<void> Index::ApplyRecord(const Record& record, std::span<const DiskRange>
   if (const auto* write = std::get_if<WriteRecord>(&record)) {
     for (const RequestEntry& entry : write->requests)
       requests_.AddRequest(write->object.group, entry, uptime);
+    if (write->generation != 0 && write->generation >= file_system_.restore_stamp &&
+        WasFileDeletedBeforeRestore(write->object.file) &&
+        std::ranges::any_of(write->pieces, IsTruncationToZero)) {
+      // The file's holes no longer stand for deleted data, also after a later restore.
+      tombstones_.rows().erase(write->object.file);
+      tombstones_.MarkChanged(write->object.file);
+    }
     if (!IsFileDeleted(write->object.file)) return objects_.ApplyWrite(*write, ranges);
   } else if (const auto* discard = std::get_if<DiscardRecord>(&record)) {
     complete_epochs_.erase(discard->object.group);

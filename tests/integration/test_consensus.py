@@ -367,6 +367,39 @@ def test_member_that_missed_a_restore_is_replaced_without_a_trial(
     assert get_file(cluster, "file") == data
 
 
+@pytest.mark.xfail(reason="LOSS19: a member that keeps running through a restore passes no launcher")
+def test_member_that_is_paused_through_a_restore_does_not_undo_it(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    cluster = start_cluster("--servers", 2)
+    cluster.run("metadata", "backup", tmp_path / "backup")
+    for _ in range(3):  # Raises the Raft term above that of a new cluster.
+        control_daemons(cluster, "restart", etcd=[0, 1, 2])
+        cluster.run("status", "--wait", 60)
+    put_file(cluster, "undone")
+    paused_pid = cluster.get_pid("etcd-0")
+    os.kill(paused_pid, signal.SIGSTOP)
+    try:
+        control_daemons(cluster, "kill", etcd=[1, 2], metadata=[0, 1, 2], server=[0, 1])
+        for path in [*cluster.directory.glob("etcd-[12]"), *cluster.directory.glob("metadata-[0-9]")]:
+            shutil.rmtree(path)
+        for index in (1, 2):
+            (cluster.directory / f"etcd-{index}.bootstrap").touch()
+        cluster.control("restart", "--etcd=1", "--etcd=2", "--no-wait")
+        wait_until(
+            lambda: cluster.run("metadata", "restore", tmp_path / "backup", check=False).returncode == 0
+        )
+        cluster.control("restart", "--metadata=all", "--server=0", "--server=1", "--no-wait")
+        wait_until(lambda: cluster.run("metadata", "attach", check=False).returncode == 0)
+        data = put_file(cluster, "file")
+    finally:
+        os.kill(paused_pid, signal.SIGCONT)
+    time.sleep(10)  # Several election timeouts.
+    cluster.run("status", "--wait", 30)
+    assert cluster.run("ls", "/").stdout.split() == ["file"]
+    assert get_file(cluster, "file") == data
+
+
 def test_member_that_never_started_is_reported(start_cluster: StartCluster) -> None:
     cluster = start_cluster("--servers", 2)
     host = cluster.load_config()["etcd"][0]["peer_address"].split(":")[0]

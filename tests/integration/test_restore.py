@@ -267,3 +267,100 @@ def test_backup_that_ends_in_zeros_is_refused(start_cluster, tmp_path):
     cluster.control("down")
     erase_metadata(cluster)
     assert "is damaged" in cluster.run("metadata", "restore", tmp_path / "backup", check=False).stderr
+
+
+@pytest.mark.parametrize("has_groups", [False, True])
+def test_original_metadata_serves_after_an_unattached_restore(start_cluster, tmp_path, has_groups):
+    cluster = start_cluster("--servers", 2, *ONE_METADATA_HOST)
+    if has_groups:
+        put_random_file(cluster, tmp_path, MIB // 2)
+    cluster.run("metadata", "backup", tmp_path / "backup")
+    data = put_random_file(cluster, tmp_path, 2 * MIB)
+    cluster.control("down")
+    names = ("etcd-0", "metadata-0")
+    for name in names:
+        (cluster.directory / name).rename(tmp_path / name)
+    erase_metadata(cluster)
+    cluster.run("metadata", "restore", tmp_path / "backup")
+    cluster.control("up")
+    time.sleep(2)  # A disk that recorded the restore at its registration would have done so by now.
+    cluster.control("down")
+    for name in names:
+        shutil.rmtree(cluster.directory / name)
+        (tmp_path / name).rename(cluster.directory / name)
+    cluster.control("up")
+    assert read_stored_file(cluster, tmp_path) == data
+
+
+def test_rewritten_deleted_file_keeps_its_holes_through_a_second_restore(start_cluster, tmp_path):
+    cluster = start_cluster("--servers", 2, *ONE_METADATA_HOST)
+    data = put_random_file(cluster, tmp_path, MIB // 2)
+    cluster.run("metadata", "backup", tmp_path / "first")
+    cluster.run("rm", "/stored")
+    wait_until(lambda: json.loads(cluster.run("status", "--json").stdout)["pending_deletion_count"] == 0)
+    restore_backup(cluster, tmp_path / "first")
+    with fairfs.Client(cluster.config_path) as client, client.open("/stored", "w") as file:
+        file.write_at(4096, data)
+        file.write_at(3 * MIB, data)
+    cluster.run("metadata", "backup", tmp_path / "second")
+    time.sleep(3)  # A restore assumes at most two epochs for each second since the last one.
+    restore_backup(cluster, tmp_path / "second")
+    assert read_stored_file(cluster, tmp_path) == (bytes(4096) + data).ljust(3 * MIB, b"\0") + data
+    time.sleep(3)
+    restore_backup(cluster, tmp_path / "first")
+    with fairfs.Client(cluster.config_path) as client:
+        expect_read_error(client, "/stored")
+
+
+def test_file_truncated_before_the_backup_moves_off_full_disks(start_cluster, tmp_path):
+    cluster = start_cluster("--servers", 4, "--disk-size", "128MiB", *ONE_METADATA_HOST)
+    data = os.urandom(20 * MIB)
+    cluster.run("mkdir", "/narrow")
+    cluster.run("layout", "set", "/narrow", "--servers", "0,1")
+    with fairfs.Client(cluster.config_path) as client, client.open("/narrow/file", "w") as file:
+        file.write(data[: 2 * MIB])
+        file.truncate(2 * MIB)
+    cluster.run("layout", "set", "/narrow/file", "--servers", "0,1,2,3")
+    cluster.run("metadata", "backup", tmp_path / "backup")
+    restore_backup(cluster, tmp_path / "backup")
+    with fairfs.Client(cluster.config_path) as client:
+        with client.open("/narrow/filler", "w") as filler, pytest.raises(OSError):
+            for _ in range(128):
+                filler.write(data[:MIB])
+        with client.open("/narrow/file", "r+") as file:
+            file.write_at(2 * MIB, data[2 * MIB :])
+            assert file.read_at(0, len(data)) == data
+
+
+@pytest.mark.parametrize("method_name", ["sync", "close"])
+def test_write_behind_data_that_a_restore_loses_is_not_confirmed(start_cluster, tmp_path, method_name):
+    cluster = start_cluster("--servers", 2, *ONE_METADATA_HOST)
+    with fairfs.Client(cluster.config_path) as client:
+        file = client.open("/open", "w", write_behind_bytes=64 * MIB)
+        cluster.run("metadata", "backup", tmp_path / "backup")
+        file.write_at(0, b"a" * 4 * MIB)
+        wait_until(lambda: client.stat("/open").size == 4 * MIB)
+        cluster.control("kill", "--metadata", 0, "--etcd", 0)
+        erase_metadata(cluster)
+        cluster.run("metadata", "restore", tmp_path / "backup")
+        cluster.control("restart", "--metadata", 0)
+        cluster.run("metadata", "attach")
+        with pytest.raises(OSError) as failure:
+            getattr(file, method_name)()
+        assert failure.value.errno == errno.EIO
+        file.close()
+
+
+@pytest.mark.xfail(reason="LOSS22: a group that moves to other disks takes no tombstones with it")
+def test_deleted_file_still_gives_eio_after_a_drain(start_cluster, tmp_path):
+    cluster = start_cluster("--servers", 4, *ONE_METADATA_HOST)
+    cluster.run("layout", "set", "/", "--servers", "0,1")
+    put_random_file(cluster, tmp_path, MIB // 2)
+    cluster.run("metadata", "backup", tmp_path / "backup")
+    cluster.run("rm", "/stored")
+    wait_until(lambda: json.loads(cluster.run("status", "--json").stdout)["pending_deletion_count"] == 0)
+    restore_backup(cluster, tmp_path / "backup")
+    for index in range(2):
+        cluster.run("disk", "drain", "--server", index)
+    with fairfs.Client(cluster.config_path) as client:
+        expect_read_error(client, "/stored")
