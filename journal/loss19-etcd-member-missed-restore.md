@@ -14,4 +14,5 @@ member neither starts nor counts towards a majority, and all wait if no log id h
 
 **What remains.** An etcd process that keeps running behind a partition throughout the restore passes no launcher. The disks
 refuse its metadata, but the changes to names since the restore can be lost. A token for each bootstrap would end this, but the
-members have no channel to agree on one. This case was not run.
+members have no channel to agree on one. `test_member_that_is_paused_through_a_restore_does_not_undo_it` is expected to fail: once the paused member
+resumes, no member answers, and the cluster was still unavailable 40 s later.

@@ -335,8 +335,9 @@ def test_file_truncated_before_the_backup_moves_off_full_disks(start_cluster, tm
 @pytest.mark.parametrize("method_name", ["sync", "close"])
 def test_write_behind_data_that_a_restore_loses_is_not_confirmed(start_cluster, tmp_path, method_name):
     cluster = start_cluster("--servers", 2, *ONE_METADATA_HOST)
-    with fairfs.Client(cluster.config_path) as client:
-        file = client.open("/open", "w", write_behind_bytes=64 * MIB)
+    with fairfs.Client(cluster.config_path) as client, client.open(
+        "/open", "w", write_behind_bytes=64 * MIB
+    ) as file:
         cluster.run("metadata", "backup", tmp_path / "backup")
         file.write_at(0, b"a" * 4 * MIB)
         wait_until(lambda: client.stat("/open").size == 4 * MIB)
@@ -348,7 +349,6 @@ def test_write_behind_data_that_a_restore_loses_is_not_confirmed(start_cluster, 
         with pytest.raises(OSError) as failure:
             getattr(file, method_name)()
         assert failure.value.errno == errno.EIO
-        file.close()
 
 
 @pytest.mark.xfail(reason="LOSS22: a group that moves to other disks takes no tombstones with it")
