@@ -15,3 +15,6 @@ every open of the file.
 do not move.
 
 **Failed attempts.** None.
+
+**Still open.** A model tester showed that truncations still hang if the leader can connect to neither member
+(`history/leader_without_storage_access_blocks_truncations`). The leader would have to resign or report it.
