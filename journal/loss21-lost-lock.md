@@ -7,16 +7,25 @@
 **Fix.** A handle records its locks, and a request that the leader answers confirms the session for 16.7 s.
 
 - After that time a write is not sent, and a read under a lock does not return, until the leader confirms the handle or the storage servers show that there is no leader.
-- A handle that the leader has lost while it had a lock gives `EIO` until it locks again. A mount reads past its cache meanwhile, and a remount keeps the state.
+- A handle that the leader has lost while it had a lock gives `EIO` until the lost ranges are unlocked. A mount reads past its cache meanwhile, and a remount keeps the state.
 - An `fcntl` lock belongs to the process, so a mount also checks the handle that set it before a `write` through another descriptor.
 - A request can wait in a socket for longer than any lease. So a write under a lock first asks the storage server for its next version, and is refused if the
   range has a later one by the time that it arrives.
 
-**Tests.** `HandleThatLostItsLockFailsUntilItLocksAgain`, `WriteIsNotRetriedAfterItsLockIsLost`, `DelayedRequestDoesNotReplaceTheDataOfTheLocksNextHolder`,
+**Tests.** `HandleThatLostItsLockFailsUntilItUnlocks`, `WriteIsNotRetriedAfterItsLockIsLost`, `DelayedRequestDoesNotReplaceTheDataOfTheLocksNextHolder`,
 `OnlyLocksThatAreStillHeldAreLost` and `test_mount_sessions.py`.
 
 **Cost.** One more round trip for each piece of a write under a lock, and retries if such writes overlap; not measured. Read-only descriptors of one user and job can
 share a handle, and then share the error.
+
+**Found in the fix** by a model tester.
+
+- SQLite committed under a lost lock and erased another node's row. Any new lock cleared the error, and SQLite takes three before it writes. A handle now keeps
+  the lost ranges until their owner unlocks them, and that owner gets no lock meanwhile, through any handle. Failing only the I/O would not do: SQLite would first
+  write a rollback journal of stale pages. A program must now unlock before it locks again. Test: `OwnerOfLostLockGetsNoOtherLock`.
+- A regression: stores through the mapping of a descriptor without a lock were discarded, because the kernel writes back through the descriptor that was mapped
+  last. A write-back that fails on a handle with a lost lock now uses another writable handle of the file. The mount cannot tell who made a store, so the lock's
+  holder then has no fence for its stores. Test: `test_lost_lock_keeps_stores_through_mapping_of_second_descriptor`.
 
 **Not covered.** Through a descriptor other than the one that set the `fcntl` lock, only the start of a `write` is checked. A read, a truncation (an expected
 failure), `copy_file_range` and a write that is already sent get no error.

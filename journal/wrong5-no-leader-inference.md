@@ -18,6 +18,14 @@ took "no other writer when my lease ended" for "no other writer when the outage 
 **Cost.** Without a leader, writes wait if half of the storage servers are unreachable too, and a client asks seven servers in place of three. While more than half are
 down, the locks of dead clients stay, and page reads of files with another writer wait. Heartbeats have a new field.
 
+**Regressions**, found by a model tester.
+
+- After one rack with most of the servers failed, a dead client's lock never ended and page reads hung. The leader cannot tell dead servers from cut-off ones, so both
+  sides now also require the silent servers to be in two failure domains, if there are two. The cost above then takes two failed domains, and a client asks up to nine
+  servers. Tests: `SessionExpiresWhileTheRackIsDown`, and `ClientThatIsCutOffWithTheRackDoesNotRelyOnItsLock` for the client's side.
+- Without a leader, the restart of one storage server stopped I/O on all others, because it counted the outage from its own start. A server that has never heard a leader
+  now abstains, like a dead one. Test: `RestartedStorageServerDoesNotHideAnOutage`.
+
 **Still open.** Both cases need a writer that is cut off from all metadata servers while a reader is not.
 
 - Above nine storage servers a client accepts five silent ones of a sample of seven, because a majority of thousands would be too many questions. A partition

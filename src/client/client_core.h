@@ -106,7 +106,7 @@ class FileHandle {
   virtual void Sync(const CallOptions& options, Callback<void> done) = 0;
 
   // A handle whose session has expired while it had a lock gives kIoError for reads, writes and truncations,
-  // except Prefetch, until a SetLock through it locks again. A caller that serves reads from a cache must use
+  // except Prefetch, until the lost ranges are unlocked. A caller that serves reads from a cache must use
   // Read while this returns false.
   virtual bool AreLocksCurrent() const = 0;
   // Waits for the leader's confirmation if that is needed, and returns kIoError as a write would.

@@ -12,6 +12,8 @@ bool HasSameOwner(const FileLock& first, const FileLock& second) {
   return first.kind == second.kind && first.owner == second.owner;
 }
 
+bool IsLockLost(const FileLock& lock) { return lock.mode == LockMode::kUnlocked; }
+
 }  // namespace
 
 HandleState::HandleState(ClientContext& context, const OpenRequest& request, const OpenReply& reply,
@@ -30,7 +32,7 @@ HandleState::HandleState(ClientContext& context, const OpenRequest& request, con
   // A retry may have got the recorded reply of a session that has expired since.
   may_be_lost_ = true;
   RecordConfirmation(send_time, reply.file.generation);
-  source_.may_write = [this] { return MayWrite(); };
+  source_.may_write = [this](bool ignores_lost_locks) { return MayWrite(ignores_lost_locks); };
 }
 
 SavedHandle HandleState::Save() const {
@@ -107,13 +109,13 @@ void HandleState::Confirm(uint64_t generation, const Deadline& deadline, Callbac
 void HandleState::AddLock(const FileLock& lock) {
   FileLock merged = lock;
   std::erase_if(locks_, [&](const FileLock& held) {
-    if (!HasSameOwner(held, lock) || held.end < lock.begin || lock.end < held.begin) return false;
+    if (IsLockLost(held) || !HasSameOwner(held, lock) || held.end < lock.begin || lock.end < held.begin)
+      return false;
     merged.begin = std::min(merged.begin, held.begin);
     merged.end = std::max(merged.end, held.end);
     return true;
   });
   locks_.push_back(merged);
-  has_lost_lock_ = false;
 }
 
 void HandleState::RemoveLock(const FileLock& range) {
@@ -125,6 +127,12 @@ void HandleState::RemoveLock(const FileLock& range) {
     if (held.begin < range.begin) locks_.emplace_back(held).end = range.begin;
     if (range.end < held.end) locks_.emplace_back(held).begin = range.end;
   }
+  has_lost_lock_ = std::ranges::any_of(locks_, IsLockLost);
+}
+
+bool HandleState::HasLostLockOfOwner(const FileLock& lock) const {
+  return std::ranges::any_of(
+      locks_, [&](const FileLock& held) { return IsLockLost(held) && HasSameOwner(held, lock); });
 }
 
 bool HandleState::HasLockIn(const FileLock& range) const {
@@ -139,7 +147,7 @@ Result<void> HandleState::CheckLocks(uint64_t loss_count) const {
 }
 
 void HandleState::VerifyLocks(uint64_t loss_count, const Deadline& deadline, Callback<void> done) {
-  if (locks_.empty()) return done(CheckLocks(loss_count));
+  if (locks_.empty() || has_lost_lock_) return done(CheckLocks(loss_count));
   Confirm(
       /*generation=*/0, deadline,
       [this, self = shared_from_this(), loss_count, done = std::move(done)](Result<void> confirmed) mutable {
@@ -157,7 +165,8 @@ void HandleState::Reopen(HandleId lost_id, const Deadline& deadline, Callback<vo
   if (std::exchange(lost_id_, lost_id) != lost_id) {
     ++loss_count_;
     // A session loses its handles and its locks together.
-    if (!std::exchange(locks_, {}).empty()) {
+    if (!std::ranges::all_of(locks_, IsLockLost)) {
+      for (FileLock& lock : locks_) lock.mode = LockMode::kUnlocked;
       has_lost_lock_ = true;
       ++lock_loss_count_;
     }

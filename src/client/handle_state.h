@@ -64,7 +64,9 @@ class HandleState : public std::enable_shared_from_this<HandleState> {
   // Whether the leader has the handle now, and with it the file and the locks.
   bool IsConfirmed() const;
   // No write is sent while the leader may have given up on it.
-  bool MayWrite() const { return !has_lost_lock_ && IsConfirmed(); }
+  bool MayWrite(bool ignores_lost_locks) const {
+    return (ignores_lost_locks || !has_lost_lock_) && IsConfirmed();
+  }
   // Whether the handle has been open in the file's `generation` or a later one. The leader takes the size for
   // exact unless it knows, or has lost in this generation, every handle that writes.
   bool IsConfirmedIn(uint64_t generation) const { return generation <= confirmed_generation_; }
@@ -76,13 +78,15 @@ class HandleState : public std::enable_shared_from_this<HandleState> {
   void RemoveLock(const FileLock& range);
   bool HasLocks() const { return !locks_.empty(); }
   bool HasLockIn(const FileLock& range) const;
+  // Whether the owner of `lock` has lost a range that it has not unlocked since.
+  bool HasLostLockOfOwner(const FileLock& lock) const;
   // Increases whenever the handle is found lost, or lost while it had locks.
   uint64_t loss_count() const { return loss_count_; }
   uint64_t lock_loss_count() const { return lock_loss_count_; }
   // Whether a read or write needs no call of VerifyLocks now.
   bool AreLocksCurrent() const { return !has_lost_lock_ && (locks_.empty() || IsConfirmed()); }
-  // Returns kIoError if a lock has been lost since lock_loss_count() was `loss_count`, or since the last
-  // AddLock.
+  // Returns kIoError if a lock has been lost since lock_loss_count() was `loss_count`, or if a lost range
+  // has not been unlocked.
   Result<void> CheckLocks(uint64_t loss_count) const;
   // As CheckLocks, once the handle is confirmed.
   void VerifyLocks(uint64_t loss_count, const Deadline& deadline, Callback<void> done);
@@ -130,8 +134,9 @@ class HandleState : public std::enable_shared_from_this<HandleState> {
   uint64_t confirmed_generation_ = 0;
   HandleId lost_id_ = 0;  // The last one that the leader has refused.
   uint64_t loss_count_ = 0;
-  std::vector<FileLock> locks_;  // The ranges that are locked in any mode.
-  bool has_lost_lock_ = false;
+  // The ranges that their owners have locked in any mode and not unlocked. A lost one has mode kUnlocked.
+  std::vector<FileLock> locks_;
+  bool has_lost_lock_ = false;  // Whether `locks_` has a lost range.
   uint64_t lock_loss_count_ = 0;
   Capability capability_;
   TimePoint renewal_time_;

@@ -2,6 +2,8 @@
 
 #include <map>
 #include <set>
+#include <string>
+#include <string_view>
 
 #include "common/concurrent_loop.h"
 #include "protocol/cluster_messages.h"
@@ -12,6 +14,9 @@ namespace {
 // More than half of the servers must be silent, or this many of a random sample if that is fewer.
 constexpr size_t kMaxQuorumSize = 5;
 constexpr size_t kWitnessCount = 7;
+// The silent servers must be in two failure domains, if there are two. So the sample is extended until this
+// many witnesses are outside the domain of the first.
+constexpr size_t kMinOtherDomainCount = 2;
 constexpr Duration kMinSilence = 4 * kHeartbeatInterval;
 constexpr Duration kQuestionTimeout = 400ms;
 constexpr Duration kAnswerLifetime = 1s;
@@ -30,32 +35,52 @@ std::optional<LeaderWitness::Outage> LeaderWitness::FindOutage(TimePoint reply_t
 void LeaderWitness::AskWitnesses() {
   const std::vector<DiskInfo>& disks = map_cache_.map().disks;
   if (disks.empty() || std::exchange(is_asking_, true)) return;
-  std::map<ServerId, Address> witnesses;
+  std::map<ServerId, DiskInfo> witnesses;
+  std::set<std::string_view> domains;
+  std::string_view first_domain;
+  size_t other_domain_count = 0;
   std::set<ServerId> servers;
   const size_t first_index = executor_.GenerateRandom() % disks.size();
   for (size_t step = 0; step < disks.size(); ++step) {
     const DiskInfo& disk = disks[(first_index + step) % disks.size()];
     if (disk.mode == DiskMode::kRemoved) continue;
     servers.insert(disk.server);
-    if (disk.is_up && witnesses.size() < kWitnessCount) witnesses.emplace(disk.server, disk.address);
-    if (witnesses.size() == kWitnessCount && servers.size() / 2 >= kMaxQuorumSize) break;
+    domains.insert(disk.failure_domain);
+    if (witnesses.empty()) first_domain = disk.failure_domain;
+    const bool is_other_domain = disk.failure_domain != first_domain;
+    const bool is_needed =
+        witnesses.size() < kWitnessCount || (is_other_domain && other_domain_count < kMinOtherDomainCount);
+    if (disk.is_up && is_needed && witnesses.emplace(disk.server, disk).second && is_other_domain)
+      ++other_domain_count;
+    if (witnesses.size() >= kWitnessCount && other_domain_count >= kMinOtherDomainCount &&
+        servers.size() / 2 >= kMaxQuorumSize)
+      break;
   }
   const size_t quorum_size = std::min(servers.size() / 2 + 1, kMaxQuorumSize);
   const auto silences = std::make_shared<std::vector<Duration>>();
+  const size_t min_domain_count = domains.size() > 1 ? 2 : 1;
+  const auto answering_domains = std::make_shared<std::set<std::string>>();
   RunConcurrentLoop(
       witnesses.size(), witnesses.size(),
-      [this, witnesses, silences](size_t index, Callback<void> done) {
-        SendRequest(transport_, std::next(witnesses.begin(), static_cast<ptrdiff_t>(index))->second,
-                    GetLeaderSilenceRequest(), kQuestionTimeout,
-                    [silences, done = std::move(done)](Result<LeaderSilence> reply) mutable {
-                      if (reply) silences->push_back(reply->duration);
+      [this, witnesses, silences, answering_domains](size_t index, Callback<void> done) {
+        const DiskInfo& disk = std::next(witnesses.begin(), static_cast<ptrdiff_t>(index))->second;
+        SendRequest(transport_, disk.address, GetLeaderSilenceRequest(), kQuestionTimeout,
+                    [silences, answering_domains, domain = disk.failure_domain,
+                     done = std::move(done)](Result<LeaderSilence> reply) mutable {
+                      if (reply) {
+                        silences->push_back(reply->duration);
+                        answering_domains->insert(domain);
+                      }
                       done({});
                     });
       },
-      [this, silences, quorum_size, send_time = executor_.GetTime()](const Result<void>&) {
+      [this, silences, answering_domains, quorum_size, min_domain_count,
+       send_time = executor_.GetTime()](const Result<void>&) {
         is_asking_ = false;
         answer_time_ = send_time;
-        silence_ = silences->size() < quorum_size ? 0s : std::ranges::min(*silences);
+        const bool has_quorum =
+            silences->size() >= quorum_size && answering_domains->size() >= min_domain_count;
+        silence_ = has_quorum ? std::ranges::min(*silences) : 0s;
       });
 }
 

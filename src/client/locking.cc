@@ -81,7 +81,45 @@ class LockCall : public std::enable_shared_from_this<LockCall> {
     progress_->is_change_irreversible = lock_.mode == LockMode::kUnlocked ||
                                         lock_.kind == LockKind::kAppend ||
                                         HoldsPartOfRange(*access_.file, lock_);
+    VerifyOwnerAndSend(/*may_be_granted=*/false);
+  }
+
+  // An owner that has lost a lock gets no other, because it would take its earlier reads for current.
+  // `may_be_granted` says whether an earlier request of this attempt may have taken effect.
+  void VerifyOwnerAndSend(bool may_be_granted) {
+    if (lock_.mode == LockMode::kUnlocked || lock_.kind == LockKind::kAppend) return SendRequest();
+    for (const std::shared_ptr<HandleState>& holder : access_.file->lock_holders) {
+      if (holder->HasLostLockOfOwner(lock_)) {
+        const Result<void> checked = holder->CheckLocks(holder->lock_loss_count());
+        if (may_be_granted) return UndoGrant(checked);
+        return context_.executor.Post([self = shared_from_this(), checked] { self->HandleOutcome(checked); });
+      }
+      // The request itself shows whether its own handle is lost.
+      if (holder == access_.handle || holder->is_closed() ||
+          !holder->HasLockIn({.kind = lock_.kind, .owner = lock_.owner}) || holder->IsConfirmed()) {
+        continue;
+      }
+      return holder->Confirm(
+          /*generation=*/0, {},
+          [this, self = shared_from_this(), holder, may_be_granted](Result<void> confirmed) {
+            if (confirmed || holder->is_closed() || holder->HasLostLockOfOwner(lock_))
+              return VerifyOwnerAndSend(may_be_granted);
+            may_be_granted ? UndoGrant(confirmed) : HandleOutcome(confirmed);
+          });
+    }
     SendRequest();
+  }
+
+  // Unlocks the range at the leader only, and then fails with `failure`.
+  void UndoGrant(const Result<void>& failure) {
+    FileLock unlock = lock_;
+    unlock.mode = LockMode::kUnlocked;
+    access_.handle->CallWithHandle(SetLockRequest{.file = access_.handle->file(), .lock = unlock}, {},
+                                   [this, self = shared_from_this(), failure](Result<EmptyReply> reply) {
+                                     if (!reply && reply.error().code == ErrorCode::kOutcomeUnknown)
+                                       return UndoGrant(failure);
+                                     HandleOutcome(failure);
+                                   });
   }
 
   void SendRequest() {
@@ -90,12 +128,13 @@ class LockCall : public std::enable_shared_from_this<LockCall> {
         SetLockRequest{.file = handle.file(), .lock = lock_}, {},
         [this, self = shared_from_this(), loss_count = handle.loss_count(),
          send_time = context_.executor.GetTime()](Result<EmptyReply> reply) {
-          if (!reply && reply.error().code == ErrorCode::kOutcomeUnknown) return SendRequest();
+          if (!reply && reply.error().code == ErrorCode::kOutcomeUnknown)
+            return VerifyOwnerAndSend(/*may_be_granted=*/true);
           // The grant may belong to a lost handle, or be the recorded reply of a session that has expired.
           if (reply && lock_.mode != LockMode::kUnlocked && !access_.handle->is_closed() &&
               (loss_count != access_.handle->loss_count() ||
                context_.executor.GetTime() - send_time >= ComputeSessionLease(kKeepAliveInterval))) {
-            return SendRequest();
+            return VerifyOwnerAndSend(/*may_be_granted=*/true);
           }
           HandleOutcome(reply ? Result<void>() : ForwardError(reply));
         });
@@ -230,19 +269,20 @@ class Append : public std::enable_shared_from_this<Append> {
   }
 
   void ReserveRange(uint64_t generation) {
-    const Result<void> checked = CheckWriteRange(*access_.file, offset_, data_.size());
+    Result<void> checked = CheckWriteRange(*access_.file, offset_, data_.size());
+    if (checked) checked = access_.handle->CheckLocks(lock_loss_count_);
     if (!checked) return ReleaseLock(ForwardError(checked));
     if (GetHeadLength() == data_.size()) return WriteHead(generation);
+    // A reservation that outlasts the session extends the file, so the append must go on after its deadline.
+    if (!std::exchange(has_begun_writing_, true)) GuardCallback();
     context_.metadata.Call(
         ReserveAppendRequest{access_.handle->caller(), access_.handle->file(), generation,
                              offset_ + data_.size()},
-        deadline_, [this, self = shared_from_this(), generation](Result<AppendReservation> reservation) {
+        {}, [this, self = shared_from_this(), generation](Result<AppendReservation> reservation) {
           if (reservation) return reservation->is_held ? WriteHead(generation) : AcquireLock();
           // Under a leader of an earlier release, only the append lock protects the tail.
           if (IsUnknownRequestError(reservation.error())) return WriteHead(generation);
-          if (reservation.error().code != ErrorCode::kOutcomeUnknown)
-            return ReleaseLock(ForwardError(reservation));
-          ReleaseLock(deadline_.MakeExpiryError(false, "reserving the range of the append"));
+          ReleaseLock(ForwardError(reservation));
         });
   }
 
@@ -264,10 +304,11 @@ class Append : public std::enable_shared_from_this<Append> {
     const TimerId timer = context_.executor.ScheduleAfter(lock_timeout_, [self = shared_from_this()] {
       if (self->GetHeadLength() == self->data_.size()) self->YieldLock();
     });
-    StartAppendingWrite(access_, {offset_, std::span(data_).first(GetHeadLength())}, {generation},
-                        [this, self = shared_from_this(), generation, timer](Result<void> written) {
+    const AppendPart part{.generation = generation, .is_reserved = GetHeadLength() < data_.size()};
+    StartAppendingWrite(access_, {offset_, std::span(data_).first(GetHeadLength())}, part,
+                        [this, self = shared_from_this(), part, timer](Result<void> written) {
                           context_.executor.CancelTimer(timer);
-                          if (written) return WriteTail({generation}, offset_ + data_.size());
+                          if (written) return WriteTail(part, offset_ + data_.size());
                           // The lock expired with the session, or a plain write or a truncation came first.
                           const ErrorCode code = written.error().code;
                           if (code == ErrorCode::kAlreadyExists || code == ErrorCode::kStaleGeneration)
@@ -300,7 +341,7 @@ class Append : public std::enable_shared_from_this<Append> {
                 {ErrorCode::kOutcomeUnknown, "the session expired and the file was truncated"});
           if (reservation->end <= offset_) return AcquireLock();
           access_.file->layouts->ObserveGeneration(reservation->generation);
-          WriteTail({reservation->generation, /*is_repeated=*/true},
+          WriteTail({reservation->generation, /*is_repeated=*/true, /*is_reserved=*/true},
                     std::min<uint64_t>(reservation->end, offset_ + data_.size()));
         });
   }
@@ -339,6 +380,7 @@ class Append : public std::enable_shared_from_this<Append> {
   ClientContext& context_;
   const std::vector<char> data_;
   const Deadline deadline_;
+  const uint64_t lock_loss_count_ = access_.handle->lock_loss_count();
   uint64_t offset_ = 0;
   bool has_begun_writing_ = false;
   bool has_ended_ = false;

@@ -239,6 +239,21 @@ TEST_F(LockingTest, PartlyWrittenAppendKeepsItsRangeAfterItsSessionExpires) {
   EXPECT_TRUE(Read(*other, kMiB - 10, 200) == record + "next");
 }
 
+TEST_F(LockingTest, PartlyWrittenAppendIsCompletedAfterItsHandleLosesALock) {
+  const auto appender = Open(first);
+  const auto other = Open(second);
+  ASSERT_OK(Wait<void>([&](auto done) {
+    appender->SetLock({.mode = LockMode::kShared}, /*wait=*/false, {}, std::move(done));
+  }));
+  ASSERT_OK(Write(*other, kMiB - 11, "x"));
+  const std::string record = GenerateBytes(100);
+  StartStalledAppend(*appender, record, /*write_count=*/1);
+  isolated_hosts = {"first"};
+  EXPECT_EQ(Append(*other, "next").value_or(0), kMiB + 90);
+  EXPECT_ERROR(FinishStalledAppend(), ErrorCode::kIoError);
+  EXPECT_TRUE(Read(*other, kMiB - 10, 200) == record + "next");
+}
+
 TEST_F(LockingTest, AppenderWithoutStorageServersLetsOthersAppend) {
   const auto appender = Open(first);
   const auto other = Open(second);

@@ -109,7 +109,7 @@ TEST_F(SessionExpiryTest, HolesAndLockedWritesNeedNoLeader) {
   EXPECT_EQ(TryRead(*file, 0, 3, {.timeout = 1s}).value_or(""), expected);
 }
 
-TEST_F(SessionExpiryTest, HandleThatLostItsLockFailsUntilItLocksAgain) {
+TEST_F(SessionExpiryTest, HandleThatLostItsLockFailsUntilItUnlocks) {
   const auto file = Open(first);
   const auto unlocked = Open(first);
   const auto other = Open(second);
@@ -122,12 +122,114 @@ TEST_F(SessionExpiryTest, HandleThatLostItsLockFailsUntilItLocksAgain) {
   EXPECT_ERROR(TryRead(*file, 0, 3), ErrorCode::kIoError);
   EXPECT_ERROR(Truncate(*file, 0), ErrorCode::kIoError);
   EXPECT_EQ(Read(*unlocked, 0, 3), "new");
-  EXPECT_ERROR(SetLock(*file, kExclusiveLock), ErrorCode::kWouldBlock);
-  EXPECT_ERROR(Write(*file, 0, "bad"), ErrorCode::kIoError);
   ASSERT_OK(SetLock(*other, {}));
+  EXPECT_ERROR(SetLock(*file, kExclusiveLock), ErrorCode::kIoError);
+  EXPECT_ERROR(Write(*file, 0, "bad"), ErrorCode::kIoError);
+  ASSERT_OK(SetLock(*file, {}));
   ASSERT_OK(SetLock(*file, kExclusiveLock));
   EXPECT_OK(Write(*file, 0, "N"));
   EXPECT_EQ(Read(*file, 0, 3), "New");
+}
+
+TEST_F(SessionExpiryTest, OwnerOfLostLockGetsNoOtherLock) {
+  const auto file = Open(first);
+  const auto sibling = Open(first);
+  const auto other = Open(second);
+  constexpr FileLock kSecondRange{.mode = LockMode::kExclusive, .begin = 10, .end = 11, .owner = 1};
+  for (FileHandle* locker : {file.get(), sibling.get()}) {
+    ASSERT_OK(SetLock(*file, {.mode = LockMode::kShared, .begin = 0, .end = 5, .owner = 1}));
+    ExpireFirstSession();
+    EXPECT_ERROR(SetLock(*locker, kSecondRange), ErrorCode::kIoError);
+    EXPECT_OK(SetLock(*other, kExclusiveLock));
+    ASSERT_OK(SetLock(*other, {}));
+    EXPECT_OK(SetLock(*file, {.mode = LockMode::kShared, .owner = 2}));
+    ASSERT_OK(SetLock(*file, {.owner = 2}));
+    EXPECT_ERROR(Write(*file, 0, "bad"), ErrorCode::kIoError);
+    ASSERT_OK(SetLock(*locker, {.owner = 1}));
+    EXPECT_OK(Write(*file, 0, "new"));
+  }
+}
+
+TEST_F(SessionExpiryTest, AppendWithLostReservationReplyIsCompleted) {
+  const auto file = Open(first);
+  const auto other = Open(second);
+  ASSERT_OK(Write(*other, kMiB - 3, "x"));
+  drop_message = [is_reserved = false](const Envelope& envelope) mutable {
+    if (is_reserved) return envelope.source == "first" || envelope.destination == "first";
+    is_reserved = envelope.source == "first" && envelope.type == ReserveAppendRequest::kType;
+    return false;
+  };
+  EXPECT_ERROR(Wait<uint64_t>([&](auto done) {
+                 file->Append(std::string_view("record"), {.timeout = 8s}, std::move(done));
+               }),
+               ErrorCode::kOutcomeUnknown);
+  executor.RunFor(2 * kSessionTimeout);
+  drop_message = nullptr;
+  ASSERT_OK(Close(*file));
+  EXPECT_EQ(Read(*other, kMiB - 2, 100), "record");
+}
+
+TEST_F(SessionExpiryTest, RestartedStorageServerDoesNotHideAnOutage) {
+  const auto file = Open(first);
+  ASSERT_OK(SetLock(*file, kExclusiveLock));
+  ASSERT_OK(Write(*file, 0, "old"));
+  isolated_hosts = {"metadata"};
+  executor.RunFor(2 * kSessionTimeout);
+  ASSERT_OK(servers.emplace_back(*this, 3, "restarted").shard.Start());
+  first.transport.interceptor = [this](const Address& address, const Message& request,
+                                       Callback<Message>& done) {
+    if (request.type != GetLeaderSilenceRequest::kType || address != "storage3:1") return false;
+    second.transport.Call("restarted:1", Lane::kData, request, 1s, std::move(done));
+    return true;
+  };
+  executor.RunFor(5s);
+  EXPECT_OK(Write(*file, 0, "new", {.timeout = 5s}));
+}
+
+// Three of five storage servers are in one failure domain.
+class LargeRackTest : public SessionExpiryTest {
+ protected:
+  struct RackServer {
+    RackServer(LargeRackTest& test, uint32_t index, const std::string& host)
+        : transport(test.network.CreateTransport(test.executor, host)),
+          device(test.executor, kGiB),
+          shard(test.executor, *transport, {ServerId{index}, "rack", host + ":1", {kMetadataAddress}},
+                {{0, &device}}) {}
+
+    std::unique_ptr<Transport> transport;
+    MemoryDevice device;
+    StorageShard shard;
+  };
+
+  void SetUp() override {
+    disk_sizes.resize(2);
+    SessionExpiryTest::SetUp();
+    for (uint32_t index = 2; index < 5; ++index)
+      ASSERT_OK(rack_servers.emplace_back(*this, index, fmt::format("rack{}", index)).shard.Start());
+    executor.RunFor(5s);
+  }
+
+  std::deque<RackServer> rack_servers;
+};
+
+TEST_F(LargeRackTest, SessionExpiresWhileTheRackIsDown) {
+  const auto file = Open(first);
+  const auto other = Open(second);
+  ASSERT_OK(SetLock(*file, kExclusiveLock));
+  isolated_hosts = {"first", "rack2", "rack3", "rack4"};
+  executor.RunFor(2 * kSessionTimeout);
+  EXPECT_OK(SetLock(*other, kExclusiveLock));
+}
+
+TEST_F(LargeRackTest, ClientThatIsCutOffWithTheRackDoesNotRelyOnItsLock) {
+  const auto file = Open(first);
+  ASSERT_OK(SetLock(*file, kExclusiveLock));
+  drop_message = [](const Envelope& envelope) {
+    const auto is_in_rack = [](std::string_view host) { return host == "first" || host.starts_with("rack"); };
+    return is_in_rack(envelope.source) != is_in_rack(envelope.destination);
+  };
+  executor.RunFor(2 * kSessionTimeout);
+  EXPECT_FALSE(Wait<void>([&](auto done) { file->VerifyLocks({.timeout = 5s}, std::move(done)); }));
 }
 
 TEST_F(SessionExpiryTest, WriteIsNotRetriedAfterItsLockIsLost) {

@@ -151,7 +151,7 @@ void StorageClient::SendAttempt(PendingRequest& pending, Channel* channel) {
   request.tag.client_wait = pending.send_time - request.operation_start_time;
   request.tag.note = request.source->notes.BuildNote(pending.send_time);
   if (request.kind == RequestKind::kRead) return SendRead(address, pending, attempt);
-  if (request.source->may_write && !request.source->may_write()) {
+  if (request.source->may_write && !request.source->may_write(request.ignores_lost_locks)) {
     return executor_.Post([this, attempt] {
       HandleAttemptResult(attempt, MakeError(ErrorCode::kCapabilityExpired, "the session may have expired"));
     });

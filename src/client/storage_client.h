@@ -19,7 +19,7 @@ struct RequestSource {
   NoteTracker notes;
   FileStatistics statistics;
   // Asked before each attempt of a write, which fails with kCapabilityExpired if this returns false.
-  std::function<bool()> may_write;
+  std::function<bool(bool ignores_lost_locks)> may_write;
 
   void RecordReceipt(const ServiceReceipt& receipt, Duration client_wait) {
     notes.RecordReceipt(receipt);
@@ -55,6 +55,7 @@ struct StorageRequest {
   TimePoint operation_start_time;
   Deadline deadline;
   RequestSource* source = nullptr;  // Must outlive the request. Null for kDataEnd.
+  bool ignores_lost_locks = false;  // The argument of `source->may_write`.
 };
 
 struct StorageReply {

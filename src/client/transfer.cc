@@ -39,11 +39,12 @@ struct Piece {
 
 class Transfer : public std::enable_shared_from_this<Transfer> {
  public:
-  Transfer(HandleAccess access, bool is_write, Deadline deadline)
+  Transfer(HandleAccess access, bool is_write, Deadline deadline, bool ignores_lost_locks = false)
       : context_(access.file->context),
         layouts_(*access.file->layouts),
         access_(std::move(access)),
         is_write_(is_write),
+        ignores_lost_locks_(ignores_lost_locks),
         deadline_(std::move(deadline)),
         start_time_(context_.executor.GetTime()),
         lock_loss_count_(access_.handle->lock_loss_count()),
@@ -129,8 +130,8 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
   bool MayUseHandle() const {
     const HandleState& handle = *access_.handle;
     if (!is_write_) return !handle.MayBeLost();
-    return handle.MayWrite() && handle.IsConfirmedIn(layouts_.generation()) &&
-           handle.lock_loss_count() == lock_loss_count_;
+    return handle.MayWrite(ignores_lost_locks_) && handle.IsConfirmedIn(layouts_.generation()) &&
+           (ignores_lost_locks_ || handle.lock_loss_count() == lock_loss_count_);
   }
 
   // Repeats `piece` once the leader has confirmed the handle.
@@ -138,7 +139,7 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
     context_.executor.Post([this, self = shared_from_this(), piece] {
       access_.handle->Confirm(is_write_ ? layouts_.generation() : 0, deadline_,
                               [this, self, piece](Result<void> checked) {
-                                if (checked && is_write_)
+                                if (checked && is_write_ && !ignores_lost_locks_)
                                   checked = access_.handle->CheckLocks(lock_loss_count_);
                                 checked ? RetryPiece(piece) : FailPiece(piece, std::move(checked.error()));
                               });
@@ -241,6 +242,7 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
   LayoutCache& layouts_;
   const HandleAccess access_;
   const bool is_write_;
+  const bool ignores_lost_locks_;
   const Deadline deadline_;
   const TimePoint start_time_;
   const uint64_t lock_loss_count_;
@@ -397,7 +399,7 @@ class WriteTransfer final : public Transfer {
   WriteTransfer(HandleAccess access, uint64_t lowest_offset, Deadline deadline,
                 std::optional<WriteCondition> condition, Callback<void> done,
                 std::optional<AppendPart> part = std::nullopt)
-      : Transfer(std::move(access), /*is_write=*/true, std::move(deadline)),
+      : Transfer(std::move(access), /*is_write=*/true, std::move(deadline), part && part->is_reserved),
         lowest_offset_(lowest_offset),
         condition_(std::move(condition)),
         append_part_(part),
@@ -476,6 +478,7 @@ class WriteTransfer final : public Transfer {
     piece.written_generation = piece.generation;
     request.kind = RequestKind::kWrite;
     request.write = piece.write;
+    request.ignores_lost_locks = append_part_ && append_part_->is_reserved;
     request.settled_prefix = {piece.generation, access().file->settled_size->GetLowestWriteOffset()};
     if ((condition_ && !condition_->may_replace_any_data) || is_under_lock_)
       request.version_limit = piece.version_limit;

@@ -18,6 +18,8 @@ void StartWrite(HandleAccess access, std::span<const WriteExtent> extents, Deadl
 struct AppendPart {
   uint64_t generation = 0;   // Of the file. The write takes effect in no other.
   bool is_repeated = false;  // Stripe units that hold data are skipped, because an earlier call wrote them.
+  // Its range is reserved and it replaces nothing, so it is written even if the handle has lost a lock.
+  bool is_reserved = false;
 };
 
 // Never overwrites data. Fails with kAlreadyExists if that left all of `extent` unwritten, and with

@@ -203,7 +203,21 @@ class WriteBack : public std::enable_shared_from_this<WriteBack> {
                              });
   }
 
+  // The kernel chooses the handle by the inode, so the stores may have been made through any writable one.
+  bool SwitchToHandleWithoutLostLock() {
+    if (handle_->file->AreLocksCurrent() || std::exchange(has_switched_handle_, true)) return false;
+    for (const std::shared_ptr<MountHandle>& other : request_.mount().files.ListHandles()) {
+      if (other->id == handle_->id && other->is_writable && !other->is_released &&
+          other->file->AreLocksCurrent()) {
+        handle_ = other;
+        return true;
+      }
+    }
+    return false;
+  }
+
   void Finish(const Result<void>& written) {
+    if (!written && SwitchToHandleWithoutLostLock()) return SendChanges();
     if (!written) return request_.ReplyError(ConvertToErrno(written.error().code));
     kernel_->original_pages().RecordWriteBack(offset_, data_.view());
     RecordWrite(request_.mount(), handle_);
@@ -217,13 +231,14 @@ class WriteBack : public std::enable_shared_from_this<WriteBack> {
   }
 
   const KernelRequest request_;
-  const std::shared_ptr<MountHandle> handle_;
+  std::shared_ptr<MountHandle> handle_;
   const std::shared_ptr<KernelFile> kernel_;
   const uint64_t offset_;
   const Buffer data_;
   const std::vector<WriteExtent> changes_;  // Parts of `data_`.
   const std::function<bool()> are_pages_current_;
   bool is_only_writer_ = false;
+  bool has_switched_handle_ = false;
 };
 
 // A write other than a write-back.

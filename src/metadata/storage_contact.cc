@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <string_view>
 
 namespace fairfs {
 namespace {
@@ -22,14 +23,19 @@ bool StorageContact::IsIsolated() {
   if (now - check_time_ < kCheckInterval) return is_isolated_;
   check_time_ = now;
   std::set<ServerId> servers;
+  std::set<std::string_view> domains;
+  std::set<std::string_view> silent_domains;
+  size_t silent_count = 0;
   for (const DiskInfo& disk : map_.disks) {
-    if (disk.mode != DiskMode::kRemoved) servers.insert(disk.server);
+    if (disk.mode == DiskMode::kRemoved || !servers.insert(disk.server).second) continue;
+    domains.insert(disk.failure_domain);
+    const auto contact = contact_times_.find(disk.server);
+    if (now - (contact == contact_times_.end() ? start_time_ : contact->second) <= kMaxSilence) continue;
+    ++silent_count;
+    silent_domains.insert(disk.failure_domain);
   }
-  const size_t silent_count = std::ranges::count_if(servers, [&](ServerId server) {
-    const auto contact = contact_times_.find(server);
-    return now - (contact == contact_times_.end() ? start_time_ : contact->second) > kMaxSilence;
-  });
-  is_isolated_ = silent_count > servers.size() / 2;
+  // Clients do not accept the silence of one failure domain among several, so its failure holds nothing back.
+  is_isolated_ = silent_count > servers.size() / 2 && (silent_domains.size() > 1 || domains.size() == 1);
   return is_isolated_;
 }
 

@@ -17,7 +17,8 @@ class StorageContact {
   StorageContact(Executor& executor, const ClusterMap& map) : executor_(executor), map_(map) {}
 
   void HandleHeartbeat(const HeartbeatRequest& request);
-  // Whether more than half of the servers have not heard a leader for over a second.
+  // Whether more than half of the servers have not heard a leader for over a second, and they are not all in
+  // one of several failure domains.
   bool IsIsolated();
 
  private:

@@ -295,8 +295,12 @@ void StorageShard::RegisterDiskHandlers() {
   dispatcher_.Register<GetClusterMapRequest>([this](const Peer&, GetClusterMapRequest request, auto done) {
     done(map().GetChangesSince(request.known_version));
   });
-  dispatcher_.Register<GetLeaderSilenceRequest>(
-      [this](const Peer&, const auto&, auto done) { done(heartbeats_.GetLeaderSilence()); });
+  dispatcher_.Register<GetLeaderSilenceRequest>([this](const Peer&, const auto&, auto done) {
+    // The time since a restart says nothing about when an outage began.
+    if (!heartbeats_.has_map())
+      return done(MakeError(ErrorCode::kUnavailable, "no leader has answered since the start"));
+    done(heartbeats_.GetLeaderSilence());
+  });
   dispatcher_.Register<GetShardStatisticsRequest>(
       [this](const Peer&, auto, auto done) { done(BuildStatistics()); });
   dispatcher_.Register<AdmitCopyRequest>(

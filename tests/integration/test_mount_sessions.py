@@ -2,6 +2,7 @@
 import contextlib
 import errno
 import fcntl
+import mmap
 import os
 
 import pytest
@@ -10,7 +11,7 @@ from conftest import list_processes
 from mount_support import mount_cluster, pause_processes
 
 
-def test_descriptor_that_lost_its_lock_fails_until_it_locks_again(start_cluster):
+def test_descriptor_that_lost_its_lock_fails_until_it_unlocks(start_cluster):
     cluster = start_cluster("--servers", 2)
     with contextlib.ExitStack() as stack:
         paused, other = (
@@ -40,6 +41,10 @@ def test_descriptor_that_lost_its_lock_fails_until_it_locks_again(start_cluster)
             assert raised.value.errno == errno.EIO
         assert os.pread(unlocked, 3, 0) == b"new"
         fcntl.lockf(next_writer, fcntl.LOCK_UN)
+        with pytest.raises(OSError) as raised:
+            fcntl.lockf(writer, fcntl.LOCK_EX)
+        assert raised.value.errno == errno.EIO
+        fcntl.lockf(writer, fcntl.LOCK_UN)
         fcntl.lockf(writer, fcntl.LOCK_EX)
         os.pwrite(writer, b"N", 0)
         assert os.pread(next_writer, 3, 0) == b"New"
@@ -47,14 +52,14 @@ def test_descriptor_that_lost_its_lock_fails_until_it_locks_again(start_cluster)
 
 @pytest.fixture(scope="module")
 def descriptors_after_lock_loss(cluster):
-    """For each of two files: the descriptor whose lock is lost, and another descriptor of this process."""
+    """For each of three files: the descriptor whose lock is lost, and another descriptor of this process."""
     with contextlib.ExitStack() as stack:
         paused, other = (
             stack.enter_context(mount_cluster(cluster, cluster.directory / name))
             for name in ("paused", "other")
         )
         descriptors = {}
-        for name in ("written", "truncated"):
+        for name in ("written", "truncated", "mapped"):
             (other / name).write_bytes(b"old")
             descriptors[name] = [
                 stack.enter_context(open(paused / name, "r+b", 0)).fileno() for _ in range(2)
@@ -73,8 +78,21 @@ def test_lost_lock_fails_write_through_second_descriptor(descriptors_after_lock_
     with pytest.raises(OSError) as raised:
         os.pwrite(second, b"bad", 0)
     assert raised.value.errno == errno.EIO
+    fcntl.lockf(locked, fcntl.LOCK_UN)
     fcntl.lockf(locked, fcntl.LOCK_EX)
     os.pwrite(second, b"N", 0)
+    assert os.pread(second, 3, 0) == b"New"
+
+
+def test_lost_lock_keeps_stores_through_mapping_of_second_descriptor(descriptors_after_lock_loss):
+    locked, second = descriptors_after_lock_loss["mapped"]
+    assert os.pread(second, 3, 0) == b"new"
+    with mmap.mmap(second, 3) as mapping:
+        assert mapping[:] == b"new"
+        # The kernel writes pages back through the descriptor that was mapped last.
+        with mmap.mmap(locked, 3):
+            mapping[:1] = b"N"
+            mapping.flush()
     assert os.pread(second, 3, 0) == b"New"
 
 
