@@ -10,3 +10,7 @@
   `DrainOfTheTargetCancelsAMove`; `PlacementTest.LayoutWhoseServersAreDrainedUsesOthers`; the tester's
   `test_drain_fills_the_only_remaining_disk_of_a_rack.py`.
 - **Cost.** The command first lists the objects of the drained groups.
+
+A model tester found a regression: the command's space check waited 25 s for each group whose primary had just frozen. It now makes one attempt, then
+fetches the map again, and skips a primary that is down. A group that cannot be listed in three attempts still counts as empty. Test:
+`test_drain_check_waits_for_failed_server.py`.

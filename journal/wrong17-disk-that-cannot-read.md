@@ -6,3 +6,7 @@
   A scrub reads its repairs back, and `status` warns of read errors.
 - **Tests.** `DiskFaultTest.DiskThatCannotReadGoesOfflineAndDelaysNoReadOfTheEnd`.
 - **Cost.** Writes to such a disk's groups wait until it is offline. A scrub reads a range with repairs twice.
+
+A model tester still got `EIO` from a disk that is a file, for a growing file. The probe took an unwritten block for a working disk (see LOSS14), and
+the client gave up after four replies of the primary while the secondary referred it there. A member that has fetched an intact copy and cannot read
+it back now returns a retryable error. Test: `test_unreadable_disk_file_gives_eio.py`.

@@ -6,12 +6,12 @@ namespace fairfs {
 namespace {
 
 constexpr Duration kListTimeout = 5s;
-constexpr int kMaxFailureCount = 5;
 
 }  // namespace
 
 Result<std::vector<ObjectSummary>> ListGroupObjects(AdminClient& client, const ClusterMap& map,
-                                                    const GroupInfo& group, DiskId member) {
+                                                    const GroupInfo& group, DiskId member,
+                                                    int max_failure_count) {
   std::vector<ObjectSummary> objects;
   for (int failure_count = 0;;) {
     const ListObjectsRequest request{
@@ -23,7 +23,7 @@ Result<std::vector<ObjectSummary>> ListGroupObjects(AdminClient& client, const C
     if (page) {
       objects.insert(objects.end(), page->objects.begin(), page->objects.end());
     } else if (ClassifyError(page.error().code) != ErrorClass::kRetryable ||
-               ++failure_count == kMaxFailureCount) {
+               ++failure_count == max_failure_count) {
       return ForwardError(page);
     } else {
       std::this_thread::sleep_for(kHeartbeatInterval);

@@ -8,6 +8,7 @@ namespace fairfs {
 
 // Returns the objects that `member` has of `group`, in order. Retries while the group activates.
 Result<std::vector<ObjectSummary>> ListGroupObjects(AdminClient& client, const ClusterMap& map,
-                                                    const GroupInfo& group, DiskId member);
+                                                    const GroupInfo& group, DiskId member,
+                                                    int max_failure_count = 5);
 
 }  // namespace fairfs

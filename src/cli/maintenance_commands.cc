@@ -125,6 +125,26 @@ struct DrainedGroup {
   std::set<std::string> kept_domains;  // Of its full copies that stay.
 };
 
+// Returns the bytes of data in group `id`, or 0 if its primary is down or does not answer. Updates `map`
+// after each failure, because a failover changes the primary and the epoch.
+uint64_t CountGroupBytes(AdminClient& client, ClusterMap& map, GroupId id) {
+  constexpr int kMaxAttemptCount = 3;
+  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+    const GroupInfo* group = map.FindGroup(id);
+    if (group == nullptr || !map.disks[group->members.front().disk.value].is_up) return 0;
+    if (const auto objects =
+            ListGroupObjects(client, map, *group, group->members.front().disk, /*max_failure_count=*/1)) {
+      uint64_t byte_count = 0;
+      for (const ObjectSummary& object : *objects) byte_count += object.data_bytes;
+      return byte_count;
+    }
+    std::this_thread::sleep_for(kPollInterval);
+    if (Result<ClusterStatus> status = client.CallLeader(GetClusterStatusRequest{}))
+      map = std::move(status->map);
+  }
+  return 0;
+}
+
 // Returns the groups that must leave `drained` or a disk that is already draining, largest first.
 std::vector<DrainedGroup> ListDrainedGroups(AdminClient& client, const ClusterMap& map,
                                             const std::vector<DiskId>& drained) {
@@ -133,6 +153,7 @@ std::vector<DrainedGroup> ListDrainedGroups(AdminClient& client, const ClusterMa
            std::ranges::count(drained, member.disk) != 0;
   };
   std::vector<DrainedGroup> groups;
+  ClusterMap current_map = map;
   for (const GroupInfo& group : map.groups) {
     if (std::ranges::none_of(group.members, is_leaving)) continue;
     DrainedGroup& entry = groups.emplace_back();
@@ -140,10 +161,8 @@ std::vector<DrainedGroup> ListDrainedGroups(AdminClient& client, const ClusterMa
       if (member.is_synced && !is_leaving(member))
         entry.kept_domains.insert(map.disks[member.disk.value].failure_domain);
     }
-    // A group that is changing its epoch counts as empty. The leader starts no copy that does not fit.
-    const auto objects = ListGroupObjects(client, map, group, group.members.front().disk);
-    if (!objects) continue;
-    for (const ObjectSummary& object : *objects) entry.byte_count += object.data_bytes;
+    // A group that cannot be listed counts as empty. The leader starts no copy that does not fit.
+    entry.byte_count = CountGroupBytes(client, current_map, group.id);
   }
   std::ranges::sort(groups, std::greater(), &DrainedGroup::byte_count);
   return groups;

@@ -34,9 +34,9 @@ struct DiskContext {
   // path that drops only large packets counts as a broken link.
   std::map<DiskId, TimePoint> padding_end_times;
   std::map<GroupId, CopyHistory> copy_histories;
-  // For each group, the lowest version that may have been in progress when an epoch ended; see
+  // For each group and epoch, the lowest sequence that may have been in progress when the epoch ended; see
   // UncommittedCopier.
-  std::map<GroupId, Version> first_uncommitted_versions;
+  std::map<GroupId, std::map<Epoch, uint64_t>> first_uncommitted_sequences;
 
   Store& GetStore() const { return storage.GetStore(); }
   // Returns true if this disk's copy of `object` can replace the lost pieces that have `version`.

@@ -30,6 +30,12 @@ uint64_t FindLastHoleEnd(const ReadPlan& plan, uint64_t end) {
   return end;
 }
 
+// The map that ends a merge may also demote this member, which then never sees itself synced afterwards.
+void RecordMergeEnd(const GroupContext& group) {
+  if (!group.is_retired && group.IsSynced())
+    group.disk.copy_histories[group.info.id].RecordSynced(group.info.epoch);
+}
+
 }  // namespace
 
 GroupReplica::GroupReplica(DiskContext& disk, const GroupInfo& info, LeaseTable& leases, Task on_active)
@@ -58,9 +64,10 @@ void GroupReplica::Start() {
     if (group_->is_retired || !group_->IsPrimary() || !group_->IsSynced()) return;
     ActivateEpoch(group_, leases_, [this, self] {
       pipeline_ = std::make_shared<WritePipeline>(group_);
-      const auto& versions = group_->disk.first_uncommitted_versions;
-      if (const auto first = versions.find(group_->info.id);
-          first != versions.end() && group_->info.CountSyncedMembers() == 1)
+      RecordMergeEnd(*group_);
+      const auto& sequences = group_->disk.first_uncommitted_sequences;
+      if (const auto first = sequences.find(group_->info.id);
+          first != sequences.end() && group_->info.CountSyncedMembers() == 1)
         copier_ = std::make_shared<UncommittedCopier>(group_, first->second);
       on_active_();
       ReleaseEarlyWrites();
@@ -71,10 +78,13 @@ void GroupReplica::Start() {
 void GroupReplica::Retire() {
   group_->is_retired = true;
   group_->disk.space.RemoveGroup(group_->info.id);
-  // A copier that has not finished keeps its lower version for the next epoch.
   const uint64_t committed_below = pipeline_ ? pipeline_->GetCommittedBelow() : committed_below_;
-  if (committed_below != 0 && (!copier_ || group_->info.CountSyncedMembers() > 1))
-    group_->disk.first_uncommitted_versions[group_->info.id] = {group_->info.epoch, committed_below};
+  if (committed_below != 0) {
+    std::map<Epoch, uint64_t>& sequences = group_->disk.first_uncommitted_sequences[group_->info.id];
+    // A copier that has not finished keeps its earlier epochs for the next one.
+    if (!copier_ || group_->info.CountSyncedMembers() > 1) sequences.clear();
+    sequences[group_->info.epoch] = committed_below;
+  }
   if (pipeline_) pipeline_->AbandonWrites();
   ReleaseEarlyWrites();
 }
@@ -236,26 +246,25 @@ void GroupReplica::Read(const ReadRequest& request, ReplyCallback<ReadRequest> d
 }
 
 void GroupReplica::StartRead(const ReadRequest& request, bool is_repaired, ReplyCallback<ReadRequest> done) {
-  PlanClientRead(group_->disk, request.tag.job, request.target.object,
-                 {request.offset, request.offset + request.length},
-                 [this, self = shared_from_this(), request, is_repaired,
-                  done = std::move(done)](Result<ReadPlan> plan) mutable {
-                   // The snapshot is the linearization point, so the lease is checked after it is taken.
-                   const Result<void> checked = CheckReadable(request.target);
-                   // Stored data is current in every generation; only the meaning of a hole depends on the
-                   // layout.
-                   if (!checked && !(checked.error().code == ErrorCode::kStaleGeneration && plan &&
-                                     CountDataBytes(*plan) == request.length)) {
-                     return done(ForwardError(checked));
-                   }
-                   if (ShouldRedirect(request)) return done(WithPayload<ReadReply>{{.is_redirected = true}});
-                   if (plan) return ServePlan(request, std::move(*plan), is_repaired, std::move(done));
-                   // If another member is synced, the controller demotes this one and the client retries
-                   // there.
-                   const ErrorCode code =
-                       group_->info.CountSyncedMembers() > 1 ? ErrorCode::kUnavailable : plan.error().code;
-                   done(MakeError(code, "{}", plan.error().message));
-                 });
+  PlanClientRead(
+      group_->disk, request.tag.job, request.target.object, {request.offset, request.offset + request.length},
+      [this, self = shared_from_this(), request, is_repaired,
+       done = std::move(done)](Result<ReadPlan> plan) mutable {
+        // The snapshot is the linearization point, so the lease is checked after it is taken.
+        const Result<void> checked = CheckReadable(request.target);
+        // Stored data is current in every generation; only the meaning of a hole depends on the
+        // layout.
+        if (!checked && !(checked.error().code == ErrorCode::kStaleGeneration && plan &&
+                          CountDataBytes(*plan) == request.length)) {
+          return done(ForwardError(checked));
+        }
+        if (ShouldRedirect(request)) return done(WithPayload<ReadReply>{{.is_redirected = true}});
+        if (plan) return ServePlan(request, std::move(*plan), is_repaired, std::move(done));
+        // Once another member is synced, the controller demotes this one and the client retries
+        // there. One that is still catching up may have an intact copy too.
+        const ErrorCode code = group_->info.members.size() > 1 ? ErrorCode::kUnavailable : plan.error().code;
+        done(MakeError(code, "{}", plan.error().message));
+      });
 }
 
 bool GroupReplica::IsCommitted(Version version) const {
@@ -334,6 +343,14 @@ void GroupReplica::ServePlan(const ReadRequest& request, ReadPlan plan, bool is_
 void GroupReplica::RepairAndRead(const ReadRequest& request, ReplyCallback<ReadRequest> done) {
   RepairRange(group_, request.target.object, {request.offset, request.offset + request.length},
               [self = shared_from_this(), request, done = std::move(done)](Result<void> repaired) mutable {
+                if (repaired && self->group_->info.CountSyncedMembers() > 1) {
+                  // The other member's copy is intact, even if this disk cannot read the repair back.
+                  done = [reply = std::move(done)](Result<WithPayload<ReadReply>> read) mutable {
+                    if (!read && read.error().code == ErrorCode::kCorrupt)
+                      read.error().code = ErrorCode::kUnavailable;
+                    reply(std::move(read));
+                  };
+                }
                 // An overwrite may have replaced what could not be repaired.
                 if (repaired || repaired.error().code == ErrorCode::kCorrupt)
                   return self->StartRead(request, /*is_repaired=*/true, std::move(done));
@@ -380,6 +397,7 @@ void GroupReplica::MergeFromPrimary(Callback<EmptyReply> done) {
   RunCatchUp(group_, group_->GetPrimary(), CatchUpMode::kMerge,
              [this, self = shared_from_this()](Result<CatchUpResult> merged) {
                is_merged_ = merged.has_value();
+               if (is_merged_) RecordMergeEnd(*group_);
                for (Callback<EmptyReply>& callback : std::exchange(merge_callbacks_, {})) {
                  callback(merged ? Result<EmptyReply>() : ForwardError(merged));
                }

@@ -29,7 +29,7 @@ class CopyHistory {
     if (is_continuous_) complete_epoch_ = group.epoch;
   }
 
-  // Call while the disk is a synced member in `epoch`, and the group is not merging.
+  // Call while the disk is a synced member in `epoch`, and has no merge left to do.
   void RecordSynced(Epoch epoch) {
     complete_epoch_ = epoch;
     is_continuous_ = true;

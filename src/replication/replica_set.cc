@@ -85,10 +85,13 @@ void ReplicaSet::FillReport(DiskReport& report) const {
   for (const auto& [group, replica] : replicas_) {
     const GroupEpoch group_epoch{group, replica->context()->info.epoch};
     const auto damaged = disk_.damaged_objects.lower_bound({group});
-    if (damaged != disk_.damaged_objects.end() && damaged->group == group) {
+    // If this member stayed synced during the retries, a restart of the other would make it the only source.
+    const bool has_unreadable_page = disk_.GetStore().HasUnreadablePage(group);
+    if (has_unreadable_page || (damaged != disk_.damaged_objects.end() && damaged->group == group)) {
       report.damaged_groups.push_back(group_epoch);
     }
-    if (replica->IsBackfilled()) report.backfilled_groups.push_back(group_epoch);
+    if (replica->IsBackfilled() && (!has_unreadable_page || replica->context()->IsSynced()))
+      report.backfilled_groups.push_back(group_epoch);
   }
   for (const GroupId group : disk_.GetStore().ListGroups()) {
     if (!replicas_.contains(group) && !dropping_groups_.contains(group))

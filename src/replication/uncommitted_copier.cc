@@ -22,7 +22,11 @@ bool UncommittedCopier::HasOneFullCopy() const {
 bool UncommittedCopier::MayLackCopy(const PlannedExtent& planned) const {
   // A truncation is repeated on all members before any client has its generation.
   const Version version = planned.extent.version;
-  return planned.blocks.length != 0 && version >= first_version_ && version.epoch < group_->info.epoch;
+  if (planned.blocks.length == 0 || version.epoch < first_sequences_.begin()->first ||
+      version.epoch >= group_->info.epoch)
+    return false;
+  const auto first = first_sequences_.find(version.epoch);
+  return first == first_sequences_.end() || version.sequence >= first->second;
 }
 
 Result<void> UncommittedCopier::CheckPlan(const ReadPlan& plan) {
@@ -100,6 +104,8 @@ Coroutine UncommittedCopier::CopyRanges(FetchRequest request, Callback<uint64_t>
                       ReplicateRequest{group_->MakeTarget(peer.disk), 0, group_->MakeTag(kUrgentJob), record},
                       stored->payload, kCopyTimeout, std::move(resume));
         });
+    if (!reply && reply.error().code == ErrorCode::kOutcomeUnknown && !group_->is_retired)
+      group_->disk.RecordUnansweredRequest(peer.disk);
     if (!reply) co_return done(ForwardError(reply));
   }
   done(stored->body.end);

@@ -14,9 +14,10 @@ namespace fairfs {
 // contains each of its writes whole.
 class UncommittedCopier : public std::enable_shared_from_this<UncommittedCopier> {
  public:
-  // Every write of an earlier epoch with a version below `first_version` was committed in that epoch.
-  UncommittedCopier(std::shared_ptr<GroupContext> group, Version first_version)
-      : group_(std::move(group)), first_version_(first_version) {}
+  // Every write of an epoch in `first_sequences` with a lower sequence was committed in that epoch, and so
+  // was every write before the first of these epochs. `first_sequences` must not be empty.
+  UncommittedCopier(std::shared_ptr<GroupContext> group, std::map<Epoch, uint64_t> first_sequences)
+      : group_(std::move(group)), first_sequences_(std::move(first_sequences)) {}
 
   // These return kUnavailable, and start the copy, if the answer depends on a write that needs one.
   Result<void> CheckPlan(const ReadPlan& plan);
@@ -32,7 +33,7 @@ class UncommittedCopier : public std::enable_shared_from_this<UncommittedCopier>
   Coroutine CopyRanges(FetchRequest request, Callback<uint64_t> done);
 
   const std::shared_ptr<GroupContext> group_;
-  const Version first_version_;
+  const std::map<Epoch, uint64_t> first_sequences_;
   std::map<Window, bool> is_window_copied_;  // False while the copy is in progress.
 };
 

@@ -82,7 +82,9 @@ Coroutine MonitoredDevice::ProbeDevice(Callback<bool> done) {
     const Result<Buffer> data = co_await AwaitCallback<Buffer>([&](Callback<Buffer> resume) {
       device_.Read(address, kBlockSize, lifetime_.Guard(std::move(resume)));
     });
-    if (data) co_return done(true);
+    // A file or a thin volume returns zeros for a block that was never written, without reading its device.
+    if (data && (address <= kBlockSize || data->view().find_first_not_of('\0') != std::string_view::npos))
+      co_return done(true);
   }
   done(false);
 }

@@ -55,6 +55,7 @@ class LogStore final : public Store {
     return index_.objects().PlanRead(object, offset, length, max_extent_count);
   }
   void LoadObject(const ObjectId& object, Callback<void> done) override;
+  bool HasUnreadablePage(GroupId group) const override { return index_.objects().HasUnreadablePage(group); }
 
  private:
   friend class Recovery;

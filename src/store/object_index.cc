@@ -64,6 +64,11 @@ void ObjectIndex::LoadPage(const ObjectId& object, Task done) {
     context_.executor.Post(context_.lifetime.Guard([this, object] { RunLoad(object); }));
 }
 
+bool ObjectIndex::HasUnreadablePage(GroupId group) const {
+  const auto object = unreadable_pages_.lower_bound({group});
+  return object != unreadable_pages_.end() && object->group == group;
+}
+
 auto ObjectIndex::Yield() {
   return AwaitTask(
       [this](Task resume) { context_.executor.Post(context_.lifetime.Guard(std::move(resume))); });
@@ -84,6 +89,7 @@ Coroutine ObjectIndex::RunLoad(ObjectId object) {
     if (retry_count == 0) first_error_time = context_.executor.GetTime();
     if (!loaded && loaded.error().code != ErrorCode::kCorrupt &&
         !HasExhaustedReadRetries(retry_count++, context_.executor.GetTime() - first_error_time)) {
+      unreadable_pages_.insert(object);
       co_await AwaitTask([this](Task resume) {
         context_.executor.ScheduleAfter(kReadRetryInterval, context_.lifetime.Guard(std::move(resume)));
       });
@@ -97,6 +103,7 @@ Coroutine ObjectIndex::RunLoad(ObjectId object) {
       DestroyExtents(std::move(loaded->extents));
     }
   }
+  unreadable_pages_.erase(object);
   FinishLoad(object);
 }
 

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <list>
+#include <set>
 
 #include "common/coroutine.h"
 #include "store/checkpointed_table.h"
@@ -54,6 +55,7 @@ class ObjectIndex {
   bool NeedsLoad(const ObjectId& object) const;
   // Invokes `done`, never before the call returns, at a time when NeedsLoad is false.
   void LoadPage(const ObjectId& object, Task done);
+  bool HasUnreadablePage(GroupId group) const;
   // Fails with kCorrupt if the object is damaged.
   Result<void> CheckIntact(const ObjectId& object) const;
   // Returns nullptr if the object is absent, is damaged or needs a load.
@@ -147,6 +149,7 @@ class ObjectIndex {
   std::vector<std::pair<ObjectId, TimePoint>> large_pages_;
   absl::btree_set<ObjectId> dirty_pages_;
   absl::flat_hash_map<ObjectId, std::vector<Task>> load_waiters_;
+  std::set<ObjectId> unreadable_pages_;  // Their loads are being retried.
   bool is_notifying_waiters_ = false;
   bool has_restored_pages_ = false;
 

@@ -166,6 +166,8 @@ class Store {
   // Loads the object's index page, so that PlanRead succeeds inside `done`. Fails with kCorrupt if the
   // page is damaged.
   virtual void LoadObject(const ObjectId& object, Callback<void> done) = 0;
+  // Returns true while the load of an index page of `group` is being retried after a read error.
+  virtual bool HasUnreadablePage(GroupId group) const = 0;
 };
 
 }  // namespace fairfs

@@ -369,10 +369,37 @@ TEST_F(StoreDamageTest, OtherFormatVersionIsRefused) {
 }
 
 TEST_F(StoreDamageTest, UnreadableLogFailsOpenAndLosesNothing) {
+  // 9 blocks are the fewest that fail the open.
+  for (const uint64_t length : {9 * kBlockSize, kDiskSize}) {
+    Close();
+    image->Wipe();
+    WritePieces(2);
+    EXPECT_ERROR(OpenWithUnreadableRange({GetFrameAddress(0), length}), ErrorCode::kIoError);
+    ASSERT_OK(Open());
+    EXPECT_FALSE(store->HasLostRecords());
+    EXPECT_EQ(CountPieces(), 2);
+  }
+}
+
+TEST_F(StoreDamageTest, FailureOfLargeLogReadsLosesNothing) {
   WritePieces(2);
-  EXPECT_ERROR(OpenWithUnreadableRange({GetFrameAddress(0), kDiskSize}), ErrorCode::kIoError);
-  ASSERT_OK(Open());
+  ASSERT_OK(WaitForResult<void>(executor, [&](Callback<void> done) {
+    StartOpen(std::move(done));
+    device->SetFaultInjector([](DiskOperation operation, uint64_t, uint64_t length) {
+      return operation == DiskOperation::kRead && length > kPieceSize;
+    });
+  }));
+  EXPECT_FALSE(store->HasLostRecords());
   EXPECT_EQ(CountPieces(), 2);
+  ASSERT_OK(Open());
+  EXPECT_EQ(VerifyPlan(PlanRead(kObject)).value().size(), 2);
+}
+
+TEST_F(StoreDamageTest, UnreadableRecordHeaderIsReportedAsALoss) {
+  WritePieces(4);
+  ASSERT_OK(OpenWithUnreadableRange({GetFrameAddress(1), 1}));
+  EXPECT_TRUE(store->HasLostRecords());
+  EXPECT_EQ(CountPieces(), 3);
 }
 
 TEST_F(StoreDamageTest, FailedWriteOrFlushIsNeverRetried) {

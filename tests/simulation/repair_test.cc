@@ -263,9 +263,16 @@ TEST_F(RepairTest, ReturningDiskRestoresAnObjectWhoseIndexPageWasLost) {
       EXPECT_THAT(Run(1, MakeRead(0, 3 * kLength)).runs,
                   ElementsAre(DataRun{0, kLength, first_write_}, DataRun{kLength, 2 * kLength},
                               DataRun{2 * kLength, 3 * kLength, write}));
-      // If the intact member has served that read, this is the first access to the damaged page.
-      std::ignore = cluster_->ScrubObjects(cluster_->WaitUntilSettled().value().map);
-      RunFor(1s);
+      // After a short outage, nothing may have loaded the damaged page. A listing does, and repairs nothing.
+      if (outage < 300s) {
+        const ClusterMap map = cluster_->WaitUntilSettled().value().map;
+        const GroupInfo& group = *map.FindGroup(group_);
+        const DiskInfo& disk = *map.FindDisk(group.members.front().disk);
+        const ObjectId object = Decode<WriteRequest>(last_write_request_.body).value().target.object;
+        ASSERT_OK(
+            cluster_->CallServer(disk.address, ListExtentsRequest{{disk.id, group.id, group.epoch}, object}));
+        RunFor(1s);
+      }
       ExpectIntactReplicas();
       EXPECT_THAT(cluster_->ListViolations(), testing::IsEmpty());
     }
