@@ -13,6 +13,7 @@ A model tester found two more bugs in this fix.
 
 - **A restart during the retries destroyed the intact copy.** A secondary stayed synced for the 10 s, so a restart of the primary made it the only
   source, and its placeholder replaced the primary's copy (see LOSS12). A member now reports damage at the first failed load, and reports no finished
-  backfill until the retries end. Cost: a transient error of a page and its parity causes a failover. Test: `test_crash_during_page_retries_loses_data.py`.
+  backfill until the retries end. Cost: a transient error of a page and its parity causes a failover. Test:
+  `RepairTest.PrimaryThatCrashesDuringTheSecondarysPageRetriesKeepsItsCopy`.
 - **A disk that is a file still lost pages.** The probe read an unwritten block, which the file system answers without its device. A block of zeros
   outside the superblock no longer counts as readable. Test: `test_link_reset_of_disk_file_loses_data.py`.

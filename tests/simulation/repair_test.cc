@@ -442,6 +442,47 @@ TEST_F(RepairTest, KnownIssuePrimaryThatCrashesAfterAnAppendCannotRestoreALostPa
   cluster_.reset();
 }
 
+TEST_F(RepairTest, PrimaryThatCrashesDuringTheSecondarysPageRetriesKeepsItsCopy) {
+  StartCluster({.storage_host_count = 2});
+  EmptyCaches();
+  MemoryImage& image = secondary_->disks().front().image();
+  secondary_->disks().front().SetFailingReads([&image](uint64_t offset, uint64_t length) {
+    return image.Read(offset, length).view().find(EncodePageHeader(1)) != std::string_view::npos;
+  });
+  const OperationId append = Submit(0, MakeWrite(kLength));
+  RunFor(5s);
+  primary_->Kill();
+  RunFor(3s);
+  primary_->Start();
+  RunFor(10s);
+  secondary_->disks().front().SetFailingReads(nullptr);
+  ExpectSuccess(append);
+  ExpectRange(0, kLength, first_write_);
+  ExpectIntactReplicas();
+}
+
+TEST_F(RepairTest, MembersRepairDifferentPagesThatTheReplayFindsLost) {
+  // On these disks both files are in one group.
+  StartCluster({.storage_host_count = 2, .disk = {.size = 64 * kMiB}});
+  ASSERT_OK(cluster_->CreateFile(1));
+  const auto in_second_file = [](Operation operation) {
+    operation.file = 1;
+    return operation;
+  };
+  const OperationId second_write = Run(0, in_second_file(MakeWrite())).id;
+  Run(0, in_second_file(MakeWrite(2 * kLength)));
+  EmptyCaches();
+  Run(0, MakeWrite(kLength));
+  Run(0, in_second_file(MakeWrite(kLength)));
+  CorruptIndexPage(*primary_, 2);
+  CorruptIndexPage(*secondary_, 1);
+  RestartServersAfterPowerLoss(PowerLossMode::kDropAll);
+  RunFor(10s);
+  ExpectRange(0, kLength, first_write_);
+  EXPECT_THAT(Run(1, in_second_file(MakeRead())).runs, ElementsAre(DataRun{0, kLength, second_write}));
+  ExpectIntactReplicas();
+}
+
 TEST_F(RepairTest, PageThatBothMembersHaveLostCostsOnlyItsOldData) {
   StartCluster();
   EmptyCaches();
