@@ -57,7 +57,8 @@ void JobWeights::UpdateUsage(const UsageList& usage) {
       weighted_levels[*index] += cost * cost / job->second.share.weight;
     }
   }
-  // A backlogged job uses all of its weight, even if its disks are so contended that its level is lower.
+  // A backlogged job uses all of its weight, even if its disks are so contended that its level is lower. With
+  // a limit, it uses at most the weight that yields this limit at the account's level.
   std::vector<double> used_weights(accounts_.size());
   for (const JobUsage& entry : usage) {
     const auto job = jobs_.find(entry.job);
@@ -66,11 +67,15 @@ void JobWeights::UpdateUsage(const UsageList& usage) {
     if (const std::optional<size_t> index = job->second.account_index) {
       const bool is_at_limit =
           share.limit_bytes_per_s > 0 && entry.bytes_per_s >= kMinLimitFraction * share.limit_bytes_per_s;
-      if (entry.backlogged_disk_count > 0 && !is_at_limit) {
+      const bool is_backlogged = entry.backlogged_disk_count > 0 && !is_at_limit;
+      if (is_backlogged && share.limit_bytes_per_s == 0) {
         used_weights[*index] += share.weight;
       } else if (weighted_levels[*index] > 0) {
-        used_weights[*index] +=
-            std::min(share.weight, entry.cost_per_s * costs[*index] / weighted_levels[*index]);
+        // A job at a low limit gets no bytes in most rounds, so `is_at_limit` is false in those.
+        const double cost_per_byte = entry.bytes_per_s > 0 ? entry.cost_per_s / entry.bytes_per_s : 1;
+        const double limit_cost = is_backlogged ? share.limit_bytes_per_s * cost_per_byte : 0;
+        const double cost = std::max<double>(entry.cost_per_s, limit_cost);
+        used_weights[*index] += std::min(share.weight, cost * costs[*index] / weighted_levels[*index]);
       }
     }
   }

@@ -106,15 +106,30 @@ void AssignAccounts(FairnessScenario& scenario) {
 }
 
 TEST(JobSettingsTest, AccountGainsNothingFromAJobOnUncontendedDisks) {
-  FairnessScenario scenario = MakeScenario(4, {MakeWriter("single", 1, 32), MakeWriter("remote", 1, 32)});
-  for (int index = 0; index < 10; ++index)
-    scenario.jobs.push_back(MakeWriter(fmt::format("member-{}", index), 1, 4));
-  for (FairnessJob& job : scenario.jobs) job.disk_count = 2;
-  scenario.jobs[1].first_disk = 2;
+  for (const uint64_t limit_bytes_per_s : {uint64_t{0}, kGiB}) {
+    SCOPED_TRACE(limit_bytes_per_s);
+    FairnessScenario scenario = MakeScenario(4, {MakeWriter("single", 1, 32), MakeWriter("remote", 1, 32)});
+    for (int index = 0; index < 10; ++index)
+      scenario.jobs.push_back(MakeWriter(fmt::format("member-{}", index), 1, 4));
+    for (FairnessJob& job : scenario.jobs) job.disk_count = 2;
+    scenario.jobs[1].first_disk = 2;
+    for (FairnessJob& job : scenario.jobs) job.settings.limit_bytes_per_s = limit_bytes_per_s;
+    AssignAccounts(scenario);
+    Simulation simulation(scenario);
+    simulation.RunFor(15s);
+    EXPECT_GT(simulation.GetRate(0, 5s, 15s) / (kDiskRate / 2), 0.9);
+  }
+}
+
+TEST(JobSettingsTest, AccountLosesNothingToAHeavyJobWithALowLimit) {
+  FairnessScenario scenario = MakeScenario(
+      4, {MakeWriter("single", 1, 32), MakeWriter("sibling", 1, 32), MakeWriter("limited", 50, 2)});
+  scenario.jobs[2].request_size = kMiB;
+  scenario.jobs[2].settings.limit_bytes_per_s = 256 * kKiB;
   AssignAccounts(scenario);
   Simulation simulation(scenario);
-  simulation.RunFor(15s);
-  EXPECT_GT(simulation.GetRate(0, 5s, 15s) / (kDiskRate / 2), 0.9);
+  simulation.RunFor(20s);
+  EXPECT_NEAR(simulation.GetRate(1, 5s, 20s) / simulation.GetRate(0, 5s, 20s), 1, 0.15);
 }
 
 TEST(JobSettingsTest, AccountGainsNothingFromHundredsOfJobs) {
