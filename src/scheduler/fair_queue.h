@@ -39,6 +39,7 @@ struct Slice {
   bool is_write = false;
   uint64_t bytes = 0;  // Application bytes. Read-ahead has none, and is charged when it is requested.
   Duration device_time{};
+  bool has_stalled_writes = false;  // A write to this disk is overdue, and waits for the store to free space.
 };
 
 struct Pick {

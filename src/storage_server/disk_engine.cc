@@ -1,5 +1,7 @@
 #include "storage_server/disk_engine.h"
 
+#include <algorithm>
+
 namespace fairfs {
 namespace {
 
@@ -14,6 +16,8 @@ constexpr int kDirectionSeekCount = 8;
 // A backlog of reads within these bounds may preempt a turn and overtake an open commit.
 constexpr size_t kMaxShortReadCount = 4;
 constexpr uint64_t kMaxShortReadBytes = 160 * kKiB;
+// A blocked write is stalled at this age, which exceeds the queueing time that admission permits.
+constexpr Duration kStalledWriteAge = 1s;
 
 DiskEngineOptions ResolveOptions(DiskEngineOptions options) {
   if (options.is_in_place_baseline) {
@@ -239,7 +243,15 @@ void DiskEngine::ChargeJob(JobState& job, bool is_write, const Service& service)
   job.recent_device_time += service.device_time;
   recent_device_time_ += service.device_time;
   if (!std::exchange(job.is_recent, true)) recent_jobs_.push_back(&job);
-  const uint64_t cost = fair_queue_.Charge(job.id, {is_write, service.bytes, service.device_time});
+  const auto is_stalled = [this](JobId id) {
+    const auto blocked = jobs_.find(id);
+    return blocked != jobs_.end() && !blocked->second.writes.empty() &&
+           executor_.GetTime() - blocked->second.writes.GetOldestArrivalTime() >= kStalledWriteAge;
+  };
+  const bool has_stalled_writes =
+      IsBackgroundJob(job.id) && std::ranges::any_of(writer_.blocked_jobs(), is_stalled);
+  const uint64_t cost =
+      fair_queue_.Charge(job.id, {is_write, service.bytes, service.device_time, has_stalled_writes});
   if (!is_write && cost != 0) {
     job.last_read_cost = cost;
     job.unreported_read_cost = std::min(job.unreported_read_cost + cost, options_.cache_bytes);

@@ -29,11 +29,11 @@ class DiskEngineTest : public testing::Test {
  protected:
   void SetUp() override { Open({}); }
 
-  void Open(const DiskEngineOptions& options, const DiskModel& model = {}) {
+  void Open(const DiskEngineOptions& options, const DiskModel& model = {}, uint64_t disk_size = kGiB) {
     disk_.reset();
     memory_.reset();
     executor_ = std::make_unique<ManualExecutor>();
-    memory_ = std::make_shared<MemoryDevice>(*executor_, kGiB);
+    memory_ = std::make_shared<MemoryDevice>(*executor_, disk_size);
     disk_ = std::make_unique<EngineFixture>(*executor_, memory_, model, options);
   }
 
@@ -89,6 +89,39 @@ class DiskEngineTest : public testing::Test {
   std::unique_ptr<EngineFixture> disk_;
   uint64_t sequence_ = 1;
 };
+
+// Keeps one read in flight for `job`, and avoids the cache by advancing `address`.
+void ReadRepeatedly(DiskEngine& engine, JobId job, uint64_t address) {
+  engine.ScheduleRead(job, {address % (64 * kMiB), kMiB}, [&engine, job, address](const Result<Buffer>&) {
+    ReadRepeatedly(engine, job, address + kMiB);
+  });
+}
+
+TEST_F(DiskEngineTest, BackgroundWorkIsExpeditedWhileWritesWaitForItsZones) {
+  for (const JobId job : {kScrubJob, kCleanJob}) {
+    Open({.cache_bytes = 256 * kKiB}, {}, /*disk_size=*/128 * kMiB);
+    // Pins each version of the range, until a write blocks for lack of free zones.
+    auto plans = std::make_shared<std::vector<ReadPlan>>();
+    const Buffer payload = BuildData(0, kMiB);
+    bool is_written = true;
+    while (std::exchange(is_written, false)) {
+      ASSERT_LT(plans->size(), 256);
+      plans->push_back(engine().GetStore().PlanRead(kObject, 0, kMiB).value());
+      StartWrite(BuildTag(kWriterJob), kObject, 0, payload, [&](auto receipt) {
+        EXPECT_OK(receipt);
+        is_written = true;
+      });
+      executor_->RunFor(500ms);
+    }
+    for (uint64_t index = 0; index < 64; ++index)
+      engine().ScheduleRead(job, {64 * kMiB + index * kMiB, kMiB}, [plans](const Result<Buffer>&) {});
+    plans.reset();
+    for (uint64_t index = 0; index < 2; ++index) ReadRepeatedly(engine(), kUrgentJob, index * 32 * kMiB);
+    // At 3% of the disk's time, the reads of `job` would take over 15 s.
+    executor_->RunFor(5s);
+    EXPECT_TRUE(is_written);
+  }
+}
 
 TEST_F(DiskEngineTest, ConcurrentRandomRequestsMatchReferenceInEveryMode) {
   constexpr uint64_t kFileSize = 4 * kMiB;

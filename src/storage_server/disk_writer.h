@@ -22,6 +22,7 @@ class DiskWriter {
   void Submit(JobState& job, std::unique_ptr<QueuedWrite> write);
   // False also while the job's next record waits for the cleaner.
   bool CanServe(const JobState& job) const { return !job.writes.empty() && !blocked_jobs_.contains(job.id); }
+  const absl::btree_set<JobId>& blocked_jobs() const { return blocked_jobs_; }
   // Returns the jobs that waited for the cleaner, which may now try again.
   absl::btree_set<JobId> UnblockJobs() { return std::exchange(blocked_jobs_, {}); }
   // Appends about one slice of the job's records, and submits a slice. Requires CanServe.
