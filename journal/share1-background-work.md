@@ -17,3 +17,18 @@ uses, and background reads stay sorted by address when they are over a second ol
 
 **Cost.** Beside backlogged jobs, a repair, drain or `fsck` gets its weight or its minimum, where it took nearly the whole disk. So a repair can
 take up to ten times as long on a saturated cluster, and `fsck` thirty times. The durations were not measured. An idle cluster is not affected.
+
+## Two regressions of the fix
+
+**Found by** a model tester, on disks that were 80% full, with a random overwriter and a reader of weight 100. Overwrites stopped for 16 to 34 s during `fsck`,
+and for 7 to 22 s without it.
+
+**Cause.** Priority inversion. Writes that were blocked for free zones waited for work that had 3% of the disk: the reads of a scrub, whose plans pin cleaned zones,
+and a batch that the cleaner had queued as `system.clean` before the writes blocked.
+
+**Fix.** While a write is blocked, the engine serves queued cleaning before clients. Once that write is 1 s old, the minimum of scrubbing and cleaning is 50%.
+The higher minimum alone left waits of 5 to 7 s for the cleaner. Repair keeps its 10%; whether its pins stall writes was not tested.
+
+**Tests.** `DiskEngineTest.BackgroundWorkIsExpeditedWhileWritesWaitForItsZones` and `DiskEngineTest.QueuedCleaningPrecedesClientReadsWhileAWriteIsBlocked`.
+
+**Cost.** Cleaning takes more of such a disk. The tester's reader falls from about 57 to 22 MiB/s and its slowest read rises from 1.2 s to under 3 s, while the overwriter rises from 3 to 9 MiB/s.

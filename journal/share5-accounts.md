@@ -12,3 +12,15 @@ half of its limit. The prolog treats `(null)` as no account. The metadata server
 **Tests.** `JobSettingsTest.AccountGainsNothing*`, and the tester's `clients/test_slurm_job_without_account.py`.
 
 **Cost.** Four more bytes for each job in the counters. Servers of the previous release drop the field, so the fix is complete once all are upgraded.
+
+## A regression of the fix
+
+**Found by** a model tester. An account with a job of weight 50 that was limited to 256 KiB/s got 0.40 of its share.
+
+**Cause.** Whether a job was at its limit was judged from one round. A job with large requests gets no bytes in most rounds, so it counted with its whole weight.
+
+**Fix.** A backlogged job with a limit counts with at most the weight that yields this limit at its account's level. A limit that is never reached changes nothing.
+
+**Test.** `JobSettingsTest.AccountLosesNothingToAHeavyJobWithALowLimit`.
+
+**Still open.** A heavy job that is confined to a few disks has the same effect, as in the previous release: `OpenBugTest.NarrowHeavyJobReducesTheShareOfItsAccount`.

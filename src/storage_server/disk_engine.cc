@@ -200,7 +200,15 @@ void DiskEngine::ServeDueCacheHits(JobState& job) {
 }
 
 std::optional<TimePoint> DiskEngine::SubmitNextOperation() {
-  const Pick pick = fair_queue_.PickNext();
+  const auto is_backlogged = [this](JobId id) {
+    const auto job = jobs_.find(id);
+    return job != jobs_.end() && job->second.is_backlogged;
+  };
+  // The cleaner queues its work as kUrgentJob while writes are blocked, but may have queued a batch before.
+  const bool is_cleaning_urgent =
+      !writer_.blocked_jobs().empty() && is_backlogged(kCleanJob) && !is_backlogged(kUrgentJob);
+  const Pick pick =
+      is_cleaning_urgent ? Pick{.job = kCleanJob, .reason = TurnReason::kDeadline} : fair_queue_.PickNext();
   if (!pick.job) {
     // More writes may arrive while the device works, so this flush is submitted as late as possible.
     const TimePoint commit_time =

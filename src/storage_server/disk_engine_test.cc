@@ -84,6 +84,25 @@ class DiskEngineTest : public testing::Test {
                                 kUnit);
   }
 
+  // Opens a small disk and pins each version of one range, until a write blocks for lack of free zones.
+  // Returns the plans that hold the pins. Sets `is_written` when that write completes.
+  std::vector<ReadPlan> BlockWrite(bool& is_written) {
+    Open({.cache_bytes = 256 * kKiB}, {}, /*disk_size=*/128 * kMiB);
+    std::vector<ReadPlan> plans;
+    const Buffer payload = BuildData(0, kMiB);
+    do {
+      is_written = false;
+      plans.push_back(engine().GetStore().PlanRead(kObject, 0, kMiB).value());
+      StartWrite(BuildTag(kWriterJob), kObject, 0, payload, [&is_written](auto receipt) {
+        EXPECT_OK(receipt);
+        is_written = true;
+      });
+      executor_->RunFor(500ms);
+    } while (is_written && plans.size() < 256);
+    EXPECT_FALSE(is_written);
+    return plans;
+  }
+
   std::unique_ptr<ManualExecutor> executor_;
   std::shared_ptr<MemoryDevice> memory_;
   std::unique_ptr<EngineFixture> disk_;
@@ -99,20 +118,8 @@ void ReadRepeatedly(DiskEngine& engine, JobId job, uint64_t address) {
 
 TEST_F(DiskEngineTest, BackgroundWorkIsExpeditedWhileWritesWaitForItsZones) {
   for (const JobId job : {kScrubJob, kCleanJob}) {
-    Open({.cache_bytes = 256 * kKiB}, {}, /*disk_size=*/128 * kMiB);
-    // Pins each version of the range, until a write blocks for lack of free zones.
-    auto plans = std::make_shared<std::vector<ReadPlan>>();
-    const Buffer payload = BuildData(0, kMiB);
-    bool is_written = true;
-    while (std::exchange(is_written, false)) {
-      ASSERT_LT(plans->size(), 256);
-      plans->push_back(engine().GetStore().PlanRead(kObject, 0, kMiB).value());
-      StartWrite(BuildTag(kWriterJob), kObject, 0, payload, [&](auto receipt) {
-        EXPECT_OK(receipt);
-        is_written = true;
-      });
-      executor_->RunFor(500ms);
-    }
+    bool is_written = false;
+    auto plans = std::make_shared<std::vector<ReadPlan>>(BlockWrite(is_written));
     for (uint64_t index = 0; index < 64; ++index)
       engine().ScheduleRead(job, {64 * kMiB + index * kMiB, kMiB}, [plans](const Result<Buffer>&) {});
     plans.reset();
@@ -121,6 +128,21 @@ TEST_F(DiskEngineTest, BackgroundWorkIsExpeditedWhileWritesWaitForItsZones) {
     executor_->RunFor(5s);
     EXPECT_TRUE(is_written);
   }
+}
+
+TEST_F(DiskEngineTest, QueuedCleaningPrecedesClientReadsWhileAWriteIsBlocked) {
+  bool is_written = false;
+  const std::vector<ReadPlan> plans = BlockWrite(is_written);
+  for (uint64_t index = 0; index < 32; ++index)
+    ReadRepeatedly(engine(), MakeJobId("reader-" + std::to_string(index)), index * 2 * kMiB);
+  executor_->RunFor(1s);
+  uint64_t completed_count = 0;
+  for (uint64_t index = 0; index < 8; ++index) {
+    engine().ScheduleRead(kCleanJob, {64 * kMiB + index * kMiB, kMiB},
+                          [&](const Result<Buffer>&) { ++completed_count; });
+  }
+  executor_->RunFor(250ms);
+  EXPECT_EQ(completed_count, 8);
 }
 
 TEST_F(DiskEngineTest, ConcurrentRandomRequestsMatchReferenceInEveryMode) {
