@@ -32,3 +32,6 @@ failure), `copy_file_range` and a write that is already sent get no error.
 
 A model tester showed that a lock from before a `remount` from the previous release is still lost silently. That release saves no locks, and the leader has no
 request that lists those of a client. This is open.
+
+**Follow-up.** A model tester found that a refused lock attempt through a second descriptor hid the lost lock from later
+writes. The owner now stays with a handle whose lock may be lost (`mount/refused_lock_hides_lost_lock`).

@@ -24,3 +24,6 @@ failures. `mv` of a list also paired the sorted sources with the unsorted destin
 **Follow-up.** A model tester showed that a merge into the source's parent, and a pattern with one match, still
 overwrote files. The first is refused, and the second moves the directory under its own name. Each has a script in
 tests/finds.
+
+**Follow-up.** That change nested a directory in a destination that did not exist, as another model tester found. Such a
+move is a rename again (`mount/fsspec_mv_with_trailing_slash_nests_directory`).

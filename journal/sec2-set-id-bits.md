@@ -22,3 +22,6 @@ never writes. The bits that a writer itself sets on its open file go at its `fsy
 **Follow-up.** The first fix also kept the bits clear for 24 hours after a writer had died, and a model tester found
 `chmod` silently ineffective then. A lost handle now clears them when it reopens
 (`permissions/chmod_drops_set_id_after_dead_writer`).
+
+**Follow-up.** So a session expiry clears the bits of a file that another user has open for writing, even if nothing was
+written. That cost stays, because the alternative leaves a changed program set-id.

@@ -25,3 +25,8 @@ A mount that may not trace the caller cannot read its system call, so there a `s
 The wait for the agent ends after 1 s, because the caller may hold a lock that the agent needs; `..` is then old until the agent has finished. The same holds for the mode, if a running write holds the inode's lock for over 1 s.
 The mode is not refreshed in this way on a read-only mount, for a directory, or after a `chmod` during the file's first open. A user's own
 mount finds the new path only if the user may read its ancestors.
+
+**Follow-up.** A model tester found that `ls -l` of many moved directories listed their parent once for each. The
+recorded name is now tried first. Still open: a rename of one moved directory onto another gives `ESTALE`
+(`mount/rename_of_two_moved_directories_gives_estale`), and a rename onto a name that another node has vacated takes 1
+s.

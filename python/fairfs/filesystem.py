@@ -190,9 +190,13 @@ class FairfsFileSystem(AbstractFileSystem):
         if isinstance(path2, list):
             return list(zip(sources, self._strip_protocol(path2), strict=True))
         destination = self._strip_protocol(path2)
-        if len(sources) == 1 and not os.fspath(path2).endswith("/"):
-            is_named = sources[0] == self._strip_protocol(path1)
-            if (self._is_real_directory(sources[0]) and is_named) or not self.isdir(destination):
+        if len(sources) == 1:
+            is_into_directory = os.fspath(path2).endswith("/")
+            if sources[0] == self._strip_protocol(path1) and self._is_real_directory(sources[0]):
+                is_into_directory &= self.isdir(destination) and not os.fspath(path1).endswith("/")
+            else:
+                is_into_directory |= self.isdir(destination)
+            if not is_into_directory:
                 return [(sources[0], destination)]
         paths = set(map(PurePosixPath, sources))
         top_paths = sorted(str(path) for path in paths if paths.isdisjoint(path.parents))

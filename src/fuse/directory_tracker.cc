@@ -134,7 +134,20 @@ void DirectoryTracker::FindParent(FileId directory, std::string path, Task done)
   client_.CallMetadata(
       BuildListRequest(directory, 0, 1), {kRelocationTimeout},
       [this, directory, path = std::move(path), done = std::move(done)](Result<ListReply> page) mutable {
-        page ? FindName(directory, page->parent, 0, std::move(path), std::move(done)) : done();
+        if (!page) return done();
+        const FileId parent = page->parent;
+        const auto known = names_.find(directory);
+        if (known == names_.end() || known->second.first != parent)
+          return FindName(directory, parent, 0, std::move(path), std::move(done));
+        // One lookup of the recorded name usually saves a listing of the whole parent.
+        const std::string name = known->second.second;
+        metadata_.LookUp(GetDaemonCaller(), parent, name,
+                         [this, directory, parent, name, path = std::move(path),
+                          done = std::move(done)](const Result<FileAttributes>& found) mutable {
+                           if (!found || found->inode != directory.value)
+                             return FindName(directory, parent, 0, std::move(path), std::move(done));
+                           FindParent(parent, path.empty() ? name : name + "/" + path, std::move(done));
+                         });
       });
 }
 

@@ -122,10 +122,12 @@ void SetResolvedLock(const KernelRequest& request, const MountHandle& handle, co
                      bool wait) {
   // Returns whether the owner may have had a lock before.
   const auto record_owner = [&mount = request.mount(), &handle, lock] {
-    return lock.mode != LockMode::kUnlocked &&
-           !mount.files.Find(handle.id)
-                ->lock_owners.insert_or_assign({lock.kind, lock.owner}, &handle)
-                .second;
+    if (lock.mode == LockMode::kUnlocked) return false;
+    const auto [entry, is_new] =
+        mount.files.Find(handle.id)->lock_owners.try_emplace({lock.kind, lock.owner}, &handle);
+    // VerifyOwnerLocks must still find a handle whose lock may be lost.
+    if (lock.kind != LockKind::kRange || entry->second->file->AreLocksCurrent()) entry->second = &handle;
+    return !is_new;
   };
   Callback<void> reply = [request, record_owner, wait](Result<void> result) {
     record_owner();  // Another thread's close may have removed it during the wait.
