@@ -1,4 +1,4 @@
-# SEC7: a capability outlives its handle (open)
+# SEC7: a capability outlives its handle (partly fixed)
 
 Found by a model reviewer.
 
@@ -8,12 +8,16 @@ quota counts. Access by inode number checks only the directory of the newest har
 **Cause.** Storage servers check a signature and an expiry time, and know neither handles nor quotas. That is what keeps
 open files usable without a leader.
 
-**Fix.** None was tried. A revocation needs a list at the storage servers or a new generation at each close. Since
+**Fix.** The leader now records the directory of each hard link, so an inode number reaches a file only while one of its
+names does. Before, a removed public link kept a private file reachable, and a private link hid a public file. Links of
+earlier releases are not migrated.
+
+No fix was tried for the capabilities. A revocation needs a list at the storage servers or a new generation at each close. Since
 handles reopen with their capability, a modified client can also renew one after its close, which gives it what it would
 have by keeping the file open.
 
-**Test.** `KnownIssueCapabilityOutlivesItsHandle`, which is expected to fail.
+**Test.** `InodeNumberReachesAFileExactlyWhileOneOfItsNamesDoes`; `KnownIssueCapabilityOutlivesItsHandle`, which is expected to fail.
 
-**Cost.** None.
+**Cost.** One more record for each directory with a further link of a file.
 
 **Failed attempts.** None.

@@ -31,6 +31,48 @@ TEST_F(AccessRulesTest, OwnedDirectoryDoesNotOpenThePrivateTreeAboveIt) {
   EXPECT_ERROR(alice.Call(OpenRequest{.path = {owned, "link"}}), ErrorCode::kPermissionDenied);
 }
 
+TEST_F(AccessRulesTest, InodeNumberReachesAFileExactlyWhileOneOfItsNamesDoes) {
+  ASSERT_OK(root.MakeDirectory("private", 0700));
+  ASSERT_OK(root.MakeDirectory("public"));
+  const FileId file{root.MakeFile("private/a")->inode};
+  const auto is_reachable = [&] { return alice.Call(OpenRequest{.path = {file}}).has_value(); };
+  const auto add_link = [&](const std::string& path) {
+    ASSERT_OK(root.Call(LinkRequest{.source = {file}, .destination = {.path = path}}));
+  };
+  const auto rename_link = [&](const std::string& source, const std::string& destination) {
+    ASSERT_OK(root.Call(RenameRequest{.source = {.path = source}, .destination = {.path = destination}}));
+  };
+  const auto remove_link = [&](const std::string& path) {
+    ASSERT_OK(root.Call(RemoveRequest{.path = {.path = path}}));
+  };
+  // A handle would keep the file reachable.
+  const auto expect_reachable = [&](bool expected) {
+    EXPECT_EQ(alice.Call(StatRequest{.path = {file}}).has_value(), expected);
+  };
+  add_link("public/b");
+  add_link("public/c");
+  add_link("private/d");
+  expect_reachable(true);
+  remove_link("public/b");
+  expect_reachable(true);
+  rename_link("public/c", "private/c");
+  expect_reachable(false);
+  rename_link("private/a", "public/a");
+  remove_link("private/d");
+  expect_reachable(true);
+  add_link("public/e");
+  remove_link("public/a");
+  expect_reachable(true);
+  ASSERT_OK(root.MakeFile("public/other"));
+  rename_link("public/other", "public/e");
+  EXPECT_FALSE(is_reachable());
+  rename_link("private/c", "public/c");
+  add_link("private/f");
+  remove_link("private/f");
+  ASSERT_OK(root.Call(RemoveRequest{.path = {.path = "private"}, .is_directory = true}));
+  EXPECT_TRUE(is_reachable());
+}
+
 TEST_F(AccessRulesTest, OmittedGroupIsStillDenied) {
   ASSERT_OK(root.MakeFile("file", 0604));
   ASSERT_OK(root.Call(SetAttributesRequest{.path = {.path = "file"}, .gid = 2000}));

@@ -38,6 +38,21 @@ void DeleteInode(Transaction& transaction, const Inode& inode) {
   transaction.Put(MakeKey(Table::kCounters), counters);
 }
 
+// Returns false if Table::kOtherLinks has no name of `inode` in `directory`.
+bool RemoveOtherLink(Transaction& transaction, Inode& inode, FileId directory) {
+  if (inode.other_link_count == 0) return false;
+  std::string key = MakeKey(Table::kOtherLinks, inode.GetId(), directory);
+  const uint32_t count = transaction.Get<uint32_t>(key).value_or(0);
+  if (count == 0) return false;
+  --inode.other_link_count;
+  if (count == 1) {
+    transaction.Erase(std::move(key));
+  } else {
+    transaction.Put(std::move(key), count - 1);
+  }
+  return true;
+}
+
 }  // namespace
 
 Counters LoadCounters(Transaction& transaction) {
@@ -66,7 +81,34 @@ void StoreOrDeleteInode(Transaction& transaction, const Inode& inode) {
   StoreInode(transaction, inode);
 }
 
-void DropLink(Transaction& transaction, Inode& inode) {
+void AddOtherLink(Transaction& transaction, Inode& inode, FileId directory) {
+  const std::string key = MakeKey(Table::kOtherLinks, inode.GetId(), directory);
+  transaction.Put(key, transaction.Get<uint32_t>(key).value_or(0) + 1);
+  ++inode.other_link_count;
+}
+
+void MoveLink(Transaction& transaction, Inode& inode, FileId source, FileId destination) {
+  if (RemoveOtherLink(transaction, inode, source)) return AddOtherLink(transaction, inode, destination);
+  inode.parent = destination;
+}
+
+std::vector<FileId> ListOtherLinkDirectories(Transaction& transaction, const Inode& inode, size_t max_count) {
+  std::vector<FileId> directories;
+  if (inode.other_link_count == 0) return directories;
+  for (const KeyValue& entry :
+       transaction.ScanValues(MakePrefixRange(MakeKey(Table::kOtherLinks, inode.GetId())), max_count)) {
+    directories.push_back(FileId{GetKeyInteger(entry.key, 1)});
+  }
+  return directories;
+}
+
+void DropLink(Transaction& transaction, Inode& inode, FileId directory) {
+  if (!RemoveOtherLink(transaction, inode, directory) && inode.parent == directory) {
+    for (const FileId other : ListOtherLinkDirectories(transaction, inode, 1)) {
+      RemoveOtherLink(transaction, inode, other);
+      inode.parent = other;
+    }
+  }
   FileAttributes& attributes = inode.attributes;
   if (inode.IsDirectory() || attributes.link_count == 1) {
     attributes.link_count = 0;  // The inode itself stays charged until it is deleted.

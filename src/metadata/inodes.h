@@ -15,8 +15,13 @@ void StoreInode(Transaction& transaction, const Inode& inode);
 // Stores `inode`, or deletes it and schedules the deletion of its objects if it has no name and no handle.
 void StoreOrDeleteInode(Transaction& transaction, const Inode& inode);
 
-// Removes one name's link from `inode`, and stores or deletes it.
-void DropLink(Transaction& transaction, Inode& inode);
+// These record the directories of the names of `inode`. The caller stores it.
+void AddOtherLink(Transaction& transaction, Inode& inode, FileId directory);
+void MoveLink(Transaction& transaction, Inode& inode, FileId source, FileId destination);
+// Returns directories besides `inode.parent` in which `inode` has a name.
+std::vector<FileId> ListOtherLinkDirectories(Transaction& transaction, const Inode& inode, size_t max_count);
+// Removes the link of one name in `directory` from `inode`, and stores or deletes it.
+void DropLink(Transaction& transaction, Inode& inode, FileId directory);
 
 // Gives `inode` a new id, one link and the current times, and charges it. The caller stores it.
 Result<void> AllocateInode(Transaction& transaction, Inode& inode);

@@ -124,7 +124,6 @@ Result<void> CheckMovable(Operation& operation, const Inode& inode, const Inode&
 
 void MoveInto(Transaction& transaction, Inode& directory, std::string_view name, Inode& inode) {
   AddEntry(transaction, directory, name, inode);
-  inode.parent = directory.GetId();
   inode.attributes.change_time = transaction.time();
   StoreInode(transaction, inode);
 }
@@ -176,7 +175,7 @@ Result<RemoveReply> Execute(Operation& operation, const RemoveRequest& request) 
   FAIRFS_RETURN_IF_ERROR(CheckExpectedDirectory(operation.transaction, *path, request.expected_directory));
   FAIRFS_RETURN_IF_ERROR(CheckRemovable(*inode, request.is_directory, request.path.path));
   RemoveEntry(operation.transaction, path->directory, path->name, *inode);
-  DropLink(operation.transaction, *inode);
+  DropLink(operation.transaction, *inode, path->directory.GetId());
   return RemoveReply();
 }
 
@@ -223,12 +222,14 @@ Result<EmptyReply> Execute(Operation& operation, const RenameRequest& request) {
     RemoveEntry(transaction, destination_directory, destination->name, *replaced);
     if (is_exchange) {
       FAIRFS_RETURN_IF_ERROR(ChangeProject(transaction, *replaced, destination_directory, source_directory));
+      MoveLink(transaction, *replaced, destination_directory.GetId(), source_directory.GetId());
       MoveInto(transaction, source_directory, source->name, *replaced);
     } else {
-      DropLink(transaction, *replaced);
+      DropLink(transaction, *replaced, destination_directory.GetId());
     }
   }
   FAIRFS_RETURN_IF_ERROR(ChangeProject(transaction, *moved, source_directory, destination_directory));
+  MoveLink(transaction, *moved, source_directory.GetId(), destination_directory.GetId());
   MoveInto(transaction, destination_directory, destination->name, *moved);
   return EmptyReply();
 }
@@ -262,6 +263,7 @@ Result<FileAttributes> Execute(Operation& operation, const LinkRequest& request)
   }
   FAIRFS_RETURN_IF_ERROR(ChangeChargedInode(operation.transaction, *inode, QuotaLimits::kEnforce,
                                             [&] { ++attributes.link_count; }));
+  AddOtherLink(operation.transaction, *inode, path->directory.GetId());
   MoveInto(operation.transaction, path->directory, path->name, *inode);
   return inode->GetAttributes();
 }

@@ -14,6 +14,7 @@ constexpr int kMaxSymlinkCount = 40;
 // Of a path and all of its symlinks. This bounds the time for which one request holds the leader.
 constexpr int kMaxComponentCount = 4096;
 constexpr size_t kMaxScannedHandleCount = 4096;
+constexpr size_t kMaxScannedLinkDirectoryCount = 256;
 
 // Removes the first component of `path` and the slashes around it, and returns it.
 std::string_view ConsumeComponent(std::string_view& path) {
@@ -62,6 +63,17 @@ bool AreAncestorsSearchable(Operation& operation, FileId ancestor) {
   return false;
 }
 
+bool HasReachableName(Operation& operation, const Inode& inode) {
+  if (AreAncestorsSearchable(operation, inode.parent)) return true;
+  const size_t max_access_count = operation.transaction.access_count() + size_t{2} * kMaxDirectoryDepth;
+  for (const FileId directory :
+       ListOtherLinkDirectories(operation.transaction, inode, kMaxScannedLinkDirectoryCount)) {
+    if (AreAncestorsSearchable(operation, directory)) return true;
+    if (operation.transaction.access_count() > max_access_count) break;
+  }
+  return false;
+}
+
 bool HasOpenHandle(Operation& operation, FileId file) {
   const KeyRange range = MakePrefixRange(MakeKey(Table::kHandle, operation.context.id.client));
   return std::ranges::any_of(operation.transaction.Scan<HandleRecord>(range, kMaxScannedHandleCount),
@@ -95,7 +107,7 @@ bool MaySetGroupId(const Credentials& credentials, uint32_t gid) {
 Result<Inode> LoadReachableInode(Operation& operation, FileId id) {
   Result<Inode> inode = LoadInode(operation.transaction, id);
   if (!inode || operation.peer.is_server || id == kRootDirectory ||
-      CheckOwner(operation.credentials(), *inode) || AreAncestorsSearchable(operation, inode->parent) ||
+      CheckOwner(operation.credentials(), *inode) || HasReachableName(operation, *inode) ||
       (inode->handle_count != 0 && HasOpenHandle(operation, id))) {
     return inode;
   }

@@ -151,7 +151,7 @@ class PageScanner {
     if (!is_preview_) {
       RemoveEntry(transaction_, directory, name, inode);
       const FileTime change_time = inode.attributes.change_time;
-      DropLink(transaction_, inode);
+      DropLink(transaction_, inode, directory.GetId());
       if (parameters_.filter.min_unused_age && inode.attributes.link_count != 0) {
         inode.attributes.change_time = change_time;  // The other names of the file must still match.
         StoreInode(transaction_, inode);

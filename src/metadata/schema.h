@@ -8,28 +8,29 @@ namespace fairfs {
 
 // The first byte of a key. The comments give the rest of the key and the record.
 enum class Table : char {
-  kAccount = 'A',            // name: AccountSettings
-  kDisk = 'D',               // disk: DiskInfo
-  kGroup = 'G',              // group: GroupInfo
-  kJob = 'J',                // name: JobRecord
-  kLeaseHolder = 'L',        // client: LeaseHolderRecord
-  kJobTableHeader = 'V',     // JobTableHeader
-  kAppend = 'a',             // file: AppendRecord
-  kCounters = 'c',           // Counters
-  kDeletion = 'd',           // file: DeletionRecord
-  kEntry = 'e',              // directory, cookie, name: FileId
-  kFileGroups = 'g',         // file: sorted vector<GroupId> of all segments after 0 that were ever allocated
-  kHandle = 'h',             // client, handle: HandleRecord
-  kInode = 'i',              // file: Inode
-  kLockHolder = 'k',         // client, file: FileId
-  kLocks = 'l',              // file: vector<HeldLock>
-  kSession = 'n',            // client: SessionRecord
-  kQuota = 'q',              // uid: QuotaRecord
-  kGroupQuota = 'Q',         // gid: QuotaRecord
-  kProjectQuota = 'P',       // directory: QuotaRecord
-  kReply = 'r',              // client, sequence: ReplyRecord
-  kSegment = 's',            // file, index: SegmentLayout; for segment 0 only after a move
-  kTruncation = 't',         // file: TruncationRecord
+  kAccount = 'A',         // name: AccountSettings
+  kDisk = 'D',            // disk: DiskInfo
+  kGroup = 'G',           // group: GroupInfo
+  kJob = 'J',             // name: JobRecord
+  kLeaseHolder = 'L',     // client: LeaseHolderRecord
+  kJobTableHeader = 'V',  // JobTableHeader
+  kAppend = 'a',          // file: AppendRecord
+  kCounters = 'c',        // Counters
+  kDeletion = 'd',        // file: DeletionRecord
+  kEntry = 'e',           // directory, cookie, name: FileId
+  kFileGroups = 'g',      // file: sorted vector<GroupId> of all segments after 0 that were ever allocated
+  kHandle = 'h',          // client, handle: HandleRecord
+  kInode = 'i',           // file: Inode
+  kLockHolder = 'k',      // client, file: FileId
+  kLocks = 'l',           // file: vector<HeldLock>
+  kSession = 'n',         // client: SessionRecord
+  kOtherLinks = 'o',      // file, directory: uint32_t, the file's names there besides that of Inode::parent
+  kQuota = 'q',           // uid: QuotaRecord
+  kGroupQuota = 'Q',      // gid: QuotaRecord
+  kProjectQuota = 'P',    // directory: QuotaRecord
+  kReply = 'r',           // client, sequence: ReplyRecord
+  kSegment = 's',         // file, index: SegmentLayout; for segment 0 only after a move
+  kTruncation = 't',      // file: TruncationRecord
   kExtendedAttribute = 'x',  // file, name: string
 };
 
@@ -40,7 +41,7 @@ inline Table GetTable(std::string_view key) { return static_cast<Table>(key[0]);
 constexpr bool IsScanned(Table table) {
   return table == Table::kEntry || table == Table::kHandle || table == Table::kLockHolder ||
          table == Table::kQuota || table == Table::kGroupQuota || table == Table::kProjectQuota ||
-         table == Table::kSegment || table == Table::kExtendedAttribute;
+         table == Table::kSegment || table == Table::kExtendedAttribute || table == Table::kOtherLinks;
 }
 
 // Whether the leader acts on the table's writes when they commit.
@@ -80,7 +81,7 @@ struct Inode {
 
   // `is_size_exact` is not maintained here; see GetAttributes. A directory's size is its entry count.
   FileAttributes attributes;
-  FileId parent;  // The directory in which the inode last got a name.
+  FileId parent;  // The directory of one of its names.
   LayoutPolicy policy;
   std::string symlink_target;
   uint32_t extended_attribute_count = 0;
@@ -105,6 +106,8 @@ struct Inode {
   std::vector<GenerationRange> lost_generations;  // See FileView.
   // The user other than root who has opened it for writing since it last had no writer. kAnyUid for several.
   std::optional<uint32_t> writer_uid;
+  // The names in Table::kOtherLinks. Those that were created before format 4 are missing there.
+  uint32_t other_link_count = 0;
 
   // Keeps an unused grant if its client may return from a session expiry with buffered writes.
   void RemoveBufferingHandle() {
