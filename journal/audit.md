@@ -304,3 +304,10 @@ The script also flagged three reads that POSIX allows: two listings during a ren
 In the runs of finding 2, each backlogged job had at least 0.87 of its share in the 10 s windows, sampled every 2 s, and 0.81 in a run with a killed and restarted server.
 
 Not checked: followers of a killed writer, a replaced file under the library's read-ahead, a truncation's retry with an old image other than by `--compound`, network partitions, and shares through a mount.
+
+## Loads that the audits lacked
+
+The audits passed while WRONG1, WRONG3 and LOSS1 existed. The workloads `rewritten`, `racing` and `descriptors` and the network
+faults were added for them. On 0.2.0 with `expire_sessions`, one run showed 3 old reads and 2 wrong sizes of a mount, and two runs
+of `descriptors` alone showed 15 and 14 lost sizes. A first version of `descriptors` found nothing, because one large read
+returns the data behind a lost size; it now asks for the size.

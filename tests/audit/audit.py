@@ -23,8 +23,8 @@ sys.path.insert(0, str(REPOSITORY / "python"))
 
 import audit_workloads  # noqa: E402
 from audit_checker import find_violations  # noqa: E402
-from audit_faults import COMPOUND_FAULTS, FAULTS, SINGLE_FAULTS  # noqa: E402
-from audit_faults import SERVER_COUNT, Cluster, FaultInjector  # noqa: E402
+from audit_faults import COMPOUND_FAULTS, FAULTS, NETWORK_FAULTS, SINGLE_FAULTS  # noqa: E402
+from audit_faults import SERVER_COUNT, Cluster, FaultInjector, enter_network_namespace  # noqa: E402
 from audit_interfaces import INTERFACE_NAMES  # noqa: E402
 from stream_model import MIB, StreamModel  # noqa: E402
 
@@ -80,6 +80,7 @@ def record_calls(cluster, arguments, cleanup):
     clients = [
         start_process(str(client), audit_workloads.run_client, index, arguments.seed)
         for index, client in enumerate(audit_workloads.CLIENTS)
+        if client[0] in arguments.workloads
     ]
     if arguments.streams:
         clients += [
@@ -104,12 +105,15 @@ def record_calls(cluster, arguments, cleanup):
 def run_cluster(directory, arguments):
     cluster, failures = Cluster(BINARY, directory), []
     (directory / "record").mkdir()
+    has_network_faults = not NETWORK_FAULTS.keys().isdisjoint(arguments.faults)
+    if has_network_faults:
+        enter_network_namespace()
     cluster.start_daemons("--servers", SERVER_COUNT, "--disk-model", "--disk-size", arguments.disk_size)
     with contextlib.ExitStack() as cleanup:
         cleanup.callback(cluster.run_command, "cluster", "down", "--dir", directory)
         for name in INTERFACE_NAMES[1:]:
             (directory / name).mkdir()
-            cluster.run_command("mount", directory / name)
+            cluster.start_mount(name, has_own_gid=has_network_faults)
             cleanup.callback(cluster.run_command, "umount", "--force", directory / name)
         try:
             failures.extend(record_calls(cluster, arguments, cleanup))
@@ -118,7 +122,7 @@ def run_cluster(directory, arguments):
     return failures
 
 
-def check_record(directory):
+def check_record(directory, workloads):
     record = [
         json.loads(line)
         for path in (directory / "record").iterdir()
@@ -134,7 +138,7 @@ def check_record(directory):
             f"{workload}: {len(calls)} calls, longest {longest['end'] - longest['start']:.1f} s "
             f"({operation} through {longest['interface']} from {longest['start']:.1f})"
         )
-    missing_workloads = audit_workloads.WORKLOADS.keys() - calls_by_workload.keys()
+    missing_workloads = set(workloads) - calls_by_workload.keys()
     return find_violations(record) + [f"{workload}: no call completed" for workload in missing_workloads]
 
 
@@ -158,6 +162,14 @@ def main():
         help="select the faults that combine damage, power losses and staggered restarts",
     )
     parser.add_argument(
+        "--workloads",
+        nargs="+",
+        choices=audit_workloads.WORKLOADS,
+        default=list(audit_workloads.WORKLOADS),
+        metavar="WORKLOAD",
+        help=f"any of {', '.join(audit_workloads.WORKLOADS)}",
+    )
+    parser.add_argument(
         "--streams", action="store_true", help="add large writes, and readers that the mounts read ahead for"
     )
     parser.add_argument("--disk-size", default="512MiB", help="small disks make the cleaner run")
@@ -166,7 +178,7 @@ def main():
     arguments = parser.parse_args()
     directory = arguments.check or Path(tempfile.mkdtemp(prefix="fairfs-audit-"))
     violations = [] if arguments.check else run_cluster(directory, arguments)
-    violations += check_record(directory)
+    violations += check_record(directory, arguments.workloads)
     print(*violations[:40], f"seed {arguments.seed}: {len(violations)} violations", sep="\n")
     if violations:
         sys.exit(f"The record and the logs are in {directory}")

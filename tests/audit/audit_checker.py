@@ -138,6 +138,12 @@ def check_sequential(calls):
                     yield f"wrong bytes, expected {expected}: {call}"
 
 
+def check_racing(calls):
+    for call in calls:
+        if any(summary != call["expected"] for summary in call["summaries"].values()):
+            yield f"a mount and the library disagree after concurrent size changes: {call}"
+
+
 def check_follow(calls):
     """A read shows the last acknowledged count or a later one, and the blocks from it on without a gap."""
     for file_calls in group_calls(calls, "file").values():
@@ -253,6 +259,9 @@ _CHECKS = {
     "follow": check_follow,
     "growing": check_sequential,
     "cached": check_sequential,
+    "rewritten": check_sequential,
+    "descriptors": check_sequential,
+    "racing": check_racing,
     "tiny": check_sequential,
     "mapped": check_mapped,
     "append": check_append,

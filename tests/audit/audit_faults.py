@@ -1,5 +1,6 @@
 """Faults on a local cluster. Each stays within the assumptions of docs/guarantees.md."""
 import contextlib
+import ctypes
 import json
 import mmap
 import os
@@ -9,6 +10,7 @@ import signal
 import struct
 import subprocess
 import time
+import tomllib
 from concurrent.futures import ThreadPoolExecutor
 
 from audit_interfaces import INTERFACE_NAMES, open_interface
@@ -18,20 +20,53 @@ SERVER_COUNT = 5
 _OPTIONS_BY_KIND = {"storage": "--server", "metadata": "--metadata", "etcd": "--etcd"}
 _SUPERBLOCKS_SIZE = 8192
 _PROBE_PATTERN = re.compile(rb"audit-probe-(\d{12})")
+_CLONE_NEWNET = 0x40000000
+# Each mount runs with a gid of its own, by which the firewall recognizes its packets.
+_GIDS_BY_MOUNT = {name: 61000 + index for index, name in enumerate(INTERFACE_NAMES[1:])}
+
+
+def enter_network_namespace():
+    """Confine this process, its children and their firewall rules to a new loopback interface."""
+    if ctypes.CDLL(None, use_errno=True).unshare(_CLONE_NEWNET) != 0:
+        raise OSError(ctypes.get_errno(), "unshare(CLONE_NEWNET) failed")
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+
+
+@contextlib.contextmanager
+def drop_packets(match):
+    rules = f"table inet audit {{ chain output {{ type filter hook output priority 0; {match} drop; }}; }}"
+    subprocess.run(["nft", rules], check=True)
+    try:
+        yield
+    finally:
+        subprocess.run(["nft", "delete table inet audit"], check=True)
 
 
 class Cluster:
     def __init__(self, binary, directory):
         self.binary, self.directory = binary, directory
 
-    def run_command(self, *arguments, check=True):
+    def run_command(self, *arguments, check=True, gid=None):
         environment = os.environ | {"FAIRFS_CONFIG": f"{self.directory}/cluster.toml"}
         result = subprocess.run(
-            [self.binary, *map(str, arguments)], capture_output=True, text=True, timeout=300, env=environment
+            [self.binary, *map(str, arguments)],
+            capture_output=True,
+            text=True,
+            timeout=300,
+            env=environment,
+            group=gid,
         )
         if check and result.returncode != 0:
             raise RuntimeError(f"{arguments} failed: {result.stdout[-2000:]}{result.stderr[-2000:]}")
         return result.stdout
+
+    def start_mount(self, name, has_own_gid):
+        self.run_command("mount", self.directory / name, gid=_GIDS_BY_MOUNT[name] if has_own_gid else None)
+
+    def get_port(self, kind, index):
+        config = tomllib.loads((self.directory / "cluster.toml").read_text())
+        entry = config[kind][index]
+        return entry["port"] if kind == "storage" else entry["address"].rpartition(":")[2]
 
     def start_daemons(self, *options):
         self.run_command("cluster", "up", "--dir", self.directory, *options)
@@ -178,6 +213,21 @@ class FaultInjector:
             time.sleep(self._random.choice([1, 2.5, 4]))  # Around the lease of 2.2 s.
         finally:
             os.kill(pid, signal.SIGCONT)
+
+    def partition_mount(self, kind, index, call):
+        with drop_packets(f"meta skgid {self._random.choice(list(_GIDS_BY_MOUNT.values()))}"):
+            time.sleep(self._random.choice([1, 2.5, 4]))  # Around the lease of 2.2 s.
+
+    def expire_sessions(self, kind, index, call):
+        with drop_packets(f"meta skgid {{ {', '.join(map(str, _GIDS_BY_MOUNT.values()))} }}"):
+            time.sleep(23.8)  # The sessions expire after 20 s, and a renewal fails. The next is yet to start.
+        time.sleep(5)
+
+    def block_port(self, kind, index, call):
+        """The daemon keeps its outgoing connections."""
+        with drop_packets(f"tcp dport {self._cluster.get_port(kind, index)}"):
+            self._wait_for_outage()
+            time.sleep(1)
 
     def kill_with_leader(self, kind, index, call):
         with self._cluster.pause_daemon("metadata", self._leader_index):
@@ -393,4 +443,10 @@ COMPOUND_FAULTS = _name_faults(
     (FaultInjector.wipe_during_outage, ["metadata", "etcd"]),
     (FaultInjector.restart_in_turn, _OPTIONS_BY_KIND),
 )
-FAULTS = SINGLE_FAULTS | COMPOUND_FAULTS
+# These need root.
+NETWORK_FAULTS = _name_faults(
+    (FaultInjector.partition_mount, ["mount"]),
+    (FaultInjector.block_port, ["storage", "metadata"]),
+    (FaultInjector.expire_sessions, ["mount"]),
+)
+FAULTS = SINGLE_FAULTS | COMPOUND_FAULTS | NETWORK_FAULTS

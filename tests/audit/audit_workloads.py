@@ -1,11 +1,13 @@
 """Client processes. Each records its calls with their arguments, results and monotonic times."""
 import contextlib
 import errno
+import itertools
 import json
 import mmap
 import random
 import struct
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from audit_data import (
     BLOCK_SIZE,
@@ -253,6 +255,92 @@ def run_cached(recorder):
         yield
 
 
+def run_rewritten(recorder):
+    """One client replaces the contents of a file, and each mount reads it sequentially, as cp and cat do."""
+    interfaces = {name: open_interface(recorder.directory, name) for name in INTERFACE_NAMES}
+    path = f"/rewritten-{recorder.allocate_id()}"
+    recorder.interface.open(path, "x+").close()
+    for delay_s in itertools.cycle([1.5, 0]):  # A file that has just changed gets no lease.
+        context, size = {"path": path}, recorder.random.randrange(MIB // 2, 2 * MIB)
+        with contextlib.closing(recorder.interface.open(path)) as file:
+            run_file_call(recorder, file, "truncate", 0, 0, context)
+            run_file_call(recorder, file, "write", 0, size, context)
+        time.sleep(delay_s)
+        for name in INTERFACE_NAMES[1:]:
+            with recorder.record_call("read", offset=0, length=4 * MIB, interface=name, **context) as call:
+                with contextlib.closing(interfaces[name].open(path, "r")) as file:
+                    data = b""
+                    while chunk := file.read_at(len(data), 128 << 10):
+                        data += chunk
+                call["summary"] = summarize_bytes(data)
+        time.sleep(1.5 - delay_s)
+        yield
+
+
+def run_descriptors(recorder):
+    """A client truncates through one of its two handles of a file, and writes through both."""
+    reader = open_interface(recorder.directory, "library")
+
+    def open_twice():
+        path = f"/descriptors-{recorder.allocate_id()}"
+        older, newer = recorder.interface.open(path, "x+"), recorder.interface.open(path)
+        run_file_call(recorder, older, "write", 0, 10, {"path": path})
+        return path, older, newer
+
+    # The handles wait in a queue, so that a session expiry hits some of them.
+    queue = [open_twice() for _ in range(8)]
+    while True:
+        path, older, newer = queue.pop(0)
+        context = {"path": path}
+        run_file_call(recorder, newer, "truncate", 0, 0, context)
+        run_file_call(recorder, newer, "write", 0, 100, context)
+        run_file_call(recorder, older, "write", 100, recorder.random.randrange(1, 100_000), context)
+        with recorder.record_call("close", **context):
+            older.close()
+            newer.close()
+        queue.append(open_twice())  # Meanwhile the mount releases the handles, and the size becomes exact.
+        with contextlib.closing(reader.open(path, "r")) as file:
+            for operation in ("size", "read"):
+                run_file_call(recorder, file, operation, 0, MIB, context | {"interface": "library"})
+        reader.unlink(path)
+        yield
+
+
+def run_racing(recorder):
+    """Both mounts change the size of a file at once. Afterwards every read path must give the same bytes."""
+    interfaces = {name: open_interface(recorder.directory, name) for name in INTERFACE_NAMES}
+    path = f"/racing-{recorder.allocate_id()}"
+    recorder.interface.open(path, "x+").close()
+    files = {name: interface.open(path) for name, interface in interfaces.items()}
+
+    def change_size(file, is_truncation, offset, delay_s):
+        time.sleep(delay_s)
+        file.truncate(offset) if is_truncation else file.write_at(offset, generate_bytes(offset, 100))
+
+    with ThreadPoolExecutor(2) as executor:
+        while True:
+            with recorder.record_call("race") as call:
+                changes = [
+                    executor.submit(
+                        change_size,
+                        files[name],
+                        recorder.random.random() < 0.7,
+                        recorder.random.randrange(1, 60_000),
+                        recorder.random.uniform(0, recorder.random.choice([0.0003, 0.003, 0.01])),
+                    )
+                    for name in INTERFACE_NAMES[1:]
+                ]
+                for change in changes:
+                    change.result()
+                call["expected"] = summarize_bytes(files["library"].read_at(0, MIB))
+                call["summaries"] = {
+                    f"{name} {read_path}": summarize_bytes(files[name].read_through(read_path, 0, MIB))
+                    for name in INTERFACE_NAMES[1:]
+                    for read_path in recorder.random.sample(list(READ_PATHS), 2)
+                }
+            yield
+
+
 def run_tiny(recorder):
     """Adjacent writes of a few bytes, which the servers merge, with overwrites and truncations."""
     while True:
@@ -373,6 +461,9 @@ WORKLOADS = {
     "follow": run_follow,
     "growing": run_growing,
     "cached": run_cached,
+    "rewritten": run_rewritten,
+    "descriptors": run_descriptors,
+    "racing": run_racing,
     "tiny": run_tiny,
     "mapped": run_mapped,
     "append": run_append,
@@ -383,6 +474,7 @@ WORKLOADS = {
 }
 _OMITTED_CLIENTS = [("flock", "library"), ("tiny", "mount-a"), ("growing", "mount-a")]
 _OMITTED_CLIENTS += [(workload, "mount-b") for workload in ("bulk", "growing", "tiny", "cached")]
+_OMITTED_CLIENTS += [("rewritten", "mount-b"), ("descriptors", "library"), ("racing", "mount-b")]
 CLIENTS = [
     (workload, name)
     for workload in WORKLOADS

@@ -24,8 +24,19 @@ from audit_data import BLOCK_SIZE, generate_bytes, summarize_bytes
             "pause_mount:mount",
             "pause_daemon:storage",
         ],
+        [
+            "--duration",
+            "12",
+            "--faults",
+            "partition_mount:mount",
+            "block_port:storage",
+            "block_port:metadata",
+        ],
+        # The other workloads have locks and unlinked files, which a session expiry ends.
+        "--duration 1 --faults expire_sessions:mount --workloads descriptors rewritten racing overwrite "
+        "extend follow append mapped cached names".split(),
     ],
-    ids=["all", "mounts", "streams"],
+    ids=["all", "mounts", "streams", "partitions", "expiry"],
 )
 def test_promises_hold_during_faults(arguments):
     result = subprocess.run(
@@ -123,6 +134,12 @@ FORGERIES = {
         [make_call("write", 0, index=1)],
         make_call("read", 1, counts=[0, 1, 0]),
         {"counts": [0, 0, 0]},
+    ),
+    "mounts disagree": (
+        "racing",
+        [],
+        make_call("race", 0, expected=[5, 7], summaries={"mount-a sendfile": [5, 7]}),
+        {"summaries": {"mount-a sendfile": [9, 8]}},
     ),
     "lost append": ("append", APPENDS, make_call("read", 2, ids=[1, 2], record_size=9), {"ids": [2]}),
     "repeated append": (
