@@ -11,6 +11,23 @@ constexpr Duration kLeaderTimeout = 2s;
 
 double GetUnixTime() { return ConvertToSeconds(std::chrono::system_clock::now().time_since_epoch()); }
 
+// These are no problems of the cluster, because one client with a wrong MUNGE key causes them too.
+void WarnOfUserVerificationFailures(const ConsensusState& consensus,
+                                    const std::vector<ShardObservation>& shards, Json& warnings) {
+  std::map<std::pair<std::string_view, size_t>, std::string_view> failures;
+  for (size_t index = 0; index < consensus.user_verification_failures.size(); ++index)
+    failures[{"metadata", index}] = consensus.user_verification_failures[index];
+  for (const ShardObservation& shard : shards) {
+    if (shard.statistics)
+      failures[{"storage", shard.server.value}] = shard.statistics->user_verification_failure;
+  }
+  for (const auto& [server, failure] : failures) {
+    if (failure.empty()) continue;
+    warnings.push_back(fmt::format("{} server {} could not verify its latest user: {}", server.first,
+                                   server.second, failure));
+  }
+}
+
 }  // namespace
 
 Json Sampler::TakeSample() {
@@ -54,6 +71,7 @@ Json Sampler::DescribeCluster(const Result<ClusterStatus>& status,
   Json health = DescribeHealth(client_.config(), status, shards);
   const ConsensusState consensus = ObserveConsensus(client_);
   AddConsensusHealth(consensus, health);
+  WarnOfUserVerificationFailures(consensus, shards, health["warnings"]);
   health["releases"] = DescribeReleases(consensus.releases, shards);
   health["time"] = GetUnixTime();
   return health;

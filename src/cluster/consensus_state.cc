@@ -98,6 +98,7 @@ ConsensusState ObserveConsensus(AdminClient& client) {
       state.witnessed_index = std::max(state.witnessed_index, status->replica.witnessed.index);
     }
     const Address& address = client.config().metadata_servers[index].address;
+    state.user_verification_failures.push_back(status ? status->user_verification_failure : "");
     state.releases.push_back(status ? status->release : "");
     state.metadata_failures.push_back(
         failure.empty() ? "" : fmt::format("metadata server {} {}", address, failure));

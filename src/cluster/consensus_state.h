@@ -21,6 +21,7 @@ struct ConsensusState {
   uint64_t witnessed_index = 0;
   std::vector<uint32_t> map_holders;  // As in ConsensusStatus.
   std::vector<std::string> releases;  // Of each metadata server; empty if it does not answer.
+  std::vector<std::string> user_verification_failures;  // Likewise.
 
   std::vector<std::string> ListProblems() const;
 };

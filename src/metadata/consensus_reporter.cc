@@ -1,6 +1,7 @@
 #include "metadata/consensus_reporter.h"
 
 #include "common/release.h"
+#include "security/handshake.h"
 
 namespace fairfs {
 namespace {
@@ -41,7 +42,8 @@ ConsensusStatus ConsensusReporter::BuildStatus() const {
                          .is_loss_accepted = replica_.IsLossAccepted(),
                          .is_log_full = trimmer_.IsLogFull(),
                          .release = GetRelease(),
-                         .is_superseded = is_superseded_};
+                         .is_superseded = is_superseded_,
+                         .user_verification_failure = GetUserVerificationFailure()};
   const TimePoint now = executor_.GetTime();
   for (const auto& [index, member] : waiting_members_) {
     if (now - member.report_time < kMaxReportAge) status.waiting_members.push_back(member.report);

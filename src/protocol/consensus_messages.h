@@ -62,6 +62,7 @@ struct ConsensusStatus {
   uint32_t etcd_member_count = 0;  // In etcd's own list. Zero if unknown.
   // Its metadata precedes a restore or an accepted loss that a disk has seen, so it confirms no log.
   bool is_superseded = false;
+  std::string user_verification_failure;  // See GetUserVerificationFailure.
 };
 
 // The reply describes probes of the etcd members that began after the request arrived.

@@ -61,10 +61,13 @@ struct SlotStatistics {
 };
 
 struct ShardStatistics {
+  static constexpr size_t kRequiredFieldCount = 4;
+
   std::vector<JobTotals> totals;
   std::vector<JobStatistics> shares;
   std::vector<SlotStatistics> slots;
   std::string release;
+  std::string user_verification_failure;  // See GetUserVerificationFailure.
 };
 
 struct GetShardStatisticsRequest {

@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include <mutex>
+
 #include "common/codec.h"
 #include "security/handshake_messages.h"
 #include "security/munge.h"
@@ -14,6 +16,24 @@ struct Identity {
   PublicKey server_key{};
   AuthenticationOptions options;
 };
+
+// MUNGE and the user database belong to the host, so all transports of a process share this.
+struct UserVerificationState {
+  std::mutex mutex;
+  std::string failure;
+};
+
+UserVerificationState& GetUserVerificationState() {
+  static auto* const state = new UserVerificationState();  // Background threads may outlive main.
+  return *state;
+}
+
+void RecordUserVerification(const Result<Peer>& peer) {
+  if (!peer && peer.error().code != ErrorCode::kUnavailable) return;  // The client is at fault.
+  UserVerificationState& state = GetUserVerificationState();
+  const std::lock_guard lock(state.mutex);
+  state.failure = peer ? "" : peer.error().message;
+}
 
 class ClientHandshake final : public Handshake {
  public:
@@ -75,6 +95,7 @@ class ServerHandshake final : public Handshake {
     if (!key) return MakeError(ErrorCode::kUnavailable, "the server has no cluster key");
     if (!std::exchange(has_hello_, true)) return AnswerHello(*key, input);
     Result<Peer> peer = hello_.has_cluster_key ? VerifyKeyHolder(*key, input) : VerifyUser(input);
+    if (!hello_.has_cluster_key) RecordUserVerification(peer);
     if (!peer) return ForwardError(peer);
     peer_ = std::move(*peer);
     return std::string();
@@ -151,6 +172,12 @@ std::shared_ptr<const Authenticator> CreateKeyAuthenticator(const ClusterKey& ke
 std::shared_ptr<const Authenticator> CreateUserAuthenticator(const PublicKey& server_key,
                                                              const AuthenticationOptions& options) {
   return std::make_shared<ClusterAuthenticator>(Identity{std::nullopt, server_key, options});
+}
+
+std::string GetUserVerificationFailure() {
+  UserVerificationState& state = GetUserVerificationState();
+  const std::lock_guard lock(state.mutex);
+  return state.failure;
 }
 
 }  // namespace fairfs

@@ -20,4 +20,8 @@ std::shared_ptr<const Authenticator> CreateKeyAuthenticator(const ClusterKey& ke
 std::shared_ptr<const Authenticator> CreateUserAuthenticator(const PublicKey& server_key,
                                                              const AuthenticationOptions& options = {});
 
+// Returns why MUNGE or the user database has failed on the latest user that connected to this process, or an
+// empty string. Thread-safe.
+std::string GetUserVerificationFailure();
+
 }  // namespace fairfs

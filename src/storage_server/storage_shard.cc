@@ -3,6 +3,7 @@
 #include "common/release.h"
 #include "replication/copy_source.h"
 #include "replication/repair.h"
+#include "security/handshake.h"
 
 namespace fairfs {
 namespace {
@@ -278,7 +279,8 @@ void StorageShard::RegisterMemberHandlers() {
 }
 
 ShardStatistics StorageShard::BuildStatistics() const {
-  ShardStatistics statistics{recorder_.ListTotals(), counters_.GetJobStatistics(), {}, GetRelease()};
+  ShardStatistics statistics{
+      recorder_.ListTotals(), counters_.GetJobStatistics(), {}, GetRelease(), GetUserVerificationFailure()};
   for (const auto& disk : disks_) {
     std::string failure = disk->failure() ? disk->failure()->message : "";
     if (const Result<void> checked = disk->CheckIdentity(); !checked && heartbeats_.has_map())

@@ -59,12 +59,13 @@ def main():
         cluster.run("rebalance", "--tolerance", 1)
         outcomes.append(run_as_user(read_file, old_paths))
         print("reads of old files after `rebalance`:", dict(outcomes[-1]))
-        print("status:", cluster.run("status").stdout.splitlines()[0])
+        has_warning = "storage server 3 could not verify" in cluster.run("status").stdout
+        print(f"warning of `status`: expected {not IS_CONTROL}, got {has_warning}")
 
         cluster.kill_process("munge-new")
         cluster.start_munged("munge-new", key_name="munge")
         print("reads with the site's key on the new host:", dict(run_as_user(read_file, old_paths)))
-        return 0 if all(set(outcome) == {"ok"} for outcome in outcomes) else 1
+        return 0 if all(set(outcome) == {"ok"} for outcome in outcomes) and has_warning != IS_CONTROL else 1
 
 
 if __name__ == "__main__":

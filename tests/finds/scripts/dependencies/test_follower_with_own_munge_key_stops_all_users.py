@@ -33,7 +33,9 @@ def main():
             f"leader: {cluster.find_leader_index()}; status: {cluster.run('status').stdout.splitlines()[0]}"
         )
         print(f"`fairfs ls /` as uid {UID}: expected 0 failures of 10, got {len(failures)}: {set(failures)}")
-        return 1 if failures else 0
+        has_warning = "metadata server 0 could not verify" in cluster.run("status").stdout
+        print(f"warning of `status`: expected {not IS_CONTROL}, got {has_warning}")
+        return 1 if failures or has_warning == IS_CONTROL else 0
 
 
 if __name__ == "__main__":
