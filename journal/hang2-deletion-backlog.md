@@ -7,10 +7,11 @@ before its first append.
 
 **Cause.** The leader read the whole deletion table in its constructor, which outlasted its lease.
 
-**Fix.** It reads 4,096 deletions every 10 ms. The session and lease holder tables are still read at once. They have a
-row for each client, and an election with a million of them has not been tried.
+**Fix.** It reads 4,096 deletions every 10 ms. It reads the sessions in pages too, and refuses clients until it has
+them all. The lease holder table is still read at once. It has a row only for a running client that caches or writes.
 
-**Test.** `NewLeaderReadsPendingDeletionsInPagesAndCompletesThem`. The original script takes nine minutes.
+**Test.** `NewLeaderReadsPendingDeletionsInPagesAndCompletesThem` and `NewLeaderReadsSessionsInPagesBeforeItAnswers`.
+The original script takes nine minutes.
 
 **Cost.** For a few seconds after an election, `pending_deletion_count` is a lower bound.
 

@@ -83,5 +83,17 @@ TEST_F(RequestBoundsTest, NewLeaderReadsPendingDeletionsInPagesAndCompletesThem)
                   ->empty());
 }
 
+TEST_F(RequestBoundsTest, NewLeaderReadsSessionsInPagesBeforeItAnswers) {
+  constexpr uint64_t kSessionCount = 100'000;
+  ASSERT_OK(client.MakeFile("file"));
+  cluster.executor.RunFor(10s);
+  cluster.Kill(0);
+  for (uint64_t id = 1000; id < 1000 + kSessionCount; ++id)
+    cluster.images[0][MakeKey(Table::kSession, id)] = Encode(SessionRecord());
+  cluster.Start(0);
+  EXPECT_EQ(client.Call(GetClusterStatusRequest())->session_count, kSessionCount + 1);
+  EXPECT_LT(cluster.servers[0]->store.largest_scan_count(), kSessionCount / 10);
+}
+
 }  // namespace
 }  // namespace fairfs

@@ -6,6 +6,7 @@ namespace fairfs {
 namespace {
 
 constexpr size_t kMaxSessionCount = 2'000'000;
+constexpr size_t kLoadPageSize = 8192;
 constexpr size_t kReleasePageSize = 256;
 constexpr size_t kReleasePagesPerStep = 32;
 constexpr Duration kCheckInterval = 1s;
@@ -27,15 +28,25 @@ SessionTable::SessionTable(SpeculativeState& state, StorageContact& storage_cont
       check_time_(state.executor().GetTime()),
       available_since_(check_time_),
       period_start_time_(check_time_) {
-  Transaction transaction(state_);
-  for (const auto& [key, record] :
-       transaction.Scan<SessionRecord>(MakePrefixRange(MakeKey(Table::kSession)))) {
+  LoadPage(MakePrefixRange(MakeKey(Table::kSession)));
+}
+
+void SessionTable::LoadPage(KeyRange range) {
+  const auto rows = Transaction(state_).Scan<SessionRecord>(range, kLoadPageSize);
+  check_time_ = available_since_ = period_start_time_ = state_.executor().GetTime();
+  for (const auto& [key, record] : rows) {
     const ClientId client{GetKeyInteger(key, 0)};
     sessions_.emplace_hint(sessions_.end(), client, Session{.record = record, .request_time = check_time_});
     if (IsReleasing(record.state)) releasing_clients_.push_back(client);
   }
-  UpdateRenewalInterval(
-      sessions_.size());  // The previous leader may have counted those that have ended since.
+  if (rows.size() == kLoadPageSize) {
+    range.begin = rows.back().key + '\0';
+    state_.executor().ScheduleAfter(1ms, lifetime_.Guard([this, range] { LoadPage(range); }));
+    return;
+  }
+  is_loaded_ = true;
+  // The previous leader may have counted those that have ended since.
+  UpdateRenewalInterval(sessions_.size());
   lifetime_.SchedulePeriodically(state_.executor(), kCheckInterval, [this] { ExpireSessions(); });
   lifetime_.SchedulePeriodically(state_.executor(), 20ms, [this] { ContinueReleases(); });
 }
@@ -51,6 +62,7 @@ uint32_t SessionTable::GetExpiryCount(ClientId client) const {
 }
 
 Result<void> SessionTable::Renew(ClientId client, const Peer& peer) {
+  if (!is_loaded_) return MakeError(ErrorCode::kUnavailable, "the new leader is reading the sessions");
   const auto session = sessions_.find(client);
   if (session == sessions_.end()) return {};
   if (!peer.is_server && peer.uid != session->second.record.peer_uid) {

@@ -19,7 +19,8 @@ class SessionTable {
   Duration renewal_interval() const { return renewal_interval_; }
   uint32_t GetExpiryCount(ClientId client) const;
 
-  // Renews the client's session, if it has one. Returns kNotPermitted if it belongs to another user.
+  // Renews the client's session, if it has one. Returns kNotPermitted if it belongs to another user, and
+  // kUnavailable until all sessions have been read. No request of a client may run without its success.
   Result<void> Renew(ClientId client, const Peer& peer);
 
   // Returns the outcome of an earlier execution of the mutation `id`, or an error if it must not run now.
@@ -37,6 +38,8 @@ class SessionTable {
     std::optional<absl::btree_set<uint64_t>> reply_sequences;  // Read from the store at first use.
   };
 
+  // Reading all at once could outlast the leader's lease.
+  void LoadPage(KeyRange range);
   absl::btree_set<uint64_t>& GetReplySequences(Transaction& transaction, ClientId client, Session& session);
   void EraseReplies(Transaction& transaction, ClientId client, Session& session, uint64_t end_sequence);
   bool IsOverdue(const Session& session) const;
@@ -49,6 +52,7 @@ class SessionTable {
   SpeculativeState& state_;
   StorageContact& storage_contact_;
   std::map<ClientId, Session> sessions_;
+  bool is_loaded_ = false;
   std::vector<ClientId> overdue_clients_;
   std::deque<ClientId> releasing_clients_;
   TimePoint check_time_;
