@@ -7,11 +7,26 @@ namespace fairfs {
 namespace {
 
 constexpr int kMaxAncestorCount = 64;
+constexpr int kMaxComponentCount = 128;  // Slurm's limit for a heterogeneous job.
 constexpr std::string_view kJobIdVariable = "SLURM_JOB_ID";
 constexpr std::string_view kClusterVariable = "SLURM_CLUSTER_NAME";
 
 std::string_view GetLeadingDigits(std::string_view text) {
   return text.substr(0, text.find_first_not_of("0123456789"));
+}
+
+// Returns the id of the first component if job `id` is a component of a heterogeneous job, and otherwise
+// `id`. A job can inherit these variables from the job that has submitted it.
+std::string_view FindFirstComponent(std::string_view id, std::string_view environment) {
+  for (const std::string_view prefix : {"SLURM_JOB_ID_HET_GROUP_", "SLURM_JOB_ID_PACK_GROUP_"}) {
+    const auto find_id = [&](int index) {
+      return GetLeadingDigits(FindEnvironmentValue(environment, fmt::format("{}{}", prefix, index)));
+    };
+    for (int index = 0; index < kMaxComponentCount && !find_id(index).empty(); ++index) {
+      if (find_id(index) == id) return find_id(0);
+    }
+  }
+  return id;
 }
 
 }  // namespace
@@ -35,7 +50,8 @@ std::string IdentifyJob(std::string_view cgroups, std::string_view environment) 
   if (id.empty()) id = GetLeadingDigits(FindEnvironmentValue(environment, kJobIdVariable));
   if (id.empty()) return std::string(FindEnvironmentValue(environment, "FAIRFS_JOB"));
   const std::string_view cluster = FindEnvironmentValue(environment, kClusterVariable);
-  return fmt::format("slurm.{}{}{}", id, cluster.empty() ? "" : ".", cluster);
+  return fmt::format("slurm.{}{}{}", FindFirstComponent(id, environment), cluster.empty() ? "" : ".",
+                     cluster);
 }
 
 std::string ReadJobEnvironment(std::string_view process) {

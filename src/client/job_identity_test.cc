@@ -19,5 +19,11 @@ TEST(JobIdentityTest, FallsBackToVariableAndThenToUser) {
   EXPECT_EQ(IdentifyJob("", "MY_FAIRFS_JOB=x\0"sv), "");
 }
 
+TEST(JobIdentityTest, ComponentsOfAHeterogeneousJobAreChargedToTheFirst) {
+  constexpr auto kEnvironment = "SLURM_JOB_ID_HET_GROUP_0=7\0SLURM_JOB_ID_HET_GROUP_1=8\0"sv;
+  EXPECT_EQ(IdentifyJob("0::/system.slice/slurmstepd.scope/job_8/step_0", kEnvironment), "slurm.7");
+  EXPECT_EQ(IdentifyJob("0::/system.slice/slurmstepd.scope/job_9/step_0", kEnvironment), "slurm.9");
+}
+
 }  // namespace
 }  // namespace fairfs
