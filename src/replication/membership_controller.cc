@@ -191,7 +191,7 @@ class MapPlanner {
     }
     if (disk.mode == DiskMode::kRemoved || disk.IsPlaceable() || IsUsed(disk.id)) return;
     const auto is_successor = [&](const DiskInfo& other) {
-      return other.is_up && other.id > disk.id && other.server == disk.server && other.slot == disk.slot;
+      return other.is_up && other.id != disk.id && other.server == disk.server && other.slot == disk.slot;
     };
     if (disk.mode != DiskMode::kDraining && std::ranges::none_of(disks_, is_successor)) return;
     // A restored map does not know which disks hold data.

@@ -325,6 +325,15 @@ TEST_F(MembershipControllerTest, DiskWhoseSlotWasTakenIsActiveWhenItReturns) {
   EXPECT_EQ(map_.disks[3].mode, DiskMode::kActive);
 }
 
+TEST_F(MembershipControllerTest, DiskWhoseSlotAnOlderDiskHasTakenIsRemoved) {
+  reports_[3] = reports_[2];
+  silent_servers_ = {2};
+  Restart(3);
+  RunFor(3s);
+  EXPECT_TRUE(map_.disks[2].is_up);
+  EXPECT_EQ(map_.disks[3].mode, DiskMode::kRemoved);
+}
+
 TEST_F(MembershipControllerTest, RestoredMapRemovesNoDiskBeforeTheAttachment) {
   DetachGroup(map_.groups[0]);
   map_.disks[3].mode = DiskMode::kDraining;
