@@ -23,4 +23,16 @@ half of its limit. The prolog treats `(null)` as no account. The metadata server
 
 **Test.** `JobSettingsTest.AccountLosesNothingToAHeavyJobWithALowLimit`.
 
-**Still open.** A heavy job that is confined to a few disks has the same effect, as in the previous release: `OpenBugTest.NarrowHeavyJobReducesTheShareOfItsAccount`.
+## A heavy job on a few disks
+
+**Found by** a model tester. A job of weight 50 on two of eight disks cost its account half of its share, as in the previous release.
+
+**Cause.** It waits for its disks, so it counts with its whole weight, and leaves 1/51 to its sibling.
+
+**Fix.** A backlogged job gets at least the fraction of the account's weight that it has of the account's service. That raises its service exactly
+while the account as a whole is under its share. In virtual time the account has 0.99 of its share after 4 s.
+
+**Test.** `JobSettingsTest.AccountLosesNothingToAHeavyJobOnFewDisks`.
+
+**Failed attempt.** Applied to every account, the rule let 200 light jobs gain 11% from the noise of their rates. It now needs a job
+of at least 4 MiB/s whose part of the service is below its part of the weight.

@@ -10,6 +10,8 @@ constexpr std::pair<JobId, double> kSystemWeights[] = {
     {kUrgentJob, 1000}, {kRepairJob, 2}, {kCleanJob, 2}, {kScrubJob, 0.1}};
 // A job that gets this fraction of its limit waits for the limit, and not for its share.
 constexpr double kMinLimitFraction = 0.5;
+// A job with this rate gets several of the largest requests within the time of the averages.
+constexpr double kMinSteadyCostPerSecond = 4 * kMiB;
 
 // The metadata server validates weights. This keeps the tags finite whatever a table contains.
 double ClampWeight(double weight) { return weight > 0 ? std::clamp(weight, 1e-6, 1e9) : 1; }
@@ -23,6 +25,7 @@ bool IsSystemJob(JobId job) {
 void JobWeights::SetTable(const JobTable& table) {
   jobs_.clear();
   accounts_.clear();
+  service_fractions_.clear();
   for (const auto& [job, weight] : kSystemWeights) jobs_[job].share.weight = weight;
   absl::flat_hash_map<std::string_view, size_t> account_indexes;
   const auto get_account_index = [&](std::string_view name) {
@@ -84,6 +87,34 @@ void JobWeights::UpdateUsage(const UsageList& usage) {
         std::max(used_weights[index],
                  weighted_levels[index] > 0 ? costs[index] * costs[index] / weighted_levels[index] : 0);
   }
+  UpdateServiceFractions(usage);
+}
+
+// A job whose disks limit it leaves part of its account's share unused. A backlogged job with this fraction
+// of the account's weight gains service until the account as a whole has its share.
+void JobWeights::UpdateServiceFractions(const UsageList& usage) {
+  service_fractions_.clear();
+  std::vector<double> account_costs(accounts_.size());
+  std::vector<std::pair<const JobUsage*, size_t>> backlogged_jobs;
+  for (const JobUsage& entry : usage) {
+    const auto job = jobs_.find(entry.job);
+    if (job == jobs_.end()) continue;
+    if (const std::optional<size_t> index = job->second.account_index) {
+      account_costs[*index] += std::max(entry.cost_per_s, entry.entitled_cost_per_s);
+      if (entry.backlogged_disk_count > 0) backlogged_jobs.emplace_back(&entry, *index);
+    }
+  }
+  // Otherwise only noise distinguishes the jobs' fractions of the service from those of the weight.
+  std::vector<bool> has_unused_weight(accounts_.size());
+  for (const auto& [entry, index] : backlogged_jobs) {
+    if (entry->cost_per_s >= kMinSteadyCostPerSecond &&
+        entry->cost_per_s / account_costs[index] < GetShare(entry->job).weight / accounts_[index].weight)
+      has_unused_weight[index] = true;
+  }
+  for (const auto& [entry, index] : backlogged_jobs) {
+    const double cost = std::min(entry->cost_per_s, entry->entitled_cost_per_s);
+    if (has_unused_weight[index]) service_fractions_[entry->job] = cost / account_costs[index];
+  }
 }
 
 JobShare JobWeights::GetShare(JobId job) const {
@@ -93,6 +124,8 @@ JobShare JobWeights::GetShare(JobId job) const {
   if (const std::optional<size_t> index = entry->second.account_index) {
     const Account& account = accounts_[*index];
     share.weight *= account.weight / std::max(account.active_weight, share.weight);
+    if (const auto fraction = service_fractions_.find(job); fraction != service_fractions_.end())
+      share.weight = std::max(share.weight, account.weight * fraction->second);
   }
   return share;
 }

@@ -39,7 +39,11 @@ class JobWeights {
     double active_weight = 0;  // The sum of its jobs' weights, each scaled by the part of it that is in use.
   };
 
+  void UpdateServiceFractions(const UsageList& usage);
+
   absl::flat_hash_map<JobId, Job> jobs_;
+  // The part of its account's service that each backlogged job receives and is owed.
+  absl::flat_hash_map<JobId, double> service_fractions_;
   std::vector<Account> accounts_;
 };
 

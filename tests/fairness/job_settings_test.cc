@@ -132,6 +132,20 @@ TEST(JobSettingsTest, AccountLosesNothingToAHeavyJobWithALowLimit) {
   EXPECT_NEAR(simulation.GetRate(1, 5s, 20s) / simulation.GetRate(0, 5s, 20s), 1, 0.15);
 }
 
+TEST(JobSettingsTest, AccountLosesNothingToAHeavyJobOnFewDisks) {
+  FairnessScenario scenario =
+      MakeScenario(8, {MakeWriter("other", 1), MakeWriter("sibling", 1), MakeWriter("narrow", 50, 32)});
+  scenario.jobs[2].disk_count = 2;
+  scenario.accounts = {{.name = "first"}, {.name = "second"}};
+  for (FairnessJob& job : scenario.jobs) job.settings.account = "first";
+  scenario.jobs[0].settings.account = "second";
+  Simulation simulation(scenario);
+  simulation.RunFor(15s);
+  const double account_rate = simulation.GetRate(1, 5s, 15s) + simulation.GetRate(2, 5s, 15s);
+  const double share_fraction = 2 * account_rate / (account_rate + simulation.GetRate(0, 5s, 15s));
+  EXPECT_NEAR(share_fraction, 1, 0.1);
+}
+
 TEST(JobSettingsTest, AccountGainsNothingFromHundredsOfJobs) {
   FairnessScenario scenario = MakeScenario(4, {MakeWriter("single", 1)});
   for (int index = 0; index < 200; ++index)
@@ -139,7 +153,7 @@ TEST(JobSettingsTest, AccountGainsNothingFromHundredsOfJobs) {
   AssignAccounts(scenario);
   Simulation simulation(scenario);
   simulation.RunFor(30s);
-  EXPECT_NEAR(simulation.GetRate(0, 10s, 30s) / kDiskRate, 1, 0.2);
+  EXPECT_NEAR(simulation.GetRate(0, 10s, 30s) / kDiskRate, 1, 0.05);
 }
 
 }  // namespace

@@ -120,21 +120,6 @@ TEST(OpenBugTest, Share9RequestOfARandomMixWaitsForSeconds) {
   ExpectExcessiveLatency(MeasureRandomMix(50035).max_latency);
 }
 
-// The narrow job counts with its whole weight, although its two disks limit it.
-TEST(OpenBugTest, NarrowHeavyJobReducesTheShareOfItsAccount) {
-  FairnessScenario scenario =
-      MakeScenario(8, {MakeWriter("other", 1), MakeWriter("sibling", 1), MakeWriter("narrow", 50, 32)});
-  scenario.jobs[2].disk_count = 2;
-  scenario.accounts = {{.name = "first"}, {.name = "second"}};
-  for (FairnessJob& job : scenario.jobs) job.settings.account = "first";
-  scenario.jobs[0].settings.account = "second";
-  Simulation simulation(scenario);
-  simulation.RunFor(15s);
-  const double account_rate = simulation.GetRate(1, 5s, 15s) + simulation.GetRate(2, 5s, 15s);
-  const double share_fraction = 2 * account_rate / (account_rate + simulation.GetRate(0, 5s, 15s));
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(share_fraction, 0.8), "share_fraction");
-}
-
 // The writer has 0.65 s of the disks' bandwidth in flight. See journal/hang17-stall-at-peak-load.md.
 TEST(OpenBugTest, Hang17PartitionOfOneServerStallsWritesAtPeakLoad) {
   FairnessScenario scenario = MakeScenario(8, {MakeWriter("checkpoint", 8, 248)});
