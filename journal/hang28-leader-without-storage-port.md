@@ -16,5 +16,6 @@ do not move.
 
 **Failed attempts.** None.
 
-**Still open.** A model tester showed that truncations still hang if the leader can connect to neither member
-(`history/leader_without_storage_access_blocks_truncations`). The leader would have to resign or report it.
+**Neither member.** A model tester showed that truncations still hung if the leader could connect to neither member. After 2 s the request
+now also goes through a random other storage server and through the followers, which takes 4 s for each step. Test:
+`history/leader_without_storage_access_blocks_truncations`, also with `--two-servers`.

@@ -87,6 +87,12 @@ void DelayReply(std::shared_ptr<NoticeBarrier> barrier, Callback<Message>& done)
   };
 }
 
+std::vector<Address> ListFollowerAddresses(const MetadataOptions& options) {
+  std::vector<Address> addresses = options.addresses;
+  std::erase(addresses, options.addresses.at(options.index));
+  return addresses;
+}
+
 }  // namespace
 
 Leader::Leader(Executor& executor, Transport& transport, KeyValueStore& store, LogReplica& replica,
@@ -98,7 +104,7 @@ Leader::Leader(Executor& executor, Transport& transport, KeyValueStore& store, L
       cluster_(state_, options.is_placement_load_aware, options.has_planner_thread),
       jobs_(state_),
       sessions_(state_, storage_contact_),
-      reclaimer_(state_, transport, cluster_.committed_map(),
+      reclaimer_(state_, transport, cluster_.committed_map(), ListFollowerAddresses(options),
                  [this](FileId file) { ResumeBlockedRequests(file); }),
       mover_(state_, transport, cluster_, [this](FileId file) { ResumeBlockedRequests(file); }),
       poller_(poller),

@@ -132,6 +132,17 @@ void MetadataService::RegisterHandlers() {
       done(std::move(reply));
     });
   });
+  // From a leader that cannot connect to the storage servers.
+  dispatcher_.Register<TruncateObjectRequest>([this](const Peer&, TruncateObjectRequest request,
+                                                     Callback<EmptyReply> done) {
+    constexpr Duration kRelayTimeout = 2s;
+    const Result<std::optional<std::string>> value = store_.Get(MakeKey(Table::kDisk, request.target.disk));
+    const Result<DiskInfo> disk =
+        Decode<DiskInfo>(value.value_or(std::nullopt).value_or(""), UnknownFields::kSkip);
+    if (!disk) return done(MakeError(ErrorCode::kUnavailable, "disk {} is not known", request.target.disk));
+    request.target.is_relayed = false;
+    SendRequest(transport_, disk->address, request, kRelayTimeout, std::move(done));
+  });
   dispatcher_.Register<FindDeletedFilesRequest>(
       [this](const Peer&, const FindDeletedFilesRequest& request, Callback<FindDeletedFilesReply> done) {
         if (!leader_) return done(MakeNotLeaderError());

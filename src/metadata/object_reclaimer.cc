@@ -1,5 +1,7 @@
 #include "metadata/object_reclaimer.h"
 
+#include <algorithm>
+
 #include "common/concurrent_loop.h"
 #include "metadata/inodes.h"
 #include "protocol/storage_messages.h"
@@ -29,11 +31,12 @@ struct ObjectReclaimer::DeletionRound {
 };
 
 ObjectReclaimer::ObjectReclaimer(SpeculativeState& state, Transport& transport, const ClusterMap& map,
-                                 TruncationObserver on_truncated)
+                                 std::vector<Address> follower_addresses, TruncationObserver on_truncated)
     : state_(state),
       executor_(state.executor()),
       transport_(transport),
       map_(map),
+      follower_addresses_(std::move(follower_addresses)),
       on_truncated_(std::move(on_truncated)) {
   Transaction transaction(state_);
   for (const KeyValue& entry : transaction.ScanValues(MakePrefixRange(MakeKey(Table::kTruncation)))) {
@@ -60,7 +63,7 @@ void ObjectReclaimer::HandleCommit(const WriteSet& writes) {
 }
 
 void ObjectReclaimer::StartTruncation(FileId file) {
-  if (!truncating_files_.insert(file).second) return;
+  if (!truncating_files_.try_emplace(file, executor_.GetTime()).second) return;
   executor_.Post(lifetime_.Guard([this, file] { ContinueTruncation(file); }));
 }
 
@@ -123,12 +126,47 @@ void ObjectReclaimer::TruncateObject(const ObjectId& object, const TruncationRec
     if (direct.error().code != ErrorCode::kUnavailable && direct.error().code != ErrorCode::kOutcomeUnknown)
       return done(ForwardError(direct));
     request.target.is_relayed = true;
-    SendRequest(transport_, relay_address, request, kTruncationTimeout,
-                [done = std::move(done)](Result<EmptyReply> reply) mutable {
-                  done(reply ? Result<void>() : ForwardError(reply));
-                });
+    SendRequest(
+        transport_, relay_address, request, kTruncationTimeout,
+        lifetime_.Guard([this, request, done = std::move(done)](Result<EmptyReply> reply) mutable {
+          if (reply) return done({});
+          // A failover ends sooner, and needs no further relays.
+          const auto start = truncating_files_.find(request.target.object.file);
+          if (start == truncating_files_.end() || executor_.GetTime() - start->second < kTruncationTimeout)
+            return done(ForwardError(reply));
+          RelayOutsideGroup(request, std::move(done));
+        }));
   };
   SendRequest(transport_, primary.address, request, kTruncationTimeout, lifetime_.Guard(std::move(relay)));
+}
+
+void ObjectReclaimer::RelayOutsideGroup(const TruncateObjectRequest& request, Callback<void> done) {
+  const GroupInfo& group = map_.groups.at(request.target.object.group.value);
+  std::vector<const DiskInfo*> disks;
+  for (const DiskInfo& disk : map_.disks) {
+    const auto is_on_same_server = [&](const GroupMember& member) {
+      return map_.disks[member.disk.value].server == disk.server;
+    };
+    if (disk.is_up && std::ranges::none_of(group.members, is_on_same_server)) disks.push_back(&disk);
+  }
+  std::vector<Address> addresses = follower_addresses_;
+  if (!disks.empty()) addresses.push_back(disks[executor_.GenerateRandom() % disks.size()]->address);
+  if (addresses.empty())
+    return done(MakeError(ErrorCode::kUnavailable, "no member of group {} answers", group.id));
+  struct Attempts {
+    size_t unanswered_count = 0;
+    Callback<void> done;
+  };
+  const auto attempts = std::make_shared<Attempts>(Attempts{addresses.size(), std::move(done)});
+  for (const Address& address : addresses) {
+    SendRequest(transport_, address, request, kTruncationTimeout,
+                [attempts](const Result<EmptyReply>& reply) {
+                  if (attempts->unanswered_count == 0) return;
+                  attempts->unanswered_count = reply ? 0 : attempts->unanswered_count - 1;
+                  if (attempts->unanswered_count == 0)
+                    attempts->done(reply ? Result<void>() : ForwardError(reply));
+                });
+  }
 }
 
 void ObjectReclaimer::RecordTruncatedSegments(FileId file, const std::vector<uint32_t>& indexes) {

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "metadata/transaction.h"
+#include "protocol/storage_messages.h"
 
 namespace fairfs {
 
@@ -13,7 +14,7 @@ class ObjectReclaimer {
 
   // `map` is the committed cluster map. `on_truncated` runs when the end of a truncation has been submitted.
   ObjectReclaimer(SpeculativeState& state, Transport& transport, const ClusterMap& map,
-                  TruncationObserver on_truncated);
+                  std::vector<Address> follower_addresses, TruncationObserver on_truncated);
 
   void HandleCommit(const WriteSet& writes);
 
@@ -26,6 +27,8 @@ class ObjectReclaimer {
   void StartTruncation(FileId file);
   void ContinueTruncation(FileId file);
   void TruncateObject(const ObjectId& object, const TruncationRecord& record, Callback<void> done);
+  // Sends `request` through a disk outside its group and through the followers. One success suffices.
+  void RelayOutsideGroup(const TruncateObjectRequest& request, Callback<void> done);
   void RecordTruncatedSegments(FileId file, const std::vector<uint32_t>& indexes);
 
   // Queues one page of the deletions of earlier leaders. There may be too many to read within the lease.
@@ -40,8 +43,9 @@ class ObjectReclaimer {
   Executor& executor_;
   Transport& transport_;
   const ClusterMap& map_;
+  const std::vector<Address> follower_addresses_;
   TruncationObserver on_truncated_;
-  std::set<FileId> truncating_files_;
+  std::map<FileId, TimePoint> truncating_files_;  // With their start times.
 
   std::optional<KeyRange> unscanned_deletions_ = MakePrefixRange(MakeKey(Table::kDeletion));
   std::set<FileId> deletions_during_scan_;
