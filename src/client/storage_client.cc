@@ -402,7 +402,10 @@ void StorageClient::CheckRequests() {
 
 void StorageClient::HedgeIfLate(PendingRequest& pending, TimePoint now) {
   const DiskId disk = pending.request.target.disk;
-  if (pending.needs_primary || pending.unanswered_count > 1 ||
+  // After this time, the secondary knows that the write which made it refuse the read has committed.
+  constexpr Duration kCommitNoticeDelay = 500ms;
+  if ((pending.needs_primary && now - pending.send_time < kCommitNoticeDelay) ||
+      pending.unanswered_count > 1 ||
       map_cache_.map().FindGroup(pending.request.target.object.group)->CountSyncedMembers() < 2) {
     return;
   }
@@ -411,6 +414,7 @@ void StorageClient::HedgeIfLate(PendingRequest& pending, TimePoint now) {
   HedgingPolicy& policy = IsSmallRead(pending.request) ? small_read_hedging_ : bulk_read_hedging_;
   if (!policy.TryHedge(silence, pending.request.tag.client_wait)) return;
   selector_.RecordFailure(disk, now);
+  pending.needs_primary = false;
   pending.avoided_disk = disk;
   ++pending.redirect_count;
   RouteRequest(pending);

@@ -1,6 +1,4 @@
 // Disks that fail their reads or hang, and servers that are paused.
-#include <gtest/gtest-spi.h>
-
 #include "simulation/scenario.h"
 #include "store/format.h"
 
@@ -104,9 +102,8 @@ TEST_F(DiskFaultTest, ReadsThatAHungDiskWouldDeferGoToTheOtherMember) {
   EXPECT_EQ(std::ranges::count_if(reads, [this](OperationId read) { return IsPending(read); }), 0);
 }
 
-// HANG6, expected to fail. The secondary refers a read of a recent write to the primary, whose disk does not
-// answer. The client does not hedge that attempt, although the secondary can soon serve the read.
-TEST_F(DiskFaultTest, KnownIssueReadOfARecentWriteWaitsForTheAttemptTimeout) {
+// The secondary refers a read of a recent write to the primary, whose disk does not answer.
+TEST_F(DiskFaultTest, ReadOfARecentWriteIsHedgedBesideAHungPrimary) {
   StartCluster();
   Run(0, MakeWrite());
   FailReadsFrom(*primary_, 0);
@@ -115,7 +112,7 @@ TEST_F(DiskFaultTest, KnownIssueReadOfARecentWriteWaitsForTheAttemptTimeout) {
   for (const OperationId read : {Submit(0, MakeRead()), Submit(1, MakeRead()), Submit(2, MakeRead())}) {
     max_latency = std::max(max_latency, ExpectSuccess(read).end_time - start_time);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(ConvertToSeconds(max_latency), 2.5), "max_latency");
+  EXPECT_LT(ConvertToSeconds(max_latency), 2.5);
 }
 
 }  // namespace
