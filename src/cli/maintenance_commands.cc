@@ -125,29 +125,33 @@ struct DrainedGroup {
   std::set<std::string> kept_domains;  // Of its full copies that stay.
 };
 
-// Returns the bytes of data in group `id`, or 0 if its primary is down or does not answer. Updates `map`
-// after each failure, because a failover changes the primary and the epoch.
-uint64_t CountGroupBytes(AdminClient& client, ClusterMap& map, GroupId id) {
-  constexpr int kMaxAttemptCount = 3;
-  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+// Returns the bytes of data in group `id`, as one of its synced members lists them. Updates `map` after each
+// failure, because a failover changes the members and the epoch.
+Result<uint64_t> CountGroupBytes(AdminClient& client, ClusterMap& map, GroupId id) {
+  constexpr Duration kTimeout = 15s;
+  const auto deadline = std::chrono::steady_clock::now() + kTimeout;
+  for (size_t attempt = 0; std::chrono::steady_clock::now() < deadline; ++attempt) {
     const GroupInfo* group = map.FindGroup(id);
-    if (group == nullptr || !map.disks[group->members.front().disk.value].is_up) return 0;
-    if (const auto objects =
-            ListGroupObjects(client, map, *group, group->members.front().disk, /*max_failure_count=*/1)) {
-      uint64_t byte_count = 0;
-      for (const ObjectSummary& object : *objects) byte_count += object.data_bytes;
-      return byte_count;
+    if (group == nullptr) break;
+    const GroupMember& member = group->members[attempt % group->members.size()];
+    if (member.is_synced && map.disks[member.disk.value].is_up) {
+      if (const auto objects = ListGroupObjects(client, map, *group, member.disk, /*max_failure_count=*/1)) {
+        uint64_t byte_count = 0;
+        for (const ObjectSummary& object : *objects) byte_count += object.data_bytes;
+        return byte_count;
+      }
     }
     std::this_thread::sleep_for(kPollInterval);
     if (Result<ClusterStatus> status = client.CallLeader(GetClusterStatusRequest{}))
       map = std::move(status->map);
   }
-  return 0;
+  return MakeError(ErrorCode::kUnavailable,
+                   "cannot check the space for group {}, because none of its full copies answers", id);
 }
 
 // Returns the groups that must leave `drained` or a disk that is already draining, largest first.
-std::vector<DrainedGroup> ListDrainedGroups(AdminClient& client, const ClusterMap& map,
-                                            const std::vector<DiskId>& drained) {
+Result<std::vector<DrainedGroup>> ListDrainedGroups(AdminClient& client, const ClusterMap& map,
+                                                    const std::vector<DiskId>& drained) {
   const auto is_leaving = [&](const GroupMember& member) {
     return map.disks[member.disk.value].mode == DiskMode::kDraining ||
            std::ranges::count(drained, member.disk) != 0;
@@ -161,8 +165,10 @@ std::vector<DrainedGroup> ListDrainedGroups(AdminClient& client, const ClusterMa
       if (member.is_synced && !is_leaving(member))
         entry.kept_domains.insert(map.disks[member.disk.value].failure_domain);
     }
-    // A group that cannot be listed counts as empty. The leader starts no copy that does not fit.
-    entry.byte_count = CountGroupBytes(client, current_map, group.id);
+    if (entry.kept_domains.size() >= 2) continue;
+    const Result<uint64_t> byte_count = CountGroupBytes(client, current_map, group.id);
+    FAIRFS_RETURN_IF_ERROR(byte_count);
+    entry.byte_count = *byte_count;
   }
   std::ranges::sort(groups, std::greater(), &DrainedGroup::byte_count);
   return groups;
@@ -193,8 +199,10 @@ Result<void> CheckSpaceToDrain(AdminClient& client, const ClusterStatus& status,
     return MakeError(ErrorCode::kInvalidArgument, "fewer than two failure domains would remain");
   if (spare_bytes < 0)
     return MakeError(ErrorCode::kNoSpace, "the other disks lack {} for the data", FormatSize(-spare_bytes));
+  Result<std::vector<DrainedGroup>> groups = ListDrainedGroups(client, map, drained);
+  FAIRFS_RETURN_IF_ERROR(groups);
   // A group moves whole, and only to a failure domain that has no other copy of it.
-  for (DrainedGroup& group : ListDrainedGroups(client, map, drained)) {
+  for (DrainedGroup& group : *groups) {
     while (group.byte_count != 0 && group.kept_domains.size() < 2) {
       auto& [target_bytes, target] = *std::ranges::max_element(targets, {}, [&](const auto& entry) {
         return std::pair(!group.kept_domains.contains(entry.second->failure_domain), entry.first);

@@ -3,6 +3,7 @@ import errno
 import json
 import os
 import shutil
+import signal
 
 import pytest
 
@@ -186,6 +187,19 @@ def test_old_images_of_both_copies_are_served_only_after_accept_loss(start_clust
     cluster.run("disk", "accept-loss", 0)
     cluster.run("status", "--wait", 120)
     assert read_stored_file(cluster, tmp_path) == data
+
+
+def test_drain_is_refused_if_a_group_cannot_be_listed(start_cluster, tmp_path):
+    cluster = start_cluster("--servers", 4, "--disk-size", "512MiB")
+    cluster.run("mkdir", "/pinned")
+    cluster.run("layout", "set", "/pinned", "--servers", "0,1")
+    (tmp_path / "stored").write_bytes(os.urandom(MIB))
+    cluster.run("put", tmp_path / "stored", "/pinned/stored")
+    for pid in [cluster.get_pid(f"storage-{server}") for server in (0, 1)]:
+        os.kill(pid, signal.SIGKILL)
+    result = cluster.run("disk", "drain", "--server", 0, check=False)
+    assert "none of its full copies answers" in result.stderr
+    assert {disk["mode"] for disk in list_disks(cluster)} == {"active"}
 
 
 def test_add_disk_then_drain_and_delete_the_first(start_cluster, tmp_path):
