@@ -12,5 +12,11 @@
 - **Cost.** The command first lists the objects of the drained groups.
 
 A model tester found a regression: the command's space check waited 25 s for each group whose primary had just frozen. It now makes one attempt, then
-fetches the map again, and skips a primary that is down. A group that cannot be listed in three attempts still counts as empty. Test:
-`test_drain_check_waits_for_failed_server.py`.
+fetches the map again, and skips a primary that is down. Test: `test_drain_check_waits_for_failed_server.py`.
+
+A group that could not be listed counted as empty. The command now also asks the other full copy, and refuses the drain after 15 s. Test:
+`test_drain_is_refused_if_a_group_cannot_be_listed`.
+
+A model tester saw a drain of fragmented data crawl beside a heavy reader, with far more `system.repair` reads than copied bytes. A fetch that timed out was queued again behind its
+own first attempt, and after 150 s the whole pass started again. A repetition now gets the result of the running attempt, and a backfill does not give up. Test:
+`RepairTest.RepeatedFetchGetsTheResultOfTheRunningOne`. The tester's drain was not measured again.

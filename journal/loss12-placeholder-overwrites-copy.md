@@ -9,5 +9,19 @@
   having missed no committed write.
 - **Tests.** `RepairTest.DrainOfADiskWithALostPageCopiesFromTheIntactMember`, `ReturningDiskRestoresALostPageDespiteAnAppend`.
 - **Cost.** A write to an object whose page is not cached reads the page before it is replicated, not meanwhile. Not measured.
-- **Remaining.** If a secondary's page is lost, and the primary applies a write to that object and crashes before the leader has demoted the
-  secondary, its copy has another digest and is replaced. The secondary cannot prove that the copy lacks none of its writes, so the result is `EIO`.
+
+## Copies with another digest
+
+- **Found by** the fixer and a model tester. The primary applied an append that the secondary could not, and crashed; or a member restarted during a mutual repair.
+- **Cause.** The proof that a copy was complete needed an equal digest, or state in memory.
+- **Fix.** Each committed write is on every member of its epoch. So a backfill merges the object from all holders that are up (`MergeHolders`), and the placeholder covers only
+  the memberships without an intact copy. A former member restores it if its complete epoch is that epoch, and it has never opened an old image. The store remembers
+  which objects lost extents to a backfill, so one removal no longer disqualifies the whole group.
+- **Tests.** `RepairTest.PrimaryThatCrashesAfterAnAppendRestoresALostPage`, `LostPageIsMergedFromTheFormerMemberAndTheReplacement`,
+  `MutualRepairOfLostPagesSurvivesASecondRestart`; `OldImageDoesNotRestoreALostPage` guards the proof.
+- **Cost.** New fields in the manifest, the map and a reply. A new group logs one more record. Not measured.
+- **Failed attempt.** The first version let the former member restore every range. A write that is retried after a failover keeps its old version, so the placeholder
+  replaced it, and the former member then restored the range without it. Such ranges now accept only an equal digest. Keeping the replacement's data instead is
+  unsafe, because a retry can also deliver a write that a later one has overwritten.
+- **Remaining.** Those ranges give `EIO` if the former member was offline when the placeholder was copied: `RepairTest.KnownIssueLostPageReplacesARetriedWrite`.
+  A copy that may be an old image is still replaced.

@@ -8,6 +8,7 @@
 - **Tests.** `PlacementTest.WaitsWhileTheDisksWithSpaceAreDown`; `StoreDamageTest.TruncationFreesTheSpaceOfTheIndexPage`; the tester's
   `test_server_restart_gives_enospc.py`.
 - **Cost.** If a server stays dead and only it had space, writes wait until their deadline instead of failing.
-- **Remaining.** The two cases in docs/moves.md (K17): an overwrite on one full disk, and a segment with 128 KiB of moves. Both need a way to move
-  written data, which was not attempted.
-  `MoveTest.KnownIssueOverwriteOnFullServersGetsNoSpace` shows the first with small overwrites, and is expected to fail. Sequential overwrites of 4 MiB succeeded.
+- **Overwrites on one full disk.** An overwrite cannot move to another group. The primary now reports the full member, the controller moves the whole group to an allowed
+  disk with space, and the write waits. If no move starts, `ENOSPC` comes after 2 s. Test: `MoveTest.OverwritesMoveTheirGroupOffAFullDisk`.
+- **Remaining.** A group that no disk can take whole, a segment with 128 KiB of moves, and a file whose `servers` were widened after its data was placed: its group keeps
+  the old list. `MoveTest.KnownIssueOverwriteOnFullServersGetsNoSpace` shows the last, and is expected to fail.

@@ -8,10 +8,13 @@
 - **Tests.** `RestartTest.UnacknowledgedWriteThatWasReadSurvivesTheOnlyFullCopy`. The simulator's fault no longer drops writes if it has a third host.
   With that fault alone and no dropping, 3 of 200 seeds failed before. Afterwards 2 of 1,200 did, both with two hosts.
 - **Cost.** The first read of such a write waits for one more write and a retry. Not measured.
-- **Remaining.** Without a replacement that has space, the survivor could only refuse reads of data that may be acknowledged. It also forgets the
-  version when it restarts, and a write's reply can show the size. A write that only the failed disk had can still appear.
+- **Remaining.** Without a replacement that has space, the survivor could only refuse reads of data that may be acknowledged. A
+  write's reply can show the size. A write that only the failed disk had can still appear.
 
 A model tester found a regression: a server that returned behind a path that drops large packets blocked reads of acknowledged data for ever. Every
 write since the first failover counted as in doubt, and an unanswered copy did not count against the link. The member now keeps one sequence for each
 epoch, and an unanswered copy makes the lease requests large, which suspends that server. Reads of the writes that were in doubt at the failover still
 wait for that: 14 s in one run. Test: `test_returned_server_with_small_mtu_blocks_reads.py`.
+
+A survivor that restarted forgot which writes were in doubt. It now treats all as in doubt until the backfill ends, so the first read of each MiB waits for a copy (not measured).
+The test has that case.

@@ -204,7 +204,21 @@ INSTANTIATE_TEST_SUITE_P(Patterns, FillTest,
                                          std::tuple(700000, 4), std::tuple(700000, 16),
                                          std::tuple(2500000, 4), std::tuple(2500000, 16)));
 
-// WRONG18, expected to fail. The file may use every server, and three of them are empty.
+TEST_F(MoveTest, OverwritesMoveTheirGroupOffAFullDisk) {
+  std::string data = GenerateBytes(16 * kMiB);
+  const auto file = Create("file", {});
+  ASSERT_OK(Write(*file, 0, data));
+  FillSmallServers();
+  // Each overwrite splits an extent, and the index entries use up the disks' reserve.
+  for (uint64_t offset = 0; offset < data.size(); offset += 512) {
+    ASSERT_OK(Write(*file, offset, "new"));
+    data.replace(offset, 3, "new");
+  }
+  EXPECT_TRUE(Read(*file, 0, data.size()) == data);
+}
+
+// WRONG18, expected to fail. The file may use every server, and three of them are empty. But its group also
+// holds a file whose layout names the full ones.
 TEST_F(MoveTest, KnownIssueOverwriteOnFullServersGetsNoSpace) {
   const std::string data = GenerateBytes(4 * kMiB);
   const auto file = CreateOnSmallServers(data);

@@ -37,6 +37,8 @@ struct DiskInfo {
   // returns, because slots shift when the list of disks is edited.
   bool is_replaced = false;
   uint64_t restore_stamp = 0;  // See FileSystemIdentity. Only that of disk 0 is used.
+  // It has opened an old or damaged image at some time, so a copy on it may lack writes that it had received.
+  bool has_lost_records = false;
 
   bool IsPlaceable() const { return is_up && mode == DiskMode::kActive; }
 };

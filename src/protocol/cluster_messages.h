@@ -35,6 +35,14 @@ struct SilentPeer {
   bool is_refused = false;  // The last request failed at once, as it does when a process has died.
 };
 
+// A member that has just refused an overwrite of `group` for lack of space.
+struct FullMember {
+  static constexpr size_t kRequiredFieldCount = 2;
+
+  GroupId group;
+  DiskId disk;
+};
+
 struct DiskReport {
   static constexpr size_t kRequiredFieldCount = 20;
 
@@ -62,6 +70,7 @@ struct DiskReport {
   bool is_retired = false;                    // It has seen a cluster map in which it was DiskMode::kRemoved.
   uint64_t remainder_bytes = 0;    // The part of `free_bytes` that is kept for partly written stripe units.
   FileSystemIdentity file_system;  // See JoinFileSystemRecord.
+  std::vector<FullMember> full_members;  // Of the groups in which this disk is the primary.
 };
 
 struct HeartbeatReply {

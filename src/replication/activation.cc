@@ -76,7 +76,12 @@ class Activation : public std::enable_shared_from_this<Activation> {
   // Once a client has seen this epoch, no later merge may add an uncommitted write of an earlier one.
   void RecordCompleteEpoch() {
     if (group_->is_retired) return;
-    if (group_->info.epoch == Epoch{1}) return WaitForFormerLeases();
+    if (group_->info.epoch == Epoch{1}) {
+      // Only CopyHistory::CanRestore needs this record, so a new group does not wait for it.
+      group_->AppendRecord(kUrgentJob, CompleteEpochRecord{group_->info.id, group_->info.epoch}, Buffer(),
+                           [](const Result<void>&) {});
+      return WaitForFormerLeases();
+    }
     group_->AppendRecord(kUrgentJob, CompleteEpochRecord{group_->info.id, group_->info.epoch}, Buffer(),
                          [self = shared_from_this()](Result<void> appended) {
                            if (appended) return self->WaitForFormerLeases();

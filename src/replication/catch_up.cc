@@ -8,6 +8,7 @@
 #include "replication/copy_source.h"
 #include "replication/extent_diff.h"
 #include "replication/fetch.h"
+#include "replication/group_recovery.h"
 #include "replication/lost_page.h"
 #include "replication/plan_reader.h"
 
@@ -26,6 +27,23 @@ std::vector<Extent> ClipExtents(std::vector<Extent> extents, uint64_t end) {
   std::erase_if(extents, [end](const Extent& extent) { return extent.offset >= end; });
   if (!extents.empty()) extents.back().length = std::min(extents.back().end(), end) - extents.back().offset;
   return extents;
+}
+
+// Returns the lost pieces for the range of `page`, under `version`. An older extent of `local` may be a write
+// that was retried in a later epoch, so its range must not be restored from a member of the earlier one.
+std::vector<Extent> SplitLostPage(Extent page, Version version, const std::vector<Extent>& local) {
+  const Version unmarked{version.epoch, page.version.sequence};
+  page.version = version;
+  std::vector<Extent> pieces;
+  for (const Extent& extent : ClipExtents(local, page.end())) {
+    if (extent.version.epoch <= version.epoch && !IsEpochBounded(extent.version))
+      pieces.push_back({extent.offset, extent.length, version});
+  }
+  const std::vector<Extent> remainder = FindNewerExtents({page}, pieces);
+  for (Extent& piece : pieces) piece.version = unmarked;
+  pieces.insert(pieces.end(), remainder.begin(), remainder.end());
+  std::ranges::sort(pieces, {}, &Extent::offset);
+  return pieces;
 }
 
 // Bounds the bytes that one catch-up has in flight. A waiting batch owns its catch-up, so only running
@@ -68,9 +86,14 @@ class CatchUp {
   bool IsLive(const Extent& extent) const { return extent.version.epoch == group_->info.epoch; }
 
   template <typename Request>
-  void CallSource(const Request& request, Callback<typename Request::Reply> done) {
+  void CallDisk(DiskId disk, const Request& request, Callback<typename Request::Reply> done) {
     if (group_->is_retired) return done(group_->MakeRetiredError());
-    SendRequest(group_->disk.transport, group_->GetAddress(source_), request, kListTimeout, std::move(done));
+    SendRequest(group_->disk.transport, group_->GetAddress(disk), request, kListTimeout, std::move(done));
+  }
+
+  template <typename Request>
+  void CallSource(const Request& request, Callback<typename Request::Reply> done) {
+    CallDisk(source_, request, std::move(done));
   }
 
   void AppendRecord(Record record, Callback<void> done) {
@@ -187,6 +210,7 @@ class CatchUp {
     uint64_t generation = 0;
     bool has_offered = false;
     std::vector<Extent> missing;
+    std::optional<Version> lost_version;  // Present once MergeHolders has found writes without a copy.
     if (is_backfill_) GetHistory().RecordAddition(GetStore().FindObject(object));
     for (uint64_t offset = 0; offset < kMaxFileSize;) {
       Result<ListExtentsReply> source = co_await AwaitCallback<ListExtentsReply>([&](auto resume) {
@@ -203,9 +227,21 @@ class CatchUp {
         co_return done(MakeError(ErrorCode::kUnavailable, "disk {} has lost an index page of file {}",
                                  source_, object.file));
       }
+      if (source->is_page_lost && !source->lost_extents.empty()) {
+        if (!lost_version) {
+          const Result<std::optional<Version>> merged = co_await AwaitCallback<std::optional<Version>>(
+              [&](auto resume) { MergeHolders(object, *source, std::move(resume)); });
+          if (!merged && merged.error().code == ErrorCode::kCorrupt)
+            co_return DropObject(object, std::move(done));
+          if (!merged) co_return done(ForwardError(merged));
+          if (!*merged) co_return done({});
+          lost_version = *merged;
+        }
+      }
       // The first page's generation is the oldest, so the extents include its truncation.
       if (offset == 0) generation = source->generation;
-      if (CanRestore(object, source->lost_extents) && !std::exchange(has_offered, true)) {
+      if (!source->is_page_lost && CanRestore(object, source->lost_extents) &&
+          !std::exchange(has_offered, true)) {
         // Copying the lost piece first would destroy the only good copy.
         const Result<EmptyReply> offered = co_await AwaitCallback<EmptyReply>([&](auto resume) {
           CallSource(OfferCopyRequest{group_->MakeTarget(source_), group_->disk.disk}, std::move(resume));
@@ -227,6 +263,9 @@ class CatchUp {
 
       const uint64_t end = offset + plan->length;
       const std::vector<Extent> local = GetExtents(*plan);
+      if (lost_version && !source->lost_extents.empty())
+        source->extents = source->lost_extents =
+            SplitLostPage(source->lost_extents.front(), *lost_version, local);
       // A truncation that the merge ignores must not raise the generation. If this disk has the same
       // truncation, a higher generation is that of a later seal.
       if (end == kMaxFileSize && last.end() == kMaxFileSize && last.version.epoch < first_epoch_ &&
@@ -235,10 +274,13 @@ class CatchUp {
       }
       std::vector<Extent> uncommitted;
       if (is_backfill_) uncommitted = FindNewerExtents(local, source->extents);
-      std::erase_if(uncommitted, [this](const Extent& extent) { return IsLive(extent); });
+      std::erase_if(uncommitted, [&](const Extent& extent) {
+        return IsLive(extent) || (lost_version && (extent.version.epoch > lost_version->epoch ||
+                                                   IsLostPageVersion(extent.version)));
+      });
       Result<void> result;
       if (!uncommitted.empty()) {
-        GetHistory().RecordRemoval(object, GetStore().GetCompleteEpoch(object.group));
+        GetHistory().RecordRemoval(object);
         // Discarding uncovers ranges that need the source's older data, so the page is compared again.
         result = co_await AwaitCallback<void>([&](auto resume) {
           AppendRecord(DiscardRecord{object, std::move(uncommitted)}, std::move(resume));
@@ -253,13 +295,99 @@ class CatchUp {
         }
         if (result) {
           result = co_await AwaitCallback<void>(
-              [&](auto resume) { CopyExtents(object, missing, end, std::move(resume)); });
+              [&](auto resume) { CopyExtents(source_, object, missing, end, std::move(resume)); });
         }
         offset = end;
       }
       if (!result) co_return done(std::move(result));
     }
     done({});
+  }
+
+  // Adds what the present and past members have of an object whose page the only synced member has lost.
+  // Each committed write is on every member of its epoch, so the result is complete if each membership has an
+  // intact copy online. Otherwise returns the version under which the remaining writes are lost. Fails with
+  // kCorrupt if this disk's page is lost too.
+  Coroutine MergeHolders(ObjectId object, ListExtentsReply source, Callback<std::optional<Version>> done) {
+    const Result<ReadPlan> loaded = co_await AwaitCallback<ReadPlan>(
+        [&](auto resume) { PlanRange(group_->disk, object, /*offset=*/0, /*length=*/0, std::move(resume)); });
+    if (!loaded) co_return done(ForwardError(loaded));
+    const GroupInfo info = group_->info;
+    std::map<DiskId, Epoch> first_epochs;  // Each disk has the writes of its memberships from that epoch on.
+    if (GetStore().FindCompleteEpoch(object)) first_epochs[group_->disk.disk] = Epoch{};
+    for (const DiskId holder : ListHolders(info)) {
+      if (holder == source_ || holder == group_->disk.disk || !group_->disk.map.disks[holder.value].is_up)
+        continue;
+      const Result<std::optional<Epoch>> merged = co_await AwaitCallback<std::optional<Epoch>>(
+          [&](auto resume) { MergeHolder(holder, object, source.generation, std::move(resume)); });
+      if (!merged) {
+        co_return done(MakeError(ErrorCode::kUnavailable, "cannot merge file {} from disk {}: {}",
+                                 object.file, holder, merged.error().message));
+      }
+      if (const std::optional<Epoch> first_epoch = *merged) first_epochs[holder] = *first_epoch;
+    }
+    const auto has_intact_copy = [&](const PastMembership& membership) {
+      return std::ranges::any_of(membership.members, [&](const GroupMember& member) {
+        const auto first = first_epochs.find(member.disk);
+        return first != first_epochs.end() && first->second <= membership.last_epoch &&
+               (membership.last_epoch == info.epoch ||
+                std::ranges::count(info.incomplete_disks, member.disk) == 0);
+      });
+    };
+    const Version version = source.lost_extents.front().version;
+    if (info.past_memberships.empty() || !has_intact_copy({info.epoch, info.members}))
+      co_return done(version);
+    std::optional<Version> lost_version;
+    for (const PastMembership& membership : info.past_memberships) {
+      if (!has_intact_copy(membership))
+        lost_version = std::max(lost_version,
+                                std::optional(MarkAsEpochBounded({membership.last_epoch, version.sequence})));
+    }
+    done(lost_version);
+  }
+
+  // Adds the newer extents of `holder`, except epoch-bounded lost pages. Returns the epoch from which on
+  // `holder` has every write to `object` that it received, if there is one.
+  Coroutine MergeHolder(DiskId holder, ObjectId object, uint64_t max_generation,
+                        Callback<std::optional<Epoch>> done) {
+    std::optional<Epoch> first_epoch = Epoch{};
+    uint64_t generation = 0;
+    std::vector<Extent> missing;
+    for (uint64_t offset = 0; offset < kMaxFileSize;) {
+      Result<ListExtentsReply> listed = co_await AwaitCallback<ListExtentsReply>([&](auto resume) {
+        CallDisk(holder, ListExtentsRequest{group_->MakeTarget(holder), object, offset}, std::move(resume));
+      });
+      if (!listed) co_return done(ForwardError(listed));
+      if (listed->is_page_lost) co_return done(std::nullopt);
+      if (!listed->has_received_writes) first_epoch.reset();
+      if (offset == 0) generation = std::min(listed->generation, max_generation);
+      std::vector<Extent> lost_pages = listed->lost_extents;
+      std::erase_if(lost_pages, [](const Extent& lost) { return !IsEpochBounded(lost.version); });
+      for (const Extent& lost : lost_pages) {
+        if (first_epoch) first_epoch = std::max(*first_epoch, Epoch{lost.version.epoch.value + 1});
+      }
+      for (std::vector<Extent>* extents : {&listed->extents, &listed->lost_extents})
+        *extents = FindNewerExtents(*extents, lost_pages);
+      Result<ReadPlan> plan = co_await AwaitCallback<ReadPlan>([&](auto resume) {
+        PlanRange(group_->disk, object, offset, listed->end - offset, std::move(resume), kMaxPageExtentCount);
+      });
+      if (!plan) co_return done(ForwardError(plan));
+      plan->pin.reset();
+      offset += plan->length;
+      WriteRecord record = ComparePage(*listed, *plan, missing);
+      if (offset == kMaxFileSize && generation > GetGeneration(object)) record.generation = generation;
+      Result<void> result;
+      if (record.generation != 0 || !record.pieces.empty()) {
+        result = co_await AwaitCallback<void>(
+            [&](auto resume) { AppendRecord(std::move(record), std::move(resume)); });
+      }
+      if (result) {
+        result = co_await AwaitCallback<void>(
+            [&](auto resume) { CopyExtents(holder, object, missing, offset, std::move(resume)); });
+      }
+      if (!result) co_return done(ForwardError(result));
+    }
+    done(first_epoch);
   }
 
   bool CanRestore(const ObjectId& object, const std::vector<Extent>& lost_extents) const {
@@ -287,7 +415,9 @@ class CatchUp {
                 const Result<ReadPlan>& plan) const {
     if (!plan) return plan.error().code == ErrorCode::kCorrupt;
     // A generation cannot be lowered, so an uncommitted truncation takes the whole object with it.
-    if (GetGeneration(object) > source.generation) return true;
+    // Beside a lost page, this copy may be the only one of some writes, and the leader repeats the
+    // truncation.
+    if (GetGeneration(object) > source.generation) return !source.is_page_lost || source.lost_extents.empty();
     return offset == 0 && source.extents.empty() && !source.is_page_lost && GetStore().FindObject(object) &&
            std::ranges::none_of(plan->extents,
                                 [&](const PlannedExtent& planned) { return IsLive(planned.extent); });
@@ -295,7 +425,7 @@ class CatchUp {
 
   void DropObject(ObjectId object, Callback<void> done) {
     result_.needs_another_pass = true;
-    GetHistory().RecordRemoval(object, GetStore().GetCompleteEpoch(object.group));
+    GetHistory().RecordRemoval(object);
     AppendRecord(DropObjectRecord{object},
                  [this, object, done = std::move(done)](Result<void> dropped) mutable {
                    if (dropped) group_->disk.damaged_objects.erase(object);
@@ -326,7 +456,8 @@ class CatchUp {
 
   // Copies and removes `missing`, except a last batch that the page after `end` may continue. One record
   // for a whole window keeps each stripe unit whole if the copy is interrupted.
-  void CopyExtents(const ObjectId& object, std::vector<Extent>& missing, uint64_t end, Callback<void> done) {
+  void CopyExtents(DiskId source, const ObjectId& object, std::vector<Extent>& missing, uint64_t end,
+                   Callback<void> done) {
     std::vector<std::vector<Extent>> batches = SplitIntoBatches(std::exchange(missing, {}));
     if (end != kMaxFileSize && !batches.empty()) {
       missing = std::move(batches.back());
@@ -335,13 +466,13 @@ class CatchUp {
     const size_t batch_count = batches.size();
     RunConcurrentLoop(
         batch_count, kBatchConcurrency,
-        [this, object, batches = std::move(batches)](size_t index, Callback<void> copied) mutable {
-          CopyBatch(object, std::move(batches[index]), std::move(copied));
+        [this, source, object, batches = std::move(batches)](size_t index, Callback<void> copied) mutable {
+          CopyBatch(source, object, std::move(batches[index]), std::move(copied));
         },
         std::move(done));
   }
 
-  Coroutine CopyBatch(ObjectId object, std::vector<Extent> batch, Callback<void> done) {
+  Coroutine CopyBatch(DiskId source, ObjectId object, std::vector<Extent> batch, Callback<void> done) {
     uint64_t read_bytes = 0;
     for (const Extent& extent : batch)
       read_bytes += std::max<uint64_t>(extent.length, BlockDevice::kBlockSize);
@@ -362,7 +493,7 @@ class CatchUp {
     };
     if (result) {
       result = co_await AwaitCallback<void>([&](auto resume) {
-        FetchExtents(group_, source_, GetJob(), object, std::move(batch), append, std::move(resume));
+        FetchExtents(group_, source, GetJob(), object, std::move(batch), append, std::move(resume));
       });
     }
     queue->in_flight_bytes -= read_bytes;

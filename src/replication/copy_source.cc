@@ -59,7 +59,8 @@ void ListExtentPage(DiskContext& disk, const ListExtentsRequest& request, Callba
     const ObjectSummary summary = disk.GetStore().FindObject(request.object).value_or(ObjectSummary{});
     if (plan) {
       return done(ListExtentsReply{summary.generation, GetExtents(*plan), GetLostExtents(*plan),
-                                   plan->offset + plan->length});
+                                   plan->offset + plan->length, /*is_page_lost=*/false,
+                                   disk.GetStore().FindCompleteEpoch(request.object).has_value()});
     }
     if (summary.damage != ObjectDamage::kLostPage) return done(ForwardError(plan));
     // This replaces every write of earlier epochs. The receiver has those of this epoch.

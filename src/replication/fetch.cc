@@ -20,16 +20,20 @@ Coroutine FetchExtents(std::shared_ptr<GroupContext> group, DiskId source, JobId
   if (!extents.empty()) request.version = extents.front().version;
   Duration timeout = kFirstFetchTimeout;
   while (!request.ranges.empty()) {
+    if (request.id == 0) request.id = uint64_t{group->disk.disk.value + 1} << 32 | group->fetch_count++;
     if (group->is_retired) co_return done(group->MakeRetiredError());
     const TimePoint send_time = group->disk.executor.GetTime();
     Result<WithPayload<FetchReply>> reply = co_await AwaitCallback<WithPayload<FetchReply>>([&](auto resume) {
       SendRequest(group->disk.transport, group->GetAddress(source), Lane::kData, request, Buffer(), timeout,
                   std::move(resume));
     });
-    if (!reply && group->disk.executor.GetTime() - send_time > timeout / 2 && timeout < kLastFetchTimeout) {
-      timeout *= 2;
+    if (!reply && group->disk.executor.GetTime() - send_time > timeout / 2 &&
+        (timeout < kLastFetchTimeout || job == kRepairJob)) {
+      // A backfill that gave up would request the same data again, behind the reads that it abandoned.
+      timeout = std::min(2 * timeout, kLastFetchTimeout);
       continue;
     }
+    request.id = 0;
     if (!reply) co_return done(ForwardError(reply));
     Result<void> result = VerifyPayload(reply->body.pieces, reply->payload);
     if (result && !reply->body.pieces.empty()) {

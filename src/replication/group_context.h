@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 
 #include "common/executor.h"
@@ -43,7 +44,8 @@ struct DiskContext {
   bool CanRestoreLostPage(const ObjectId& object, Version version) {
     return IsLostPageVersion(version) &&
            copy_histories[object.group].CanRestore(GetStore().FindObject(object), version,
-                                                   GetStore().GetCompleteEpoch(object.group));
+                                                   GetStore().FindCompleteEpoch(object).value_or(Epoch{}),
+                                                   map.disks[disk.value].has_lost_records);
   }
   void RecordUnansweredRequest(DiskId peer) { padding_end_times[peer] = executor.GetTime() + 1min; }
   uint64_t GetFreeBytes() const { return space.AdjustUsage(GetStore().GetUsage()).free_bytes; }
@@ -52,11 +54,20 @@ struct DiskContext {
   }
 };
 
+// A series of overwrites for which `member` had no space.
+struct OverwriteRefusals {
+  DiskId member;
+  TimePoint first_time;
+  TimePoint last_time;
+};
+
 // Held by every operation of the epoch. Once `is_retired` is set, no operation starts further disk writes.
 struct GroupContext {
   DiskContext& disk;
   GroupInfo info;
   bool is_retired = false;
+  uint32_t fetch_count = 0;  // Of the requests that this disk has sent; see FetchRequest::id.
+  std::optional<OverwriteRefusals> overwrite_refusals;
 
   DiskId GetPrimary() const { return info.members.front().disk; }
   bool IsPrimary() const { return GetPrimary() == disk.disk; }

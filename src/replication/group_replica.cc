@@ -65,10 +65,12 @@ void GroupReplica::Start() {
     ActivateEpoch(group_, leases_, [this, self] {
       pipeline_ = std::make_shared<WritePipeline>(group_);
       RecordMergeEnd(*group_);
-      const auto& sequences = group_->disk.first_uncommitted_sequences;
-      if (const auto first = sequences.find(group_->info.id);
-          first != sequences.end() && group_->info.CountSyncedMembers() == 1)
-        copier_ = std::make_shared<UncommittedCopier>(group_, first->second);
+      if (group_->info.CountSyncedMembers() == 1) {
+        std::map<Epoch, uint64_t>& sequences = group_->disk.first_uncommitted_sequences[group_->info.id];
+        // After a restart, any write may be one that was in progress at the failover.
+        if (sequences.empty()) sequences[Epoch{}] = 0;
+        copier_ = std::make_shared<UncommittedCopier>(group_, sequences);
+      }
       on_active_();
       ReleaseEarlyWrites();
     });
@@ -119,8 +121,7 @@ void GroupReplica::UpdateInfo(const GroupInfo& info) {
 
 // The primary's record is part of the activation. Without this one, a restart only needs more disks.
 void GroupReplica::RecordCompleteEpoch() {
-  if (committed_below_ == 0 || !group_->IsSynced() || group_->info.epoch == Epoch{1} ||
-      std::exchange(is_complete_epoch_recorded_, true)) {
+  if (committed_below_ == 0 || !group_->IsSynced() || std::exchange(is_complete_epoch_recorded_, true)) {
     return;
   }
   group_->AppendRecord(kUrgentJob, CompleteEpochRecord{group_->info.id, group_->info.epoch}, Buffer(),
@@ -368,6 +369,21 @@ void GroupReplica::Replicate(ReplicateRequest request, Buffer payload, Callback<
                                               payload.size());
   }
   const ObjectId object = request.record.object;
+  // A record whose page cannot be read would delay every later record of the disk, and the next epoch's
+  // fence.
+  PlanRange(group_->disk, object, /*offset=*/0, /*length=*/0,
+            [self = shared_from_this(), request = std::move(request), payload = std::move(payload),
+             done = std::move(done)](const Result<ReadPlan>& loaded) mutable {
+              if (self->group_->is_retired) return done(self->group_->MakeRetiredError());
+              if (loaded) return self->StoreReplica(std::move(request), std::move(payload), std::move(done));
+              if (loaded.error().code == ErrorCode::kCorrupt)
+                self->HandleDamagedObject(request.record.object);
+              done(ForwardError(loaded));
+            });
+}
+
+void GroupReplica::StoreReplica(ReplicateRequest request, Buffer payload, Callback<EmptyReply> done) {
+  const ObjectId object = request.record.object;
   if (!group_->IsSynced())
     group_->disk.copy_histories[object.group].RecordAddition(group_->disk.GetStore().FindObject(object));
   group_->disk.storage.SubmitWrite(request.tag, /*is_replica=*/true, std::move(request.record),
@@ -388,6 +404,20 @@ void GroupReplica::HandleDamagedObject(const ObjectId& object) {
   if (group_->IsSynced() || IsBackfilled() || !backfill_barrier_) return;
   needs_backfill_pass_ = has_failed_pass_ = true;
   RunBackfillPass();
+}
+
+void GroupReplica::Fetch(FetchRequest request, ReplyCallback<FetchRequest> done) {
+  const uint64_t id = request.id;
+  if (id == 0) {
+    FetchWithRepair(group_, std::move(request), std::move(done));
+    return;
+  }
+  if (ReplyCallback<FetchRequest> earlier = std::exchange(fetch_callbacks_[id], std::move(done)))
+    return earlier(MakeError(ErrorCode::kUnavailable, "fetch {} has been repeated", id));
+  FetchWithRepair(group_, std::move(request),
+                  [self = shared_from_this(), id](Result<WithPayload<FetchReply>> reply) {
+                    self->fetch_callbacks_.extract(id).mapped()(std::move(reply));
+                  });
 }
 
 void GroupReplica::MergeFromPrimary(Callback<EmptyReply> done) {

@@ -1,6 +1,7 @@
 // One disk's part in one epoch of one group.
 #pragma once
 
+#include <map>
 #include <memory>
 
 #include "protocol/extent_messages.h"
@@ -47,6 +48,7 @@ class GroupReplica : public std::enable_shared_from_this<GroupReplica> {
   Result<DataEndReply> GetDataEnd(const ObjectTarget& target) const;
 
   void Replicate(ReplicateRequest request, Buffer payload, Callback<EmptyReply> done);
+  void Fetch(FetchRequest request, ReplyCallback<FetchRequest> done);
   void MergeFromPrimary(Callback<EmptyReply> done);
   ListRequestsReply ListRequests(const ListRequestsRequest& request) const;
 
@@ -72,6 +74,7 @@ class GroupReplica : public std::enable_shared_from_this<GroupReplica> {
   void ServePlan(const ReadRequest& request, ReadPlan plan, bool is_repaired,
                  ReplyCallback<ReadRequest> done);
   void RepairAndRead(const ReadRequest& request, ReplyCallback<ReadRequest> done);
+  void StoreReplica(ReplicateRequest request, Buffer payload, Callback<EmptyReply> done);
   void HandleDamagedObject(const ObjectId& object);
   void RunBackfillPass();
 
@@ -85,6 +88,8 @@ class GroupReplica : public std::enable_shared_from_this<GroupReplica> {
   std::shared_ptr<WritePipeline> pipeline_;  // Present on an active primary.
 
   std::shared_ptr<UncommittedCopier> copier_;  // Present on a primary that was the only synced member.
+  // The latest attempt of each running FetchRequest, by its id.
+  std::map<uint64_t, ReplyCallback<FetchRequest>> fetch_callbacks_;
   // The rest is used on the other members.
   uint64_t committed_below_ = 0;  // See LeaseEntry.
   bool is_merged_ = false;

@@ -19,6 +19,14 @@ constexpr Version MakeLostPageVersion(Epoch epoch, uint64_t digest) {
 
 constexpr bool IsLostPageVersion(Version version) { return version.sequence >> 63 != 0; }
 
+// An unmarked version also stands for writes that were retried, and committed, in a later epoch. A marked one
+// stands only for writes that committed in its epoch or before. The marker replaces 23 bits of the digest.
+constexpr Version MarkAsEpochBounded(Version version) {
+  return {version.epoch, version.sequence | UINT64_MAX << 40};
+}
+
+constexpr bool IsEpochBounded(Version version) { return MarkAsEpochBounded(version) == version; }
+
 // What a disk knows about its copy of one group, to decide whether an object is what another disk has lost.
 class CopyHistory {
  public:
@@ -42,9 +50,8 @@ class CopyHistory {
     if (copy) original_digests_.try_emplace(copy->object, copy->digest);
   }
 
-  // Call before extents of `object` are removed, which withdraws the store's `stored_complete_epoch`.
-  void RecordRemoval(const ObjectId& object, Epoch stored_complete_epoch) {
-    complete_epoch_ = std::max(complete_epoch_, stored_complete_epoch);
+  // Call before extents of `object` are removed.
+  void RecordRemoval(const ObjectId& object) {
     original_digests_.erase(object);
     incomplete_objects_.insert(object);
   }
@@ -52,7 +59,8 @@ class CopyHistory {
   // Returns true if `copy` has, or had before its additions, the digest that `version` contains.
   bool HasLostDigest(const ObjectSummary& copy, Version version) const {
     const auto matches = [&](uint64_t digest) {
-      return MakeLostPageVersion(Epoch{version.epoch.value + 1}, digest) == version;
+      const Version expected = MakeLostPageVersion(Epoch{version.epoch.value + 1}, digest);
+      return expected == version || MarkAsEpochBounded(expected) == version;
     };
     const auto original = original_digests_.find(copy.object);
     return matches(copy.digest) || (!incomplete_objects_.contains(copy.object) &&
@@ -60,12 +68,16 @@ class CopyHistory {
   }
 
   // Returns true if `copy` is readable and has every committed write that was lost under `version`.
-  bool CanRestore(const std::optional<ObjectSummary>& copy, Version version,
-                  Epoch stored_complete_epoch) const {
+  // `stored_complete_epoch` is from Store::FindCompleteEpoch, and `has_lost_records` from DiskInfo.
+  bool CanRestore(const std::optional<ObjectSummary>& copy, Version version, Epoch stored_complete_epoch,
+                  bool has_lost_records) const {
     if (!copy || copy->damage == ObjectDamage::kLostPage || !IsLostPageVersion(version)) return false;
-    return HasLostDigest(*copy, version) ||
-           (!incomplete_objects_.contains(copy->object) &&
-            std::max(complete_epoch_, stored_complete_epoch) > version.epoch);
+    if (HasLostDigest(*copy, version)) return true;
+    if (incomplete_objects_.contains(copy->object)) return false;
+    const Epoch complete_epoch = std::max(complete_epoch_, stored_complete_epoch);
+    // The disk was a member in its complete epoch, so it also received every write that committed in it.
+    return complete_epoch > version.epoch || (complete_epoch == version.epoch && complete_epoch != Epoch{} &&
+                                              !has_lost_records && IsEpochBounded(version));
   }
 
  private:

@@ -43,6 +43,7 @@ bool ContainsEpoch(const std::vector<GroupEpoch>& entries, const GroupInfo& grou
 // | A former member is back before two members are synced   | It joins, because it has less to copy        |
 // | The disk of a backfill is about to fill up              | Another replaces it                          |
 // | A former member is back later, with its old copy        | The group moves back to it                   |
+// | A member has no space for an overwrite                  | The group moves to a disk that has space     |
 // | Two members that can stay are synced                    | Any others are removed                       |
 class MapPlanner {
  public:
@@ -100,7 +101,8 @@ class MapPlanner {
   bool HaveDisksChanged(uint64_t version) const {
     return !changed_disks_.empty() || std::ranges::any_of(disks_, [&](const DiskInfo& disk) {
       const DiskReport* report = monitor_.FindReport(disk);
-      return disk.modified_version > version || (report != nullptr && !report->damaged_groups.empty());
+      return disk.modified_version > version ||
+             (report != nullptr && (!report->damaged_groups.empty() || !report->full_members.empty()));
     });
   }
 
@@ -122,6 +124,7 @@ class MapPlanner {
       spdlog::warn("disk {} has lost records: it opened at log sequence {} and had reached {}", disk->id,
                    report.opened_sequence, monitor_.GetHighestSequence(*disk));
       incomplete_disks_.insert(disk->id);
+      disk->has_lost_records = true;
     }
     // Otherwise the groups of a disk that has just been swapped out would look healthy until its timeout.
     for (const DiskInfo& other : disks_) {
@@ -204,7 +207,8 @@ class MapPlanner {
   std::optional<GroupInfo> PlanSettledGroup(const GroupInfo& group) {
     repair_times_.erase(group.id);
     const auto old_copy = old_copies_.find(group.id);
-    if (old_copy == old_copies_.end() || group.FindMember(old_copy->second) != nullptr) return std::nullopt;
+    if (old_copy == old_copies_.end() || group.FindMember(old_copy->second) != nullptr)
+      return PlanMoveOffFullDisk(group);
     const DiskInfo& disk = disks_[old_copy->second.value];
     // The member that joined last has taken the disk's role.
     const GroupMember& leaving =
@@ -212,6 +216,20 @@ class MapPlanner {
     if (!GetPlacement().ReserveCopy(group, disk.id)) return std::nullopt;
     GroupInfo next = group;
     StartMove(next, leaving.disk, disk);
+    return next;
+  }
+
+  std::optional<GroupInfo> PlanMoveOffFullDisk(const GroupInfo& group) {
+    const DiskReport* report = monitor_.FindReport(GetDisk(group.members.front()));
+    if (report == nullptr) return std::nullopt;
+    const auto full = std::ranges::find(report->full_members, group.id, &FullMember::group);
+    if (full == report->full_members.end() || group.FindMember(full->disk) == nullptr) return std::nullopt;
+    std::vector<GroupMember> kept = group.members;
+    std::erase_if(kept, [&](const GroupMember& member) { return member.disk == full->disk; });
+    const std::optional<DiskId> target = GetPlacement().ChooseAllowedTarget(group, kept);
+    if (!target) return std::nullopt;
+    GroupInfo next = group;
+    StartMove(next, full->disk, disks_[target->value]);
     return next;
   }
 

@@ -75,14 +75,18 @@ struct LeaseRequest {
 };
 
 struct ListExtentsReply {
+  static constexpr size_t kRequiredFieldCount = 5;
+
   uint64_t generation = 0;
   std::vector<Extent> extents;
   std::vector<Extent> lost_extents;  // Those of `extents` that are lost pieces.
   uint64_t end = 0;                  // `extents` describes [ListExtentsRequest::offset, end).
   bool is_page_lost = false;         // The index page is unreadable, so all of the object is listed as lost.
+  // No backfill has removed extents of the object since the disk was synced or first joined the group.
+  bool has_received_writes = false;
 };
 
-// Lists one page of an object's extents.
+// Lists one page of an object's extents. A disk that has left the group answers from its old copy.
 struct ListExtentsRequest {
   static constexpr MessageType kType = 204;
   static constexpr Access kAccess = Access::kServerOnly;
@@ -102,6 +106,7 @@ struct FetchReply {
 // Returns a snapshot of `ranges`, committed or not, with its versions. A disk that has left the group
 // answers from its old copy.
 struct FetchRequest {
+  static constexpr size_t kRequiredFieldCount = 5;
   static constexpr MessageType kType = 205;
   static constexpr Access kAccess = Access::kServerOnly;
   using Reply = FetchReply;
@@ -113,6 +118,8 @@ struct FetchRequest {
   // The version of the first range at the sender. If the receiver has what was lost under it (see
   // lost_page.h), every older piece gets this version and holes fill the gaps.
   Version version;
+  // If not 0, identifies the request within the epoch. A repetition gets the result of a running attempt.
+  uint64_t id = 0;
 };
 
 // Sent by `source`, which has left the group, before it deletes its old copy. Answered once the member has

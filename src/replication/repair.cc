@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <iterator>
+#include <map>
 
 #include "common/concurrent_loop.h"
 #include "replication/copy_source.h"
@@ -48,12 +50,21 @@ Coroutine RestoreFromDisk(std::shared_ptr<GroupContext> group, DiskId source, Ob
           rewritten(receipt ? Result<void>() : ForwardError(receipt));
         });
   };
-  for (std::vector<Extent>& batch : SplitIntoBatches(damaged)) {
+  // A request names only one lost page.
+  std::map<Version, std::vector<Extent>> extents_by_page;
+  for (const Extent& extent : damaged)
+    extents_by_page[IsLostPageVersion(extent.version) ? extent.version : Version()].push_back(extent);
+  std::vector<std::vector<Extent>> batches;
+  for (const auto& [version, extents] : extents_by_page)
+    std::ranges::move(SplitIntoBatches(extents), std::back_inserter(batches));
+  for (std::vector<Extent>& batch : batches) {
     const Result<void> fetched = co_await AwaitCallback<void>([&](auto resume) {
       FetchExtents(group, source, kUrgentJob, object, std::move(batch), rewrite, std::move(resume));
     });
     if (!fetched) co_return done(ForwardError(fetched));
   }
+  for (std::vector<Extent>* extents : {&matching, &restored})
+    std::ranges::sort(*extents, {}, &Extent::offset);
   const bool has_other_versions = !FindNewerExtents(damaged, matching).empty();
   damaged = FindNewerExtents(damaged, restored);
   done(has_other_versions);

@@ -52,6 +52,16 @@ std::optional<DiskId> RepairPlacement::ChooseTarget(const GroupInfo& group,
   return best->disk;
 }
 
+std::optional<DiskId> RepairPlacement::ChooseAllowedTarget(const GroupInfo& group,
+                                                           const std::vector<GroupMember>& kept) {
+  if (group.is_pinned && group.allowed_servers.empty()) return std::nullopt;
+  const std::optional<Candidate> best = FindBestCandidate(group, kept, candidates_);
+  if (!best || best->fit != Fit::kLeavesHeadroom || !group.IsServerAllowed(disks_[best->disk.value].server))
+    return std::nullopt;
+  AddCopy(best->disk, best->missing_bytes);
+  return best->disk;
+}
+
 std::optional<DiskId> RepairPlacement::ChooseReturnedDisk(const GroupInfo& group,
                                                           const std::vector<GroupMember>& kept,
                                                           DiskId target) {

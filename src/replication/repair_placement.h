@@ -15,6 +15,8 @@ class RepairPlacement {
   // Returns a disk in none of the failure domains of `kept`, even if none has the space if writes need
   // a second member. Prefers the group's allowed servers.
   std::optional<DiskId> ChooseTarget(const GroupInfo& group, const std::vector<GroupMember>& kept);
+  // As ChooseTarget, but returns only a disk of an allowed server that keeps its headroom.
+  std::optional<DiskId> ChooseAllowedTarget(const GroupInfo& group, const std::vector<GroupMember>& kept);
   // Returns the failed member if it is back, or its successor if `target` is deferred.
   std::optional<DiskId> ChooseReturnedDisk(const GroupInfo& group, const std::vector<GroupMember>& kept,
                                            DiskId target);

@@ -9,6 +9,7 @@ namespace {
 
 // Exceeds a jumbo frame.
 constexpr size_t kLeasePaddingSize = 16 * kKiB;
+constexpr Duration kFullMemberReportTime = 2s;
 
 }  // namespace
 
@@ -90,6 +91,10 @@ void ReplicaSet::FillReport(DiskReport& report) const {
     if (has_unreadable_page || (damaged != disk_.damaged_objects.end() && damaged->group == group)) {
       report.damaged_groups.push_back(group_epoch);
     }
+    if (const std::optional<OverwriteRefusals>& refusals = replica->context()->overwrite_refusals;
+        refusals && disk_.executor.GetTime() - refusals->last_time < kFullMemberReportTime) {
+      report.full_members.push_back({group, refusals->member});
+    }
     if (replica->IsBackfilled() && (!has_unreadable_page || replica->context()->IsSynced()))
       report.backfilled_groups.push_back(group_epoch);
   }
@@ -151,8 +156,9 @@ void ReplicaSet::HandleLeaseReply(DiskId peer, TimePoint send_time, const LeaseR
 
 void ReplicaSet::DropObsoleteGroups() {
   if (is_shut_down_) return;
-  std::erase_if(disk_.damaged_objects,
-                [&](const ObjectId& object) { return !disk_.GetStore().FindObject(object); });
+  // The cleaner and the replay of the log find lost pages too.
+  const std::vector<ObjectId> lost_pages = disk_.GetStore().ListDamagedObjects(ObjectDamage::kLostPage);
+  disk_.damaged_objects = {lost_pages.begin(), lost_pages.end()};
   for (const GroupId id : disk_.GetStore().ListGroups()) {
     const GroupInfo* group = disk_.map.FindGroup(id);
     // Until the group has two full copies, this one is the second copy of older writes, and it makes a

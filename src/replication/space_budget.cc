@@ -7,6 +7,20 @@ namespace {
 
 constexpr Duration kReserveTimeout = 500ms;
 constexpr uint64_t kUnknownSize = UINT64_MAX;
+// The time in which the leader starts to move a group off a full disk, if another has the space.
+constexpr Duration kMoveStartTimeout = 2s;
+constexpr Duration kMaxRefusalInterval = 1min;
+
+// An overwrite cannot move to another group, so its group must move. Reports `member` as full, and returns
+// true if the write should wait for that.
+bool RequestGroupMove(GroupContext& group, DiskId member) {
+  if (std::ranges::any_of(group.info.members, &GroupMember::is_leaving)) return true;
+  const TimePoint now = group.disk.executor.GetTime();
+  std::optional<OverwriteRefusals>& refusals = group.overwrite_refusals;
+  const bool is_continued = refusals && now - refusals->last_time < kMaxRefusalInterval;
+  refusals = OverwriteRefusals{member, is_continued ? refusals->first_time : now, now};
+  return now - refusals->first_time < kMoveStartTimeout;
+}
 
 }  // namespace
 
@@ -128,8 +142,10 @@ void SpaceBudget::FailUncoveredWaiters(const Member& member, const ReserveSpaceR
     const uint64_t free_bytes = reply.free_bytes + (waiter.is_immovable ? reply.overwrite_bytes : 0);
     // A full replacement does not mean that the file's disks are full: the controller chooses another, or the
     // failed member returns.
-    const bool is_final = !waiter.is_immovable || group_->info.FindMember(member.disk)->is_synced;
-    waiter.done(free_bytes < waiter.size && is_final
+    const bool is_final = free_bytes < waiter.size &&
+                          (!waiter.is_immovable || (group_->info.FindMember(member.disk)->is_synced &&
+                                                    !RequestGroupMove(*group_, member.disk)));
+    waiter.done(is_final
                     ? MakeError(ErrorCode::kNoSpace, "disk {} has {} bytes free, and the write needs {}",
                                 member.disk, free_bytes, waiter.size)
                     : MakeError(ErrorCode::kUnavailable, "disk {} has not reserved {} bytes for the write",

@@ -14,6 +14,8 @@ constexpr Duration kFirstScrubDelay = 5min;
 constexpr Duration kIdleScrubDelay = 10s;
 constexpr Duration kOrphanScanInterval = 30s;
 constexpr size_t kOrphanScanObjectCount = 1024;
+constexpr Duration kRestoreInterval = 1s;
+constexpr Duration kMaxRestoreDelay = 10min;
 constexpr Duration kProbeInterval = 500ms;
 constexpr uint64_t kProbeLength = kMiB;
 
@@ -26,7 +28,36 @@ DiskMaintenance::DiskMaintenance(ReplicaSet& replicas, LeaderClient& leader, Sto
   if (!groups.empty()) scrub_cursor_.group = groups[disk_.executor.GenerateRandom() % groups.size()];
   disk_.executor.ScheduleAfter(kFirstScrubDelay, [this] { ScrubNextObject(); });
   disk_.executor.SchedulePeriodically(kOrphanScanInterval, [this] { CollectOrphans(); });
+  disk_.executor.SchedulePeriodically(kRestoreInterval, [this] { StartRestores(); });
   ProbeIfSlow();
+}
+
+void DiskMaintenance::StartRestores() {
+  std::map<GroupId, size_t> object_counts;
+  for (const ObjectId& object : disk_.GetStore().ListDamagedObjects(ObjectDamage::kLostPieces))
+    ++object_counts[object.group];
+  std::erase_if(restores_, [&](const auto& entry) {
+    return !entry.second.is_running && !object_counts.contains(entry.first);
+  });
+  for (const auto& [id, object_count] : object_counts) {
+    const GroupInfo* group = disk_.map.FindGroup(id);
+    if (group == nullptr) continue;
+    const auto replica = replicas_.FindReplica(id, group->epoch);
+    Restore& restore = restores_[id];
+    if (!replica || !(*replica)->context()->IsSynced() || restore.is_running) continue;
+    if (std::exchange(restore.epoch, group->epoch) != group->epoch) restore.delay = {};
+    if (std::exchange(restore.object_count, object_count) < object_count) restore.delay = {};
+    if (disk_.executor.GetTime() < restore.end_time + restore.delay) continue;
+    std::vector<GroupMember> peers = (*replica)->context()->ListPeers();
+    std::erase_if(peers, [](const GroupMember& peer) { return !peer.is_synced; });
+    if (peers.empty()) continue;
+    restore.is_running = true;
+    RestoreLostPieces((*replica)->context(), peers.front().disk, [this, &restore](const Result<EmptyReply>&) {
+      restore.is_running = false;
+      restore.end_time = disk_.executor.GetTime();
+      restore.delay = std::min<Duration>(restore.delay * 3 / 2 + kRestoreInterval / 2, kMaxRestoreDelay);
+    });
+  }
 }
 
 std::vector<ObjectSummary> DiskMaintenance::TakeObjects(ObjectId& cursor, size_t max_count) const {

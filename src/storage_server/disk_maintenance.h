@@ -1,6 +1,8 @@
 // Slow background passes over one disk.
 #pragma once
 
+#include <map>
+
 #include "protocol/leader_client.h"
 #include "replication/replica_set.h"
 
@@ -13,6 +15,17 @@ class DiskMaintenance {
   DiskMaintenance(ReplicaSet& replicas, LeaderClient& leader, StoreScheduler& scheduler);
 
  private:
+  // The attempts to fetch the lost pieces of one group.
+  struct Restore {
+    bool is_running = false;
+    Epoch epoch;
+    size_t object_count = 0;
+    TimePoint end_time;
+    Duration delay{};
+  };
+
+  // A piece is copied as lost if the source cannot read it at that moment, so the source may still have it.
+  void StartRestores();
   // Returns the next objects after `cursor`, wrapping around at the end of the disk, and advances it.
   std::vector<ObjectSummary> TakeObjects(ObjectId& cursor, size_t max_count) const;
   void ScrubNextObject();
@@ -27,6 +40,7 @@ class DiskMaintenance {
   ObjectId scrub_cursor_;
   uint64_t scrub_offset_ = 0;  // In the object at `scrub_cursor_`.
   ObjectId orphan_cursor_;
+  std::map<GroupId, Restore> restores_;
 };
 
 }  // namespace fairfs

@@ -183,6 +183,10 @@ void StorageShard::RouteToReplica(Handler handler, bool may_refresh, Request req
       return;
     }
   }
+  if constexpr (std::is_same_v<Request, ListExtentsRequest>) {
+    if ((*disk)->replicas()->HasLeftGroup(target.group, target.epoch))
+      return ListExtentPage((*disk)->replicas()->context(), request, OmitPayload(std::move(done)));
+  }
   const Result<std::shared_ptr<GroupReplica>> replica =
       (*disk)->replicas()->FindReplica(target.group, target.epoch);
   if (!replica) return done(ForwardError(replica));
@@ -256,10 +260,8 @@ void StorageShard::RegisterMemberHandlers() {
       [](ServedDisk&, GroupReplica& replica, const auto&, const Buffer&, auto done) {
         replica.MergeFromPrimary(OmitPayload(std::move(done)));
       });
-  RegisterGroupHandler<FetchRequest>(
-      [](ServedDisk&, GroupReplica& replica, auto request, const Buffer&, auto done) {
-        FetchWithRepair(replica.context(), std::move(request), std::move(done));
-      });
+  RegisterGroupHandler<FetchRequest>([](ServedDisk&, GroupReplica& replica, auto request, const Buffer&,
+                                        auto done) { replica.Fetch(std::move(request), std::move(done)); });
   RegisterGroupHandler<OfferCopyRequest>(
       [](ServedDisk&, GroupReplica& replica, const auto& request, const Buffer&, auto done) {
         RestoreLostPieces(replica.context(), request.source, OmitPayload(std::move(done)));

@@ -7,6 +7,7 @@ constexpr Duration kRetentionTime = 2 * kMaxRetryAge;
 static_assert(kRetentionTime >= 1h, "DeleteFilesRecord promises an hour");
 constexpr Duration kMaxUptime = 24h * 365 * 200;
 constexpr uint64_t kEncodedTombstoneSize = 17;
+constexpr size_t kMaxRemovalCount = 256;  // For each group. Bounds the manifest.
 // The time of a tombstone from before a restore, which has no effect on writes and never expires.
 constexpr Duration kBeforeRestore = Duration::max();
 
@@ -128,13 +129,14 @@ Result<void> Index::ApplyRecord(const Record& record, std::span<const DiskRange>
     }
     if (!IsFileDeleted(write->object.file)) return objects_.ApplyWrite(*write, ranges);
   } else if (const auto* discard = std::get_if<DiscardRecord>(&record)) {
-    complete_epochs_.erase(discard->object.group);
+    RecordRemoval(discard->object);
     return objects_.ApplyDiscard(*discard);
   } else if (const auto* drop_object = std::get_if<DropObjectRecord>(&record)) {
-    complete_epochs_.erase(drop_object->object.group);
+    RecordRemoval(drop_object->object);
     objects_.DropObjects(drop_object->object, drop_object->object);
   } else if (const auto* drop_group = std::get_if<DropGroupRecord>(&record)) {
     complete_epochs_.erase(drop_group->group);
+    removals_.erase(drop_group->group);
     objects_.DropObjects({drop_group->group}, {drop_group->group, FileId{UINT64_MAX}, UINT32_MAX});
     requests_.DropGroup(drop_group->group);
   } else if (const auto* deletion = std::get_if<DeleteFilesRecord>(&record)) {
@@ -144,6 +146,7 @@ Result<void> Index::ApplyRecord(const Record& record, std::span<const DiskRange>
     for (const RequestEntry& entry : update->requests) requests_.AddRequest(update->group, entry, uptime);
   } else if (const auto* complete = std::get_if<CompleteEpochRecord>(&record)) {
     complete_epochs_[complete->group] = complete->epoch;
+    removals_.erase(complete->group);
   } else if (const auto* join = std::get_if<JoinFileSystemRecord>(&record)) {
     JoinFileSystem(*join);
   } else {
@@ -151,6 +154,17 @@ Result<void> Index::ApplyRecord(const Record& record, std::span<const DiskRange>
     has_lost_records_ = false;
   }
   return {};
+}
+
+void Index::RecordRemoval(const ObjectId& object) {
+  const auto [entry, is_new] =
+      removals_.try_emplace(object.group, GroupRemovals{object.group, GetCompleteEpoch(object.group)});
+  complete_epochs_.erase(object.group);
+  std::vector<ObjectId>& objects = entry->second.objects;
+  if (!is_new && objects.empty()) return;
+  const auto position = std::ranges::lower_bound(objects, object);
+  if (position == objects.end() || *position != object) objects.insert(position, object);
+  if (objects.size() > kMaxRemovalCount) objects = {};
 }
 
 void Index::DeleteFiles(const std::vector<FileId>& files) {
@@ -187,12 +201,22 @@ std::vector<GroupId> Index::ListGroups() const {
   CollectGroups(objects_.directory().rows(), groups);
   CollectGroups(requests_.table().rows(), groups);
   for (const auto& [group, epoch] : complete_epochs_) groups.insert(group);
+  for (const auto& [group, removals] : removals_) groups.insert(group);
   return {groups.begin(), groups.end()};
 }
 
 void Index::MarkRecordsLost() {
   has_lost_records_ = true;
   complete_epochs_.clear();
+  for (auto& [group, removals] : removals_) removals.complete_epoch = {};
+}
+
+std::optional<Epoch> Index::FindCompleteEpoch(const ObjectId& object) const {
+  const auto entry = removals_.find(object.group);
+  if (entry == removals_.end()) return GetCompleteEpoch(object.group);
+  const GroupRemovals& removals = entry->second;
+  if (removals.objects.empty() || std::ranges::binary_search(removals.objects, object)) return std::nullopt;
+  return removals.complete_epoch;
 }
 
 Epoch Index::GetCompleteEpoch(GroupId group) const {
@@ -207,6 +231,8 @@ TableChunk Index::TakeChanges(Manifest& manifest) {
   manifest.file_system = file_system_;
   manifest.complete_epochs.clear();
   for (const auto& [group, epoch] : complete_epochs_) manifest.complete_epochs.push_back({group, epoch});
+  manifest.removals.clear();
+  for (const auto& [group, removals] : removals_) manifest.removals.push_back(removals);
   PassState& pass = manifest.pass;
   const bool is_last_step = ++pass.completed_step_count == pass.step_count;
   const Duration expiry_time = manifest.uptime - kRetentionTime;
@@ -233,6 +259,7 @@ Result<void> Index::FinishRestore(const Manifest& manifest) {
   record_sequence_ = manifest.record_sequence;
   file_system_ = manifest.file_system;
   for (const auto& [group, epoch] : manifest.complete_epochs) complete_epochs_[group] = epoch;
+  for (const GroupRemovals& removals : manifest.removals) removals_[removals.group] = removals;
   FAIRFS_RETURN_IF_ERROR(requests_.FinishRestore());
   return objects_.FinishRestore();
 }

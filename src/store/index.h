@@ -29,6 +29,13 @@ struct PassState {
   std::optional<FileId> tombstone_cursor;
 };
 
+// The objects from which extents were removed since the last CompleteEpochRecord of `group`.
+struct GroupRemovals {
+  GroupId group;
+  Epoch complete_epoch;           // That of the withdrawn record, or 0.
+  std::vector<ObjectId> objects;  // Sorted. Empty if there are too many, which stands for all objects.
+};
+
 struct Manifest {
   static constexpr size_t kRequiredFieldCount = 5;
 
@@ -41,6 +48,7 @@ struct Manifest {
   // The frames of this checkpoint, which have no effect in replay. Empty before format 3.
   std::vector<SequenceRange> checkpoint_frames;
   JoinFileSystemRecord file_system;
+  std::vector<GroupRemovals> removals;
 };
 
 // Applies frames in log order. A frame whose object needs a page load delays those after it.
@@ -70,6 +78,7 @@ class Index {
   bool has_lost_records() const { return has_lost_records_; }
   void MarkRecordsLost();
   Epoch GetCompleteEpoch(GroupId group) const;
+  std::optional<Epoch> FindCompleteEpoch(const ObjectId& object) const;
 
   // Performs one step of `manifest.pass`, updates `manifest` except its chunks, and returns the rows to
   // save. Rows expire only here, so that replay sees the same tombstones as the first application.
@@ -88,6 +97,7 @@ class Index {
 
   Result<void> ApplyFrame(const Frame& frame);
   Result<void> ApplyRecord(const Record& record, std::span<const DiskRange> ranges);
+  void RecordRemoval(const ObjectId& object);
   void DeleteFiles(const std::vector<FileId>& files);
   void JoinFileSystem(const JoinFileSystemRecord& record);
   // Expiry uses the time for which the store has been open, since the wall clock can jump.
@@ -99,6 +109,7 @@ class Index {
   RequestTable requests_;
   TombstoneTable tombstones_;
   absl::btree_map<GroupId, Epoch> complete_epochs_;
+  absl::btree_map<GroupId, GroupRemovals> removals_;
   JoinFileSystemRecord file_system_;
   bool has_lost_records_ = false;
   uint64_t record_sequence_ = 0;  // Of the last frame with a Record.

@@ -38,6 +38,12 @@ class LogStore final : public Store {
   std::vector<ObjectSummary> ListObjects(const ObjectId& first, size_t max_count) const override;
   std::vector<GroupId> ListGroups() const override { return index_.ListGroups(); }
   Epoch GetCompleteEpoch(GroupId group) const override { return index_.GetCompleteEpoch(group); }
+  std::optional<Epoch> FindCompleteEpoch(const ObjectId& object) const override {
+    return index_.FindCompleteEpoch(object);
+  }
+  std::vector<ObjectId> ListDamagedObjects(ObjectDamage damage) const override {
+    return index_.objects().ListDamagedObjects(damage);
+  }
   bool IsFileDeleted(FileId file) const override { return index_.IsFileDeleted(file); }
   bool WasFileDeletedBeforeRestore(FileId file) const override {
     return index_.WasFileDeletedBeforeRestore(file);

@@ -69,6 +69,19 @@ bool ObjectIndex::HasUnreadablePage(GroupId group) const {
   return object != unreadable_pages_.end() && object->group == group;
 }
 
+std::vector<ObjectId> ObjectIndex::ListDamagedObjects(ObjectDamage damage) const {
+  const auto objects = damaged_objects_.find(damage);
+  if (objects == damaged_objects_.end()) return {};
+  return {objects->second.begin(), objects->second.end()};
+}
+
+void ObjectIndex::SetDamage(const ObjectId& object, DirectoryEntry& entry, ObjectDamage damage) {
+  if (entry.damage == damage) return;
+  damaged_objects_[entry.damage].erase(object);
+  entry.damage = damage;
+  if (damage != ObjectDamage::kNone) damaged_objects_[damage].insert(object);
+}
+
 auto ObjectIndex::Yield() {
   return AwaitTask(
       [this](Task resume) { context_.executor.Post(context_.lifetime.Guard(std::move(resume))); });
@@ -137,7 +150,7 @@ void ObjectIndex::InstallPage(const ObjectId& object, DirectoryEntry& entry, Res
   spdlog::error("lost the index page of group {} file {} segment {}: {}", object.group, object.file,
                 object.segment, loaded.error().message);
   ReleaseObject(object, entry);
-  entry.damage = ObjectDamage::kLostPage;
+  SetDamage(object, entry, ObjectDamage::kLostPage);
 }
 
 Coroutine ObjectIndex::ReadPage(DirectoryEntry entry, Callback<LoadedPage> done) {
@@ -323,7 +336,7 @@ Result<void> ObjectIndex::ModifyObject(const ObjectId& object, uint64_t generati
   entry.data_end = page.extents.GetDataEnd();
   entry.data_bytes = page.extents.data_bytes();
   entry.digest = page.extents.digest();
-  entry.damage = page.extents.has_lost_pieces() ? ObjectDamage::kLostPieces : ObjectDamage::kNone;
+  SetDamage(object, entry, page.extents.has_lost_pieces() ? ObjectDamage::kLostPieces : ObjectDamage::kNone);
   return {};
 }
 
@@ -392,6 +405,7 @@ void ObjectIndex::DropObjects(const ObjectId& first, const ObjectId& last) {
   auto& rows = directory_.rows();
   for (auto row = rows.lower_bound(first); row != rows.end() && row->first <= last; row = rows.erase(row)) {
     ReleaseObject(row->first, row->second);
+    SetDamage(row->first, row->second, ObjectDamage::kNone);
   }
 }
 
@@ -496,6 +510,7 @@ Result<void> ObjectIndex::FinishRestore() {
     zone_usage_count_ += entry.zones.size();
     AddPageUsage(entry.base, 1);
     AddPageUsage(entry.delta, 1);
+    if (entry.damage != ObjectDamage::kNone) damaged_objects_[entry.damage].insert(object);
   }
   return {};
 }

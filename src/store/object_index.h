@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <list>
+#include <map>
 #include <set>
 
 #include "common/coroutine.h"
@@ -56,6 +57,7 @@ class ObjectIndex {
   // Invokes `done`, never before the call returns, at a time when NeedsLoad is false.
   void LoadPage(const ObjectId& object, Task done);
   bool HasUnreadablePage(GroupId group) const;
+  std::vector<ObjectId> ListDamagedObjects(ObjectDamage damage) const;
   // Fails with kCorrupt if the object is damaged.
   Result<void> CheckIntact(const ObjectId& object) const;
   // Returns nullptr if the object is absent, is damaged or needs a load.
@@ -119,6 +121,7 @@ class ObjectIndex {
                             absl::FunctionRef<void(ExtentMap&, UsageObserver)> change);
   // Makes the next checkpoint write the delta again, or the whole page if `is_base_included`.
   void RewritePage(const ObjectId& object, bool is_base_included);
+  void SetDamage(const ObjectId& object, DirectoryEntry& entry, ObjectDamage damage);
   void AddDataUsage(DirectoryEntry& entry, uint64_t address, int64_t delta);
   void AddPageUsage(const BlobAddress& blob, int64_t sign);
   // The zones of `blob` are released only by a checkpoint that no longer refers to it.
@@ -150,6 +153,7 @@ class ObjectIndex {
   absl::btree_set<ObjectId> dirty_pages_;
   absl::flat_hash_map<ObjectId, std::vector<Task>> load_waiters_;
   std::set<ObjectId> unreadable_pages_;  // Their loads are being retried.
+  std::map<ObjectDamage, std::set<ObjectId>> damaged_objects_;
   bool is_notifying_waiters_ = false;
   bool has_restored_pages_ = false;
 

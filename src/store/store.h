@@ -150,6 +150,9 @@ class Store {
   virtual std::vector<GroupId> ListGroups() const = 0;
   // Returns the epoch of the group's CompleteEpochRecord, or epoch 0.
   virtual Epoch GetCompleteEpoch(GroupId group) const = 0;
+  // Returns the epoch of the group's last CompleteEpochRecord, or epoch 0, unless a DiscardRecord or
+  // DropObjectRecord may have changed `object` since. Those of other objects do not withdraw it.
+  virtual std::optional<Epoch> FindCompleteEpoch(const ObjectId& object) const = 0;
   virtual bool IsFileDeleted(FileId file) const = 0;
   // True if the file was still known as deleted when the disk learned of a restore.
   virtual bool WasFileDeletedBeforeRestore(FileId file) const = 0;
@@ -168,6 +171,8 @@ class Store {
   virtual void LoadObject(const ObjectId& object, Callback<void> done) = 0;
   // Returns true while the load of an index page of `group` is being retried after a read error.
   virtual bool HasUnreadablePage(GroupId group) const = 0;
+  // Returns the objects whose ObjectSummary has `damage`, in order. `damage` must not be kNone.
+  virtual std::vector<ObjectId> ListDamagedObjects(ObjectDamage damage) const = 0;
 };
 
 }  // namespace fairfs

@@ -424,22 +424,125 @@ TEST_F(RepairTest, MembersWithDifferentLostPagesRepairEachOther) {
   ExpectIntactReplicas();
 }
 
-// An expected failure; see journal/loss12-placeholder-overwrites-copy.md.
-TEST_F(RepairTest, KnownIssuePrimaryThatCrashesAfterAnAppendCannotRestoreALostPage) {
-  StartCluster();
-  EmptyCaches();
-  CorruptIndexPage(*secondary_);
-  DropMessages(HeartbeatRequest::kType, /*is_reply=*/false, *cluster_->FindLeader());
-  Submit(0, MakeWrite(kLength));
-  RunFor(100ms);
-  primary_->Kill();
-  HealNetwork();
-  RunFor(3s);
-  primary_->Start();
-  RunFor(10s);
-  const Operation read = cluster_->WaitForOperation(GetClient(1).Submit(MakeRead(), 30s));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(read.IsSuccessful()), "IsSuccessful");
+TEST_F(RepairTest, PrimaryThatCrashesAfterAnAppendRestoresALostPage) {
+  // The primary returns before and after a replacement has copied the lost piece.
+  for (const uint32_t host_count : {2, 4}) {
+    for (const Duration outage : {3s, 25s}) {
+      SCOPED_TRACE(fmt::format("{} hosts, outage of {} s", host_count, ConvertToSeconds(outage)));
+      StartCluster({.storage_host_count = host_count});
+      EmptyCaches();
+      CorruptIndexPage(*secondary_);
+      DropMessages(HeartbeatRequest::kType, /*is_reply=*/false, *cluster_->FindLeader());
+      const OperationId append = Submit(0, MakeWrite(kLength));
+      RunFor(100ms);
+      primary_->Kill();
+      HealNetwork();
+      RunFor(outage);
+      primary_->Start();
+      RunFor(10s);
+      ExpectRange(0, kLength, first_write_);
+      ExpectSuccess(append);
+      ExpectRange(kLength, kLength, append);
+      ExpectIntactReplicas();
+      EXPECT_THAT(cluster_->ListViolations(), testing::IsEmpty());
+    }
+  }
+}
+
+TEST_F(RepairTest, LostPageIsMergedFromTheFormerMemberAndTheReplacement) {
+  for (const Duration outage : {0s, 60s}) {
+    for (const bool is_first_epoch : {true, false}) {
+      SCOPED_TRACE(
+          fmt::format("outage of {} s, is_first_epoch {}", ConvertToSeconds(outage), is_first_epoch));
+      StartCluster();
+      if (!is_first_epoch) EmptyCaches();
+      RunFor(1s);
+      secondary_->Kill();
+      DropMessages(ListExtentsRequest::kType, /*is_reply=*/false, *primary_);
+      RunFor(3s);
+      // Only the former member has the first write, and only the replacement has this one.
+      const OperationId write = Run(0, MakeWrite(2 * kLength)).id;
+      for (int restart = 0; restart < 2; ++restart) {
+        RunFor(2s);
+        primary_->Kill();
+        if (restart == 1) CorruptIndexPage(*primary_, 2);
+        primary_->Start();
+      }
+      RunFor(2s);
+      if (outage == 0s) secondary_->Start();
+      RunFor(2s);
+      HealNetwork();
+      RunFor(outage);
+      ExpectRange(2 * kLength, kLength, write);
+      secondary_->Start();
+      RunFor(10s);
+      EXPECT_THAT(Run(1, MakeRead(0, 3 * kLength)).runs,
+                  ElementsAre(DataRun{0, kLength, first_write_}, DataRun{kLength, 2 * kLength},
+                              DataRun{2 * kLength, 3 * kLength, write}));
+      ExpectIntactReplicas();
+      EXPECT_THAT(cluster_->ListViolations(), testing::IsEmpty());
+    }
+  }
+}
+
+// The write gets its version before the failover, and commits after it.
+TEST_F(RepairTest, KnownIssueLostPageReplacesARetriedWrite) {
+  for (const Duration outage : {0s, 60s}) {
+    SCOPED_TRACE(fmt::format("outage of {} s", ConvertToSeconds(outage)));
+    StartCluster();
+    EmptyCaches();
+    RunFor(1s);
+    secondary_->Kill();
+    DropMessages(ListExtentsRequest::kType, /*is_reply=*/false, *primary_);
+    const OperationId write = Run(0, MakeWrite(2 * kLength)).id;
+    for (int restart = 0; restart < 2; ++restart) {
+      RunFor(2s);
+      primary_->Kill();
+      if (restart == 1) CorruptIndexPage(*primary_, 2);
+      primary_->Start();
+    }
+    RunFor(2s);
+    if (outage == 0s) secondary_->Start();
+    RunFor(2s);
+    HealNetwork();
+    RunFor(outage);
+    secondary_->Start();
+    RunFor(10s);
+    ExpectRange(0, kLength, first_write_);
+    const Operation read = cluster_->WaitForOperation(GetClient(1).Submit(MakeRead(2 * kLength), 30s));
+    if (outage == 0s || read.IsSuccessful()) {
+      EXPECT_THAT(read.runs, ElementsAre(DataRun{2 * kLength, 3 * kLength, write}));
+    }
+    // LOSS12, expected to fail: the placeholder has replaced the write while the former member was offline.
+    if (outage != 0s) EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(read.IsSuccessful()), "IsSuccessful");
+  }
   cluster_.reset();
+}
+
+TEST_F(RepairTest, OldImageDoesNotRestoreALostPage) {
+  for (const Duration outage : {3s, 60s}) {
+    SCOPED_TRACE(fmt::format("outage of {} s", ConvertToSeconds(outage)));
+    StartCluster();
+    EmptyCaches();
+    RunFor(1s);
+    const MemoryImage old_image = secondary_->disks().front().image();
+    Run(0, MakeWrite(2 * kLength));
+    RunFor(1s);
+    secondary_->Kill();
+    DropMessages(ListExtentsRequest::kType, /*is_reply=*/false, *primary_);
+    for (int restart = 0; restart < 2; ++restart) {
+      RunFor(3s);
+      primary_->Kill();
+      if (restart == 1) CorruptIndexPage(*primary_, 2);
+      primary_->Start();
+    }
+    HealNetwork();
+    RunFor(outage);
+    secondary_->disks().front().ReplaceImage(old_image);
+    secondary_->Start();
+    RunFor(10s);
+    ExpectUnreadable(2 * kLength, kLength);
+  }
 }
 
 TEST_F(RepairTest, PrimaryThatCrashesDuringTheSecondarysPageRetriesKeepsItsCopy) {
@@ -480,6 +583,98 @@ TEST_F(RepairTest, MembersRepairDifferentPagesThatTheReplayFindsLost) {
   RunFor(10s);
   ExpectRange(0, kLength, first_write_);
   EXPECT_THAT(Run(1, in_second_file(MakeRead())).runs, ElementsAre(DataRun{0, kLength, second_write}));
+  ExpectIntactReplicas();
+}
+
+TEST_F(RepairTest, MutualRepairOfLostPagesSurvivesASecondRestart) {
+  for (const int restarted_hosts : {1, 2, 3}) {
+    SCOPED_TRACE(fmt::format("restarted_hosts {}", restarted_hosts));
+    StartCluster({.storage_host_count = 2, .disk = {.size = 64 * kMiB}});
+    ASSERT_OK(cluster_->CreateFile(1));
+    const auto in_second_file = [](Operation operation) {
+      operation.file = 1;
+      return operation;
+    };
+    const OperationId second_write = Run(0, in_second_file(MakeWrite())).id;
+    Run(0, in_second_file(MakeWrite(2 * kLength)));
+    EmptyCaches();
+    Run(0, MakeWrite(kLength));
+    Run(0, in_second_file(MakeWrite(kLength)));
+    CorruptIndexPage(*primary_, 2);
+    CorruptIndexPage(*secondary_, 1);
+    // The backfill drops the damaged object, and cannot copy it.
+    cluster_->network().AddDeliveryFilter([end = cluster_->scheduler().GetTime() + 15s, this](
+                                              const Envelope& envelope, Delivery& delivery) {
+      delivery.is_dropped |= envelope.type == FetchRequest::kType && cluster_->scheduler().GetTime() < end;
+    });
+    RestartServersAfterPowerLoss(PowerLossMode::kDropAll);
+    RunFor(5s);
+    // After the second restart, the removal is in a checkpoint.
+    for (int restart = 0; restart < 2; ++restart) {
+      if ((restarted_hosts & 1) != 0) primary_->Kill();
+      if ((restarted_hosts & 2) != 0) secondary_->Kill();
+      RunFor(2s);
+      primary_->Start();
+      secondary_->Start();
+      RunFor(3s);
+    }
+    RunFor(60s);
+    ExpectRange(0, kLength, first_write_);
+    EXPECT_THAT(Run(1, in_second_file(MakeRead())).runs, ElementsAre(DataRun{0, kLength, second_write}));
+    ExpectIntactReplicas();
+    EXPECT_THAT(cluster_->ListViolations(), testing::IsEmpty());
+  }
+}
+
+TEST_F(RepairTest, BlockThatTheSourceCouldNotReadIsFetchedLater) {
+  StartCluster();
+  EmptyCaches();
+  std::string word(kWordSize, '\0');
+  FillWriteData(first_write_, 0, word);
+  MemoryImage& image = primary_->disks().front().image();
+  const size_t address = image.Read(0, image.GetSize()).view().find(word);
+  primary_->disks().front().SetFailingReads(
+      [address](uint64_t offset, uint64_t length) { return offset <= address && address < offset + length; });
+  ReplaceDisk(*secondary_);
+  primary_->disks().front().SetFailingReads(nullptr);
+  RunFor(10s);
+  ReplaceDisk(*primary_);
+  ExpectData(1, first_write_);
+}
+
+TEST_F(RepairTest, SecondaryThatRetriesAPageDoesNotDelayReads) {
+  StartCluster({.storage_host_count = 2});
+  EmptyCaches();
+  MemoryImage& image = secondary_->disks().front().image();
+  secondary_->disks().front().SetFailingReads([&image](uint64_t offset, uint64_t length) {
+    return image.Read(offset, length).view().find(EncodePageHeader(1)) != std::string_view::npos;
+  });
+  const OperationId append = Submit(0, MakeWrite(kLength));
+  RunFor(2s);
+  Run(1, MakeRead(), 3s);
+  secondary_->disks().front().SetFailingReads(nullptr);
+  ExpectSuccess(append);
+  ExpectIntactReplicas();
+}
+
+TEST_F(RepairTest, RepeatedFetchGetsTheResultOfTheRunningOne) {
+  int fetch_count = 0;
+  int result_count = 0;
+  StartCluster({.storage_host_count = 2, .disk = {.is_modelled = true}});
+  EmptyCaches();
+  // The source's read takes longer than the first timeout of a fetch.
+  cluster_->network().InterceptIncoming([&](const InterceptedCall& call) {
+    if (call.request.type != FetchRequest::kType) return;
+    primary_->disks().front().SetSlowFactor(++fetch_count == 1 ? 3000 : 1);
+    call.done = [&, done = std::move(call.done)](Result<Message> reply) mutable {
+      result_count += reply ? 1 : 0;
+      done(std::move(reply));
+    };
+  });
+  ReplaceDisk(*secondary_);
+  RunFor(1s);
+  EXPECT_EQ(fetch_count, 2);
+  EXPECT_EQ(result_count, 1);
   ExpectIntactReplicas();
 }
 

@@ -202,7 +202,8 @@ TEST_F(RestartTest, AcceptLossMergesTheFormerMemberAndTheReplacement) {
 }
 
 TEST_F(RestartTest, UnacknowledgedWriteThatWasReadSurvivesTheOnlyFullCopy) {
-  for (const bool is_primary_surviving : {true, false}) {
+  for (const auto& [is_primary_surviving, is_restarted] :
+       {std::pair(true, false), {false, false}, {true, true}}) {
     StartCluster();
     StorageHost& survivor = is_primary_surviving ? *primary_ : *secondary_;
     StorageHost& failed_host = is_primary_surviving ? *secondary_ : *primary_;
@@ -215,6 +216,11 @@ TEST_F(RestartTest, UnacknowledgedWriteThatWasReadSurvivesTheOnlyFullCopy) {
     failed_host.Kill();
     DropMessages(FetchRequest::kType, /*is_reply=*/false, survivor);
     RunFor(3s);
+    if (is_restarted) {
+      survivor.Kill();
+      survivor.Start();
+      RunFor(3s);
+    }
     ExpectData(1, write);
     WipeDisks(survivor);
     HealNetwork();
