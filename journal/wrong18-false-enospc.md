@@ -10,5 +10,6 @@
 - **Cost.** If a server stays dead and only it had space, writes wait until their deadline instead of failing.
 - **Overwrites on one full disk.** An overwrite cannot move to another group. The primary now reports the full member, the controller moves the whole group to an allowed
   disk with space, and the write waits. If no move starts, `ENOSPC` comes after 2 s. Test: `MoveTest.OverwritesMoveTheirGroupOffAFullDisk`.
+  A move that no longer fits on any disk is cancelled, so the wait ends: `MembershipControllerTest.MoveOffAFullDiskIsCancelledIfNoDiskHasSpace`.
 - **Remaining.** A group that no disk can take whole, a segment with 128 KiB of moves, and a file whose `servers` were widened after its data was placed: its group keeps
   the old list. `MoveTest.KnownIssueOverwriteOnFullServersGetsNoSpace` shows the last, and is expected to fail.

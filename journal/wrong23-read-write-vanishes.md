@@ -18,3 +18,7 @@ wait for that: 14 s in one run. Test: `test_returned_server_with_small_mtu_block
 
 A survivor that restarted forgot which writes were in doubt. It now treats all as in doubt until the backfill ends, so the first read of each MiB waits for a copy (not measured).
 The test has that case.
+
+**Failed attempt for two failure domains.** A survivor without a replacement refused the reads of writes in doubt, and the simulator's fault no longer dropped writes. But after
+one crash of a primary, a write that it had just acknowledged was unreadable until it returned. A secondary cannot tell such a write from one that the primary lacks, and the
+write has already replaced the older data in its index. So it must either serve the write from one copy, or break the promise that reads continue with one domain. The attempt was undone.

@@ -42,6 +42,8 @@ bool ContainsEpoch(const std::vector<GroupEpoch>& entries, const GroupInfo& grou
 // | Fewer than two members can stay                         | A replacement joins, not synced              |
 // | A former member is back before two members are synced   | It joins, because it has less to copy        |
 // | The disk of a backfill is about to fill up              | Another replaces it                          |
+// | The same for a move, and no other disk has the space    | The move is cancelled                        |
+// | A member is outside the allowed servers                 | The group moves to one that has space        |
 // | A former member is back later, with its old copy        | The group moves back to it                   |
 // | A member has no space for an overwrite                  | The group moves to a disk that has space     |
 // | Two members that can stay are synced                    | Any others are removed                       |
@@ -208,7 +210,7 @@ class MapPlanner {
     repair_times_.erase(group.id);
     const auto old_copy = old_copies_.find(group.id);
     if (old_copy == old_copies_.end() || group.FindMember(old_copy->second) != nullptr)
-      return PlanMoveOffFullDisk(group);
+      return PlanRequiredMove(group);
     const DiskInfo& disk = disks_[old_copy->second.value];
     // The member that joined last has taken the disk's role.
     const GroupMember& leaving =
@@ -219,17 +221,27 @@ class MapPlanner {
     return next;
   }
 
-  std::optional<GroupInfo> PlanMoveOffFullDisk(const GroupInfo& group) {
-    const DiskReport* report = monitor_.FindReport(GetDisk(group.members.front()));
-    if (report == nullptr) return std::nullopt;
-    const auto full = std::ranges::find(report->full_members, group.id, &FullMember::group);
-    if (full == report->full_members.end() || group.FindMember(full->disk) == nullptr) return std::nullopt;
+  // Returns a member that has no space for an overwrite, or that is outside the group's allowed servers.
+  std::optional<DiskId> FindUnsuitableMember(const GroupInfo& group) const {
+    if (const DiskReport* report = monitor_.FindReport(GetDisk(group.members.front()))) {
+      const auto full = std::ranges::find(report->full_members, group.id, &FullMember::group);
+      if (full != report->full_members.end() && group.FindMember(full->disk) != nullptr) return full->disk;
+    }
+    for (const GroupMember& member : group.members) {
+      if (!group.IsServerAllowed(GetDisk(member).server)) return member.disk;
+    }
+    return std::nullopt;
+  }
+
+  std::optional<GroupInfo> PlanRequiredMove(const GroupInfo& group) {
+    const std::optional<DiskId> leaving = FindUnsuitableMember(group);
+    if (!leaving) return std::nullopt;
     std::vector<GroupMember> kept = group.members;
-    std::erase_if(kept, [&](const GroupMember& member) { return member.disk == full->disk; });
+    std::erase_if(kept, [&](const GroupMember& member) { return member.disk == leaving; });
     const std::optional<DiskId> target = GetPlacement().ChooseAllowedTarget(group, kept);
     if (!target) return std::nullopt;
     GroupInfo next = group;
-    StartMove(next, full->disk, disks_[target->value]);
+    StartMove(next, *leaving, disks_[target->value]);
     return next;
   }
 
@@ -411,6 +423,18 @@ class MapPlanner {
     return true;
   }
 
+  // Removes `target` if the group has two full copies without it. Overwrites on a full disk wait for a move,
+  // so one that cannot finish must end.
+  bool CancelMoveTo(GroupInfo& group, DiskId target) const {
+    GroupInfo cancelled = group;
+    std::erase_if(cancelled.members, [&](const GroupMember& member) { return member.disk == target; });
+    for (GroupMember& member : cancelled.members) member.is_leaving = false;
+    const std::vector<GroupMember> kept = SelectKeptMembers(cancelled);
+    if (kept.size() < kReplicaCount || !kept.back().is_synced) return false;
+    group = std::move(cancelled);
+    return true;
+  }
+
   // Makes room for a replacement, when those that joined earlier cannot stay either. A synced member goes
   // only if two confirmed ones in distinct failure domains remain.
   bool RemoveSurplusMember(GroupInfo& group, const std::vector<GroupMember>& kept) const {
@@ -442,6 +466,7 @@ class MapPlanner {
     bool keeps_target = std::ranges::count(group.deferred_disks, target) == 0;
     if (!disk && monitor_.GetClock() >= repair_times_.at(group.id).choice_time + kMinChoiceInterval) {
       disk = GetPlacement().ChooseEmptierDisk(group, kept, target);
+      if (!disk && GetPlacement().IsOverfilled(target)) return CancelMoveTo(group, target);
       if (disk && !keeps_target) group.deferred_disks.push_back(*disk);
       keeps_target = false;
     }

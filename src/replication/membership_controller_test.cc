@@ -405,6 +405,29 @@ TEST_F(MembershipControllerTest, ReplacementIsOnAnAllowedServerIfOneIsUp) {
   EXPECT_EQ(DescribeMembers(), "1 2?");
 }
 
+TEST_F(MembershipControllerTest, GroupReturnsToAnAllowedServer) {
+  map_.groups[0].allowed_servers = {ServerId{0}, ServerId{1}, ServerId{3}};
+  silent_servers_ = {0, 3};
+  RunFor(2s);
+  FinishBackfill(2);
+  EXPECT_EQ(DescribeMembers(), "1 2");
+  silent_servers_ = {0};
+  RunFor(1s);
+  FinishBackfill(3);
+  EXPECT_EQ(DescribeMembers(), "1 3");
+}
+
+TEST_F(MembershipControllerTest, MoveOffAFullDiskIsCancelledIfNoDiskHasSpace) {
+  StoreGroups({0, 1}, 100 * kMiB);
+  reports_[0].full_members = {{GroupId{0}, DiskId{1}}};
+  RunFor(2s);
+  EXPECT_EQ(DescribeMembers(), "0 1 2?");
+  reports_[2].free_bytes = reports_[3].free_bytes = kMiB;
+  RunFor(2s);
+  EXPECT_EQ(DescribeMembers(), "0 1");
+  EXPECT_TRUE(IsMovable(map_, map_.groups[0]));
+}
+
 // OTHER6, expected to fail.
 TEST_F(MembershipControllerTest, KnownIssueReplacementLeavesTheAllowedServers) {
   map_.groups[0].allowed_servers = {ServerId{0}, ServerId{1}};

@@ -1,4 +1,4 @@
-# A page that the cleaner found damaged was never repaired
+# LOSS30: a page that the cleaner found damaged was never repaired
 
 - **Found by** a model tester. `status` stayed healthy, and the crash of the other server then made the files unreadable.
 - **Cause.** Only reads, writes and copies reported a lost page.

@@ -1,4 +1,4 @@
-# A secondary's page retries blocked the reads of its whole group
+# HANG32: a secondary's page retries blocked the reads of its whole group
 
 - **Found by** a model tester. While the secondary retried an unreadable index page for a write, the intact primary served no read for 10 s.
 - **Cause.** The write was already in the secondary's log, where it waited for the page. The epoch that demoted the secondary waited for that write.

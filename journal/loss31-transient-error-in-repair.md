@@ -1,4 +1,4 @@
-# A transient read error during a repair left one copy
+# LOSS31: a transient read error during a repair left one copy
 
 - **Found by** a model tester. A sector of the source failed for 0.5 s. The new member stored it as lost, and the source's later crash gave `EIO`.
 - **Cause.** Only a read or the weekly scrub fetched a lost piece again.
