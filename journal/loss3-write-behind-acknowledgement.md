@@ -17,10 +17,12 @@ A second tester found three faults in this fix:
 | --- | --- | --- |
 | After `SIGTERM` or a user's `umount --force` with storage down, the mount stayed for up to 30 minutes, and its callers could not be killed | A running `fsync` made an open descriptor count as closed, and nothing answered requests during the flush | A descriptor is open until the kernel releases it. The ending mount fails its pending requests, and its agent refuses new ones |
 | A normal exit returned while another mount still mapped the old data | The exit waited only until the data was stored, not announced | It waits for the whole sync of a write-behind descriptor |
-| `fsync` gave the kept error after another node had emptied and rewritten the file | Only a local truncation clears the error | **Open**, with an expected failure. The file's generation does not tell a truncation to zero from another, and clearing the error for any would hide a loss |
+| `fsync` gave the kept error after another node had emptied and rewritten the file | Only a local truncation clears the error | The inode counts its truncations to size 0. The close reads that count after the failure, and `fsync` discards the error if it has grown |
+
+A `remount` also dropped the kept errors. They are now saved.
 
 **Tests.** `tests/integration/test_mount_write_behind.py`.
 
 **Cost.** A process that exits normally with buffered data waits for the storage servers and the leader, and the kernel ignores signals for it meanwhile.
 A descriptor that has had a write-behind error keeps failing `fsync`; the program must open the file again. The mount's process can outlast
-`umount`. Speed was not measured.
+`umount`. Each inode has 8 more bytes. Speed was not measured.

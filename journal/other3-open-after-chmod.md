@@ -11,4 +11,6 @@ to the end of a file in a directory that had become private.
 
 **Cost.** Two requests have a new field.
 
-**Still open.** A mount without the cluster key needs the read permission for each page, because directories have no handles. `ListDataRanges` still uses the search of 4,096 handles.
+A mount without the key now does so too for the directory's owner, who could restore the permission anyway (`test_open_directory_is_listed_after_chmod`).
+
+**Still open.** For another user's directory, such a mount needs the read permission for each page, because directories have no handles. `ListDataRanges` still uses the search of 4,096 handles.

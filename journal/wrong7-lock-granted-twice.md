@@ -18,5 +18,10 @@
 
 **Cost.** Not measured: an `fcntl` lock of a node that only appends reads `/proc` on another thread.
 
-**Open.** `flock_to_posix_lock` in fs/locks.c adds `i_size_read` and refuses a negative start before FUSE sees the call, and `fuse_lk_in` has no
-`l_whence`. So form 3 remains if the mount may not trace the caller, and a negative offset beyond the old size gives `EINVAL`.
+**A caller that the mount may not trace**, as on a user's own mount, still got the old range. If the mount may not trace an appender's opener, it now keeps
+the kernel's size current, as for a reader. So each append of another node waits for a notice to that mount. If only a later caller cannot be traced, a lock
+of less than the whole file gives `ENOLCK`. The test is `test_appenders_lock_the_same_range_from_the_end` in `tests/integration/test_own_mount.py`.
+
+**Open.** A negative offset beyond the old size gives `EINVAL`, and takes no lock. `flock64_to_posix_lock` in fs/locks.c sets `fl_start` to `i_size_read`, adds
+`l_start`, and returns `-EINVAL` for a negative sum, before any operation of the file system. Only a current size on every appending node avoids that, which makes each append
+wait for all other appenders.

@@ -12,11 +12,16 @@ same mount wait for the unlocks of earlier closes.
 
 **Cost.** While the leader is silent, only a fatal signal interrupts a change of a range that the caller has locked.
 
-**Open.** Another mount can still see the lock just after `close` (`test_flock_is_free_on_another_mount_after_close`, expected to fail).
-In fs/fuse/file.c, `fuse_flush` is synchronous, but runs for each copy of the descriptor and does not say whether it is the last.
-`fuse_file_release` sets `FUSE_RELEASE_FLOCK_UNLOCK` and queues the request in the background, except on a `fuseblk` mount. So the holder's mount cannot unlock in time.
-A fix is not impossible, but neither of these was built:
+## Another mount saw the lock just after `close`
 
-- The leader asks the holder's mount to read its pending kernel requests before it refuses a non-blocking call. That needs a new notice, and adds a round trip to each refusal.
-- Each flush marks the lock as closing, and contenders wait for the mark to go. That adds two metadata changes to each exit of a child that has inherited
-  the descriptor, and only a guess tells the mount that no release follows.
+**Cause.** In fs/fuse/file.c, `fuse_flush` is synchronous, but runs for each copy of the descriptor and does not say whether it is the last.
+`fuse_file_release` only queues its request. So the holder's mount cannot unlock in time. Open file description locks end in the same way.
+
+**Fix.** A conflict is verified before it is reported. The leader sends the holder's mount a notice. That reads the kernel's queue to its end, waits for
+the unlocks of the file's closed descriptors, and acknowledges. The contender then tests again, and so on for each holder.
+An earlier leader or holder gives the old behaviour.
+
+**Tests.** `test_flock_is_free_on_another_mount_after_close`, `test_description_lock_is_free_on_another_mount_after_close`.
+
+**Cost.** A refused non-blocking call takes two more requests and a notice. It waits while the holder flushes a closed descriptor that had a lock, and
+once for up to 2.64 s if the holder is silent. A mount that is cut off keeps a closed lock until its session expires.

@@ -237,6 +237,8 @@ void LeaseClient::HandleNotice(const LeaseNotice& notice) {
     acknowledgements_.push_back({sequence, is_retained});
     SchedulePoll();
   };
+  if (notice.purpose != DrainPurpose::kWrites)
+    return handle_close_notice_ ? handle_close_notice_(notice, std::move(done)) : done(false);
   if (notice.kind == NoticeKind::kRevokeWrite || notice.kind == NoticeKind::kDrainWrites ||
       notice.kind == NoticeKind::kRevokeBuffer)
     return handle_write_notice_(notice, std::move(done));

@@ -51,6 +51,8 @@ class LeaseClient {
   // Registers as a caching holder. Must precede all other calls.
   // `last_incarnation` is that of the process whose session this continues. `cache` then expires first.
   void StartCaching(LeaseCache& cache, uint64_t last_incarnation = 0);
+  // `handler` gets the kDrainWrites notices with another purpose than DrainPurpose::kWrites.
+  void SetCloseHandler(NoticeHandler handler) { handle_close_notice_ = std::move(handler); }
   uint64_t incarnation() const { return incarnation_; }
   // A client without a cache polls only while it has users.
   void AddUser();
@@ -108,6 +110,7 @@ class LeaseClient {
   MetadataClient& metadata_;
   LeaderWitness witness_;
   NoticeHandler handle_write_notice_;
+  NoticeHandler handle_close_notice_;
   Task handle_registration_;
   LeaseCache* cache_ = nullptr;
   size_t user_count_ = 0;

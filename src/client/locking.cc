@@ -13,6 +13,9 @@ constexpr uint32_t kMaxAppendBackoffStep = 3;
 // doubles with each occurrence, so that a job with a low limit still makes progress.
 constexpr Duration kFirstAppendLockTimeout = 5s;
 
+// Exceeds the number of locks that a file can have.
+constexpr size_t kMaxDrainedHolderCount = 16384;
+
 // An append is protected by the conditions of its writes, so the loss of its lock is no error.
 void RecordLockChange(const HandleAccess& access, const FileLock& lock) {
   if (lock.kind == LockKind::kAppend || access.handle->is_closed()) return;
@@ -396,8 +399,43 @@ class Append : public std::enable_shared_from_this<Append> {
 
 void SetFileLock(HandleAccess access, const FileLock& lock, bool wait, Deadline deadline,
                  Callback<void> done) {
+  if (!wait && lock.mode != LockMode::kUnlocked) {
+    // A second conflict is with a lock that was granted during this call.
+    done = [access, lock, deadline, done = std::move(done)](Result<void> result) mutable {
+      if (result || result.error().code != ErrorCode::kWouldBlock) return done(std::move(result));
+      TestFileLock(access, lock, deadline,
+                   [access, lock, deadline, result,
+                    done = std::move(done)](const Result<std::optional<FileLock>>& conflict) mutable {
+                     if (!conflict && ClassifyError(conflict.error().code) == ErrorClass::kRetryable)
+                       return done(ForwardError(conflict));
+                     if (conflict && *conflict) return done(std::move(result));
+                     std::make_shared<LockCall>(access, lock, /*wait=*/false, deadline, std::move(done))
+                         ->EnqueueAttempt();
+                   });
+    };
+  }
   std::make_shared<LockCall>(std::move(access), lock, wait, std::move(deadline), std::move(done))
       ->EnqueueAttempt();
+}
+
+void TestFileLock(const HandleAccess& access, const FileLock& lock, const Deadline& deadline,
+                  Callback<std::optional<FileLock>> done, std::vector<uint32_t> drained_holders) {
+  const HandleState& handle = *access.handle;
+  TestLockRequest request{handle.caller(), handle.file(), lock, handle.capability(), drained_holders};
+  access.file->context.metadata.Call(std::move(request), deadline,
+                                     [access, lock, deadline, drained_holders = std::move(drained_holders),
+                                      done = std::move(done)](Result<TestLockReply> reply) mutable {
+                                       if (!reply) return done(ForwardError(reply));
+                                       const std::optional<uint32_t> holder = reply->drained_holder;
+                                       if (!holder) return done(reply->conflict);
+                                       // With so many, some conflict has been with a lock that was granted
+                                       // during this call.
+                                       if (drained_holders.size() >= kMaxDrainedHolderCount)
+                                         return done(reply->conflict);
+                                       drained_holders.push_back(*holder);
+                                       TestFileLock(access, lock, deadline, std::move(done),
+                                                    std::move(drained_holders));
+                                     });
 }
 
 void StartAppend(HandleAccess access, std::span<const char> data, Deadline deadline, Callback<uint64_t> done,

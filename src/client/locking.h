@@ -10,6 +10,10 @@ namespace fairfs {
 void SetFileLock(HandleAccess access, const FileLock& lock, bool wait, Deadline deadline,
                  Callback<void> done);
 
+// Returns a conflicting lock, other than one that a mount had closed before this call.
+void TestFileLock(const HandleAccess& access, const FileLock& lock, const Deadline& deadline,
+                  Callback<std::optional<FileLock>> done, std::vector<uint32_t> drained_holders = {});
+
 // Copies `data`, and writes it at the end of the file under a LockKind::kAppend lock. Once the write has
 // begun it runs to completion, so that it cannot land on a later append. `on_idle` runs when that is over.
 void StartAppend(HandleAccess access, std::span<const char> data, Deadline deadline, Callback<uint64_t> done,

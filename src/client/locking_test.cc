@@ -108,7 +108,7 @@ TEST_F(LockingTest, RecordedGrantOfAnExpiredSessionIsNotReturned) {
   // The lock request gets its reply before any other request finds the handle lost.
   drop_message = [](const Envelope& envelope) {
     return envelope.source == "first" && envelope.type != SetLockRequest::kType &&
-           envelope.type != OpenRequest::kType;
+           envelope.type != OpenRequest::kType && envelope.type != TestLockRequest::kType;
   };
   ASSERT_TRUE(executor.RunUntil([&] { return result.has_value(); }));
   EXPECT_ERROR(result.value_or(Result<void>()), ErrorCode::kWouldBlock);

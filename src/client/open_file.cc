@@ -303,12 +303,7 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
     if (const Result<void> checked = CheckAccess(); !checked) {
       return context_.PostResult(std::move(done), ForwardError(checked));
     }
-    context_.metadata.Call(
-        TestLockRequest{access_.handle->caller(), access_.handle->file(), lock, access_.handle->capability()},
-        MakeDeadline(options), [done = std::move(done)](Result<TestLockReply> reply) mutable {
-          if (!reply) return done(ForwardError(reply));
-          done(reply->conflict);
-        });
+    TestFileLock(access_, lock, MakeDeadline(options), std::move(done));
   }
 
   SavedHandle Save() const override {

@@ -204,6 +204,33 @@ bool IsKernelTruncation(const KernelRequest& request, FileId file, uint64_t size
                                                  : !IsInTruncateCall(request.GetThreadId());
 }
 
+// `handle` may be null.
+void Truncate(const KernelRequest& request, FileId file, const struct stat& values, int fields,
+              const std::shared_ptr<MountHandle>& handle) {
+  const uint64_t size = values.st_size;
+  request.mount().read_cache.BeginTruncation(file);
+  const std::shared_ptr<KernelFile> first_kernel = request.mount().files.FindKernelFile(file);
+  auto done = [request, file, size, values, fields, first_kernel,
+               refresh_count = first_kernel ? first_kernel->refresh_count()
+                                            : 0](const Result<FileAttributes>& attributes) {
+    if (!attributes) return ReplyChangedAttributes(request, file, /*is_truncation=*/true, attributes);
+    if (size == 0) request.mount().files.TakeUnreportedError(file);  // The lost data would be gone too.
+    Task change = [request, file, values, fields, attributes] {
+      ChangeAttributes(request, file, values, fields, *attributes);
+    };
+    const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(file);
+    if (!kernel) return change();
+    kernel->WaitForProbes(
+        [request, kernel, first_kernel, refresh_count, size, change = std::move(change)]() mutable {
+          kernel->EndTruncation(kernel != first_kernel || kernel->refresh_count() != refresh_count, size,
+                                request.options(), std::move(change));
+        });
+  };
+  if (handle) return handle->file->Truncate(size, /*grow_only=*/false, request.options(), std::move(done));
+  request.mount().client.Truncate({.context = request.BuildContext(), .path = {file}, .size = size},
+                                  request.options(), std::move(done));
+}
+
 void SetAttributes(fuse_req_t raw_request, fuse_ino_t node, struct stat* values, int fields,
                    fuse_file_info* info) {
   const KernelRequest request(raw_request);
@@ -232,29 +259,11 @@ void SetAttributes(fuse_req_t raw_request, fuse_ino_t node, struct stat* values,
   if (node != file.value) return request.ReplyError(ESTALE);
   if (info != nullptr && IsKernelTruncation(request, file, values->st_size))
     return request.ReplyError(ECANCELED);
-  const uint64_t size = values->st_size;
-  request.mount().read_cache.BeginTruncation(file);
-  const std::shared_ptr<KernelFile> first_kernel = request.mount().files.FindKernelFile(file);
-  auto done = [request, file, size, values = *values, fields, first_kernel,
-               refresh_count = first_kernel ? first_kernel->refresh_count()
-                                            : 0](const Result<FileAttributes>& attributes) {
-    if (!attributes) return ReplyChangedAttributes(request, file, /*is_truncation=*/true, attributes);
-    if (size == 0) request.mount().files.TakeUnreportedError(file);  // The lost data would be gone too.
-    Task change = [request, file, values, fields, attributes] {
-      ChangeAttributes(request, file, values, fields, *attributes);
-    };
-    const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(file);
-    if (!kernel) return change();
-    kernel->WaitForProbes(
-        [request, kernel, first_kernel, refresh_count, size, change = std::move(change)]() mutable {
-          kernel->EndTruncation(kernel != first_kernel || kernel->refresh_count() != refresh_count, size,
-                                request.options(), std::move(change));
-        });
-  };
-  if (const std::shared_ptr<MountHandle> handle = FindTruncatingHandle(request, file, info))
-    return handle->file->Truncate(size, /*grow_only=*/false, request.options(), std::move(done));
-  request.mount().client.Truncate({.context = request.BuildContext(), .path = {file}, .size = size},
-                                  request.options(), std::move(done));
+  const std::shared_ptr<MountHandle> handle = FindTruncatingHandle(request, file, info);
+  if (handle) return Truncate(request, file, *values, fields, handle);
+  CheckRemoteExecution(request, file, [request, file, values = *values, fields] {
+    Truncate(request, file, values, fields, /*handle=*/nullptr);
+  });
 }
 
 void GetUsage(fuse_req_t request, fuse_ino_t node) {

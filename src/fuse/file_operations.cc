@@ -72,6 +72,9 @@ std::shared_ptr<MountHandle> BuildHandle(const KernelRequest& request, std::shar
   handle->is_readable = (flags & O_ACCMODE) != O_WRONLY;
   handle->is_writable = (flags & O_ACCMODE) != O_RDONLY;
   handle->is_appending = handle->is_writable && (flags & O_APPEND) != 0;
+  handle->is_executing = (flags & kExecutionFlag) != 0;
+  handle->may_lock_untraced =
+      handle->is_appending && !handle->is_readable && !MayTraceThread(request.GetThreadId());
   return handle;
 }
 
@@ -149,7 +152,8 @@ void Open(fuse_req_t raw_request, fuse_ino_t node, fuse_file_info* info) {
   const FileId file = GetFileId(node);
   if (node != file.value) return request.ReplyError(ESTALE);
   InspectCaller(request, [request, file, flags = info->flags](const ProcessSettings& settings) {
-    OpenExisting(request, file, flags, settings);
+    if ((flags & O_ACCMODE) == O_RDONLY) return OpenExisting(request, file, flags, settings);
+    CheckRemoteExecution(request, file, [=] { OpenExisting(request, file, flags, settings); });
   });
 }
 
@@ -214,6 +218,26 @@ void SyncHandle(const std::shared_ptr<MountHandle>& handle, const CallOptions& o
   SyncForOtherCaller(handle, options, std::move(finish));
 }
 
+// Returns FileView::zero_truncation_count, or nothing after a failure.
+void QueryZeroTruncationCount(MountState& mount, FileId file, const CallOptions& options,
+                              absl::AnyInvocable<void(std::optional<uint64_t>)> done) {
+  mount.client.CallMetadata(GetLastSegmentsRequest{.context = BuildDaemonContext(), .file = file, .count = 0},
+                            options, [done = std::move(done)](const Result<FileView>& view) mutable {
+                              done(view ? view->zero_truncation_count : std::nullopt);
+                            });
+}
+
+// A later truncation to size 0, by any client, removes the need to report a failed buffered write.
+void RecordFailureTruncationCount(MountState& mount, const std::shared_ptr<MountHandle>& handle, Task done) {
+  handle->zero_truncation_count.reset();
+  if (!GetUnreportedError(*handle)) return done();
+  QueryZeroTruncationCount(mount, handle->id, {kLeaderUnreachableTime},
+                           [handle, done = std::move(done)](std::optional<uint64_t> count) mutable {
+                             handle->zero_truncation_count = count;
+                             done();
+                           });
+}
+
 // The kernel cannot interrupt a flush, so a process that is being killed gets a reply after a short wait and
 // the work continues without it. A normal exit waits for buffered data, as a close does.
 void ReplyIfExiting(const std::shared_ptr<std::optional<KernelRequest>>& pending,
@@ -240,12 +264,14 @@ void Flush(fuse_req_t raw_request, fuse_ino_t, fuse_file_info* info) {
   MountState& mount = (*pending)->mount();
   const std::shared_ptr<MountHandle> handle = (*pending)->GetHandle(info).shared_from_this();
   SyncHandle(handle, {kNoTimeout},
-             [pending, handle,
+             [&mount, pending, handle,
               release_locks = BeginLockRelease(mount, *handle, info->lock_owner)](int error_number) mutable {
                if (!handle->is_writable) error_number = 0;
-               release_locks([pending, error_number] {
-                 if (*pending) (*pending)->ReplyError(error_number);
-                 pending->reset();
+               release_locks([&mount, pending, handle, error_number] {
+                 RecordFailureTruncationCount(mount, handle, [pending, error_number] {
+                   if (*pending) (*pending)->ReplyError(error_number);
+                   pending->reset();
+                 });
                });
              });
   if (*pending) ReplyIfExiting(pending, handle);
@@ -266,20 +292,31 @@ void Release(fuse_req_t request, fuse_ino_t, fuse_file_info* info) {
              });
 }
 
+void ReplySynced(const KernelRequest& request, const std::shared_ptr<MountHandle>& handle, int error_number) {
+  if (request.options().cancellation->IsCancelled()) return request.ReplyError(EINTR);
+  // Buffered data that has been lost stays lost, so that error lasts as long as the descriptor.
+  if (!handle->has_write_behind) handle->sync_error.reset();
+  if (const std::optional<Error> error = request.mount().files.TakeUnreportedError(handle->id))
+    error_number = ConvertToErrno(error->code);
+  if (error_number != 0) return request.ReplyError(error_number);
+  handle->file->WaitForAnnouncement(
+      request.options(),
+      request.MakeContinuation<void>([](const KernelRequest& self) { self.ReplyError(0); }));
+}
+
 // The kernel writes mapped pages back through any handle of the file.
 void Sync(fuse_req_t raw_request, fuse_ino_t, int, fuse_file_info* info) {
   const KernelRequest request(raw_request);
   const std::shared_ptr<MountHandle> handle = request.GetHandle(info).shared_from_this();
   SyncHandle(handle, request.options(), [request, handle](int error_number) {
     if (error_number == EINTR) return request.ReplyError(EINTR);
-    // Buffered data that has been lost stays lost, so that error lasts as long as the descriptor.
-    if (!handle->has_write_behind) handle->sync_error.reset();
-    if (const std::optional<Error> error = request.mount().files.TakeUnreportedError(handle->id))
-      error_number = ConvertToErrno(error->code);
-    if (error_number != 0) return request.ReplyError(error_number);
-    handle->file->WaitForAnnouncement(
-        request.options(),
-        request.MakeContinuation<void>([](const KernelRequest& self) { self.ReplyError(0); }));
+    if (error_number != 0 || !request.mount().files.HasUnreportedError(handle->id))
+      return ReplySynced(request, handle, error_number);
+    QueryZeroTruncationCount(request.mount(), handle->id, request.options(),
+                             [request, handle](std::optional<uint64_t> count) {
+                               if (count) request.mount().files.DiscardTruncatedErrors(handle->id, *count);
+                               ReplySynced(request, handle, /*error_number=*/0);
+                             });
   });
 }
 
@@ -312,6 +349,29 @@ void ApplyWriterSettings(const KernelRequest& request, const std::shared_ptr<Mou
         if (settings.write_behind_bytes && settings.write_behind_bytes->value_or(0) == 0)
           handle->file->SetWriteBehindBytes(0);
         done();
+      });
+}
+
+// A close returns once the kernel has queued its FUSE_RELEASE.
+void HandleCloseNotice(MountState& mount, const LeaseNotice& notice, NoticeCallback done) {
+  mount.channel.WaitForQueuedRequests([&mount, notice, done = std::move(done)]() mutable {
+    const std::shared_ptr<KernelFile> kernel = mount.files.FindKernelFile(notice.file);
+    if (!kernel) return done(false);
+    if (notice.purpose == DrainPurpose::kClosedLocks)
+      return WaitForLockReleases(mount, notice.file, [done = std::move(done)]() mutable { done(false); });
+    done(std::ranges::any_of(
+        kernel->handles(), [](const auto& handle) { return handle->is_executing && !handle->is_released; }));
+  });
+}
+
+// After any other failure, as from a leader of an earlier release, the caller's own request decides.
+void CheckRemoteExecution(const KernelRequest& request, FileId file, Task done) {
+  if (!request.walk().MayBeExecutable(file.value)) return done();
+  request.mount().client.CallMetadata(
+      CheckExecutionRequest{request.BuildContext(), file}, request.options(),
+      [request, done = std::move(done)](const Result<EmptyReply>& reply) mutable {
+        if (request.options().cancellation->IsCancelled()) return request.ReplyError(EINTR);
+        !reply&& reply.error().code == ErrorCode::kWouldBlock ? request.ReplyError(ETXTBSY) : done();
       });
 }
 

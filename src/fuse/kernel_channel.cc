@@ -1,6 +1,7 @@
 #include "fuse/kernel_channel.h"
 
 #include <linux/fuse.h>
+#include <poll.h>
 #include <sys/uio.h>
 
 #include <cerrno>
@@ -11,6 +12,8 @@ namespace {
 // Smaller writes are copied, so that they do not each hold a whole receive buffer.
 constexpr size_t kMinRetainedSize = kMaxRequestDataSize / 4;
 constexpr uint32_t kAllowMmapFlag2 = 1U << 4;  // FUSE_DIRECT_IO_ALLOW_MMAP, since Linux 6.6.
+// The kernel's queue is taken to be no longer: it admits 65,535 background requests, and one for each thread.
+constexpr uint64_t kMaxQueuedRequestCount = 1 << 17;
 
 // Adds what libfuse 3.14 does not know. An older kernel ignores the flags that it lacks.
 void ExtendInitReply(fuse_init_out& reply) {
@@ -42,12 +45,31 @@ bool KernelChannel::ReceiveRequest() {
   const ssize_t size = read(GetDevice(), buffer_.data(), buffer_.size());
   if (size <= 0) {
     if (size == 0 || errno == ENODEV || errno == ECONNABORTED) fuse_session_exit(session_);
+    RunQueueWaiters();
     return false;
   }
   const std::string_view request(buffer_.data(), size);
   if (init_request_.empty()) init_request_ = request;
   if (!interceptor_(request) && gate_.AdmitRequest(request, agent_.IsWaiting())) ProcessRequest(size);
+  ++received_count_;
+  RunQueueWaiters();
   return true;
+}
+
+void KernelChannel::WaitForQueuedRequests(Task done) {
+  queue_waiters_.emplace_back(received_count_, std::move(done));
+  RunQueueWaiters();
+}
+
+void KernelChannel::RunQueueWaiters() {
+  if (queue_waiters_.empty() || !gate_.held_requests().empty()) return;
+  pollfd device{GetDevice(), POLLIN};
+  const bool is_queue_empty = poll(&device, 1, 0) == 0;
+  while (!queue_waiters_.empty() &&
+         (is_queue_empty || received_count_ - queue_waiters_.front().first >= kMaxQueuedRequestCount)) {
+    executor_.Post(std::move(queue_waiters_.front().second));
+    queue_waiters_.pop_front();
+  }
 }
 
 void KernelChannel::ProcessRequest(size_t size) {
@@ -107,6 +129,7 @@ void KernelChannel::OpenGate() {
 void KernelChannel::ProcessHeldRequests() {
   for (const std::string& request : gate_.ReadmitHeldRequests(agent_.IsWaiting()))
     ProcessStoredRequest(request);
+  RunQueueWaiters();
 }
 
 }  // namespace fairfs

@@ -3,6 +3,7 @@
 
 #include <fuse_lowlevel.h>
 
+#include <deque>
 #include <functional>
 
 #include "common/buffer.h"
@@ -28,6 +29,8 @@ class KernelChannel {
 
   // Returns false if no request is waiting, and then ends the session if the file system has been unmounted.
   bool ReceiveRequest();
+  // Runs `done` once the requests that the kernel has queued so far have been passed to their handlers.
+  void WaitForQueuedRequests(Task done);
   // Returns `bytes`, which are part of the current request, in a buffer that outlives it.
   Buffer RetainBytes(std::string_view bytes);
   ssize_t WriteReply(iovec* parts, int part_count);
@@ -44,6 +47,7 @@ class KernelChannel {
  private:
   // The request is in the first `size` bytes of `buffer_`.
   void ProcessRequest(size_t size);
+  void RunQueueWaiters();
   void ProcessStoredRequest(std::string_view request);
 
   Executor& executor_;
@@ -51,7 +55,9 @@ class KernelChannel {
   fuse_session* session_ = nullptr;
   Interceptor interceptor_;
   RequestGate gate_;
-  Buffer buffer_;  // That of libfuse 3.14 has room for only 1 MiB.
+  uint64_t received_count_ = 0;
+  std::deque<std::pair<uint64_t, Task>> queue_waiters_;  // With `received_count_` at the start of each wait.
+  Buffer buffer_;                                        // That of libfuse 3.14 has room for only 1 MiB.
   std::string init_request_;
   bool is_resumed_ = false;
   bool is_initialized_ = false;  // libfuse has answered FUSE_INIT.

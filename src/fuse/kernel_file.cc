@@ -60,7 +60,9 @@ bool KernelFile::HasWaitingPageRead() const {
 }
 
 bool KernelFile::NeedsSize() const {
-  return HasHandle([](const MountHandle& handle) { return handle.is_readable || !handle.is_appending; });
+  return HasHandle([](const MountHandle& handle) {
+    return handle.is_readable || !handle.is_appending || handle.may_lock_untraced;
+  });
 }
 
 // The file position after an append is the kernel's size, so an appender avoids the unbounded one.

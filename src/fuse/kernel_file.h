@@ -32,7 +32,12 @@ struct MountHandle : std::enable_shared_from_this<MountHandle> {
   bool is_readable = false;
   bool is_writable = false;
   bool is_appending = false;
+  bool is_executing = false;
+  bool may_lock_untraced =
+      false;  // The mount cannot read l_whence from its opener, so the size must be current.
   bool has_write_behind = false;
+  // That of the file at some time after the failure of a buffered write. Absent if it is unknown.
+  std::optional<uint64_t> zero_truncation_count;
   bool is_error_reported = false;           // An fsync of the file has reported its failed buffered write.
   std::set<std::string> inspected_writers;  // From IdentifyProgram. Their FAIRFS_WRITE_BEHIND is applied.
   uint32_t writing_thread_id = 0;           // Of the last write, or zero.

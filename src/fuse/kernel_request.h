@@ -105,6 +105,11 @@ void SyncLastWriter(const KernelRequest& request, FileId file, Task done);
 // Turns the write-behind of `handle` off if the writing process has done so, and then runs `done`.
 void ApplyWriterSettings(const KernelRequest& request, const std::shared_ptr<MountHandle>& handle, Task done);
 
+// Answers a kDrainWrites notice of DrainPurpose::kClosedLocks or kExecution.
+void HandleCloseNotice(MountState& mount, const LeaseNotice& notice, NoticeCallback done);
+// Replies ETXTBSY if another mount is executing the file, and otherwise runs `done`.
+void CheckRemoteExecution(const KernelRequest& request, FileId file, Task done);
+
 // Each adds its handlers to `operations`.
 void AddNamespaceOperations(fuse_lowlevel_ops& operations);
 void AddAttributeOperations(fuse_lowlevel_ops& operations);

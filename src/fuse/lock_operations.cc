@@ -41,8 +41,16 @@ void MoveRangeToEnd(const KernelRequest& request, const MountHandle& handle, Fil
                         }));
 }
 
-// The kernel passes no l_whence, so this reads it from the caller. Without permission to trace the caller,
-// the kernel's range stands.
+// For a caller that the mount may not trace. A range from offset 0 without an end includes any other.
+bool IsKernelRangeUsable(const KernelRequest& request, const MountHandle& handle, const FileLock& lock) {
+  const auto keeps_size = [](const auto& other) {
+    return other->is_readable || !other->is_appending || other->may_lock_untraced;
+  };
+  return (lock.begin == 0 && lock.end == UINT64_MAX) ||
+         std::ranges::any_of(request.mount().files.FindKernelFile(handle.id)->handles(), keeps_size);
+}
+
+// The kernel passes no l_whence, so this reads it from the caller.
 void ResolveRangeFromCaller(const KernelRequest& request, const MountHandle& handle, const FileLock& lock,
                             RangeCallback done) {
   const auto is_cancelled = [token = request.options().cancellation] { return token->IsCancelled(); };
@@ -53,6 +61,7 @@ void ResolveRangeFromCaller(const KernelRequest& request, const MountHandle& han
         if (is_cancelled()) return request.ReplyError(EINTR);
         if (!*offset && offset->error().code == ErrorCode::kWouldBlock)
           return ResolveRangeFromCaller(request, handle, lock, std::move(done));
+        if (!*offset && !IsKernelRangeUsable(request, handle, lock)) return request.ReplyError(ENOLCK);
         if (!*offset || !**offset) return done(lock);
         MoveRangeToEnd(request, handle, lock, ***offset, std::move(done));
       },

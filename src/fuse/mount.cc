@@ -245,6 +245,9 @@ Result<void> RunMount(MountOptions options, std::unique_ptr<SavedMount> saved, T
   }
   LeaseClient& leases = client.GetLeaseClient();
   leases.StartCaching(state.files, is_resumed ? saved->session.lease_incarnation : 0);
+  leases.SetCloseHandler([&state](const LeaseNotice& notice, NoticeCallback done) {
+    HandleCloseNotice(state, notice, std::move(done));
+  });
   MountRestarter restarter(state, options);
   state.channel.Attach(session, [&](std::string_view request) { return restarter.HandleRequest(request); });
   if (is_resumed) restarter.Resume(*std::exchange(saved, nullptr));

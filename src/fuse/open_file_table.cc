@@ -23,14 +23,14 @@ constexpr Duration kPermissionTimeout = 1s;
 constexpr uint64_t kPageCheckIntervalBytes = 16 * kMiB;
 constexpr size_t kMaxUnreportedErrorCount = 65536;
 
+uint64_t GetOriginalPageLimit() { return static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * getpagesize() / 8; }
+
+}  // namespace
+
 std::optional<Error> GetUnreportedError(const MountHandle& handle) {
   return handle.has_write_behind && !handle.is_error_reported ? handle.file->GetBufferedWriteError()
                                                               : std::nullopt;
 }
-
-uint64_t GetOriginalPageLimit() { return static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * getpagesize() / 8; }
-
-}  // namespace
 
 OpenFileTable::OpenFileTable(Executor& executor, ClientCore& client, KernelAgent& agent,
                              MetadataCache& metadata, MountReadCache& read_cache)
@@ -78,7 +78,12 @@ void OpenFileTable::RemoveHandle(const MountHandle& handle) {
   const auto owner = handles_.extract(handle.number);
   if (const std::optional<Error> error = GetUnreportedError(handle)) {
     spdlog::error("write-behind data of inode {} is lost: {}", handle.id, error->message);
-    if (unreported_errors_.size() < kMaxUnreportedErrorCount) unreported_errors_.emplace(handle.id, *error);
+    const uint64_t count = handle.zero_truncation_count.value_or(UINT64_MAX);
+    if (const auto kept = unreported_errors_.find(handle.id); kept != unreported_errors_.end()) {
+      kept->second.zero_truncation_count = std::max(kept->second.zero_truncation_count, count);
+    } else if (unreported_errors_.size() < kMaxUnreportedErrorCount) {
+      unreported_errors_.emplace(handle.id, UnreportedError{handle.id, *error, count});
+    }
   }
   const auto entry = files_.find(handle.id);
   KernelFile& kernel = *entry->second.kernel;
@@ -90,7 +95,7 @@ void OpenFileTable::RemoveHandle(const MountHandle& handle) {
 
 std::optional<Error> OpenFileTable::TakeUnreportedError(FileId file) {
   std::optional<Error> result;
-  if (auto node = unreported_errors_.extract(file)) result = std::move(node.mapped());
+  if (auto node = unreported_errors_.extract(file)) result = std::move(node.mapped().error);
   const std::shared_ptr<KernelFile> kernel = FindKernelFile(file);
   if (!kernel) return result;
   for (const std::shared_ptr<MountHandle>& handle : kernel->handles()) {
@@ -100,6 +105,27 @@ std::optional<Error> OpenFileTable::TakeUnreportedError(FileId file) {
     }
   }
   return result;
+}
+
+bool OpenFileTable::HasUnreportedError(FileId file) {
+  const std::shared_ptr<KernelFile> kernel = FindKernelFile(file);
+  return unreported_errors_.contains(file) ||
+         (kernel && std::ranges::any_of(kernel->handles(), [](const auto& handle) {
+            return GetUnreportedError(*handle).has_value();
+          }));
+}
+
+void OpenFileTable::DiscardTruncatedErrors(FileId file, uint64_t zero_truncation_count) {
+  if (const auto kept = unreported_errors_.find(file);
+      kept != unreported_errors_.end() && kept->second.zero_truncation_count < zero_truncation_count) {
+    unreported_errors_.erase(kept);
+  }
+  const std::shared_ptr<KernelFile> kernel = FindKernelFile(file);
+  if (!kernel) return;
+  for (const std::shared_ptr<MountHandle>& handle : kernel->handles()) {
+    if (handle->is_released && handle->zero_truncation_count.value_or(UINT64_MAX) < zero_truncation_count)
+      handle->is_error_reported = true;
+  }
 }
 
 std::vector<std::shared_ptr<MountHandle>> OpenFileTable::ListHandles() const {

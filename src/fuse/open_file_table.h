@@ -45,6 +45,9 @@ struct MountFile {
   std::shared_ptr<KernelPermissions> permissions;  // Null after a restart, until the first reply.
 };
 
+// Returns the failure of a buffered write of `handle`, unless an fsync has reported it.
+std::optional<Error> GetUnreportedError(const MountHandle& handle);
+
 class OpenFileTable final : public LeaseCache {
  public:
   OpenFileTable(Executor& executor, ClientCore& client, KernelAgent& agent, MetadataCache& metadata,
@@ -73,6 +76,9 @@ class OpenFileTable final : public LeaseCache {
   // Returns a failure of buffered writes that no fsync has reported, also of closed handles. An exit and a
   // shell ignore the error of a close.
   std::optional<Error> TakeUnreportedError(FileId file);
+  bool HasUnreportedError(FileId file);
+  // Discards the errors of closed handles that were known before the file had `zero_truncation_count`.
+  void DiscardTruncatedErrors(FileId file, uint64_t zero_truncation_count);
 
   // These are in saved_files.cc. The client must be idle.
   void Save(SavedMount& saved) const;
@@ -116,7 +122,7 @@ class OpenFileTable final : public LeaseCache {
   std::map<FileId, MountFile> files_;
   absl::flat_hash_map<uint64_t, std::shared_ptr<MountHandle>> handles_;  // By number.
   uint64_t last_handle_number_ = 0;
-  absl::flat_hash_map<FileId, Error> unreported_errors_;  // Of closed handles.
+  absl::flat_hash_map<FileId, UnreportedError> unreported_errors_;  // Of closed handles.
   // Closed in this period or the previous one with an unbounded size, which the kernel may still have.
   std::array<absl::flat_hash_set<FileId>, 2> unbounded_files_;
   std::map<FileId, std::shared_ptr<ReplyTracker>> entry_replies_;  // With timeouts, by directory.

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <sys/stat.h>
 
 #include "fuse/open_file_table.h"
 
@@ -52,6 +53,10 @@ class PathWalk {
   // Returns the attributes of `node` if the current request directly follows its lookup.
   std::optional<FileAttributes> FindLookupAttributes(NodeId node) const;
 
+  // Returns false if the last lookup has found `node` without an execute permission.
+  bool MayBeExecutable(NodeId node) const {
+    return node != last_node_ || (last_attributes_.mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0;
+  }
   // Returns the name of the last lookup if that found `node`, and otherwise null.
   const PathReference* FindLookupName(NodeId node) const {
     return node == last_node_ ? &last_name_ : nullptr;

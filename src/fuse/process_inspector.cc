@@ -200,6 +200,10 @@ Result<WriteCall> ReadWriteCall(uint32_t thread_id) {
   return MakeError(ErrorCode::kUnsupported, "the flags of system call {} are unreadable", call->number);
 }
 
+bool MayTraceThread(uint32_t thread_id) {
+  return !ReadProcessFile(std::to_string(thread_id), "syscall").empty();
+}
+
 bool IsInTruncateCall(uint32_t thread_id) {
   const Result<SystemCall> call = ReadSystemCall(thread_id);
   return call && call->number == SYS_ftruncate;

@@ -43,6 +43,8 @@ struct WriteCall {
 // Returns the write in which the thread waits. Fails with kWouldBlock while it runs, and with kUnsupported
 // for AIO and io_uring or without permission to trace it.
 Result<WriteCall> ReadWriteCall(uint32_t thread_id);
+// Returns whether this process may read the thread's system call and memory.
+bool MayTraceThread(uint32_t thread_id);
 // Returns whether the thread is known to wait in ftruncate.
 bool IsInTruncateCall(uint32_t thread_id);
 // Returns whether the thread is known to wait in io_submit or io_uring_enter.

@@ -8,6 +8,7 @@ namespace fairfs {
 void OpenFileTable::Save(SavedMount& saved) const {
   saved.probe_directory = context_.probe_directory;
   saved.last_handle_number = last_handle_number_;
+  for (const auto& [id, error] : unreported_errors_) saved.unreported_errors.push_back(error);
   absl::flat_hash_set<HandleId> saved_ids;
   for (const auto& [id, file] : files_) {
     SavedFile& saved_file = saved.files.emplace_back(file.kernel->Save());
@@ -20,7 +21,9 @@ void OpenFileTable::Save(SavedMount& saved) const {
           .is_writable = handle->is_writable,
           .is_appending = handle->is_appending,
           .has_read_pages = handle->has_read_pages,
-          .sync_error = handle->sync_error ? handle->sync_error : handle->file->GetBufferedWriteError()};
+          .sync_error = handle->sync_error ? handle->sync_error : handle->file->GetBufferedWriteError(),
+          .is_executing = handle->is_executing,
+          .may_lock_untraced = handle->may_lock_untraced};
       for (const auto& [owner, setter] : file.lock_owners) {
         if (setter == handle.get()) descriptor.lock_owners.push_back({owner.first, owner.second});
       }
@@ -36,6 +39,7 @@ void OpenFileTable::Save(SavedMount& saved) const {
 void OpenFileTable::Restore(const SavedMount& saved) {
   context_.probe_directory = saved.probe_directory;
   last_handle_number_ = saved.last_handle_number;
+  for (const UnreportedError& error : saved.unreported_errors) unreported_errors_.emplace(error.file, error);
   absl::flat_hash_map<HandleId, std::pair<std::shared_ptr<FileHandle>, bool>> restored;
   for (const SavedHandle& handle : saved.handles) {
     restored[handle.id] = {context_.read_cache.CloseWithLastOwner(context_.client.RestoreHandle(handle)),
@@ -53,6 +57,8 @@ void OpenFileTable::Restore(const SavedMount& saved) {
       handle->is_readable = descriptor.is_readable;
       handle->is_writable = descriptor.is_writable;
       handle->is_appending = descriptor.is_appending;
+      handle->is_executing = descriptor.is_executing;
+      handle->may_lock_untraced = descriptor.may_lock_untraced;
       handle->has_read_pages = descriptor.has_read_pages;
       handle->sync_error = descriptor.sync_error;
       for (const SavedLockOwner& owner : descriptor.lock_owners)

@@ -28,6 +28,8 @@ struct SavedDescriptor {
   bool has_read_pages = false;
   std::optional<Error> sync_error;
   std::vector<SavedLockOwner> lock_owners;
+  bool is_executing = false;
+  bool may_lock_untraced = false;
 };
 
 struct SavedFile {
@@ -52,6 +54,13 @@ struct SavedDirectoryName {
   FileId directory;
 };
 
+// A failure of a closed handle's buffered writes that no fsync has reported.
+struct UnreportedError {
+  FileId file;
+  Error error;
+  uint64_t zero_truncation_count = 0;  // The error applies until the file's count exceeds this.
+};
+
 struct SavedMount {
   static constexpr size_t kRequiredFieldCount = 16;
 
@@ -72,6 +81,7 @@ struct SavedMount {
   uint64_t kernel_request_count = 0;
   bool is_detached = false;
   uint64_t device_number = 0;  // Of the mount, or zero.
+  std::vector<UnreportedError> unreported_errors;
 };
 
 }  // namespace fairfs

@@ -1,6 +1,7 @@
 #include "metadata/file_lease_table.h"
 
 #include <absl/hash/hash.h>
+#include <unistd.h>
 
 #include "metadata/operations.h"
 #include "metadata/paths.h"
@@ -185,6 +186,49 @@ Result<DrainWritesReply> FileLeaseTable::Execute(Operation& operation, const Dra
   return DrainWritesReply();
 }
 
+Result<TestLockReply> FileLeaseTable::Execute(Operation& operation, const TestLockRequest& request) {
+  const Result<std::optional<HeldLock>> found = FindLockConflict(operation, request);
+  if (!found) return ForwardError(found);
+  const std::optional<HeldLock>& conflict = *found;
+  if (!conflict) return TestLockReply();
+  TestLockReply reply{conflict->lock};
+  const auto holder_tag = static_cast<uint32_t>(conflict->client.value);  // Does not disclose the client id.
+  if (!request.drained_holders || std::ranges::count(*request.drained_holders, holder_tag) != 0 ||
+      conflict->client == operation.context.id.client || operation.transaction.IsAborted()) {
+    return reply;
+  }
+  LeaseHolder* holder = holders_.FindRegistered(conflict->client);
+  if (holder != nullptr && holder->is_caching) {
+    WaitForNotice(*holder, holders_.SendNotice(*holder, request.file, NoticeKind::kDrainWrites,
+                                               /*is_crowded=*/false, DrainPurpose::kClosedLocks));
+    reply.drained_holder = holder_tag;
+  } else if (holder == nullptr && holders_.previous_term_barrier()->IsPending()) {
+    // The next request finds the holder registered, so this tag must not be its own.
+    request_barrier_ = holders_.previous_term_barrier();
+    reply.drained_holder = ~holder_tag;
+  }
+  return reply;
+}
+
+Result<EmptyReply> FileLeaseTable::Execute(Operation& operation, const CheckExecutionRequest& request) {
+  const Result<Inode> inode = LoadReachableInode(operation, request.file);
+  if (!inode) return ForwardError(inode);
+  FAIRFS_RETURN_IF_ERROR(CheckAccess(operation.credentials(), *inode, W_OK));
+  const auto file = files_.find(request.file);
+  if (file == files_.end() || inode->handle_count == inode->writer_count || operation.transaction.IsAborted())
+    return EmptyReply();
+  absl::btree_set<LeaseHolder*, HolderOrder> holders;
+  for (const LeaseKind kind : {LeaseKind::kInode, LeaseKind::kContents}) {
+    for (const auto& [holder, lease] : file->second[kind]) holders.insert(holder);
+  }
+  for (LeaseHolder* holder : holders) {
+    if (holder->client == operation.context.id.client) continue;
+    WaitForNotice(*holder, holders_.SendNotice(*holder, request.file, NoticeKind::kDrainWrites,
+                                               /*is_crowded=*/false, DrainPurpose::kExecution));
+  }
+  return EmptyReply();
+}
+
 Result<LookUpReply> FileLeaseTable::Execute(Operation& operation, const LookUpRequest& request) {
   if (request.name.find('/') != std::string::npos || request.name == "." || request.name == "..")
     return MakeError(ErrorCode::kInvalidArgument, "'{}' is not the name of a directory entry", request.name);
@@ -207,10 +251,13 @@ Result<LookUpReply> FileLeaseTable::Execute(Operation& operation, const LookUpRe
 
 Result<LeasedListReply> FileLeaseTable::Execute(Operation& operation, const LeasedListRequest& request) {
   // A trusted mount's kernel has checked the read permission when the directory was opened.
+  // So has the owner's, who could restore that permission anyway.
+  const Result<Inode> directory = LoadInode(operation.transaction, request.directory);
+  const bool is_owner = directory && directory->attributes.uid == operation.credentials().uid;
   Result<ListReply> page = ListDirectory(
       operation,
       {.path = {request.directory}, .cookie = request.cookie, .max_entry_count = request.max_entry_count},
-      /*needs_read_permission=*/!operation.peer.is_server);
+      /*needs_read_permission=*/!operation.peer.is_server && !is_owner);
   if (!page) return ForwardError(page);
   LeasedListReply reply{std::move(*page)};
   LeaseHolder* holder = FindHolder(operation, request.epoch);

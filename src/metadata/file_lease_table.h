@@ -39,6 +39,8 @@ class FileLeaseTable final : private LeaseHolders::Observer {
   Result<RemoveReply> Execute(Operation& operation, const RemoveRequest& request);
   Result<LeaseGrant> Execute(Operation& operation, const AcquireLeaseRequest& request);
   Result<DrainWritesReply> Execute(Operation& operation, const DrainWritesRequest& request);
+  Result<TestLockReply> Execute(Operation& operation, const TestLockRequest& request);
+  Result<EmptyReply> Execute(Operation& operation, const CheckExecutionRequest& request);
   Result<LookUpReply> Execute(Operation& operation, const LookUpRequest& request);
   Result<LeasedListReply> Execute(Operation& operation, const LeasedListRequest& request);
 

@@ -29,7 +29,8 @@ FileView BuildView(Operation& operation, const Inode& inode, const HandleRecord&
                                .is_readable = handle.is_readable,
                                .is_writable = handle.is_writable,
                                .expiry_time = operation.transaction.time() + kCapabilityLifetime},
-                .lost_generations = inode.lost_generations};
+                .lost_generations = inode.lost_generations,
+                .zero_truncation_count = inode.zero_truncation_count};
   if (operation.sign_capability) operation.sign_capability(view.capability);
   return view;
 }
@@ -120,6 +121,7 @@ Result<void> SetSize(Operation& operation, Inode& inode, uint64_t size, uint64_t
   if (is_growing) FAIRFS_RETURN_IF_ERROR(RaiseCharge(transaction, inode, size));
   SetChargedBytes(transaction, inode, size);
   inode.attributes.size = size;
+  if (size == 0) ++inode.zero_truncation_count;
   MarkModified(operation, inode, transaction.time());
   if (inode.is_truncating) operation.awaited_truncation = Truncation{inode.GetId(), inode.generation};
   return {};

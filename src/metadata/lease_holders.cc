@@ -172,14 +172,21 @@ void LeaseHolders::Acknowledge(LeaseHolder& holder, const NoticeAcknowledgement&
   const auto node = holder.notices.extract(acknowledgement.sequence);
   if (node.empty()) return;
   observer_.HandleAcknowledgement(holder, node.mapped().notice, acknowledgement.is_retained);
-  for (const auto& barrier : node.mapped().barriers) barrier->CompleteNotice();
+  const bool is_executing =
+      node.mapped().notice.purpose == DrainPurpose::kExecution && acknowledgement.is_retained;
+  for (const auto& barrier : node.mapped().barriers) {
+    if (is_executing) barrier->Fail({ErrorCode::kWouldBlock, "another mount is executing the file"});
+    barrier->CompleteNotice();
+  }
 }
 
-uint64_t LeaseHolders::SendNotice(LeaseHolder& holder, FileId file, NoticeKind kind, bool is_crowded) {
+uint64_t LeaseHolders::SendNotice(LeaseHolder& holder, FileId file, NoticeKind kind, bool is_crowded,
+                                  DrainPurpose purpose) {
   const uint64_t sequence = ++holder.last_sequence;
   const bool is_first = sequence == holder.received_sequence + 1 || FindOldestLeaseNotice(holder) == nullptr;
-  holder.notices.emplace_hint(holder.notices.end(), sequence,
-                              PendingNotice{{sequence, file, kind, is_crowded}, executor_.GetTime()});
+  holder.notices.emplace_hint(
+      holder.notices.end(), sequence,
+      PendingNotice{{sequence, file, kind, is_crowded, purpose}, executor_.GetTime()});
   if (is_first) ScheduleTimer(holder);
   return sequence;
 }

@@ -82,7 +82,8 @@ class LeaseHolders {
   void EndEpoch(LeaseHolder& holder);
 
   // Queues a notice and returns its sequence.
-  uint64_t SendNotice(LeaseHolder& holder, FileId file, NoticeKind kind, bool is_crowded = false);
+  uint64_t SendNotice(LeaseHolder& holder, FileId file, NoticeKind kind, bool is_crowded = false,
+                      DrainPurpose purpose = DrainPurpose::kWrites);
   // Makes `barrier` wait for the unacknowledged notice `sequence`.
   static void AddBarrier(LeaseHolder& holder, uint64_t sequence,
                          const std::shared_ptr<NoticeBarrier>& barrier);

@@ -38,14 +38,14 @@ bool HasSameOwner(const HeldLock& first, const HeldLock& second) {
          first.lock.kind == second.lock.kind;
 }
 
-std::optional<FileLock> FindConflict(const LockList& locks, const HeldLock& requested) {
+std::optional<HeldLock> FindConflict(const LockList& locks, const HeldLock& requested) {
   const FileLock& lock = requested.lock;
   if (lock.mode == LockMode::kUnlocked) return std::nullopt;
   for (const HeldLock& held : locks) {
     if (held.lock.kind == lock.kind && held.lock.begin < lock.end && lock.begin < held.lock.end &&
         (held.lock.mode == LockMode::kExclusive || lock.mode == LockMode::kExclusive) &&
         !HasSameOwner(held, requested)) {
-      return held.lock;
+      return held;
     }
   }
   return std::nullopt;
@@ -102,9 +102,9 @@ Result<EmptyReply> Execute(Operation& operation, const SetLockRequest& request) 
   }
   const HeldLock requested{operation.context.id.client, request.lock};
   const LockList old_locks = LoadLocks(operation.transaction, request.file);
-  if (const std::optional<FileLock> conflict = FindConflict(old_locks, requested)) {
-    return MakeError(ErrorCode::kWouldBlock, "process {} has locked [{}, {}) of file {}", conflict->pid,
-                     conflict->begin, conflict->end, request.file);
+  if (const std::optional<HeldLock> conflict = FindConflict(old_locks, requested)) {
+    return MakeError(ErrorCode::kWouldBlock, "process {} has locked [{}, {}) of file {}", conflict->lock.pid,
+                     conflict->lock.begin, conflict->lock.end, request.file);
   }
   const LockList locks = ApplyLock(old_locks, requested);
   // Append locks have their own limit, so that advisory locks cannot make a write fail.
@@ -146,11 +146,11 @@ void ClipAppendReservation(Transaction& transaction, FileId file, uint64_t size)
   if (record && size < record->end) transaction.Put(std::move(key), AppendRecord{record->client, size});
 }
 
-Result<TestLockReply> Execute(Operation& operation, const TestLockRequest& request) {
+Result<std::optional<HeldLock>> FindLockConflict(Operation& operation, const TestLockRequest& request) {
   FAIRFS_RETURN_IF_ERROR(ValidateLock(request.lock));
   FAIRFS_RETURN_IF_ERROR(LoadOpenInode(operation, request.file, request.capability));
-  return TestLockReply{FindConflict(LoadLocks(operation.transaction, request.file),
-                                    {operation.context.id.client, request.lock})};
+  return FindConflict(LoadLocks(operation.transaction, request.file),
+                      {operation.context.id.client, request.lock});
 }
 
 void ReleaseLocks(Transaction& transaction, ClientId client, FileId file) {

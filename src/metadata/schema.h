@@ -108,6 +108,7 @@ struct Inode {
   std::optional<uint32_t> writer_uid;
   // The names in Table::kOtherLinks. Those that were created before format 4 are missing there.
   uint32_t other_link_count = 0;
+  uint64_t zero_truncation_count = 0;  // Of the truncations to size 0.
 
   // Keeps an unused grant if its client may return from a session expiry with buffered writes.
   void RemoveBufferingHandle() {

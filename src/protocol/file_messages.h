@@ -38,6 +38,7 @@ struct FileView {
   std::vector<SegmentLayout> segments;
   Capability capability;
   std::vector<GenerationRange> lost_generations;  // One for each restore since the file was created.
+  std::optional<uint64_t> zero_truncation_count;  // Absent from a leader of an earlier release.
 };
 
 struct OpenReply {
@@ -252,7 +253,11 @@ struct ReserveAppendRequest {
 };
 
 struct TestLockReply {
+  static constexpr size_t kRequiredFieldCount = 1;
+
   std::optional<FileLock> conflict;
+  // If set, a close may have ended `conflict`. The client adds this to `drained_holders`, and asks again.
+  std::optional<uint32_t> drained_holder;
 };
 
 struct TestLockRequest {
@@ -263,6 +268,9 @@ struct TestLockRequest {
   FileId file;
   FileLock lock;
   std::optional<Capability> capability;  // Of an open handle. Replaces the search permission.
+  // A close on a mount does not wait for all its unlocks. If this is set, the reply waits for those of the
+  // conflict's holder, unless that is listed.
+  std::optional<std::vector<uint32_t>> drained_holders;
 };
 
 struct KeepAliveReply {

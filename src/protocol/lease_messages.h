@@ -56,6 +56,13 @@ enum class NoticeKind : uint8_t {
   kRevokeBuffer,
 };
 
+// What a kDrainWrites notice waits for. A holder of an earlier release waits for its writes in each case.
+enum class DrainPurpose : uint8_t {
+  kWrites,
+  kClosedLocks,  // The unlocks of the descriptors that have been closed.
+  kExecution,    // The releases of such descriptors. `is_retained` says whether the file is being executed.
+};
+
 struct LeaseNotice {
   static constexpr size_t kRequiredFieldCount = 3;
 
@@ -63,6 +70,7 @@ struct LeaseNotice {
   FileId file;
   NoticeKind kind = NoticeKind::kRevokeInode;
   bool is_crowded = false;  // See kMinCrowdSize.
+  DrainPurpose purpose = DrainPurpose::kWrites;
 };
 
 struct NoticeAcknowledgement {
@@ -140,6 +148,14 @@ struct DrainWritesRequest {
   FileId file;
   uint64_t ticket = 0;
   std::optional<Capability> capability;  // Of an open handle. Replaces the search permission.
+};
+
+// Returns kWouldBlock if another mount that has a lease on the file is executing it.
+struct CheckExecutionRequest {
+  FAIRFS_METADATA_REQUEST(578, EmptyReply, false);
+
+  RequestContext context;
+  FileId file;
 };
 
 struct InodeLease {

@@ -3,6 +3,7 @@ import contextlib
 import fcntl
 import os
 import signal
+import struct
 import subprocess
 from pathlib import Path
 
@@ -160,9 +161,21 @@ def test_flock_is_free_on_the_same_mount_after_close(mounts, open_file):
     assert count_refusals_after_close(mounts[0] / "file", open_file(mounts[0] / "file")) == 0
 
 
-@pytest.mark.xfail(reason="WRONG8: close does not wait for FUSE_RELEASE", strict=False)
 def test_flock_is_free_on_another_mount_after_close(mounts, open_file):
     assert count_refusals_after_close(mounts[0] / "file", open_file(mounts[1] / "file")) == 0
+
+
+@pytest.mark.parametrize("command", [fcntl.F_OFD_GETLK, fcntl.F_OFD_SETLK])
+def test_description_lock_is_free_on_another_mount_after_close(mounts, open_file, command):
+    lock, unlock = (struct.pack("hhqqi4x", kind, 0, 0, 0, 0) for kind in (fcntl.F_WRLCK, fcntl.F_UNLCK))
+    contender = open_file(mounts[1] / "file")
+    for _ in range(200):
+        with open(mounts[0] / "file", "r+b", 0) as holder:
+            fcntl.fcntl(holder, fcntl.F_OFD_SETLK, lock)
+            assert fcntl.fcntl(contender, fcntl.F_OFD_GETLK, lock) != unlock
+            holder.write(b"x")
+        assert fcntl.fcntl(contender, command, lock) == (unlock if command == fcntl.F_OFD_GETLK else lock)
+        fcntl.fcntl(contender, fcntl.F_OFD_SETLK, unlock)
 
 
 @pytest.mark.xfail(reason="WRONG24: the kernel does not pass on the locks of a directory", strict=True)

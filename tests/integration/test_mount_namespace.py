@@ -207,12 +207,14 @@ def test_bind_mounted_file_survives_its_removal(mounts: list[Path], tmp_path: Pa
     assert run_shell(script, mounts[0]) == "data"
 
 
-@pytest.mark.xfail(strict=True, reason="OTHER8: the leader does not record which files are being executed")
-def test_running_program_cannot_be_written_on_other_mount(mounts: list[Path]) -> None:
-    shutil.copy("/bin/cat", mounts[0] / "cat")
-    with subprocess.Popen([mounts[1] / "cat"], stdin=subprocess.PIPE), pytest.raises(OSError) as failure:
-        os.close(os.open(mounts[0] / "cat", os.O_WRONLY))
-    assert failure.value.errno == errno.ETXTBSY
+@pytest.mark.parametrize("change", [lambda path: path.write_bytes(b""), lambda path: os.truncate(path, 0)])
+def test_running_program_cannot_be_written_on_other_mount(mounts: list[Path], change) -> None:
+    for _ in range(20):
+        shutil.copy("/bin/cat", mounts[0] / "cat")
+        with subprocess.Popen([mounts[1] / "cat"], stdin=subprocess.PIPE) as program:
+            with pytest.raises(OSError) as failure:
+                change(mounts[0] / "cat")
+        assert (failure.value.errno, program.returncode) == (errno.ETXTBSY, 0)
 
 
 @pytest.mark.skipif(os.geteuid() != 0 or not os.path.exists("/proc/self/stack"), reason="reads kernel stacks")

@@ -220,7 +220,6 @@ def test_normal_exit_waits_for_announcement(start_cluster) -> None:
         assert writer.wait() == 0
 
 
-@pytest.mark.xfail(strict=True, reason="LOSS3: a mount does not learn that another client has emptied a file")
 def test_unreported_error_ends_with_truncation_on_another_mount(start_cluster) -> None:
     cluster = start_cluster("--servers", 2, "--disk-size", "64MiB")
     with mount_cluster(cluster, cluster.directory / "a", "-o", "write_behind=128MiB") as root:
@@ -230,3 +229,22 @@ def test_unreported_error_ends_with_truncation_on_another_mount(start_cluster) -
             os.truncate(other / "f", 0)
         with open(root / "f", "rb") as file:
             os.fsync(file.fileno())
+
+
+@pytest.mark.parametrize("event", ["earlier_truncation", "partial_truncation", "remount"])
+def test_unreported_error_is_kept(start_cluster, event: str) -> None:
+    cluster = start_cluster("--servers", 2, "--disk-size", "64MiB")
+    with mount_cluster(cluster, cluster.directory / "a", "-o", "write_behind=128MiB") as root:
+        with mount_cluster(cluster, cluster.directory / "b") as other:
+            (other / "f").write_bytes(b"old")
+            if event == "earlier_truncation":
+                os.truncate(other / "f", 0)
+            source = 'os.write(os.open(sys.argv[1], os.O_WRONLY), b"x" * (100 << 20))'
+            assert start_python(source, root / "f").wait() == 0
+            if event == "partial_truncation":
+                os.truncate(other / "f", 99 << 20)
+        if event == "remount":
+            cluster.run("remount", root)
+        with open(root / "f", "rb") as file, pytest.raises(OSError) as failure:
+            os.fsync(file.fileno())
+        assert failure.value.errno == errno.ENOSPC

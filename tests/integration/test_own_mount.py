@@ -56,7 +56,6 @@ def test_open_file_grows_after_rename_of_parent_of_mount_point(tmp_path: Path) -
     assert run_as_mount_owner(body, tmp_path) == str(2 << 20)
 
 
-@pytest.mark.xfail(strict=True, reason="OTHER3: without the cluster key, each listing needs read permission")
 def test_open_directory_is_listed_after_chmod(tmp_path: Path) -> None:
     body = """
         (own_home / "entry").touch()
@@ -66,9 +65,6 @@ def test_open_directory_is_listed_after_chmod(tmp_path: Path) -> None:
     assert run_as_mount_owner(body, tmp_path) == "['entry']"
 
 
-@pytest.mark.xfail(
-    strict=False, reason="WRONG7: the mount cannot read l_whence from a caller it may not trace"
-)
 def test_appenders_lock_the_same_range_from_the_end(tmp_path: Path) -> None:
     """The caller has changed its uid without an exec, so it is not dumpable."""
     body = """
