@@ -20,13 +20,19 @@
 
 The tester also read that the agent's `chown` would be executed, and clear set-id bits, if the mount could not read `/proc`. The mount now identifies the agent's threads with `tgkill` and signal 0. That has no test.
 
-**Still open.** `__d_unalias` can still give `ESTALE` if the directory moves again during the call, or if the agent cannot move the entry within 1 s (`test_moved_directory_is_found_during_another_rename`, expected to fail). Dropping the entry had avoided that for a directory that is not in use.
+**Still open.** `__d_unalias` can still give `ESTALE` if the directory moves again during the call, or if another rename on the node takes over 20 s. Dropping the entry had avoided that for a directory that is not in use.
 A mount that may not trace the caller cannot read its system call, so there a `setxattr` after another node's `chmod` of an open file still waits 1 s.
 The wait for the agent ends after 1 s, because the caller may hold a lock that the agent needs; `..` is then old until the agent has finished. The same holds for the mode, if a running write holds the inode's lock for over 1 s.
 The mode is not refreshed in this way on a read-only mount, for a directory, or after a `chmod` during the file's first open. A user's own
 mount finds the new path only if the user may read its ancestors.
 
 **Follow-up.** A model tester found that `ls -l` of many moved directories listed their parent once for each. The
-recorded name is now tried first. Still open: a rename of one moved directory onto another gives `ESTALE`
-(`mount/rename_of_two_moved_directories_gives_estale`), and a rename onto a name that another node has vacated takes 1
-s.
+recorded name is now tried first.
+
+| How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| `ESTALE` beside a rename that took over 1 s | The repeated walk stopped waiting for the agent | It holds no lock, so it waits for up to 20 s while the agent gets `ESTALE` | `test_moved_directory_is_found_during_another_rename` |
+| `ESTALE` for a rename of one moved directory onto another | The kernel's only repetition was spent on the source | The destination then gets an alias node id, so the kernel has no entry to move | `test_rename_of_two_moved_directories` |
+| A rename or `mkdir` on a name that another node had vacated took 1 s | The lookup waited for the agent, which waited for the caller's lock | Such a call waits for 50 ms, and the agent finishes after it | `test_reuse_of_vacated_name_does_not_wait_for_timeout` |
+
+The last two need permission to trace the caller.

@@ -6,4 +6,7 @@
 `vfs_lock_file` and the `flock` system call in fs/locks.c use the node's own lock table. The kernel sends no request, so a FUSE file system can neither
 answer nor refuse. It sees only the `FUSE_OPENDIR`, which is the same as for a listing.
 
+The system call is `if (fd_file(f)->f_op->flock) ... else error = locks_lock_file_wait(fd_file(f), &fl);` in Linux 6.12, and a second reader has checked it against
+the kernel's patches. A FUSE directory always gets `fuse_dir_operations`.
+
 **No fix is possible** without a change to the kernel. `test_directory_lock_excludes_another_mount` is expected to fail.

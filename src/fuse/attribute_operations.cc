@@ -89,9 +89,12 @@ void ReplyDirectoryAttributes(const KernelRequest& request, NodeId node, bool is
   Task reply = [request, node, is_seek, attributes] { ReplyAttributes(request, node, is_seek, attributes); };
   const FileId moved_directory = request.walk().TakeMovedDirectory();
   if (moved_directory == FileId{}) return directories.VerifyLocation(attributes, std::move(reply));
-  directories.Relocate(moved_directory, [&directories, attributes, reply = std::move(reply)]() mutable {
+  Task verify = [&directories, attributes, reply = std::move(reply)]() mutable {
     directories.VerifyLocation(attributes, std::move(reply));
-  });
+  };
+  if (request.walk().is_moved_directory_detached())
+    return directories.Relocate(moved_directory, std::move(verify));
+  directories.RelocateAfterRenames(moved_directory, request.options(), std::move(verify));
 }
 
 // The kernel passes a handle only for lseek.

@@ -5,6 +5,8 @@ namespace {
 
 // The caller of the lookup may hold a lock that the agent's lookup needs.
 constexpr Duration kRelocationTimeout = 1s;
+constexpr Duration kLockedRelocationTimeout = 50ms;
+constexpr Duration kRenameTimeout = 20s;
 constexpr Duration kLookupRetryInterval = 1ms;
 
 ListRequest BuildListRequest(FileId directory, uint64_t cookie, uint32_t entry_count) {
@@ -72,11 +74,11 @@ std::optional<FileAttributes> DirectoryTracker::FindRemovedAttributes(FileId fil
   return attributes;
 }
 
-std::function<void()> DirectoryTracker::AddTimeout(Task done) {
+std::function<void()> DirectoryTracker::AddTimeout(Duration timeout, Task done) {
   const auto finish = [pending = std::make_shared<Task>(std::move(done))] {
     if (*pending) std::exchange(*pending, nullptr)();
   };
-  executor_.ScheduleAfter(kRelocationTimeout, finish);
+  executor_.ScheduleAfter(timeout, finish);
   return finish;
 }
 
@@ -108,10 +110,32 @@ void DirectoryTracker::VerifyLocation(const FileAttributes& attributes, Task don
 }
 
 void DirectoryTracker::Relocate(FileId directory, Task done) {
-  FindParent(directory, "", [this, directory, finish = AddTimeout(std::move(done))] {
-    if (const auto inode = inodes_.find(directory); inode != inodes_.end())
+  FindParent(directory, "", [this, directory, finish = AddTimeout(kRelocationTimeout, std::move(done))] {
+    if (const auto inode = inodes_.find(directory); inode != inodes_.end() && !is_lookup_blocked_)
       inode->second.is_move_pending = false;
     finish();
+  });
+}
+
+void DirectoryTracker::RelocateUnderLock(FileId directory, Task done) {
+  Relocate(directory, AddTimeout(kLockedRelocationTimeout, std::move(done)));
+}
+
+void DirectoryTracker::RelocateAfterRenames(FileId directory, const CallOptions& options, Task done) {
+  RepeatRelocation(directory, options, executor_.GetTime() + kRenameTimeout, std::move(done));
+}
+
+// An attempt that has ended before its timeout has moved the entry, or cannot.
+void DirectoryTracker::RepeatRelocation(FileId directory, const CallOptions& options, TimePoint deadline,
+                                        Task done) {
+  Relocate(directory, [this, directory, options, deadline, start_time = executor_.GetTime(),
+                       blocked_count = blocked_lookup_count_, done = std::move(done)]() mutable {
+    const TimePoint now = executor_.GetTime();
+    if (now - start_time < kRelocationTimeout || blocked_count == blocked_lookup_count_ || now >= deadline ||
+        options.cancellation->IsCancelled()) {
+      return done();
+    }
+    RepeatRelocation(directory, options, deadline, std::move(done));
   });
 }
 
@@ -119,7 +143,13 @@ void DirectoryTracker::Relocate(FileId directory, Task done) {
 void DirectoryTracker::LookUpPath(const std::string& path, TimePoint deadline, Task done) {
   agent_.Send({.kind = AgentCommand::Kind::kStat, .path = path},
               [this, path, deadline, done = std::move(done)](int64_t result) mutable {
-                if (result != -ESTALE || executor_.GetTime() >= deadline) return done();
+                if (result == -ESTALE) ++blocked_lookup_count_;
+                if (result != -ESTALE || executor_.GetTime() >= deadline) {
+                  is_lookup_blocked_ = result == -ESTALE;
+                  done();
+                  is_lookup_blocked_ = false;
+                  return;
+                }
                 executor_.ScheduleAfter(kLookupRetryInterval,
                                         [this, path, deadline, done = std::move(done)]() mutable {
                                           LookUpPath(path, deadline, std::move(done));

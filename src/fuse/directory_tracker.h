@@ -45,6 +45,10 @@ class DirectoryTracker {
   void VerifyLocation(const FileAttributes& attributes, Task done);
   // Looks up the present path of `directory` through the mount. Runs `done` then, or after a timeout.
   void Relocate(FileId directory, Task done);
+  // The same for a caller that may hold a lock which the lookup needs, so the timeout is short.
+  void RelocateUnderLock(FileId directory, Task done);
+  // The same for a caller that holds no lock. It also waits for a running rename, unless it is cancelled.
+  void RelocateAfterRenames(FileId directory, const CallOptions& options, Task done);
 
  private:
   using Name = std::pair<FileId, std::string>;
@@ -54,12 +58,13 @@ class DirectoryTracker {
     FileAttributes attributes;
     // The change time at which the kernel's entry was last correct. A rename updates that time.
     std::optional<FileTime> verified_change_time;
-    bool is_move_pending = false;  // From DetectPendingMove until the end of Relocate.
+    bool is_move_pending = false;  // From DetectPendingMove until Relocate succeeds.
   };
 
   void EraseName(FileId directory);
   // Returns a task that runs `done`, unless a timeout has done so.
-  std::function<void()> AddTimeout(Task done);
+  std::function<void()> AddTimeout(Duration timeout, Task done);
+  void RepeatRelocation(FileId directory, const CallOptions& options, TimePoint deadline, Task done);
   void LookUpPath(const std::string& path, TimePoint deadline, Task done);
   // `path` leads from `directory` to the one that has moved.
   void FindParent(FileId directory, std::string path, Task done);
@@ -72,6 +77,9 @@ class DirectoryTracker {
   absl::flat_hash_map<FileId, KernelInode> inodes_;
   std::map<Name, FileId> directories_;
   std::map<FileId, Name> names_;
+  bool is_lookup_blocked_ = false;  // Set during the completion of a LookUpPath that has ended with ESTALE.
+  uint64_t blocked_lookup_count_ =
+      0;  // Of the agent's lookups that have failed because a rename was running.
 };
 
 }  // namespace fairfs

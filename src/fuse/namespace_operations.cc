@@ -114,24 +114,32 @@ class Lookup : public std::enable_shared_from_this<Lookup> {
                 });
   }
 
-  void RecordDirectory(FileId directory) {
+  // Returns true if the reply needs an alias, because the caller's own rename keeps the kernel from moving
+  // the entry of `directory`.
+  bool RecordDirectory(FileId directory) {
     MountState& mount = request_.mount();
+    const bool may_be_destination = request_.walk().FollowsRelocatedDirectory(name_);
     request_.walk().RecordFoundDirectory(name_, directory);
     const bool is_move_pending = mount.directories.DetectPendingMove(name_, directory);
-    FileId moved_directory = mount.directories.RecordName(name_, directory);
-    if (moved_directory == FileId{} && is_move_pending &&
-        !IsThreadOfProcess(request_.GetThreadId(), mount.agent.process_id())) {
-      moved_directory = directory;
-      // A repeated walk then sends a getattr before it takes any lock, and that waits for the agent's lookup.
-      InvalidateAttributes(mount.agent.device(), name_.base.value);
+    const FileId detached_directory = mount.directories.RecordName(name_, directory);
+    request_.walk().RecordMovedDirectory(detached_directory, /*is_detached=*/true);
+    if (detached_directory != FileId{} || !is_move_pending ||
+        IsThreadOfProcess(request_.GetThreadId(), mount.agent.process_id())) {
+      return false;
     }
-    request_.walk().RecordMovedDirectory(moved_directory);
+    if (may_be_destination && IsInRenameCall(request_.GetThreadId())) return true;
+    request_.walk().RecordMovedDirectory(directory, /*is_detached=*/false);
+    // A repeated walk then sends a getattr before it takes any lock, and that waits for the agent's lookup.
+    InvalidateAttributes(mount.agent.device(), name_.base.value);
+    return false;
   }
 
   void SendReply() {
-    RecordDirectory(FileId{attributes_.type == FileType::kDirectory ? attributes_.inode : 0});
+    const bool needs_alias =
+        RecordDirectory(FileId{attributes_.type == FileType::kDirectory ? attributes_.inode : 0});
     const uint32_t thread_id = request_.GetThreadId();
-    const NodeId node = request_.walk().FinishLookup(thread_id, name_, attributes_.inode, attributes_);
+    const NodeId node = request_.walk().FinishLookup(
+        thread_id, name_, attributes_.inode | (needs_alias ? kRenameAliasBit : 0), attributes_);
     ReplyNode(request_, node, attributes_,
               node == attributes_.inode
                   ? request_.mount().files.GrantEntryTimeout(thread_id, name_, attributes_)
@@ -168,13 +176,20 @@ void LookUp(fuse_req_t raw_request, fuse_ino_t parent, const char* name) {
   if (parent == FUSE_ROOT_ID && name == request.mount().files.probe_directory())
     return ReplyProbeDirectory(request);
   const FileId moved_directory = request.walk().TakeMovedDirectory();
+  const bool is_detached = request.walk().is_moved_directory_detached();
   request.walk().BeginLookup();
   const PathReference path{GetFileId(parent), name};
   const auto lookup = std::make_shared<Lookup>(request, path);
   // The agent's lookup of `path` would wait for this one.
   if (moved_directory == FileId{} || moved_directory == request.mount().directories.FindDirectory(path))
     return lookup->FindInode();
-  request.mount().directories.Relocate(moved_directory, [lookup] { lookup->FindInode(); });
+  DirectoryTracker& directories = request.mount().directories;
+  Task resume = [lookup] { lookup->FindInode(); };
+  if (!is_detached)
+    return directories.RelocateAfterRenames(moved_directory, request.options(), std::move(resume));
+  if (IsInEntryCreatingCall(request.GetThreadId()))
+    return directories.RelocateUnderLock(moved_directory, std::move(resume));
+  directories.Relocate(moved_directory, std::move(resume));
 }
 
 void ReadLink(fuse_req_t raw_request, fuse_ino_t node) {

@@ -32,6 +32,14 @@ std::optional<FileAttributes> PathWalk::FindLookupAttributes(NodeId node) const 
   return request_count_ == 1 && node == last_node_ ? std::optional(last_attributes_) : std::nullopt;
 }
 
+FileId PathWalk::TakeMovedDirectory() {
+  if (moved_directory_ != FileId{} && !is_moved_directory_detached_) {
+    relocated_directory_ = moved_directory_;
+    found_directory_ = {};
+  }
+  return std::exchange(moved_directory_, {});
+}
+
 std::optional<FileId> PathWalk::FindDirectory(const PathReference& name) const {
   const auto& [found_name, directory] = found_directory_;
   return found_name.base == name.base && found_name.path == name.path ? std::optional(directory)

@@ -37,8 +37,18 @@ class PathWalk {
   std::optional<uint64_t> TakeReportedSize(NodeId node);
   // A directory that the last lookup has detached, or whose entry it may have failed to move. The kernel then
   // repeats that lookup or the whole walk.
-  void RecordMovedDirectory(FileId directory) { moved_directory_ = directory; }
-  FileId TakeMovedDirectory() { return std::exchange(moved_directory_, {}); }
+  void RecordMovedDirectory(FileId directory, bool is_detached) {
+    moved_directory_ = directory;
+    is_moved_directory_detached_ = is_detached;
+  }
+  FileId TakeMovedDirectory();
+  bool is_moved_directory_detached() const { return is_moved_directory_detached_; }
+  // Whether the last lookup has again found a directory whose entry the kernel had failed to move, and `name`
+  // is not in it. In a rename, `name` is then the destination, and the kernel will not repeat the call again.
+  bool FollowsRelocatedDirectory(const PathReference& name) const {
+    return relocated_directory_ != FileId{} && found_directory_.second == relocated_directory_ &&
+           name.base != relocated_directory_;
+  }
   // `directory` is zero if the lookup of `name` has found no directory.
   void RecordFoundDirectory(const PathReference& name, FileId directory) {
     found_directory_ = {name, directory};
@@ -85,6 +95,8 @@ class PathWalk {
   bool follows_capability_check_ = false;
   std::pair<NodeId, uint64_t> reported_size_;
   FileId moved_directory_;
+  bool is_moved_directory_detached_ = false;
+  FileId relocated_directory_;
   std::pair<PathReference, FileId> found_directory_;
   std::optional<std::pair<uint64_t, FileAttributes>> created_;  // With `request_count_` at the create.
   PathReference last_name_;

@@ -54,6 +54,13 @@ struct SystemCall {
   std::array<uint64_t, 6> arguments{};
 };
 
+bool IsRename(const SystemCall& call) {
+#ifdef SYS_rename
+  if (call.number == SYS_rename) return true;
+#endif
+  return call.number == SYS_renameat || call.number == SYS_renameat2;
+}
+
 char ReadThreadState(uint32_t thread_id) {
   char state = 0;
   GetField(ReadProcessFile(std::to_string(thread_id), "status"), "\nState:") >> state;
@@ -237,10 +244,23 @@ Result<std::optional<int64_t>> ReadLockOffsetFromEnd(uint32_t thread_id) {
 
 bool MayBeRenaming(uint32_t thread_id) {
   const Result<SystemCall> call = ReadSystemCall(thread_id);
-#ifdef SYS_rename
-  if (call && call->number == SYS_rename) return true;
+  return !call || IsRename(*call);
+}
+
+bool IsInRenameCall(uint32_t thread_id) {
+  const Result<SystemCall> call = ReadSystemCall(thread_id);
+  return call && IsRename(*call);
+}
+
+bool IsInEntryCreatingCall(uint32_t thread_id) {
+  const Result<SystemCall> call = ReadSystemCall(thread_id);
+  if (!call) return false;
+  if (call->number == SYS_openat) return (call->arguments[2] & O_CREAT) != 0;
+#ifdef SYS_mkdir
+  if (call->number == SYS_mkdir || call->number == SYS_symlink || call->number == SYS_link) return true;
 #endif
-  return !call || call->number == SYS_renameat || call->number == SYS_renameat2;
+  return IsRename(*call) || call->number == SYS_mkdirat || call->number == SYS_mknodat ||
+         call->number == SYS_symlinkat || call->number == SYS_linkat;
 }
 
 Result<bool> IsInInodeLockingCall(uint32_t thread_id) {

@@ -54,6 +54,10 @@ bool IsInSubmitCall(uint32_t thread_id);
 Result<bool> IsInPageFault(uint32_t thread_id);
 // Returns false if the thread is known to wait in a call that does not rename.
 bool MayBeRenaming(uint32_t thread_id);
+// Returns whether the thread is known to wait in a call that renames.
+bool IsInRenameCall(uint32_t thread_id);
+// Returns whether the thread is known to wait in a call that looks up a new name under its directory's lock.
+bool IsInEntryCreatingCall(uint32_t thread_id);
 // Returns whether the thread waits in a call that checks a file's permissions, if at all, under the lock of
 // its inode. Fails as ReadWriteCall does.
 Result<bool> IsInInodeLockingCall(uint32_t thread_id);

@@ -218,7 +218,6 @@ def test_running_program_cannot_be_written_on_other_mount(mounts: list[Path], ch
 
 
 @pytest.mark.skipif(os.geteuid() != 0 or not os.path.exists("/proc/self/stack"), reason="reads kernel stacks")
-@pytest.mark.xfail(strict=False, reason="WRONG15: the kernel moves an entry only if its rename mutex is free")
 def test_moved_directory_is_found_during_another_rename(
     cluster: Cluster, mounts: list[Path], tmp_path: Path
 ) -> None:
@@ -233,3 +232,43 @@ def test_moved_directory_is_found_during_another_rename(
             with contextlib.suppress(subprocess.TimeoutExpired):
                 caller.wait(timeout=5)
         assert (renamer.wait(), caller.wait()) == (0, 0)
+
+
+@pytest.mark.parametrize("is_target_empty", [True, False])
+def test_rename_of_two_moved_directories(mounts: list[Path], is_target_empty: bool) -> None:
+    target = "old/target" if is_target_empty else "old/target/kept"
+    for name in ("old/source/entry", target, "first", "second"):
+        (mounts[0] / name).mkdir(parents=True)
+    os.rename(mounts[1] / "old/source", mounts[1] / "first/source")
+    os.rename(mounts[1] / "old/target", mounts[1] / "second/target")
+    with contextlib.nullcontext() if is_target_empty else pytest.raises(OSError, match="not empty"):
+        os.rename(mounts[0] / "first/source", mounts[0] / "second/target")
+    for mount in mounts:
+        assert os.listdir(mount / "second/target") == ["entry" if is_target_empty else "kept"]
+        assert os.listdir(mount / "first") == ([] if is_target_empty else ["source"])
+
+
+@pytest.mark.parametrize("is_rename", [True, False])
+def test_reuse_of_vacated_name_does_not_wait_for_timeout(mounts: list[Path], is_rename: bool) -> None:
+    """The timeout of 1 s would delay every call, so the minimum duration does not depend on the load."""
+    durations_s = []
+    (mounts[0] / "current").mkdir()
+    for index in range(5):
+        (mounts[0] / f"new{index}").mkdir()
+        with open_descriptor(mounts[0] / "current") as descriptor:
+            os.rename(mounts[1] / "current", mounts[1] / f"old{index}")
+            start_time = time.monotonic()
+            if is_rename:
+                os.rename(mounts[0] / f"new{index}", mounts[0] / "current")
+            else:
+                (mounts[0] / "current").mkdir()
+            durations_s.append(time.monotonic() - start_time)
+            wait_until(lambda: os.readlink(f"/proc/self/fd/{descriptor}") == str(mounts[0] / f"old{index}"))
+    assert min(durations_s) < 1
+
+
+@pytest.mark.xfail(strict=True, reason="OTHER8: an exec does not ask about the writers on other mounts")
+def test_program_that_another_mount_is_writing_cannot_start(mounts: list[Path]) -> None:
+    shutil.copy("/bin/true", mounts[0] / "true")
+    with open_descriptor(mounts[0] / "true", os.O_WRONLY), pytest.raises(OSError, match="Text file busy"):
+        subprocess.run([mounts[1] / "true"])

@@ -24,14 +24,16 @@ with UserSite() as site:
     make_home(site.local_directory, "work", ALICE_UID)
     root = site.mount_as(ALICE_UID, "local/work/mount")
     site.mount_points.append(site.local_directory / "renamed/mount")
+{setup}
     print(call_as(ALICE_UID, run_scenario, root / "home", home))
 """
 
 
-def run_as_mount_owner(body: str, tmp_path: Path) -> str:
+def run_as_mount_owner(body: str, tmp_path: Path, setup: str = "") -> str:
     """Return the result or errno of `body`, whose parameters are one directory in two mounts."""
     script_path = tmp_path / "scenario.py"
-    script_path.write_text(PROGRAM.format(body=textwrap.indent(textwrap.dedent(body), "    ")))
+    body, setup = (textwrap.indent(textwrap.dedent(text), "    ") for text in (body, setup))
+    script_path.write_text(PROGRAM.format(body=body, setup=setup))
     environment = os.environ | {
         "FAIRFS_BUILD": str(BINARY.parents[1]),
         "FAIRFS_SOURCE": str(REPOSITORY),
@@ -63,6 +65,23 @@ def test_open_directory_is_listed_after_chmod(tmp_path: Path) -> None:
         os.fchmod(descriptor, 0o300)
         return os.listdir(descriptor)"""
     assert run_as_mount_owner(body, tmp_path) == "['entry']"
+
+
+@pytest.mark.xfail(strict=True, reason="OTHER3: without the cluster key, each listing needs read permission")
+def test_open_directory_of_another_user_is_listed_after_chmod(tmp_path: Path) -> None:
+    setup = """
+        import subprocess
+        (home / "foreign/entry").mkdir(parents=True)
+        (home / "foreign").chmod(0o755)
+        script = "until [ -e opened ]; do sleep 0.1; done; chmod 711 foreign"
+        subprocess.Popen(["timeout", "60", "sh", "-c", script], cwd=home, stdout=subprocess.DEVNULL)"""
+    body = """
+        descriptor = os.open(own_home / "foreign", os.O_RDONLY)
+        (own_home / "opened").touch()
+        while os.fstat(descriptor).st_mode & 0o004:
+            os.sched_yield()
+        return os.listdir(descriptor)"""
+    assert run_as_mount_owner(body, tmp_path, setup) == "['entry']"
 
 
 def test_appenders_lock_the_same_range_from_the_end(tmp_path: Path) -> None:
