@@ -154,8 +154,23 @@ class FairfsFileSystem(AbstractFileSystem):
                 if not recursive or missing_count == len(paths):
                     raise
 
-    def _expand_patterns(self, path: Any) -> list[str]:
-        return self.expand_path(path if isinstance(path, (list, tuple, set)) else [path])
+    def _expand_patterns(self, path: Any, recursive: bool = False) -> list[str]:
+        """Unlike `expand_path`, this does not take the Zarr store `run[1]` for a pattern of `run1`."""
+        paths: set[str] = set()
+        for item in self._strip_protocol(list(path) if isinstance(path, (list, tuple, set)) else [path]):
+            for match in self.glob(item) if self._is_pattern(item) else [item]:
+                if recursive:
+                    paths.update(self.find(match, withdirs=True))
+                if not recursive or self.exists(match):
+                    paths.add(match)
+        if not paths:
+            raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), path)
+        return sorted(paths)
+
+    def _is_pattern(self, path: str) -> bool:
+        """Return whether `path` has a `*` or `?` that is not part of an existing name."""
+        index = max(path.rfind("*"), path.rfind("?"))
+        return index >= 0 and not self.exists(path[:index] + path[index:].partition("/")[0])
 
     def _is_real_directory(self, path: str) -> bool:
         return stat.S_ISDIR(self.client.stat(path, follow_symlink=False).mode)
@@ -269,7 +284,7 @@ class FairfsFileSystem(AbstractFileSystem):
 
     def cat(self, path: Any, recursive: bool = False, on_error: str = "raise", **options: Any) -> Any:
         """`on_error` covers only missing files: Zarr would fill in a chunk that failed for another reason."""
-        paths = self.expand_path(path, recursive=recursive)
+        paths = self._expand_patterns(path, recursive)
         if not isinstance(path, list) and paths == [self._strip_protocol(path)]:
             with _convert_to_read_error(IsADirectoryError):
                 return self.cat_file(path, **options)

@@ -166,6 +166,16 @@ def sum_temperature(dataset):
     return float(dataset.temperature.sum())
 
 
+@pytest.mark.parametrize("name", ["run[1]", "run?", "run*"])
+def test_fsspec_rm_and_cat_take_a_name_with_pattern_characters_literally(filesystem, directory, name):
+    filesystem.pipe({f"{directory}/run1/key": b"other", f"{directory}/{name}/key": b"own"})
+    assert filesystem.cat(f"{directory}/{name}/key") == b"own"
+    filesystem.rm(f"{directory}/{name}", recursive=True)
+    with pytest.raises(FileNotFoundError):
+        filesystem.rm(f"{directory}/run[1]", recursive=True)
+    assert filesystem.cat(f"{directory}/run*/key") == {f"{directory}/run1/key": b"other"}
+
+
 def test_xarray_and_zarr_without_mount(cluster, directory):
     values = numpy.random.default_rng(1).random((8, 90, 180))
     dataset = xarray.Dataset({"temperature": (("time", "y", "x"), values)})
