@@ -11,9 +11,11 @@ when it is first registered. The leader ignores a disk with another id, the stor
 why. A disk of an earlier format has no record, and is refused if it holds groups and the map lacks it. The scan for orphans names
 its file system, and deletes nothing before `metadata attach`.
 
-**Test.** `test_disks_refuse_a_new_and_a_foreign_file_system`, `UnknownDiskWithDataJoinsOnlyARestoredMap`.
+**Test.** `test_disks_refuse_a_new_and_a_foreign_file_system`.
 
 **Cost.** One record for each disk. A disk must be erased before it joins a new file system.
 
-**What remains.** A foreign disk that this release has never served is accepted during a restore, because it looks like one that
-was added after the backup. Opening a refused disk still writes a checkpoint, which changes none of its data.
+**During a restore,** a foreign disk that only an earlier release had served was accepted, because it looks like one that was added after the backup.
+It is now refused until `metadata attach --adopt-disk` names it. Tests: `ForeignDiskOfAnEarlierReleaseStaysOutOfARestoredMap`, `AdoptedDiskWithDataJoinsOnlyARestoredMap`.
+
+Opening a refused disk still writes a checkpoint, which changes none of its data.

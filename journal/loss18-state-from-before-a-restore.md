@@ -16,7 +16,9 @@ object that it has reached. Every session in the restored metadata expires.
 **Cost.** Clients lose their locks and unlinked files at `accept-loss`. After a restore, the removal of a file that was never
 written also sends a request to its disks. Not measured.
 
-**What remains.** A client whose whole session was lost learns that its locks are gone only at its next request with that handle.
+**A session that began after the backup** had no expiry to count, so keep-alives went on confirming its locks. Their reply now has the restore's stamp, and the client
+reopens each handle of a lower generation, which reports the lost lock. `test_lock_of_a_session_that_a_restore_loses_gives_eio` checks the error, but passes without this change,
+because the disks' refusal of a read or write reopens the handle too.
 
 **A later find.** A model tester saw sync and close confirm write-behind data whose segment `accept-loss` had forgotten. When a handle with unsynced
 write-behind data is reopened after a restore, its next sync or close now gives `EIO`, even if the data has survived. Every regular file now records the

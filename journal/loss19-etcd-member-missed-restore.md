@@ -12,7 +12,9 @@ member neither starts nor counts towards a majority, and all wait if no log id h
 
 **Cost.** A start with two logs and no majority waits for another host.
 
-**What remains.** An etcd process that keeps running behind a partition throughout the restore passes no launcher. The disks
-refuse its metadata, but the changes to names since the restore can be lost. A token for each bootstrap would end this, but the
-members have no channel to agree on one. `test_member_that_is_paused_through_a_restore_does_not_undo_it` is expected to fail: once the paused member
-resumes, no member answers, and the cluster was still unavailable 40 s later.
+**A member that keeps running.** A process that was paused or cut off throughout the restore passed no launcher, and its return stopped the metadata.
+`metadata restore` now removes each member that does not answer for 10 s, and etcd refuses every message from a removed id. That cannot cover a member with the id
+of an earlier replacement, which the new cluster does not know. So the first line of the bootstrap file is part of the cluster token, and the manual's procedure writes a new one.
+Test: `test_member_that_is_paused_through_a_restore_does_not_undo_it`, for both. It costs 10 s with an absent member, which must be restarted.
+
+**What remains.** A member with a replaced id, if the bootstrap has no new token (read, not run).

@@ -16,14 +16,20 @@ found again, because only the lost layout maps units to their new groups.
 **Cost.** 16 bytes in each inode for each restore, and 9 in each read reply. True holes of an affected object give `EIO` too. An
 object whose move or truncation a restore has undone cannot leave a full disk.
 
-**What remains.** Zeros are still returned to clients of earlier releases, for a file whose tombstones had expired at the restore
-(an hour), and after a later truncation into the affected object. `test_lost_data_still_gives_eio_after_a_truncation_behind_it`
-shows the last, and is expected to fail.
+**Second fix.** That evidence lay only on the disks, so zeros came back after a later truncation (it replaces the generation), after a drain
+(catch-up copies no tombstones; a model tester found this), after an hour (tombstones expire), and for clients of earlier releases. The leader now audits each
+restored file before its first open or truncation, and stores the lost ranges in the inode. A file that may have had data and has no object
+counts as deleted. An old client cannot open a file with lost ranges. The fields in read replies and the refusal of seals are gone.
+Tests: `test_lost_data_still_gives_eio_after_a_truncation_behind_it`, `test_deleted_file_still_gives_eio_after_a_drain`,
+`test_deleted_file_gives_eio_without_a_tombstone`.
 
-Catch-up copies no tombstones, so a deleted file also reads as zeros once its group has moved to other disks. A model tester found
-this; `test_deleted_file_still_gives_eio_after_a_drain` is expected to fail. A fix needs tombstones in the catch-up protocol, and was not tried.
+It costs 6 bytes in each inode, and after a restore one request for each object and one log write for each file; a first open waits for the file's disks.
+A file without any data gives `EIO` if an earlier release created it or it was open for writing at the backup. Not measured.
 
-**Two regressions of this fix,** both found by a model tester.
+**What remains.** Read, not run: a deleted file whose tombstone is gone reads as zeros if it has an object again, which takes a truncation that was pending in the backup,
+or a write between two restores of the same backup.
+
+**Two regressions of the first fix,** both found by a model tester.
 
 - A deleted file that was rewritten after a restore gave `EIO` for its true holes after a second one, because the tombstone stayed. A truncation
   to zero now removes it. A file that was overwritten without one keeps it. Test: `test_rewritten_deleted_file_keeps_its_holes_through_a_second_restore`.

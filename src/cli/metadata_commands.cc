@@ -1,9 +1,12 @@
 // fairfs metadata backup | restore | attach
+#include <absl/strings/numbers.h>
+
 #include <algorithm>
 #include <memory>
 #include <thread>
 
 #include "cli/commands.h"
+#include "cluster/absent_members.h"
 #include "cluster/admin_client.h"
 #include "cluster/consensus_state.h"
 #include "common/escape_text.h"
@@ -21,6 +24,7 @@ struct Arguments {
   uint32_t index = 0;
   bool is_forced = false;
   std::vector<std::string> drained_servers;
+  std::vector<std::string> adopted_disks;
 };
 
 // The restored map knows neither the disks that were added after the backup nor which servers are drained
@@ -37,11 +41,11 @@ Result<std::vector<DiskId>> ListConfiguredDisks(const ClusterConfig& config, con
                status.disks.at(info.id.value).heartbeat_age;
       });
       if (disk == status.map.disks.end()) {
-        return MakeError(
-            ErrorCode::kUnavailable,
-            "{0} on storage server {1} is offline; start it, or pass --drained-server {1} if the "
-            "server has been drained, or --force if the disk is permanently lost",
-            disks[slot].path, server);
+        return MakeError(ErrorCode::kUnavailable,
+                         "{0} on storage server {1} is offline or refused (see `fairfs status`); start it, "
+                         "or pass --drained-server {1} if the "
+                         "server has been drained, or --force if the disk is permanently lost",
+                         disks[slot].path, server);
       }
       ids.push_back(disk->id);
     }
@@ -51,12 +55,19 @@ Result<std::vector<DiskId>> ListConfiguredDisks(const ClusterConfig& config, con
   return ids;
 }
 
-Result<void> TryAttach(AdminClient& client, bool is_forced, const std::vector<std::string>& drained_servers) {
+Result<void> TryAttach(AdminClient& client, bool is_forced, const Arguments& arguments) {
+  for (const std::string& text : arguments.adopted_disks) {
+    AdoptDiskRequest adoption;
+    if (!absl::SimpleHexAtoi(text, &adoption.uuid))
+      return MakeError(ErrorCode::kInvalidArgument, "--adopt-disk \"{}\" is not a hexadecimal uuid", text);
+    FAIRFS_RETURN_IF_ERROR(client.CallLeader(adoption));
+  }
   const Result<ClusterStatus> status = client.CallLeader(GetClusterStatusRequest{});
   FAIRFS_RETURN_IF_ERROR(status);
   AttachGroupsRequest request;
   if (!is_forced) {
-    Result<std::vector<DiskId>> disks = ListConfiguredDisks(client.config(), *status, drained_servers);
+    Result<std::vector<DiskId>> disks =
+        ListConfiguredDisks(client.config(), *status, arguments.drained_servers);
     FAIRFS_RETURN_IF_ERROR(disks);
     request.required_disks = std::move(*disks);
   }
@@ -64,15 +75,14 @@ Result<void> TryAttach(AdminClient& client, bool is_forced, const std::vector<st
   return {};
 }
 
-Result<void> Attach(const GlobalOptions& options, bool is_forced,
-                    const std::vector<std::string>& drained_servers = {}) {
+Result<void> Attach(const GlobalOptions& options, bool is_forced, const Arguments& arguments = {}) {
   const auto client = AdminClient::Connect(options.config_path);
   if (!client) return ForwardError(client);
   const auto deadline = std::chrono::steady_clock::now() + kAttachTimeout;
   // Even with --force, disks that are still starting get until the deadline.
   while (true) {
     const bool is_last = std::chrono::steady_clock::now() >= deadline;
-    Result<void> attached = TryAttach(**client, is_forced && is_last, drained_servers);
+    Result<void> attached = TryAttach(**client, is_forced && is_last, arguments);
     if (attached || is_last || ClassifyError(attached.error().code) == ErrorClass::kPermanent)
       return attached;
     std::this_thread::sleep_for(kPollInterval);
@@ -101,6 +111,11 @@ void RegisterCommands(Command root) {
       .SetAction([arguments](const GlobalOptions& options) -> Result<void> {
         const Result<ClusterConfig> config = LoadClusterConfig(options.config_path);
         if (!config) return ForwardError(config);
+        const Result<std::vector<uint32_t>> absent_members = RemoveAbsentEtcdMembers(*config);
+        if (!absent_members) return ForwardError(absent_members);
+        for (const uint32_t index : *absent_members)
+          fmt::print("etcd member {} does not answer and has been removed. It rejoins at its next start.\n",
+                     index);
         FAIRFS_RETURN_IF_ERROR(RestoreMetadata(*config, arguments->index, arguments->path));
         fmt::print("Restored metadata server {}. Start all servers, then run `fairfs metadata attach`.\n",
                    arguments->index);
@@ -111,8 +126,10 @@ void RegisterCommands(Command root) {
       .AddOption("--force", arguments->is_forced, "Give up any data that only offline disks hold")
       .AddOption("--drained-server", arguments->drained_servers,
                  "The indexes of storage servers that have been drained and switched off")
+      .AddOption("--adopt-disk", arguments->adopted_disks,
+                 "The uuids of disks that an earlier release added to this file system after the backup")
       .SetAction([arguments](const GlobalOptions& options) {
-        return Attach(options, arguments->is_forced, arguments->drained_servers);
+        return Attach(options, arguments->is_forced, *arguments);
       });
 
   metadata.AddSubcommand("accept-loss", "Give up the metadata changes that only absent servers hold")

@@ -175,6 +175,7 @@ void HandleState::Reopen(HandleId lost_id, const Deadline& deadline, Callback<vo
   reopen_waiters_.push_back(context_.deadlines.Guard(deadline, false, "reopening the file", std::move(done)));
   if (reopen_waiters_.size() > 1) return;
   open_request_.reopen_capability = capability_;
+  open_request_.checks_lost_ranges = true;
   context_.metadata.Call(
       open_request_, {},
       [self = shared_from_this(), send_time = context_.executor.GetTime()](Result<OpenReply> reply) {

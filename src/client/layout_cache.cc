@@ -39,8 +39,10 @@ const StripeMap* LayoutCache::FindLayout(uint32_t index) const {
 
 void LayoutCache::InstallView(FileView view) {
   ObserveGeneration(view.generation);
-  if (view.generation < generation_ || view.segments.empty()) return;
+  if (view.generation < generation_) return;
+  lost_ranges_ = std::move(view.lost_ranges);
   lost_generations_ = std::move(view.lost_generations);
+  if (view.segments.empty()) return;
   const uint32_t recent_index = view.segments.front().index;
   for (SegmentLayout& layout : view.segments) {
     const uint32_t index = layout.index;

@@ -33,6 +33,7 @@ class LayoutCache : public std::enable_shared_from_this<LayoutCache> {
 
   // Those of the view that supplied the cached layouts.
   const std::vector<GenerationRange>& lost_generations() const { return lost_generations_; }
+  const std::vector<ByteRange>& lost_ranges() const { return lost_ranges_; }
 
   // `view` must be valid. A view of an older generation is ignored.
   void InstallView(FileView view);
@@ -71,6 +72,7 @@ class LayoutCache : public std::enable_shared_from_this<LayoutCache> {
   const uint64_t segment_size_;
   uint64_t generation_ = 0;
   std::vector<GenerationRange> lost_generations_;
+  std::vector<ByteRange> lost_ranges_;
   std::map<uint32_t, StripeMap> layouts_;
   std::vector<Waiter> waiters_;
   bool is_request_in_flight_ = false;

@@ -58,7 +58,9 @@ void Session::SendKeepAlive() {
                    const bool may_have_expired =
                        executor_.GetTime() - std::exchange(contact_time_, send_time) >= kMaxRetryAge;
                    for (const auto& [key, handle] : handles_) {
-                     if (has_expired || may_have_expired) handle->MarkPossiblyLost();
+                     // A restored leader counts no expiry of a session that began after the backup.
+                     if (has_expired || may_have_expired || !handle->IsConfirmedIn(reply->restore_stamp))
+                       handle->MarkPossiblyLost();
                      handle->ExtendConfirmation(send_time + ComputeSessionLease(interval_));
                      handle->Maintain();
                    }

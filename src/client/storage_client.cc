@@ -177,9 +177,7 @@ void StorageClient::SendRead(const Address& address, const PendingRequest& pendi
                 }
                 StorageReply data{.valid_length = reply->body.valid_length,
                                   .hole_end = reply->body.hole_end,
-                                  .payload = std::move(reply->payload),
-                                  .restored_generation = reply->body.restored_generation,
-                                  .was_deleted = reply->body.was_deleted};
+                                  .payload = std::move(reply->payload)};
                 HandleAttemptResult(attempt, AttemptReply{reply->body.receipt, std::move(data),
                                                           reply->body.checksum, reply->body.is_redirected});
               });

@@ -66,9 +66,6 @@ struct StorageReply {
   // For kDataEnd.
   Version next_version;
   SettledPrefix settled_prefix;
-  // As in ReadReply.
-  uint64_t restored_generation = 0;
-  bool was_deleted = false;
 };
 
 using StorageCallback = absl::AnyInvocable<void(const StorageRequest&, Result<StorageReply>)>;

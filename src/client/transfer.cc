@@ -336,12 +336,14 @@ class ReadTransfer final : public Transfer {
     if (hole_end > std::max(piece.offset, piece.settled_size)) return RetryWhenSettled(piece, hole_end);
     // A file that was deleted after the session had expired also reads as holes.
     if (hole_end > piece.offset && !access().handle->IsConfirmed()) return RetryWhenConfirmed(piece);
-    if (hole_end > piece.offset && (reply.was_deleted || reply.restored_generation != 0)) {
-      const LayoutCache& layouts = *access().file->layouts;
-      const StripeMap* map = layouts.FindLayout(GetSegmentIndex(piece.offset, layouts.segment_size()));
-      if (map == nullptr) return RetryPiece(piece);
-      if (reply.was_deleted ||
-          IsGenerationLost(reply.restored_generation, map->layout(), layouts.lost_generations())) {
+    if (const LayoutCache& layouts = *access().file->layouts;
+        hole_end > piece.offset && !layouts.lost_generations().empty()) {
+      if (piece.generation != layouts.generation())
+        return RetryPiece(piece);  // A truncation clips the ranges.
+      const auto overlaps_hole = [&](const ByteRange& range) {
+        return range.begin < hole_end && piece.offset < range.end;
+      };
+      if (std::ranges::any_of(layouts.lost_ranges(), overlaps_hole)) {
         return FailPiece(piece, {ErrorCode::kCorrupt,
                                  fmt::format("the data before offset {} of file {} was moved, truncated or "
                                              "deleted after the restored backup was made",

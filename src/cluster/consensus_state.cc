@@ -96,6 +96,8 @@ ConsensusState ObserveConsensus(AdminClient& client) {
           (status->replica.witnessed.index != 0 && status->replica.state != ReplicaState::kNeedsSnapshot &&
            status->replica.state != ReplicaState::kLogRolledBack);
       state.witnessed_index = std::max(state.witnessed_index, status->replica.witnessed.index);
+      if (status->disk_evidence)
+        state.witnessed_index = std::max(state.witnessed_index, status->disk_evidence->mark.index);
     }
     const Address& address = client.config().metadata_servers[index].address;
     state.user_verification_failures.push_back(status ? status->user_verification_failure : "");

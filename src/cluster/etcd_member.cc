@@ -35,6 +35,8 @@ constexpr Duration kMinLeaderlessTrialTime = 3s;
 constexpr Duration kMaxLeaderlessTrialTime = 24s;  // Below the election timeout of a voter.
 constexpr Duration kCatchUpTimeout = 30s;
 constexpr int kMaxMismatchCount = 3;
+// One may have been down, and one rolled back, together with a member's host.
+constexpr size_t kMaxStorageWitnessCount = 3;
 
 // The other members that have answered a linearizable read.
 struct Quorum {
@@ -63,7 +65,7 @@ class EtcdLauncher {
     for (;; std::this_thread::sleep_for(report_.is_in_doubt ? kDoubtPollInterval : kPollInterval)) {
       // The file stands for --bootstrap under a service manager, whose command line must not keep that
       // option.
-      is_bootstrap |= unlink((member_.directory + ".bootstrap").c_str()) == 0;
+      is_bootstrap |= ConsumeBootstrapFile();
       const std::vector<Address> running_peers = ListRunningPeers();
       // A peer without a quorum delays the next decision by seconds, and may have resolved the doubt.
       if (std::exchange(running_peer_count_, running_peers.size()) < running_peers.size())
@@ -86,6 +88,15 @@ class EtcdLauncher {
   }
 
  private:
+  bool ConsumeBootstrapFile() {
+    const std::string path = member_.directory + ".bootstrap";
+    const Result<std::string> contents = ReadSmallFile(path, kKiB);
+    if (!contents && access(path.c_str(), R_OK) == 0) return false;  // It has appeared since, or is too long.
+    if (unlink(path.c_str()) != 0) return false;
+    if (contents) token_suffix_ = contents->substr(0, contents->find('\n'));
+    return true;
+  }
+
   Result<void> InspectDirectory() {
     const Result<EtcdWalSummary> wal = ReadEtcdWal(member_.directory, config_.name);
     if (!wal && wal.error().code != ErrorCode::kNotFound) spdlog::warn("{}", wal.error().message);
@@ -143,15 +154,25 @@ class EtcdLauncher {
     report_.is_in_doubt = is_in_doubt;
     EtcdObservation observation{.members = std::vector<EtcdMemberObservation>(config_.etcd_members.size()),
                                 .metadata_server_count = config_.metadata_servers.size()};
+    std::set<uint32_t> storage_servers;
+    bool has_earlier_release = false;  // Its metadata server reports no disks.
     for (const Result<ConsensusStatus>& status :
          client_.CallMetadataServers(ReportEtcdMemberRequest{report_}, kReportTimeout)) {
       if (!status) continue;
       observation.witnessed_marks.push_back(status->is_superseded ? LogMark() : status->replica.witnessed);
       observation.is_loss_accepted |= status->is_loss_accepted;
+      has_earlier_release |= !status->disk_evidence;
+      if (const std::optional<DiskEvidence>& evidence = status->disk_evidence) {
+        observation.disk_marks.push_back(evidence->mark);
+        storage_servers.insert(evidence->servers.begin(), evidence->servers.end());
+      }
       for (const EtcdMemberReport& report : status->waiting_members) {
         if (report.index < observation.members.size()) observation.members[report.index].report = report;
       }
     }
+    const size_t required_count = std::min(kMaxStorageWitnessCount, (config_.storage_servers.size() + 1) / 2);
+    if (!has_earlier_release && storage_servers.size() < required_count)
+      observation.missing_storage_server_count = required_count - storage_servers.size();
     observation.members[report_.index].report = report_;
     return observation;
   }
@@ -207,8 +228,12 @@ class EtcdLauncher {
   Result<void> Bootstrap() {
     std::vector<ListedEtcdMember> members(config_.etcd_members.size());
     for (size_t index = 0; index < members.size(); ++index) members[index] = programs_.DescribeMember(index);
-    return ExecuteEtcd(
-        programs_.BuildInitialCommand("new", members));  // etcd ignores both if it finds a log.
+    // etcd ignores these options if it finds a log.
+    std::vector<std::string> command = programs_.BuildInitialCommand("new", members);
+    // The token determines the cluster id, and etcd refuses every message from another cluster.
+    if (!token_suffix_.empty())
+      command.push_back(fmt::format("--initial-cluster-token={}-{}", config_.name, token_suffix_));
+    return ExecuteEtcd(command);
   }
 
   Result<void> StartAlone() {
@@ -327,6 +352,7 @@ class EtcdLauncher {
   AdminClient client_;
   EtcdMemberReport report_;
   uint64_t member_id_ = 0;
+  std::string token_suffix_;  // The first line of the bootstrap file.
   size_t running_peer_count_ = 0;
   TimePoint peer_start_deadline_;
   TimePoint late_member_deadline_ = Clock::now() + kLateEtcdMemberTimeout;

@@ -55,8 +55,9 @@ class StartPolicy {
     for (const EtcdMemberObservation& member : members_)
       required_index_ = std::max(required_index_, GetIndex(GetKnownMark(member)));
     if (observation.is_loss_accepted) return;
-    for (const LogMark& mark : observation.witnessed_marks)
-      required_index_ = std::max(required_index_, GetIndex(mark));
+    for (const std::vector<LogMark>* marks : {&observation.witnessed_marks, &observation.disk_marks}) {
+      for (const LogMark& mark : *marks) required_index_ = std::max(required_index_, GetIndex(mark));
+    }
   }
 
   EtcdStartDecision Decide() const {
@@ -87,6 +88,12 @@ class StartPolicy {
     if (GetIndex(own_.position) >= required_index_ &&
         (own_.is_original || std::ranges::none_of(members_, is_silent))) {
       if (has_all_evidence || is_any_running) return {kStart};
+      if (observation_.missing_storage_server_count != 0) {
+        return {kWaitInDoubt,
+                fmt::format("another member or {} more storage servers must start to confirm that "
+                            "its log is complete",
+                            observation_.missing_storage_server_count)};
+      }
       return {kWaitForLate, "it gives the other members a few seconds to start"};
     }
     // One append is in flight at a time, so a member that holds an entry has applied the one before it.

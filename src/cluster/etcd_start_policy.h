@@ -27,6 +27,9 @@ struct EtcdObservation {
   size_t metadata_server_count = 0;
   std::vector<LogMark> witnessed_marks;  // Of the metadata servers that answer.
   bool is_loss_accepted = false;
+  std::vector<LogMark> disk_marks;  // See DiskEvidence.
+  // How many more storage servers must report their disks before `disk_marks` counts as complete.
+  size_t missing_storage_server_count = 0;
 };
 
 enum class EtcdStartAction : uint8_t {

@@ -114,4 +114,10 @@ Result<EmptyReply> Execute(Operation& operation, const AttachGroupsRequest& requ
   return EmptyReply();
 }
 
+Result<EmptyReply> Execute(Operation& operation, const AdoptDiskRequest& request) {
+  FAIRFS_RETURN_IF_ERROR(CheckAdministrator(operation));
+  if (operation.cluster.is_awaiting_attachment()) operation.cluster.AdoptDisk(request.uuid);
+  return EmptyReply();
+}
+
 }  // namespace fairfs

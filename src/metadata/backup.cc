@@ -110,6 +110,16 @@ Result<void> WriteBackup(const ClusterConfig& config, FILE* file, const std::str
   return {};
 }
 
+// Only a detached group makes the cluster wait for `fairfs metadata attach`.
+Result<void> AddDetachedGroup(EventLoop& loop, KeyValueStore& store, WallTime now) {
+  const std::string key = MakeKey(Table::kGroup, GroupId{0});
+  const Result<std::string> value = SkipIssuedNumbers(key, Encode(GroupInfo{.members = {{DiskId{0}}}}), now);
+  if (!value) return ForwardError(value);
+  std::string changes;
+  AppendChange(key, *value, changes);
+  return RunUntilComplete<void>(loop, [&](auto done) { store.Write(changes, std::move(done)); });
+}
+
 Result<void> LoadBackup(EventLoop& loop, KeyValueStore& store, const std::string& path) {
   const File file(fopen(path.c_str(), "rbe"), fclose);
   if (!file) return MakeSystemError(errno, "cannot open " + path);
@@ -124,11 +134,14 @@ Result<void> LoadBackup(EventLoop& loop, KeyValueStore& store, const std::string
   }
   FAIRFS_RETURN_IF_ERROR(RunUntilComplete<void>(loop, [&](auto done) { store.Clear(std::move(done)); }));
   const WallTime now = loop.GetWallTime();
+  bool has_disk = false;
+  bool has_group = false;
   while (true) {
     const Result<std::string> frame = ReadFrame(file.get(), path);
     if (!frame) return ForwardError(frame);
     if (frame->empty()) {
-      if (fgetc(file.get()) == EOF) return {};
+      if (fgetc(file.get()) == EOF)
+        return has_disk && !has_group ? AddDetachedGroup(loop, store, now) : Result<void>();
       // Zeros are a valid last frame.
       return MakeError(ErrorCode::kCorrupt, "backup {} is damaged before byte {}", path, ftell(file.get()));
     }
@@ -139,6 +152,8 @@ Result<void> LoadBackup(EventLoop& loop, KeyValueStore& store, const std::string
       const Result<std::string> value = SkipIssuedNumbers(change.key, change.value.value_or(""), now);
       if (!value) return ForwardError(value);
       AppendChange(change.key, *value, changes);
+      has_disk |= change.key.starts_with(MakeKey(Table::kDisk));
+      has_group |= change.key.starts_with(MakeKey(Table::kGroup));
     }
     FAIRFS_RETURN_IF_ERROR(
         RunUntilComplete<void>(loop, [&](auto done) { store.Write(std::move(changes), std::move(done)); }));

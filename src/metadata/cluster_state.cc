@@ -166,7 +166,9 @@ Result<void> ClusterState::ChangeGroup(const ChangeGroupRequest& request) {
 Result<void> ClusterState::AttachGroups(const std::vector<DiskId>& required_disks) {
   Result<std::vector<GroupInfo>> groups = PlanAttachment(map_, controller_, first_epoch_, required_disks);
   if (!groups) return ForwardError(groups);
+  if (groups->empty()) return {};
   SubmitChanges({.groups = std::move(*groups)});
+  SubmitChanges({.disks = RemoveAbandonedDisks(map_)});
   return {};
 }
 

@@ -25,6 +25,7 @@ class ClusterState {
   Result<void> SetDiskMode(DiskId id, DiskMode mode);
   Result<void> ChangeGroup(const ChangeGroupRequest& request);
   Result<void> AttachGroups(const std::vector<DiskId>& required_disks);
+  void AdoptDisk(uint64_t uuid) { controller_.AdoptDisk(uuid); }
   bool is_awaiting_attachment() const { return is_awaiting_attachment_; }
 
   Result<void> ValidatePolicy(const LayoutPolicy& policy) const;

@@ -7,6 +7,7 @@ namespace fairfs {
 namespace {
 
 constexpr Duration kMaxReportAge = 3s;
+constexpr Duration kMaxDiskReportAge = 30s;  // Without a leader, a shard tries the servers in turn.
 
 }  // namespace
 
@@ -35,6 +36,11 @@ void ConsensusReporter::RegisterHandlers(Dispatcher& dispatcher) {
 
 void ConsensusReporter::RecordHeartbeat(const HeartbeatRequest& heartbeat) {
   if (heartbeat.map_version != 0) map_holder_times_[heartbeat.server] = executor_.GetTime();
+  for (const DiskReport& report : heartbeat.disks) {
+    disk_report_times_[heartbeat.server] = executor_.GetTime();
+    uint64_t& index = disk_log_indexes_[report.log_mark.log_id];
+    index = std::max(index, report.log_mark.index);
+  }
 }
 
 ConsensusStatus ConsensusReporter::BuildStatus() const {
@@ -50,6 +56,13 @@ ConsensusStatus ConsensusReporter::BuildStatus() const {
   }
   for (const auto& [server, time] : map_holder_times_) {
     if (now - time < kMaxReportAge) status.map_holders.push_back(server.value);
+  }
+  DiskEvidence& evidence = status.disk_evidence.emplace();
+  if (const auto entry = disk_log_indexes_.find(status.replica.witnessed.log_id);
+      entry != disk_log_indexes_.end())
+    evidence.mark = {entry->first, entry->second};
+  for (const auto& [server, time] : disk_report_times_) {
+    if (now - time < kMaxDiskReportAge) evidence.servers.push_back(server.value);
   }
   return status;
 }

@@ -33,6 +33,8 @@ class ConsensusReporter {
   bool is_superseded_ = false;
   std::map<uint32_t, WaitingMember> waiting_members_;
   std::map<ServerId, TimePoint> map_holder_times_;  // When each last reported that it holds a cluster map.
+  std::map<ServerId, TimePoint> disk_report_times_;
+  std::map<uint64_t, uint64_t> disk_log_indexes_;  // The highest that a disk has reported, by log id.
 };
 
 }  // namespace fairfs

@@ -8,6 +8,7 @@
 #include "metadata/cluster_state.h"
 #include "metadata/operations.h"
 #include "metadata/paths.h"
+#include "metadata/restore_auditor.h"
 #include "metadata/segment_mover.h"
 
 namespace fairfs {
@@ -30,7 +31,8 @@ FileView BuildView(Operation& operation, const Inode& inode, const HandleRecord&
                                .is_writable = handle.is_writable,
                                .expiry_time = operation.transaction.time() + kCapabilityLifetime},
                 .lost_generations = inode.lost_generations,
-                .zero_truncation_count = inode.zero_truncation_count};
+                .zero_truncation_count = inode.zero_truncation_count,
+                .lost_ranges = inode.lost_ranges};
   if (operation.sign_capability) operation.sign_capability(view.capability);
   return view;
 }
@@ -102,9 +104,28 @@ void RecordWriterUid(Operation& operation, Inode& inode, bool is_reopen) {
     ClearSetIdBits(credentials, inode);
 }
 
+// Until then the restore may be abandoned, and a client that had seen its generations could not return.
+Result<void> CheckAttached(const Operation& operation) {
+  if (!operation.cluster.is_awaiting_attachment()) return {};
+  return MakeError(ErrorCode::kUnavailable, "the restored cluster awaits `fairfs metadata attach`");
+}
+
+Result<void> WaitForAudit(Operation& operation, const Inode& inode) {
+  if (!inode.NeedsAudit()) return {};
+  FAIRFS_RETURN_IF_ERROR(operation.WaitForTruncation(inode));
+  operation.auditor.StartAudit(inode.GetId());
+  operation.blocking_file = inode.GetId();
+  return MakeError(ErrorCode::kUnavailable, "the restored file {} has not been compared with its disks yet",
+                   inode.GetId());
+}
+
 // Performs step 1 of a truncation (docs/architecture.md), unless no data can lie past `size`.
 Result<void> SetSize(Operation& operation, Inode& inode, uint64_t size, uint64_t known_size = 0) {
   Transaction& transaction = operation.transaction;
+  if (size != 0) FAIRFS_RETURN_IF_ERROR(WaitForAudit(operation, inode));
+  if (inode.NeedsAudit()) inode.needs_audit = false;
+  inode.ClipLostRanges(size);
+  inode.is_unwritten = size == 0 || (inode.is_unwritten && !inode.has_lost_writer);
   const bool is_growing = size > std::max(inode.attributes.size, inode.IsSizeExact() ? 0 : known_size);
   if (inode.is_truncating) {
     // Nothing can extend the file during a truncation, so requests for the same size share one.
@@ -165,6 +186,7 @@ Result<Inode> CreateFile(Operation& operation, ResolvedPath& path, const OpenReq
   }
   if (request.policy) FAIRFS_RETURN_IF_ERROR(operation.cluster.ValidatePolicy(*request.policy));
   Result<Inode> inode = CreateChild(operation, path, {.attributes = {.mode = request.mode}}, request.umask);
+  if (inode) inode->is_unwritten = true;
   if (inode && request.policy) {
     inode->policy = *request.policy;
     inode->segment_size = operation.cluster.GetSegmentSize(inode->policy);
@@ -191,6 +213,12 @@ Result<Inode> OpenExistingFile(Operation& operation, Inode inode, const OpenRequ
     FAIRFS_RETURN_IF_ERROR(WaitForBufferedWrites(operation, inode));
   FAIRFS_RETURN_IF_ERROR(request.truncate ? SetSize(operation, inode, 0)
                                           : operation.WaitForTruncation(inode));
+  FAIRFS_RETURN_IF_ERROR(WaitForAudit(operation, inode));
+  if (!inode.lost_ranges.empty() && !request.checks_lost_ranges) {
+    return MakeError(ErrorCode::kCorrupt,
+                     "file {} has lost data in a restore, which this client's release would read as zeros",
+                     inode.GetId());
+  }
   return inode;
 }
 
@@ -211,6 +239,7 @@ Result<Inode> LoadOpenInode(Operation& operation, FileId file, const std::option
 }
 
 Result<OpenReply> Execute(Operation& operation, const OpenRequest& request) {
+  FAIRFS_RETURN_IF_ERROR(CheckAttached(operation));
   bool is_created = false;
   Result<Inode> inode;
   if (IsAuthorizedReopen(operation, request)) {
@@ -274,6 +303,7 @@ Result<EmptyReply> Execute(Operation& operation, const CloseRequest& request) {
       MarkModified(operation, *inode, std::min(*report.modification_time, transaction.time()));
     }
     inode->has_lost_writer |= report.has_unknown_outcome;
+    inode->is_unwritten &= report.data_end == 0 && !report.has_unknown_outcome;
     if (report.has_unknown_outcome) inode->writer_loss_time = transaction.time();
   }
   if (request.keep_open) {
@@ -286,6 +316,7 @@ Result<EmptyReply> Execute(Operation& operation, const CloseRequest& request) {
 }
 
 Result<TruncateReply> Execute(Operation& operation, const TruncateRequest& request) {
+  FAIRFS_RETURN_IF_ERROR(CheckAttached(operation));
   bool has_writable_handle = false;
   if (request.handle != 0 && request.path.path.empty()) {
     const Result<HandleRecord> handle = LoadHandle(operation, request.path.base, request.handle);
@@ -302,6 +333,7 @@ Result<TruncateReply> Execute(Operation& operation, const TruncateRequest& reque
   }
   FAIRFS_RETURN_IF_ERROR(WaitForBufferedWrites(operation, *inode));
   if (request.grow_only) {
+    FAIRFS_RETURN_IF_ERROR(WaitForAudit(operation, *inode));
     FAIRFS_RETURN_IF_ERROR(operation.WaitForTruncation(*inode));
     if (request.size > inode->attributes.size) {
       FAIRFS_RETURN_IF_ERROR(RaiseCharge(operation.transaction, *inode, request.size));
@@ -369,6 +401,7 @@ Result<FileView> Execute(Operation& operation, const MoveSegmentRequest& request
 }
 
 Result<FileView> Execute(Operation& operation, const GetLastSegmentsRequest& request) {
+  FAIRFS_RETURN_IF_ERROR(CheckAttached(operation));
   FAIRFS_RETURN_IF_ERROR(CheckSegmentCount(request.count));
   const Result<Inode> inode = LoadOpenInode(operation, request.file, request.capability);
   if (!inode) return ForwardError(inode);

@@ -63,11 +63,14 @@ Result<std::string> SkipIssuedNumbers(std::string_view key, std::string_view val
   switch (static_cast<Table>(key.empty() ? '\0' : key[0])) {
     case Table::kCounters:
       return UpdateRecord<Counters>(value, [&](Counters& counters) {
+        counters.needs_audit = true;
         return RaiseNumber(counters.first_epoch.value, now, kEpochsPerSecond);
       });
     case Table::kInode:
       return UpdateRecord<Inode>(value, [&](Inode& inode) {
+        inode.is_unwritten &= inode.writer_count == 0 && !inode.has_lost_writer;
         inode.has_lost_writer = inode.first_segment || inode.has_later_segments;  // It may have grown.
+        inode.needs_audit = inode.has_lost_writer;
         if (inode.has_lost_writer) {
           inode.attributes.change_time =
               now;  // It may have been written, so no purge may take it for unused.

@@ -108,7 +108,8 @@ Leader::Leader(Executor& executor, Transport& transport, KeyValueStore& store, L
                  [this](FileId file) { ResumeBlockedRequests(file); }),
       mover_(state_, transport, cluster_, [this](FileId file) { ResumeBlockedRequests(file); }),
       poller_(poller),
-      trimmer_(trimmer) {
+      trimmer_(trimmer),
+      auditor_(state_, transport, cluster_, trimmer, [this](FileId file) { ResumeBlockedRequests(file); }) {
   Transaction transaction(state_);
   CreateRootIfMissing(transaction);
   SkipIssuedFileIds(transaction, executor);
@@ -135,9 +136,10 @@ void Leader::PollLeases(const Peer& peer, const PollLeasesRequest& request, Call
 }
 
 void Leader::FindDeletedFiles(const FindDeletedFilesRequest& request, Callback<FindDeletedFilesReply> done) {
-  if (request.files.size() > kMaxFindDeletedFileCount) {
-    return done(MakeError(ErrorCode::kLimitExceeded, "file count {} exceeds {}", request.files.size(),
-                          kMaxFindDeletedFileCount));
+  if (const size_t count = request.files.size() + request.restored_objects.size();
+      count > kMaxFindDeletedFileCount) {
+    return done(
+        MakeError(ErrorCode::kLimitExceeded, "file count {} exceeds {}", count, kMaxFindDeletedFileCount));
   }
   if (request.file_system.id != 0 && request.file_system != cluster_.map().GetIdentity()) {
     return done(MakeError(ErrorCode::kInvalidArgument,
@@ -146,6 +148,7 @@ void Leader::FindDeletedFiles(const FindDeletedFilesRequest& request, Callback<F
   }
   // Until then, the administrator may still restore a later backup.
   if (cluster_.is_awaiting_attachment()) return done(FindDeletedFilesReply());
+  for (const ObjectId& object : request.restored_objects) reclaimer_.TruncateIfUnused(object);
   Transaction transaction(state_);
   const Counters counters = transaction.Get<Counters>(MakeKey(Table::kCounters)).value_or(Counters());
   FindDeletedFilesReply reply;
@@ -242,8 +245,8 @@ void Leader::ExecuteRequests() {
 void Leader::ExecuteRequest(std::unique_ptr<ClientRequest> request) {
   const Route& route = *FindRoute(request->message.type);
   Transaction transaction(state_, /*may_block=*/request->prefetch_count >= kMaxPrefetchesPerRequest);
-  Operation operation{transaction, request->peer, request->context,
-                      cluster_,    mover_,        options_.sign_capability};
+  Operation operation{transaction, request->peer, request->context,        cluster_,
+                      mover_,      auditor_,      options_.sign_capability};
   operation.may_wait = executor_.GetTime() - request->arrival_time < kMaxBlockedTime;
   leases_.BeginRequest(request->message.type, request->context.id);
   Result<std::string> body = route.is_mutation ? ExecuteMutation(operation, route, request->message)

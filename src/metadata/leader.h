@@ -10,6 +10,7 @@
 #include "metadata/operation.h"
 #include "metadata/quota_recounter.h"
 #include "metadata/request_queue.h"
+#include "metadata/restore_auditor.h"
 #include "metadata/segment_mover.h"
 #include "metadata/session_table.h"
 
@@ -27,6 +28,7 @@ class Leader {
   // These answer from committed state in memory, without queuing.
   HeartbeatReply HandleHeartbeat(const HeartbeatRequest& request);
   size_t CountStorageServers() const { return cluster_.CountStorageServers(); }
+  bool IsAwaitingAttachment() const { return cluster_.is_awaiting_attachment(); }
   MapUpdateCache& map_updates() { return cluster_.committed_updates(); }
 
   void FindDeletedFiles(const FindDeletedFilesRequest& request, Callback<FindDeletedFilesReply> done);
@@ -78,6 +80,7 @@ class Leader {
   QuotaRecounter quota_recounter_{state_};
   const ReplicaPoller& poller_;
   const LogTrimmer& trimmer_;
+  RestoreAuditor auditor_;
 
   RequestQueue queue_;
   bool is_execution_scheduled_ = false;

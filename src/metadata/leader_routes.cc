@@ -36,8 +36,8 @@ const Leader::Route* Leader::FindRoute(MessageType type) {
       SetLockRequest, ReserveAppendRequest, TestLockRequest, CheckExecutionRequest, KeepAliveRequest,
       CloseSessionRequest, SetJobRequest, RemoveJobRequest, SetAccountRequest, ListJobsRequest,
       GetUsageRequest, GetClusterStatusRequest, SetDiskModeRequest, ChangeGroupRequest, AttachGroupsRequest,
-      SetQuotaRequest, ListQuotasRequest, RemoveQuotaRequest, GetPathUsageRequest, RecordAccessRequest,
-      FindDataRangesRequest, PreviewScanRequest, ApplyScanRequest, JobActivityRequest>();
+      AdoptDiskRequest, SetQuotaRequest, ListQuotasRequest, RemoveQuotaRequest, GetPathUsageRequest,
+      RecordAccessRequest, FindDataRangesRequest, PreviewScanRequest, ApplyScanRequest, JobActivityRequest>();
   const auto route = routes.find(type);
   return route == routes.end() ? nullptr : &route->second;
 }
@@ -47,7 +47,8 @@ bool Leader::IsClientRequest(MessageType type) { return FindRoute(type) != nullp
 Result<KeepAliveReply> Leader::Serve(Operation& operation, const KeepAliveRequest& /*request*/) {
   const uint32_t expiry_count = sessions_.GetExpiryCount(operation.context.id.client);
   if (expiry_count != 0) operation.transaction.DependOnOpenBatch();
-  return KeepAliveReply{expiry_count, sessions_.renewal_interval(), options_.addresses};
+  return KeepAliveReply{expiry_count, sessions_.renewal_interval(), options_.addresses,
+                        cluster_.map().GetIdentity().restore_stamp};
 }
 
 Result<EmptyReply> Leader::Serve(Operation& operation, const CloseSessionRequest& /*request*/) {

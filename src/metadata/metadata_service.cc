@@ -68,6 +68,9 @@ Result<Message> MetadataService::ServeClusterMap(const Message& message) {
   const Result<GetClusterMapRequest> request = DecodeMessage<GetClusterMapRequest>(message.body);
   if (!request) return ForwardError(request);
   if (!IsLeader() || is_superseded_) return MakeNotLeaderError();
+  // A client never returns to a lower version, but the restore may still be abandoned.
+  if (leader_->IsAwaitingAttachment())
+    return MakeError(ErrorCode::kUnavailable, "the restored cluster awaits `fairfs metadata attach`");
   return Message{message.type, leader_->map_updates().EncodeChangesSince(request->known_version)};
 }
 
@@ -122,6 +125,9 @@ void MetadataService::RegisterHandlers() {
         // Without a lease there may be another leader, which the sender must look for.
         if (!IsLeader()) return done(MakeNotLeaderError());
         reply.metadata_addresses = options_.addresses;
+        // With all metadata servers up, two witnesses remain after any one rollback.
+        if (!std::ranges::all_of(poller_.servers(), [&](const auto& server) { return poller_.IsUp(server); }))
+          reply.log_mark = replica_.GetStatus().witnessed;
         done(std::move(reply));
       });
   dispatcher_.Register<PollLeasesRequest>([this](const Peer& peer, const PollLeasesRequest& request,

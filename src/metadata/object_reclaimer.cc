@@ -169,6 +169,25 @@ void ObjectReclaimer::RelayOutsideGroup(const TruncateObjectRequest& request, Ca
   }
 }
 
+void ObjectReclaimer::TruncateIfUnused(const ObjectId& object) {
+  const GroupInfo* group = map_.FindGroup(object.group);
+  if (group == nullptr || !group->is_sealed) return;  // No layout gains a sealed group.
+  Transaction transaction(state_);
+  const Result<Inode> inode = LoadInode(transaction, object.file);
+  if (!inode || inode->segment_size == 0) return;
+  for (const SegmentLayout& layout : LoadSegments(transaction, *inode, object.segment,
+                                                  uint64_t{object.segment} + 1, 1, ScanOrder::kAscending)) {
+    if (std::ranges::count(ListLayoutGroups(layout), object.group) != 0) return;
+  }
+  if (transaction.IsAborted()) return;
+  // The restore of a later backup, which has the segment, takes this generation for a lost one.
+  const TruncationRecord record{.generation = inode->generation};
+  state_.WaitUntilConfirmed(transaction.required_batch(),
+                            lifetime_.Guard([this, object, record](const Result<void>& confirmed) {
+                              if (confirmed) TruncateObject(object, record, [](const Result<void>&) {});
+                            }));
+}
+
 void ObjectReclaimer::RecordTruncatedSegments(FileId file, const std::vector<uint32_t>& indexes) {
   Transaction transaction(state_);
   std::string key = MakeKey(Table::kTruncation, file);

@@ -18,6 +18,10 @@ class ObjectReclaimer {
 
   void HandleCommit(const WriteSet& writes);
 
+  // Empties `object` if its group is sealed and its file's layout lacks it, because a restore has undone the
+  // allocation of its segment. Makes one attempt.
+  void TruncateIfUnused(const ObjectId& object);
+
   size_t CountTruncations() const { return truncating_files_.size(); }
   size_t CountDeletions() const { return deletion_count_; }
 

@@ -7,6 +7,7 @@
 namespace fairfs {
 
 class ClusterState;
+class RestoreAuditor;
 class SegmentMover;
 
 // A handler is a function `Result<Reply> Execute(Operation&, const Request&)`. Its writes are discarded if
@@ -17,6 +18,7 @@ struct Operation {
   const RequestContext& context;  // Validated; `job` is not empty.
   ClusterState& cluster;
   SegmentMover& mover;
+  RestoreAuditor& auditor;
   const CapabilitySigner& sign_capability;
 
   // Set with a failure: the request is executed again once this file's truncation or move is complete.

@@ -62,6 +62,7 @@ Result<FileSystemUsage> Execute(Operation& operation, const GetUsageRequest& req
 Result<EmptyReply> Execute(Operation& operation, const SetDiskModeRequest& request);
 Result<EmptyReply> Execute(Operation& operation, const ChangeGroupRequest& request);
 Result<EmptyReply> Execute(Operation& operation, const AttachGroupsRequest& request);
+Result<EmptyReply> Execute(Operation& operation, const AdoptDiskRequest& request);
 // Returns kNotPermitted unless the peer has the cluster key.
 Result<void> CheckAdministrator(const Operation& operation);
 

@@ -109,7 +109,17 @@ struct Inode {
   // The names in Table::kOtherLinks. Those that were created before format 4 are missing there.
   uint32_t other_link_count = 0;
   uint64_t zero_truncation_count = 0;  // Of the truncations to size 0.
+  // See RestoreAuditor. Absent if no restore has reached it, or only one by a build without audits.
+  std::optional<bool> needs_audit;
+  std::vector<ByteRange> lost_ranges;  // See FileView.
+  // No write has been reported or abandoned since its creation or its last truncation to zero.
+  bool is_unwritten = false;
 
+  bool NeedsAudit() const { return needs_audit.value_or(!lost_generations.empty()); }
+  void ClipLostRanges(uint64_t size) {
+    std::erase_if(lost_ranges, [size](const ByteRange& range) { return range.begin >= size; });
+    if (!lost_ranges.empty()) lost_ranges.back().end = std::min(lost_ranges.back().end, size);
+  }
   // Keeps an unused grant if its client may return from a session expiry with buffered writes.
   void RemoveBufferingHandle() {
     if (!buffer_grant || buffer_grant->handle_count == 0) return;
@@ -141,6 +151,7 @@ struct Counters {
   uint64_t recount_begin = 0;
   uint64_t recount_end = UINT64_MAX;
   uint64_t unassigned_move_count = 0;  // See ScanReply.
+  bool needs_audit = false;            // An inode may have Inode::needs_audit.
 };
 
 struct QuotaRecord {

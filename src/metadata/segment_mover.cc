@@ -66,20 +66,6 @@ uint64_t ComputeMaxGap(const SegmentLayout& layout) {
   return static_cast<uint64_t>(2 / max_share) * layout.stripe_unit;
 }
 
-// Returns the generations for which IsGenerationLost holds. `layout.moves` ascend in generation.
-std::vector<GenerationRange> ListLostGenerations(const Inode& inode, const SegmentLayout& layout) {
-  std::vector<GenerationRange> ranges;
-  for (GenerationRange range : inode.lost_generations) {
-    for (const LayoutMove& move : layout.moves) {
-      if (move.generation < range.begin || move.generation >= range.end) continue;
-      if (range.begin < move.generation) ranges.push_back({range.begin, move.generation});
-      range.begin = move.generation + 1;
-    }
-    ranges.push_back(range);
-  }
-  return ranges;
-}
-
 bool IsNearlyComplete(const GrowingObject& growing, const Inode& inode, const SegmentLayout& layout,
                       const GroupShares& group_shares) {
   const auto share = std::ranges::find(group_shares, growing.object.group, &GroupShares::value_type::first);
@@ -309,9 +295,9 @@ void SegmentMover::LogGeneration(SegmentKey key) {
   // A truncation visits only the layout's groups, and must find every sealed object.
   if (!layout || !std::ranges::includes(ListLayoutGroups(*layout), move.plan.sealed_groups))
     return FinishMove(key);
+  if (inode->NeedsAudit()) return FinishMove(key);  // A seal replaces the generation that shows a loss.
   move.generation = layout->generation = inode->move_generation = inode->GetNextGeneration();
   move.max_gap = move.is_exact ? 0 : ComputeMaxGap(*layout);
-  move.lost_generations = ListLostGenerations(*inode, *layout);
   StoreSegment(transaction, *inode, *layout);
   StoreInode(transaction, *inode);
   transaction.DependOnOpenBatch();
@@ -336,8 +322,7 @@ void SegmentMover::SealObjects(SegmentKey key, uint32_t stripe_unit) {
                                                .epoch = group.epoch,
                                                .generation = move.generation,
                                                .stripe_unit = stripe_unit},
-                                    .max_gap = move.max_gap,
-                                    .lost_generations = move.lost_generations};
+                                    .max_gap = move.max_gap};
     SendRequest(transport_, primary.address, request, kSealTimeout,
                 lifetime_.Guard([this, key, id, &move](const Result<SealObjectReply>& reply) {
                   if (reply) {

@@ -48,7 +48,6 @@ class SegmentMover {
     bool is_exact = false;
     uint64_t generation = 0;  // Set by step 1.
     uint64_t max_gap = 0;
-    std::vector<GenerationRange> lost_generations;
     size_t pending_seal_count = 0;
     std::vector<GroupId> sealed_groups;
     std::vector<ByteRange> held_ranges;

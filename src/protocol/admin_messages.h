@@ -151,6 +151,14 @@ struct AttachGroupsRequest {
   std::vector<DiskId> required_disks;
 };
 
+// Lets this leader register a disk that the restored backup lacks and that names no file system.
+struct AdoptDiskRequest {
+  FAIRFS_METADATA_REQUEST(629, EmptyReply, false);
+
+  RequestContext context;
+  uint64_t uuid = 0;
+};
+
 enum class QuotaKind : uint8_t { kUser, kGroup, kProject };
 
 struct QuotaId {

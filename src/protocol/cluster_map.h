@@ -33,8 +33,8 @@ struct DiskInfo {
   uint64_t modified_version = 0;
   uint64_t recorded_free_bytes = 0;  // A new leader uses this until the disk's first report.
   bool is_slow = false;              // Much slower than its peers; see SlowDiskDetector.
-  // It is kRemoved only because it is down, unused, and a newer disk has its slot. It is active again if it
-  // returns, because slots shift when the list of disks is edited.
+  // It is kRemoved only because it is down, unused, and a newer disk has its slot or an attachment has given
+  // it up. It is active again if it returns, because slots shift when the list of disks is edited.
   bool is_replaced = false;
   uint64_t restore_stamp = 0;  // See FileSystemIdentity. Only that of disk 0 is used.
   // It has opened an old or damaged image at some time, so a copy on it may lack writes that it had received.

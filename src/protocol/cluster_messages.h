@@ -6,6 +6,8 @@
 #include <vector>
 
 #include "protocol/cluster_map.h"
+#include "protocol/consensus_messages.h"
+#include "protocol/object.h"
 #include "protocol/scheduling_messages.h"
 #include "protocol/writer_stamp.h"
 #include "rpc/typed_rpc.h"
@@ -71,6 +73,7 @@ struct DiskReport {
   uint64_t remainder_bytes = 0;    // The part of `free_bytes` that is kept for partly written stripe units.
   FileSystemIdentity file_system;  // See JoinFileSystemRecord.
   std::vector<FullMember> full_members;  // Of the groups in which this disk is the primary.
+  LogMark log_mark;                      // See WitnessLogRecord.
 };
 
 struct HeartbeatReply {
@@ -80,6 +83,7 @@ struct HeartbeatReply {
   std::optional<JobTable> job_table;  // Present if newer than `job_table_version`.
   SuspensionList suspensions;
   std::vector<Address> metadata_addresses;  // See LeaderClient.
+  LogMark log_mark;  // For the disks to store. Empty while all metadata servers are up.
 };
 
 // Sent by each storage shard every kHeartbeatInterval. Also registers its disks.
@@ -121,6 +125,8 @@ struct FindDeletedFilesRequest {
 
   std::vector<FileId> files;
   FileSystemIdentity file_system;  // Unless its id is zero, a leader with another one refuses the request.
+  // Objects with data in groups that a restore has sealed. The leader empties those that no layout names.
+  std::vector<ObjectId> restored_objects;
 };
 
 struct LeaderSilence {

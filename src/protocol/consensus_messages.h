@@ -48,6 +48,12 @@ struct EtcdMemberReport {
   std::string reason;        // Why it waits.
 };
 
+// What the disks of running storage servers know of the log; see WitnessLogRecord.
+struct DiskEvidence {
+  LogMark mark;                   // The latest that a disk has stored of the metadata server's log.
+  std::vector<uint32_t> servers;  // Those that have reported a disk recently.
+};
+
 struct ConsensusStatus {
   static constexpr size_t kRequiredFieldCount = 7;
 
@@ -63,6 +69,7 @@ struct ConsensusStatus {
   // Its metadata precedes a restore or an accepted loss that a disk has seen, so it confirms no log.
   bool is_superseded = false;
   std::string user_verification_failure;  // See GetUserVerificationFailure.
+  std::optional<DiskEvidence> disk_evidence;
 };
 
 // The reply describes probes of the etcd members that began after the request arrived.

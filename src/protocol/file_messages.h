@@ -39,6 +39,8 @@ struct FileView {
   Capability capability;
   std::vector<GenerationRange> lost_generations;  // One for each restore since the file was created.
   std::optional<uint64_t> zero_truncation_count;  // Absent from a leader of an earlier release.
+  // Sorted. A hole in these may stand for data that was moved, truncated or deleted after a restored backup.
+  std::vector<ByteRange> lost_ranges;
 };
 
 struct OpenReply {
@@ -84,6 +86,7 @@ struct OpenRequest {
   bool obeys_write_behind_attribute = false;
   // That of a handle of `path.base` that the session has lost. While valid, it replaces the permission check.
   std::optional<Capability> reopen_capability;
+  bool checks_lost_ranges = false;  // Otherwise a file with FileView::lost_ranges gives kCorrupt.
 };
 
 struct SetBufferingReply {
@@ -280,6 +283,8 @@ struct KeepAliveReply {
   uint32_t expiry_count = 0;
   Duration interval{};  // Until the next request. Above kKeepAliveInterval if the leader has many sessions.
   std::vector<Address> metadata_addresses;  // See LeaderClient.
+  // See FileSystemIdentity. A handle that was last confirmed in a lower generation is lost.
+  uint64_t restore_stamp = 0;
 };
 
 // Sent periodically by a client that has handles or locks.

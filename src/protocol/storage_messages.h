@@ -72,10 +72,6 @@ struct ReadReply {
   // The other synced member streams this stripe unit, or this disk is slow. The rest of the reply is empty.
   bool is_redirected = false;
   uint32_t hole_end = 0;  // In the payload: the end of the last hole within `valid_length`, or 0.
-  // These are set only for a range with a hole, and only if the object has kept its generation since a
-  // restore.
-  uint64_t restored_generation = 0;  // See IsGenerationLost.
-  bool was_deleted = false;          // The restore has undone the deletion of the file, but not of its data.
 };
 
 // Reads a range inside one stripe unit. Sent to any synced member; a secondary may return kUsePrimary.
@@ -95,9 +91,15 @@ struct ReadRequest {
 };
 
 struct DataEndReply {
+  static constexpr size_t kRequiredFieldCount = 3;
+
   uint64_t data_end = 0;         // The file offset after the object's last committed byte; 0 if it has none.
   Version next_version;          // No write that the group starts later has a lower one.
   SettledPrefix settled_prefix;  // The highest that this disk remembers for the file.
+  // These are for RestoreAuditor.
+  bool is_absent = false;
+  uint64_t generation = 0;   // Of the object.
+  bool was_deleted = false;  // A restore has undone the deletion of the file, but not of its data.
 };
 
 // Sent to the primary.
@@ -137,8 +139,6 @@ struct SealObjectRequest {
 
   ObjectTarget target;
   uint64_t max_gap = 0;  // Shorter gaps between held units are reported as held.
-  // An object whose generation is in one of these is not sealed, because IsGenerationLost needs it.
-  std::vector<GenerationRange> lost_generations;
 };
 
 struct GrowingObject {

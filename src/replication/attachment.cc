@@ -23,6 +23,10 @@ bool IsDetached(const GroupInfo& group) {
   return std::ranges::count(group.members, kDetachedIncarnation, &GroupMember::incarnation) != 0;
 }
 
+bool MayAdoptDisk(const ClusterMap& map, FileSystemIdentity file_system) {
+  return file_system.id == 0 && std::ranges::any_of(map.groups, IsDetached);
+}
+
 Result<void> CheckDiskIdentity(const ClusterMap& map, uint64_t uuid, FileSystemIdentity file_system,
                                bool has_groups) {
   const FileSystemIdentity expected = map.GetIdentity();
@@ -37,9 +41,15 @@ Result<void> CheckDiskIdentity(const ClusterMap& map, uint64_t uuid, FileSystemI
                      "it has served the restore with stamp {}, but the metadata is from before it (stamp {})",
                      file_system.restore_stamp, expected.restore_stamp);
   }
-  // Disk formats 1 and 2 record no file system. Only a restored map can lack a disk that it has given data.
-  if (file_system.id == 0 && has_groups && std::ranges::count(map.disks, uuid, &DiskInfo::uuid) == 0 &&
-      std::ranges::none_of(map.groups, IsDetached)) {
+  // Disk formats 1 and 2 record no file system.
+  if (file_system.id == 0 && has_groups && std::ranges::count(map.disks, uuid, &DiskInfo::uuid) == 0) {
+    if (MayAdoptDisk(map, file_system)) {
+      return MakeError(
+          ErrorCode::kInvalidArgument,
+          "it holds data of an earlier release, and the backup lacks it; if it was added to this "
+          "file system after the backup, run `fairfs metadata attach --adopt-disk {:x}`",
+          uuid);
+    }
     return MakeError(
         ErrorCode::kInvalidArgument,
         "it holds data, but the metadata has no disk with uuid {:x}; restore its metadata, or erase it",
@@ -110,6 +120,18 @@ Result<std::vector<GroupInfo>> PlanAttachment(const ClusterMap& map, const Membe
     attached_groups.push_back(std::move(group));
   }
   return attached_groups;
+}
+
+std::vector<DiskInfo> RemoveAbandonedDisks(const ClusterMap& map) {
+  std::vector<DiskInfo> disks;
+  for (DiskInfo disk : map.disks) {
+    const auto uses_disk = [&](const GroupInfo& group) { return group.FindMember(disk.id) != nullptr; };
+    if (disk.is_up || disk.mode != DiskMode::kActive || std::ranges::any_of(map.groups, uses_disk)) continue;
+    disk.mode = DiskMode::kRemoved;
+    disk.is_replaced = true;
+    disks.push_back(std::move(disk));
+  }
+  return disks;
 }
 
 }  // namespace fairfs

@@ -13,6 +13,10 @@ void DetachGroup(GroupInfo& group);
 
 bool IsDetached(const GroupInfo& group);
 
+// Whether only the administrator can tell if a disk that `map` lacks is foreign or was added after the
+// backup.
+bool MayAdoptDisk(const ClusterMap& map, FileSystemIdentity file_system);
+
 // Fails if the disk `uuid`, which has recorded `file_system`, must not be used under `map`. `has_groups`
 // tells whether it holds any.
 Result<void> CheckDiskIdentity(const ClusterMap& map, uint64_t uuid, FileSystemIdentity file_system,
@@ -25,5 +29,9 @@ Result<void> CheckDiskIdentity(const ClusterMap& map, uint64_t uuid, FileSystemI
 // `required_disks`.
 Result<std::vector<GroupInfo>> PlanAttachment(const ClusterMap& map, const MembershipController& controller,
                                               Epoch first_epoch, const std::vector<DiskId>& required_disks);
+
+// Returns the disks that are down and unused after an attachment, as removed. The administrator has declared
+// them drained or lost.
+std::vector<DiskInfo> RemoveAbandonedDisks(const ClusterMap& map);
 
 }  // namespace fairfs

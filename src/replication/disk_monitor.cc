@@ -56,7 +56,8 @@ void DiskMonitor::HandleHeartbeat(const ClusterMap& map, const HeartbeatRequest&
       observation.report_time = clock_;
       RecordRefusals(map, report);
     } else if (report.replaced_incarnation == incarnation && report.failure.empty() &&
-               CheckDiskIdentity(map, report.uuid, report.file_system, !report.stored_groups.empty())) {
+               (CheckDiskIdentity(map, report.uuid, report.file_system, !report.stored_groups.empty()) ||
+                (adopted_uuids_.contains(report.uuid) && MayAdoptDisk(map, report.file_system)))) {
       registrations_[report.uuid] = {heartbeat.server, heartbeat.failure_domain, heartbeat.address, report};
     }
   }

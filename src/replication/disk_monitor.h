@@ -5,6 +5,7 @@
 #include <absl/container/node_hash_map.h>
 
 #include <map>
+#include <set>
 
 #include "protocol/cluster_messages.h"
 #include "replication/group_recovery.h"
@@ -26,6 +27,8 @@ class DiskMonitor {
 
   void AdvanceClock(TimePoint now);
   void HandleHeartbeat(const ClusterMap& map, const HeartbeatRequest& heartbeat);
+  // See AdoptDiskRequest.
+  void AdoptDisk(uint64_t uuid) { adopted_uuids_.insert(uuid); }
   // Returns the incarnations that have asked to be registered since the last call.
   std::vector<Registration> TakeRegistrations();
   void RecordRegistration(const DiskReport& report);
@@ -74,7 +77,8 @@ class DiskMonitor {
   TimePoint last_time_;
   Duration clock_{};
   absl::node_hash_map<uint64_t, Observation> observations_;  // By uuid.
-  std::map<uint64_t, Registration> registrations_;           // By uuid.
+  std::set<uint64_t> adopted_uuids_;
+  std::map<uint64_t, Registration> registrations_;  // By uuid.
   absl::flat_hash_map<uint64_t, DiskId> disks_by_uuid_;
 };
 

@@ -186,17 +186,6 @@ void GroupReplica::Seal(const SealObjectRequest& request, Callback<SealObjectRep
     checked = MakeError(ErrorCode::kInvalidArgument, "cannot seal with generation {} and max_gap {}",
                         request.target.generation, request.max_gap);
   }
-  const auto contains_generation = [&](const GenerationRange& range) {
-    const uint64_t generation = GetObjectGeneration(request.target.object);
-    return range.begin <= generation && generation < range.end;
-  };
-  if (checked && IsFromBeforeRestore(request.target.object) &&
-      std::ranges::any_of(request.lost_generations, contains_generation)) {
-    checked = MakeError(
-        ErrorCode::kUnavailable,
-        "segment {} of file {} cannot move, because its generation tells whether a restore has lost data",
-        request.target.object.segment, request.target.object.file);
-  }
   if (!checked) return done(ForwardError(checked));
   pipeline_->Seal(request, std::move(done));
 }
@@ -222,7 +211,11 @@ Result<DataEndReply> GroupReplica::GetDataEnd(const ObjectTarget& target) const 
   if (copier_) FAIRFS_RETURN_IF_ERROR(copier_->CheckDataEnd(target.object, data_end));
   return DataEndReply{data_end,
                       {group_->info.epoch, pipeline_->GetNextSequence()},
-                      group_->disk.settled_prefixes.Find(target.object.file)};
+                      group_->disk.settled_prefixes.Find(target.object.file),
+                      /*is_absent=*/!group_->disk.GetStore().FindObject(target.object),
+                      GetObjectGeneration(target.object),
+                      IsFromBeforeRestore(target.object) &&
+                          group_->disk.GetStore().WasFileDeletedBeforeRestore(target.object.file)};
 }
 
 bool GroupReplica::ShouldRedirect(const ReadRequest& request) const {
@@ -313,21 +306,15 @@ void GroupReplica::ServePlan(const ReadRequest& request, ReadPlan plan, bool is_
   }
   const uint64_t valid_end = std::clamp(*data_end, request.offset, end);
   const uint64_t hole_end = FindLastHoleEnd(plan, valid_end);
-  const bool has_restored_hole = data_length != request.length && IsFromBeforeRestore(plan.object);
-  const uint64_t restored_generation = has_restored_hole ? GetObjectGeneration(plan.object) : 0;
-  const bool was_deleted =
-      has_restored_hole && group_->disk.GetStore().WasFileDeletedBeforeRestore(plan.object.file);
   ReadInBatches(
       group_->disk.storage, request.tag, std::move(plan), request.streaming_unit,
-      [self = shared_from_this(), request, is_repaired, valid_end, hole_end, restored_generation, was_deleted,
+      [self = shared_from_this(), request, is_repaired, valid_end, hole_end,
        done = std::move(done)](Result<ServedRead> read) mutable {
         if (read) {
           const ReadReply reply{.receipt = read->receipt,
                                 .valid_length = static_cast<uint32_t>(valid_end - request.offset),
                                 .checksum = ComputeChecksum(read->data.view()),
-                                .hole_end = static_cast<uint32_t>(hole_end - request.offset),
-                                .restored_generation = restored_generation,
-                                .was_deleted = was_deleted};
+                                .hole_end = static_cast<uint32_t>(hole_end - request.offset)};
           return done(WithPayload<ReadReply>{reply, std::move(read->data)});
         }
         if (read.error().code == ErrorCode::kCorrupt && !is_repaired)

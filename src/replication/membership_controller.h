@@ -33,6 +33,8 @@ class MembershipController {
   Result<GroupInfo> AcceptLoss(const ClusterMap& map, const GroupInfo& group,
                                const std::vector<DiskId>& lost_disks) const;
 
+  void AdoptDisk(uint64_t uuid) { monitor_.AdoptDisk(uuid); }
+
   const DiskMonitor& monitor() const { return monitor_; }
   // Returns the latest report of the disk's registered incarnation, or nullptr.
   const DiskReport* FindReport(const DiskInfo& disk) const { return monitor_.FindReport(disk); }

@@ -341,7 +341,8 @@ TEST_F(MembershipControllerTest, RestoredMapRemovesNoDiskBeforeTheAttachment) {
   EXPECT_EQ(map_.disks[3].mode, DiskMode::kDraining);
 }
 
-TEST_F(MembershipControllerTest, UnknownDiskWithDataJoinsOnlyARestoredMap) {
+TEST_F(MembershipControllerTest, AdoptedDiskWithDataJoinsOnlyARestoredMap) {
+  controller_.AdoptDisk(200);
   reports_.push_back({.uuid = 200, .incarnation = 1, .stored_groups = {{GroupId{0}}}});
   RunFor(1s);
   EXPECT_EQ(map_.disks.size(), 4);
@@ -438,12 +439,12 @@ TEST_F(MembershipControllerTest, KnownIssueReplacementLeavesTheAllowedServers) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_other_server), "has_other_server");
 }
 
-// LOSS15, expected to fail. A disk that only an earlier release has served names no file system.
-TEST_F(MembershipControllerTest, KnownIssueForeignDiskOfAnEarlierReleaseJoinsARestoredMap) {
+// A disk that only an earlier release has served names no file system.
+TEST_F(MembershipControllerTest, ForeignDiskOfAnEarlierReleaseStaysOutOfARestoredMap) {
   DetachGroup(map_.groups[0]);
   reports_.push_back({.uuid = 200, .incarnation = 1, .stored_groups = {{GroupId{0}}}});
   RunFor(1s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(map_.disks.size(), 4), "disks.size");
+  EXPECT_EQ(map_.disks.size(), 4);
 }
 
 TEST_F(MembershipControllerTest, DrainOfTheTargetCancelsAMove) {

@@ -13,6 +13,7 @@ constexpr double kMinScrubBytesPerSecond = 256 * kKiB;
 constexpr Duration kFirstScrubDelay = 5min;
 constexpr Duration kIdleScrubDelay = 10s;
 constexpr Duration kOrphanScanInterval = 30s;
+constexpr Duration kUnusedObjectScanInterval = 5s;
 constexpr size_t kOrphanScanObjectCount = 1024;
 constexpr Duration kRestoreInterval = 1s;
 constexpr Duration kMaxRestoreDelay = 10min;
@@ -29,6 +30,8 @@ DiskMaintenance::DiskMaintenance(ReplicaSet& replicas, LeaderClient& leader, Sto
   disk_.executor.ScheduleAfter(kFirstScrubDelay, [this] { ScrubNextObject(); });
   disk_.executor.SchedulePeriodically(kOrphanScanInterval, [this] { CollectOrphans(); });
   disk_.executor.SchedulePeriodically(kRestoreInterval, [this] { StartRestores(); });
+  if (disk_.map.GetIdentity().restore_stamp != 0)
+    disk_.executor.ScheduleAfter(kUnusedObjectScanInterval, [this] { ReportRestoredObjects({}); });
   ProbeIfSlow();
 }
 
@@ -111,9 +114,34 @@ void DiskMaintenance::ProbeIfSlow() {
   });
 }
 
+bool DiskMaintenance::IsRestoredObject(const ObjectSummary& summary) const {
+  const GroupInfo* group = disk_.map.FindGroup(summary.object.group);
+  return group != nullptr && group->is_sealed && group->members.front().disk == disk_.disk &&
+         summary.data_bytes != 0 && summary.generation < disk_.map.GetIdentity().restore_stamp;
+}
+
+void DiskMaintenance::ReportRestoredObjects(ObjectId first) {
+  FindDeletedFilesRequest request{.file_system = disk_.map.GetIdentity()};
+  size_t remaining_count = kOrphanScanObjectCount;
+  for (const GroupId group : disk_.GetStore().ListGroups()) {
+    if (group < first.group || remaining_count == 0) continue;
+    for (const ObjectSummary& summary :
+         disk_.GetStore().ListObjects(std::max(first, ObjectId{group}), remaining_count)) {
+      if (IsRestoredObject(summary)) request.restored_objects.push_back(summary.object);
+      first = GetSuccessor(summary.object);
+      --remaining_count;
+    }
+  }
+  if (!request.restored_objects.empty())
+    leader_.Send(request, kOrphanScanInterval / 10, [](const Result<FindDeletedFilesReply>&) {});
+  if (remaining_count == 0)
+    disk_.executor.ScheduleAfter(kUnusedObjectScanInterval, [this, first] { ReportRestoredObjects(first); });
+}
+
 void DiskMaintenance::CollectOrphans() {
   FindDeletedFilesRequest request{.file_system = disk_.map.GetIdentity()};
   for (const ObjectSummary& summary : TakeObjects(orphan_cursor_, kOrphanScanObjectCount)) {
+    if (IsRestoredObject(summary)) request.restored_objects.push_back(summary.object);
     if (request.files.empty() || request.files.back() != summary.object.file)
       request.files.push_back(summary.object.file);
   }

@@ -30,6 +30,10 @@ class DiskMaintenance {
   std::vector<ObjectSummary> TakeObjects(ObjectId& cursor, size_t max_count) const;
   void ScrubNextObject();
   void CollectOrphans();
+  // See FindDeletedFilesRequest::restored_objects.
+  bool IsRestoredObject(const ObjectSummary& summary) const;
+  // Makes one pass from `first` on, faster than CollectOrphans, which covers its failures.
+  void ReportRestoredObjects(ObjectId first);
   // Clients avoid a slow disk, so without these reads it could not learn that it has recovered.
   void ProbeIfSlow();
 

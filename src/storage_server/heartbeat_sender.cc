@@ -37,6 +37,7 @@ void HeartbeatSender::SendHeartbeat() {
                  RecordSuspensions(send_time, std::move(reply->suspensions));
                  reply_time_ = executor_.GetTime();
                  ApplyUpdate(reply->map_update);
+                 if (reply->log_mark.index != 0) listener_.HandleLogMark(reply->log_mark);
                  if (reply->job_table && reply->job_table->version > job_table_version_) {
                    job_table_version_ = reply->job_table->version;
                    listener_.HandleJobTable(*reply->job_table);

@@ -20,6 +20,7 @@ class HeartbeatSender {
     // The leader's map is not a continuation of `map`, which therefore never changes again.
     virtual void HandleReplacedMetadata() = 0;
     virtual void HandleJobTable(const JobTable& table) = 0;
+    virtual void HandleLogMark(LogMark mark) = 0;
   };
 
   HeartbeatSender(Executor& executor, LeaderClient& leader, Listener& listener)

@@ -61,6 +61,19 @@ void ServedDisk::JoinFileSystem() {
                        });
 }
 
+void ServedDisk::StoreLogMark(LogMark mark) {
+  constexpr Duration kMarkInterval = 1s;
+  const TimePoint now = executor_.GetTime();
+  if (replicas() == nullptr || now < next_mark_time_) return;
+  const WitnessLogRecord stored = store_->GetWitnessedLog();
+  if (mark.log_id == stored.log_id && mark.index <= stored.index) return;
+  next_mark_time_ = TimePoint::max();
+  engine_->SubmitWrite({.job = kUrgentJob}, /*is_replica=*/false, WitnessLogRecord{mark.log_id, mark.index},
+                       Buffer(), [this, next_time = now + kMarkInterval](const Result<ServiceReceipt>&) {
+                         next_mark_time_ = next_time;
+                       });
+}
+
 void ServedDisk::HandleMapChange() {
   if (!store_ || failure_) return;
   const DiskInfo* info = FindInMap();
@@ -114,6 +127,7 @@ std::optional<DiskReport> ServedDisk::BuildReport() {
     if (registered.mode == DiskMode::kRemoved && !registered.is_replaced) store_->Retire();
   }
   report.file_system = GetFileSystem();
+  report.log_mark = {store_->GetWitnessedLog().log_id, store_->GetWitnessedLog().index};
   report.is_retired = store_->IsRetired();
   report.seek_time = engine_->GetMeasuredSeekTime();
   report.stall_time = engine_->GetStallTime();

@@ -34,6 +34,8 @@ class ServedDisk {
              ShardDisk disk, const DiskOptions& options, Task on_slowdown);
 
   void HandleMapChange();
+  // Writes a WitnessLogRecord, unless the last one is recent.
+  void StoreLogMark(LogMark mark);
   // Returns std::nullopt until the store is open. Takes the disk offline if it has failed.
   std::optional<DiskReport> BuildReport();
   // Fails if the store is open and does not belong to the map's file system. It is then neither served nor
@@ -71,6 +73,7 @@ class ServedDisk {
   GroupInventory inventory_;
   uint64_t report_count_ = 0;
   bool is_joining_ = false;
+  TimePoint next_mark_time_;
   std::optional<Error> failure_;
   MonitoredDevice device_;
   FairQueue queue_;

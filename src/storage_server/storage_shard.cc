@@ -1,6 +1,7 @@
 #include "storage_server/storage_shard.h"
 
 #include "common/release.h"
+#include "replication/attachment.h"
 #include "replication/copy_source.h"
 #include "replication/repair.h"
 #include "security/handshake.h"
@@ -60,8 +61,8 @@ Result<void> CheckNotStalled(ServedDisk& disk, const GroupReplica& replica) {
 
 // Forwards a request whose capability has been checked.
 template <typename Request>
-void RelayRequest(Transport& transport, const ClusterMap& map, const Request& request, Buffer payload,
-                  ReplyCallback<Request> done) {
+void RelayToMember(Transport& transport, const ClusterMap& map, const Request& request, Buffer payload,
+                   ReplyCallback<Request> done) {
   constexpr Duration kRelayTimeout = 30s;
   const DiskInfo* disk = map.FindDisk(request.target.disk);
   if (disk == nullptr) {
@@ -112,6 +113,7 @@ std::vector<DiskReport> StorageShard::BuildDiskReports() {
     if (!report) continue;
     // An earlier release would register a foreign disk. Metadata from before a restore must learn of it.
     if (!heartbeats_.has_map() || disk->CheckIdentity() ||
+        (map().GetIdentity().restore_stamp != 0 && MayAdoptDisk(map(), report->file_system)) ||
         report->file_system.restore_stamp > map().GetIdentity().restore_stamp)
       reports.push_back(std::move(*report));
   }
@@ -120,6 +122,10 @@ std::vector<DiskReport> StorageShard::BuildDiskReports() {
 
 void StorageShard::HandleMapChange() {
   for (const auto& disk : disks_) disk->HandleMapChange();
+}
+
+void StorageShard::HandleLogMark(LogMark mark) {
+  for (const auto& disk : disks_) disk->StoreLogMark(mark);
 }
 
 void StorageShard::HandleReplacedMetadata() {
@@ -146,7 +152,7 @@ void StorageShard::RegisterGroupHandler(Handler handler) {
     }
     if constexpr (Request::kAccess == Access::kAnyPeer || std::is_same_v<Request, TruncateObjectRequest>) {
       if (std::exchange(request.target.is_relayed, false)) {
-        return RelayRequest(transport_, map(), request, std::move(payload), std::move(done));
+        return RelayToMember(transport_, map(), request, std::move(payload), std::move(done));
       }
     }
     RouteToReplica(handler, /*may_refresh=*/true, std::move(request), std::move(payload), std::move(done));
@@ -297,6 +303,8 @@ ShardStatistics StorageShard::BuildStatistics() const {
 
 void StorageShard::RegisterDiskHandlers() {
   dispatcher_.Register<GetClusterMapRequest>([this](const Peer&, GetClusterMapRequest request, auto done) {
+    // See MetadataService::ServeClusterMap. All groups are attached at once.
+    if (!map().groups.empty() && IsDetached(map().groups.front())) return done(ClusterMapUpdate());
     done(map().GetChangesSince(request.known_version));
   });
   dispatcher_.Register<GetLeaderSilenceRequest>([this](const Peer&, const auto&, auto done) {

@@ -45,6 +45,7 @@ class StorageShard final : private HeartbeatSender::Listener {
   std::vector<DiskReport> BuildDiskReports() override;
   void HandleMapChange() override;
   void HandleReplacedMetadata() override;
+  void HandleLogMark(LogMark mark) override;
   void HandleJobTable(const JobTable& table) override { counters_.SetJobTable(table); }
 
   Result<ServedDisk*> FindDisk(DiskId id) const;

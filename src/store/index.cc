@@ -149,6 +149,8 @@ Result<void> Index::ApplyRecord(const Record& record, std::span<const DiskRange>
     removals_.erase(complete->group);
   } else if (const auto* join = std::get_if<JoinFileSystemRecord>(&record)) {
     JoinFileSystem(*join);
+  } else if (const auto* witness = std::get_if<WitnessLogRecord>(&record)) {
+    witnessed_log_ = *witness;
   } else {
     FAIRFS_CHECK(std::holds_alternative<AcknowledgeLossRecord>(record));
     has_lost_records_ = false;
@@ -229,6 +231,7 @@ TableChunk Index::TakeChanges(Manifest& manifest) {
   manifest.has_lost_records = has_lost_records_;
   manifest.record_sequence = record_sequence_;
   manifest.file_system = file_system_;
+  manifest.witnessed_log = witnessed_log_;
   manifest.complete_epochs.clear();
   for (const auto& [group, epoch] : complete_epochs_) manifest.complete_epochs.push_back({group, epoch});
   manifest.removals.clear();
@@ -258,6 +261,7 @@ Result<void> Index::FinishRestore(const Manifest& manifest) {
   has_lost_records_ = manifest.has_lost_records;
   record_sequence_ = manifest.record_sequence;
   file_system_ = manifest.file_system;
+  witnessed_log_ = manifest.witnessed_log;
   for (const auto& [group, epoch] : manifest.complete_epochs) complete_epochs_[group] = epoch;
   for (const GroupRemovals& removals : manifest.removals) removals_[removals.group] = removals;
   FAIRFS_RETURN_IF_ERROR(requests_.FinishRestore());

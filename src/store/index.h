@@ -49,6 +49,7 @@ struct Manifest {
   std::vector<SequenceRange> checkpoint_frames;
   JoinFileSystemRecord file_system;
   std::vector<GroupRemovals> removals;
+  WitnessLogRecord witnessed_log;
 };
 
 // Applies frames in log order. A frame whose object needs a page load delays those after it.
@@ -73,6 +74,7 @@ class Index {
   bool IsFileDeleted(FileId file) const;
   bool WasFileDeletedBeforeRestore(FileId file) const;
   JoinFileSystemRecord file_system() const { return file_system_; }
+  WitnessLogRecord witnessed_log() const { return witnessed_log_; }
   std::vector<GroupId> ListGroups() const;
   uint64_t record_sequence() const { return record_sequence_; }
   bool has_lost_records() const { return has_lost_records_; }
@@ -111,6 +113,7 @@ class Index {
   absl::btree_map<GroupId, Epoch> complete_epochs_;
   absl::btree_map<GroupId, GroupRemovals> removals_;
   JoinFileSystemRecord file_system_;
+  WitnessLogRecord witnessed_log_;
   bool has_lost_records_ = false;
   uint64_t record_sequence_ = 0;  // Of the last frame with a Record.
   TimePoint uptime_origin_;

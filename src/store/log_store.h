@@ -16,6 +16,7 @@ class LogStore final : public Store {
   void SetSpareTime(bool has_spare_time) override { space_manager_.SetSpareTime(has_spare_time); }
   uint64_t GetUuid() const override { return checkpointer_.superblock().uuid; }
   JoinFileSystemRecord GetFileSystem() const override { return index_.file_system(); }
+  WitnessLogRecord GetWitnessedLog() const override { return index_.witnessed_log(); }
   uint64_t GetDurableSequence() const override { return log_.durable_sequence(); }
   uint64_t GetRecordSequence() const override { return index_.record_sequence(); }
   bool HasLostRecords() const override { return index_.has_lost_records(); }

@@ -92,7 +92,15 @@ struct JoinFileSystemRecord {
   uint64_t restore_stamp = 0;
 };
 
+// States that the metadata log `log_id` has reached `index`. While a metadata server is down, this reveals a
+// rollback of one of the other hosts.
+struct WitnessLogRecord {
+  uint64_t log_id = 0;
+  uint64_t index = 0;
+};
+
 using Record = std::variant<WriteRecord, DiscardRecord, DropObjectRecord, DropGroupRecord, DeleteFilesRecord,
-                            RequestsRecord, AcknowledgeLossRecord, CompleteEpochRecord, JoinFileSystemRecord>;
+                            RequestsRecord, AcknowledgeLossRecord, CompleteEpochRecord, JoinFileSystemRecord,
+                            WitnessLogRecord>;
 
 }  // namespace fairfs

@@ -108,6 +108,7 @@ class Store {
   virtual uint64_t GetUuid() const = 0;
   // Returns the last such record, or zeros.
   virtual JoinFileSystemRecord GetFileSystem() const = 0;
+  virtual WitnessLogRecord GetWitnessedLog() const = 0;
   // Increases with each flush that makes a record durable, and never decreases across a crash.
   virtual uint64_t GetDurableSequence() const = 0;
   // The sequence of the last visible record. The store's own frames, which every Open appends, do not raise

@@ -367,11 +367,16 @@ def test_member_that_missed_a_restore_is_replaced_without_a_trial(
     assert get_file(cluster, "file") == data
 
 
-@pytest.mark.xfail(reason="LOSS19: a member that keeps running through a restore passes no launcher")
+@pytest.mark.parametrize("token", ["", "second\n"], ids=["first_member_id", "later_member_id"])
 def test_member_that_is_paused_through_a_restore_does_not_undo_it(
-    start_cluster: StartCluster, tmp_path: Path
+    start_cluster: StartCluster, tmp_path: Path, token: str
 ) -> None:
     cluster = start_cluster("--servers", 2)
+    if token:
+        control_daemons(cluster, "kill", etcd=[0])
+        shutil.rmtree(cluster.directory / "etcd-0")
+        control_daemons(cluster, "restart", etcd=[0])
+        cluster.run("status", "--wait", 120)
     cluster.run("metadata", "backup", tmp_path / "backup")
     for _ in range(3):  # Raises the Raft term above that of a new cluster.
         control_daemons(cluster, "restart", etcd=[0, 1, 2])
@@ -384,7 +389,7 @@ def test_member_that_is_paused_through_a_restore_does_not_undo_it(
         for path in [*cluster.directory.glob("etcd-[12]"), *cluster.directory.glob("metadata-[0-9]")]:
             shutil.rmtree(path)
         for index in (1, 2):
-            (cluster.directory / f"etcd-{index}.bootstrap").touch()
+            (cluster.directory / f"etcd-{index}.bootstrap").write_text(token)
         cluster.control("restart", "--etcd=1", "--etcd=2", "--no-wait")
         wait_until(
             lambda: cluster.run("metadata", "restore", tmp_path / "backup", check=False).returncode == 0
@@ -395,6 +400,8 @@ def test_member_that_is_paused_through_a_restore_does_not_undo_it(
     finally:
         os.kill(paused_pid, signal.SIGCONT)
     time.sleep(10)  # Several election timeouts.
+    assert cluster.run("ls", "/").stdout.split() == ["file"]
+    control_daemons(cluster, "restart", etcd=[0])
     cluster.run("status", "--wait", 30)
     assert cluster.run("ls", "/").stdout.split() == ["file"]
     assert get_file(cluster, "file") == data
@@ -432,7 +439,6 @@ def test_member_with_a_damaged_head_is_reported_and_not_used(start_cluster: Star
     assert get_file(cluster, "file") == data
 
 
-@pytest.mark.xfail(reason="LOSS23: the state of the hosts that are up equals that after a power loss")
 def test_rollback_of_a_whole_host_is_detected_while_the_other_witness_is_down(
     start_cluster: StartCluster, tmp_path: Path
 ) -> None:
@@ -444,3 +450,26 @@ def test_rollback_of_a_whole_host_is_detected_while_the_other_witness_is_down(
     for _ in range(5):  # Each attempt takes 15 s while the cluster waits.
         listing = cluster.run("ls", "/", check=False)
         assert listing.returncode != 0 or "new" in listing.stdout.split()
+
+
+def test_disks_reveal_the_rollback_of_a_whole_host(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster = start_cluster("--servers", 2)
+    control_daemons(cluster, "kill", etcd=[2], metadata=[1, 2])
+    names = ["etcd-1", "metadata-1"]
+    for name in names:
+        synchronize_directory(cluster.directory / name, tmp_path / name)
+    data = put_file(cluster, "new")
+    for index in range(6):  # A server counts as down after 2 s, and a disk stores one position each second.
+        put_file(cluster, f"later-{index}")
+        time.sleep(1)
+    cluster.control("kill", "--server", "all")
+    for name in names:
+        synchronize_directory(tmp_path / name, cluster.directory / name)
+    for path in (cluster.directory / "etcd-1/member/wal").glob("*.wal"):
+        path.touch()
+    options = ["--etcd=1", "--etcd=2", "--metadata=1", "--metadata=2", "--server=0", "--server=1"]
+    cluster.control("restart", *options, "--no-wait")
+    wait_until(lambda: "etcd member 1 waits: its log ends at entry" in list_problems(cluster))
+    assert cluster.run("ls", "/", check=False).returncode != 0
+    cluster.control("up")
+    assert get_file(cluster, "new") == data

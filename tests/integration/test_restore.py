@@ -1,5 +1,7 @@
 """Restoring a metadata backup beside disks that have moved on."""
+import contextlib
 import errno
+import fcntl
 import json
 import os
 import shutil
@@ -245,7 +247,6 @@ def test_data_that_followed_a_move_after_the_backup_gives_eio(start_cluster, tmp
             assert file.read_at(0, 2 * MIB) == data[: 2 * MIB]
 
 
-@pytest.mark.xfail(reason="LOSS22: a truncation replaces the generation that shows the loss")
 def test_lost_data_still_gives_eio_after_a_truncation_behind_it(start_cluster, tmp_path):
     cluster = start_cluster("--servers", 2, *ONE_METADATA_HOST)
     put_random_file(cluster, tmp_path, MIB // 2)
@@ -257,6 +258,11 @@ def test_lost_data_still_gives_eio_after_a_truncation_behind_it(start_cluster, t
         with client.open("/stored", "r+") as file:
             file.truncate(MIB // 4)
         expect_read_error(client, "/stored")
+        with client.open("/stored", "r+") as file:
+            file.truncate(4 * MIB)
+            assert file.read_at(MIB // 4, MIB) == bytes(MIB)
+            file.write_at(0, b"a" * (MIB // 4))
+            assert file.read_at(0, MIB // 4) == b"a" * (MIB // 4)
 
 
 def test_backup_that_ends_in_zeros_is_refused(start_cluster, tmp_path):
@@ -351,7 +357,6 @@ def test_write_behind_data_that_a_restore_loses_is_not_confirmed(start_cluster, 
         assert failure.value.errno == errno.EIO
 
 
-@pytest.mark.xfail(reason="LOSS22: a group that moves to other disks takes no tombstones with it")
 def test_deleted_file_still_gives_eio_after_a_drain(start_cluster, tmp_path):
     cluster = start_cluster("--servers", 4, *ONE_METADATA_HOST)
     cluster.run("layout", "set", "/", "--servers", "0,1")
@@ -364,3 +369,116 @@ def test_deleted_file_still_gives_eio_after_a_drain(start_cluster, tmp_path):
         cluster.run("disk", "drain", "--server", index)
     with fairfs.Client(cluster.config_path) as client:
         expect_read_error(client, "/stored")
+
+
+def test_deleted_file_gives_eio_without_a_tombstone(start_cluster, tmp_path):
+    cluster = start_cluster("--servers", 4, *ONE_METADATA_HOST)
+    cluster.run("layout", "set", "/", "--servers", "0,1")
+    put_random_file(cluster, tmp_path, 3 * MIB)
+    with fairfs.Client(cluster.config_path) as client, client.open("/unwritten", "w") as file:
+        file.truncate(3 * MIB)
+    cluster.run("metadata", "backup", tmp_path / "backup")
+    cluster.run("rm", "/stored")
+    wait_until(lambda: json.loads(cluster.run("status", "--json").stdout)["pending_deletion_count"] == 0)
+    for index in range(2):  # Like an hour of uptime, this leaves the groups without the tombstone.
+        cluster.run("disk", "drain", "--server", index)
+    restore_backup(cluster, tmp_path / "backup")
+    with fairfs.Client(cluster.config_path) as client:
+        expect_read_error(client, "/stored")
+        with client.open("/unwritten", "r") as file:
+            assert file.read() == bytes(3 * MIB)
+
+
+def test_restored_files_get_their_size_and_lose_their_later_segments(start_cluster, tmp_path):
+    cluster = start_cluster("--servers", 2, *ONE_METADATA_HOST)
+    data = os.urandom(8 * MIB)
+    with fairfs.Client(cluster.config_path) as client:
+        with client.open("/stored", "w") as file:
+            file.write(data[:100])
+        cluster.run("metadata", "backup", tmp_path / "backup")
+        with client.open("/stored", "r+") as file:
+            file.write(data)
+    restore_backup(cluster, tmp_path / "backup")
+    wait_until(lambda: cluster.run("purge", "/", "--dry-run", "--max-size", "1MiB").stdout == "/stored\n")
+    wait_until(
+        lambda: json.loads(cluster.run("fsck", "--json", check=False).stdout)["verified_bytes"] <= 2 * MIB
+    )
+    assert read_stored_file(cluster, tmp_path) == data[:MIB]
+
+
+def test_server_that_was_drained_after_the_backup_stays_removed(start_cluster, tmp_path):
+    cluster = start_cluster("--servers", 3, *ONE_METADATA_HOST)
+    data = put_random_file(cluster, tmp_path, 4 * MIB)
+    cluster.run("metadata", "backup", tmp_path / "backup")
+    cluster.run("disk", "drain", "--server", 2)
+    cluster.control("down")
+    erase_metadata(cluster)
+    cluster.run("metadata", "restore", tmp_path / "backup")
+    cluster.control("restart", "--metadata", 0, "--server", 0, "--server", 1)
+    cluster.run("metadata", "attach", "--drained-server", 2)
+    cluster.run("status", "--wait", 60)
+    assert len(list_disks(cluster)) == 2
+    assert read_stored_file(cluster, tmp_path) == data
+
+
+def test_lock_of_a_session_that_a_restore_loses_gives_eio(start_cluster, tmp_path):
+    cluster = start_cluster("--servers", 2, *ONE_METADATA_HOST)
+    put_random_file(cluster, tmp_path, MIB // 2)
+    cluster.run("metadata", "backup", tmp_path / "backup")
+    with mount_cluster(cluster, tmp_path / "mount") as root:
+        descriptor = os.open(root / "stored", os.O_RDWR)
+        try:
+            fcntl.lockf(descriptor, fcntl.LOCK_EX)
+            cluster.control("kill", "--metadata", 0, "--etcd", 0)
+            erase_metadata(cluster)
+            cluster.run("metadata", "restore", tmp_path / "backup")
+            cluster.control("restart", "--metadata", 0)
+            cluster.run("metadata", "attach")
+
+            def is_error_reported():
+                try:
+                    os.pread(descriptor, 1, MIB // 2)
+                except OSError as error:
+                    return error.errno == errno.EIO
+                return False
+
+            wait_until(is_error_reported)
+        finally:
+            with contextlib.suppress(OSError):
+                os.close(descriptor)
+
+
+def test_backup_without_groups_awaits_the_attachment(start_cluster, tmp_path):
+    cluster = start_cluster("--servers", 2, *ONE_METADATA_HOST)
+    cluster.run("metadata", "backup", tmp_path / "backup")
+    put_random_file(cluster, tmp_path, 2 * MIB)
+    restore_backup(cluster, tmp_path / "backup")
+    data = put_random_file(cluster, tmp_path, 2 * MIB)
+    assert read_stored_file(cluster, tmp_path) == data
+
+
+def test_client_keeps_no_state_of_an_abandoned_restore(start_cluster, tmp_path):
+    cluster = start_cluster("--servers", 2, *ONE_METADATA_HOST)
+    data = put_random_file(cluster, tmp_path, MIB // 2)
+    cluster.run("metadata", "backup", tmp_path / "backup")
+    with fairfs.Client(cluster.config_path, timeout_s=10) as client, client.open("/stored", "r") as reader:
+        assert reader.read_at(0, 10) == data[:10]
+        cluster.control("down")
+        names = ("etcd-0", "metadata-0")
+        for name in names:
+            (cluster.directory / name).rename(tmp_path / name)
+        erase_metadata(cluster)
+        cluster.run("metadata", "restore", tmp_path / "backup")
+        cluster.control("up")
+        with pytest.raises(OSError):
+            client.open("/new", "w")
+        with pytest.raises(OSError):
+            reader.read_at(0, 10)  # Asks the leader and the storage servers for their maps.
+        cluster.control("down")
+        for name in names:
+            shutil.rmtree(cluster.directory / name)
+            (tmp_path / name).rename(cluster.directory / name)
+        cluster.control("up")
+        with client.open("/stored", "r+") as file:
+            file.write_at(len(data), data)
+    assert read_stored_file(cluster, tmp_path) == 2 * data

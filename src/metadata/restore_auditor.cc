@@ -1,0 +1,165 @@
+#include "metadata/restore_auditor.h"
+
+#include "common/concurrent_loop.h"
+#include "metadata/inodes.h"
+
+namespace fairfs {
+namespace {
+
+constexpr Duration kStepInterval = 10ms;
+constexpr Duration kPassDelay = 10s;
+constexpr size_t kMaxBackgroundAuditCount = 128;
+constexpr size_t kSegmentsPerStep = 32;
+constexpr size_t kQueryConcurrency = 32;
+constexpr Duration kQueryTimeout = 2s;
+constexpr Duration kRetryDelay = 200ms;
+constexpr size_t kMaxLostRangeCount = 64;
+
+}  // namespace
+
+RestoreAuditor::RestoreAuditor(SpeculativeState& state, Transport& transport, const ClusterState& cluster,
+                               const LogTrimmer& trimmer, Observer on_finished)
+    : state_(state),
+      transport_(transport),
+      cluster_(cluster),
+      trimmer_(trimmer),
+      on_finished_(std::move(on_finished)) {
+  Transaction transaction(state_);
+  if (!LoadCounters(transaction).needs_audit) return;
+  unscanned_inodes_ = MakePrefixRange(MakeKey(Table::kInode));
+  lifetime_.SchedulePeriodically(state_.executor(), kStepInterval, [this] { AdvancePass(); });
+}
+
+void RestoreAuditor::AdvancePass() {
+  const TimePoint now = state_.executor().GetTime();
+  if (!unscanned_inodes_ || now < pass_start_time_ || audits_.size() >= kMaxBackgroundAuditCount ||
+      cluster_.is_awaiting_attachment() || trimmer_.IsLogFull()) {
+    return;
+  }
+  Transaction transaction(state_);
+  const std::vector<Row<Inode>> page =
+      transaction.Scan<Inode>(*unscanned_inodes_, kMaxBackgroundAuditCount - audits_.size());
+  for (const Row<Inode>& row : page) {
+    if (!row.record.NeedsAudit()) continue;
+    has_found_file_ = true;
+    StartAudit(row.record.GetId());
+  }
+  if (!page.empty()) {
+    unscanned_inodes_->begin = page.back().key + '\0';
+  } else if (std::exchange(has_found_file_, false)) {
+    // An audit fails while a group is unavailable, so only a pass that finds nothing is the last.
+    unscanned_inodes_ = MakePrefixRange(MakeKey(Table::kInode));
+    pass_start_time_ = now + (std::exchange(is_first_pass_, false) ? 5 * kRetryDelay : kPassDelay);
+  } else {
+    unscanned_inodes_.reset();
+    Counters counters = LoadCounters(transaction);
+    counters.needs_audit = false;
+    transaction.Put(MakeKey(Table::kCounters), counters);
+    transaction.Submit();
+  }
+}
+
+void RestoreAuditor::StartAudit(FileId file) {
+  if (!audits_.try_emplace(file).second) return;
+  state_.executor().Post(lifetime_.Guard([this, file] { ContinueAudit(file); }));
+}
+
+void RestoreAuditor::ContinueAudit(FileId file) {
+  Audit& audit = audits_.at(file);
+  Transaction transaction(state_);
+  Result<Inode> inode = LoadInode(transaction, file);
+  if (!inode || !inode->NeedsAudit() || inode->is_truncating ||
+      audit.generation.value_or(inode->generation) != inode->generation) {
+    return EndAudit(file);
+  }
+  audit.generation = inode->generation;
+  std::vector<SegmentLayout> segments = LoadSegments(transaction, *inode, audit.next_index, uint64_t{1} << 32,
+                                                     kSegmentsPerStep, ScanOrder::kAscending);
+  if (segments.empty()) {
+    ApplyAudit(transaction, *inode, std::move(audit));
+    transaction.Submit();
+    return EndAudit(file);
+  }
+  audit.next_index = uint64_t{segments.back().index} + 1;
+  std::vector<std::pair<size_t, GroupId>> objects;  // The first is an index into `segments`.
+  for (size_t index = 0; index < segments.size(); ++index) {
+    audit.allocated_ranges.push_back(GetSegmentRange(segments[index].index, inode->segment_size));
+    for (const GroupId group : ListLayoutGroups(segments[index])) objects.emplace_back(index, group);
+  }
+  for (std::vector<ByteRange>* ranges : {&audit.allocated_ranges, &audit.lost_ranges})
+    *ranges = MergeRanges(std::move(*ranges), 0, kMaxLostRangeCount);
+
+  const size_t object_count = objects.size();
+  const auto shared =
+      std::make_shared<std::pair<Inode, std::vector<SegmentLayout>>>(std::move(*inode), std::move(segments));
+  auto query = [this, file, shared, objects = std::move(objects)](size_t index, Callback<void> done) {
+    const SegmentLayout& layout = shared->second[objects[index].first];
+    auto record = [this, file, shared, &layout, done = std::move(done)](Result<DataEndReply> reply) mutable {
+      if (!reply) return done(ForwardError(reply));
+      Audit& running = audits_.at(file);
+      running.data_end = std::max(running.data_end, reply->data_end);
+      running.has_object |= !reply->is_absent;
+      running.has_tombstone |= reply->was_deleted;
+      if (IsGenerationLost(reply->generation, layout, shared->first.lost_generations))
+        running.lost_ranges.push_back(GetSegmentRange(layout.index, shared->first.segment_size));
+      done({});
+    };
+    QueryObject({objects[index].second, file, layout.index},
+                std::max(shared->first.generation, layout.generation), lifetime_.Guard(std::move(record)));
+  };
+  RunConcurrentLoop(object_count, kQueryConcurrency, lifetime_.Guard(std::move(query)),
+                    lifetime_.Guard([this, file](const Result<void>& result) {
+                      state_.executor().ScheduleAfter(result ? 0s : kRetryDelay,
+                                                      lifetime_.Guard([this, file, has_failed = !result] {
+                                                        has_failed ? EndAudit(file) : ContinueAudit(file);
+                                                      }));
+                    }));
+}
+
+void RestoreAuditor::QueryObject(const ObjectId& object, uint64_t generation, Callback<DataEndReply> done) {
+  const ClusterMap& map = cluster_.committed_map();
+  const GroupInfo* group = map.FindGroup(object.group);
+  if (group == nullptr || cluster_.is_awaiting_attachment())
+    return done(MakeError(ErrorCode::kUnavailable, "group {} is not attached", object.group));
+  const DiskInfo& primary = map.disks[group->members.front().disk.value];
+  DataEndRequest request{{.object = object,
+                          .disk = primary.id,
+                          .epoch = group->epoch,
+                          .generation = generation,
+                          .capability = {.file = object.file, .job = kUrgentJob, .is_readable = true}}};
+  // The primary's heartbeats do not prove that it accepts connections from this host.
+  auto relay = [this, request, address = map.disks[group->members.back().disk.value].address,
+                done = std::move(done)](Result<DataEndReply> direct) mutable {
+    if (direct) return done(std::move(direct));
+    request.target.is_relayed = true;
+    SendRequest(transport_, address, request, kQueryTimeout, std::move(done));
+  };
+  SendRequest(transport_, primary.address, request, kQueryTimeout, lifetime_.Guard(std::move(relay)));
+}
+
+void RestoreAuditor::ApplyAudit(Transaction& transaction, Inode& inode, Audit audit) {
+  FileAttributes& attributes = inode.attributes;
+  if (audit.data_end > attributes.size) {
+    attributes.size = audit.data_end;
+    attributes.modification_time = attributes.change_time;
+    SetChargedBytes(transaction, inode, std::max(inode.charged_bytes, attributes.size));
+  }
+  inode.is_unwritten &= audit.data_end == 0;
+  // Only a deletion removes an object, and its tombstone may have expired.
+  const bool was_deleted = !inode.is_unwritten && (audit.has_tombstone || !audit.has_object);
+  const std::vector<ByteRange>& found = was_deleted ? audit.allocated_ranges : audit.lost_ranges;
+  inode.lost_ranges.insert(inode.lost_ranges.end(), found.begin(), found.end());
+  inode.lost_ranges = MergeRanges(std::move(inode.lost_ranges), 0, kMaxLostRangeCount);
+  inode.ClipLostRanges(attributes.size);
+  // The disks refuse the writers from before the restore, and no other has opened the file yet.
+  if (inode.needs_audit.has_value() && inode.writer_count == 0) inode.has_lost_writer = false;
+  inode.needs_audit = false;
+  StoreInode(transaction, inode);
+}
+
+void RestoreAuditor::EndAudit(FileId file) {
+  audits_.erase(file);
+  on_finished_(file);
+}
+
+}  // namespace fairfs

@@ -1,0 +1,57 @@
+// Compares each restored file with its objects, once and before anything changes them. Runs on the leader.
+//
+// The disks show what a restore has undone only until the next truncation, move or repair. So the result is
+// stored in the inode: the real size, and the ranges in which a hole may stand for acknowledged data.
+#pragma once
+
+#include <map>
+
+#include "metadata/cluster_state.h"
+#include "metadata/log_trimmer.h"
+#include "protocol/storage_messages.h"
+
+namespace fairfs {
+
+class RestoreAuditor {
+ public:
+  using Observer = absl::AnyInvocable<void(FileId)>;
+
+  // `on_finished` runs when an audit has been submitted or has failed.
+  RestoreAuditor(SpeculativeState& state, Transport& transport, const ClusterState& cluster,
+                 const LogTrimmer& trimmer, Observer on_finished);
+
+  // Has no effect if the audit of `file` is in progress.
+  void StartAudit(FileId file);
+
+ private:
+  struct Audit {
+    std::optional<uint64_t> generation;  // Of the inode, at the first step.
+    uint64_t next_index = 0;             // Of the first segment that has not been queried.
+    uint64_t data_end = 0;
+    bool has_object = false;
+    bool has_tombstone = false;
+    std::vector<ByteRange> allocated_ranges;
+    std::vector<ByteRange> lost_ranges;
+  };
+
+  // Starts the audits of one page of inodes.
+  void AdvancePass();
+  void ContinueAudit(FileId file);
+  void QueryObject(const ObjectId& object, uint64_t generation, Callback<DataEndReply> done);
+  static void ApplyAudit(Transaction& transaction, Inode& inode, Audit audit);
+  void EndAudit(FileId file);
+
+  SpeculativeState& state_;
+  Transport& transport_;
+  const ClusterState& cluster_;
+  const LogTrimmer& trimmer_;
+  Observer on_finished_;
+  std::map<FileId, Audit> audits_;
+  std::optional<KeyRange> unscanned_inodes_;  // Absent unless Counters::needs_audit is set.
+  bool has_found_file_ = false;               // In the current pass.
+  bool is_first_pass_ = true;
+  TimePoint pass_start_time_;
+  Lifetime lifetime_;
+};
+
+}  // namespace fairfs
