@@ -26,8 +26,8 @@ Tests: `test_lost_data_still_gives_eio_after_a_truncation_behind_it`, `test_dele
 It costs 6 bytes in each inode, and after a restore one request for each object and one log write for each file; a first open waits for the file's disks.
 A file without any data gives `EIO` if an earlier release created it or it was open for writing at the backup. Not measured.
 
-**What remains.** Read, not run: a deleted file whose tombstone is gone reads as zeros if it has an object again, which takes a truncation that was pending in the backup,
-or a write between two restores of the same backup.
+**What remains.** A deleted file whose tombstone is gone reads as zeros if it has an object again, which takes a truncation that was pending in the backup,
+or a write between two restores of the same backup. `test_deleted_file_gives_eio_after_a_write_between_two_restores` is expected to fail; the first case was only read.
 
 **Two regressions of the first fix,** both found by a model tester.
 

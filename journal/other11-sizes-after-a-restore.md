@@ -11,3 +11,4 @@
 **Cost.** That of the audit.
 
 **What remains.** A file that was overwritten without growing keeps the backup's modification time, because the backup has no versions to compare with. Its change time is new.
+`test_overwrite_after_the_backup_changes_the_modification_time` is expected to fail.

@@ -482,3 +482,37 @@ def test_client_keeps_no_state_of_an_abandoned_restore(start_cluster, tmp_path):
         with client.open("/stored", "r+") as file:
             file.write_at(len(data), data)
     assert read_stored_file(cluster, tmp_path) == 2 * data
+
+
+@pytest.mark.xfail(reason="OTHER11: the backup has no versions that would reveal an overwrite")
+def test_overwrite_after_the_backup_changes_the_modification_time(start_cluster, tmp_path):
+    cluster = start_cluster("--servers", 2, *ONE_METADATA_HOST)
+    put_random_file(cluster, tmp_path, MIB // 2)
+    cluster.run("metadata", "backup", tmp_path / "backup")
+    with mount_cluster(cluster, tmp_path / "mount") as root:
+        backup_time_ns = (root / "stored").stat().st_mtime_ns
+        with (root / "stored").open("r+b") as file:
+            file.write(b"later")
+    restore_backup(cluster, tmp_path / "backup")
+    with mount_cluster(cluster, tmp_path / "mount") as root:
+        assert (root / "stored").read_bytes().startswith(b"later")
+        assert (root / "stored").stat().st_mtime_ns > backup_time_ns
+
+
+@pytest.mark.xfail(reason="LOSS22: a write gives a deleted file an object again")
+def test_deleted_file_gives_eio_after_a_write_between_two_restores(start_cluster, tmp_path):
+    cluster = start_cluster("--servers", 4, *ONE_METADATA_HOST)
+    cluster.run("layout", "set", "/", "--servers", "0,1")
+    put_random_file(cluster, tmp_path, MIB // 2)
+    cluster.run("metadata", "backup", tmp_path / "backup")
+    cluster.run("rm", "/stored")
+    wait_until(lambda: json.loads(cluster.run("status", "--json").stdout)["pending_deletion_count"] == 0)
+    for index in range(2):  # Leaves the groups without the tombstone.
+        cluster.run("disk", "drain", "--server", index)
+    restore_backup(cluster, tmp_path / "backup")
+    with fairfs.Client(cluster.config_path) as client, client.open("/stored", "r+") as file:
+        file.write_at(0, b"later")
+    time.sleep(3)  # A restore assumes at most two epochs for each second since the last one.
+    restore_backup(cluster, tmp_path / "backup")
+    with fairfs.Client(cluster.config_path) as client:
+        expect_read_error(client, "/stored")
