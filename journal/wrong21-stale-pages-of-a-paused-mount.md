@@ -14,5 +14,9 @@ average of 196 on 32 cores, 1,000 pages were locked in time in 6 of 6 runs, and 
 - The agent could start before the lease ends. That only widens the margin, and drops the pages of a mount that is merely slow.
 - A limit on the mount's dirty pages needs root, and still depends on the agent's speed.
 
+**Why the first option is not complete** (Linux 6.12.124). `invalidate_inode_pages2_range` unmaps the range once, but `filemap_fault` maps a cached page again with no request,
+and `fuse_launder_folio` waits for one write-back for each dirty page. So the time grows with the dirty pages, while the leader's wait is fixed. An answer by the agent would also let
+`munmap` return before the data is stored, and a kill of the paused process would then lose it.
+
 **Tests.** `test_paused_mount_hides_every_dirty_page` now reads at once after the acknowledgement. It must pass with 20 pages, may fail with 1,000,
 and is expected to fail if the agent is paused too. The earlier case, which shows that the agent does lock 1,000 pages, remains.

@@ -14,7 +14,8 @@ Found by three model testers, as a false end of file, a wrong `SEEK_END` and a s
 - **Tests.** In `test_mount_data_races.py`: `test_open_during_close_of_writer_has_real_size`, `test_size_change_that_is_overtaken_by_truncation_leaves_real_size`,
   `test_write_of_other_mount_during_fallocate_changes_size`, `test_size_does_not_go_back_during_own_truncation`, `test_killed_truncation_leaves_real_size`.
 - **Cost.** One probe for each first open. On a heavily loaded machine, the median open of a cached file took 0.61 to 0.65 ms in place of 0.17 to 0.22 ms (three alternating runs).
-- **Still open.** `fuse_write_update_attr` raises the size to the end of a write after any successful reply. If another client has truncated the file meanwhile, the
-  size is too large until the next probe, and a `sendfile` can return zeros up to the end of a page. The mount holds the last page's read meanwhile, unless the writer waits for it.
-  `test_sendfile_has_no_zeros_after_truncation_overtakes_write` shows it, and is expected to fail. It depends on a race, and failed in three of three runs.
+- **Zeros after an overtaken write.** `fuse_write_update_attr` raises the size to the end of a write after any successful reply, also if another client has truncated the file meanwhile. The writer first
+  drops its pages, and so may wait for a read of the last page. That read now fails with `EIO` for `sendfile` and `splice`, where it gave zeros past the end.
+  `test_sendfile_has_no_zeros_after_truncation_overtakes_write` shows it.
+- **Still open.** A page fault must get that page or `SIGBUS`, and `filemap_splice_read` uses a cached page with no request. The test's mapped case is an expected failure.
 - **Failed attempt.** Probing throughout a truncation kept its reply waiting for the probes.

@@ -1,4 +1,4 @@
-# WRONG40: the size goes back during an extending write (open)
+# WRONG40: the size goes back during an extending write
 
 Found by a model tester.
 
@@ -7,10 +7,8 @@ later one on the writing mount the old.
 
 **Cause.** A mount that is the only writer answers with the kernel's size, which the write raises only when it returns.
 
-**Fix.** None was tried.
+**Fix.** While such a write is in flight, `stat` queries the storage servers.
 
-**Test.** `history/size_goes_back_during_extending_write` in tests/finds, which is expected to fail.
+**Test.** `history/size_goes_back_during_extending_write` in tests/finds.
 
-**Cost.** None.
-
-**Failed attempts.** None.
+**Cost.** A size query for each such `stat`. Not measured.

@@ -33,7 +33,8 @@ void LoadAttributes(const KernelRequest& request, FileId file, Callback<FileAttr
         if (!kernel)
           return mount.client.ResolveSize(request.BuildContext(), *attributes, request.options(),
                                           std::move(done));
-        if (!kernel->IsSizeSettled() || kernel->IsShared() || !mount.files.IsOnlyWriter(file))
+        if (!kernel->IsSizeSettled() || kernel->HasExtendingWrite() || kernel->IsShared() ||
+            !mount.files.IsOnlyWriter(file))
           return kernel->handles().back()->file->Stat(request.options(), std::move(done));
         attributes->size = kernel->size();
         done(std::move(attributes));

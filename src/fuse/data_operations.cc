@@ -102,11 +102,11 @@ void WriteMappedRange(const KernelRequest& request, const MappedRange& range, co
 
 // The kernel has pinned the pages of the caller's buffer. If those belong to a mapping and have been dropped
 // since, the reply would not reach the mapped file, so the mount writes `data` there itself.
-void ReplyDirectRead(const KernelRequest& request, FileId source, uint64_t offset, TimePoint arrival_time,
-                     const Buffer& data) {
+void ReplyDirectRead(const KernelRequest& request, FileId source, uint64_t offset, const Buffer& data) {
   MountState& mount = request.mount();
-  if (data.empty() || !mount.files.MayHaveDroppedMappedPages(arrival_time)) return ReplyData(request, data);
-  const auto ranges = std::make_shared<std::vector<MappedRange>>();
+  if (data.empty() || !mount.files.CheckForDroppedBuffer(request.GetThreadId()))
+    return ReplyData(request, data);
+  const auto ranges = std::make_shared<Result<std::vector<MappedRange>>>(std::vector<MappedRange>());
   const auto is_cancelled = [cancellation = request.options().cancellation] {
     return cancellation->IsCancelled();
   };
@@ -114,11 +114,12 @@ void ReplyDirectRead(const KernelRequest& request, FileId source, uint64_t offse
       request.GetThreadId(), is_cancelled,
       [request, data, ranges, is_cancelled](const ProcessSettings&) {
         if (is_cancelled()) return request.ReplyError(EINTR);
-        if (ranges->empty()) return ReplyData(request, data);
+        if (!*ranges) return request.ReplyError(EAGAIN);
+        if ((*ranges)->empty()) return ReplyData(request, data);
         RunConcurrentLoop(
-            ranges->size(), /*concurrency=*/1,
+            (*ranges)->size(), /*concurrency=*/1,
             [request, data, ranges](size_t index, Callback<void> done) {
-              WriteMappedRange(request, (*ranges)[index], data, std::move(done));
+              WriteMappedRange(request, (**ranges)[index], data, std::move(done));
             },
             request.MakeContinuation<void>([data](const KernelRequest& self) { ReplyData(self, data); }));
       },
@@ -133,10 +134,9 @@ void Read(fuse_req_t raw_request, fuse_ino_t, size_t size, off_t offset, fuse_fi
   MountHandle& handle = request.GetHandle(info);
   // Only a read that fills the page cache has no owner.
   if (info->lock_owner == 0) return ReadPages(request, handle, offset, size);
-  Callback<Buffer> reply =
-      request.MakeContinuation<Buffer>([source = handle.id, offset, time = request.mount().loop.GetTime()](
-                                           const KernelRequest& self, const Buffer& data) {
-        ReplyDirectRead(self, source, offset, time, data);
+  Callback<Buffer> reply = request.MakeContinuation<Buffer>(
+      [source = handle.id, offset](const KernelRequest& self, const Buffer& data) {
+        ReplyDirectRead(self, source, offset, data);
       });
   if ((info->flags & O_DIRECT) != 0 || !handle.file->AreLocksCurrent())
     return ReadDirectly(request, handle.file, offset, size, std::move(reply));

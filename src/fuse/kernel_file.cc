@@ -491,12 +491,14 @@ void KernelFile::ChangeSize(const QueriedSize& query, Task done) {
     if (old_state != State::kUnbounded)
       LimitHold(size_ > old_size && overtaken_replies_.empty() ? kGrowthHoldTime : kMaxHoldTime);
     for (Task& send_reply : std::exchange(overtaken_replies_, {})) send_reply();
-    if (replied_end_ <= size_) return ConfirmSize(std::move(done));
+    may_raise_size_ = replied_end_ > size_;
+    if (!may_raise_size_) return ConfirmSize(std::move(done));
     size_raises_->WaitUntilApplied([this, self, done = std::move(done)]() mutable {
       // A writer drops its pages before it raises the size, so it may be waiting for a held read.
       const bool may_raise_later = !size_raises_->IsEmpty() && !page_reads_.empty();
       if (!may_raise_later) replied_end_ = 0;
       ConfirmSize([this, may_raise_later, done = std::move(done)]() mutable {
+        may_raise_size_ = may_raise_later;
         if (may_raise_later) needs_refresh_ = needs_probe_ = true;
         done();
       });
@@ -870,6 +872,15 @@ void KernelFile::AnswerLeasedPageRead(const std::shared_ptr<PageRead>& read) {
     if (!is_page_fault || !*is_page_fault)
       return FinishPageRead(
           read, MakeError(ErrorCode::kIoError, "the kernel does not have size {} of file {}", size_, file_));
+  }
+  // The writer may wait for this read, and then raises the kernel's size over the zeros that follow it.
+  if (length < read->length && may_raise_size_) {
+    const Result<bool> is_splice = IsInSpliceCall(read->thread_id);
+    if (!is_splice && TryDelayPageRead(read)) return;
+    if (is_splice && *is_splice)
+      return FinishPageRead(
+          read, MakeError(ErrorCode::kIoError, "a write may raise the kernel's size of file {} above {}",
+                          file_, size_));
   }
   // A probe from before an expiry would zero these bytes after the reply. If it waits for this read, only an
   // error releases the page.

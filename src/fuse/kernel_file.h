@@ -96,6 +96,8 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   bool IsSizeSettled() const {
     return IsExact() && !needs_refresh_ && !is_refreshing_ && notices_.empty() && !IsTruncating();
   }
+  // Whether other clients may already see a size that a running write has yet to record in `size`.
+  bool HasExtendingWrite() const { return !write_ends_.empty() && *write_ends_.rbegin() > size_; }
   // Whether another client may be writing although the size is exact.
   bool IsShared() const { return is_shared_; }
   // Asks the leader whether IsShared still holds.
@@ -371,6 +373,7 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   const std::shared_ptr<ReplyTracker> size_raises_ =
       std::make_shared<ReplyTracker>(context_.executor, /*keeps_waiting_threads=*/true);
   uint64_t replied_end_ = 0;
+  bool may_raise_size_ = false;  // One of them may raise it above `size_` until the next refresh.
   // Replies that make the kernel raise its size, although another client may since have truncated the file.
   std::vector<Task> overtaken_replies_;
   uint64_t truncation_count_ = 0;     // A size query that spans an increase is repeated.

@@ -43,6 +43,9 @@ fuse_lowlevel_ops BuildOperations() {
   operations.init = [](void*, fuse_conn_info* connection) {
     // With O_TRUNC in the open, the kernel would set its size to zero whatever another client has written.
     connection->want &= ~(FUSE_CAP_SPLICE_READ | FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_AUTO_INVAL_DATA);
+    // The reply to an asynchronous read locks the pages of its buffer in this thread, and an invalidation may
+    // hold one until its write-back is answered. Also, only a waiting caller shows where its buffer is.
+    connection->want &= ~FUSE_CAP_ASYNC_DIO;
     connection->want |= connection->capable & (FUSE_CAP_POSIX_ACL | FUSE_CAP_EXPLICIT_INVAL_DATA);
     // The metadata leader applies the umask unless there is a default ACL.
     connection->want |= FUSE_CAP_DONT_MASK;

@@ -20,6 +20,7 @@ constexpr Duration kMaxKernelLifetime =
 constexpr Duration kMinStableTime = 5s;
 // The caller may hold the inode's lock, which the agent needs.
 constexpr Duration kPermissionTimeout = 1s;
+constexpr size_t kMaxCheckedThreadCount = 65536;
 constexpr uint64_t kPageCheckIntervalBytes = 16 * kMiB;
 constexpr size_t kMaxUnreportedErrorCount = 65536;
 
@@ -233,6 +234,17 @@ bool OpenFileTable::IsOnlyWriter(FileId file) {
   const std::shared_ptr<CachedInode> inode = metadata_.Find(file);
   const MountFile* state = Find(file);
   return inode && state != nullptr && inode->lease.writer_count == state->kernel->CountWritableHandles();
+}
+
+bool OpenFileTable::CheckForDroppedBuffer(uint32_t thread_id) {
+  if (context_.mapped_invalidation_count != 0 ||
+      (context_.has_mapped_pages && !context_.client.GetLeaseClient().IsValid())) {
+    return true;
+  }
+  if (context_.mapped_invalidation_time == TimePoint::min()) return false;
+  if (buffer_check_times_.size() >= kMaxCheckedThreadCount) buffer_check_times_.clear();
+  TimePoint& check_time = buffer_check_times_.try_emplace(thread_id, TimePoint::min()).first->second;
+  return context_.mapped_invalidation_time >= std::exchange(check_time, context_.executor.GetTime());
 }
 
 void OpenFileTable::RecordPageRead(size_t byte_count) {

@@ -58,13 +58,9 @@ class OpenFileTable final : public LeaseCache {
   std::shared_ptr<KernelFile> FindKernelFile(FileId file);
   const std::string& probe_directory() const { return context_.probe_directory; }
 
-  // Whether the pages of a writable mapping may have been dropped since the kernel prepared a request that
-  // arrived at `arrival_time`.
-  bool MayHaveDroppedMappedPages(TimePoint arrival_time) const {
-    return context_.mapped_invalidation_count != 0 ||
-           context_.mapped_invalidation_time > arrival_time - kMaxReplyDelay ||
-           (context_.has_mapped_pages && !context_.client.GetLeaseClient().IsValid());
-  }
+  // For each reply to a direct read. Returns whether pages of a writable mapping may have been dropped since
+  // the thread pinned its buffer, which can have been at any time after its previous read.
+  bool CheckForDroppedBuffer(uint32_t thread_id);
 
   // `reported_size` was in the reply that preceded the open. The open may be answered once `done` has run.
   void AddHandle(std::shared_ptr<MountHandle> handle, const FileAttributes& attributes, uint64_t grant_number,
@@ -126,6 +122,7 @@ class OpenFileTable final : public LeaseCache {
   // Closed in this period or the previous one with an unbounded size, which the kernel may still have.
   std::array<absl::flat_hash_set<FileId>, 2> unbounded_files_;
   std::map<FileId, std::shared_ptr<ReplyTracker>> entry_replies_;  // With timeouts, by directory.
+  absl::flat_hash_map<uint32_t, TimePoint> buffer_check_times_;    // By thread.
   uint64_t unchecked_page_bytes_ = 0;
   size_t permission_refresh_count_ = 0;  // Of the agent's running commands.
 };

@@ -1,6 +1,7 @@
 #include "fuse/process_inspector.h"
 
 #include <fcntl.h>
+#include <linux/aio_abi.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
@@ -61,7 +62,15 @@ bool IsRename(const SystemCall& call) {
   return call.number == SYS_renameat || call.number == SYS_renameat2;
 }
 
+// A read of `status` references the memory map. If the thread exits meanwhile, the reader unmaps it, and
+// waits for the write-back of its dirty pages. `wchan` takes no reference, and is 0 for a thread that can
+// run.
 char ReadThreadState(uint32_t thread_id) {
+  if (ReadProcessFile(std::to_string(thread_id), "wchan") == "0") {
+    // It is also 0 without permission to trace the thread, or after its exit. This call then fails.
+    char link = 0;
+    if (readlink(fmt::format("/proc/{}/ns/mnt", thread_id).c_str(), &link, sizeof(link)) > 0) return 'R';
+  }
   char state = 0;
   GetField(ReadProcessFile(std::to_string(thread_id), "status"), "\nState:") >> state;
   return state;
@@ -99,9 +108,36 @@ Result<SystemCall> ReadSystemCall(uint32_t thread_id) {
   return call;
 }
 
-// Returns where the `length` bytes at `offset` go, if the thread waits in a read or pread of them.
-std::optional<uint64_t> FindReadAddress(uint32_t thread_id, uint64_t source_inode, uint64_t offset,
-                                        uint64_t length) {
+// One read of a system call.
+struct ReadCall {
+  int descriptor = 0;
+  std::optional<uint64_t> offset;  // Absent for the file position.
+  uint64_t address = 0;            // Of the buffer, or of the iovecs if `is_vectored`.
+  uint64_t count = 0;              // Of its bytes, or of the iovecs.
+  bool is_vectored = false;
+};
+
+// The part of a read's data from `data_offset` on goes to `address`.
+struct BufferPart {
+  uint64_t address = 0;
+  uint64_t data_offset = 0;
+  uint64_t length = 0;
+};
+
+// Returns no elements if the memory is unreadable.
+template <typename T>
+std::vector<T> ReadProcessArray(uint32_t thread_id, uint64_t address, uint64_t count) {
+  constexpr uint64_t kMaxCount = 1 << 16;  // The default of fs.aio-max-nr.
+  std::vector<T> elements(std::min(count, kMaxCount));
+  const iovec local{elements.data(), elements.size() * sizeof(T)};
+  const iovec remote{std::bit_cast<void*>(address), local.iov_len};
+  const ssize_t size = process_vm_readv(static_cast<pid_t>(thread_id), &local, 1, &remote, 1, 0);
+  elements.resize(size < 0 ? 0 : size / sizeof(T));
+  return elements;
+}
+
+// Returns the reads of the system call in which the thread waits. Only io_submit can have several.
+std::vector<ReadCall> ListReadCalls(uint32_t thread_id) {
   constexpr int kMaxAttemptCount = 100;
   Result<SystemCall> call = ReadSystemCall(thread_id);
   for (int count = 1; !call && call.error().code == ErrorCode::kWouldBlock && count < kMaxAttemptCount;
@@ -109,47 +145,110 @@ std::optional<uint64_t> FindReadAddress(uint32_t thread_id, uint64_t source_inod
     std::this_thread::sleep_for(10ms);
     call = ReadSystemCall(thread_id);
   }
-  if (!call || (call->number != SYS_read && call->number != SYS_pread64)) return std::nullopt;
-  const std::string descriptor = ReadProcessFile(
-      std::to_string(thread_id), fmt::format("fdinfo/{}", static_cast<int>(call->arguments[0])));
+  if (!call) return {};
+  const auto& arguments = call->arguments;
+  const bool is_vectored =
+      call->number == SYS_readv || call->number == SYS_preadv || call->number == SYS_preadv2;
+  if (is_vectored || call->number == SYS_read || call->number == SYS_pread64) {
+    ReadCall read{static_cast<int>(arguments[0]), std::nullopt, arguments[1], arguments[2], is_vectored};
+    if (call->number != SYS_read && call->number != SYS_readv && arguments[3] != UINT64_MAX)
+      read.offset = arguments[3];
+    return {read};
+  }
+  if (call->number != SYS_io_submit) return {};
+  std::vector<ReadCall> reads;
+  for (const uint64_t address : ReadProcessArray<uint64_t>(thread_id, arguments[2], arguments[1])) {
+    for (const iocb& block : ReadProcessArray<iocb>(thread_id, address, 1)) {
+      if (block.aio_lio_opcode != IOCB_CMD_PREAD && block.aio_lio_opcode != IOCB_CMD_PREADV) continue;
+      reads.push_back({static_cast<int>(block.aio_fildes), block.aio_offset, block.aio_buf, block.aio_nbytes,
+                       block.aio_lio_opcode == IOCB_CMD_PREADV});
+    }
+  }
+  return reads;
+}
+
+// Returns where `read` puts the `length` bytes at `offset` of `source_inode`, or no parts if it does not read
+// them. The kernel splits a large call into requests, and changes the file position after the last one.
+std::vector<BufferPart> FindBufferParts(uint32_t thread_id, const ReadCall& read, uint64_t source_inode,
+                                        uint64_t offset, uint64_t length) {
+  if (read.offset && (offset < *read.offset || (!read.is_vectored && offset - *read.offset >= read.count)))
+    return {};
+  const std::string descriptor =
+      ReadProcessFile(std::to_string(thread_id), fmt::format("fdinfo/{}", read.descriptor));
   uint64_t inode = 0;
   GetField(descriptor, "\nino:") >> inode;
-  // The kernel splits a large call into requests, and changes the file position after the last one.
-  uint64_t start_offset = call->arguments[3];
-  if (call->number == SYS_read && !(GetField(descriptor, "pos:") >> start_offset)) return std::nullopt;
-  if (inode != source_inode || offset < start_offset || offset - start_offset + length > call->arguments[2])
-    return std::nullopt;
-  return call->arguments[1] + (offset - start_offset);
+  uint64_t start_offset = read.offset.value_or(0);
+  if (!read.offset && !(GetField(descriptor, "pos:") >> start_offset)) return {};
+  if (inode != source_inode || offset < start_offset) return {};
+  const std::vector<iovec> buffers = read.is_vectored
+                                         ? ReadProcessArray<iovec>(thread_id, read.address, read.count)
+                                         : std::vector{iovec{std::bit_cast<void*>(read.address), read.count}};
+  std::vector<BufferPart> parts;
+  uint64_t skip_length = offset - start_offset;
+  uint64_t data_offset = 0;
+  for (const iovec& buffer : buffers) {
+    const uint64_t begin = std::min<uint64_t>(skip_length, buffer.iov_len);
+    const uint64_t part_length = std::min<uint64_t>(buffer.iov_len - begin, length - data_offset);
+    if (part_length != 0)
+      parts.push_back({std::bit_cast<uint64_t>(buffer.iov_base) + begin, data_offset, part_length});
+    skip_length -= begin;
+    data_offset += part_length;
+  }
+  if (data_offset != length) return {};
+  return parts;
+}
+
+struct SharedMapping {
+  uint64_t begin = 0;
+  uint64_t end = 0;
+  uint64_t file_offset = 0;
+  uint64_t inode = 0;
+};
+
+// Returns the thread's writable shared mappings of files on `device_number`.
+std::vector<SharedMapping> ListSharedMappings(uint32_t thread_id, dev_t device_number) {
+  const std::string device = fmt::format("{:02x}:{:02x}", major(device_number), minor(device_number));
+  std::vector<SharedMapping> mappings;
+  std::ifstream maps(fmt::format("/proc/{}/maps", thread_id));
+  for (std::string line; std::getline(maps, line);) {
+    if (line.find(device) == std::string::npos) continue;
+    std::istringstream fields(line);
+    SharedMapping mapping;
+    char separator = 0;
+    std::string permissions;
+    std::string mapped_device;
+    fields >> std::hex >> mapping.begin >> separator >> mapping.end >> permissions >> mapping.file_offset >>
+        mapped_device >> std::dec >> mapping.inode;
+    if (fields && mapped_device == device && permissions.ends_with('s') && permissions[1] == 'w')
+      mappings.push_back(mapping);
+  }
+  return mappings;
 }
 
 }  // namespace
 
-std::vector<MappedRange> FindMappedReadBuffer(uint32_t thread_id, dev_t device_number, uint64_t source_inode,
-                                              uint64_t offset, uint64_t length) {
-  const std::optional<uint64_t> address = FindReadAddress(thread_id, source_inode, offset, length);
-  if (!address) return {};
-  const std::string device = fmt::format("{:02x}:{:02x}", major(device_number), minor(device_number));
+Result<std::vector<MappedRange>> FindMappedReadBuffer(uint32_t thread_id, dev_t device_number,
+                                                      uint64_t source_inode, uint64_t offset,
+                                                      uint64_t length) {
+  const std::vector<SharedMapping> mappings = ListSharedMappings(thread_id, device_number);
   std::vector<MappedRange> ranges;
-  uint64_t position = *address;
-  const uint64_t buffer_end = *address + length;
-  std::ifstream maps(fmt::format("/proc/{}/maps", thread_id));
-  for (std::string line; position < buffer_end && std::getline(maps, line);) {
-    std::istringstream fields(line);
-    uint64_t begin = 0;
-    uint64_t end = 0;
-    uint64_t file_offset = 0;
-    uint64_t inode = 0;
-    char separator = 0;
-    std::string permissions;
-    std::string mapped_device;
-    fields >> std::hex >> begin >> separator >> end >> permissions >> file_offset >> mapped_device >>
-        std::dec >> inode;
-    if (!fields || begin > position) break;
-    if (end <= position) continue;
-    end = std::min(end, buffer_end);
-    if (mapped_device == device && permissions.ends_with('s') && permissions[1] == 'w')
-      ranges.push_back({inode, file_offset + (position - begin), position - *address, end - position});
-    position = end;
+  if (mappings.empty()) return ranges;
+  size_t match_count = 0;
+  for (const ReadCall& read : ListReadCalls(thread_id)) {
+    const std::vector<BufferPart> parts = FindBufferParts(thread_id, read, source_inode, offset, length);
+    if (!parts.empty()) ++match_count;
+    for (const BufferPart& part : parts) {
+      for (const SharedMapping& mapping : mappings) {
+        const uint64_t begin = std::max(part.address, mapping.begin);
+        const uint64_t end = std::min(part.address + part.length, mapping.end);
+        if (begin >= end) continue;
+        ranges.push_back({mapping.inode, mapping.file_offset + (begin - mapping.begin),
+                          part.data_offset + (begin - part.address), end - begin});
+      }
+    }
+    if (match_count > 1 && !ranges.empty())
+      return MakeError(ErrorCode::kWouldBlock, "thread {} has submitted several reads of offset {}",
+                       thread_id, offset);
   }
   return ranges;
 }
@@ -226,6 +325,15 @@ Result<bool> IsInPageFault(uint32_t thread_id) {
   if (text.starts_with("running"))
     return MakeError(ErrorCode::kWouldBlock, "thread {} is running", thread_id);
   return text.starts_with("-1 ");
+}
+
+Result<bool> IsInSpliceCall(uint32_t thread_id) {
+  const std::string text = ReadProcessFile(std::to_string(thread_id), "syscall");
+  if (text.starts_with("running"))
+    return MakeError(ErrorCode::kWouldBlock, "thread {} is running", thread_id);
+  int64_t number = -1;
+  std::istringstream(text) >> number;
+  return number == SYS_sendfile || number == SYS_splice || number == SYS_copy_file_range;
 }
 
 Result<std::optional<int64_t>> ReadLockOffsetFromEnd(uint32_t thread_id) {

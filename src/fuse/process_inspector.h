@@ -52,6 +52,8 @@ bool IsInSubmitCall(uint32_t thread_id);
 // Returns whether the thread waits outside a system call, as in a page fault. Fails with kWouldBlock while it
 // runs.
 Result<bool> IsInPageFault(uint32_t thread_id);
+// Returns whether the thread is known to wait in sendfile, splice or copy_file_range. Fails likewise.
+Result<bool> IsInSpliceCall(uint32_t thread_id);
 // Returns false if the thread is known to wait in a call that does not rename.
 bool MayBeRenaming(uint32_t thread_id);
 // Returns whether the thread is known to wait in a call that renames.
@@ -76,11 +78,13 @@ struct MappedRange {
   uint64_t length = 0;
 };
 
-// For the read or pread of `source_inode` in which the thread waits, returns the parts of the `length` bytes
-// at `offset` that go to writable shared mappings of files on `device_number`. Returns none for other calls,
-// or without permission to trace the thread. Waits for the memory map of the process.
-std::vector<MappedRange> FindMappedReadBuffer(uint32_t thread_id, dev_t device_number, uint64_t source_inode,
-                                              uint64_t offset, uint64_t length);
+// For the read, readv or io_submit of `source_inode` in which the thread waits, returns the parts of the
+// `length` bytes at `offset` that go to writable shared mappings of files on `device_number`. Returns none
+// for io_uring, or without permission to trace the thread. Fails if several reads of one io_submit match and
+// one has such parts. Waits for the memory map of the process.
+Result<std::vector<MappedRange>> FindMappedReadBuffer(uint32_t thread_id, dev_t device_number,
+                                                      uint64_t source_inode, uint64_t offset,
+                                                      uint64_t length);
 
 struct ProcessSettings {
   std::string job;

@@ -67,6 +67,8 @@ void OpenFileTable::Restore(const SavedMount& saved) {
     file.kernel = std::make_shared<KernelFile>(context_, saved_file.attributes, /*kernel_size=*/std::nullopt);
     file.kernel->Restore(saved_file, std::move(handles));
   }
+  // A held read may have a buffer whose pages were dropped before the restart.
+  if (!saved.held_requests.empty()) context_.mapped_invalidation_time = context_.executor.GetTime();
   for (const SavedPage& page : saved.pages)
     files_.at(page.file).kernel->original_pages().RecordRead(page.offset, page.bytes, getpagesize());
 }

@@ -11,8 +11,16 @@ from pathlib import Path
 
 _LIBC = ctypes.CDLL(None, use_errno=True)
 _LIBC.syscall.restype = ctypes.c_long
-_IO_SETUP, _IO_SUBMIT, _IO_GETEVENTS = {"x86_64": (206, 209, 208), "aarch64": (0, 2, 4)}[platform.machine()]
-_IO_URING_SETUP, _IO_URING_ENTER, _IORING_OP_READ, _IORING_OFF_SQES = 425, 426, 22, 0x10000000
+_IO_SETUP, _IO_SUBMIT, _IO_GETEVENTS = {
+    "x86_64": (206, 209, 208),
+    "aarch64": (0, 2, 4),
+}[platform.machine()]
+_IO_URING_SETUP, _IO_URING_ENTER, _IORING_OP_READ, _IORING_OFF_SQES = (
+    425,
+    426,
+    22,
+    0x10000000,
+)
 _aio_context = ctypes.c_ulong()
 
 
@@ -23,7 +31,9 @@ def _check_result(result: int) -> int:
 
 
 def _call_kernel(*arguments: int) -> int:
-    while (result := _LIBC.syscall(*map(ctypes.c_long, arguments))) < 0 and ctypes.get_errno() == errno.EINTR:
+    while (
+        result := _LIBC.syscall(*map(ctypes.c_long, arguments))
+    ) < 0 and ctypes.get_errno() == errno.EINTR:
         continue
     return _check_result(result if result >= 0 else -ctypes.get_errno())
 
@@ -37,7 +47,9 @@ def _read_with_mmap(descriptor: int, offset: int, length: int) -> bytes:
     begin = offset - offset % mmap.PAGESIZE
     if end <= offset:
         return b""
-    with mmap.mmap(descriptor, end - begin, prot=mmap.PROT_READ, offset=begin) as mapping:
+    with mmap.mmap(
+        descriptor, end - begin, prot=mmap.PROT_READ, offset=begin
+    ) as mapping:
         return mapping[offset - begin :]
 
 
@@ -49,7 +61,9 @@ def _read_after_seek(descriptor: int, offset: int, length: int) -> bytes:
 
 def _read_with_sendfile(descriptor: int, offset: int, length: int) -> bytes:
     with open(os.memfd_create("copy"), "rb", 0) as copy:
-        return os.pread(copy.fileno(), os.sendfile(copy.fileno(), descriptor, offset, length), 0)
+        return os.pread(
+            copy.fileno(), os.sendfile(copy.fileno(), descriptor, offset, length), 0
+        )
 
 
 def _read_with_splice(descriptor: int, offset: int, length: int) -> bytes:
@@ -57,7 +71,9 @@ def _read_with_splice(descriptor: int, offset: int, length: int) -> bytes:
     data = b""
     try:
         while len(data) < length and (
-            count := os.splice(descriptor, write_end, length - len(data), offset_src=offset + len(data))
+            count := os.splice(
+                descriptor, write_end, length - len(data), offset_src=offset + len(data)
+            )
         ):
             data += os.read(read_end, count)
     finally:
@@ -68,7 +84,9 @@ def _read_with_splice(descriptor: int, offset: int, length: int) -> bytes:
 
 def _read_with_copy_file_range(descriptor: int, offset: int, length: int) -> bytes:
     """The copy is in the same directory, because Linux refuses a copy between file systems."""
-    path = Path(os.readlink(f"/proc/self/fd/{descriptor}")).with_name(f"copy-{os.getpid()}")
+    path = Path(os.readlink(f"/proc/self/fd/{descriptor}")).with_name(
+        f"copy-{os.getpid()}"
+    )
     with path.open("w+b", 0) as copy:
         path.unlink()
         count = os.copy_file_range(descriptor, copy.fileno(), length, offset)
@@ -76,14 +94,26 @@ def _read_with_copy_file_range(descriptor: int, offset: int, length: int) -> byt
 
 
 def call_aio(
-    opcode: int, descriptor: int, data: ctypes.Array[ctypes.c_char], offset: int, flags: int = 0
+    opcode: int,
+    descriptor: int,
+    data: ctypes.Array[ctypes.c_char],
+    offset: int,
+    flags: int = 0,
 ) -> int:
     """Return the byte count of one read (`opcode` 0) or write (1) with the RWF_ `flags`."""
     if not _aio_context:
         _call_kernel(_IO_SETUP, 1, ctypes.addressof(_aio_context))
     event = (ctypes.c_int64 * 4)()
     request = ctypes.create_string_buffer(
-        struct.pack("12xIH2xIQQq16x", flags, opcode, descriptor, ctypes.addressof(data), len(data), offset)
+        struct.pack(
+            "12xIH2xIQQq16x",
+            flags,
+            opcode,
+            descriptor,
+            ctypes.addressof(data),
+            len(data),
+            offset,
+        )
     )
     pointer = ctypes.c_void_p(ctypes.addressof(request))
     _call_kernel(_IO_SUBMIT, _aio_context.value, 1, ctypes.addressof(pointer))
@@ -98,27 +128,50 @@ def _read_with_aio(descriptor: int, offset: int, length: int) -> bytes:
 
 
 def _read_with_io_uring(descriptor: int, offset: int, length: int) -> bytes:
+    data = ctypes.create_string_buffer(length)
+    count = call_io_uring_read(descriptor, data, offset)
+    return data.raw[:count]
+
+
+def call_io_uring_read(
+    descriptor: int, data: ctypes.Array[ctypes.c_char], offset: int
+) -> int:
     """The teardown of a ring interrupts the thread that used it, which would shorten a later sendfile."""
     with ThreadPoolExecutor(1) as pool:
-        return pool.submit(_read_with_new_ring, descriptor, offset, length).result()
+        return pool.submit(_read_with_new_ring, descriptor, data, offset).result()
 
 
-def _read_with_new_ring(descriptor: int, offset: int, length: int) -> bytes:
-    parameters, data = (ctypes.c_uint32 * 30)(), ctypes.create_string_buffer(length)
+def _read_with_new_ring(
+    descriptor: int, data: ctypes.Array[ctypes.c_char], offset: int
+) -> int:
+    parameters, length = (ctypes.c_uint32 * 30)(), len(data)
     ring = _call_kernel(_IO_URING_SETUP, 1, ctypes.addressof(parameters))
-    tail_offset, completion_head_offset, completion_offset = parameters[11], parameters[20], parameters[25]
+    tail_offset, completion_head_offset, completion_offset = (
+        parameters[11],
+        parameters[20],
+        parameters[25],
+    )
     try:
         with mmap.mmap(ring, completion_offset + 32) as queues, mmap.mmap(
             ring, 64, offset=_IORING_OFF_SQES
         ) as entry:
             struct.pack_into(
-                "B3xiQQI", entry, 0, _IORING_OP_READ, descriptor, offset, ctypes.addressof(data), length
+                "B3xiQQI",
+                entry,
+                0,
+                _IORING_OP_READ,
+                descriptor,
+                offset,
+                ctypes.addressof(data),
+                length,
             )
             struct.pack_into("I", queues, tail_offset, 1)
             _call_kernel(_IO_URING_ENTER, ring, 1, 1, 1, 0, 0)
             while queues[completion_head_offset] == queues[parameters[21]]:
                 _call_kernel(_IO_URING_ENTER, ring, 0, 1, 1, 0, 0)
-            return data.raw[: _check_result(struct.unpack_from("i", queues, completion_offset + 8)[0])]
+            return _check_result(
+                struct.unpack_from("i", queues, completion_offset + 8)[0]
+            )
     finally:
         os.close(ring)
 

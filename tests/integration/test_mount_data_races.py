@@ -2,6 +2,7 @@
 import contextlib
 import ctypes
 import errno
+import fcntl
 import mmap
 import os
 import subprocess
@@ -18,7 +19,12 @@ from mount_support import mount_cluster, pause_processes, run_shell, start_pytho
 from test_mount_kernel_size import get_cached_size
 
 sys.path.insert(0, str(REPOSITORY / "tests/audit"))
-from read_paths import call_aio, find_mount_process  # noqa: E402
+from read_paths import (  # noqa: E402
+    READ_PATHS,
+    call_aio,
+    call_io_uring_read,
+    find_mount_process,
+)
 
 MIB = 1 << 20
 
@@ -34,7 +40,9 @@ def pause_lease_holder(root: Path, path: Path) -> Iterator[None]:
     """Delay the replies to changes of `path`, by pausing the mount `root` while it has the contents lease."""
     with open(root / path.parent.name / path.name, "rb", 0) as file:
         file.seek(0, os.SEEK_END)
-        path.chmod(0o664)  # Ends the inode lease, whose notice would also delay lookups.
+        path.chmod(
+            0o664
+        )  # Ends the inode lease, whose notice would also delay lookups.
         time.sleep(1.5)
         with pause_processes(find_mount_process(root)):
             yield
@@ -47,7 +55,9 @@ def pause_storage(cluster: Cluster) -> contextlib.AbstractContextManager[None]:
 def send_file(descriptor: int) -> bytes:
     """Return the result of one sendfile, which uses the kernel's size and pages."""
     with open(os.memfd_create("copy"), "rb", 0) as copy:
-        return os.pread(copy.fileno(), os.sendfile(copy.fileno(), descriptor, 0, MIB), 0)
+        return os.pread(
+            copy.fileno(), os.sendfile(copy.fileno(), descriptor, 0, MIB), 0
+        )
 
 
 def test_data_cached_after_open_ends_with_last_close(mounts: list[Path]) -> None:
@@ -61,7 +71,9 @@ def test_data_cached_after_open_ends_with_last_close(mounts: list[Path]) -> None
         time.sleep(1.5 - delay_s)
 
 
-def test_open_that_is_overtaken_by_close_follows_later_writes(mounts: list[Path], third_root: Path) -> None:
+def test_open_that_is_overtaken_by_close_follows_later_writes(
+    mounts: list[Path], third_root: Path
+) -> None:
     (mounts[1] / "f").write_bytes(b"old")
     with ThreadPoolExecutor() as pool, pause_lease_holder(third_root, mounts[1] / "f"):
         pending_open = pool.submit(open, mounts[0] / "f", "r+b", 0)
@@ -103,24 +115,47 @@ def test_write_back_of_last_page_keeps_later_writes(mounts: list[Path]) -> None:
                 print(64 * (index + 1), file=mapper.stdin, flush=True)
     assert mapper.returncode == 0
     data = (mounts[1] / "f").read_bytes()
-    assert [index for index in range(record_count) if data[64 * index + 1 :][:63] != record[1:]] == []
+    assert [
+        index
+        for index in range(record_count)
+        if data[64 * index + 1 :][:63] != record[1:]
+    ] == []
 
 
 @pytest.mark.parametrize(
     "change_size, final_size",
     [
-        pytest.param(lambda descriptor: os.pwrite(descriptor, b"a", 9999), 5000, id="pwrite"),
-        pytest.param(lambda descriptor: os.posix_fallocate(descriptor, 0, 9999), 5000, id="fallocate-shrunk"),
-        pytest.param(lambda descriptor: os.posix_fallocate(descriptor, 0, 5000), 9999, id="fallocate-grown"),
-        pytest.param(lambda descriptor: os.ftruncate(descriptor, 5000), 9999, id="ftruncate"),
+        pytest.param(
+            lambda descriptor: os.pwrite(descriptor, b"a", 9999), 5000, id="pwrite"
+        ),
+        pytest.param(
+            lambda descriptor: os.posix_fallocate(descriptor, 0, 9999),
+            5000,
+            id="fallocate-shrunk",
+        ),
+        pytest.param(
+            lambda descriptor: os.posix_fallocate(descriptor, 0, 5000),
+            9999,
+            id="fallocate-grown",
+        ),
+        pytest.param(
+            lambda descriptor: os.ftruncate(descriptor, 5000), 9999, id="ftruncate"
+        ),
     ],
 )
 def test_size_change_that_is_overtaken_by_truncation_leaves_real_size(
-    mounts: list[Path], third_root: Path, change_size: Callable[[int], object], final_size: int
+    mounts: list[Path],
+    third_root: Path,
+    change_size: Callable[[int], object],
+    final_size: int,
 ) -> None:
     (mounts[0] / "f").write_bytes(b"x")
-    with open(mounts[0] / "f", "r+b", 0) as first, open(mounts[1] / "f", "r+b", 0) as second:
-        with ThreadPoolExecutor() as pool, pause_lease_holder(third_root, mounts[1] / "f"):
+    with open(mounts[0] / "f", "r+b", 0) as first, open(
+        mounts[1] / "f", "r+b", 0
+    ) as second:
+        with ThreadPoolExecutor() as pool, pause_lease_holder(
+            third_root, mounts[1] / "f"
+        ):
             calls = [pool.submit(change_size, first.fileno())]
             time.sleep(0.2)
             calls.append(pool.submit(os.ftruncate, second.fileno(), final_size))
@@ -137,7 +172,9 @@ def test_size_does_not_go_back_during_own_truncation(
     with open(mounts[0] / "f", "w+b", 0) as file:
         file.write(bytes(2000))
         os.fsync(file.fileno())
-        with ThreadPoolExecutor() as pool, open(third_root / mounts[0].name / "f", "rb", 0) as holder:
+        with ThreadPoolExecutor() as pool, open(
+            third_root / mounts[0].name / "f", "rb", 0
+        ) as holder:
             holder.seek(0, os.SEEK_END)
             (mounts[0] / "f").chmod(0o664)
             time.sleep(1.5)
@@ -155,7 +192,9 @@ def test_write_of_other_mount_during_fallocate_changes_size(mounts: list[Path]) 
             os.posix_fallocate(file.fileno(), 0, 100)
 
     (mounts[0] / "f").write_bytes(b"x" * 1000)
-    with open(mounts[0] / "f", "r+b", 0) as file, open(mounts[1] / "f", "r+b", 0) as writer:
+    with open(mounts[0] / "f", "r+b", 0) as file, open(
+        mounts[1] / "f", "r+b", 0
+    ) as writer:
         for size in range(2000, 7000, 1000):
             written_event = threading.Event()
             with ThreadPoolExecutor() as pool:
@@ -165,7 +204,9 @@ def test_write_of_other_mount_during_fallocate_changes_size(mounts: list[Path]) 
             assert len(send_file(file.fileno())) == size
 
 
-def test_open_during_close_of_writer_has_real_size(cluster: Cluster, mounts: list[Path]) -> None:
+def test_open_during_close_of_writer_has_real_size(
+    cluster: Cluster, mounts: list[Path]
+) -> None:
     """The notice of the close makes the kernel ignore the size in the reply to the permission check."""
     with open(mounts[0] / "f", "wb", 0) as writer, ThreadPoolExecutor() as pool:
         writer.write(b"x" * 5000)
@@ -180,7 +221,9 @@ def test_open_during_close_of_writer_has_real_size(cluster: Cluster, mounts: lis
     assert len(data) == 5000
 
 
-def test_splice_that_spans_two_leases_returns_no_zeros(cluster: Cluster, mounts: list[Path]) -> None:
+def test_splice_that_spans_two_leases_returns_no_zeros(
+    cluster: Cluster, mounts: list[Path]
+) -> None:
     """A probe of the first size would wait for the last page, and zero it after the file has grown."""
 
     def splice_file(descriptor: int) -> bytes:
@@ -195,11 +238,18 @@ def test_splice_that_spans_two_leases_returns_no_zeros(cluster: Cluster, mounts:
         (mounts[0] / name).write_bytes(b"a" * 1000)
     reader_pid = find_mount_process(mounts[1].parent)
     with contextlib.ExitStack() as stack, ThreadPoolExecutor(len(names)) as pool:
-        descriptors = [stack.enter_context(open(mounts[1] / name, "rb", 0)).fileno() for name in names]
+        descriptors = [
+            stack.enter_context(open(mounts[1] / name, "rb", 0)).fileno()
+            for name in names
+        ]
         with contextlib.ExitStack() as second_pause:
             with pause_storage(cluster):
                 with pause_processes(reader_pid):
-                    wait_until(lambda: all(get_cached_size(number) == 1 << 62 for number in descriptors))
+                    wait_until(
+                        lambda: all(
+                            get_cached_size(number) == 1 << 62 for number in descriptors
+                        )
+                    )
                     results = pool.map(splice_file, descriptors)
                     time.sleep(0.2)
                 time.sleep(1)
@@ -212,18 +262,24 @@ def test_splice_that_spans_two_leases_returns_no_zeros(cluster: Cluster, mounts:
 
 
 @pytest.mark.parametrize("is_lease_expired", [False, True])
-def test_dirty_page_does_not_undo_truncation(mounts: list[Path], is_lease_expired: bool) -> None:
+def test_dirty_page_does_not_undo_truncation(
+    mounts: list[Path], is_lease_expired: bool
+) -> None:
     (mounts[0] / "f").write_bytes(b"o" * MIB)
     with open(mounts[0] / "f", "r+b") as file, mmap.mmap(file.fileno(), MIB) as mapping:
         mapping[:5] = mapping[MIB - 5 :] = b"dirty"
-        with pause_processes(*[find_mount_process(mounts[0].parent)] * is_lease_expired):
+        with pause_processes(
+            *[find_mount_process(mounts[0].parent)] * is_lease_expired
+        ):
             os.truncate(mounts[1] / "f", 3)
         mapping.flush()
         assert (mounts[1] / "f").stat().st_size == 3
         assert (mounts[1] / "f").read_bytes() == b"dir"
 
 
-def test_page_fault_ends_after_lease_has_expired_during_truncation(mounts: list[Path]) -> None:
+def test_page_fault_ends_after_lease_has_expired_during_truncation(
+    mounts: list[Path],
+) -> None:
     """The paused agent delays the probe of the smaller size until the lease has expired."""
     source = """
         import mmap
@@ -235,9 +291,15 @@ def test_page_fault_ends_after_lease_has_expired_during_truncation(mounts: list[
     (mounts[0] / "f").write_bytes(b"x" * MIB)
     mount_pid = find_mount_process(mounts[0].parent)
     children = Path(f"/proc/{mount_pid}/task/{mount_pid}/children").read_text().split()
-    agent_pids = [int(pid) for pid in children if "mount-agent" in Path(f"/proc/{pid}/cmdline").read_text()]
+    agent_pids = [
+        int(pid)
+        for pid in children
+        if "mount-agent" in Path(f"/proc/{pid}/cmdline").read_text()
+    ]
     assert agent_pids
-    mapper = start_python(source, mounts[0] / "f", stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    mapper = start_python(
+        source, mounts[0] / "f", stdin=subprocess.PIPE, stdout=subprocess.PIPE
+    )
     assert mapper.stdout.readline() == "120\n"
     with pause_processes(*agent_pids):
         os.truncate(mounts[1] / "f", MIB // 2)
@@ -250,6 +312,43 @@ def test_page_fault_ends_after_lease_has_expired_during_truncation(mounts: list[
         mapper.kill()
 
 
+def test_exit_with_dirty_mapping_does_not_block_mount(
+    cluster: Cluster, mounts: list[Path]
+) -> None:
+    """After each extending write, the mount checks whether the file's other openers wait."""
+    extender_source = """
+        import select
+        descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT)
+        print(flush=True)
+        while not select.select([0], [], [], 0)[0]:
+            os.write(descriptor, b"x" * 10)"""
+    task_source = """
+        import mmap, time
+        end_time = time.monotonic() + 8
+        while time.monotonic() < end_time:
+            if os.fork() == 0:
+                os.open(sys.argv[1], os.O_WRONLY)
+                mapping = mmap.mmap(os.open(sys.argv[2], os.O_RDWR), 0)
+                mapping[0] ^= 1
+                os._exit(0)
+            assert os.wait()[1] == 0"""
+    with mount_cluster(
+        cluster, cluster.directory / "exits", "-o", "write_behind=8MiB"
+    ) as root:
+        log, *paths = (
+            root / mounts[0].name / name for name in ["log", "a", "b", "c", "d"]
+        )
+        extender = start_python(
+            extender_source, log, stdin=subprocess.PIPE, stdout=subprocess.PIPE
+        )
+        extender.stdout.readline()
+        for path in paths:
+            path.write_bytes(bytes(100))
+        tasks = [start_python(task_source, log, path) for path in paths]
+        assert [task.wait(timeout=60) for task in tasks] == [0] * len(tasks)
+        extender.communicate(timeout=60)
+
+
 def test_append_flag_is_not_buffered(cluster: Cluster, mounts: list[Path]) -> None:
     source = """
         descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT)
@@ -258,7 +357,9 @@ def test_append_flag_is_not_buffered(cluster: Cluster, mounts: list[Path]) -> No
         os.pwritev(descriptor, [b"line"], 0, os.RWF_APPEND)
         print(flush=True)"""
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
-    with start_python(source, mounts[0] / "f", env={"FAIRFS_WRITE_BEHIND": "1MiB"}, **pipes) as writer:
+    with start_python(
+        source, mounts[0] / "f", env={"FAIRFS_WRITE_BEHIND": "1MiB"}, **pipes
+    ) as writer:
         writer.stdout.readline()
         with ThreadPoolExecutor() as pool, pause_storage(cluster):
             print(file=writer.stdin, flush=True)
@@ -281,7 +382,10 @@ def test_asynchronous_write_that_fails_in_kernel_truncates_nothing(
                 os.getxattr(file.fileno(), "security.capability")
         with pytest.raises(OSError) as failure:
             call_aio(1, file.fileno(), (ctypes.c_char * 1).from_address(4096), 4)
-        assert failure.value.errno == errno.EFAULT and os.fstat(file.fileno()).st_mtime == 1
+        assert (
+            failure.value.errno == errno.EFAULT
+            and os.fstat(file.fileno()).st_mtime == 1
+        )
         file.truncate(4)
         assert os.fstat(file.fileno()).st_mtime != 1
 
@@ -290,13 +394,22 @@ def test_asynchronous_overwrite_of_former_end_succeeds(mounts: list[Path]) -> No
     """With 8 writable descriptors the size becomes unbounded, and offset 0 is the previous size."""
     for name in "fgh":
         with contextlib.ExitStack() as stack:
-            files = [stack.enter_context(open(mounts[0] / name, "w+b", 0)) for _ in range(8)]
+            files = [
+                stack.enter_context(open(mounts[0] / name, "w+b", 0)) for _ in range(8)
+            ]
             for data in [b"1" * 4096, b"2" * 4096]:
-                assert call_aio(1, files[0].fileno(), ctypes.create_string_buffer(data, 4096), 0) == 4096
+                assert (
+                    call_aio(
+                        1, files[0].fileno(), ctypes.create_string_buffer(data, 4096), 0
+                    )
+                    == 4096
+                )
         assert (mounts[1] / name).read_bytes() == b"2" * 4096
 
 
-def test_open_beside_appender_drops_pages_from_before_expiry(mounts: list[Path]) -> None:
+def test_open_beside_appender_drops_pages_from_before_expiry(
+    mounts: list[Path],
+) -> None:
     """The agent does not watch a file whose only descriptor appends."""
 
     def send_path() -> bytes:
@@ -308,7 +421,9 @@ def test_open_beside_appender_drops_pages_from_before_expiry(mounts: list[Path])
     with open(mounts[0] / "f", "ab", 0):
         assert send_path() == b"old"
         time.sleep(0.5)  # The release of the reader is asynchronous.
-        with pause_processes(find_mount_process(mounts[0].parent)), open(mounts[1] / "f", "r+b", 0) as writer:
+        with pause_processes(find_mount_process(mounts[0].parent)), open(
+            mounts[1] / "f", "r+b", 0
+        ) as writer:
             writer.write(b"newer")
         time.sleep(1)
         assert send_path() == b"newer"
@@ -319,7 +434,10 @@ def test_write_past_size_limit_fails(mounts: list[Path], offset: int) -> None:
     (mounts[0] / "f").write_bytes(b"hello")
     with open(mounts[0] / "f", "r+b", 0) as file, pytest.raises(OSError) as failure:
         os.pwrite(file.fileno(), b"XY", offset)
-    assert failure.value.errno == errno.EFBIG and (mounts[1] / "f").read_bytes() == b"hello"
+    assert (
+        failure.value.errno == errno.EFBIG
+        and (mounts[1] / "f").read_bytes() == b"hello"
+    )
 
 
 def open_locally(paths: list[Path]) -> None:
@@ -342,16 +460,25 @@ def map_locally(paths: list[Path]) -> None:
         (open_locally, 0),
         (map_locally, 0),
         (expire_lease, 0),
-        pytest.param(map_locally, 1, marks=pytest.mark.xfail(reason="LOSS8: another mount has the read")),
+        pytest.param(
+            map_locally,
+            1,
+            marks=pytest.mark.xfail(reason="LOSS8: another mount has the read"),
+        ),
     ],
 )
 def test_read_into_mapping_reaches_file(
-    cluster: Cluster, mounts: list[Path], use_file: Callable[[list[Path]], None], source_index: int
+    cluster: Cluster,
+    mounts: list[Path],
+    use_file: Callable[[list[Path]], None],
+    source_index: int,
 ) -> None:
     """The kernel pins the pages of the buffer, and the data must reach the file even if they are dropped."""
     (mounts[1] / "input").write_bytes(b"n" * 8192)
     (mounts[1] / "f").write_bytes(b"o" * 16384)
-    with open(mounts[0] / "f", "r+b") as file, open(mounts[source_index] / "input", "rb", 0) as source:
+    with open(mounts[0] / "f", "r+b") as file, open(
+        mounts[source_index] / "input", "rb", 0
+    ) as source:
         with mmap.mmap(file.fileno(), 16384) as mapping, memoryview(mapping) as view:
             assert mapping[:] == b"o" * 16384
             with ThreadPoolExecutor() as pool, pause_storage(cluster):
@@ -364,13 +491,145 @@ def test_read_into_mapping_reaches_file(
     assert (data.count(b"n"), data.count(b"o")) == (8192, 8192)
 
 
+def read_vectored(descriptor: int, view: memoryview) -> int:
+    return os.readv(
+        descriptor, [view[:100], view[100:100], view[100:5000], view[5000:]]
+    )
+
+
+def read_vectored_at_offset(descriptor: int, view: memoryview) -> int:
+    """The first buffer is ordinary memory."""
+    return os.preadv(descriptor, [bytearray(50), view[4000:], view[:4000]], 0) - 50
+
+
+def read_with_aio(descriptor: int, view: memoryview) -> int:
+    return call_aio(0, descriptor, (ctypes.c_char * len(view)).from_buffer(view), 0)
+
+
+def read_with_io_uring(descriptor: int, view: memoryview) -> int:
+    if "io_uring" not in READ_PATHS:
+        pytest.skip("io_uring is not permitted")
+    return call_io_uring_read(
+        descriptor, (ctypes.c_char * len(view)).from_buffer(view), 0
+    )
+
+
+@pytest.mark.parametrize(
+    "read_into",
+    [
+        read_vectored,
+        read_vectored_at_offset,
+        read_with_aio,
+        pytest.param(
+            read_with_io_uring,
+            marks=pytest.mark.xfail(reason="LOSS8: the buffer is unknown"),
+        ),
+    ],
+)
+def test_vectored_or_asynchronous_read_into_mapping_reaches_file(
+    cluster: Cluster, mounts: list[Path], read_into: Callable[[int, memoryview], int]
+) -> None:
+    data = os.urandom(9000)
+    (mounts[1] / "input").write_bytes(data)
+    (mounts[1] / "f").write_bytes(b"o" * 16384)
+    with open(mounts[0] / "f", "r+b") as file, open(
+        mounts[0] / "input", "rb", 0
+    ) as source:
+        fcntl.fcntl(source, fcntl.F_SETFL, os.O_DIRECT)
+        with mmap.mmap(file.fileno(), 16384) as mapping, memoryview(mapping) as view:
+            assert mapping[:] == b"o" * 16384
+            with ThreadPoolExecutor() as pool, pause_storage(cluster):
+                pending_read = pool.submit(
+                    lambda: read_into(source.fileno(), view[7:8199])
+                )
+                time.sleep(0.3)
+                pool.submit(map_locally, [mounts[0] / "f"])
+                time.sleep(0.5)
+            assert pending_read.result() == 8192
+            mapping.flush()
+    expected = (
+        data[4242:8242] + data[50:4242]
+        if read_into is read_vectored_at_offset
+        else data[:8192]
+    )
+    assert (mounts[1] / "f").read_bytes() == (b"o" * 7 + expected).ljust(16384, b"o")
+
+
+def test_read_into_mapping_that_is_pinned_slowly_reaches_file(
+    cluster: Cluster, mounts: list[Path]
+) -> None:
+    """The read pins the cached first buffer, and sends its request only after the second has been read."""
+    for name, data in [("input", b"n" * 8192), ("f", b"o" * 4096), ("g", b"o" * 4096)]:
+        (mounts[1] / name).write_bytes(data)
+    with contextlib.ExitStack() as stack:
+        source = stack.enter_context(open(mounts[0] / "input", "rb", 0))
+        files = [stack.enter_context(open(mounts[0] / name, "r+b")) for name in "fg"]
+        mappings = [
+            stack.enter_context(mmap.mmap(file.fileno(), 4096)) for file in files
+        ]
+        assert mappings[0][0] == ord("o")
+        with ThreadPoolExecutor() as pool, pause_storage(cluster):
+            pending_read = pool.submit(os.readv, source.fileno(), mappings)
+            time.sleep(0.3)
+            script = "import mmap; mmap.mmap(int(sys.argv[1]), 4096, prot=mmap.PROT_READ); os._exit(0)"
+            mapper = start_python(
+                script, files[0].fileno(), pass_fds=[files[0].fileno()]
+            )
+            time.sleep(2.5)
+        assert (pending_read.result(), mapper.wait()) == (8192, 0)
+    assert [(mounts[1] / name).read_bytes() for name in "fg"] == [b"n" * 4096] * 2
+
+
+def test_asynchronous_read_into_mapping_does_not_block_mount(
+    cluster: Cluster, mounts: list[Path]
+) -> None:
+    """The second mmap keeps a page of the buffer locked until the mount answers its write-back."""
+    source = """
+        import ctypes, mmap
+        sys.path.insert(0, sys.argv[1])
+        from read_paths import call_aio
+        mapping = mmap.mmap(os.open(sys.argv[2] + "/f", os.O_RDWR), 0)
+        descriptor = os.open(sys.argv[2] + "/input", os.O_RDONLY | os.O_DIRECT)
+        mapping[::2] = b"x" * 8192
+        print(flush=True)
+        input()
+        assert call_aio(0, descriptor, (ctypes.c_char * 8192).from_buffer(mapping), 0) == 8192"""
+    (mounts[1] / "input").write_bytes(b"n" * 8192)
+    (mounts[1] / "f").write_bytes(b"o" * 16384)
+    with mount_cluster(cluster, cluster.directory / "blocked") as root:
+        directory, mount_pid = root / mounts[0].name, find_mount_process(root)
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+        reader = start_python(source, REPOSITORY / "tests/audit", directory, **pipes)
+        reader.stdout.readline()
+        mapper = start_python(
+            "import mmap; file = open(sys.argv[1]); print(flush=True); input(); "
+            "mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)",
+            directory / "f",
+            **pipes,
+        )
+        mapper.stdout.readline()
+        with contextlib.ExitStack() as mount_pause:
+            with pause_storage(cluster):
+                for process in [reader, mapper]:
+                    print(file=process.stdin, flush=True)
+                    time.sleep(0.3)
+                mount_pause.enter_context(pause_processes(mount_pid))
+            time.sleep(0.2)
+        assert [process.wait(timeout=60) for process in [reader, mapper]] == [0, 0]
+    assert (mounts[1] / "f").read_bytes() == b"n" * 8192 + b"xo" * 4096
+
+
 @pytest.mark.parametrize("is_positional", [False, True])
-def test_read_into_mapping_changes_only_its_buffer(mounts: list[Path], is_positional: bool) -> None:
+def test_read_into_mapping_changes_only_its_buffer(
+    mounts: list[Path], is_positional: bool
+) -> None:
     """Each read follows a drop of the pages, has unaligned ends, and needs several requests."""
     data, size = os.urandom(33 * MIB), 35 * MIB
     (mounts[1] / "input").write_bytes(b"skipped" + data)
     (mounts[1] / "f").write_bytes(b"o" * size)
-    with open(mounts[0] / "f", "r+b") as file, open(mounts[0] / "input", "rb", 0) as source:
+    with open(mounts[0] / "f", "r+b") as file, open(
+        mounts[0] / "input", "rb", 0
+    ) as source:
         for flags in [mmap.MAP_SHARED, mmap.MAP_PRIVATE]:
             with mmap.mmap(file.fileno(), size - MIB, flags, offset=MIB) as mapping:
                 start = 100 if flags == mmap.MAP_SHARED else 200
@@ -381,26 +640,32 @@ def test_read_into_mapping_changes_only_its_buffer(mounts: list[Path], is_positi
                 buffer = (ctypes.c_char * (len(data) + 5)).from_buffer(mapping, start)
                 libc, length = ctypes.CDLL(None), ctypes.c_size_t(len(buffer))
                 if is_positional:
-                    assert libc.pread(source.fileno(), buffer, length, ctypes.c_int64(7)) == len(data)
+                    assert libc.pread(
+                        source.fileno(), buffer, length, ctypes.c_int64(7)
+                    ) == len(data)
                 else:
                     assert libc.read(source.fileno(), buffer, length) == len(data)
                 del buffer
                 is_mapping_correct = mapping[start : start + len(data)] == data
                 assert is_mapping_correct
                 mapping.flush()
-    is_file_correct = (mounts[1] / "f").read_bytes() == (b"w".ljust(MIB + 99, b"o") + b"s" + data).ljust(
-        size, b"o"
-    )
+    is_file_correct = (mounts[1] / "f").read_bytes() == (
+        b"w".ljust(MIB + 99, b"o") + b"s" + data
+    ).ljust(size, b"o")
     assert is_file_correct
 
 
 @pytest.mark.parametrize("is_open", [False, True])
-def test_killed_truncation_leaves_real_size(cluster: Cluster, mounts: list[Path], is_open: bool) -> None:
+def test_killed_truncation_leaves_real_size(
+    cluster: Cluster, mounts: list[Path], is_open: bool
+) -> None:
     (mounts[1] / "f").write_bytes(b"x" * 5000)
     with open(mounts[0] / "f" if is_open else os.devnull, "rb", 0) as file:
         assert len((mounts[0] / "f").read_bytes()) == 5000
         source = "print(flush=True); os.truncate(sys.argv[1], 10)"
-        with pause_storage(cluster), start_python(source, mounts[0] / "f", stdout=subprocess.PIPE) as process:
+        with pause_storage(cluster), start_python(
+            source, mounts[0] / "f", stdout=subprocess.PIPE
+        ) as process:
             process.stdout.readline()
             time.sleep(0.5)
             process.kill()
@@ -409,30 +674,49 @@ def test_killed_truncation_leaves_real_size(cluster: Cluster, mounts: list[Path]
         assert len((mounts[0] / "f").read_bytes()) == size
 
 
-@pytest.mark.xfail(reason="WRONG20: the kernel shows its unbounded size without a request")
+@pytest.mark.xfail(
+    reason="WRONG20: the kernel shows its unbounded size without a request"
+)
 def test_cached_size_is_real_after_lease_has_expired(mounts: list[Path]) -> None:
     (mounts[0] / "f").write_bytes(b"old")
-    with open(mounts[0] / "f", "rb", 0) as file, pause_processes(find_mount_process(mounts[0].parent)):
+    with open(mounts[0] / "f", "rb", 0) as file, pause_processes(
+        find_mount_process(mounts[0].parent)
+    ):
         (mounts[1] / "f").write_bytes(b"newer")
         assert get_cached_size(file.fileno()) == 5
 
 
-@pytest.mark.xfail(reason="WRONG3: the kernel raises its size to the end of each successful write")
-def test_sendfile_has_no_zeros_after_truncation_overtakes_write(mounts: list[Path], third_root: Path) -> None:
+IS_PAGE_MAPPED = pytest.mark.xfail(
+    reason="WRONG3: a page fault must get the last page", strict=False
+)
+
+
+@pytest.mark.parametrize("is_mapped", [False, pytest.param(True, marks=IS_PAGE_MAPPED)])
+def test_sendfile_has_no_zeros_after_truncation_overtakes_write(
+    mounts: list[Path], third_root: Path, is_mapped: bool
+) -> None:
     """The files never contain a zero. The readers start after the truncations, before the writes return."""
     source = """
-        import select
+        import errno, mmap, select
         descriptor, copy, zero_count = os.open(sys.argv[1], os.O_RDONLY), os.memfd_create("copy"), 0
+        mapping = mmap.mmap(descriptor, 1, prot=mmap.PROT_READ) if sys.argv[2] == "True" else b"o"
         print(flush=True)
         input()
         while not select.select([0], [], [], 0)[0]:
             os.lseek(copy, 0, os.SEEK_SET)
-            zero_count += os.pread(copy, os.sendfile(copy, descriptor, 0, 4096), 0).count(0)
+            assert mapping[0] != 0
+            try:
+                zero_count += os.pread(copy, os.sendfile(copy, descriptor, 0, 4096), 0).count(0)
+            except OSError as error:
+                assert error.errno == errno.EIO
+        assert os.sendfile(copy, descriptor, 0, 4096) == os.fstat(descriptor).st_size
         print(zero_count)"""
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
     for attempt in range(6):
         names = [f"{attempt}-{index}" for index in range(8)]
-        with contextlib.ExitStack() as stack, ThreadPoolExecutor(2 * len(names)) as pool:
+        with contextlib.ExitStack() as stack, ThreadPoolExecutor(
+            2 * len(names)
+        ) as pool:
             for name in names:
                 (mounts[0] / name).write_bytes(b"o" * 2000)
             local_files, remote_files, holder_files = (
@@ -444,7 +728,10 @@ def test_sendfile_has_no_zeros_after_truncation_overtakes_write(mounts: list[Pat
                 ]
             )
             readers = [
-                stack.enter_context(start_python(source, mounts[0] / name, **pipes)) for name in names * 2
+                stack.enter_context(
+                    start_python(source, mounts[0] / name, is_mapped, **pipes)
+                )
+                for name in names * 2
             ]
             for reader in readers:
                 reader.stdout.readline()
@@ -453,9 +740,15 @@ def test_sendfile_has_no_zeros_after_truncation_overtakes_write(mounts: list[Pat
                 (mounts[1] / name).chmod(0o664)
             time.sleep(1.5)
             with pause_processes(find_mount_process(third_root)):
-                calls = [pool.submit(os.pwrite, file.fileno(), b"n" * 3000, 0) for file in local_files]
+                calls = [
+                    pool.submit(os.pwrite, file.fileno(), b"n" * 3000, 0)
+                    for file in local_files
+                ]
                 time.sleep(0.2)
-                calls += [pool.submit(os.ftruncate, file.fileno(), 2000) for file in remote_files]
+                calls += [
+                    pool.submit(os.ftruncate, file.fileno(), 2000)
+                    for file in remote_files
+                ]
                 time.sleep(0.4)
                 for reader in readers:
                     print(file=reader.stdin, flush=True)
