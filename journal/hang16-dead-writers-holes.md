@@ -10,6 +10,7 @@
 | --- | --- |
 | Give up on the writer with its leases, after 2.64 s | A writer that returns fills the hole, after a follower has read zeros. `ReaderWaitsForWriterWhoseLeasesHaveExpired` forbids that |
 | Also fence the writer then | Its write fails after any pause of 3 s, and the follower has still read zeros |
+| Rely on [the fence of late pieces](wrong22-late-pieces.md) | It refuses only an attempt. A writer that returns within its session sends the piece again |
 | Take a closed connection for death | A client closes connections after timeouts too, and a proxy or firewall can reset one |
 
 **Test.** `HoleOfDeadWriterIsReadOnceItsSessionHasExpired` bounds the wait, and `HoleOfDeadWriterIsReadWithinThreeSeconds` is expected to fail.

@@ -1,4 +1,4 @@
-# HANG23: transfers livelocked on a slow link (partly fixed)
+# HANG23: transfers livelocked on a slow link
 
 **Found by** a model tester. With 200 MiB in flight on a link of 100 Mbit/s, the link was full and almost nothing was acknowledged.
 
@@ -11,5 +11,9 @@ It never exceeds 4 s by more than the bytes in flight take at 256 KiB/s, so a li
 
 **Cost.** A busy client with slow writes replaces a silently broken connection later; not measured. Failovers follow the cluster map and are not affected.
 
-**Still open.** In the tester's script, writes complete at about 75% of the link's rate, but reads still livelock. Giving reads the same timeout did not help, nor did also
-stopping hedged reads while it is raised. The failing probes of a congested link, which make the client send reads again through a relay, are a suspect that was not examined.
+**Reads.** A read that has timed out is still answered, so the link carried only replies that were discarded. After an attempt of 3 s, a job now keeps in flight on that
+disk only what it has received in 2 s, and at least 1 MiB. Each faster reply raises the limit by its length. Writes do the same at 67 s, which keeps them within
+[their fence](wrong22-late-pieces.md). Tests: `ReadsUseASlowLinkForRepliesThatAreNotDiscarded` and the tester's script with `--read`.
+After a stall of a disk, its reads need a few round trips to reach their full number again; not measured.
+
+**Failed attempts.** Giving reads the timeout of writes did not help, nor did also stopping hedged reads. Limiting writes at 3 s too kept their timeout from growing.

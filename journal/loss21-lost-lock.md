@@ -27,11 +27,21 @@ share a handle, and then share the error.
   last. A write-back that fails on a handle with a lost lock now uses another writable handle of the file. The mount cannot tell who made a store, so the lock's
   holder then has no fence for its stores. Test: `test_lost_lock_keeps_stores_through_mapping_of_second_descriptor`.
 
-**Not covered.** Through a descriptor other than the one that set the `fcntl` lock, only the start of a `write` is checked. A read, a truncation (an expected
-failure), `copy_file_range` and a write that is already sent get no error.
+**Other descriptors of the owner.** A model tester showed that only the start of a `write` was checked there.
 
-A model tester showed that a lock from before a `remount` from the previous release is still lost silently. That release saves no locks, and the leader has no
-request that lists those of a client. This is open.
+- Before a write, truncation, `fallocate`, copy or write-back, the handle adopts the process's `fcntl` locks, so the whole fence above applies to it. A read checks them
+  when its data is complete. A truncation by path uses the lock's handle.
+- The kernel names the owner only for reads and writes. The other calls go by the caller's process id, and a write-back by that of the descriptor's opener.
+- Tests: `AdoptedLockFencesAWriteInFlight` and `test_mount_sessions.py`. Two checks there had expected a process to read and store after the loss of its own `fcntl`
+  lock. They now use another process or `flock`.
+- Cost: one read of `/proc` for each writable open, and the round trip of a write under a lock through these descriptors too; not measured.
+
+**After a `remount` from 0.2.0**, which saves only the owners, a model tester lost a lock silently. The mount now assumes a lock on the whole file until the leader has
+listed the real ranges (`ListLocksRequest`). Test: `RecoveredLocksAreThoseOfTheLeader`.
+
+**Not covered.** A write-back does not say who made the stores (`fuse_write_file_get` picks any writable file of the inode). While another process on the node has the
+file open for writing, the owner's stores therefore still reach it; failing them would lose that process's stores. A truncation by path under a read lock is checked
+only at its start.
 
 **Follow-up.** A model tester found that a refused lock attempt through a second descriptor hid the lost lock from later
 writes. The owner now stays with a handle whose lock may be lost (`mount/refused_lock_hides_lost_lock`).

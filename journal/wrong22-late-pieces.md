@@ -1,4 +1,4 @@
-# WRONG22: pieces of an abandoned write could land with no notice (partly fixed)
+# WRONG22: pieces of an abandoned write could land with no notice
 
 **Found by** a model reviewer, in [settled-holes.md](settled-holes.md): the leader's notices for a lost writer end after an assumed 2 minutes.
 
@@ -11,7 +11,11 @@ connection that is silent for 90 s.
 
 **Cost.** A client that has no answer from a running leader for 16.7 s sends no writes; it could not acknowledge them before either.
 
-**Still open.** A process can be paused with a piece in its send queue, resume after more than 2 minutes, and die before it reaches the leader. That piece has no notice.
-Only a fence at the storage servers closes this. A new generation for the file would be one, but it blocks the file's opens and size queries while it visits every object,
-and for good if a group is unavailable. It was not built.
-`LateWriteTest.KnownIssueWriteThatArrivesAfterTheLastNoticeIsNotAnnounced` shows it, and is expected to fail. The test delays the request itself, because its network has no send queue.
+**The fence.** A process could still be paused with a piece in its send queue, resume after 2 minutes, and die. Each attempt now carries its send time, and a storage
+server admits none that is over 90 s old or over 10 s ahead. The refusal gives the server's clock, which the client uses for that disk from then on, so a wrong clock
+costs one retry. Tests: `WriteThatArrivesAfterTheLastNoticeIsRefused` and `WriterWithAWrongClockAdoptsThatOfTheServer`.
+
+It assumes that no wall clock steps by a minute during the pause, and that a paused client's clock is not ahead by the length of its pause before its first refusal.
+Clients of 0.2.0 send no time. Requests grow by 9 bytes.
+
+**Rejected.** A new generation for the file would block its opens and size queries while it visits every object, and for good if a group is unavailable.

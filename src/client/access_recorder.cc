@@ -32,8 +32,18 @@ void AccessRecorder::RecordRead(const HandleState& handle) {
   context_.metadata.Call(std::move(request), {}, [](const Result<EmptyReply>&) {});
 }
 
-void AccessRecorder::PrepareWrite(const HandleState& handle, uint64_t end, const Deadline& deadline,
+void AccessRecorder::PrepareWrite(HandleState& handle, uint64_t end, const Deadline& deadline,
                                   Callback<void> done) {
+  // A reopen in flight leaves the set-id bits, so it must precede the request that clears them.
+  if (!handle.IsConfirmed()) {
+    return handle.Confirm(
+        /*generation=*/0, deadline,
+        [this, &handle, end, deadline, done = std::move(done)](Result<void> confirmed) mutable {
+          if (!confirmed) return done(std::move(confirmed));
+          PrepareWrite(handle, end, deadline, std::move(done));
+        });
+  }
+  handle.SetWillPrepareWrite(false);
   const bool extends_file = end > unchecked_end_;
   context_.metadata.Call(
       RecordAccessRequest{handle.caller(), handle.file(), handle.id(), /*is_write=*/true, extends_file},

@@ -21,7 +21,7 @@ class AccessRecorder {
   bool MustPrepareWrite(uint64_t end) const { return must_clear_set_id_bits_ || end > unchecked_end_; }
   // `size` is the real size, of which the open had only a lower bound.
   void RecordSize(uint64_t size) { unchecked_end_ = std::max(unchecked_end_, size); }
-  void PrepareWrite(const HandleState& handle, uint64_t end, const Deadline& deadline, Callback<void> done);
+  void PrepareWrite(HandleState& handle, uint64_t end, const Deadline& deadline, Callback<void> done);
 
  private:
   ClientContext& context_;

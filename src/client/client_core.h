@@ -42,6 +42,8 @@ struct WriteCondition {
   bool keeps_size = false;            // The bytes past the end of the file are discarded.
 };
 
+using LockFilter = std::function<bool(const FileLock&)>;
+
 // An open regular file. Buffers must stay valid until the callback runs, and are not touched afterwards.
 // The owner must call Close; operations keep the handle alive.
 class FileHandle {
@@ -111,6 +113,15 @@ class FileHandle {
   virtual bool AreLocksCurrent() const = 0;
   // Waits for the leader's confirmation if that is needed, and returns kIoError as a write would.
   virtual void VerifyLocks(const CallOptions& options, Callback<void> done) = 0;
+  // Whether `is_owned` selects one of this handle's locks, lost ones included.
+  virtual bool HasLock(const LockFilter& is_owned) const = 0;
+  // For a caller whose locks apply to all of its handles. Returns kIoError if a lock that `is_owned` selects
+  // among those of the file's other handles is lost. With `adopts_locks`, this handle then has those locks
+  // too, so their loss fences its writes. `is_owned` and `done` may run before the call returns.
+  virtual void VerifyOwnerLocks(LockFilter is_owned, bool adopts_locks, const CallOptions& options,
+                                Callback<void> done) = 0;
+  // For a restored handle whose saved state lacks the locks that `owner` may have set through it.
+  virtual void RecoverLocks(LockKind kind, uint64_t owner) = 0;
   // A conflict gives kWouldBlock unless `wait` is set.
   virtual void SetLock(const FileLock& lock, bool wait, const CallOptions& options, Callback<void> done) = 0;
   virtual void TestLock(const FileLock& lock, const CallOptions& options,

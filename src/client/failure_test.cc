@@ -205,6 +205,21 @@ TEST_F(FailureTest, WritesCompleteIfTheirLinkDelaysThemBeyondTheFirstTimeout) {
   EXPECT_OK(Write(*file, 0, GenerateBytes(8 * kMiB), {.timeout = 2min}));
 }
 
+TEST_F(FailureTest, ReadsUseASlowLinkForRepliesThatAreNotDiscarded) {
+  constexpr uint64_t kLinkBytesPerSecond = 2 * kMiB;
+  const auto file = Open(first);
+  const std::string data = GenerateBytes(64 * kMiB);
+  ASSERT_OK(Write(*file, 0, data));
+  network.SetDeliveryPolicy([this, idle_time = executor.GetTime()](const Envelope& envelope) mutable {
+    if (envelope.destination != "first" || !envelope.source.starts_with("storage")) return Delivery{};
+    idle_time = std::max(idle_time, executor.GetTime()) + Duration(1s) * static_cast<int64_t>(envelope.size) /
+                                                              static_cast<int64_t>(kLinkBytesPerSecond);
+    return Delivery{.delay = idle_time - executor.GetTime()};
+  });
+  // The data takes 32 s.
+  EXPECT_TRUE(TryRead(*file, 0, data.size(), {.timeout = 150s}).value_or("") == data);
+}
+
 TEST_F(FailureTest, ReadLeavesAReplicaThatOnlyThisClientCannotReach) {
   const auto file = Open(first);
   ASSERT_OK(Write(*file, 0, "data"));

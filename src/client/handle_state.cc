@@ -227,8 +227,11 @@ Result<void> HandleState::TakeDeferredError() {
 void HandleState::ReportUnknownOutcome() {
   report_.has_unknown_outcome = true;
   if (unreported_outcome_count_++ != 0) return;
-  CallWithHandle(CloseRequest{.file = file(), .report = {.has_unknown_outcome = true}, .keep_open = true}, {},
-                 [self = shared_from_this()](const Result<EmptyReply>&) {
+  CallWithHandle(CloseRequest{.file = file(),
+                              .report = {.has_unknown_outcome = true},
+                              .keep_open = true,
+                              .reopens_lost_handle = true},
+                 {}, [self = shared_from_this()](const Result<EmptyReply>&) {
                    if (std::exchange(self->unreported_outcome_count_, 0) > 1) self->ReportUnknownOutcome();
                  });
 }
@@ -237,13 +240,15 @@ void HandleState::SendReport(bool has_writes_in_flight, const Deadline& deadline
   if (reported_write_count_ == write_count_) return context_.PostResult(std::move(done), {});
   const WriteReport report{report_.generation, has_writes_in_flight ? 0 : report_.data_end,
                            report_.modification_time};
-  CallWithHandle(CloseRequest{.file = file(), .report = report, .keep_open = true}, deadline,
-                 [self = shared_from_this(), write_count = write_count_,
-                  done = std::move(done)](Result<EmptyReply> reply) mutable {
-                   if (!reply) return done(ForwardError(reply));
-                   self->reported_write_count_ = std::max(self->reported_write_count_, write_count);
-                   done({});
-                 });
+  CallWithHandle(
+      CloseRequest{.file = file(), .report = report, .keep_open = true, .reopens_lost_handle = true},
+      deadline,
+      [self = shared_from_this(), write_count = write_count_,
+       done = std::move(done)](Result<EmptyReply> reply) mutable {
+        if (!reply) return done(ForwardError(reply));
+        self->reported_write_count_ = std::max(self->reported_write_count_, write_count);
+        done({});
+      });
 }
 
 void HandleState::Close(Callback<void> done) {
@@ -258,7 +263,8 @@ void HandleState::SendClose(Callback<void> done) {
                                      const Result<void>&) mutable { self->SendClose(std::move(done)); });
     return;
   }
-  CloseRequest request{caller(), file(), id_, report_};
+  CloseRequest request{
+      .context = caller(), .file = file(), .handle = id_, .report = report_, .reopens_lost_handle = true};
   request.context.is_background = !is_writable() || context_.options.closes_in_background;
   context_.metadata.Call(
       std::move(request), {},

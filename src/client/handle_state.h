@@ -76,6 +76,8 @@ class HandleState : public std::enable_shared_from_this<HandleState> {
   // These follow the successful SetLockRequests of this handle, and the unlocks of all handles of its file.
   void AddLock(const FileLock& lock);
   void RemoveLock(const FileLock& range);
+  // A lost one has mode kUnlocked.
+  const std::vector<FileLock>& locks() const { return locks_; }
   bool HasLocks() const { return !locks_.empty(); }
   bool HasLockIn(const FileLock& range) const;
   // Whether the owner of `lock` has lost a range that it has not unlocked since.
@@ -91,6 +93,9 @@ class HandleState : public std::enable_shared_from_this<HandleState> {
   // As CheckLocks, once the handle is confirmed.
   void VerifyLocks(uint64_t loss_count, const Deadline& deadline, Callback<void> done);
   void RestoreLocks(const SavedHandle& saved);
+
+  // See OpenRequest::will_prepare_write.
+  void SetWillPrepareWrite(bool will_prepare_write) { open_request_.will_prepare_write = will_prepare_write; }
 
   // Counts a write when it starts. Returns the total length of the earlier ones.
   uint64_t AddWrittenBytes(uint64_t length) { return std::exchange(written_bytes_, written_bytes_ + length); }

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "client/test_fixture.h"
 
 namespace fairfs {
@@ -107,8 +105,8 @@ TEST_P(DeadWriterTest, WriteIsAnnounced) {
 // Before the writer's leases expire, before its session expires, and after that.
 INSTANTIATE_TEST_SUITE_P(SecondsAfterDeath, DeadWriterTest, testing::Values(2, 16, 60));
 
-// WRONG22, expected to fail. The writer is paused with a queued request, sends it on resuming, and dies.
-TEST_F(LateWriteTest, KnownIssueWriteThatArrivesAfterTheLastNoticeIsNotAnnounced) {
+// The writer is paused with a queued request, sends it on resuming, and dies.
+TEST_F(LateWriteTest, WriteThatArrivesAfterTheLastNoticeIsRefused) {
   ASSERT_TRUE(HasOtherWriters());
   writer->Write(0, std::string_view("late"), {kNoTimeout}, [](const Result<void>&) {});
   isolated_hosts.insert("first");
@@ -120,8 +118,29 @@ TEST_F(LateWriteTest, KnownIssueWriteThatArrivesAfterTheLastNoticeIsNotAnnounced
     second.transport.Call(held_request.first, Lane::kData, held_request.second, 1s, std::move(done));
   });
   executor.RunFor(10s);
-  const bool is_cache_stale = cache.notice_count == 0 && leases.IsValid() && Read(*reader, 0, 10) == "late";
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_cache_stale), "is_cache_stale");
+  EXPECT_EQ(Read(*reader, 0, 10), "");
+}
+
+TEST_F(LateWriteTest, WriterWithAWrongClockAdoptsThatOfTheServer) {
+  for (const Duration skew : {Duration(1h), Duration(-1h)}) {
+    first.transport.interceptor = [this, skew](const Address& address, const Message& request,
+                                               Callback<Message>& done) {
+      if (request.type != WriteRequest::kType) return false;
+      WriteRequest write = Decode<WriteRequest>(request.body).value();
+      write.send_time = write.send_time.value() + skew;
+      second.transport.Call(address, Lane::kData, {request.type, Encode(write), request.payload}, 1s,
+                            [skew, done = std::move(done)](Result<Message> reply) mutable {
+                              WriteReply body = Decode<WriteReply>(reply.value().body).value();
+                              if (body.server_time) *body.server_time -= skew;
+                              reply->body = Encode(body);
+                              done(std::move(reply));
+                            });
+      return true;
+    };
+    const size_t call_count = first.transport.call_counts[WriteRequest::kType];
+    EXPECT_OK(Write(*writer, 0, "data", {5s}));
+    EXPECT_EQ(first.transport.call_counts[WriteRequest::kType], call_count + 2);
+  }
 }
 
 TEST_F(LateWriteTest, IdleWriterCausesNoNotices) {

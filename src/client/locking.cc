@@ -1,5 +1,9 @@
 #include "client/locking.h"
 
+#include <absl/container/flat_hash_set.h>
+
+#include <tuple>
+
 #include "client/transfer.h"
 #include "common/backoff.h"
 
@@ -20,6 +24,7 @@ constexpr size_t kMaxDrainedHolderCount = 16384;
 void RecordLockChange(const HandleAccess& access, const FileLock& lock) {
   if (lock.kind == LockKind::kAppend || access.handle->is_closed()) return;
   std::vector<std::shared_ptr<HandleState>>& holders = access.file->lock_holders;
+  ++access.file->lock_change_count;
   if (lock.mode == LockMode::kUnlocked) {
     for (const std::shared_ptr<HandleState>& holder : holders) holder->RemoveLock(lock);
     std::erase_if(holders, [](const auto& holder) { return !holder->HasLocks(); });
@@ -31,6 +36,35 @@ void RecordLockChange(const HandleAccess& access, const FileLock& lock) {
 
 bool HoldsPartOfRange(const SharedFile& file, const FileLock& range) {
   return std::ranges::any_of(file.lock_holders, [&](const auto& holder) { return holder->HasLockIn(range); });
+}
+
+// A lock's loss then affects `access.handle` too. An unlock through any handle removes it from all.
+void AdoptLocks(const HandleAccess& access, const std::vector<FileLock>& locks) {
+  absl::flat_hash_set<std::tuple<LockKind, uint64_t, uint64_t, uint64_t>> known_ranges;
+  for (const FileLock& lock : access.handle->locks())
+    known_ranges.emplace(lock.kind, lock.owner, lock.begin, lock.end);
+  for (const FileLock& lock : locks) {
+    if (known_ranges.emplace(lock.kind, lock.owner, lock.begin, lock.end).second)
+      RecordLockChange(access, lock);
+  }
+}
+
+// Replaces the recorded ranges of the owner of `whole_file` with the leader's.
+void QueryOwnerLocks(const HandleAccess& access, const FileLock& whole_file) {
+  access.handle->CallWithHandle(
+      ListLocksRequest{.file = access.handle->file(), .kind = whole_file.kind, .owner = whole_file.owner}, {},
+      [access, whole_file, change_count = access.file->lock_change_count](Result<ListLocksReply> reply) {
+        std::vector<std::shared_ptr<HandleState>>& holders = access.file->lock_holders;
+        const auto has_lost_lock = [&](const auto& holder) { return holder->HasLostLockOfOwner(whole_file); };
+        if (!reply || access.handle->is_closed() || std::ranges::any_of(holders, has_lost_lock)) return;
+        if (change_count != access.file->lock_change_count) return QueryOwnerLocks(access, whole_file);
+        for (const std::shared_ptr<HandleState>& holder : holders) {
+          if (!holder->HasLockIn(whole_file)) continue;
+          holder->RemoveLock(whole_file);
+          for (const FileLock& lock : reply->locks) holder->AddLock(lock);
+        }
+        std::erase_if(holders, [](const auto& holder) { return !holder->HasLocks(); });
+      });
 }
 
 // One call of SetFileLock. Each attempt runs until its outcome is known, also after the deadline, and the
@@ -436,6 +470,41 @@ void TestFileLock(const HandleAccess& access, const FileLock& lock, const Deadli
                                        TestFileLock(access, lock, deadline, std::move(done),
                                                     std::move(drained_holders));
                                      });
+}
+
+void VerifyLocksOfOtherHandles(HandleAccess access, LockFilter is_owned, bool adopts_locks, Deadline deadline,
+                               Callback<void> done) {
+  std::vector<FileLock> owned_locks;
+  std::shared_ptr<HandleState> unconfirmed;
+  for (const std::shared_ptr<HandleState>& holder : access.file->lock_holders) {
+    if (holder == access.handle || (!adopts_locks && holder->AreLocksCurrent())) continue;
+    for (const FileLock& lock : holder->locks()) {
+      if (!is_owned(lock)) continue;
+      if (lock.mode == LockMode::kUnlocked) return done(holder->CheckLocks(holder->lock_loss_count()));
+      if (!holder->IsConfirmed()) unconfirmed = holder;
+      if (adopts_locks) owned_locks.push_back(lock);
+    }
+  }
+  // A handle of an earlier session would report the loss of locks that are still held.
+  if (!unconfirmed && !owned_locks.empty() && !access.handle->IsConfirmed()) unconfirmed = access.handle;
+  if (!unconfirmed) {
+    if (!owned_locks.empty()) AdoptLocks(access, owned_locks);
+    return done({});
+  }
+  unconfirmed->Confirm(/*generation=*/0, deadline,
+                       [access, is_owned = std::move(is_owned), adopts_locks, deadline, unconfirmed,
+                        done = std::move(done)](Result<void> confirmed) mutable {
+                         if (!confirmed && (unconfirmed == access.handle || !unconfirmed->is_closed()))
+                           return done(std::move(confirmed));
+                         VerifyLocksOfOtherHandles(std::move(access), std::move(is_owned), adopts_locks,
+                                                   deadline, std::move(done));
+                       });
+}
+
+void RecoverFileLocks(const HandleAccess& access, LockKind kind, uint64_t owner) {
+  const FileLock whole_file{.kind = kind, .mode = LockMode::kExclusive, .owner = owner};
+  RecordLockChange(access, whole_file);
+  QueryOwnerLocks(access, whole_file);
 }
 
 void StartAppend(HandleAccess access, std::span<const char> data, Deadline deadline, Callback<uint64_t> done,

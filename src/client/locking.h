@@ -14,6 +14,13 @@ void SetFileLock(HandleAccess access, const FileLock& lock, bool wait, Deadline 
 void TestFileLock(const HandleAccess& access, const FileLock& lock, const Deadline& deadline,
                   Callback<std::optional<FileLock>> done, std::vector<uint32_t> drained_holders = {});
 
+// See FileHandle::VerifyOwnerLocks.
+void VerifyLocksOfOtherHandles(HandleAccess access, LockFilter is_owned, bool adopts_locks, Deadline deadline,
+                               Callback<void> done);
+
+// Records a lock of `owner` on the whole file, until the leader has listed the real ranges.
+void RecoverFileLocks(const HandleAccess& access, LockKind kind, uint64_t owner);
+
 // Copies `data`, and writes it at the end of the file under a LockKind::kAppend lock. Once the write has
 // begun it runs to completion, so that it cannot land on a later append. `on_idle` runs when that is over.
 void StartAppend(HandleAccess access, std::span<const char> data, Deadline deadline, Callback<uint64_t> done,

@@ -31,7 +31,9 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
         buffer_grant_(std::move(buffer_grant)),
         earlier_failure_count_(access_.file->write_behind.failure_count()),
         session_key_(context_.session.AddHandle(access_.handle)),
-        access_recorder_(context_, request, reply) {}
+        access_recorder_(context_, request, reply) {
+    access_.handle->SetWillPrepareWrite(access_recorder_.MustPrepareWrite(/*end=*/0));
+  }
 
   const FileAttributes& GetAttributes() const override { return attributes_; }
   bool IsCreated() const override { return is_created_; }
@@ -272,6 +274,19 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
   void VerifyLocks(const CallOptions& options, Callback<void> done) override {
     access_.handle->VerifyLocks(access_.handle->lock_loss_count(), MakeDeadline(options), std::move(done));
   }
+
+  bool HasLock(const LockFilter& is_owned) const override {
+    return std::ranges::any_of(access_.handle->locks(), std::cref(is_owned));
+  }
+
+  void VerifyOwnerLocks(LockFilter is_owned, bool adopts_locks, const CallOptions& options,
+                        Callback<void> done) override {
+    if (access_.file->lock_holders.empty()) return done({});
+    VerifyLocksOfOtherHandles(access_, std::move(is_owned), adopts_locks, MakeDeadline(options),
+                              std::move(done));
+  }
+
+  void RecoverLocks(LockKind kind, uint64_t owner) override { RecoverFileLocks(access_, kind, owner); }
 
   void SetLock(const FileLock& lock, bool wait, const CallOptions& options, Callback<void> done) override {
     if (const Result<void> checked = CheckAccess(); !checked)

@@ -76,6 +76,67 @@ TEST_F(SessionExpiryTest, CloseOfLostHandleRecordsModificationTime) {
   EXPECT_GE(Call(second, StatRequest{.path = {.path = "file"}}).value().modification_time, write_time);
 }
 
+TEST_F(SessionExpiryTest, ReportOfAClientThatCannotReopenSucceedsIfTheSizeCoversItsWrites) {
+  const auto file = Open(first);
+  const SavedHandle saved = file->Save();
+  ASSERT_OK(Write(*file, 0, "data"));
+  ExpireFirstSession();
+  const CloseRequest report{.file = saved.view.capability.file,
+                            .handle = saved.id,
+                            .report = {saved.view.generation, /*data_end=*/4, executor.GetWallTime()},
+                            .keep_open = true};
+  EXPECT_OK(Call(first, report));
+  EXPECT_EQ(GetSize(second), 4);
+  ASSERT_OK(Truncate(*Open(second), 0));
+  EXPECT_ERROR(Call(first, report), ErrorCode::kStaleHandle);
+}
+
+TEST_F(SessionExpiryTest, SetIdBitsLastUntilTheFirstWrite) {
+  ASSERT_OK(Close(*OpenAs(second, 0, {.is_writable = true, .create = true, .mode = 06777})));
+  const auto file = OpenAs(first, 1000, {.is_writable = true});
+  ExpireFirstSession();
+  drop_message = nullptr;
+  executor.RunFor(kSessionTimeout);
+  const StatRequest stat{.path = {.path = "file"}};
+  EXPECT_EQ(Call(second, stat).value().mode, 06777);
+  ASSERT_OK(Write(*file, 0, "data"));
+  EXPECT_EQ(Call(second, stat).value().mode, 0777);
+}
+
+TEST_F(SessionExpiryTest, AdoptedLockFencesAWriteInFlight) {
+  const auto locked = Open(first);
+  const auto file = Open(first);
+  ASSERT_OK(SetLock(*locked, kExclusiveLock));
+  ASSERT_OK(Wait<void>([&](auto done) {
+    file->VerifyOwnerLocks([](const FileLock&) { return true; }, /*adopts_locks=*/true, {}, std::move(done));
+  }));
+  isolated_hosts = {"first"};
+  std::optional<Result<void>> written;
+  file->Write(0, std::string_view("old"), {}, [&](Result<void> result) { written = std::move(result); });
+  ExpireFirstSession();
+  ASSERT_TRUE(executor.RunUntil([&] { return written.has_value(); }));
+  EXPECT_FALSE(*written);
+  ASSERT_OK(SetLock(*locked, {.mode = LockMode::kUnlocked}));
+  EXPECT_EQ(Read(*file, 0, 3), "");
+}
+
+TEST_F(SessionExpiryTest, RecoveredLocksAreThoseOfTheLeader) {
+  const auto locked = Open(first);
+  const auto unlocked = Open(first);
+  const SavedHandle saved = locked->Save();
+  const FileLock lock{.mode = LockMode::kExclusive, .begin = 5, .end = 9, .owner = 1};
+  ASSERT_OK(
+      Call(first, SetLockRequest{.file = saved.view.capability.file, .handle = saved.id, .lock = lock}));
+  locked->RecoverLocks(LockKind::kRange, /*owner=*/1);
+  unlocked->RecoverLocks(LockKind::kRange, /*owner=*/2);
+  executor.RunFor(1s);
+  ExpireFirstSession();
+  EXPECT_ERROR(Write(*locked, 0, "data"), ErrorCode::kIoError);
+  EXPECT_OK(Write(*unlocked, 0, "data"));
+  ASSERT_OK(SetLock(*locked, {.mode = LockMode::kUnlocked, .begin = 5, .end = 9, .owner = 1}));
+  EXPECT_OK(Write(*locked, 0, "data"));
+}
+
 TEST_F(SessionExpiryTest, HandleKeepsItsRightsAfterTheModeHasChanged) {
   const auto file = OpenAs(first, 1000, {.is_writable = true, .create = true, .mode = 0444});
   ExpireFirstSession();

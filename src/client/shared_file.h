@@ -38,6 +38,7 @@ struct SharedFile {
   std::vector<std::shared_ptr<HandleState>> lock_holders;  // An unlock through any handle affects these.
   std::deque<Task> append_queue;                           // Starts each waiting append.
   std::map<std::pair<LockKind, uint64_t>, std::weak_ptr<LockQueue>> lock_queues;  // By kind and owner.
+  uint64_t lock_change_count = 0;
   bool is_appending = false;
   uint32_t handle_count = 0;
 };

@@ -118,7 +118,9 @@ void StorageClient::DrainChannel(Channel& channel) {
   while (!channel.is_paused && !channel.queue.empty()) {
     PendingRequest& pending = *requests_.at(*channel.queue.begin());
     const uint64_t in_flight_bytes = channel.in_flight_bytes + pending.request.length;
-    if (channel.in_flight_bytes != 0 && in_flight_bytes > channel.window_bytes) return;
+    if (channel.in_flight_bytes != 0 &&
+        in_flight_bytes > std::min(channel.window_bytes, channel.delivery_window_bytes))
+      return;
     channel.queue.erase(channel.queue.begin());
     channel.in_flight_bytes = in_flight_bytes;
     SendAttempt(pending, &channel);
@@ -135,8 +137,15 @@ void StorageClient::SendAttempt(PendingRequest& pending, Channel* channel) {
     request.write.open_attempt_count = 0;
   ++request.write.open_attempt_count;
   const DiskId disk = request.target.disk;
-  const Attempt attempt{pending.id, ++pending.attempt_count, request.length,      request.kind, disk,
-                        channel,    pending.send_time,       request.target.epoch};
+  const Attempt attempt{pending.id,
+                        ++pending.attempt_count,
+                        request.length,
+                        request.kind,
+                        disk,
+                        channel,
+                        pending.send_time,
+                        request.target.epoch,
+                        channel != nullptr ? channel->delivered_bytes : 0};
   const Address& address = GetAddress(pending.next_hop);
   if (request.kind == RequestKind::kDataEnd) {
     return SendRequest(transport_, address, DataEndRequest{request.target}, kAttemptTimeout,
@@ -151,6 +160,8 @@ void StorageClient::SendAttempt(PendingRequest& pending, Channel* channel) {
   request.tag.client_wait = pending.send_time - request.operation_start_time;
   request.tag.note = request.source->notes.BuildNote(pending.send_time);
   if (request.kind == RequestKind::kRead) return SendRead(address, pending, attempt);
+  // Read first, so that a pause after the check counts towards the age of the write.
+  const WallTime send_time = executor_.GetWallTime();
   if (request.source->may_write && !request.source->may_write(request.ignores_lost_locks)) {
     return executor_.Post([this, attempt] {
       HandleAttemptResult(attempt, MakeError(ErrorCode::kCapabilityExpired, "the session may have expired"));
@@ -158,7 +169,7 @@ void StorageClient::SendAttempt(PendingRequest& pending, Channel* channel) {
   }
   // Computed as late as possible, so that the socket copies the payload from the processor's cache.
   if (pending.checksums.empty()) pending.checksums = ComputeBlockChecksums(request.payload.view());
-  SendWrite(address, pending, attempt);
+  SendWrite(address, pending, attempt, send_time);
 }
 
 void StorageClient::SendRead(const Address& address, const PendingRequest& pending, Attempt attempt) {
@@ -183,12 +194,18 @@ void StorageClient::SendRead(const Address& address, const PendingRequest& pendi
               });
 }
 
-void StorageClient::SendWrite(const Address& address, const PendingRequest& pending, Attempt attempt) {
+void StorageClient::SendWrite(const Address& address, const PendingRequest& pending, Attempt attempt,
+                              WallTime send_time) {
   const StorageRequest& request = pending.request;
   const RequestId id{client_id_, request.write.sequence, write_sequences_.completed_below()};
-  const WriteRequest message{request.target,        request.tag,       id,
-                             request.offset,        pending.checksums, request.version_limit,
-                             request.settled_prefix};
+  const WriteRequest message{request.target,
+                             request.tag,
+                             id,
+                             request.offset,
+                             pending.checksums,
+                             request.version_limit,
+                             request.settled_prefix,
+                             send_time + clock_offsets_[attempt.disk]};
   write_bytes_in_flight_ += attempt.length;
   const Duration timeout = std::min<Duration>(
       kAttemptTimeout * (1 << write_timeout_exponent_),
@@ -200,6 +217,8 @@ void StorageClient::SendWrite(const Address& address, const PendingRequest& pend
         if (reply || !prober_.HasFailedProbe(GetAddress(next_hop)))
           AdaptWriteTimeout(executor_.GetTime() - attempt.send_time);
         if (!reply) return HandleAttemptResult(attempt, ForwardError(reply));
+        if (reply->body.server_time)
+          clock_offsets_[attempt.disk] = *reply->body.server_time - executor_.GetWallTime();
         if (reply->body.receipt.is_admitted) leases_.RecordWriterStamp(attempt.send_time, reply->body.stamp);
         HandleAttemptResult(attempt, AttemptReply{reply->body.receipt, {.data_end = reply->body.data_end}});
       });
@@ -219,11 +238,30 @@ void StorageClient::AdaptWriteTimeout(Duration latency) {
   }
 }
 
+// The reply of an attempt that has timed out still uses the link, so repeating all of them would fill the
+// link with replies that are discarded.
+void StorageClient::AdaptDeliveryWindow(Channel& channel, const Attempt& attempt, bool is_delivered) {
+  const Duration latency = executor_.GetTime() - attempt.send_time;
+  // A write that has timed out is not sent, and its timeout grows, but the server refuses an old one.
+  const Duration max_latency = attempt.kind == RequestKind::kWrite ? kMaxWriteAge : kAttemptTimeout;
+  const Duration target_latency = max_latency / 2;
+  if (is_delivered) channel.delivered_bytes += attempt.length;
+  if (latency >= max_latency * 3 / 4) {
+    const double bytes_per_second =
+        static_cast<double>(channel.delivered_bytes - attempt.delivered_bytes) / ConvertToSeconds(latency);
+    channel.delivery_window_bytes = std::max<uint64_t>(
+        static_cast<uint64_t>(bytes_per_second * ConvertToSeconds(target_latency)), kMaxStripeUnit);
+  } else if (is_delivered && latency < target_latency && channel.delivery_window_bytes != UINT64_MAX) {
+    channel.delivery_window_bytes += attempt.length;
+  }
+}
+
 void StorageClient::HandleAttemptResult(const Attempt& attempt, Result<AttemptReply> result) {
   Channel* channel = attempt.channel;
   if (result) selector_.RecordReply(attempt.disk, executor_.GetTime());
   if (channel != nullptr) {
     channel->in_flight_bytes -= attempt.length;
+    AdaptDeliveryWindow(*channel, attempt, result && result->receipt.is_admitted && !result->is_redirected);
     // Only a deferral lowers the window. Otherwise a moment's low allowance would hold requests in this
     // client, where they do not age, until the disk's next reply.
     if (result && (!result->receipt.is_admitted || result->receipt.window_bytes > channel->window_bytes)) {

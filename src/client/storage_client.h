@@ -3,6 +3,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 
 #include "client/cluster_map_cache.h"
@@ -87,6 +88,9 @@ class StorageClient {
   // The flow-control state of one job on one disk.
   struct Channel {
     uint64_t window_bytes = 0;
+    // Also limits `in_flight_bytes`. It is what the network and the disk deliver well within a timeout.
+    uint64_t delivery_window_bytes = UINT64_MAX;
+    uint64_t delivered_bytes = 0;  // Of all attempts that were admitted and answered in time.
     uint64_t in_flight_bytes = 0;
     absl::btree_set<uint64_t> queue;  // Request ids, which follow the order of submission.
     bool is_paused = false;
@@ -132,6 +136,7 @@ class StorageClient {
     Channel* channel = nullptr;
     TimePoint send_time;
     Epoch epoch;
+    uint64_t delivered_bytes = 0;  // The channel's, at `send_time`.
   };
 
   struct AttemptReply {
@@ -148,8 +153,9 @@ class StorageClient {
   void DrainChannel(Channel& channel);
   void SendAttempt(PendingRequest& pending, Channel* channel);
   void SendRead(const Address& address, const PendingRequest& pending, Attempt attempt);
-  void SendWrite(const Address& address, const PendingRequest& pending, Attempt attempt);
+  void SendWrite(const Address& address, const PendingRequest& pending, Attempt attempt, WallTime send_time);
   void AdaptWriteTimeout(Duration latency);
+  void AdaptDeliveryWindow(Channel& channel, const Attempt& attempt, bool is_delivered);
   void HandleAttemptResult(const Attempt& attempt, Result<AttemptReply> result);
   void HandleDeferral(PendingRequest& pending, Channel& channel, Duration retry_delay);
   void HandleRedirect(PendingRequest& pending);
@@ -178,6 +184,8 @@ class StorageClient {
   HedgingPolicy small_read_hedging_{/*min_delay=*/10ms, /*initial_delay=*/100ms};
   HedgingPolicy bulk_read_hedging_{/*min_delay=*/250ms, /*initial_delay=*/HedgingPolicy::kMaxDelay};
   SequenceWindow write_sequences_;
+  // How far the wall clock of each disk's server is ahead of this one, as of its last refusal of a write.
+  absl::flat_hash_map<DiskId, Duration> clock_offsets_;
   uint64_t write_bytes_in_flight_ = 0;
   uint32_t write_timeout_exponent_ = 0;
   TimePoint slow_write_time_;  // When an attempt last took a quarter of the timeout, or that was lowered.

@@ -199,6 +199,32 @@ std::shared_ptr<MountHandle> FindTruncatingHandle(const KernelRequest& request, 
   return is_own && handle->is_writable ? handle : nullptr;
 }
 
+// `handle` is null for a truncation by path. That uses a writable handle of the caller's range locks if there
+// is one, so that the leader refuses it after their loss, however long it is delayed.
+void TruncateUnderOwnerLocks(const KernelRequest& request, FileId file, std::shared_ptr<MountHandle> handle,
+                             uint64_t size, Callback<FileAttributes> done) {
+  LockFilter is_owned = SelectLocksOfThread(request.GetThreadId());
+  std::shared_ptr<MountHandle> lock_handle;
+  if (const MountFile* state = handle ? nullptr : request.mount().files.Find(file)) {
+    for (const std::shared_ptr<MountHandle>& other : state->kernel->handles()) {
+      if (!other->is_released && other->file->HasLock(is_owned))
+        (other->is_writable ? handle : lock_handle) = other;
+    }
+  }
+  Callback<void> truncate = [request, file, handle, size,
+                             done = std::move(done)](const Result<void>& verified) mutable {
+    if (!verified) return done(ForwardError(verified));
+    if (handle) return handle->file->Truncate(size, /*grow_only=*/false, request.options(), std::move(done));
+    request.mount().client.Truncate({.context = request.BuildContext(), .path = {file}, .size = size},
+                                    request.options(), std::move(done));
+  };
+  if (handle) {
+    return handle->file->VerifyOwnerLocks(std::move(is_owned), /*adopts_locks=*/true, request.options(),
+                                          std::move(truncate));
+  }
+  lock_handle ? lock_handle->file->VerifyLocks(request.options(), std::move(truncate)) : truncate({});
+}
+
 // After a failed asynchronous write past its size, the kernel truncates the file to that size, and ignores
 // the result. That would remove what other clients have just appended. The request equals that of an
 // ftruncate, but no check for file capabilities precedes it.
@@ -230,9 +256,7 @@ void Truncate(const KernelRequest& request, FileId file, const struct stat& valu
                                 request.options(), std::move(change));
         });
   };
-  if (handle) return handle->file->Truncate(size, /*grow_only=*/false, request.options(), std::move(done));
-  request.mount().client.Truncate({.context = request.BuildContext(), .path = {file}, .size = size},
-                                  request.options(), std::move(done));
+  TruncateUnderOwnerLocks(request, file, handle, size, std::move(done));
 }
 
 void SetAttributes(fuse_req_t raw_request, fuse_ino_t node, struct stat* values, int fields,

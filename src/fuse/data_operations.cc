@@ -129,6 +129,19 @@ void ReplyDirectRead(const KernelRequest& request, FileId source, uint64_t offse
       });
 }
 
+// The data counts as read under the caller's locks only if they have lasted until it is complete.
+Callback<Buffer> VerifyOwnerLocksAfterRead(const KernelRequest& request, const MountHandle& handle,
+                                           LockFilter is_owned, Callback<Buffer> done) {
+  return [file = handle.file, is_owned = std::move(is_owned), options = request.options(),
+          done = std::move(done)](Result<Buffer> data) mutable {
+    if (!data) return done(std::move(data));
+    file->VerifyOwnerLocks(std::move(is_owned), /*adopts_locks=*/false, options,
+                           [data = std::move(data), done = std::move(done)](Result<void> verified) mutable {
+                             done(verified ? std::move(data) : ForwardError(verified));
+                           });
+  };
+}
+
 void Read(fuse_req_t raw_request, fuse_ino_t, size_t size, off_t offset, fuse_file_info* info) {
   const KernelRequest request(raw_request);
   MountHandle& handle = request.GetHandle(info);
@@ -138,6 +151,7 @@ void Read(fuse_req_t raw_request, fuse_ino_t, size_t size, off_t offset, fuse_fi
       [source = handle.id, offset](const KernelRequest& self, const Buffer& data) {
         ReplyDirectRead(self, source, offset, data);
       });
+  reply = VerifyOwnerLocksAfterRead(request, handle, SelectLocksOfOwner(info->lock_owner), std::move(reply));
   if ((info->flags & O_DIRECT) != 0 || !handle.file->AreLocksCurrent())
     return ReadDirectly(request, handle.file, offset, size, std::move(reply));
   CacheForReadAhead(request, handle);
@@ -165,7 +179,23 @@ class WriteBack : public std::enable_shared_from_this<WriteBack> {
         changes_(kernel_->BeginWriteBack(offset_, data_.view())),
         are_pages_current_(kernel_->WatchPages(offset_, data_.size())) {}
 
-  void Start() {
+  void Start() { VerifyOpenerLocks(&WriteBack::SelectChanges); }
+
+ private:
+  // The kernel does not say who has made the stores, so they count as those of the descriptor's opener.
+  void VerifyOpenerLocks(void (WriteBack::*send)()) {
+    tried_handles_.push_back(handle_->number);
+    handle_->file->VerifyOwnerLocks(SelectLocksOfProcess(handle_->opener_process_id), /*adopts_locks=*/true,
+                                    request_.options(),
+                                    [self = shared_from_this(), send](const Result<void>& verified) {
+                                      self->has_opener_lost_lock_ = !verified;
+                                      verified ? (*self.*send)() : self->Finish(verified);
+                                    });
+  }
+
+  void SendAllChanges() { SendChanges(); }
+
+  void SelectChanges() {
     const bool has_many_runs =
         changes_.size() > kMaxRunsPerPage * DivideRoundingUp(data_.size(), size_t(getpagesize()));
     if (!are_pages_current_ || (!has_many_runs && !SplitsWord(changes_))) return SendChanges();
@@ -177,7 +207,6 @@ class WriteBack : public std::enable_shared_from_this<WriteBack> {
         });
   }
 
- private:
   void SendChanges(size_t first_index = 0) {
     const size_t count = std::min(changes_.size() - first_index, kMaxBatchExtentCount);
     handle_->file->WriteBack(
@@ -205,10 +234,10 @@ class WriteBack : public std::enable_shared_from_this<WriteBack> {
 
   // The kernel chooses the handle by the inode, so the stores may have been made through any writable one.
   bool SwitchToHandleWithoutLostLock() {
-    if (handle_->file->AreLocksCurrent() || std::exchange(has_switched_handle_, true)) return false;
+    if (handle_->file->AreLocksCurrent() && !has_opener_lost_lock_) return false;
     for (const std::shared_ptr<MountHandle>& other : request_.mount().files.ListHandles()) {
       if (other->id == handle_->id && other->is_writable && !other->is_released &&
-          other->file->AreLocksCurrent()) {
+          other->file->AreLocksCurrent() && std::ranges::count(tried_handles_, other->number) == 0) {
         handle_ = other;
         return true;
       }
@@ -217,7 +246,7 @@ class WriteBack : public std::enable_shared_from_this<WriteBack> {
   }
 
   void Finish(const Result<void>& written) {
-    if (!written && SwitchToHandleWithoutLostLock()) return SendChanges();
+    if (!written && SwitchToHandleWithoutLostLock()) return VerifyOpenerLocks(&WriteBack::SendAllChanges);
     if (!written) return request_.ReplyError(ConvertToErrno(written.error().code));
     kernel_->original_pages().RecordWriteBack(offset_, data_.view());
     RecordWrite(request_.mount(), handle_);
@@ -238,7 +267,8 @@ class WriteBack : public std::enable_shared_from_this<WriteBack> {
   const std::vector<WriteExtent> changes_;  // Parts of `data_`.
   const std::function<bool()> are_pages_current_;
   bool is_only_writer_ = false;
-  bool has_switched_handle_ = false;
+  bool has_opener_lost_lock_ = false;    // Of `handle_`.
+  std::vector<uint64_t> tried_handles_;  // Their numbers.
 };
 
 // A write other than a write-back.
@@ -347,7 +377,7 @@ void Write(fuse_req_t raw_request, fuse_ino_t, const char* bytes, size_t size, o
   const KernelWrite write{
       request,     handle, static_cast<uint64_t>(offset),
       info->flags, data,   request.mount().files.FindKernelFile(handle->id)->IsKernelEnd(offset)};
-  VerifyOwnerLocks(request, *handle, info->lock_owner,
+  VerifyOwnerLocks(request, *handle, SelectLocksOfOwner(info->lock_owner),
                    [write] { ResolveWritePosition(write, /*attempt_number=*/1); });
 }
 
@@ -371,13 +401,19 @@ class RangeCopy : public std::enable_shared_from_this<RangeCopy> {
  private:
   void ReadChunk() {
     const size_t length = std::min<uint64_t>(length_ - copied_length_, kMaxRequestDataSize);
-    request_.mount().read_cache.Read(*source_.handle->file, source_.offset + copied_length_, length,
-                                     &source_.handle->read_sequence, request_.options(),
-                                     [self = shared_from_this()](const Result<Buffer>& data) {
-                                       if (!data) return self->Finish(ConvertToErrno(data.error().code));
-                                       // Some kernels discard all pages of the file after a count of 0.
-                                       data->empty() ? self->Finish(EOPNOTSUPP) : self->WriteChunk(*data);
-                                     });
+    const MountHandle& source = *source_.handle;
+    Callback<Buffer> write =
+        VerifyOwnerLocksAfterRead(request_, source, SelectLocksOfThread(request_.GetThreadId()),
+                                  [self = shared_from_this()](const Result<Buffer>& data) {
+                                    if (!data) return self->Finish(ConvertToErrno(data.error().code));
+                                    // Some kernels discard all pages of the file after a count of 0.
+                                    data->empty() ? self->Finish(EOPNOTSUPP) : self->WriteChunk(*data);
+                                  });
+    const uint64_t offset = source_.offset + copied_length_;
+    if (!source.file->AreLocksCurrent())
+      return ReadDirectly(request_, source.file, offset, length, std::move(write));
+    request_.mount().read_cache.Read(*source.file, offset, length, &source_.handle->read_sequence,
+                                     request_.options(), std::move(write));
   }
 
   void WriteChunk(const Buffer& data) {
@@ -422,16 +458,14 @@ void CopyRange(fuse_req_t raw_request, fuse_ino_t, off_t source_offset, fuse_fil
   const auto copy = std::make_shared<RangeCopy>(
       request, RangeCopy::Position{request.GetHandle(source).shared_from_this(), uint64_t(source_offset)},
       RangeCopy::Position{writer, uint64_t(destination_offset)}, std::min<uint64_t>(length, kMaxCopyLength));
-  ApplyWriterSettings(request, writer, [copy] { copy->Start(); });
+  VerifyOwnerLocks(request, *writer, SelectLocksOfThread(request.GetThreadId()), [request, writer, copy] {
+    ApplyWriterSettings(request, writer, [copy] { copy->Start(); });
+  });
 }
 
-void Allocate(fuse_req_t raw_request, fuse_ino_t, int mode, off_t offset, off_t length,
-              fuse_file_info* info) {
-  const KernelRequest request(raw_request);
-  if (mode != 0) return request.ReplyError(EOPNOTSUPP);
-  const MountHandle& handle = request.GetHandle(info);
+void ExtendFile(const KernelRequest& request, const MountHandle& handle, uint64_t end) {
   const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(handle.id);
-  const KernelFile::Write allocation = kernel->BeginAllocation(request.GetThreadId(), offset + length);
+  const KernelFile::Write allocation = kernel->BeginAllocation(request.GetThreadId(), end);
   request.mount().read_cache.BeginTruncation(handle.id);
   handle.file->Truncate(
       allocation.end, /*grow_only=*/true, request.options(),
@@ -442,6 +476,15 @@ void Allocate(fuse_req_t raw_request, fuse_ino_t, int mode, off_t offset, off_t 
           request.ReplyError(error_number);
         });
       });
+}
+
+void Allocate(fuse_req_t raw_request, fuse_ino_t, int mode, off_t offset, off_t length,
+              fuse_file_info* info) {
+  const KernelRequest request(raw_request);
+  if (mode != 0) return request.ReplyError(EOPNOTSUPP);
+  const MountHandle& handle = request.GetHandle(info);
+  VerifyOwnerLocks(request, handle, SelectLocksOfThread(request.GetThreadId()),
+                   [request, &handle, end = offset + length] { ExtendFile(request, handle, end); });
 }
 
 }  // namespace

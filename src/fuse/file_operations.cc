@@ -71,6 +71,7 @@ std::shared_ptr<MountHandle> BuildHandle(const KernelRequest& request, std::shar
   handle->file = std::move(file);
   handle->is_readable = (flags & O_ACCMODE) != O_WRONLY;
   handle->is_writable = (flags & O_ACCMODE) != O_RDONLY;
+  if (handle->is_writable) handle->opener_process_id = ReadProcessStatus(request.GetThreadId()).process_id;
   handle->is_appending = handle->is_writable && (flags & O_APPEND) != 0;
   handle->is_executing = (flags & kExecutionFlag) != 0;
   handle->may_lock_untraced =

@@ -27,6 +27,7 @@ struct MountHandle : std::enable_shared_from_this<MountHandle> {
   uint64_t number = 0;  // The FUSE file handle.
   FileId id;
   std::pair<uint32_t, uint32_t> opener;  // Its thread id and uid.
+  uint32_t opener_process_id = 0;        // If it is writable.
   std::shared_ptr<FileHandle> file;
   std::weak_ptr<KernelFile> kernel;
   bool is_readable = false;

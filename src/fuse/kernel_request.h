@@ -122,9 +122,14 @@ void AddLockOperations(fuse_lowlevel_ops& operations);
 // reuses owner ids.
 absl::AnyInvocable<void(Task)> BeginLockRelease(MountState& mount, const MountHandle& handle,
                                                 std::optional<uint64_t> range_owner);
-// A range lock belongs to the process, so its loss also fails the writes through other descriptors. Runs
-// `done` unless it has replied with that error.
-void VerifyOwnerLocks(const KernelRequest& request, const MountHandle& handle, uint64_t range_owner,
+// A range lock belongs to the process, so its loss also fails the calls through other descriptors. These
+// select the range locks of a process for FileHandle::VerifyOwnerLocks. The kernel gives an owner id only for
+// reads and writes.
+LockFilter SelectLocksOfOwner(uint64_t owner);
+LockFilter SelectLocksOfProcess(uint32_t process_id);
+LockFilter SelectLocksOfThread(uint32_t thread_id);
+// Prepares a change of the file through `handle`. Runs `done` unless it has replied with an error.
+void VerifyOwnerLocks(const KernelRequest& request, const MountHandle& handle, LockFilter is_owned,
                       Task done);
 // Runs `done` once the releases that have begun have ended. The handle of each must stay open until then.
 void WaitForLockReleases(MountState& mount, FileId file, Task done);

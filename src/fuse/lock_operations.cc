@@ -132,11 +132,9 @@ void SetResolvedLock(const KernelRequest& request, const MountHandle& handle, co
   // Returns whether the owner may have had a lock before.
   const auto record_owner = [&mount = request.mount(), &handle, lock] {
     if (lock.mode == LockMode::kUnlocked) return false;
-    const auto [entry, is_new] =
-        mount.files.Find(handle.id)->lock_owners.try_emplace({lock.kind, lock.owner}, &handle);
-    // VerifyOwnerLocks must still find a handle whose lock may be lost.
-    if (lock.kind != LockKind::kRange || entry->second->file->AreLocksCurrent()) entry->second = &handle;
-    return !is_new;
+    return !mount.files.Find(handle.id)
+                ->lock_owners.insert_or_assign({lock.kind, lock.owner}, &handle)
+                .second;
   };
   Callback<void> reply = [request, record_owner, wait](Result<void> result) {
     record_owner();  // Another thread's close may have removed it during the wait.
@@ -222,14 +220,27 @@ absl::AnyInvocable<void(Task)> BeginLockRelease(MountState& mount, const MountHa
   };
 }
 
-void VerifyOwnerLocks(const KernelRequest& request, const MountHandle& handle, uint64_t range_owner,
+LockFilter SelectLocksOfOwner(uint64_t owner) {
+  return [owner](const FileLock& lock) { return lock.kind == LockKind::kRange && lock.owner == owner; };
+}
+
+LockFilter SelectLocksOfProcess(uint32_t process_id) {
+  return
+      [process_id](const FileLock& lock) { return lock.kind == LockKind::kRange && lock.pid == process_id; };
+}
+
+LockFilter SelectLocksOfThread(uint32_t thread_id) {
+  return [thread_id, process_id = std::optional<uint32_t>()](const FileLock& lock) mutable {
+    if (lock.kind != LockKind::kRange) return false;
+    if (!process_id) process_id = ReadProcessStatus(thread_id).process_id;
+    return lock.pid == *process_id;
+  };
+}
+
+void VerifyOwnerLocks(const KernelRequest& request, const MountHandle& handle, LockFilter is_owned,
                       Task done) {
-  const auto& owners = request.mount().files.Find(handle.id)->lock_owners;
-  const auto entry = owners.find({LockKind::kRange, range_owner});
-  if (entry == owners.end() || entry->second == &handle || entry->second->file->AreLocksCurrent())
-    return done();
-  entry->second->file->VerifyLocks(
-      request.options(),
+  handle.file->VerifyOwnerLocks(
+      std::move(is_owned), /*adopts_locks=*/true, request.options(),
       request.MakeContinuation<void>([done = std::move(done)](const KernelRequest&) mutable { done(); }));
 }
 

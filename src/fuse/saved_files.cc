@@ -23,7 +23,9 @@ void OpenFileTable::Save(SavedMount& saved) const {
           .has_read_pages = handle->has_read_pages,
           .sync_error = handle->sync_error ? handle->sync_error : handle->file->GetBufferedWriteError(),
           .is_executing = handle->is_executing,
-          .may_lock_untraced = handle->may_lock_untraced};
+          .may_lock_untraced = handle->may_lock_untraced,
+          .opener_process_id = handle->opener_process_id,
+          .has_saved_locks = true};
       for (const auto& [owner, setter] : file.lock_owners) {
         if (setter == handle.get()) descriptor.lock_owners.push_back({owner.first, owner.second});
       }
@@ -61,8 +63,11 @@ void OpenFileTable::Restore(const SavedMount& saved) {
       handle->may_lock_untraced = descriptor.may_lock_untraced;
       handle->has_read_pages = descriptor.has_read_pages;
       handle->sync_error = descriptor.sync_error;
-      for (const SavedLockOwner& owner : descriptor.lock_owners)
+      handle->opener_process_id = descriptor.opener_process_id;
+      for (const SavedLockOwner& owner : descriptor.lock_owners) {
         file.lock_owners[{owner.kind, owner.owner}] = handle.get();
+        if (!descriptor.has_saved_locks) handle->file->RecoverLocks(owner.kind, owner.owner);
+      }
     }
     file.kernel = std::make_shared<KernelFile>(context_, saved_file.attributes, /*kernel_size=*/std::nullopt);
     file.kernel->Restore(saved_file, std::move(handles));

@@ -30,6 +30,8 @@ struct SavedDescriptor {
   std::vector<SavedLockOwner> lock_owners;
   bool is_executing = false;
   bool may_lock_untraced = false;
+  uint32_t opener_process_id = 0;
+  bool has_saved_locks = false;  // Release 0.2.0 saves only their owners.
 };
 
 struct SavedFile {

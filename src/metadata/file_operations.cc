@@ -91,7 +91,7 @@ void MarkModified(Operation& operation, Inode& inode, FileTime time) {
 }
 
 // The leader does not see writes, so it must know who could change a set-id program.
-void RecordWriterUid(Operation& operation, Inode& inode, bool is_reopen) {
+void RecordWriterUid(Operation& operation, Inode& inode, bool may_write_unprepared) {
   const Credentials& credentials = operation.credentials();
   if (inode.writer_count == 0) inode.writer_uid.reset();
   if (credentials.uid == 0) return;
@@ -99,7 +99,7 @@ void RecordWriterUid(Operation& operation, Inode& inode, bool is_reopen) {
       inode.writer_uid.value_or(credentials.uid) == credentials.uid ? credentials.uid : kAnyUid;
   // Only a holder of the cluster key is trusted to send a RecordAccessRequest before it writes, and only for
   // the bits that the file had at its first open.
-  if ((!operation.peer.is_server || is_reopen) &&
+  if ((!operation.peer.is_server || may_write_unprepared) &&
       (credentials.uid != inode.attributes.uid || !MaySetGroupId(credentials, inode.attributes.gid)))
     ClearSetIdBits(credentials, inode);
 }
@@ -222,6 +222,23 @@ Result<Inode> OpenExistingFile(Operation& operation, Inode inode, const OpenRequ
   return inode;
 }
 
+// Returns false unless every reader finds the reported writes. The loss of a writable handle has made the
+// size inexact, but only until the next truncation, and a restore may have undone the layout of the data.
+bool ApplyReportOfLostHandle(Operation& operation, const CloseRequest& request) {
+  const WriteReport& report = request.report;
+  Result<Inode> inode = LoadReachableInode(operation, request.file);
+  if (!inode || !CheckAccess(operation.credentials(), *inode, W_OK) || !inode->has_lost_writer ||
+      report.generation != inode->generation || report.has_unknown_outcome) {
+    return false;
+  }
+  if (report.modification_time &&
+      *report.modification_time > std::max(inode->report_floor, inode->attributes.modification_time)) {
+    MarkModified(operation, *inode, std::min(*report.modification_time, operation.transaction.time()));
+    StoreInode(operation.transaction, *inode);
+  }
+  return true;
+}
+
 }  // namespace
 
 Result<HandleRecord> LoadHandle(Operation& operation, FileId file, HandleId handle) {
@@ -259,7 +276,8 @@ Result<OpenReply> Execute(Operation& operation, const OpenRequest& request) {
   Transaction& transaction = operation.transaction;
   // After a failure, the first write asks for the segment again and gets the error.
   if (request.is_writable && !inode->first_segment) std::ignore = AllocateSegment(operation, *inode, 0, 0);
-  if (request.is_writable) RecordWriterUid(operation, *inode, request.reopen_capability.has_value());
+  if (request.is_writable)
+    RecordWriterUid(operation, *inode, request.reopen_capability && !request.will_prepare_write);
   ++inode->handle_count;
   if (request.is_writable) ++inode->writer_count;
   StoreInode(transaction, *inode);
@@ -289,6 +307,7 @@ Result<EmptyReply> Execute(Operation& operation, const CloseRequest& request) {
   const WriteReport& report = request.report;
   if (!handle || (request.file != FileId{} && request.file != handle->file)) {
     if (report.data_end == 0 && !report.modification_time && !report.has_unknown_outcome) return EmptyReply();
+    if (!request.reopens_lost_handle && ApplyReportOfLostHandle(operation, request)) return EmptyReply();
     return ForwardError(LoadHandle(operation, request.file, request.handle));
   }
   Result<Inode> inode = LoadInode(transaction, handle->file);

@@ -153,6 +153,16 @@ Result<std::optional<HeldLock>> FindLockConflict(Operation& operation, const Tes
                       {operation.context.id.client, request.lock});
 }
 
+Result<ListLocksReply> Execute(Operation& operation, const ListLocksRequest& request) {
+  FAIRFS_RETURN_IF_ERROR(LoadHandle(operation, request.file, request.handle));
+  const HeldLock requester{operation.context.id.client, {.kind = request.kind, .owner = request.owner}};
+  ListLocksReply reply;
+  for (const HeldLock& held : LoadLocks(operation.transaction, request.file)) {
+    if (HasSameOwner(held, requester)) reply.locks.push_back(held.lock);
+  }
+  return reply;
+}
+
 void ReleaseLocks(Transaction& transaction, ClientId client, FileId file) {
   LockList locks = LoadLocks(transaction, file);
   // The client may still complete its append, or have written a part of it.

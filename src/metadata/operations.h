@@ -49,6 +49,7 @@ Result<Inode> LoadOpenInode(Operation& operation, FileId file, const std::option
 // lock_operations.cc
 Result<EmptyReply> Execute(Operation& operation, const SetLockRequest& request);
 Result<AppendReservation> Execute(Operation& operation, const ReserveAppendRequest& request);
+Result<ListLocksReply> Execute(Operation& operation, const ListLocksRequest& request);
 Result<std::optional<HeldLock>> FindLockConflict(Operation& operation, const TestLockRequest& request);
 // Lowers the end of the file's AppendRecord, if any, to `size`.
 void ClipAppendReservation(Transaction& transaction, FileId file, uint64_t size);

@@ -170,7 +170,10 @@ class TestClient : public RetryingClient {
     return Call(OpenRequest{.path = {.path = path}, .is_writable = true, .create = true});
   }
   Result<EmptyReply> Close(const OpenReply& open, WriteReport report = {}) {
-    return Call(CloseRequest{.file = open.file.capability.file, .handle = open.handle, .report = report});
+    return Call(CloseRequest{.file = open.file.capability.file,
+                             .handle = open.handle,
+                             .report = report,
+                             .reopens_lost_handle = true});
   }
   Result<FileView> Allocate(const OpenReply& open, uint32_t first_index, uint32_t count) {
     return Call(GetSegmentsRequest{.file = open.file.capability.file,

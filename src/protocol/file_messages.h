@@ -87,6 +87,8 @@ struct OpenRequest {
   // That of a handle of `path.base` that the session has lost. While valid, it replaces the permission check.
   std::optional<Capability> reopen_capability;
   bool checks_lost_ranges = false;  // Otherwise a file with FileView::lost_ranges gives kCorrupt.
+  // For a reopen: the handle writes nothing before a RecordAccessRequest that it has yet to send.
+  bool will_prepare_write = false;
 };
 
 struct SetBufferingReply {
@@ -152,6 +154,7 @@ struct WriteReport {
 
 // Returns kStaleHandle if the session has lost the handle, unless `report` is empty.
 struct CloseRequest {
+  static constexpr size_t kRequiredFieldCount = 5;
   FAIRFS_METADATA_REQUEST(551, EmptyReply, true);
 
   RequestContext context;
@@ -159,6 +162,8 @@ struct CloseRequest {
   HandleId handle = 0;
   WriteReport report;
   bool keep_open = false;  // Only record `report`, as for fsync.
+  // False in release 0.2.0. Its report for a lost handle succeeds if the file's size covers the writes.
+  bool reopens_lost_handle = false;
 };
 
 struct TruncateReply {
@@ -274,6 +279,21 @@ struct TestLockRequest {
   // A close on a mount does not wait for all its unlocks. If this is set, the reply waits for those of the
   // conflict's holder, unless that is listed.
   std::optional<std::vector<uint32_t>> drained_holders;
+};
+
+struct ListLocksReply {
+  std::vector<FileLock> locks;
+};
+
+// Lists the locks that one owner in the sender's session has on `file`.
+struct ListLocksRequest {
+  FAIRFS_METADATA_REQUEST(598, ListLocksReply, false);
+
+  RequestContext context;
+  FileId file;
+  HandleId handle = 0;
+  LockKind kind = LockKind::kRange;
+  uint64_t owner = 0;
 };
 
 struct KeepAliveReply {

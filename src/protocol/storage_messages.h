@@ -35,16 +35,26 @@ struct SettledPrefix {
   friend auto operator<=>(const SettledPrefix&, const SettledPrefix&) = default;
 };
 
+// A storage server admits a write only within these bounds of its `send_time`. So no write arrives after the
+// leader has stopped announcing the pieces of a lost writer.
+inline constexpr Duration kMaxWriteAge = 90s;
+inline constexpr Duration kMaxWriteClockLead = 10s;
+
 struct WriteReply {
+  static constexpr size_t kRequiredFieldCount = 3;
+
   ServiceReceipt receipt;
   uint64_t data_end = 0;  // The end of the object's committed data, which bounds the file size from below.
   WriterStamp stamp;
+  // The server's clock, if the write was not admitted because of its `send_time`.
+  std::optional<WallTime> server_time;
 };
 
 // Writes the payload, which lies inside one stripe unit, at `offset`. Sent to the primary.
 // A retryable error means that this attempt was not started. kOutcomeUnknown means that it was. After
 // either, the client may send the same `id` again and the write takes effect at most once.
 struct WriteRequest {
+  static constexpr size_t kRequiredFieldCount = 7;
   static constexpr MessageType kType = 100;
   static constexpr Access kAccess = Access::kAnyPeer;
   using Reply = WriteReply;
@@ -59,6 +69,8 @@ struct WriteRequest {
   // data.
   std::optional<Version> version_limit;
   SettledPrefix settled_prefix;
+  // Of this attempt, on the client's estimate of the wall clock of the server of `target.disk`.
+  std::optional<WallTime> send_time;
 };
 
 struct ReadReply {

@@ -202,6 +202,11 @@ void StorageShard::RouteToReplica(Handler handler, bool may_refresh, Request req
 void StorageShard::RegisterClientHandlers() {
   RegisterGroupHandler<WriteRequest>(
       [this](ServedDisk& disk, GroupReplica& replica, WriteRequest request, Buffer payload, auto done) {
+        if (const WallTime now = executor_.GetWallTime();
+            request.send_time &&
+            (*request.send_time < now - kMaxWriteAge || *request.send_time > now + kMaxWriteClockLead)) {
+          return done(WithPayload<WriteReply>{{.receipt = {.is_admitted = false}, .server_time = now}});
+        }
         done = [this, client = request.id.client,
                 done = std::move(done)](Result<WithPayload<WriteReply>> reply) mutable {
           if (reply) reply->body.stamp = heartbeats_.GetWriterStamp(client);

@@ -4,6 +4,8 @@ import errno
 import fcntl
 import mmap
 import os
+import subprocess
+import sys
 
 import pytest
 
@@ -35,11 +37,12 @@ def test_descriptor_that_lost_its_lock_fails_until_it_unlocks(start_cluster):
         with pause_processes(*list_processes(paused)):
             fcntl.lockf(next_writer, fcntl.LOCK_EX)
             os.pwrite(next_writer, b"new", 0)
-        for call in (lambda: os.pwrite(writer, b"bad", 0), lambda: os.pread(reader, 3, 0)):
+        for call in (lambda: os.pwrite(writer, b"bad", 0), lambda: os.pread(reader, 3, 0),
+                     lambda: os.pread(unlocked, 3, 0)):
             with pytest.raises(OSError) as raised:
                 call()
             assert raised.value.errno == errno.EIO
-        assert os.pread(unlocked, 3, 0) == b"new"
+        assert subprocess.check_output(["cat"], stdin=unlocked) == b"new"
         fcntl.lockf(next_writer, fcntl.LOCK_UN)
         with pytest.raises(OSError) as raised:
             fcntl.lockf(writer, fcntl.LOCK_EX)
@@ -52,23 +55,25 @@ def test_descriptor_that_lost_its_lock_fails_until_it_unlocks(start_cluster):
 
 @pytest.fixture(scope="module")
 def descriptors_after_lock_loss(cluster):
-    """For each of three files: the descriptor whose lock is lost, and another descriptor of this process."""
+    """For each file: the descriptor whose lock is lost, and another descriptor of this process."""
     with contextlib.ExitStack() as stack:
         paused, other = (
             stack.enter_context(mount_cluster(cluster, cluster.directory / name))
             for name in ("paused", "other")
         )
         descriptors = {}
-        for name in ("written", "truncated", "mapped"):
+        lock_calls = dict.fromkeys(("written", "changed", "stored", "shared"), fcntl.lockf)
+        lock_calls["mapped"] = fcntl.flock
+        for name, lock_file in lock_calls.items():
             (other / name).write_bytes(b"old")
             descriptors[name] = [
                 stack.enter_context(open(paused / name, "r+b", 0)).fileno() for _ in range(2)
             ]
-            fcntl.lockf(descriptors[name][0], fcntl.LOCK_EX)
+            lock_file(descriptors[name][0], fcntl.LOCK_EX)
         with pause_processes(*list_processes(paused)):
-            for name in descriptors:
+            for name, lock_file in lock_calls.items():
                 with open(other / name, "r+b", 0) as next_holder:
-                    fcntl.lockf(next_holder, fcntl.LOCK_EX)
+                    lock_file(next_holder, fcntl.LOCK_EX)
                     next_holder.write(b"new")
         yield descriptors
 
@@ -96,7 +101,50 @@ def test_lost_lock_keeps_stores_through_mapping_of_second_descriptor(descriptors
     assert os.pread(second, 3, 0) == b"New"
 
 
-@pytest.mark.xfail(strict=True, reason="LOSS21: only a write checks the locks of other descriptors")
-def test_lost_lock_fails_truncation_through_second_descriptor(descriptors_after_lock_loss):
-    with pytest.raises(OSError):
-        os.ftruncate(descriptors_after_lock_loss["truncated"][1], 0)
+def get_path(descriptor):
+    return os.readlink(f"/proc/self/fd/{descriptor}")
+
+
+def read_in_other_process(descriptor):
+    return subprocess.check_output(["cat", get_path(descriptor)])
+
+
+@pytest.mark.parametrize("call_name", ["ftruncate", "truncate", "fallocate", "copy_to", "copy_from"])
+def test_lost_lock_fails_call_through_second_descriptor(descriptors_after_lock_loss, call_name):
+    second = descriptors_after_lock_loss["changed"][1]
+    with open(f"{get_path(second)}-{call_name}", "w+b", 0) as other_file:
+        other_file.write(b"bad")
+        calls = {
+            "ftruncate": lambda: os.ftruncate(second, 0),
+            "truncate": lambda: os.truncate(get_path(second), 0),
+            "fallocate": lambda: os.posix_fallocate(second, 0, 10),
+            "copy_to": lambda: os.copy_file_range(other_file.fileno(), second, 3, 0, 0),
+            "copy_from": lambda: os.copy_file_range(second, other_file.fileno(), 3, 0, 0),
+        }
+        with pytest.raises(OSError) as raised:
+            calls[call_name]()
+    assert raised.value.errno == errno.EIO
+    assert read_in_other_process(second) == b"new"
+
+
+def test_lost_lock_fails_stores_through_mapping_of_its_owner(descriptors_after_lock_loss):
+    second = descriptors_after_lock_loss["stored"][1]
+    with mmap.mmap(second, 3) as mapping:
+        mapping[:] = b"bad"
+        with pytest.raises(OSError) as raised:
+            mapping.flush()
+        assert raised.value.errno == errno.EIO
+        assert read_in_other_process(second) == b"new"
+
+
+def test_lost_lock_keeps_stores_of_another_process(descriptors_after_lock_loss):
+    locked, _ = descriptors_after_lock_loss["shared"]
+    # The second mapping makes the kernel write back through the descriptor that has lost its lock.
+    script = """if True:
+        import mmap, sys
+        with open(sys.argv[1], "r+b", 0) as file, mmap.mmap(file.fileno(), 3) as mapping, mmap.mmap(0, 3):
+            mapping[:1] = b"N"
+            mapping.flush()
+    """
+    subprocess.run([sys.executable, "-c", script, get_path(locked)], stdin=locked, check=True)
+    assert read_in_other_process(locked) == b"New"
