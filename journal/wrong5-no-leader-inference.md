@@ -28,8 +28,7 @@ down, the locks of dead clients stay, and page reads of files with another write
 
 **Still open.** Both cases need a writer that is cut off from all metadata servers while a reader is not.
 
-- Above nine storage servers a client accepts five silent ones of a sample of seven, because a majority of thousands would be too many questions. A partition
-  that leaves five servers with the writer and most with the leader can therefore still mislead it.
+- Above nine storage servers a client accepted five silent ones. That is fixed as [LOSS34](loss34-minority-of-witnesses.md).
 - A reader that is cut off from the leader in the 1.7 s after most storage servers were does not hear that its leases have ended. They can outlast the writer's wait by about a second.
 
-`LeaseTest.KnownIssueWriteSkipsTheNoticeOfAReaderThatIsPartitionedLater` shows the second case, and is expected to fail. The first has no test.
+`LeaseTest.KnownIssueWriteSkipsTheNoticeOfAReaderThatIsPartitionedLater` shows the second case, and is expected to fail.

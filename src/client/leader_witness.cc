@@ -11,8 +11,7 @@
 namespace fairfs {
 namespace {
 
-// More than half of the servers must be silent, or this many of a random sample if that is fewer.
-constexpr size_t kMaxQuorumSize = 5;
+// More than half of all servers must be silent. All are asked only once a random sample of this size is.
 constexpr size_t kWitnessCount = 7;
 // The silent servers must be in two failure domains, if there are two. So the sample is extended until this
 // many witnesses are outside the domain of the first.
@@ -48,22 +47,21 @@ void LeaderWitness::AskWitnesses() {
     domains.insert(disk.failure_domain);
     if (witnesses.empty()) first_domain = disk.failure_domain;
     const bool is_other_domain = disk.failure_domain != first_domain;
-    const bool is_needed =
-        witnesses.size() < kWitnessCount || (is_other_domain && other_domain_count < kMinOtherDomainCount);
+    const bool is_needed = is_outage_suspected_ || witnesses.size() < kWitnessCount ||
+                           (is_other_domain && other_domain_count < kMinOtherDomainCount);
     if (disk.is_up && is_needed && witnesses.emplace(disk.server, disk).second && is_other_domain)
       ++other_domain_count;
-    if (witnesses.size() >= kWitnessCount && other_domain_count >= kMinOtherDomainCount &&
-        servers.size() / 2 >= kMaxQuorumSize)
-      break;
   }
-  const size_t quorum_size = std::min(servers.size() / 2 + 1, kMaxQuorumSize);
+  const size_t quorum_size = servers.size() / 2 + 1;
   const auto silences = std::make_shared<std::vector<Duration>>();
   const size_t min_domain_count = domains.size() > 1 ? 2 : 1;
   const auto answering_domains = std::make_shared<std::set<std::string>>();
+  const auto witness_disks = std::make_shared<std::vector<DiskInfo>>();
+  for (auto& [server, disk] : witnesses) witness_disks->push_back(std::move(disk));
   RunConcurrentLoop(
       witnesses.size(), witnesses.size(),
-      [this, witnesses, silences, answering_domains](size_t index, Callback<void> done) {
-        const DiskInfo& disk = std::next(witnesses.begin(), static_cast<ptrdiff_t>(index))->second;
+      [this, witness_disks, silences, answering_domains](size_t index, Callback<void> done) {
+        const DiskInfo& disk = (*witness_disks)[index];
         SendRequest(transport_, disk.address, GetLeaderSilenceRequest(), kQuestionTimeout,
                     [silences, answering_domains, domain = disk.failure_domain,
                      done = std::move(done)](Result<LeaderSilence> reply) mutable {
@@ -78,6 +76,8 @@ void LeaderWitness::AskWitnesses() {
        send_time = executor_.GetTime()](const Result<void>&) {
         is_asking_ = false;
         answer_time_ = send_time;
+        is_outage_suspected_ =
+            !silences->empty() && std::ranges::min(*silences) >= kMinSilence - kHeartbeatInterval;
         const bool has_quorum =
             silences->size() >= quorum_size && answering_domains->size() >= min_domain_count;
         silence_ = has_quorum ? std::ranges::min(*silences) : 0s;

@@ -30,6 +30,7 @@ class LeaderWitness {
   Transport& transport_;
   const ClusterMapCache& map_cache_;
   bool is_asking_ = false;
+  bool is_outage_suspected_ = false;          // No witness of the last round had heard a leader recently.
   TimePoint answer_time_ = TimePoint::min();  // When the questions of `silence_` were sent.
   Duration silence_{};
 };

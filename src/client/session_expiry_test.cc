@@ -293,6 +293,40 @@ TEST_F(LargeRackTest, ClientThatIsCutOffWithTheRackDoesNotRelyOnItsLock) {
   EXPECT_FALSE(Wait<void>([&](auto done) { file->VerifyLocks({.timeout = 5s}, std::move(done)); }));
 }
 
+class ManyServersTest : public SessionExpiryTest {
+ protected:
+  void SetUp() override {
+    disk_sizes.resize(12, kGiB);
+    SessionExpiryTest::SetUp();
+    file = Open(first);
+    ASSERT_OK(SetLock(*file, kExclusiveLock));
+    ASSERT_OK(Write(*file, 0, "data"));
+  }
+
+  Result<void> VerifyLocks() {
+    return Wait<void>([&](auto done) { file->VerifyLocks({.timeout = 10s}, std::move(done)); });
+  }
+
+  std::shared_ptr<FileHandle> file;
+};
+
+TEST_F(ManyServersTest, ClientThatIsCutOffWithHalfOfTheServersDoesNotRelyOnItsLock) {
+  drop_message = [](const Envelope& envelope) {
+    const std::set<std::string_view> side = {"first",    "storage0", "storage1", "storage2",
+                                             "storage3", "storage4", "storage5"};
+    return side.contains(envelope.source) != side.contains(envelope.destination);
+  };
+  executor.RunFor(2 * kSessionTimeout);
+  ASSERT_OK(SetLock(*Open(second), kExclusiveLock));
+  EXPECT_FALSE(VerifyLocks());
+}
+
+TEST_F(ManyServersTest, LockLastsThroughAnOutageOfTheMetadataServers) {
+  isolated_hosts = {"metadata", "storage0"};
+  executor.RunFor(2 * kSessionTimeout);
+  EXPECT_OK(VerifyLocks());
+}
+
 TEST_F(SessionExpiryTest, WriteIsNotRetriedAfterItsLockIsLost) {
   const auto file = Open(first);
   const auto other = Open(second);
