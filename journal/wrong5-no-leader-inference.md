@@ -26,9 +26,12 @@ down, the locks of dead clients stay, and page reads of files with another write
 - Without a leader, the restart of one storage server stopped I/O on all others, because it counted the outage from its own start. A server that has never heard a leader
   now abstains, like a dead one. Test: `RestartedStorageServerDoesNotHideAnOutage`.
 
-**Still open.** Both cases need a writer that is cut off from all metadata servers while a reader is not.
+**Remainders**, with a writer that is cut off from all metadata servers while a reader is not.
 
 - Above nine storage servers a client accepted five silent ones. That is fixed as [LOSS34](loss34-minority-of-witnesses.md).
-- A reader that is cut off from the leader in the 1.7 s after most storage servers were does not hear that its leases have ended. They can outlast the writer's wait by about a second.
+- A reader that was cut off from the leader in the 1.7 s after most storage servers were did not hear that its leases had ended, and they outlasted the writer's wait.
+  The leases of a holder that shares a file with a writer now end at most 2.58 s after most storage servers last heard the leader, and a holder whose leases end after the writer's
+  wait gets no such file. Test: `WriteSkipsNoNoticeOfAReaderThatIsPartitionedLater`. Such a holder's leases expire sooner if the leader stalls; not measured.
 
-`LeaseTest.KnownIssueWriteSkipsTheNoticeOfAReaderThatIsPartitionedLater` shows the second case, and is expected to fail.
+**Still open**, by the code. A writer whose write lease was in force when the storage servers fell silent relies on it throughout the outage. If it was last renewed over a
+second before that, the leader can give up on it and grant a contents lease before it notices its own isolation. That lease lasts up to 2.6 s.

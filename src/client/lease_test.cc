@@ -393,8 +393,8 @@ TEST_F(LeaseTest, WriteSkipsNoNoticeWhileOnlyTheStorageServersLackTheLeader) {
   }
 }
 
-// WRONG5, expected to fail. The reader loses the leader shortly after the writer and the storage servers.
-TEST_F(LeaseTest, KnownIssueWriteSkipsTheNoticeOfAReaderThatIsPartitionedLater) {
+// The reader loses the leader shortly after the writer and the storage servers.
+TEST_F(LeaseTest, WriteSkipsNoNoticeOfAReaderThatIsPartitionedLater) {
   const auto writer = Open(first);
   const auto reader = OpenForReading(second);
   cache.is_retaining = true;
@@ -415,7 +415,7 @@ TEST_F(LeaseTest, KnownIssueWriteSkipsTheNoticeOfAReaderThatIsPartitionedLater) 
     drop_message = nullptr;
     executor.RunFor(10s);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stale_lease_count, 0), "stale_lease_count");
+  EXPECT_EQ(stale_lease_count, 0);
 }
 
 TEST_F(LeaseTest, OutageAfterAnExpiryDoesNotExtendTheLeases) {

@@ -5,6 +5,7 @@
 
 #include "metadata/operations.h"
 #include "metadata/paths.h"
+#include "protocol/cluster_messages.h"
 
 namespace fairfs {
 namespace {
@@ -17,6 +18,9 @@ constexpr Duration kContentionPeriod = 500ms;
 // By then no writer relies on a lease of the old leader, or on a storage server's word that there is no
 // leader.
 constexpr Duration kWriterGraceTime = kLeaseExpiryTime;
+
+// A writer skips its notices once most storage servers have heard no leader for this long.
+constexpr Duration kUnannouncedWriteDelay = kLeaseExpiryTime + kHeartbeatInterval;
 
 // Opening a file for reading changes only `handle_count`, which no holder caches.
 size_t ComputeInodeDigest(Inode inode) {
@@ -162,8 +166,12 @@ Result<LeaseGrant> FileLeaseTable::Execute(Operation& operation, const AcquireLe
   }
   FAIRFS_RETURN_IF_ERROR(operation.WaitForTruncation(*inode));
   if (holder == nullptr || !holder->is_caching || MayHaveUnknownWriter(*inode)) return LeaseGrant();
-  if (inode->writer_count > writers_.CountHandles(request.file, client) && storage_contact_.IsIsolated())
-    return LeaseGrant();
+  if (inode->writer_count > writers_.CountHandles(request.file, client)) {
+    if (storage_contact_.IsIsolated()) return LeaseGrant();
+    holder->sharing_time = executor_.GetTime();
+    if (holder->lease_end_time > storage_contact_.GetContactTime() + kUnannouncedWriteDelay)
+      return LeaseGrant();
+  }
   const auto file = files_.find(request.file);
   const size_t holder_count = file == files_.end() ? 0 : file->second[LeaseKind::kContents].size();
   if (request.is_optional && IsCrowded(inode->writer_count, holder_count + 1)) return LeaseGrant();
@@ -319,10 +327,10 @@ bool FileLeaseTable::WatchWriters(FileId id) {
   };
   if (std::ranges::none_of(file[LeaseKind::kContents], has_other_writer))
     return !file[LeaseKind::kContents].empty() && file.writer_loss_time != FileTime();
-  if (storage_contact_.IsIsolated()) {
-    for (const auto& [holder, lease] : file[LeaseKind::kContents]) {
-      if (file.writer_count > writers_.CountHandles(id, holder->client)) holders_.EndEpoch(*holder);
-    }
+  for (const auto& [holder, lease] : file[LeaseKind::kContents]) {
+    if (file.writer_count <= writers_.CountHandles(id, holder->client)) continue;
+    holder->sharing_time = executor_.GetTime();
+    if (storage_contact_.IsIsolated()) holders_.EndEpoch(*holder);
   }
   if (MayHaveAbandonedWrites(file.writer_loss_time) || writers_.GetRoundAge(id) > kWatchInterval) {
     NotifyOthers(id, LeaseKind::kContents);
@@ -394,6 +402,12 @@ void FileLeaseTable::HandleRemoval(LeaseHolder& holder) {
     for (const LeaseKind kind : {LeaseKind::kInode, LeaseKind::kContents, LeaseKind::kWrite})
       RemoveLease(holder, id, kind);
   }
+}
+
+// The holder may be cut off before it hears that its epoch has ended.
+TimePoint FileLeaseTable::GetLeaseLimit(const LeaseHolder& holder) {
+  if (holder.sharing_time < executor_.GetTime() - kFileLeaseDuration) return TimePoint::max();
+  return storage_contact_.GetContactTime() + kUnannouncedWriteDelay * 10 / 11;
 }
 
 void FileLeaseTable::HandleWrites(const WriteSet& writes) {

@@ -72,6 +72,7 @@ class FileLeaseTable final : private LeaseHolders::Observer {
   void HandleAcknowledgement(LeaseHolder& holder, const LeaseNotice& notice, bool is_retained) override;
   void HandleRelease(LeaseHolder& holder, const LeaseRelease& release) override;
   void HandleRemoval(LeaseHolder& holder) override;
+  TimePoint GetLeaseLimit(const LeaseHolder& holder) override;
 
   // Sends the notices that the writes of a transaction require.
   void HandleWrites(const WriteSet& writes);

@@ -197,9 +197,12 @@ void LeaseHolders::AddBarrier(LeaseHolder& holder, uint64_t sequence,
   barrier->AddNotice();
 }
 
-PollLeasesReply LeaseHolders::BuildReply(const LeaseHolder& holder) const {
+PollLeasesReply LeaseHolders::BuildReply(LeaseHolder& holder) {
+  const TimePoint end_time =
+      std::min(holder.poll_time + GetLeaseDuration(holder), observer_.GetLeaseLimit(holder));
+  holder.lease_end_time = std::max(holder.lease_end_time, end_time);
   PollLeasesReply reply{.epoch = holder.epoch,
-                        .duration = GetLeaseDuration(holder),
+                        .duration = end_time - holder.poll_time,
                         .term = suspended_writers_.term(),
                         .stamp_duration = GetStampDuration(holder),
                         .next_wait_time = holder.next_wait_time};

@@ -46,6 +46,8 @@ struct LeaseHolder {
   TimePoint answer_time;  // Of the last poll, but at most `wait_time` after it.
   Duration wait_time{};
   Callback<PollLeasesReply> poll;
+  TimePoint lease_end_time;                   // The latest of its replies.
+  TimePoint sharing_time = TimePoint::min();  // When it last needed kContents of a file with another writer.
   // These three apply to a holder without caches.
   Duration next_wait_time{};
   TimePoint stamp_end_time;  // It relies on no stamp after this time.
@@ -60,6 +62,8 @@ class LeaseHolders {
     virtual void HandleAcknowledgement(LeaseHolder& holder, const LeaseNotice& notice, bool is_retained) = 0;
     virtual void HandleRelease(LeaseHolder& holder, const LeaseRelease& release) = 0;
     virtual void HandleRemoval(LeaseHolder& holder) = 0;
+    // No renewal extends the holder's leases past this time.
+    virtual TimePoint GetLeaseLimit(const LeaseHolder& holder) = 0;
 
    protected:
     ~Observer() = default;
@@ -97,7 +101,7 @@ class LeaseHolders {
   void Register(const Peer& peer, const PollLeasesRequest& request, Duration next_wait_time,
                 Callback<PollLeasesReply> done);
   void Acknowledge(LeaseHolder& holder, const NoticeAcknowledgement& acknowledgement);
-  PollLeasesReply BuildReply(const LeaseHolder& holder) const;
+  PollLeasesReply BuildReply(LeaseHolder& holder);
   void AnswerPoll(LeaseHolder& holder);
   void SendReply(uint64_t required_batch, PollLeasesReply reply, Callback<PollLeasesReply> done);
   void Remove(LeaseHolder& holder);

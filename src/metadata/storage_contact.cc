@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 #include <string_view>
+#include <vector>
 
 namespace fairfs {
 namespace {
@@ -19,24 +20,32 @@ void StorageContact::HandleHeartbeat(const HeartbeatRequest& request) {
 }
 
 bool StorageContact::IsIsolated() {
+  const TimePoint contact_time = GetContactTime();
+  return check_time_ - contact_time > kMaxSilence;
+}
+
+TimePoint StorageContact::GetContactTime() {
   const TimePoint now = executor_.GetTime();
-  if (now - check_time_ < kCheckInterval) return is_isolated_;
-  check_time_ = now;
+  if (now - check_time_ < kCheckInterval) return contact_time_;
+  check_time_ = contact_time_ = now;
   std::set<ServerId> servers;
   std::set<std::string_view> domains;
-  std::set<std::string_view> silent_domains;
-  size_t silent_count = 0;
+  std::vector<std::pair<TimePoint, std::string_view>> contacts;
   for (const DiskInfo& disk : map_.disks) {
     if (disk.mode == DiskMode::kRemoved || !servers.insert(disk.server).second) continue;
     domains.insert(disk.failure_domain);
     const auto contact = contact_times_.find(disk.server);
-    if (now - (contact == contact_times_.end() ? start_time_ : contact->second) <= kMaxSilence) continue;
-    ++silent_count;
-    silent_domains.insert(disk.failure_domain);
+    contacts.emplace_back(contact == contact_times_.end() ? start_time_ : contact->second,
+                          disk.failure_domain);
   }
+  std::ranges::sort(contacts);
   // Clients do not accept the silence of one failure domain among several, so its failure holds nothing back.
-  is_isolated_ = silent_count > servers.size() / 2 && (silent_domains.size() > 1 || domains.size() == 1);
-  return is_isolated_;
+  bool has_enough_domains = domains.size() == 1;
+  for (size_t index = 0; index < contacts.size(); ++index) {
+    has_enough_domains |= contacts[index].second != contacts.front().second;
+    if (index >= contacts.size() / 2 && has_enough_domains) return contact_time_ = contacts[index].first;
+  }
+  return contact_time_;
 }
 
 }  // namespace fairfs

@@ -20,6 +20,8 @@ class StorageContact {
   // Whether more than half of the servers have not heard a leader for over a second, and they are not all in
   // one of several failure domains.
   bool IsIsolated();
+  // No outage that a client can infer from the storage servers has begun before this time.
+  TimePoint GetContactTime();
 
  private:
   Executor& executor_;
@@ -27,7 +29,7 @@ class StorageContact {
   const TimePoint start_time_ = executor_.GetTime();
   std::map<ServerId, TimePoint> contact_times_;  // When each server last got a reply, as far as is known.
   TimePoint check_time_ = start_time_;
-  bool is_isolated_ = false;  // As of `check_time_`.
+  TimePoint contact_time_ = start_time_;  // As of `check_time_`.
 };
 
 }  // namespace fairfs
