@@ -62,7 +62,7 @@ def descriptors_after_lock_loss(cluster):
             for name in ("paused", "other")
         )
         descriptors = {}
-        lock_calls = dict.fromkeys(("written", "changed", "stored", "shared"), fcntl.lockf)
+        lock_calls = dict.fromkeys(("written", "changed", "stored", "shared", "unattributed"), fcntl.lockf)
         lock_calls["mapped"] = fcntl.flock
         for name, lock_file in lock_calls.items():
             (other / name).write_bytes(b"old")
@@ -148,3 +148,14 @@ def test_lost_lock_keeps_stores_of_another_process(descriptors_after_lock_loss):
     """
     subprocess.run([sys.executable, "-c", script, get_path(locked)], stdin=locked, check=True)
     assert read_in_other_process(locked) == b"New"
+
+
+@pytest.mark.xfail(strict=True, reason="LOSS21: a write-back does not say which process made the stores")
+def test_lost_lock_fails_stores_beside_another_process_that_writes(descriptors_after_lock_loss):
+    second = descriptors_after_lock_loss["unattributed"][1]
+    command = ["sh", "-c", 'exec 3<>"$0"; echo; read line', get_path(second)]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as other_writer:
+        other_writer.stdout.readline()
+        with mmap.mmap(second, 3) as mapping, pytest.raises(OSError):
+            mapping[:] = b"bad"
+            mapping.flush()
