@@ -62,15 +62,7 @@ bool IsRename(const SystemCall& call) {
   return call.number == SYS_renameat || call.number == SYS_renameat2;
 }
 
-// A read of `status` references the memory map. If the thread exits meanwhile, the reader unmaps it, and
-// waits for the write-back of its dirty pages. `wchan` takes no reference, and is 0 for a thread that can
-// run.
 char ReadThreadState(uint32_t thread_id) {
-  if (ReadProcessFile(std::to_string(thread_id), "wchan") == "0") {
-    // It is also 0 without permission to trace the thread, or after its exit. This call then fails.
-    char link = 0;
-    if (readlink(fmt::format("/proc/{}/ns/mnt", thread_id).c_str(), &link, sizeof(link)) > 0) return 'R';
-  }
   char state = 0;
   GetField(ReadProcessFile(std::to_string(thread_id), "status"), "\nState:") >> state;
   return state;

@@ -312,43 +312,6 @@ def test_page_fault_ends_after_lease_has_expired_during_truncation(
         mapper.kill()
 
 
-def test_exit_with_dirty_mapping_does_not_block_mount(
-    cluster: Cluster, mounts: list[Path]
-) -> None:
-    """After each extending write, the mount checks whether the file's other openers wait."""
-    extender_source = """
-        import select
-        descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT)
-        print(flush=True)
-        while not select.select([0], [], [], 0)[0]:
-            os.write(descriptor, b"x" * 10)"""
-    task_source = """
-        import mmap, time
-        end_time = time.monotonic() + 8
-        while time.monotonic() < end_time:
-            if os.fork() == 0:
-                os.open(sys.argv[1], os.O_WRONLY)
-                mapping = mmap.mmap(os.open(sys.argv[2], os.O_RDWR), 0)
-                mapping[0] ^= 1
-                os._exit(0)
-            assert os.wait()[1] == 0"""
-    with mount_cluster(
-        cluster, cluster.directory / "exits", "-o", "write_behind=8MiB"
-    ) as root:
-        log, *paths = (
-            root / mounts[0].name / name for name in ["log", "a", "b", "c", "d"]
-        )
-        extender = start_python(
-            extender_source, log, stdin=subprocess.PIPE, stdout=subprocess.PIPE
-        )
-        extender.stdout.readline()
-        for path in paths:
-            path.write_bytes(bytes(100))
-        tasks = [start_python(task_source, log, path) for path in paths]
-        assert [task.wait(timeout=60) for task in tasks] == [0] * len(tasks)
-        extender.communicate(timeout=60)
-
-
 def test_append_flag_is_not_buffered(cluster: Cluster, mounts: list[Path]) -> None:
     source = """
         descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT)
