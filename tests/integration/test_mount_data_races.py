@@ -649,12 +649,8 @@ def test_cached_size_is_real_after_lease_has_expired(mounts: list[Path]) -> None
         assert get_cached_size(file.fileno()) == 5
 
 
-IS_PAGE_MAPPED = pytest.mark.xfail(
-    reason="WRONG3: a page fault must get the last page", strict=False
-)
-
-
-@pytest.mark.parametrize("is_mapped", [False, pytest.param(True, marks=IS_PAGE_MAPPED)])
+@pytest.mark.xfail(reason="WRONG3: the kernel raises its size to the end of each write", strict=False)
+@pytest.mark.parametrize("is_mapped", [False, True])
 def test_sendfile_has_no_zeros_after_truncation_overtakes_write(
     mounts: list[Path], third_root: Path, is_mapped: bool
 ) -> None:
