@@ -86,7 +86,13 @@ class FileHandle {
   virtual void WriteList(std::span<const WriteExtent> extents, const CallOptions& options,
                          Callback<void> done) = 0;
   // Writes at the end of the file under a LockKind::kAppend lock, and returns the offset.
-  virtual void Append(std::span<const char> data, const CallOptions& options, Callback<uint64_t> done) = 0;
+  void Append(std::span<const char> data, const CallOptions& options, Callback<uint64_t> done) {
+    AppendWithPrefix(data, options, nullptr, std::move(done));
+  }
+  // If the append fails for lack of space or quota, a non-null `prefix` receives the range that it has
+  // written.
+  virtual void AppendWithPrefix(std::span<const char> data, const CallOptions& options,
+                                std::shared_ptr<ByteRange> prefix, Callback<uint64_t> done) = 0;
 
   // For the write-back of a cache: completes once the data is durable, without waiting for the caches of
   // other clients, which may be waiting for this one. WaitForAnnouncement or Sync completes the write.

@@ -227,11 +227,12 @@ bool IsUnknownRequestError(const Error& error) {
 // The appends of one client take turns locally, so they can share one lock owner.
 class Append : public std::enable_shared_from_this<Append> {
  public:
-  Append(HandleAccess access, std::span<const char> data, Deadline deadline, Callback<uint64_t> done,
-         Task on_idle)
+  Append(HandleAccess access, std::span<const char> data, std::shared_ptr<ByteRange> prefix,
+         Deadline deadline, Callback<uint64_t> done, Task on_idle)
       : access_(std::move(access)),
         context_(access_.file->context),
         data_(data.begin(), data.end()),
+        prefix_(std::move(prefix)),
         deadline_(std::move(deadline)),
         done_(std::move(done)),
         on_idle_(std::move(on_idle)) {}
@@ -345,7 +346,8 @@ class Append : public std::enable_shared_from_this<Append> {
     StartAppendingWrite(access_, {offset_, std::span(data_).first(GetHeadLength())}, part,
                         [this, self = shared_from_this(), part, timer](Result<void> written) {
                           context_.executor.CancelTimer(timer);
-                          if (written) return WriteTail(part, offset_ + data_.size());
+                          if (written)
+                            return WriteTail(part, offset_ + GetHeadLength(), offset_ + data_.size());
                           // The lock expired with the session, or a plain write or a truncation came first.
                           const ErrorCode code = written.error().code;
                           if (code == ErrorCode::kAlreadyExists || code == ErrorCode::kStaleGeneration)
@@ -354,15 +356,29 @@ class Append : public std::enable_shared_from_this<Append> {
                         });
   }
 
-  void WriteTail(const AppendPart& part, uint64_t end) {
-    const uint64_t begin = offset_ + GetHeadLength();
+  // Writes one stripe unit at a time, so that a lack of space leaves a prefix of the record and nothing else.
+  void WriteTail(const AppendPart& part, uint64_t begin, uint64_t end) {
     if (end <= begin) return ReleaseLock(offset_);
-    StartAppendingWrite(access_, {begin, std::span(data_).subspan(GetHeadLength(), end - begin)}, part,
-                        [this, self = shared_from_this()](Result<void> written) {
-                          if (written) return ReleaseLock(offset_);
-                          if (written.error().code == ErrorCode::kStaleGeneration) return HandleTruncation();
+    const LayoutCache& layouts = *access_.file->layouts;
+    const StripeMap* map = layouts.FindLayout(GetSegmentIndex(begin, layouts.segment_size()));
+    const uint64_t unit = map == nullptr ? kMinStripeUnit : map->layout().stripe_unit;
+    const uint64_t length = std::min(end - begin, unit - begin % unit);
+    StartAppendingWrite(access_, {begin, std::span(data_).subspan(begin - offset_, length)}, part,
+                        [this, self = shared_from_this(), part, begin, length, end](Result<void> written) {
+                          if (written) return WriteTail(part, begin + length, end);
+                          const ErrorCode code = written.error().code;
+                          if (code == ErrorCode::kStaleGeneration) return HandleTruncation();
+                          if (code == ErrorCode::kNoSpace || code == ErrorCode::kQuotaExceeded)
+                            return FailWithPrefix({offset_, begin}, std::move(written.error()));
                           FailAfterHead(std::move(written.error()));
                         });
+  }
+
+  void FailWithPrefix(const ByteRange& prefix, Error error) {
+    if (prefix_) *prefix_ = prefix;
+    error.message += fmt::format("; the first {} bytes were appended at offset {}", prefix.end - prefix.begin,
+                                 prefix.begin);
+    ReleaseLock(tl::unexpected(std::move(error)));
   }
 
   // If the truncation has removed the head, the append starts again. Otherwise it precedes the truncation.
@@ -379,7 +395,7 @@ class Append : public std::enable_shared_from_this<Append> {
           if (reservation->end <= offset_) return AcquireLock();
           access_.file->layouts->ObserveGeneration(reservation->generation);
           WriteTail({reservation->generation, /*is_repeated=*/true, /*is_reserved=*/true},
-                    std::min<uint64_t>(reservation->end, offset_ + data_.size()));
+                    offset_ + GetHeadLength(), std::min<uint64_t>(reservation->end, offset_ + data_.size()));
         });
   }
 
@@ -416,6 +432,7 @@ class Append : public std::enable_shared_from_this<Append> {
   const HandleAccess access_;
   ClientContext& context_;
   const std::vector<char> data_;
+  const std::shared_ptr<ByteRange> prefix_;
   const Deadline deadline_;
   const uint64_t lock_loss_count_ = access_.handle->lock_loss_count();
   uint64_t offset_ = 0;
@@ -507,9 +524,10 @@ void RecoverFileLocks(const HandleAccess& access, LockKind kind, uint64_t owner)
   QueryOwnerLocks(access, whole_file);
 }
 
-void StartAppend(HandleAccess access, std::span<const char> data, Deadline deadline, Callback<uint64_t> done,
-                 Task on_idle) {
-  std::make_shared<Append>(std::move(access), data, std::move(deadline), std::move(done), std::move(on_idle))
+void StartAppend(HandleAccess access, std::span<const char> data, std::shared_ptr<ByteRange> prefix,
+                 Deadline deadline, Callback<uint64_t> done, Task on_idle) {
+  std::make_shared<Append>(std::move(access), data, std::move(prefix), std::move(deadline), std::move(done),
+                           std::move(on_idle))
       ->Enqueue();
 }
 

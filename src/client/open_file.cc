@@ -176,14 +176,15 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
                     length);
   }
 
-  void Append(std::span<const char> data, const CallOptions& options, Callback<uint64_t> done) override {
+  void AppendWithPrefix(std::span<const char> data, const CallOptions& options,
+                        std::shared_ptr<ByteRange> prefix, Callback<uint64_t> done) override {
     const Result<void> checked = CheckWriteAccess();
     if (!checked) return context_.PostResult(std::move(done), ForwardError(checked));
     RunPreparedWrite(/*end=*/UINT64_MAX, options, std::move(done),
-                     [this, data](const Deadline& deadline, auto tracked) {
+                     [this, data, prefix = std::move(prefix)](const Deadline& deadline, auto tracked) {
                        // The append may outlast its callback, and a Close must still wait for it.
                        const uint64_t sequence = operations_.Allocate();
-                       StartAppend(access_, data, deadline,
+                       StartAppend(access_, data, prefix, deadline,
                                    TrackWrite(/*is_write_back=*/false, deadline, std::move(tracked)),
                                    [self = shared_from_this(), sequence] { self->EndOperation(sequence); });
                      });

@@ -291,12 +291,18 @@ void StartWrite(const KernelWrite& write, KernelFile& kernel, WritePosition posi
   const auto& [request, handle, offset, open_flags, data, is_at_end] = write;
   if ((open_flags & O_APPEND) != 0) handle->is_appending = true;  // It may have been set by fcntl.
   handle->writing_thread_id = request.GetThreadId();
-  const auto end_write = [write, kernel = kernel.shared_from_this(),
-                          record = kernel.BeginWrite(request.GetThreadId(), offset, data.size())](
-                             const Result<uint64_t>& real_offset) {
+  const auto prefix = position == WritePosition::kEnd ? std::make_shared<ByteRange>() : nullptr;
+  const auto end_write = [write, prefix, kernel = kernel.shared_from_this(),
+                          full_record = kernel.BeginWrite(request.GetThreadId(), offset, data.size())](
+                             Result<uint64_t> real_offset) {
+    KernelFile::Write record = full_record;
+    if (!real_offset && prefix && prefix->end > prefix->begin) {
+      kernel->ShortenWrite(record, prefix->end - prefix->begin);
+      real_offset = prefix->begin;
+    }
     RecordWrite(write.request.mount(), write.handle);
     const int error_number = real_offset ? 0 : ConvertToErrno(real_offset.error().code);
-    Task reply = [request = write.request, error_number, size = write.data.size()] {
+    Task reply = [request = write.request, error_number, size = record.end - record.offset] {
       if (error_number != 0) return request.ReplyError(error_number == EEXIST ? EAGAIN : error_number);
       fuse_reply_write(request.get(), size);
     };
@@ -307,7 +313,8 @@ void StartWrite(const KernelWrite& write, KernelFile& kernel, WritePosition posi
       };
     kernel->EndWrite(record, real_offset ? std::optional(*real_offset) : std::nullopt, std::move(reply));
   };
-  if (position == WritePosition::kEnd) return handle->file->Append(data.view(), request.options(), end_write);
+  if (position == WritePosition::kEnd)
+    return handle->file->AppendWithPrefix(data.view(), request.options(), prefix, end_write);
   auto finish = [end_write, offset = offset](const Result<void>& written) {
     end_write(written ? Result<uint64_t>(offset) : ForwardError(written));
   };
@@ -423,14 +430,16 @@ class RangeCopy : public std::enable_shared_from_this<RangeCopy> {
         write.offset, data.view(), request_.options(),
         [this, self = shared_from_this(), data, write](const Result<void>& written) {
           RecordWrite(request_.mount(), destination_.handle);
-          kernel_->EndWrite(write, written ? std::optional(write.offset) : std::nullopt,
-                            [this, self, write, written] {
-                              if (!written) return Finish(ConvertToErrno(written.error().code));
-                              copied_length_ += write.end - write.offset;
-                              const bool is_ended = copied_length_ == length_ || kernel_->ShouldEndCopy() ||
-                                                    ReadProcessStatus(request_.GetThreadId()).is_being_killed;
-                              is_ended ? Finish(0) : ReadChunk();
-                            });
+          kernel_->EndWrite(
+              write, written ? std::optional(write.offset) : std::nullopt, [this, self, write, written] {
+                if (!written) return Finish(ConvertToErrno(written.error().code));
+                copied_length_ += write.end - write.offset;
+                // A copy within a file must not read what its own write has added.
+                const bool is_ended =
+                    copied_length_ == length_ || source_.handle->id == destination_.handle->id ||
+                    kernel_->ShouldEndCopy() || ReadProcessStatus(request_.GetThreadId()).is_being_killed;
+                is_ended ? Finish(0) : ReadChunk();
+              });
         });
   }
 

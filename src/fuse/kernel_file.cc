@@ -955,6 +955,13 @@ KernelFile::Write KernelFile::BeginWrite(uint32_t thread_id, uint64_t offset, ui
           is_extending};
 }
 
+void KernelFile::ShortenWrite(Write& write, uint64_t length) {
+  const uint64_t old_end = std::exchange(write.end, write.offset + length);
+  if (write.offset >= kUnboundedSize) return;
+  write_ends_.erase(write_ends_.find(old_end));
+  write_ends_.insert(write.end);
+}
+
 bool KernelFile::IsKernelEnd(uint64_t offset) const {
   return (state_ == State::kExact && offset == size_) || replaced_sizes_.contains(offset);
 }

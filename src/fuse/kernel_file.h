@@ -147,6 +147,8 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
     bool is_extending = false;  // The kernel's other writes of the file wait for it.
   };
   Write BeginWrite(uint32_t thread_id, uint64_t offset, uint64_t length);
+  // Call before EndWrite if the reply will have a short count.
+  void ShortenWrite(Write& write, uint64_t length);
   // `offset` is where the data went, which for an append may differ from the kernel's; absent after a
   // failure.
   void EndWrite(const Write& write, std::optional<uint64_t> offset, Task done);
