@@ -32,8 +32,8 @@ operation. They now print that output.
 
 The reports come from Debian's gRPC and Abseil, which are not instrumented: the sanitizer intercepts their `memcpy` and
 `delete`, but does not see their locks. With suppressions for `libgrpc`, `libgpr`, `libabsl_`, `librocksdb` and `grpc::` both tests
-pass and no report remains. Suppressions that wide also hide any race of ours with such a frame on either stack, so the test
-stays out of that build.
+pass and no report remains. Suppressions that wide also hide any race of ours with such a frame on either stack, so the cases with
+real etcd stay out of that build. All other cases of all test programs run in it.
 
 ## Shares on real processes
 

@@ -9,9 +9,6 @@ scripts/install-packages.sh build
 cmake -S . -B "$directory" -G Ninja -DFAIRFS_SANITIZE="$sanitizers" -DCMAKE_BUILD_TYPE=None \
   -DCMAKE_CXX_FLAGS='-Og -g1' >/dev/null
 selection=(--label-regex unit)
-# These run on one thread in virtual time, or on gRPC and RocksDB, whose locks the sanitizer cannot see
-# (journal/flaky-tests.md).
-[[ $sanitizers == thread ]] && selection+=(--exclude-regex '^(fairness|history|metadata|simulation|storage_server|store)_test(/|$)')
 mapfile -t programs < <(ctest --test-dir "$directory" --show-only "${selection[@]}" 2>/dev/null |
   awk '$1 == "Test" && $2 ~ /^#/ { sub("/.*", "", $3); print $3 }' | sort -u)
 cmake --build "$directory" --target "${programs[@]}"

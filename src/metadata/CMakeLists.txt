@@ -27,6 +27,11 @@ if(NOT FAIRFS_SANITIZE)
   target_link_libraries(fairfs_allocator INTERFACE PkgConfig::jemalloc)
 endif()
 
-fairfs_add_component(metadata DEPENDS fairfs_replication fairfs_scheduler fairfs_security fairfs_rpc)
+# These run on gRPC and RocksDB, whose locks ThreadSanitizer cannot see (journal/flaky-tests.md).
+if(FAIRFS_SANITIZE STREQUAL thread)
+  set(filter "-MetadataServerTest.*")
+endif()
+fairfs_add_component(metadata DEPENDS fairfs_replication fairfs_scheduler fairfs_security fairfs_rpc
+  TEST_SHARD_COUNT 3 TEST_FILTER ${filter})
 target_link_libraries(fairfs_metadata PRIVATE fairfs_etcd_protocol PkgConfig::httplib PkgConfig::lz4
                                               PkgConfig::openssl PkgConfig::rocksdb)
