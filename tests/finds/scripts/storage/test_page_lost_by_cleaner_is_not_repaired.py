@@ -28,7 +28,10 @@ with Cluster(2, "64MiB") as cluster:
         generator = random.Random(1)
         for _ in range(1500):  # Overwrites of another file start the cleaner.
             hot_file.write_at(generator.randrange(280) * 128 * KIB, bytes([2]) * 128 * KIB)
-    count_lost_pages = lambda: cluster.read_log("storage", 0).count("lost the index page")
+
+    def count_lost_pages():
+        return cluster.read_log("storage", 0).count("lost the index page")
+
     assert wait_until(count_lost_pages, 30), "server 0 has not loaded a damaged page"
     time.sleep(30)
     status = cluster.get_status()
