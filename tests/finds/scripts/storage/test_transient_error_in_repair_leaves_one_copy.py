@@ -16,7 +16,7 @@ from storage_cluster import (
     make_data,
     wait_until,
 )
-from index_damage import list_holders, restart_in_turn
+from index_damage import list_holders
 
 with Cluster(4, "64MiB") as cluster:
     disks = [cluster.add_fault_disk(server) for server in range(4)]
