@@ -2,8 +2,10 @@
 import contextlib
 import datetime
 import errno
+import glob
 import os
 import posixpath
+import re
 import shutil
 import stat
 from collections.abc import Iterator
@@ -11,6 +13,9 @@ from pathlib import PurePosixPath
 from typing import Any
 
 from fsspec import AbstractFileSystem
+from fsspec.callbacks import Callback
+from fsspec.implementations.local import LocalFileSystem
+from fsspec.utils import other_paths
 
 from fairfs._buffered import BufferedFile, Reader
 from fairfs._library import map_concurrently
@@ -49,6 +54,47 @@ def _describe_entry(path: str, attributes: Attributes) -> dict[str, Any]:
         "ino": attributes.inode,
         "mtime": attributes.modification_time_ns / 1e9,
     }
+
+
+def _list_paths(path: Any) -> list[Any]:
+    return list(path) if isinstance(path, (list, tuple, set)) else [path]
+
+
+def _has_pattern_characters(path: Any) -> bool:
+    return any(glob.has_magic(os.fspath(item)) for item in _list_paths(path))
+
+
+def _match_pattern(filesystem: AbstractFileSystem, path: str) -> list[str]:
+    """The longest prefix of `path` that exists is literal. The rest is a pattern if it has a `*` or `?`."""
+    has_entry = os.path.lexists if isinstance(filesystem, LocalFileSystem) else filesystem.lexists
+    if not re.search("[*?]", path):
+        return [path]
+    prefix = path
+    while glob.has_magic(prefix) and not has_entry(prefix):
+        prefix = posixpath.dirname(prefix)
+    suffix = path.removeprefix(prefix)
+    if not re.search("[*?]", suffix):
+        return [path]
+    # fsspec's patterns have no escape character.
+    return [
+        match for match in filesystem.glob(re.sub(r"[*\[]", "?", prefix) + suffix) if match.startswith(prefix)
+    ]
+
+
+def _expand_patterns(
+    filesystem: AbstractFileSystem, path: Any, recursive: bool = False, max_depth: int | None = None
+) -> list[str]:
+    """Unlike fsspec's `expand_path`, this does not take the Zarr store `run[1]` for a pattern of `run1`."""
+    paths: set[str] = set()
+    for item in _list_paths(path):
+        for match in _match_pattern(filesystem, filesystem._strip_protocol(item)):
+            if recursive:
+                paths.update(filesystem.find(match, maxdepth=max_depth, withdirs=True))
+            if not recursive or filesystem.exists(match):
+                paths.add(match)
+    if not paths:
+        raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), path)
+    return sorted(paths)
 
 
 class FairfsFileSystem(AbstractFileSystem):
@@ -110,6 +156,13 @@ class FairfsFileSystem(AbstractFileSystem):
     def exists(self, path: str, **options: Any) -> bool:
         return self._get_type(path) is not None
 
+    def lexists(self, path: str, **options: Any) -> bool:
+        try:
+            self.client.stat(self._strip_protocol(path), follow_symlink=False)
+        except _MISSING_ERRORS:
+            return False
+        return True
+
     def isfile(self, path: str) -> bool:
         return self._get_type(path) == "file"
 
@@ -141,7 +194,7 @@ class FairfsFileSystem(AbstractFileSystem):
 
     def rm(self, path: Any, recursive: bool = False, maxdepth: int | None = None) -> None:
         """Unlike fsspec's default, this removes a symlink itself, and nothing in its target."""
-        paths = self._expand_patterns(path)
+        paths = _expand_patterns(self, path)
         missing_count = 0
         for entry_path in sorted(paths, reverse=True):
             try:
@@ -154,23 +207,42 @@ class FairfsFileSystem(AbstractFileSystem):
                 if not recursive or missing_count == len(paths):
                     raise
 
-    def _expand_patterns(self, path: Any, recursive: bool = False) -> list[str]:
-        """Unlike `expand_path`, this does not take the Zarr store `run[1]` for a pattern of `run1`."""
-        paths: set[str] = set()
-        for item in self._strip_protocol(list(path) if isinstance(path, (list, tuple, set)) else [path]):
-            for match in self.glob(item) if self._is_pattern(item) else [item]:
-                if recursive:
-                    paths.update(self.find(match, withdirs=True))
-                if not recursive or self.exists(match):
-                    paths.add(match)
-        if not paths:
-            raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), path)
-        return sorted(paths)
+    def expand_path(
+        self, path: Any, recursive: bool = False, maxdepth: int | None = None, **options: Any
+    ) -> Any:
+        """fsspec's `copy` and `get` find their sources with this."""
+        if not _has_pattern_characters(path):
+            return super().expand_path(path, recursive, maxdepth, **options)
+        return _expand_patterns(self, path, recursive, maxdepth)
 
-    def _is_pattern(self, path: str) -> bool:
-        """Return whether `path` has a `*` or `?` that is not part of an existing name."""
-        index = max(path.rfind("*"), path.rfind("?"))
-        return index >= 0 and not self.exists(path[:index] + path[index:].partition("/")[0])
+    def put(
+        self, lpath: Any, rpath: Any, recursive: bool = False, callback: Any = None, **options: Any
+    ) -> None:
+        """fsspec's default would upload `run1` for the local path `run[1]`."""
+        local_filesystem = LocalFileSystem()
+        callback = Callback.as_callback(callback)
+        absolute_paths = [local_filesystem._strip_protocol(item) for item in _list_paths(lpath)]
+        if not _has_pattern_characters(absolute_paths):
+            return super().put(lpath, rpath, recursive=recursive, callback=callback, **options)
+        if isinstance(rpath, list) and len(rpath) == len(absolute_paths) and not recursive:
+            sources = [path for item in absolute_paths for path in _expand_patterns(local_filesystem, item)]
+        else:
+            sources = _expand_patterns(
+                local_filesystem, absolute_paths, recursive, options.pop("maxdepth", None)
+            )
+        if isinstance(rpath, list):
+            destinations = rpath
+        else:
+            is_directory = self.isdir(rpath)
+            destinations = [self._strip_protocol(rpath)]
+            if len(sources) > 1:
+                is_nested = is_directory and sources[0] == os.path.commonpath(sources)
+                destinations = other_paths(sources, destinations[0], exists=is_nested)
+            elif is_directory or os.fspath(rpath).endswith("/"):
+                destinations = [posixpath.join(destinations[0], os.path.basename(sources[0]))]
+        callback.set_size(len(sources))
+        for source, destination in callback.wrap(list(zip(sources, destinations, strict=True))):
+            self.put_file(source, destination, **options)
 
     def _is_real_directory(self, path: str) -> bool:
         return stat.S_ISDIR(self.client.stat(path, follow_symlink=False).mode)
@@ -221,8 +293,7 @@ class FairfsFileSystem(AbstractFileSystem):
     def _find_move_sources(self, path: Any) -> list[str]:
         if isinstance(path, list):
             return [source for item in path for source in self._find_move_sources(item)]
-        path = self._strip_protocol(path)
-        return [path] if self.exists(path) else self.expand_path(path)
+        return _expand_patterns(self, path)
 
     def _move_entry(self, source: str, destination: str, source_inodes: tuple[int, ...] = ()) -> None:
         """Rename, or merge a directory into an existing one, as fsspec's `copy` does."""
@@ -284,7 +355,7 @@ class FairfsFileSystem(AbstractFileSystem):
 
     def cat(self, path: Any, recursive: bool = False, on_error: str = "raise", **options: Any) -> Any:
         """`on_error` covers only missing files: Zarr would fill in a chunk that failed for another reason."""
-        paths = self._expand_patterns(path, recursive)
+        paths = _expand_patterns(self, path, recursive)
         if not isinstance(path, list) and paths == [self._strip_protocol(path)]:
             with _convert_to_read_error(IsADirectoryError):
                 return self.cat_file(path, **options)

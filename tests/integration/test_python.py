@@ -176,6 +176,41 @@ def test_fsspec_rm_and_cat_take_a_name_with_pattern_characters_literally(filesys
     assert filesystem.cat(f"{directory}/run*/key") == {f"{directory}/run1/key": b"other"}
 
 
+@pytest.mark.parametrize("name", ["run[1]", "run?", "run*"])
+@pytest.mark.parametrize("method_name", ["copy", "get", "put", "mv"])
+@pytest.mark.parametrize("source_suffix, destination_suffix", [("", ""), ("/a[1]", "/a[1]"), ("/a*", "/")])
+def test_fsspec_transfers_take_a_name_with_pattern_characters_literally(
+    filesystem, directory, tmp_path, name, method_name, source_suffix, destination_suffix
+):
+    local = fsspec.filesystem("file", auto_mkdir=True), tmp_path
+    source_filesystem, source = local if method_name == "put" else (filesystem, directory)
+    destination_filesystem, destination = local if method_name == "get" else (filesystem, directory)
+    expected = {"a[1]": b"own", "a[2]": b"own too"}
+    source_filesystem.pipe({f"{source}/{name}/{key}": value for key, value in expected.items()})
+    source_filesystem.pipe(f"{source}/run1/a1", b"other")
+    if source_suffix:
+        destination_filesystem.mkdir(f"{destination}/new")
+    getattr(filesystem, method_name)(
+        f"{source}/{name}{source_suffix}", f"{destination}/new{destination_suffix}", recursive=True
+    )
+    if source_suffix == "/a[1]":
+        del expected["a[2]"]
+    paths = destination_filesystem.find(f"{destination}/new")
+    assert {path: destination_filesystem.cat_file(path) for path in paths} == {
+        f"{destination}/new/{key}": value for key, value in expected.items()
+    }
+    assert source_filesystem.cat_file(f"{source}/run1/a1") == b"other"
+
+
+def test_fsspec_keeps_the_match_of_a_literal_name(filesystem, directory):
+    filesystem.pipe({f"{directory}/run1/key": b"other", f"{directory}/run[1]/key": b"own"})
+    filesystem.rm(f"{directory}/run[1]/*")
+    filesystem.rmdir(f"{directory}/run[1]")
+    with pytest.raises(FileNotFoundError):
+        filesystem.mv(f"{directory}/run[1]", f"{directory}/moved")
+    assert filesystem.find(directory) == [f"{directory}/run1/key"]
+
+
 def test_xarray_and_zarr_without_mount(cluster, directory):
     values = numpy.random.default_rng(1).random((8, 90, 180))
     dataset = xarray.Dataset({"temperature": (("time", "y", "x"), values)})
