@@ -19,4 +19,5 @@ A group that could not be listed counted as empty. The command now also asks the
 
 A model tester saw a drain of fragmented data crawl beside a heavy reader, with far more `system.repair` reads than copied bytes. A fetch that timed out was queued again behind its
 own first attempt, and after 150 s the whole pass started again. A repetition now gets the result of the running attempt, and a backfill does not give up. Test:
-`RepairTest.RepeatedFetchGetsTheResultOfTheRunningOne`. The tester's drain was not measured again.
+`RepairTest.RepeatedFetchGetsTheResultOfTheRunningOne`. The drain is still slow beside a reader of weight 100. On a loaded machine it moved 5, 23 and 33 of 36 groups in 190 s,
+and 8, 21 and 6 without the change, which is too noisy to show a gain.
