@@ -6,15 +6,18 @@
 - **Fixed:** `read`, `readv`, their positional forms and AIO on the same mount, whatever drops the pages. If pages may have been dropped since the thread's previous read, the mount
   finds the buffer in /proc. If that is a shared mapping of one of its files, it writes the data there before it replies. Pinned pages are dirty, so a write-back shows even a drop by `mmap`.
   AIO is [synchronous](asynchronous-read-deadlock.md), so its buffer is visible.
+- **Fixed:** io_uring on the same mount. The submission queue is readable, but an entry can be old or reused, so the mount writes nothing by it. It answers `EAGAIN` if
+  a possible buffer has been written back since the thread's previous read, and `io_uring` then repeats the read with the present pages.
+  `test_ring_read_into_dropped_mapping_is_repeated` shows it. Under continuous write-backs of the buffer the program gets the `EAGAIN`.
 - **Failed attempt.** The mount looked back 1.5 s from the request. A model tester showed that pinning 32 MiB takes longer on busy disks.
 - **Tests.** The five with `into_mapping` in their names in `test_mount_data_races.py`, and the testers' scripts.
 - **Cost.** After a write-back or such a drop, and during a drop, each thread's next read reads /proc. Such a cached read of 4 KiB took 214 to 821 us in place of 9 to 13 us in the first version
   (three medians, at load 200). A read into a mapping then also waits for a durable write.
-- **Still open:** a source on another mount or file system and io_uring (expected failures), and a mount that may not trace the process.
+- **Still open:** a source on another mount or file system, an io_uring read whose entry is gone while another entry reads the same range into other memory (expected failures),
+  and a mount that may not trace the process.
 - **Why the page cannot stay** (Linux 6.12.124). `fuse_file_mmap` calls `invalidate_inode_pages2` for each mapping of a direct file. `invalidate_complete_folio2` removes a clean page
   whatever its references, and `fuse_launder_folio` cleans it whatever the reply, so a file system cannot refuse. `FUSE_NOTIFY_STORE` in place of the mount's own invalidations would not stop that one,
   and would overwrite concurrent stores. Another thread can then read the page again before the transfer ends. From there to the caller's load of the old bytes the mount gets no request:
-  `fuse_release_user_pages` dirties a page that has no file. So only the mount that serves the read can repair it. A worker of io_uring shows no system call, and no request names the buffer.
-- **Not built, for io_uring.** Delaying each write-back until the process's reads are answered, and then fetching its pages with `FUSE_NOTIFY_RETRIEVE`. It misses reads that are still being pinned.
+  `fuse_release_user_pages` dirties a page that has no file. So only the mount that serves the read can repair it. For a source on another file system no fix is possible.
 - **Options not built.** Without `FOPEN_DIRECT_IO`, `read` would come from pages, which can be stale after a pause. A notice with the written range, or a
   comparison of each page with the servers' data, would spare the pages that the other client has not changed, but not the other cases.

@@ -8,3 +8,17 @@
 - **Still open:** the unbounded size shows in `statx` with `AT_STATX_DONT_SYNC`, in `FIONREAD` and in positions, and gives a false `EFBIG` or `EINTR`. `fuse_update_get_attr`, `do_vfs_ioctl`
   and `generic_write_checks` use `i_size` with no request, so the mount cannot refuse them, and without a lease no value is right. kernel-size.md has the options. A smaller size
   would give a false end of file instead. `test_cached_size_is_real_after_lease_has_expired` is an expected failure.
+
+## The false `EAGAIN`
+
+- **Cause.** The flags of AIO and io_uring writes were unknown, so a write at a recent end of the file succeeded only if its range was empty.
+- **Fix.** The mount finds the write among the control blocks of the `io_submit` or in the submission queues, by its inode, its range and, with io_uring, its first 64 KiB.
+- **Tests.** The two named `overwrites_what_another_mount_has_just_appended` in `test_mount_asynchronous_io.py`.
+- **Cost.** Such a write at the end of a file first reads the caller's memory map on another thread. Not measured.
+- **Still open:** a request whose entry the program has reused (an expected failure), and a caller that the mount may not trace. `fuse_write_flags` does not pass
+  `IOCB_APPEND` on, and the kernel then has the only copy of the flags.
+
+## Why the false `EFBIG` cannot be fixed
+
+A mount without a lease cannot exclude that another client has extended the file past a process's `RLIMIT_FSIZE`. With an `i_size` below that limit, `filemap_fault`
+gives `SIGBUS` for those bytes, and `fuse_direct_IO` a false end of file, with no request. With any other, `generic_write_check_limits` fails the append, also with no request.

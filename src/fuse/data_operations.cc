@@ -1,6 +1,7 @@
 // Reading and writing open files.
 #include <fcntl.h>
-#include <sys/uio.h>
+
+#include <tuple>
 
 #include "common/concurrent_loop.h"
 #include "fuse/kernel_request.h"
@@ -8,7 +9,6 @@
 namespace fairfs {
 namespace {
 
-constexpr int kNoAppendFlag = 0x20;  // RWF_NOAPPEND, since Linux 6.9.
 // A write-back with more changed runs than this for each page sends whole pages if that is safe.
 constexpr size_t kMaxRunsPerPage = 4;
 constexpr uint64_t kMaxAtomicStoreSize = 16;
@@ -19,6 +19,9 @@ constexpr size_t kMaxBatchExtentCount = 1 << 16;
 // The flags of a write are readable once its thread has gone to sleep, which needs a processor.
 constexpr Duration kFlagAttemptInterval = 10ms;
 constexpr uint32_t kMaxFlagAttemptCount = 100;
+// An mmap holds the memory map while it waits for the file's writes.
+constexpr Duration kWriteInspectionTimeout = 1s;
+constexpr size_t kWriteSampleSize = 64 * kKiB;
 constexpr uint64_t kMaxCopyLength = 2 * kGiB;  // The count in the reply has 32 bits.
 // An abandoned write can leave holes and an inexact size. A healthy cluster, or one failover, ends a write
 // within this time.
@@ -80,52 +83,90 @@ void RecordWrite(MountState& mount, const std::shared_ptr<MountHandle>& handle) 
   if (MountFile* file = mount.files.Find(handle->id)) file->last_writer = handle;
 }
 
+// Returns the handle through which the thread has most probably mapped the file, or null. A handle that has
+// lost a lock refuses writes, so it comes after the others of the same rank.
+std::shared_ptr<MountHandle> FindMappingHandle(const KernelFile& kernel, uint32_t thread_id) {
+  const uint32_t process_id = ReadProcessStatus(thread_id).process_id;
+  const auto get_rank = [process_id](const MountHandle& handle) {
+    return std::tuple(!handle.is_released, handle.opener_process_id == process_id,
+                      handle.file->AreLocksCurrent());
+  };
+  std::shared_ptr<MountHandle> best;
+  for (const std::shared_ptr<MountHandle>& handle : kernel.handles()) {
+    if (handle->is_readable && handle->is_writable && (!best || get_rank(*handle) > get_rank(*best)))
+      best = handle;
+  }
+  return best;
+}
+
 // Writes the part `range` of `data` as the write-back of the mapping would.
 void WriteMappedRange(const KernelRequest& request, const MappedRange& range, const Buffer& data,
                       Callback<void> done) {
   const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(FileId{range.inode});
   if (!kernel) return done({});
   const auto write = [request, range, data, kernel](Callback<void> finish) {
-    const std::shared_ptr<MountHandle> handle = kernel->FindMappableHandle();
+    const std::shared_ptr<MountHandle> handle = FindMappingHandle(*kernel, request.GetThreadId());
     if (!handle) return finish({});  // Another thread has removed the mapping.
-    const WriteExtent extent{range.file_offset, data.view().substr(range.data_offset, range.length)};
-    handle->file->WriteBack(
-        {&extent, 1}, WriteCondition{.may_replace_any_data = true, .keeps_size = true}, request.options(),
-        [request, data, handle, finish = std::move(finish)](const Result<void>& written) mutable {
-          RecordWrite(request.mount(), handle);
-          if (!written) return finish(written);
-          handle->file->WaitForAnnouncement(request.options(), std::move(finish));
+    handle->file->VerifyOwnerLocks(
+        SelectLocksOfThread(request.GetThreadId()), /*adopts_locks=*/true, request.options(),
+        [request, range, data, handle, finish = std::move(finish)](const Result<void>& verified) mutable {
+          if (!verified) return finish(verified);
+          const WriteExtent extent{range.file_offset, data.view().substr(range.data_offset, range.length)};
+          handle->file->WriteBack(
+              {&extent, 1}, WriteCondition{.may_replace_any_data = true, .keeps_size = true},
+              request.options(),
+              [request, data, handle, finish = std::move(finish)](const Result<void>& written) mutable {
+                RecordWrite(request.mount(), handle);
+                if (!written) return finish(written);
+                handle->file->WaitForAnnouncement(request.options(), std::move(finish));
+              });
         });
   };
   kernel->BypassPages(range.file_offset, range.length, write, std::move(done));
+}
+
+// Pinned pages are dirty, so they are still in their file unless they have been written back since
+// `pin_time`. After EAGAIN, io_uring repeats the read, which pins the present pages.
+void ReplyRingRead(const KernelRequest& request, std::vector<MappedRange> ranges, TimePoint pin_time,
+                   const Buffer& data) {
+  request.mount().channel.WaitForQueuedRequests([request, ranges = std::move(ranges), pin_time, data] {
+    const bool may_be_dropped = std::ranges::any_of(ranges, [&](const MappedRange& range) {
+      const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(FileId{range.inode});
+      return kernel && kernel->HasWriteBackSince(pin_time, range.file_offset, range.length);
+    });
+    may_be_dropped ? request.ReplyError(EAGAIN) : ReplyData(request, data);
+  });
 }
 
 // The kernel has pinned the pages of the caller's buffer. If those belong to a mapping and have been dropped
 // since, the reply would not reach the mapped file, so the mount writes `data` there itself.
 void ReplyDirectRead(const KernelRequest& request, FileId source, uint64_t offset, const Buffer& data) {
   MountState& mount = request.mount();
-  if (data.empty() || !mount.files.CheckForDroppedBuffer(request.GetThreadId()))
-    return ReplyData(request, data);
-  const auto ranges = std::make_shared<Result<std::vector<MappedRange>>>(std::vector<MappedRange>());
+  if (data.empty()) return ReplyData(request, data);
+  const std::optional<TimePoint> pin_time = mount.files.CheckForDroppedBuffer(request.GetThreadId());
+  if (!pin_time) return ReplyData(request, data);
+  const auto buffer = std::make_shared<Result<MappedBuffer>>(MappedBuffer());
   const auto is_cancelled = [cancellation = request.options().cancellation] {
     return cancellation->IsCancelled();
   };
   mount.inspector.Inspect(
       request.GetThreadId(), is_cancelled,
-      [request, data, ranges, is_cancelled](const ProcessSettings&) {
+      [request, data, buffer, is_cancelled, pin_time = *pin_time](const ProcessSettings&) {
         if (is_cancelled()) return request.ReplyError(EINTR);
-        if (!*ranges) return request.ReplyError(EAGAIN);
-        if ((*ranges)->empty()) return ReplyData(request, data);
+        if (!*buffer) return request.ReplyError(EAGAIN);
+        const std::vector<MappedRange>& ranges = (*buffer)->ranges;
+        if (ranges.empty()) return ReplyData(request, data);
+        if (!(*buffer)->is_exact) return ReplyRingRead(request, ranges, pin_time, data);
         RunConcurrentLoop(
-            (*ranges)->size(), /*concurrency=*/1,
-            [request, data, ranges](size_t index, Callback<void> done) {
-              WriteMappedRange(request, (**ranges)[index], data, std::move(done));
+            ranges.size(), /*concurrency=*/1,
+            [request, data, buffer](size_t index, Callback<void> done) {
+              WriteMappedRange(request, (*buffer)->ranges[index], data, std::move(done));
             },
             request.MakeContinuation<void>([data](const KernelRequest& self) { ReplyData(self, data); }));
       },
-      [ranges, thread_id = request.GetThreadId(), device_number = mount.agent.device_number(), source, offset,
+      [buffer, thread_id = request.GetThreadId(), device_number = mount.agent.device_number(), source, offset,
        length = data.size()] {
-        *ranges = FindMappedReadBuffer(thread_id, device_number, source.value, offset, length);
+        *buffer = FindMappedReadBuffer(thread_id, device_number, source.value, offset, length);
       });
 }
 
@@ -291,6 +332,7 @@ void StartWrite(const KernelWrite& write, KernelFile& kernel, WritePosition posi
   const auto& [request, handle, offset, open_flags, data, is_at_end] = write;
   if ((open_flags & O_APPEND) != 0) handle->is_appending = true;  // It may have been set by fcntl.
   handle->writing_thread_id = request.GetThreadId();
+  if (position == WritePosition::kEnd) handle->append_end = offset + data.size();
   const auto prefix = position == WritePosition::kEnd ? std::make_shared<ByteRange>() : nullptr;
   const auto end_write = [write, prefix, kernel = kernel.shared_from_this(),
                           full_record = kernel.BeginWrite(request.GetThreadId(), offset, data.size())](
@@ -342,6 +384,50 @@ void InterruptAppend(const KernelWrite& write, const std::shared_ptr<KernelFile>
   });
 }
 
+// Calls `done` with no matches after a timeout.
+void InspectWrite(const KernelWrite& write, absl::AnyInvocable<void(WriteMatches)> done) {
+  EventLoop& loop = write.request.mount().loop;
+  const auto has_timed_out = [&loop, end_time = loop.GetTime() + kWriteInspectionTimeout] {
+    return loop.GetTime() >= end_time;
+  };
+  const auto matches = std::make_shared<WriteMatches>();
+  write.request.mount().inspector.Inspect(
+      write.request.GetThreadId(), has_timed_out,
+      [matches, has_timed_out, done = std::move(done)](const ProcessSettings&) mutable {
+        done(has_timed_out() ? WriteMatches() : *matches);
+      },
+      [matches, thread_id = write.request.GetThreadId(),
+       sample = WriteSample{write.handle->id.value, write.open_flags, write.offset, write.data.size(),
+                            std::string(write.data.view().substr(0, kWriteSampleSize))}] {
+        *matches = FindWriteMatches(thread_id, sample);
+      });
+}
+
+// `call` is absent if the thread's system call does not show the flags of `write`.
+void StartWriteOfCall(const KernelWrite& write, const std::optional<WriteCall>& call) {
+  const std::shared_ptr<KernelFile> kernel = write.request.mount().files.FindKernelFile(write.handle->id);
+  const bool is_append = IsAppend(write.open_flags, call ? call->flags : 0);
+  if ((write.open_flags & O_APPEND) != 0)
+    return StartWrite(write, *kernel, is_append ? WritePosition::kEnd : WritePosition::kOffset);
+  const bool is_unbounded = write.offset >= kUnboundedSize;
+  const bool may_extend = write.is_at_end || kernel->MayExtend(write.offset + write.data.size());
+  if (is_unbounded && call && call->is_append_with_position && !write.handle->has_hidden_write_flags)
+    return InterruptAppend(write, kernel);
+  // An explicit offset of kUnboundedSize or more fails with EFBIG.
+  if (call ? is_append : is_unbounded && kernel->MayBeKernelSize(write.offset))
+    return StartWrite(write, *kernel, WritePosition::kEnd);
+  if (call || !may_extend || is_unbounded) return StartWrite(write, *kernel, WritePosition::kOffset);
+  write.handle->has_hidden_write_flags |= kernel->IsShared();
+  // No other client can open the file for writing before the buffered data is stored.
+  const bool is_buffered = write.handle->has_write_behind && kernel->IsExact() && !kernel->IsShared();
+  if (!write.is_at_end || is_buffered) return StartWrite(write, *kernel, WritePosition::kOffset);
+  InspectWrite(write, [write, kernel](const WriteMatches& matches) {
+    if (matches.has_longer_append || matches.has_append == matches.has_overwrite)
+      return StartWrite(write, *kernel, WritePosition::kUnknown);
+    StartWrite(write, *kernel, matches.has_append ? WritePosition::kEnd : WritePosition::kOffset);
+  });
+}
+
 // The kernel sends the descriptor's O_APPEND but not the flags of the call, and its own size as the offset.
 void ResolveWritePosition(const KernelWrite& write, uint32_t attempt_number) {
   const std::shared_ptr<KernelFile> kernel = write.request.mount().files.FindKernelFile(write.handle->id);
@@ -349,29 +435,27 @@ void ResolveWritePosition(const KernelWrite& write, uint32_t attempt_number) {
   const bool is_appending = (write.open_flags & O_APPEND) != 0;
   if (!is_unbounded && !is_appending && !kernel->MayBeAppend(write.offset))
     return StartWrite(write, *kernel, WritePosition::kOffset);
-  const Result<WriteCall> call = ReadWriteCall(write.request.GetThreadId());
-  if (is_appending) {
-    const bool is_append = !call || (call->flags & kNoAppendFlag) == 0;
-    return StartWrite(write, *kernel, is_append ? WritePosition::kEnd : WritePosition::kOffset);
-  }
-  const bool may_extend = write.is_at_end || kernel->MayExtend(write.offset + write.data.size());
-  if (!call && call.error().code == ErrorCode::kWouldBlock && may_extend &&
+  const Result<WriteCall> call =
+      ReadWriteCall(write.request.GetThreadId(), write.handle->id.value, write.offset);
+  if (!call && call.error().code == ErrorCode::kWouldBlock && !is_appending &&
+      (write.is_at_end || kernel->MayExtend(write.offset + write.data.size())) &&
       attempt_number < kMaxFlagAttemptCount) {
     write.request.mount().loop.ScheduleAfter(
         kFlagAttemptInterval, [write, attempt_number] { ResolveWritePosition(write, attempt_number + 1); });
     return;
   }
-  if (is_unbounded && call && call->is_append_with_position && !write.handle->has_hidden_write_flags)
-    return InterruptAppend(write, kernel);
-  // An explicit offset of kUnboundedSize or more fails with EFBIG.
-  if (call ? (call->flags & RWF_APPEND) != 0 : is_unbounded && kernel->MayBeKernelSize(write.offset))
-    return StartWrite(write, *kernel, WritePosition::kEnd);
-  if (call || !may_extend || is_unbounded) return StartWrite(write, *kernel, WritePosition::kOffset);
-  write.handle->has_hidden_write_flags |= kernel->IsShared();
-  // No other client can open the file for writing before the buffered data is stored.
-  const bool is_buffered = write.handle->has_write_behind && kernel->IsExact() && !kernel->IsShared();
-  StartWrite(write, *kernel,
-             write.is_at_end && !is_buffered ? WritePosition::kUnknown : WritePosition::kOffset);
+  if (!call) return StartWriteOfCall(write, std::nullopt);
+  // io_uring may have sent `write` from the return path of `call`. That matters if only one of them appends.
+  const bool is_append = IsAppend(write.open_flags, call->flags);
+  const bool may_append = is_appending || is_unbounded || write.is_at_end;
+  if (is_append ? may_append : !may_append || call->offset == write.offset)
+    return StartWriteOfCall(write, *call);
+  InspectWrite(write, [write, call = *call, is_append](const WriteMatches& matches) {
+    const bool is_match = is_append ? matches.has_append || (matches.has_longer_append &&
+                                                             write.offset == write.handle->append_end)
+                                    : matches.has_overwrite;
+    StartWriteOfCall(write, is_match || !matches.has_ring ? std::optional(call) : std::nullopt);
+  });
 }
 
 void Write(fuse_req_t raw_request, fuse_ino_t, const char* bytes, size_t size, off_t offset,

@@ -20,6 +20,7 @@ constexpr Duration kTruncationPollInterval = 1ms;
 constexpr Duration kGrowthHoldTime = 2ms;
 constexpr Duration kMaxHoldTime = 200ms;
 constexpr uint32_t kMaxHeldProbeCount = 50;
+constexpr size_t kMaxWriteBackRecordCount = 1024;
 // How long a page is kept that was read without a lease, while no metadata server answered.
 constexpr Duration kUnleasedPageLifetime = 1s;
 // A mount tries to acquire the lease again after this time, which doubles with each refusal. Parallel writers
@@ -673,7 +674,8 @@ void KernelFile::PrepareAttributeReply(uint32_t thread_id, const CallOptions& op
       InvalidateAttributes(context_.agent.device(), file_.value);
     send_reply();
   };
-  if (is_seek && (state_ != State::kUnchecked || NeedsSize())) {
+  // The kernel discards the reply if the inode has changed since the request, so its own size must be right.
+  if (is_seek) {
     if (!IsExact() || (size == size_ && !is_refreshing_))
       return WaitUntilExact(thread_id, options, std::move(finish));
     // Other clients can see a change before this mount has had its notice.
@@ -1067,8 +1069,19 @@ std::vector<WriteExtent> KernelFile::BeginWriteBack(uint64_t offset, std::string
   // Pinned pages are dirty, so a write-back also precedes the invalidation that an mmap makes by itself.
   context_.mapped_invalidation_time = context_.executor.GetTime();
   const uint64_t end = offset + data.size();
+  write_backs_.push_back({context_.mapped_invalidation_time, offset, end});
+  if (write_backs_.size() > kMaxWriteBackRecordCount) {
+    write_backs_.pop_front();
+    write_backs_.front() = {write_backs_.front().time, 0, UINT64_MAX};
+  }
   if (original_pages_.RecordKernelEnd(end)) SendInvalidation(end, 1, [](bool) {});
   return original_pages_.FindChanges(offset, data);
+}
+
+bool KernelFile::HasWriteBackSince(TimePoint time, uint64_t offset, uint64_t length) const {
+  return std::ranges::any_of(write_backs_, [&](const WriteBackRecord& record) {
+    return record.time >= time && record.offset < offset + length && offset < record.end;
+  });
 }
 
 void KernelFile::WaitForInvalidation(std::weak_ptr<Task> done) {

@@ -45,6 +45,7 @@ struct MountHandle : std::enable_shared_from_this<MountHandle> {
   // It has written beside another client with flags that the mount cannot read. Only an unbounded size shows
   // which of such writes are appends.
   bool has_hidden_write_flags = false;
+  std::optional<uint64_t> append_end;  // The kernel's end of the last append, where a large call continues.
   bool has_read_pages = false;
   ReadSequence read_sequence;
   bool has_tried_to_cache = false;  // An attempt to get the lease for read-ahead is running or has failed.
@@ -184,6 +185,8 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   OriginalPages& original_pages() { return original_pages_; }
   // Returns the parts of the written-back `data` that a program has changed.
   std::vector<WriteExtent> BeginWriteBack(uint64_t offset, std::string_view data);
+  // Returns whether a write-back of the range may have begun at `time` or later.
+  bool HasWriteBackSince(TimePoint time, uint64_t offset, uint64_t length) const;
   // Returns null if the range's pages may lack an acknowledged write, and otherwise a function that returns
   // whether the file has had no change since, other than write-backs.
   std::function<bool()> WatchPages(uint64_t offset, size_t length);
@@ -220,6 +223,12 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
     uint64_t size = 0;
     uint64_t lease_generation = 0;
     uint64_t truncation_count = 0;
+  };
+
+  struct WriteBackRecord {
+    TimePoint time;
+    uint64_t offset = 0;
+    uint64_t end = 0;
   };
 
   // The kernel keeps its pages locked until the reply.
@@ -404,6 +413,7 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   std::set<std::shared_ptr<absl::AnyInvocable<void(bool)>>> invalidations_;
   bool is_invalidation_scheduled_ = false;
   std::vector<std::weak_ptr<Task>> invalidation_waiters_;
+  std::list<WriteBackRecord> write_backs_;  // The first also covers the discarded ones.
   OriginalPages original_pages_;
   uint64_t unleased_page_version_ = 0;  // The last version of `original_pages_` before the present lease.
 };

@@ -236,15 +236,15 @@ bool OpenFileTable::IsOnlyWriter(FileId file) {
   return inode && state != nullptr && inode->lease.writer_count == state->kernel->CountWritableHandles();
 }
 
-bool OpenFileTable::CheckForDroppedBuffer(uint32_t thread_id) {
-  if (context_.mapped_invalidation_count != 0 ||
-      (context_.has_mapped_pages && !context_.client.GetLeaseClient().IsValid())) {
-    return true;
-  }
-  if (context_.mapped_invalidation_time == TimePoint::min()) return false;
+std::optional<TimePoint> OpenFileTable::CheckForDroppedBuffer(uint32_t thread_id) {
+  const bool is_dropping = context_.mapped_invalidation_count != 0 ||
+                           (context_.has_mapped_pages && !context_.client.GetLeaseClient().IsValid());
+  if (!is_dropping && context_.mapped_invalidation_time == TimePoint::min()) return std::nullopt;
   if (buffer_check_times_.size() >= kMaxCheckedThreadCount) buffer_check_times_.clear();
   TimePoint& check_time = buffer_check_times_.try_emplace(thread_id, TimePoint::min()).first->second;
-  return context_.mapped_invalidation_time >= std::exchange(check_time, context_.executor.GetTime());
+  const TimePoint previous_time = std::exchange(check_time, context_.executor.GetTime());
+  if (!is_dropping && context_.mapped_invalidation_time < previous_time) return std::nullopt;
+  return previous_time;
 }
 
 void OpenFileTable::RecordPageRead(size_t byte_count) {

@@ -58,9 +58,9 @@ class OpenFileTable final : public LeaseCache {
   std::shared_ptr<KernelFile> FindKernelFile(FileId file);
   const std::string& probe_directory() const { return context_.probe_directory; }
 
-  // For each reply to a direct read. Returns whether pages of a writable mapping may have been dropped since
-  // the thread pinned its buffer, which can have been at any time after its previous read.
-  bool CheckForDroppedBuffer(uint32_t thread_id);
+  // For each reply to a direct read. The thread can have pinned its buffer at any time after its previous
+  // read. Returns that time if pages of a writable mapping may have been dropped since.
+  std::optional<TimePoint> CheckForDroppedBuffer(uint32_t thread_id);
 
   // `reported_size` was in the reply that preceded the open. The open may be answered once `done` has run.
   void AddHandle(std::shared_ptr<MountHandle> handle, const FileAttributes& attributes, uint64_t grant_number,

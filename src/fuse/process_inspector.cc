@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/aio_abi.h>
+#include <linux/io_uring.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
@@ -27,6 +28,8 @@ namespace {
 constexpr Duration kInspectionPollInterval = 500ms;
 constexpr size_t kMaxReaderCount = 256;
 constexpr Duration kJobCacheTime = 5s;
+constexpr size_t kMaxMappedRangeCount = 4096;
+constexpr size_t kMaxSubmissionEntryCount = 1 << 17;  // A process with more counts as unreadable.
 
 std::istringstream GetField(std::string_view status, std::string_view label) {
   const size_t begin = status.find(label);
@@ -100,16 +103,17 @@ Result<SystemCall> ReadSystemCall(uint32_t thread_id) {
   return call;
 }
 
-// One read of a system call.
-struct ReadCall {
-  int descriptor = 0;
+// One read or write of a system call or of io_uring.
+struct Transfer {
+  std::optional<int> descriptor;   // Absent for a registered file of io_uring.
   std::optional<uint64_t> offset;  // Absent for the file position.
   uint64_t address = 0;            // Of the buffer, or of the iovecs if `is_vectored`.
   uint64_t count = 0;              // Of its bytes, or of the iovecs.
   bool is_vectored = false;
+  int flags = 0;  // RWF_APPEND and others.
 };
 
-// The part of a read's data from `data_offset` on goes to `address`.
+// The part of a transfer's data from `data_offset` on is at `address`.
 struct BufferPart {
   uint64_t address = 0;
   uint64_t data_offset = 0;
@@ -128,8 +132,7 @@ std::vector<T> ReadProcessArray(uint32_t thread_id, uint64_t address, uint64_t c
   return elements;
 }
 
-// Returns the reads of the system call in which the thread waits. Only io_submit can have several.
-std::vector<ReadCall> ListReadCalls(uint32_t thread_id) {
+Result<SystemCall> WaitForSystemCall(uint32_t thread_id) {
   constexpr int kMaxAttemptCount = 100;
   Result<SystemCall> call = ReadSystemCall(thread_id);
   for (int count = 1; !call && call.error().code == ErrorCode::kWouldBlock && count < kMaxAttemptCount;
@@ -137,44 +140,95 @@ std::vector<ReadCall> ListReadCalls(uint32_t thread_id) {
     std::this_thread::sleep_for(10ms);
     call = ReadSystemCall(thread_id);
   }
-  if (!call) return {};
-  const auto& arguments = call->arguments;
-  const bool is_vectored =
-      call->number == SYS_readv || call->number == SYS_preadv || call->number == SYS_preadv2;
-  if (is_vectored || call->number == SYS_read || call->number == SYS_pread64) {
-    ReadCall read{static_cast<int>(arguments[0]), std::nullopt, arguments[1], arguments[2], is_vectored};
-    if (call->number != SYS_read && call->number != SYS_readv && arguments[3] != UINT64_MAX)
-      read.offset = arguments[3];
-    return {read};
-  }
-  if (call->number != SYS_io_submit) return {};
-  std::vector<ReadCall> reads;
-  for (const uint64_t address : ReadProcessArray<uint64_t>(thread_id, arguments[2], arguments[1])) {
-    for (const iocb& block : ReadProcessArray<iocb>(thread_id, address, 1)) {
-      if (block.aio_lio_opcode != IOCB_CMD_PREAD && block.aio_lio_opcode != IOCB_CMD_PREADV) continue;
-      reads.push_back({static_cast<int>(block.aio_fildes), block.aio_offset, block.aio_buf, block.aio_nbytes,
-                       block.aio_lio_opcode == IOCB_CMD_PREADV});
-    }
-  }
-  return reads;
+  return call;
 }
 
-// Returns where `read` puts the `length` bytes at `offset` of `source_inode`, or no parts if it does not read
-// them. The kernel splits a large call into requests, and changes the file position after the last one.
-std::vector<BufferPart> FindBufferParts(uint32_t thread_id, const ReadCall& read, uint64_t source_inode,
+// Returns the reads or the writes of `call`. Only io_submit can have several.
+std::vector<Transfer> ListCallTransfers(uint32_t thread_id, const SystemCall& call, bool is_write) {
+  const auto& arguments = call.arguments;
+  const auto is_call = [&](int64_t read, int64_t write) { return call.number == (is_write ? write : read); };
+  const bool has_flags = is_call(SYS_preadv2, SYS_pwritev2);
+  const bool is_vectored = has_flags || is_call(SYS_readv, SYS_writev) || is_call(SYS_preadv, SYS_pwritev);
+  const bool uses_position = is_call(SYS_read, SYS_write) || is_call(SYS_readv, SYS_writev);
+  if (is_vectored || uses_position || is_call(SYS_pread64, SYS_pwrite64)) {
+    Transfer transfer{static_cast<int>(arguments[0]), std::nullopt, arguments[1], arguments[2], is_vectored};
+    if (!uses_position && arguments[3] != UINT64_MAX) transfer.offset = arguments[3];
+    if (has_flags) transfer.flags = static_cast<int>(arguments.back());
+    return {transfer};
+  }
+  if (call.number != SYS_io_submit) return {};
+  std::vector<Transfer> transfers;
+  for (const uint64_t address : ReadProcessArray<uint64_t>(thread_id, arguments[2], arguments[1])) {
+    for (const iocb& block : ReadProcessArray<iocb>(thread_id, address, 1)) {
+      const bool has_iovecs = block.aio_lio_opcode == (is_write ? IOCB_CMD_PWRITEV : IOCB_CMD_PREADV);
+      if (!has_iovecs && block.aio_lio_opcode != (is_write ? IOCB_CMD_PWRITE : IOCB_CMD_PREAD)) continue;
+      transfers.push_back({static_cast<int>(block.aio_fildes), block.aio_offset, block.aio_buf,
+                           block.aio_nbytes, has_iovecs, block.aio_rw_flags});
+    }
+  }
+  return transfers;
+}
+
+// Returns the entries of the process's io_uring submission queues, or nothing if it has mapped no such queue.
+// An entry stays until the process reuses it, which can be before or after its transfer.
+std::optional<std::vector<io_uring_sqe>> ReadSubmissionEntries(uint32_t thread_id) {
+  std::optional<std::vector<io_uring_sqe>> entries;
+  std::ifstream maps(fmt::format("/proc/{}/maps", thread_id));
+  for (std::string line; std::getline(maps, line);) {
+    if (!line.ends_with(":[io_uring]")) continue;
+    uint64_t begin = 0;
+    uint64_t end = 0;
+    uint64_t file_offset = 0;
+    char separator = 0;
+    std::string permissions;
+    std::istringstream(line) >> std::hex >> begin >> separator >> end >> permissions >> file_offset;
+    if (file_offset != IORING_OFF_SQES) continue;
+    if (!entries) entries.emplace();
+    if (entries->size() >= kMaxSubmissionEntryCount) return std::vector<io_uring_sqe>();
+    std::ranges::copy(ReadProcessArray<io_uring_sqe>(thread_id, begin, (end - begin) / sizeof(io_uring_sqe)),
+                      std::back_inserter(*entries));
+  }
+  return entries;
+}
+
+std::vector<Transfer> ListRingTransfers(const std::optional<std::vector<io_uring_sqe>>& entries,
+                                        bool is_write) {
+  std::vector<Transfer> transfers;
+  if (!entries) return transfers;
+  for (const io_uring_sqe& entry : *entries) {
+    const auto has_opcode = [&](int read, int write) { return entry.opcode == (is_write ? write : read); };
+    const bool is_vectored = has_opcode(IORING_OP_READV, IORING_OP_WRITEV);
+    if ((!is_vectored && !has_opcode(IORING_OP_READ, IORING_OP_WRITE) &&
+         !has_opcode(IORING_OP_READ_FIXED, IORING_OP_WRITE_FIXED)) ||
+        (entry.flags & IOSQE_BUFFER_SELECT) != 0)
+      continue;
+    transfers.push_back({(entry.flags & IOSQE_FIXED_FILE) == 0 ? std::optional(entry.fd) : std::nullopt,
+                         entry.off != UINT64_MAX ? std::optional<uint64_t>(entry.off) : std::nullopt,
+                         entry.addr, entry.len, is_vectored, static_cast<int>(entry.rw_flags)});
+  }
+  return transfers;
+}
+
+// Returns where `transfer` has the `length` bytes at `offset` of `file_inode`, or no parts if it does not
+// include them. The kernel splits a large call into requests, and changes the file position after the last
+// one.
+std::vector<BufferPart> FindBufferParts(uint32_t thread_id, const Transfer& transfer, uint64_t file_inode,
                                         uint64_t offset, uint64_t length) {
-  if (read.offset && (offset < *read.offset || (!read.is_vectored && offset - *read.offset >= read.count)))
+  if (transfer.offset &&
+      (offset < *transfer.offset || (!transfer.is_vectored && offset - *transfer.offset >= transfer.count)))
     return {};
   const std::string descriptor =
-      ReadProcessFile(std::to_string(thread_id), fmt::format("fdinfo/{}", read.descriptor));
+      transfer.descriptor
+          ? ReadProcessFile(std::to_string(thread_id), fmt::format("fdinfo/{}", *transfer.descriptor))
+          : "";
   uint64_t inode = 0;
   GetField(descriptor, "\nino:") >> inode;
-  uint64_t start_offset = read.offset.value_or(0);
-  if (!read.offset && !(GetField(descriptor, "pos:") >> start_offset)) return {};
-  if (inode != source_inode || offset < start_offset) return {};
-  const std::vector<iovec> buffers = read.is_vectored
-                                         ? ReadProcessArray<iovec>(thread_id, read.address, read.count)
-                                         : std::vector{iovec{std::bit_cast<void*>(read.address), read.count}};
+  uint64_t start_offset = transfer.offset.value_or(0);
+  if (!transfer.offset && !(GetField(descriptor, "pos:") >> start_offset)) return {};
+  if ((transfer.descriptor && inode != file_inode) || offset < start_offset) return {};
+  const std::vector<iovec> buffers =
+      transfer.is_vectored ? ReadProcessArray<iovec>(thread_id, transfer.address, transfer.count)
+                           : std::vector{iovec{std::bit_cast<void*>(transfer.address), transfer.count}};
   std::vector<BufferPart> parts;
   uint64_t skip_length = offset - start_offset;
   uint64_t data_offset = 0;
@@ -217,32 +271,97 @@ std::vector<SharedMapping> ListSharedMappings(uint32_t thread_id, dev_t device_n
   return mappings;
 }
 
+void AddMappedRanges(const std::vector<BufferPart>& parts, const std::vector<SharedMapping>& mappings,
+                     std::vector<MappedRange>& ranges) {
+  for (const BufferPart& part : parts) {
+    for (const SharedMapping& mapping : mappings) {
+      const uint64_t begin = std::max(part.address, mapping.begin);
+      const uint64_t end = std::min(part.address + part.length, mapping.end);
+      if (begin >= end) continue;
+      ranges.push_back({mapping.inode, mapping.file_offset + (begin - mapping.begin),
+                        part.data_offset + (begin - part.address), end - begin});
+    }
+  }
+}
+
+bool IsRingWorker(uint32_t thread_id) {
+  constexpr int kFlagsField = 9;
+  constexpr uint64_t kWorkerFlag = 0x10;  // The kernel's PF_IO_WORKER.
+  return (ReadStatField(thread_id, kFlagsField) & kWorkerFlag) != 0;
+}
+
+// Returns false if the readable bytes of `parts` differ from `prefix`.
+bool MayStartWith(uint32_t thread_id, const std::vector<BufferPart>& parts, std::string_view prefix) {
+  return std::ranges::all_of(parts, [&](const BufferPart& part) {
+    if (part.data_offset >= prefix.size()) return true;
+    const std::string_view expected = prefix.substr(part.data_offset, part.length);
+    const std::vector<char> bytes = ReadProcessArray<char>(thread_id, part.address, expected.size());
+    return expected.starts_with(std::string_view(bytes.data(), bytes.size()));
+  });
+}
+
 }  // namespace
 
-Result<std::vector<MappedRange>> FindMappedReadBuffer(uint32_t thread_id, dev_t device_number,
-                                                      uint64_t source_inode, uint64_t offset,
-                                                      uint64_t length) {
+Result<MappedBuffer> FindMappedReadBuffer(uint32_t thread_id, dev_t device_number, uint64_t source_inode,
+                                          uint64_t offset, uint64_t length) {
   const std::vector<SharedMapping> mappings = ListSharedMappings(thread_id, device_number);
-  std::vector<MappedRange> ranges;
-  if (mappings.empty()) return ranges;
+  MappedBuffer buffer;
+  if (mappings.empty()) return buffer;
   size_t match_count = 0;
-  for (const ReadCall& read : ListReadCalls(thread_id)) {
-    const std::vector<BufferPart> parts = FindBufferParts(thread_id, read, source_inode, offset, length);
-    if (!parts.empty()) ++match_count;
-    for (const BufferPart& part : parts) {
-      for (const SharedMapping& mapping : mappings) {
-        const uint64_t begin = std::max(part.address, mapping.begin);
-        const uint64_t end = std::min(part.address + part.length, mapping.end);
-        if (begin >= end) continue;
-        ranges.push_back({mapping.inode, mapping.file_offset + (begin - mapping.begin),
-                          part.data_offset + (begin - part.address), end - begin});
-      }
+  const auto add_matches = [&](const std::vector<Transfer>& reads) {
+    for (const Transfer& read : reads) {
+      const std::vector<BufferPart> parts = FindBufferParts(thread_id, read, source_inode, offset, length);
+      if (!parts.empty()) ++match_count;
+      if (buffer.ranges.size() < kMaxMappedRangeCount) AddMappedRanges(parts, mappings, buffer.ranges);
     }
-    if (match_count > 1 && !ranges.empty())
-      return MakeError(ErrorCode::kWouldBlock, "thread {} has submitted several reads of offset {}",
-                       thread_id, offset);
+  };
+  const Result<SystemCall> call = WaitForSystemCall(thread_id);
+  if (call) add_matches(ListCallTransfers(thread_id, *call, /*is_write=*/false));
+  if (match_count > 1 && !buffer.ranges.empty())
+    return MakeError(ErrorCode::kWouldBlock, "thread {} has submitted several reads of offset {}", thread_id,
+                     offset);
+  // A splice reads into the kernel's memory.
+  if (match_count != 0 || (call && (call->number == SYS_sendfile || call->number == SYS_splice ||
+                                    call->number == SYS_copy_file_range)))
+    return buffer;
+  // io_uring can also read on the return path of any call or interrupt.
+  buffer.is_exact = false;
+  add_matches(ListRingTransfers(ReadSubmissionEntries(thread_id), /*is_write=*/false));
+  if (match_count == 0 ? (call ? call->number == SYS_io_uring_enter : IsRingWorker(thread_id))
+                       : buffer.ranges.size() >= kMaxMappedRangeCount) {
+    buffer.ranges.clear();
+    AddMappedRanges({{.length = UINT64_MAX}}, mappings, buffer.ranges);
   }
-  return ranges;
+  return buffer;
+}
+
+WriteMatches FindWriteMatches(uint32_t thread_id, const WriteSample& sample) {
+  const std::optional<std::vector<io_uring_sqe>> entries = ReadSubmissionEntries(thread_id);
+  WriteMatches matches{.has_ring = entries.has_value()};
+  const auto add_matches = [&](std::vector<Transfer> writes) {
+    for (Transfer& write : writes) {
+      const bool is_append = IsAppend(sample.open_flags, write.flags);
+      if (is_append) write.offset = sample.offset;
+      const auto find_parts = [&](uint64_t length) {
+        return FindBufferParts(thread_id, write, sample.inode, sample.offset, length);
+      };
+      const std::vector<BufferPart> parts = find_parts(sample.length);
+      if (parts.empty()) continue;
+      // The request can be any part of a longer append.
+      if (is_append && !find_parts(sample.length + 1).empty()) matches.has_longer_append = true;
+      if (!matches.has_ring || MayStartWith(thread_id, parts, sample.prefix))
+        (is_append ? matches.has_append : matches.has_overwrite) = true;
+    }
+  };
+  add_matches(ListRingTransfers(entries, /*is_write=*/true));
+  if (const Result<SystemCall> call = WaitForSystemCall(thread_id))
+    add_matches(ListCallTransfers(thread_id, *call, /*is_write=*/true));
+  return matches;
+}
+
+bool IsAppend(int open_flags, int call_flags) {
+  constexpr int kNoAppendFlag = 0x20;  // RWF_NOAPPEND, since Linux 6.9.
+  return (open_flags & O_APPEND) != 0 ? (call_flags & kNoAppendFlag) == 0 : (call_flags & RWF_APPEND) != 0;
 }
 
 ProcessStatus ReadProcessStatus(uint32_t thread_id) {
@@ -284,18 +403,27 @@ std::optional<Duration> ReadCpuTimeIfRunnable(uint32_t thread_id) {
 
 bool IsWaitingUninterruptibly(uint32_t thread_id) { return ReadThreadState(thread_id) == 'D'; }
 
-Result<WriteCall> ReadWriteCall(uint32_t thread_id) {
-  constexpr std::array<int64_t, 7> kCallsWithoutFlags = {
-      SYS_write, SYS_writev, SYS_pwrite64, SYS_pwritev, SYS_sendfile, SYS_splice, SYS_copy_file_range};
+Result<WriteCall> ReadWriteCall(uint32_t thread_id, uint64_t inode, uint64_t offset) {
   const Result<SystemCall> call = ReadSystemCall(thread_id);
   if (!call) return ForwardError(call);
-  if (call->number == SYS_pwritev2) {
-    const auto flags = static_cast<int>(call->arguments.back());
-    const uint64_t offset = call->arguments[3];
-    return WriteCall{flags, (flags & RWF_APPEND) != 0 && offset == UINT64_MAX};
+  std::vector<Transfer> writes;
+  if (call->number == SYS_sendfile || call->number == SYS_splice || call->number == SYS_copy_file_range) {
+    writes = {{static_cast<int>(call->arguments[call->number == SYS_sendfile ? 0 : 2]), offset}};
+  } else if (call->number != SYS_io_submit) {
+    writes = ListCallTransfers(thread_id, *call, /*is_write=*/true);
   }
-  if (std::ranges::count(kCallsWithoutFlags, call->number) != 0) return WriteCall();
-  return MakeError(ErrorCode::kUnsupported, "the flags of system call {} are unreadable", call->number);
+  if (writes.empty())
+    return MakeError(ErrorCode::kUnsupported, "the flags of system call {} are unreadable", call->number);
+  const Transfer& write = writes.front();
+  const std::string descriptor =
+      ReadProcessFile(std::to_string(thread_id), fmt::format("fdinfo/{}", write.descriptor.value_or(-1)));
+  // Another thread may have closed the descriptor, and Linux before 5.14 does not show its inode.
+  if (uint64_t call_inode = 0; GetField(descriptor, "\nino:") >> call_inode && call_inode != inode)
+    return MakeError(ErrorCode::kUnsupported, "thread {} writes inode {}, not {}", thread_id, call_inode,
+                     inode);
+  uint64_t start_offset = write.offset.value_or(offset);
+  if (!write.offset) GetField(descriptor, "pos:") >> start_offset;
+  return WriteCall{write.flags, (write.flags & RWF_APPEND) != 0 && !write.offset, start_offset};
 }
 
 bool MayTraceThread(uint32_t thread_id) {

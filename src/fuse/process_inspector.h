@@ -38,11 +38,37 @@ bool IsWaitingUninterruptibly(uint32_t thread_id);
 struct WriteCall {
   int flags = 0;                         // RWF_APPEND and others.
   bool is_append_with_position = false;  // It has RWF_APPEND, and sets the file position.
+  uint64_t offset = 0;                   // Where it starts, unless it appends.
 };
 
-// Returns the write in which the thread waits. Fails with kWouldBlock while it runs, and with kUnsupported
-// for AIO and io_uring or without permission to trace it.
-Result<WriteCall> ReadWriteCall(uint32_t thread_id);
+// Returns whether a write with the RWF_ `call_flags` appends, through a descriptor with `open_flags`.
+bool IsAppend(int open_flags, int call_flags);
+// Returns the write of `inode` in which the thread waits; a splice counts as starting at `offset`. Fails with
+// kWouldBlock while it runs, and with kUnsupported for any other call, as with AIO and io_uring, or without
+// permission to trace it. io_uring can also send a request from the return path of the write.
+Result<WriteCall> ReadWriteCall(uint32_t thread_id, uint64_t inode, uint64_t offset);
+
+// A write request of the kernel.
+struct WriteSample {
+  uint64_t inode = 0;
+  int open_flags = 0;
+  uint64_t offset = 0;
+  uint64_t length = 0;
+  std::string prefix;  // Of its data.
+};
+
+// The kinds of the thread's writes that can have sent a request.
+struct WriteMatches {
+  bool has_ring = false;       // The process uses io_uring, whose writes may no longer be visible.
+  bool has_overwrite = false;  // A write at an explicit offset, also past the end.
+  bool has_append = false;
+  bool has_longer_append = false;  // Its data is not compared.
+};
+
+// Compares `sample` with the thread's system call and its process's io_uring submission queues. Waits for the
+// memory map of the process.
+WriteMatches FindWriteMatches(uint32_t thread_id, const WriteSample& sample);
+
 // Returns whether this process may read the thread's system call and memory.
 bool MayTraceThread(uint32_t thread_id);
 // Returns whether the thread is known to wait in ftruncate.
@@ -78,13 +104,17 @@ struct MappedRange {
   uint64_t length = 0;
 };
 
-// For the read, readv or io_submit of `source_inode` in which the thread waits, returns the parts of the
-// `length` bytes at `offset` that go to writable shared mappings of files on `device_number`. Returns none
-// for io_uring, or without permission to trace the thread. Fails if several reads of one io_submit match and
+struct MappedBuffer {
+  std::vector<MappedRange> ranges;
+  bool is_exact = true;  // False for io_uring, whose buffer may be in any of `ranges` or in none.
+};
+
+// For the read of `source_inode` in which the thread waits, returns the parts of the `length` bytes at
+// `offset` that go to writable shared mappings of files on `device_number`. Returns none without permission
+// to trace the thread, unless it is a worker of io_uring. Fails if several reads of one io_submit match and
 // one has such parts. Waits for the memory map of the process.
-Result<std::vector<MappedRange>> FindMappedReadBuffer(uint32_t thread_id, dev_t device_number,
-                                                      uint64_t source_inode, uint64_t offset,
-                                                      uint64_t length);
+Result<MappedBuffer> FindMappedReadBuffer(uint32_t thread_id, dev_t device_number, uint64_t source_inode,
+                                          uint64_t offset, uint64_t length);
 
 struct ProcessSettings {
   std::string job;

@@ -483,10 +483,7 @@ def read_with_io_uring(descriptor: int, view: memoryview) -> int:
         read_vectored,
         read_vectored_at_offset,
         read_with_aio,
-        pytest.param(
-            read_with_io_uring,
-            marks=pytest.mark.xfail(reason="LOSS8: the buffer is unknown"),
-        ),
+        read_with_io_uring,
     ],
 )
 def test_vectored_or_asynchronous_read_into_mapping_reaches_file(
@@ -719,3 +716,79 @@ def test_sendfile_has_no_zeros_after_truncation_overtakes_write(
                 reader.stdin.close()
             zero_count = sum(int(reader.stdout.readline()) for reader in readers)
         assert zero_count == 0
+
+
+def test_seek_of_appender_that_overlaps_attribute_change_gives_real_size(
+    cluster: Cluster, mounts: list[Path]
+) -> None:
+    """The notice of the chmod makes the kernel discard the size in the reply."""
+    (mounts[1] / "f").write_bytes(b"o" * 100)
+    with open(os.open(mounts[0] / "f", os.O_WRONLY | os.O_APPEND), "wb", 0) as appender:
+        with open(mounts[1] / "f", "r+b", 0) as writer, ThreadPoolExecutor() as pool:
+            time.sleep(0.1)
+            os.pwrite(writer.fileno(), b"n" * 100, 100)
+            time.sleep(1.5)
+            with pause_storage(cluster):
+                pending_seek = pool.submit(os.lseek, appender.fileno(), 0, os.SEEK_END)
+                time.sleep(0.3)
+                pool.submit(os.fchmod, writer.fileno(), 0o664)
+                time.sleep(0.7)
+            assert pending_seek.result() == 200
+
+
+def test_read_into_mapping_ignores_lost_lock_of_other_process(cluster: Cluster, mounts: list[Path]) -> None:
+    source = """
+        import mmap
+        mapping = mmap.mmap(os.open(sys.argv[1] + "/f", os.O_RDWR), 0)
+        mapping[0] = 1
+        mapping.flush()
+        assert open(sys.argv[1] + "/input", "rb", 0).readinto(mapping) == 8192"""
+    (mounts[1] / "input").write_bytes(b"n" * 8192)
+    (mounts[1] / "f").write_bytes(b"o" * 8192)
+    with mount_cluster(cluster, cluster.directory / "expired") as root:
+        directory = root / mounts[0].name
+        with open(directory / "f", "r+b", 0) as locker:
+            fcntl.lockf(locker, fcntl.LOCK_EX)
+            with pause_processes(find_mount_process(root)), open(mounts[1] / "f", "r+b", 0) as successor:
+                fcntl.lockf(successor, fcntl.LOCK_EX)  # Waits until the first session has expired.
+            with pytest.raises(OSError):
+                locker.write(b"x")
+            assert start_python(source, directory).wait(timeout=60) == 0
+            fcntl.lockf(locker, fcntl.LOCK_UN)
+    assert (mounts[1] / "f").read_bytes() == b"n" * 8192
+
+
+def list_agent_processes(root: Path) -> list[int]:
+    mount_pid = find_mount_process(root)
+    children = Path(f"/proc/{mount_pid}/task/{mount_pid}/children").read_text().split()
+    return [int(pid) for pid in children if "mount-agent" in Path(f"/proc/{pid}/cmdline").read_text()]
+
+
+@pytest.mark.xfail(reason="LOSS4: the page precedes the size", strict=False)
+def test_store_of_zero_into_bytes_of_running_append_is_kept(mounts: list[Path]) -> None:
+    """The paused agent delays the new size, while the mapper waits to see the appended byte and clears it."""
+    source = """
+        import ctypes
+        libc = ctypes.CDLL(None)
+        libc.mmap.restype = ctypes.c_void_p
+        descriptor = os.open(sys.argv[1], os.O_RDWR)
+        address = libc.mmap(None, 4096, 3, 1, descriptor, 0)
+        mapping = (ctypes.c_ubyte * 4096).from_address(address)
+        print(os.lseek(descriptor, 0, os.SEEK_END), flush=True)
+        input()
+        while mapping[4] == 0:
+            continue
+        mapping[4] = 0
+        input()
+        assert libc.msync(ctypes.c_void_p(address), 4096, 4) == 0"""
+    (mounts[1] / "f").write_bytes(b"oooo")
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with open(mounts[1] / "f", "r+b", 0) as writer, start_python(source, mounts[0] / "f", **pipes) as mapper:
+        assert mapper.stdout.readline() == "4\n"
+        with ThreadPoolExecutor() as pool, pause_processes(*list_agent_processes(mounts[0].parent)):
+            pool.submit(os.pwrite, writer.fileno(), b"nn", 4)
+            time.sleep(0.3)
+            print(file=mapper.stdin, flush=True)
+            time.sleep(0.3)
+        print(file=mapper.stdin, flush=True)
+    assert mapper.returncode == 0 and (mounts[1] / "f").read_bytes() == b"oooo\0n"

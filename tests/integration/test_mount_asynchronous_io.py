@@ -1,0 +1,239 @@
+"""AIO and io_uring requests, whose buffers and flags the kernel does not pass to the mount."""
+import contextlib
+import ctypes
+import fcntl
+import mmap
+import os
+import select
+import struct
+import sys
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+from conftest import REPOSITORY, Cluster
+from test_mount_data_races import map_locally, pause_storage
+
+sys.path.insert(0, str(REPOSITORY / "tests/audit"))
+from read_paths import _IO_GETEVENTS, READ_PATHS, _call_kernel, call_aio  # noqa: E402
+
+SYS_IO_URING_SETUP, SYS_IO_URING_ENTER, IORING_OFF_SQES = 425, 426, 0x10000000
+IORING_OP_POLL_ADD, IORING_OP_READ, IORING_OP_WRITE = 6, 22, 23
+IOSQE_IO_LINK, IOSQE_ASYNC = 4, 16
+ENTRY_COUNT, ENTRY_SIZE, ADDRESS_OFFSET = 4, 64, 16
+
+
+class Ring:
+    """An io_uring for at most ENTRY_COUNT requests in total, with its own thread."""
+
+    def __init__(self, stack: contextlib.ExitStack) -> None:
+        self.thread = stack.enter_context(ThreadPoolExecutor(1))
+        parameters = (ctypes.c_uint32 * 30)()
+        self.descriptor = self.thread.submit(
+            _call_kernel, SYS_IO_URING_SETUP, ENTRY_COUNT, ctypes.addressof(parameters)
+        ).result()
+        stack.callback(os.close, self.descriptor)
+        self.queues = stack.enter_context(mmap.mmap(self.descriptor, 4096))
+        self.entries = stack.enter_context(
+            mmap.mmap(self.descriptor, ENTRY_COUNT * ENTRY_SIZE, offset=IORING_OFF_SQES)
+        )
+        struct.pack_into(f"{ENTRY_COUNT}I", self.queues, parameters[16], *range(ENTRY_COUNT))
+        self.tail_offset, self.completion_tail_offset = parameters[11], parameters[21]
+        self.completion_offset, self.request_count = parameters[25], 0
+
+    def add_request(self, opcode, descriptor, buffer=b"", offset=0, entry_flags=0, call_flags=0) -> None:
+        address = ctypes.addressof(ctypes.c_char.from_buffer(buffer)) if len(buffer) else 0
+        fields = (opcode, entry_flags, descriptor, offset, address, len(buffer), call_flags)
+        struct.pack_into("BB2xiQQII", self.entries, self.request_count * ENTRY_SIZE, *fields)
+        self.request_count += 1
+        struct.pack_into("I", self.queues, self.tail_offset, self.request_count)
+
+    def submit_requests(self) -> None:
+        self.thread.submit(
+            _call_kernel, SYS_IO_URING_ENTER, self.descriptor, ENTRY_COUNT, 0, 0, 0, 0
+        ).result()
+
+    def erase_entries(self) -> None:
+        """A program may reuse the entries that it has submitted."""
+        self.entries[:] = bytes(len(self.entries))
+
+    def wait_for_result(self) -> int:
+        """Submit all requests, and return the result of the last. Must run on `thread`."""
+        while self.queues[self.completion_tail_offset] != self.request_count:
+            _call_kernel(SYS_IO_URING_ENTER, self.descriptor, ENTRY_COUNT, 0, 0, 0, 0)
+            _call_kernel(SYS_IO_URING_ENTER, self.descriptor, 0, self.request_count, 1, 0, 0)
+        return struct.unpack_from("i", self.queues, self.completion_offset + 16 * self.request_count - 8)[0]
+
+    def complete_requests(self) -> int:
+        return self.thread.submit(self.wait_for_result).result()
+
+
+@pytest.fixture
+def ring() -> Iterator[Ring]:
+    if "io_uring" not in READ_PATHS:
+        pytest.skip("io_uring is not permitted")
+    with contextlib.ExitStack() as stack:
+        yield Ring(stack)
+
+
+@pytest.fixture
+def event_descriptor() -> Iterator[int]:
+    with open(os.eventfd(0), "rb", 0) as event:
+        yield event.fileno()
+
+
+@pytest.fixture
+def shared_descriptors(mounts: list[Path]) -> Iterator[list[int]]:
+    """Writable descriptors, one for each mount, of a file that contains b"oooo"."""
+    (mounts[1] / "f").write_bytes(b"oooo")
+    descriptors = [os.open(root / "f", os.O_RDWR | os.O_DIRECT) for root in mounts]
+    os.pwrite(descriptors[1], b"o", 0)
+    os.lseek(descriptors[0], 0, os.SEEK_END)  # Makes the kernel's size exact.
+    yield descriptors
+    for descriptor in descriptors:
+        os.close(descriptor)
+
+
+def test_aio_write_is_complete_when_submission_returns(
+    cluster: Cluster, shared_descriptors: list[int]
+) -> None:
+    """Otherwise the mount would take the flags of the write from a later system call of the thread."""
+    with ThreadPoolExecutor(1) as pool, pause_storage(cluster):
+        task_directory = Path("/proc") / pool.submit(os.readlink, "/proc/thread-self").result()
+        pending_write = pool.submit(call_aio, 1, shared_descriptors[0], ctypes.create_string_buffer(1), 0)
+        time.sleep(0.5)
+        call_number = (task_directory / "syscall").read_text().split()[0]
+    assert pending_write.result() == 1 and call_number != str(_IO_GETEVENTS)
+
+
+@pytest.mark.parametrize("log_name, expected", [("log", b"nnoo"), ("f", b"nnoo++")])
+def test_ring_overwrite_on_return_path_of_append_keeps_its_offset(
+    cluster: Cluster,
+    mounts: list[Path],
+    shared_descriptors: list[int],
+    ring: Ring,
+    event_descriptor: int,
+    log_name: str,
+    expected: bytes,
+) -> None:
+    """The linked write becomes ready during the pwritev2, which /proc still shows while that write runs."""
+    data = bytearray(b"nn")
+    ring.add_request(
+        IORING_OP_POLL_ADD, event_descriptor, entry_flags=IOSQE_IO_LINK, call_flags=select.POLLIN
+    )
+    ring.add_request(IORING_OP_WRITE, shared_descriptors[0], data)
+    ring.submit_requests()
+    ring.erase_entries()
+    (mounts[0] / "log").touch()
+    with open(mounts[0] / log_name, "r+b", 0) as log_file:
+        with pause_storage(cluster):
+            pending_append = ring.thread.submit(os.pwritev, log_file.fileno(), [b"++"], 0, os.RWF_APPEND)
+            time.sleep(0.3)
+            os.eventfd_write(event_descriptor, 1)
+        assert (pending_append.result(), ring.complete_requests()) == (2, 2)
+    assert (mounts[1] / "f").read_bytes() == expected
+
+
+def test_aio_overwrites_what_another_mount_has_just_appended(
+    mounts: list[Path], shared_descriptors: list[int]
+) -> None:
+    os.pwrite(shared_descriptors[1], b"aaaa", 4)
+    assert call_aio(1, shared_descriptors[0], ctypes.create_string_buffer(b"nn", 2), 4) == 2
+    assert (mounts[1] / "f").read_bytes() == b"oooonnaa"
+
+
+@pytest.mark.parametrize(
+    "entry_flags, is_entry_reused",
+    [
+        (0, False),
+        (IOSQE_ASYNC, False),
+        pytest.param(
+            IOSQE_ASYNC, True, marks=pytest.mark.xfail(reason="WRONG20: the flags are unknown", strict=False)
+        ),
+    ],
+)
+def test_ring_overwrites_what_another_mount_has_just_appended(
+    mounts: list[Path],
+    shared_descriptors: list[int],
+    ring: Ring,
+    event_descriptor: int,
+    entry_flags: int,
+    is_entry_reused: bool,
+) -> None:
+    data = bytearray(b"nn")
+    ring.add_request(
+        IORING_OP_POLL_ADD, event_descriptor, entry_flags=IOSQE_IO_LINK, call_flags=select.POLLIN
+    )
+    ring.add_request(IORING_OP_WRITE, shared_descriptors[0], data, 4, entry_flags)
+    ring.submit_requests()
+    if is_entry_reused:
+        ring.erase_entries()
+    os.pwrite(shared_descriptors[1], b"aaaa", 4)
+    os.eventfd_write(event_descriptor, 1)
+    assert ring.complete_requests() == 2
+    assert (mounts[1] / "f").read_bytes() == b"oooonnaa"
+
+
+@pytest.mark.parametrize("entry_flags", [0, IOSQE_ASYNC])
+@pytest.mark.parametrize(
+    "entry_state",
+    [
+        "intact",
+        "erased",
+        pytest.param(
+            "other_buffer", marks=pytest.mark.xfail(reason="LOSS8: the buffer is unknown", strict=False)
+        ),
+    ],
+)
+def test_ring_read_into_dropped_mapping_is_repeated(
+    cluster: Cluster,
+    mounts: list[Path],
+    ring: Ring,
+    event_descriptor: int,
+    entry_flags: int,
+    entry_state: str,
+) -> None:
+    (mounts[1] / "input").write_bytes(b"n" * 8192)
+    (mounts[1] / "f").write_bytes(b"o" * 8192)
+    with open(mounts[0] / "f", "r+b") as file, open(mounts[0] / "input", "rb", 0) as source:
+        fcntl.fcntl(source, fcntl.F_SETFL, os.O_DIRECT)
+        with mmap.mmap(file.fileno(), 0) as mapping:
+            assert mapping[:] == b"o" * 8192
+            ring.add_request(
+                IORING_OP_POLL_ADD, event_descriptor, entry_flags=IOSQE_IO_LINK, call_flags=select.POLLIN
+            )
+            ring.add_request(IORING_OP_READ, source.fileno(), mapping, 0, entry_flags)
+            ring.submit_requests()
+            if entry_state == "erased":
+                ring.erase_entries()
+            elif entry_state == "other_buffer":
+                struct.pack_into("Q", ring.entries, ENTRY_SIZE + ADDRESS_OFFSET, id(ring))
+            with ThreadPoolExecutor() as pool, pause_storage(cluster):
+                pending_read = ring.thread.submit(ring.wait_for_result)
+                time.sleep(0.2)
+                os.eventfd_write(event_descriptor, 1)
+                time.sleep(0.3)
+                pool.submit(map_locally, [mounts[0] / "f"])
+                time.sleep(0.5)
+            assert pending_read.result() == 8192
+    assert (mounts[1] / "f").read_bytes().count(b"n") == 8192
+
+
+@pytest.mark.parametrize("entry_flags", [0, IOSQE_ASYNC])
+def test_ring_read_into_ordinary_memory_succeeds_beside_write_backs(
+    mounts: list[Path], ring: Ring, entry_flags: int
+) -> None:
+    data = bytearray(16 << 20)
+    (mounts[1] / "input").write_bytes(b"n" * len(data))
+    (mounts[1] / "f").write_bytes(b"o")
+    with open(mounts[0] / "f", "r+b") as file, open(mounts[0] / "input", "rb", 0) as source:
+        fcntl.fcntl(source, fcntl.F_SETFL, os.O_DIRECT)
+        with mmap.mmap(file.fileno(), 0) as mapping:
+            ring.add_request(IORING_OP_READ, source.fileno(), data, 0, entry_flags)
+            pending_read = ring.thread.submit(ring.wait_for_result)
+            while not pending_read.done():
+                mapping[0] = 1
+                os.fsync(file.fileno())
+    assert pending_read.result() == data.count(b"n") == len(data)
