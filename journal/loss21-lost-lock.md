@@ -39,9 +39,23 @@ share a handle, and then share the error.
 **After a `remount` from 0.2.0**, which saves only the owners, a model tester lost a lock silently. The mount now assumes a lock on the whole file until the leader has
 listed the real ranges (`ListLocksRequest`). Test: `RecoveredLocksAreThoseOfTheLeader`.
 
-**Not covered.** A write-back does not say who made the stores (`fuse_write_file_get` picks any writable file of the inode). While another process on the node has the
-file open for writing, the owner's stores therefore still reach it; failing them would lose that process's stores. A truncation by path under a read lock is checked
-only at its start.
+**Stores beside another writer.** A write-back does not say who made the stores (`fuse_write_file_get` picks any mapped file of the inode), so any other writable
+descriptor on the node let the owner's stores through. A page read does name its descriptor.
+
+- A write-back now fails if a writable descriptor that has read pages, or its opener, has lost a lock. While such a lock is held, write-backs use that handle and its fence.
+- Tests: `test_lost_lock_fails_stores_beside_another_process_that_writes` and `test_lost_lock_fails_stores_beside_later_mapping`.
+- Cost: until that owner unlocks or closes, the other processes' stores to the file fail too, with `EIO` from `msync`.
+
+**Not covered.** An owner that stores only to pages that other descriptors have read sends no request: `fuse_file_mmap` and `fuse_page_mkwrite` (fs/fuse/file.c) do not
+call the mount. Its stores reach the file if another process on the node has it open for writing (`test_lost_lock_fails_stores_to_page_that_another_process_has_read`,
+expected to fail). Failing every write-back would lose the stores of others although the owner has no mapping. A truncation by path under a read lock is checked only at its start.
+
+**Two leads that are no bugs**, by the code.
+
+- A `remount` does not save the session's expiry count. Each restored handle starts unconfirmed, and sends no write until the leader has accepted its id. A count of 0 only
+  causes another such check, and a false warning in the log.
+- `fsync` succeeds on a handle that has lost a lock. Each write and write-back has passed the fence or reported its error, so the success is true of the data. It says
+  nothing about the lock.
 
 **Follow-up.** A model tester found that a refused lock attempt through a second descriptor hid the lost lock from later
 writes. The owner now stays with a handle whose lock may be lost (`mount/refused_lock_hides_lost_lock`).

@@ -213,16 +213,23 @@ class WriteBack : public std::enable_shared_from_this<WriteBack> {
  public:
   WriteBack(KernelRequest request, std::shared_ptr<MountHandle> handle, uint64_t offset, Buffer data)
       : request_(std::move(request)),
-        handle_(std::move(handle)),
+        handle_(ChooseWriteBackHandle(request_.mount(), std::move(handle))),
         kernel_(request_.mount().files.FindKernelFile(handle_->id)),
         offset_(offset),
         data_(std::move(data)),
         changes_(kernel_->BeginWriteBack(offset_, data_.view())),
         are_pages_current_(kernel_->WatchPages(offset_, data_.size())) {}
 
-  void Start() { VerifyOpenerLocks(&WriteBack::SelectChanges); }
+  void Start() { VerifyMappingLocks(&WriteBack::SelectChanges); }
 
  private:
+  void VerifyMappingLocks(void (WriteBack::*send)()) {
+    handle_->file->VerifyOwnerLocks(
+        SelectLocksOfMappings(request_.mount(), handle_->id), /*adopts_locks=*/false, request_.options(),
+        request_.MakeContinuation<void>(
+            [self = shared_from_this(), send](const KernelRequest&) { self->VerifyOpenerLocks(send); }));
+  }
+
   // The kernel does not say who has made the stores, so they count as those of the descriptor's opener.
   void VerifyOpenerLocks(void (WriteBack::*send)()) {
     tried_handles_.push_back(handle_->number);
@@ -287,7 +294,7 @@ class WriteBack : public std::enable_shared_from_this<WriteBack> {
   }
 
   void Finish(const Result<void>& written) {
-    if (!written && SwitchToHandleWithoutLostLock()) return VerifyOpenerLocks(&WriteBack::SendAllChanges);
+    if (!written && SwitchToHandleWithoutLostLock()) return VerifyMappingLocks(&WriteBack::SendAllChanges);
     if (!written) return request_.ReplyError(ConvertToErrno(written.error().code));
     kernel_->original_pages().RecordWriteBack(offset_, data_.view());
     RecordWrite(request_.mount(), handle_);

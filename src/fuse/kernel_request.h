@@ -128,6 +128,13 @@ absl::AnyInvocable<void(Task)> BeginLockRelease(MountState& mount, const MountHa
 LockFilter SelectLocksOfOwner(uint64_t owner);
 LockFilter SelectLocksOfProcess(uint32_t process_id);
 LockFilter SelectLocksOfThread(uint32_t thread_id);
+// Selects the locks of the writable handles of `file` that have read pages, and the range locks of their
+// openers. Any write-back of the file may contain stores that were made under them.
+LockFilter SelectLocksOfMappings(MountState& mount, FileId file);
+// Returns a handle that has read pages and whose opener may have a lock, so that a write-back through it is
+// fenced by that lock. Returns `kernel_handle` if there is none.
+std::shared_ptr<MountHandle> ChooseWriteBackHandle(MountState& mount,
+                                                   std::shared_ptr<MountHandle> kernel_handle);
 // Prepares a change of the file through `handle`. Runs `done` unless it has replied with an error.
 void VerifyOwnerLocks(const KernelRequest& request, const MountHandle& handle, LockFilter is_owned,
                       Task done);

@@ -193,6 +193,10 @@ void EndLockRelease(MountState& mount, FileId file, LockRelease& release) {
   for (Task& waiter : waiters) waiter();
 }
 
+bool MayHaveWritableMapping(const MountHandle& handle) {
+  return handle.is_writable && handle.has_read_pages && !handle.is_released;
+}
+
 }  // namespace
 
 absl::AnyInvocable<void(Task)> BeginLockRelease(MountState& mount, const MountHandle& handle,
@@ -235,6 +239,36 @@ LockFilter SelectLocksOfThread(uint32_t thread_id) {
     if (!process_id) process_id = ReadProcessStatus(thread_id).process_id;
     return lock.pid == *process_id;
   };
+}
+
+LockFilter SelectLocksOfMappings(MountState& mount, FileId file) {
+  return [&mount, file](const FileLock& lock) {
+    const MountFile* state = mount.files.Find(file);
+    if (state == nullptr) return false;
+    const auto setter = state->lock_owners.find({lock.kind, lock.owner});
+    if (setter != state->lock_owners.end() && MayHaveWritableMapping(*setter->second)) return true;
+    return lock.kind == LockKind::kRange &&
+           std::ranges::any_of(state->kernel->handles(), [&](const auto& handle) {
+             return handle->opener_process_id == lock.pid && MayHaveWritableMapping(*handle);
+           });
+  };
+}
+
+std::shared_ptr<MountHandle> ChooseWriteBackHandle(MountState& mount,
+                                                   std::shared_ptr<MountHandle> kernel_handle) {
+  const MountFile& state = *mount.files.Find(kernel_handle->id);
+  const auto may_have_lock = [&](const MountHandle& handle) {
+    LockFilter is_owned = SelectLocksOfProcess(handle.opener_process_id);
+    return std::ranges::any_of(state.lock_owners, [&](const auto& entry) {
+      return entry.second == &handle ||
+             (entry.first.first == LockKind::kRange && entry.second->file->HasLock(is_owned));
+    });
+  };
+  if (state.lock_owners.empty() || may_have_lock(*kernel_handle)) return kernel_handle;
+  for (const std::shared_ptr<MountHandle>& handle : state.kernel->handles()) {
+    if (MayHaveWritableMapping(*handle) && may_have_lock(*handle)) return handle;
+  }
+  return kernel_handle;
 }
 
 void VerifyOwnerLocks(const KernelRequest& request, const MountHandle& handle, LockFilter is_owned,

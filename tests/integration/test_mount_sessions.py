@@ -10,7 +10,7 @@ import sys
 import pytest
 
 from conftest import list_processes
-from mount_support import mount_cluster, pause_processes
+from mount_support import mount_cluster, pause_processes, start_python
 
 
 def test_descriptor_that_lost_its_lock_fails_until_it_unlocks(start_cluster):
@@ -64,6 +64,7 @@ def descriptors_after_lock_loss(cluster):
         descriptors = {}
         lock_calls = dict.fromkeys(("written", "changed", "stored", "shared", "unattributed"), fcntl.lockf)
         lock_calls["mapped"] = fcntl.flock
+        lock_calls.update(mapped_twice=fcntl.lockf, preloaded=fcntl.lockf)
         for name, lock_file in lock_calls.items():
             (other / name).write_bytes(b"old")
             descriptors[name] = [
@@ -150,7 +151,6 @@ def test_lost_lock_keeps_stores_of_another_process(descriptors_after_lock_loss):
     assert read_in_other_process(locked) == b"New"
 
 
-@pytest.mark.xfail(strict=True, reason="LOSS21: a write-back does not say which process made the stores")
 def test_lost_lock_fails_stores_beside_another_process_that_writes(descriptors_after_lock_loss):
     second = descriptors_after_lock_loss["unattributed"][1]
     command = ["sh", "-c", 'exec 3<>"$0"; echo; read line', get_path(second)]
@@ -159,3 +159,31 @@ def test_lost_lock_fails_stores_beside_another_process_that_writes(descriptors_a
         with mmap.mmap(second, 3) as mapping, pytest.raises(OSError):
             mapping[:] = b"bad"
             mapping.flush()
+
+
+def check_store_fails_beside_later_mapping(descriptor, is_page_preloaded):
+    """The kernel writes back through the descriptor of the other process, which has lost no lock."""
+    source = f"""
+        import mmap
+        mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 3)
+        print({is_page_preloaded} and mapping[0], flush=True)
+        sys.stdin.read() """
+    with mmap.mmap(descriptor, 3) as mapping, start_python(
+        source, get_path(descriptor), stdin=subprocess.PIPE, stdout=subprocess.PIPE
+    ) as other_process:
+        other_process.stdout.readline()
+        mapping[:] = b"bad"
+        with pytest.raises(OSError, match="Input/output error"):
+            mapping.flush()
+        assert read_in_other_process(descriptor) == b"new"
+
+
+def test_lost_lock_fails_stores_beside_later_mapping(descriptors_after_lock_loss):
+    descriptor = descriptors_after_lock_loss["mapped_twice"][1]
+    check_store_fails_beside_later_mapping(descriptor, is_page_preloaded=False)
+
+
+@pytest.mark.xfail(strict=False, reason="LOSS21: a store to a page that is already cached sends no request")
+def test_lost_lock_fails_stores_to_page_that_another_process_has_read(descriptors_after_lock_loss):
+    descriptor = descriptors_after_lock_loss["preloaded"][1]
+    check_store_fails_beside_later_mapping(descriptor, is_page_preloaded=True)
