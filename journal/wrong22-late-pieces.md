@@ -15,7 +15,10 @@ connection that is silent for 90 s.
 server admits none that is over 90 s old or over 10 s ahead. The refusal gives the server's clock, which the client uses for that disk from then on, so a wrong clock
 costs one retry. Tests: `WriteThatArrivesAfterTheLastNoticeIsRefused` and `WriterWithAWrongClockAdoptsThatOfTheServer`.
 
-It assumes that no wall clock steps by a minute during the pause, and that a paused client's clock is not ahead by the length of its pause before its first refusal.
-Clients of 0.2.0 send no time. Requests grow by 9 bytes.
+A client whose clock was ahead by the length of its pause passed that fence with its first write to a disk. A client that is over 10 s ahead of the leader now starts with
+the leader's time, from the reply to its open. Test: `LateWriteIsRefusedIfTheWritersClockIsAhead`. Requests grow by 9 bytes.
+
+**Still open.** The fence compares wall clocks, so a step of over 30 s between the client's estimate and the piece's arrival can admit a late piece
+(`KnownIssueClockStepAdmitsALateWrite`, expected to fail). Clients of 0.2.0 send no time.
 
 **Rejected.** A new generation for the file would block its opens and size queries while it visits every object, and for good if a group is unavailable.

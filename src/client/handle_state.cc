@@ -29,6 +29,7 @@ HandleState::HandleState(ClientContext& context, const OpenRequest& request, con
       report_(report) {
   SetCapability(reply.file.capability);
   if (reply.leader_time) leader_clock_.RecordReply(*reply.leader_time);
+  if (reply.leader_time) context.storage.RecordLeaderTime(*reply.leader_time);
   // A retry may have got the recorded reply of a session that has expired since.
   may_be_lost_ = true;
   RecordConfirmation(send_time, reply.file.generation);

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "client/test_fixture.h"
 
 namespace fairfs {
@@ -65,6 +67,20 @@ class LateWriteTest : public ClientTest {
     EXPECT_FALSE(HasOtherWriters());
   }
 
+  // Delays a write by 3 minutes, and adds `clock_lead` to its send time. Returns whether it has taken effect.
+  bool DeliverWriteAfterPause(Duration clock_lead) {
+    writer->Write(0, std::string_view("late"), {kNoTimeout}, [](const Result<void>&) {});
+    isolated_hosts.insert("first");
+    executor.RunFor(3min);
+    WriteRequest write = Decode<WriteRequest>(held_request.second.body).value();
+    write.send_time = write.send_time.value() + clock_lead;
+    held_request.second.body = Encode(write);
+    EXPECT_OK(Wait<Message>([&](auto done) {
+      second.transport.Call(held_request.first, Lane::kData, held_request.second, 1s, std::move(done));
+    }));
+    return !Read(*reader, 0, 10).empty();
+  }
+
   RetainingCache cache;
   LeaseClient& leases = second.core.GetLeaseClient();
   std::shared_ptr<FileHandle> writer;
@@ -119,6 +135,29 @@ TEST_F(LateWriteTest, WriteThatArrivesAfterTheLastNoticeIsRefused) {
   });
   executor.RunFor(10s);
   EXPECT_EQ(Read(*reader, 0, 10), "");
+}
+
+TEST_F(LateWriteTest, LateWriteIsRefusedIfTheWritersClockIsAhead) {
+  const auto hold_write = std::exchange(first.transport.interceptor,
+                                        [](const Address&, const Message& request, Callback<Message>& done) {
+                                          if (request.type != OpenRequest::kType) return false;
+                                          done = [done = std::move(done)](Result<Message> reply) mutable {
+                                            OpenReply body = Decode<OpenReply>(reply.value().body).value();
+                                            body.leader_time = body.leader_time.value() - 3min;
+                                            reply->body = Encode(body);
+                                            done(std::move(reply));
+                                          };
+                                          return false;
+                                        });
+  writer = Open(first);
+  first.transport.interceptor = hold_write;
+  EXPECT_FALSE(DeliverWriteAfterPause(/*clock_lead=*/3min));
+}
+
+// WRONG22, expected to fail.
+TEST_F(LateWriteTest, KnownIssueClockStepAdmitsALateWrite) {
+  const bool is_written = DeliverWriteAfterPause(/*clock_lead=*/3min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_written), "is_written");
 }
 
 TEST_F(LateWriteTest, WriterWithAWrongClockAdoptsThatOfTheServer) {

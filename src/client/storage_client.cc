@@ -194,10 +194,19 @@ void StorageClient::SendRead(const Address& address, const PendingRequest& pendi
               });
 }
 
+// With a clock that is ahead, a late write would look recent. One that is behind only costs a retry.
+void StorageClient::RecordLeaderTime(WallTime leader_time) {
+  const Duration offset = leader_time - executor_.GetWallTime();
+  default_clock_offset_ = offset < -kMaxWriteClockLead ? offset : 0s;
+}
+
 void StorageClient::SendWrite(const Address& address, const PendingRequest& pending, Attempt attempt,
                               WallTime send_time) {
   const StorageRequest& request = pending.request;
   const RequestId id{client_id_, request.write.sequence, write_sequences_.completed_below()};
+  const auto known_offset = clock_offsets_.find(attempt.disk);
+  const Duration clock_offset =
+      known_offset == clock_offsets_.end() ? default_clock_offset_ : known_offset->second;
   const WriteRequest message{request.target,
                              request.tag,
                              id,
@@ -205,7 +214,7 @@ void StorageClient::SendWrite(const Address& address, const PendingRequest& pend
                              pending.checksums,
                              request.version_limit,
                              request.settled_prefix,
-                             send_time + clock_offsets_[attempt.disk]};
+                             send_time + clock_offset};
   write_bytes_in_flight_ += attempt.length;
   const Duration timeout = std::min<Duration>(
       kAttemptTimeout * (1 << write_timeout_exponent_),

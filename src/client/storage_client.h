@@ -80,6 +80,9 @@ class StorageClient {
   WriteIdentity BeginWrite() { return {write_sequences_.Allocate()}; }
   void EndWrite(const WriteIdentity& write) { write_sequences_.Complete(write.sequence); }
 
+  // For the leader's clock in a reply that has just arrived.
+  void RecordLeaderTime(WallTime leader_time);
+
   // Retries until the deadline, except after a permanent error, kStaleGeneration or kCapabilityExpired.
   // The transport has released the payload by the time that `done` runs.
   void Submit(StorageRequest request, StorageCallback done);
@@ -186,6 +189,7 @@ class StorageClient {
   SequenceWindow write_sequences_;
   // How far the wall clock of each disk's server is ahead of this one, as of its last refusal of a write.
   absl::flat_hash_map<DiskId, Duration> clock_offsets_;
+  Duration default_clock_offset_{};  // For the other disks.
   uint64_t write_bytes_in_flight_ = 0;
   uint32_t write_timeout_exponent_ = 0;
   TimePoint slow_write_time_;  // When an attempt last took a quarter of the timeout, or that was lowered.
