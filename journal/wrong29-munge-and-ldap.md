@@ -17,4 +17,11 @@ code. The first two scripts also require the warning.
 
 **Cost.** A user whose own host has the wrong key gets the message only at the timeout.
 
+**An outage of the groups alone.** If the user is local or cached, both lookups of the user succeed, and the connection still lacked the groups for good. A metadata
+server now repeats the lookup in the background, at a request 5 s after the handshake and then at doubling intervals of up to 10 minutes, and adds the groups that it finds.
+The test is `test_connection_regains_groups_after_outage`. The further lookups were not measured.
+
+**Still open.** Until then the user gets `EACCES`, because the result of `getgrouplist` is the same as for a user without those groups
+(`test_outage_of_group_database_denies_no_access`, expected to fail).
+
 **Failed attempts.** None.

@@ -31,6 +31,10 @@ class Authenticator {
 
   virtual std::unique_ptr<Handshake> StartClientHandshake(const Address& server_address) const = 0;
   virtual std::unique_ptr<Handshake> StartServerHandshake(const Address& server_address) const = 0;
+  // Whether a handshake fills in Peer::groups for a user without the cluster key.
+  virtual bool HasGroupLookup() const { return false; }
+  // Repeats that lookup. May block.
+  virtual Result<std::vector<uint32_t>> LookUpPeerGroups(uint32_t /*uid*/) const { return {}; }
 };
 
 }  // namespace fairfs

@@ -1,6 +1,15 @@
 #include "rpc/incoming_connection.h"
 
+#include <algorithm>
+#include <iterator>
+
 namespace fairfs {
+namespace {
+
+constexpr Duration kMinGroupLookupInterval = 5s;
+constexpr Duration kMaxGroupLookupInterval = 10min;
+
+}  // namespace
 
 IncomingConnection::IncomingConnection(Reactor& reactor, const TransportOptions& options,
                                        ConnectionOwner& owner, RequestHandler& handler, Address peer_address)
@@ -15,6 +24,10 @@ void IncomingConnection::Start(FileDescriptor socket) { Attach(std::move(socket)
 
 void IncomingConnection::HandleEstablishment(Peer peer) {
   peer_ = std::move(peer);
+  if (!peer_.is_server && options().authenticator && options().authenticator->HasGroupLookup()) {
+    group_lookup_time_ = reactor().GetTime();
+    group_lookup_interval_ = kMinGroupLookupInterval;
+  }
   if (const Result<void> admitted = owner_.AdmitPeer(*this); !admitted) Close(admitted.error());
 }
 
@@ -23,6 +36,8 @@ void IncomingConnection::HandleFrame(Frame frame) {
     return Close(
         {ErrorCode::kProtocolError, fmt::format("unexpected frame kind {}", static_cast<int>(frame.kind))});
   }
+  if (group_lookup_time_ && reactor().GetTime() - *group_lookup_time_ >= group_lookup_interval_)
+    RefreshGroups();
   const size_t size = frame.message.body.size() + frame.message.payload.size();
   ++request_count_;
   request_bytes_ += size;
@@ -33,6 +48,22 @@ void IncomingConnection::HandleFrame(Frame frame) {
              }
            });
   SetReceiving(IsWithinLimits());
+}
+
+// A lookup during an outage of the group database omits groups without an error. So this only adds groups.
+void IncomingConnection::RefreshGroups() {
+  group_lookup_time_.reset();
+  group_lookup_interval_ = std::min(2 * group_lookup_interval_, kMaxGroupLookupInterval);
+  reactor().RunInBackground([this, connection = weak_from_this(), authenticator = options().authenticator,
+                             uid = peer_.uid]() -> Task {
+    if (connection.expired()) return [] {};
+    return [this, connection, groups = authenticator->LookUpPeerGroups(uid)] {
+      if (connection.expired()) return;
+      group_lookup_time_ = reactor().GetTime();
+      if (groups)
+        std::ranges::set_union(std::exchange(peer_.groups, {}), *groups, std::back_inserter(peer_.groups));
+    };
+  });
 }
 
 void IncomingConnection::SendReply(uint64_t call_id, size_t request_size, Result<Message> reply) {

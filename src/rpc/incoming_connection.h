@@ -47,11 +47,15 @@ class IncomingConnection final : public Connection {
   bool IsWithinLimits() const;
   void ApplyLimits();
   void CheckForStall();
+  void RefreshGroups();
 
   ConnectionOwner& owner_;
   RequestHandler& handler_;
   Address peer_address_;
   Peer peer_;
+  std::optional<TimePoint>
+      group_lookup_time_;  // Of the last one. Empty while one runs, or if there are none.
+  Duration group_lookup_interval_{};
   size_t request_count_ = 0;  // Requests that the handler has not answered.
   size_t request_bytes_ = 0;
   size_t buffered_bytes_ = 0;

@@ -151,6 +151,9 @@ class ClusterAuthenticator final : public Authenticator {
   explicit ClusterAuthenticator(Identity identity)
       : identity_(std::make_shared<Identity>(std::move(identity))) {}
 
+  bool HasGroupLookup() const override { return identity_->options.looks_up_groups; }
+  Result<std::vector<uint32_t>> LookUpPeerGroups(uint32_t uid) const override { return LookUpGroups(uid); }
+
   std::unique_ptr<Handshake> StartClientHandshake(const Address& server_address) const override {
     return std::make_unique<ClientHandshake>(identity_, server_address);
   }
