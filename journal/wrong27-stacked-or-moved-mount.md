@@ -10,8 +10,11 @@ device number. Root's agent looks up in a detached copy (`open_tree`), which doe
 watches the mount table and drops it once the mount is unmounted and has no open file. Another user's agent follows the path in the mount table. After `SIGTERM`, a mount
 unmounts only itself.
 
-**Remaining.** The lookup still fails for a covered mount of a user other than root, and for a file that is opened in a
-lazily unmounted mount after its last file was closed.
+A file can still be opened in a lazily unmounted mount after the agent has dropped its copy. The agent then reaches the mount through the working directory or a directory
+descriptor of one of the last 64 processes that opened a file, in `/proc`. It keeps no reference, so the mount still ends with its last user.
+
+**Remaining.** The lookup fails, and `sendfile` gives `EIO`, if those processes have no directory left in that mount
+(`test_file_grows_if_opened_in_unmounted_working_directory[False]`, expected to fail). The same holds for a covered mount of a user other than root.
 
 A second tester showed the same cause with a relative mount point whose path was later removed, and with a user's `umount --force`, which only
 detached the mount and failed no call. A mount that its agent can no longer reach after an unmount now ends.

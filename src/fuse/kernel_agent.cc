@@ -12,6 +12,7 @@
 
 #include "common/codec.h"
 #include "fuse/mount_table.h"
+#include "fuse/process_inspector.h"
 
 namespace fairfs {
 
@@ -71,7 +72,13 @@ void KernelAgent::Send(AgentCommand command, absl::AnyInvocable<void(int64_t)> d
 void KernelAgent::HandleUnmount(bool is_reachable) {
   if (is_reachable ? has_open_files_() : FindMountPoint(device_number_).has_value()) return;
   Send({.kind = AgentCommand::Kind::kReleaseMount});
+  has_released_mount_ = true;
   if (!is_reachable && std::exchange(is_serving_, false)) loop_.Stop();
+}
+
+void KernelAgent::RecordOpener(uint32_t thread_id) {
+  if (has_released_mount_)
+    Send({.kind = AgentCommand::Kind::kRecordOpener, .node = ReadProcessStatus(thread_id).process_id});
 }
 
 void KernelAgent::ReceiveReplies() {

@@ -41,6 +41,7 @@ struct AgentCommand {
     kInvalidateEntry,     // Drops the kernel's entry `path` of the directory `node`.
     kRefreshPermissions,  // Makes the kernel send a setattr for `path`, which the daemon does not execute.
     kRefuseRequests,      // The daemon reads no more requests, so the agent fails them with ENOTCONN.
+    kRecordOpener,        // The process `node` has opened a file after kReleaseMount.
   };
 
   Kind kind = Kind::kWatch;
@@ -92,6 +93,9 @@ class KernelAgent {
   // Returns once the agent of the program that this process ran before can no longer change a size.
   void RetirePredecessor(FileDescriptor socket);
 
+  // Lets the agent reach a lazily unmounted mount through the directories of the thread's process.
+  void RecordOpener(uint32_t thread_id);
+
   // `done` is optional. Commands take effect in order, but kInvalidate and kStat run concurrently.
   void Send(AgentCommand command, absl::AnyInvocable<void(int64_t)> done = nullptr);
 
@@ -107,6 +111,7 @@ class KernelAgent {
   std::function<bool()> has_open_files_;
   FileDescriptor socket_;
   bool is_serving_ = true;
+  bool has_released_mount_ = false;
   uint64_t last_id_ = 0;
   absl::flat_hash_map<uint64_t, absl::AnyInvocable<void(int64_t)>> callbacks_;
 };

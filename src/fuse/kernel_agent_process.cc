@@ -35,6 +35,7 @@ constexpr Duration kMaintenanceInterval = 20ms;
 // In an expiry, each page that waits for the daemon needs a thread. The whole node may have only 32,768.
 constexpr size_t kMaxThreadCount = 6000;
 constexpr size_t kThreadStackSize = 256 * kKiB;
+constexpr size_t kMaxOpenerCount = 64;
 
 template <typename Notification>
 bool Notify(int device, fuse_notify_code code, Notification notification, std::string_view data = {}) {
@@ -82,6 +83,7 @@ class AgentProcess {
     FileDescriptor clone;   // Also works if the mount is covered or lazily unmounted.
     std::string directory;  // Used without `clone`.
     dev_t device_number = 0;
+    std::vector<uint32_t> opener_ids;  // Processes, the latest first. Used without `clone` and `directory`.
   };
 
   struct Range {
@@ -122,14 +124,29 @@ class AgentProcess {
     if (root_->clone) return;
     root_ = std::make_shared<MountRoot>(
         MountRoot{directory && should_clone ? CloneMount(*directory, device_number_) : FileDescriptor(),
-                  directory.value_or(""), device_number_});
+                  directory.value_or(""), device_number_, root_->opener_ids});
+  }
+
+  void RecordOpener(uint32_t process_id) {
+    if (root_->clone) return;
+    std::vector<uint32_t> opener_ids = {process_id};
+    std::ranges::remove_copy(root_->opener_ids, std::back_inserter(opener_ids), process_id);
+    opener_ids.resize(std::min(opener_ids.size(), kMaxOpenerCount));
+    root_ = std::make_shared<MountRoot>(
+        MountRoot{FileDescriptor(), root_->directory, device_number_, std::move(opener_ids)});
   }
 
   // Returns the result of `call(directory_descriptor, path)` for `path` below the mount point.
   template <typename Call>
   static int64_t CallInMount(const MountRoot& root, const std::string& path, Call call) {
     if (root.clone) return call(root.clone.get(), path);
-    if (root.directory.empty()) return -ENOENT;
+    if (root.directory.empty()) {
+      for (const uint32_t process_id : root.opener_ids) {
+        if (const FileDescriptor directory = OpenDetachedRoot(process_id, root.device_number))
+          return call(directory.get(), path);
+      }
+      return -ENOENT;
+    }
     const int64_t result = call(AT_FDCWD, root.directory + "/" + path);
     if (result >= 0) return result;
     // The mount table raises no POLLPRI for the rename of a parent directory.
@@ -235,6 +252,8 @@ class AgentProcess {
             MakeReplier(command));
       case AgentCommand::Kind::kRefuseRequests:
         return StartRefusingThread();
+      case AgentCommand::Kind::kRecordOpener:
+        return RecordOpener(command.node);
       case AgentCommand::Kind::kSetMount:
         device_number_ = command.node;
         LocateMount(/*should_clone=*/true);

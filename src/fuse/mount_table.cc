@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 
+#include <filesystem>
 #include <fstream>
 #include <sstream>
 #include <vector>
@@ -53,6 +54,28 @@ std::optional<dev_t> ReadDeviceNumber(int directory, const char* path) {
   return makedev(result.stx_dev_major, result.stx_dev_minor);
 }
 
+// Returns the inode number of `directory` if it is on the file system `device_number`.
+std::optional<uint64_t> FindInodeOnDevice(const FileDescriptor& directory, dev_t device_number) {
+  struct statx status {};
+  if (!directory || statx(directory.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &status) != 0 ||
+      makedev(status.stx_dev_major, status.stx_dev_minor) != device_number) {
+    return std::nullopt;
+  }
+  return status.stx_ino;
+}
+
+// Another user controls the target of `path`, so each step checks the device of an open descriptor.
+FileDescriptor OpenTopmostAncestor(const std::filesystem::path& path, dev_t device_number) {
+  constexpr int kFlags = O_PATH | O_DIRECTORY | O_CLOEXEC;
+  FileDescriptor directory(open(path.c_str(), kFlags));
+  std::optional<uint64_t> child_inode;
+  while (const std::optional<uint64_t> inode = FindInodeOnDevice(directory, device_number)) {
+    if (std::exchange(child_inode, inode) == inode) return directory;
+    directory = FileDescriptor(openat(directory.get(), "..", kFlags));
+  }
+  return {};
+}
+
 }  // namespace
 
 std::optional<dev_t> FindFairfsMount(const std::string& directory) {
@@ -76,6 +99,17 @@ bool HasMountEntry(dev_t device_number) { return !ListFairfsMounts(device_number
 FileDescriptor CloneMount(const std::string& directory, dev_t device_number) {
   FileDescriptor root(open_tree(AT_FDCWD, directory.c_str(), OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC));
   if (!root || ReadDeviceNumber(root.get(), "") != device_number) return {};
+  return root;
+}
+
+FileDescriptor OpenDetachedRoot(uint32_t process_id, dev_t device_number) {
+  const std::filesystem::path process_directory = "/proc/" + std::to_string(process_id);
+  FileDescriptor root = OpenTopmostAncestor(process_directory / "cwd", device_number);
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(process_directory / "fd", error), end;
+       !root && !error && entry != end; entry.increment(error)) {
+    root = OpenTopmostAncestor(entry->path(), device_number);
+  }
   return root;
 }
 

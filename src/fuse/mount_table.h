@@ -23,5 +23,8 @@ bool HasMountEntry(dev_t device_number);
 // Returns the root of a detached copy of the mount, or no descriptor without the privilege. Unlike an open
 // directory, it does not make the mount busy, but the connection ends only once it is closed.
 FileDescriptor CloneMount(const std::string& directory, dev_t device_number);
+// Returns the root of a lazily unmounted mount in which the process has its working directory or an open
+// directory, or else no descriptor. As an exception, this waits for the mount.
+FileDescriptor OpenDetachedRoot(uint32_t process_id, dev_t device_number);
 
 }  // namespace fairfs

@@ -61,6 +61,7 @@ void OpenFileTable::AddHandle(std::shared_ptr<MountHandle> handle, const FileAtt
                               uint64_t grant_number, std::optional<uint64_t> reported_size, Task done) {
   const FileId file = handle->id;
   handles_[handle->number = ++last_handle_number_] = handle;
+  context_.agent.RecordOpener(handle->opener.first);
   if (unbounded_files_[0].contains(file) || unbounded_files_[1].contains(file))
     reported_size = kUnboundedSize;
   std::shared_ptr<KernelFile>& kernel = files_[file].kernel;

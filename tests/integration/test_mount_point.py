@@ -103,7 +103,6 @@ def test_open_file_grows_in_remaining_bind_mount(
     wait_until(lambda: not list_processes(root))
 
 
-@pytest.mark.xfail(strict=False, reason="WRONG27: the agent drops a detached mount that has no open file")
 def test_file_grows_if_opened_after_lazy_unmount(
     cluster: Cluster, mounts: list[Path], tmp_path: Path
 ) -> None:
@@ -116,6 +115,23 @@ def test_file_grows_if_opened_after_lazy_unmount(
         descriptor = os.open("f", os.O_RDONLY, dir_fd=directory)
         stack.callback(os.close, descriptor)
         assert count_sent_bytes_after_growth(descriptor, mounts[0] / "f") == 2 * MIB
+
+
+@pytest.mark.parametrize(
+    "keeps_directory",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=False, reason="WRONG27: no path is left"))],
+)
+def test_file_grows_if_opened_in_unmounted_working_directory(
+    cluster: Cluster, mounts: list[Path], tmp_path: Path, keeps_directory: bool
+) -> None:
+    (mounts[0] / "f").write_bytes(b"a" * MIB)
+    with mount_cluster(cluster, tmp_path / "mount") as root, contextlib.chdir(root / mounts[0].name):
+        subprocess.run(["umount", "--lazy", root], check=True, cwd="/")
+        time.sleep(0.5)  # The agent reads the mount table.
+        with open("f", "rb", 0) as file:
+            if not keeps_directory:
+                os.chdir("/")
+            assert count_sent_bytes_after_growth(file.fileno(), mounts[0] / "f") == 2 * MIB
 
 
 @pytest.mark.skipif("FAIRFS_PREVIOUS_BUILD" not in os.environ, reason="needs a build of release 0.2.0")
