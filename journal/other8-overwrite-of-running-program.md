@@ -9,6 +9,10 @@ the kernel's queued releases, as in WRONG8, so a program that has ended does not
 
 **Test.** `test_running_program_cannot_be_written_on_other_mount` in `tests/integration/test_mount_namespace.py`.
 
-**Cost.** One more request for such an open, and a notice to each of those mounts if the file has a reader. An `exec` costs nothing more. Not measured.
+**The other order.** An `exec` of a file that has writers likewise asks the clients with a write lease, and gives `ETXTBSY` if one still has it open for writing
+(`test_program_that_another_mount_is_writing_cannot_start`).
 
-**Still open.** The library and `fairfs cp` do not ask. A program can start while another node has it open for writing. A mount without a lease is not asked, as for about a second after an election.
+**Cost.** One more request for such an open, and a notice to each of those mounts if the file has a reader. The same for an `exec`, unless the cached inode has no writer. Not measured.
+
+**Still open.** The library does not ask before it writes (`test_library_cannot_write_running_program`, expected to fail). A client without a lease is not asked, as for about a
+second after an election. The check precedes the open, so an `exec` and an open for writing that overlap can both succeed.

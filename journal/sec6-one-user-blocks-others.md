@@ -12,5 +12,10 @@
 
 **Cost.** One user's jobs get seven eighths of a server's connections. A layout can no longer rely on servers that are yet to be added.
 
-**Open.** A reader can take a lease again and again and answer each notice late, which delays each conflicting change by up to 2.64 s. No fix was tried.
+**Late acknowledgements.** A reader could take a lease again and again and answer each notice late, which delayed each conflicting change by up to 2.64 s. A user without
+the cluster key who takes over 250 ms to give up an inode lease now gets none for 20 times that delay, on any client. Such mounts ask the leader for each lookup meanwhile.
+Tests: `UserWhoNeverAcknowledgesGetsNoInodeLeaseForSomeTime` and `UserWhoAcknowledgesLateGetsNoInodeLease`.
+
+**Open.** The same with contents leases delays each write of a file that the user has open (`KnownIssueHolderThatNeverAcknowledgesDelaysChangesAgain`). Page reads need that
+lease, so the same penalty would stop the programs of a user whose mount was only paused.
 Connections that have not yet authenticated count for no user.

@@ -22,9 +22,11 @@ The tester also read that the agent's `chown` would be executed, and clear set-i
 
 **Still open.** `__d_unalias` can still give `ESTALE` if the directory moves again during the call, or if another rename on the node takes over 20 s. Dropping the entry had avoided that for a directory that is not in use.
 A mount that may not trace the caller cannot read its system call, so there a `setxattr` after another node's `chmod` of an open file still waits 1 s.
-The wait for the agent ends after 1 s, because the caller may hold a lock that the agent needs; `..` is then old until the agent has finished. The same holds for the mode, if a running write holds the inode's lock for over 1 s.
+`..` is old if another rename on the node takes over 20 s (`test_parent_follows_move_during_another_rename[30]`, expected to fail), or over 1 s for a caller that may be
+renaming. The wait has a timeout because the caller may hold a lock that the agent needs. The mode is old if a running write holds the inode's lock for over 1 s.
 The mode is not refreshed in this way on a read-only mount, for a directory, or after a `chmod` during the file's first open. A user's own
-mount finds the new path only if the user may read its ancestors.
+mount finds the new path only if the user may read its ancestors (`test_parent_follows_move_into_unreadable_directory`, expected to fail): only a lookup of the new
+name moves the kernel's entry, and that user must not learn the name.
 
 **Follow-up.** A model tester found that `ls -l` of many moved directories listed their parent once for each. The
 recorded name is now tried first.
@@ -32,7 +34,8 @@ recorded name is now tried first.
 | How it showed | Cause | Fix | Test |
 | --- | --- | --- | --- |
 | `ESTALE` beside a rename that took over 1 s | The repeated walk stopped waiting for the agent | It holds no lock, so it waits for up to 20 s while the agent gets `ESTALE` | `test_moved_directory_is_found_during_another_rename` |
+| An old `..` beside a rename that took over 1 s | The `getattr` stopped waiting for the agent | It waits likewise, unless the caller may be renaming | `test_parent_follows_move_during_another_rename` |
 | `ESTALE` for a rename of one moved directory onto another | The kernel's only repetition was spent on the source | The destination then gets an alias node id, so the kernel has no entry to move | `test_rename_of_two_moved_directories` |
 | A rename or `mkdir` on a name that another node had vacated took 1 s | The lookup waited for the agent, which waited for the caller's lock | Such a call waits for 50 ms, and the agent finishes after it | `test_reuse_of_vacated_name_does_not_wait_for_timeout` |
 
-The last two need permission to trace the caller.
+The last three need permission to trace the caller.

@@ -16,7 +16,9 @@ process and program name, and not again for the process that opened the file. Th
 files of `/proc` that identify an `exec` wait for it, and it may wait for the mount.
 
 **Remaining.** For a redirection, an exported `FAIRFS_JOB` or a nonzero `FAIRFS_WRITE_BEHIND` still has no effect, because the job and the
-buffer grant come with the open. A shell's variables are in its own memory, so the mount cannot see them then.
+buffer grant come with the open. The mount cannot see a shell's variables then: `environ_read` (fs/proc/base.c) copies only `mm->env_start` to
+`mm->env_end`, the block that the `exec` wrote, and a shell keeps later variables on its heap. Changing a handle's job at its first write was not tried.
+`test_exported_job_applies_to_redirection` is expected to fail.
 
 **Tests.** `tests/integration/test_mount_isolation.py`.
 

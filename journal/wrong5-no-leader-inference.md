@@ -32,6 +32,7 @@ down, the locks of dead clients stay, and page reads of files with another write
 - A reader that was cut off from the leader in the 1.7 s after most storage servers were did not hear that its leases had ended, and they outlasted the writer's wait.
   The leases of a holder that shares a file with a writer now end at most 2.58 s after most storage servers last heard the leader, and a holder whose leases end after the writer's
   wait gets no such file. Test: `WriteSkipsNoNoticeOfAReaderThatIsPartitionedLater`. Such a holder's leases expire sooner if the leader stalls; not measured.
-
-**Still open**, by the code. A writer whose write lease was in force when the storage servers fell silent relies on it throughout the outage. If it was last renewed over a
-second before that, the leader can give up on it and grant a contents lease before it notices its own isolation. That lease lasts up to 2.6 s.
+- A writer whose write lease was in force when the storage servers fell silent relied on it throughout the outage. If that lease ended soon afterwards, the leader granted a
+  contents lease before it noticed its own isolation. A writer now relies on its lease only if that lasted 1.3 s into the outage, and an isolated leader fails the requests
+  that waited for an expired writer. Test: `WriteSkipsNoNoticeOfANewReader`, which failed for 6 of its 18 delays. A writer with an older lease waits for up to 3 s at the
+  start of an outage.

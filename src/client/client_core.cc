@@ -133,6 +133,7 @@ void ClientContext::HandleWriteNotice(const LeaseNotice& notice, NoticeCallback 
     return done(false);
   }
   WriteLease& lease = *entry->second->write_lease;
+  if (notice.purpose == DrainPurpose::kWritableHandles) return done(lease.GetHandleCount() != 0);
   if (notice.kind == NoticeKind::kDrainWrites)
     return lease.WaitForWrites([done = std::move(done)]() mutable { done(false); });
   lease.Revoke();

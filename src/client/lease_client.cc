@@ -72,9 +72,11 @@ bool LeaseClient::HasNoLeaderSince(TimePoint time) {
 
 bool LeaseClient::MayWriteWithoutLeader(uint64_t generation) {
   const std::optional<LeaderWitness::Outage> outage = FindOutage();
-  // A leader that stopped before it could give up on this writer has granted no conflicting lease.
+  // A leader that stopped, or noticed its isolation, before it could give up on this writer has granted no
+  // conflicting lease.
   return is_stopped_ || HaveAllLeasesExpired() ||
-         (outage && generation == write_generation_ && outage->start_time < confirmed_until_);
+         (outage && generation == write_generation_ &&
+          outage->start_time + kMaxIsolationDelay < confirmed_until_);
 }
 
 bool LeaseClient::IsWriteLeaseValid(uint64_t generation) const {
@@ -237,6 +239,8 @@ void LeaseClient::HandleNotice(const LeaseNotice& notice) {
     acknowledgements_.push_back({sequence, is_retained});
     SchedulePoll();
   };
+  if (notice.purpose == DrainPurpose::kWritableHandles && !handle_close_notice_)
+    return handle_write_notice_(notice, std::move(done));
   if (notice.purpose != DrainPurpose::kWrites)
     return handle_close_notice_ ? handle_close_notice_(notice, std::move(done)) : done(false);
   if (notice.kind == NoticeKind::kRevokeWrite || notice.kind == NoticeKind::kDrainWrites ||

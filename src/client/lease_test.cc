@@ -153,14 +153,55 @@ TEST_F(LeaseTest, HolderThatPollsWithoutAcknowledgingExpires) {
   EXPECT_EQ(cache.expiry_count, 1);
 }
 
-// SEC6, expected to fail.
-TEST_F(LeaseTest, KnownIssueHolderThatNeverAcknowledgesDelaysChangesAgain) {
-  cache.is_acknowledging = false;
-  ASSERT_EQ(CountGrantedInodeLeases(second), 2);
+// `user` lacks the cluster key, and acknowledges no notice by itself.
+class SlowUserTest : public LeaseTest {
+ protected:
+  void SetUp() override {
+    LeaseTest::SetUp();
+    user_cache.is_acknowledging = false;
+    user.core.GetLeaseClient().StartCaching(user_cache);
+    executor.RunFor(100ms);
+  }
+
+  RecordingCache user_cache;
+  TestClient user{*this, "user", Peer()};
+};
+
+TEST_F(SlowUserTest, UserWhoNeverAcknowledgesGetsNoInodeLeaseForSomeTime) {
+  ASSERT_EQ(CountGrantedInodeLeases(user), 2);
   MeasureModeChange();
   executor.RunFor(5s);
-  CountGrantedInodeLeases(second);
-  const Duration second_delay = MeasureModeChange();
+  CountGrantedInodeLeases(user);
+  EXPECT_EQ(CountGrantedInodeLeases(second), 2);
+  EXPECT_LT(MeasureModeChange(), 100ms);
+  executor.RunFor(1min);
+  EXPECT_EQ(CountGrantedInodeLeases(user), 2);
+}
+
+TEST_F(SlowUserTest, UserWhoAcknowledgesLateGetsNoInodeLease) {
+  ASSERT_EQ(CountGrantedInodeLeases(user), 2);
+  executor.ScheduleAfter(1s, [this] { user_cache.held_callbacks.at(0)(/*is_retained=*/false); });
+  MeasureModeChange();
+  executor.RunFor(5s);
+  EXPECT_EQ(CountGrantedInodeLeases(user), 0);
+}
+
+// SEC6, expected to fail.
+TEST_F(SlowUserTest, KnownIssueHolderThatNeverAcknowledgesDelaysChangesAgain) {
+  const auto writer = Open(first);
+  const auto reader = OpenForReading(user);
+  const auto measure_write = [&] {
+    executor.RunFor(5s);
+    EXPECT_OK(Wait<LeaseGrant>([&](auto done) {
+      reader->AcquireContentsLease(user.core.GetLeaseClient().CreateTicket().epoch, /*is_optional=*/false, {},
+                                   std::move(done));
+    }));
+    const TimePoint start_time = executor.GetTime();
+    EXPECT_OK(Write(*writer, 0, "data"));
+    return executor.GetTime() - start_time;
+  };
+  measure_write();
+  const Duration second_delay = measure_write();
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(second_delay, 1s), "second_delay");
 }
 
@@ -417,6 +458,35 @@ TEST_F(LeaseTest, WriteSkipsNoNoticeOfAReaderThatIsPartitionedLater) {
   }
   EXPECT_EQ(stale_lease_count, 0);
 }
+
+// The parameter is the time in milliseconds from the writer's partition to that of the storage servers.
+class EarlierWriterPartitionTest : public LeaseTest, public testing::WithParamInterface<int> {};
+
+TEST_P(EarlierWriterPartitionTest, WriteSkipsNoNoticeOfANewReader) {
+  const auto writer = Open(first);
+  const auto reader = OpenForReading(second);
+  cache.is_retaining = true;
+  ASSERT_OK(Write(*writer, 0, "old"));
+  drop_message = [this, outage_time = executor.GetTime() + 1ms * GetParam()](const Envelope& envelope) {
+    const std::set hosts{envelope.source, envelope.destination};
+    return hosts.contains("metadata") && !hosts.contains("second") &&
+           (hosts.contains("first") || executor.GetTime() >= outage_time);
+  };
+  bool is_granted = false;
+  const LeaseEpoch epoch = leases.CreateTicket().epoch;
+  reader->AcquireContentsLease(epoch, /*is_optional=*/false, {}, [&](const Result<LeaseGrant>& grant) {
+    is_granted = grant && grant->has_contents;
+  });
+  for (int count = 0; count < 100; ++count) {
+    const bool was_granted = is_granted;
+    const size_t notice_count = cache.notices.size();
+    if (!Write(*writer, 0, "new", {.timeout = 3s})) break;
+    ASSERT_FALSE(was_granted && leases.CreateTicket().epoch == epoch && cache.notices.size() == notice_count);
+    executor.RunFor(50ms);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(OutageDelay, EarlierWriterPartitionTest, testing::Range(1000, 2800, 100));
 
 TEST_F(LeaseTest, OutageAfterAnExpiryDoesNotExtendTheLeases) {
   const auto writer = Open(second);

@@ -57,8 +57,8 @@ class ClientTest : public testing::Test {
   static constexpr const char* kMetadataAddress = "metadata:1";
 
   struct TestClient {
-    TestClient(ClientTest& test, const std::string& host)
-        : transport(test.network.CreateTransport(test.executor, host)),
+    TestClient(ClientTest& test, const std::string& host, const Peer& identity = {.is_server = true})
+        : transport(test.network.CreateTransport(test.executor, host, identity)),
           core(test.executor, transport, {.metadata_addresses = {kMetadataAddress}}) {}
 
     InterceptingTransport transport;

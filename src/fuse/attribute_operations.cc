@@ -88,6 +88,13 @@ void ReplyDirectoryAttributes(const KernelRequest& request, NodeId node, bool is
                               const FileAttributes& attributes) {
   DirectoryTracker& directories = request.mount().directories;
   Task reply = [request, node, is_seek, attributes] { ReplyAttributes(request, node, is_seek, attributes); };
+  // After a timeout of VerifyLocation, ".." would be the old parent.
+  reply = [request, directory = FileId{attributes.inode}, reply = std::move(reply)]() mutable {
+    DirectoryTracker& tracker = request.mount().directories;
+    if (!tracker.IsMovePending(directory) || IsFromAgent(request) || MayBeRenaming(request.GetThreadId()))
+      return reply();
+    tracker.RelocateAfterRenames(directory, request.options(), std::move(reply));
+  };
   const FileId moved_directory = request.walk().TakeMovedDirectory();
   if (moved_directory == FileId{}) return directories.VerifyLocation(attributes, std::move(reply));
   Task verify = [&directories, attributes, reply = std::move(reply)]() mutable {

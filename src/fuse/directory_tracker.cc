@@ -90,6 +90,11 @@ bool DirectoryTracker::DetectPendingMove(const PathReference& name, FileId direc
   return is_move_pending;
 }
 
+bool DirectoryTracker::IsMovePending(FileId directory) const {
+  const auto inode = inodes_.find(directory);
+  return inode != inodes_.end() && inode->second.is_move_pending;
+}
+
 void DirectoryTracker::VerifyLocation(const FileAttributes& attributes, Task done) {
   const FileId directory{attributes.inode};
   if (attributes.type != FileType::kDirectory || directory == kRootDirectory) return done();

@@ -41,6 +41,7 @@ class DirectoryTracker {
   // parent than `name`. The kernel cannot move it while any rename between directories is running. It then
   // discards the reply without a message, and repeats the system call once.
   bool DetectPendingMove(const PathReference& name, FileId directory);
+  bool IsMovePending(FileId directory) const;
   // Relocates the inode if it is a directory that has moved. `done` may run at once.
   void VerifyLocation(const FileAttributes& attributes, Task done);
   // Looks up the present path of `directory` through the mount. Runs `done` then, or after a timeout.

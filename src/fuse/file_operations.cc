@@ -148,11 +148,31 @@ void InspectCaller(const KernelRequest& request, OnSuccess on_success) {
                                     });
 }
 
+// Replies ETXTBSY for a conflict. After any other failure, as from a leader of an earlier release, the
+// caller's own request decides.
+void SendExecutionCheck(const KernelRequest& request, FileId file, bool is_for_execution, Task done) {
+  request.mount().client.CallMetadata(
+      CheckExecutionRequest{request.BuildContext(), file, is_for_execution}, request.options(),
+      [request, done = std::move(done)](const Result<EmptyReply>& reply) mutable {
+        if (request.options().cancellation->IsCancelled()) return request.ReplyError(EINTR);
+        !reply&& reply.error().code == ErrorCode::kWouldBlock ? request.ReplyError(ETXTBSY) : done();
+      });
+}
+
+// Replies ETXTBSY if another client has the file open for writing, and otherwise runs `done`.
+void CheckRemoteWriters(const KernelRequest& request, FileId file, Task done) {
+  const std::shared_ptr<CachedInode> inode = request.mount().metadata.Find(file);
+  if (inode && inode->lease.writer_count == 0) return done();
+  SendExecutionCheck(request, file, /*is_for_execution=*/true, std::move(done));
+}
+
 void Open(fuse_req_t raw_request, fuse_ino_t node, fuse_file_info* info) {
   const KernelRequest request(raw_request);
   const FileId file = GetFileId(node);
   if (node != file.value) return request.ReplyError(ESTALE);
   InspectCaller(request, [request, file, flags = info->flags](const ProcessSettings& settings) {
+    if ((flags & kExecutionFlag) != 0)
+      return CheckRemoteWriters(request, file, [=] { OpenExisting(request, file, flags, settings); });
     if ((flags & O_ACCMODE) == O_RDONLY) return OpenExisting(request, file, flags, settings);
     CheckRemoteExecution(request, file, [=] { OpenExisting(request, file, flags, settings); });
   });
@@ -360,20 +380,16 @@ void HandleCloseNotice(MountState& mount, const LeaseNotice& notice, NoticeCallb
     if (!kernel) return done(false);
     if (notice.purpose == DrainPurpose::kClosedLocks)
       return WaitForLockReleases(mount, notice.file, [done = std::move(done)]() mutable { done(false); });
-    done(std::ranges::any_of(
-        kernel->handles(), [](const auto& handle) { return handle->is_executing && !handle->is_released; }));
+    done(std::ranges::any_of(kernel->handles(), [&](const auto& handle) {
+      return !handle->is_released &&
+             (notice.purpose == DrainPurpose::kExecution ? handle->is_executing : handle->is_writable);
+    }));
   });
 }
 
-// After any other failure, as from a leader of an earlier release, the caller's own request decides.
 void CheckRemoteExecution(const KernelRequest& request, FileId file, Task done) {
   if (!request.walk().MayBeExecutable(file.value)) return done();
-  request.mount().client.CallMetadata(
-      CheckExecutionRequest{request.BuildContext(), file}, request.options(),
-      [request, done = std::move(done)](const Result<EmptyReply>& reply) mutable {
-        if (request.options().cancellation->IsCancelled()) return request.ReplyError(EINTR);
-        !reply&& reply.error().code == ErrorCode::kWouldBlock ? request.ReplyError(ETXTBSY) : done();
-      });
+  SendExecutionCheck(request, file, /*is_for_execution=*/false, std::move(done));
 }
 
 void AddFileOperations(fuse_lowlevel_ops& operations) {

@@ -221,18 +221,22 @@ Result<TestLockReply> FileLeaseTable::Execute(Operation& operation, const TestLo
 Result<EmptyReply> FileLeaseTable::Execute(Operation& operation, const CheckExecutionRequest& request) {
   const Result<Inode> inode = LoadReachableInode(operation, request.file);
   if (!inode) return ForwardError(inode);
-  FAIRFS_RETURN_IF_ERROR(CheckAccess(operation.credentials(), *inode, W_OK));
+  FAIRFS_RETURN_IF_ERROR(
+      CheckAccess(operation.credentials(), *inode, request.is_for_execution ? X_OK : W_OK));
   const auto file = files_.find(request.file);
-  if (file == files_.end() || inode->handle_count == inode->writer_count || operation.transaction.IsAborted())
-    return EmptyReply();
+  const bool may_conflict = inode->writer_count != (request.is_for_execution ? 0 : inode->handle_count);
+  if (file == files_.end() || !may_conflict || operation.transaction.IsAborted()) return EmptyReply();
   absl::btree_set<LeaseHolder*, HolderOrder> holders;
-  for (const LeaseKind kind : {LeaseKind::kInode, LeaseKind::kContents}) {
+  for (const LeaseKind kind : {LeaseKind::kInode, LeaseKind::kContents, LeaseKind::kWrite}) {
+    if ((kind == LeaseKind::kWrite) != request.is_for_execution) continue;
     for (const auto& [holder, lease] : file->second[kind]) holders.insert(holder);
   }
   for (LeaseHolder* holder : holders) {
     if (holder->client == operation.context.id.client) continue;
     WaitForNotice(*holder, holders_.SendNotice(*holder, request.file, NoticeKind::kDrainWrites,
-                                               /*is_crowded=*/false, DrainPurpose::kExecution));
+                                               /*is_crowded=*/false,
+                                               request.is_for_execution ? DrainPurpose::kWritableHandles
+                                                                        : DrainPurpose::kExecution));
   }
   return EmptyReply();
 }
@@ -358,7 +362,7 @@ void FileLeaseTable::GrantInodeLease(LeaseHolder* holder, const Inode& inode, In
   const FileId id = inode.GetId();
   if (holder == nullptr || !holder->is_caching || inode.is_truncating || contended_files_[0].contains(id) ||
       contended_files_[1].contains(id) || holder->files.size() >= kMaxLeaseCountPerHolder ||
-      lease_count_ >= kMaxLeaseCount) {
+      lease_count_ >= kMaxLeaseCount || !holders_.MayLeaseInodes(*holder)) {
     return;
   }
   if (leases.files.empty()) leases.grant_number = ++last_grant_number_;
@@ -398,6 +402,13 @@ void FileLeaseTable::HandleRelease(LeaseHolder& holder, const LeaseRelease& rele
 }
 
 void FileLeaseTable::HandleRemoval(LeaseHolder& holder) {
+  // A writer that infers an outage keeps using its kWrite lease, so no kContents lease may replace that.
+  for (const auto& [sequence, pending] : holder.notices) {
+    if (pending.notice.kind != NoticeKind::kRevokeWrite || !storage_contact_.IsIsolated()) continue;
+    for (const auto& barrier : pending.barriers)
+      barrier->Fail(
+          {ErrorCode::kUnavailable, "the leader reaches neither a writer nor most storage servers"});
+  }
   for (const FileId id : std::exchange(holder.files, {})) {
     for (const LeaseKind kind : {LeaseKind::kInode, LeaseKind::kContents, LeaseKind::kWrite})
       RemoveLease(holder, id, kind);

@@ -9,6 +9,9 @@ constexpr Duration kSuspensionDelay = kLeaseExpiryTime - kWriterStampExpiryTime;
 // Polls without notices are answered in batches, because waking two threads for each costs more than the
 // poll.
 constexpr Duration kAnswerInterval = 25ms;
+// A user who delays a change for longer gets no kInode lease for kPenaltyFactor times that delay.
+constexpr Duration kMaxUnpenalizedDelay = 250ms;
+constexpr int kPenaltyFactor = 20;
 
 bool MayActFor(const Peer& peer, const LeaseHolder& holder) {
   return peer.is_server || peer.uid == holder.record.peer_uid;
@@ -158,7 +161,8 @@ void LeaseHolders::Register(const Peer& peer, const PollLeasesRequest& request, 
   holder = {.client = client,
             .record = {.peer_uid = peer.uid, .incarnation = request.incarnation},
             .epoch = executor_.GenerateRandom() | 1,
-            .is_caching = request.is_caching};
+            .is_caching = request.is_caching,
+            .has_cluster_key = peer.is_server};
   RecordPoll(holder, executor_.GetTime(), /*wait_time=*/0s, next_wait_time);
   suspended_writers_.Resume(client);
   ScheduleTimer(holder);
@@ -171,13 +175,33 @@ void LeaseHolders::Register(const Peer& peer, const PollLeasesRequest& request, 
 void LeaseHolders::Acknowledge(LeaseHolder& holder, const NoticeAcknowledgement& acknowledgement) {
   const auto node = holder.notices.extract(acknowledgement.sequence);
   if (node.empty()) return;
+  RecordNoticeDelay(holder, node.mapped());
   observer_.HandleAcknowledgement(holder, node.mapped().notice, acknowledgement.is_retained);
-  const bool is_executing =
-      node.mapped().notice.purpose == DrainPurpose::kExecution && acknowledgement.is_retained;
+  const DrainPurpose purpose = node.mapped().notice.purpose;
+  const bool is_busy = (purpose == DrainPurpose::kExecution || purpose == DrainPurpose::kWritableHandles) &&
+                       acknowledgement.is_retained;
   for (const auto& barrier : node.mapped().barriers) {
-    if (is_executing) barrier->Fail({ErrorCode::kWouldBlock, "another mount is executing the file"});
+    if (is_busy) {
+      barrier->Fail({ErrorCode::kWouldBlock, purpose == DrainPurpose::kExecution
+                                                 ? "another mount is executing the file"
+                                                 : "another client has the file open for writing"});
+    }
     barrier->CompleteNotice();
   }
+}
+
+void LeaseHolders::RecordNoticeDelay(const LeaseHolder& holder, const PendingNotice& pending) {
+  if (holder.has_cluster_key || pending.notice.kind != NoticeKind::kRevokeInode) return;
+  const Duration delay = std::min(executor_.GetTime() - pending.creation_time, kLeaseExpiryTime);
+  if (delay <= kMaxUnpenalizedDelay) return;
+  TimePoint& end_time = penalty_end_times_[holder.record.peer_uid];
+  end_time = std::max(end_time, executor_.GetTime() + delay * kPenaltyFactor);
+}
+
+bool LeaseHolders::MayLeaseInodes(const LeaseHolder& holder) const {
+  if (holder.has_cluster_key) return true;
+  const auto end_time = penalty_end_times_.find(holder.record.peer_uid);
+  return end_time == penalty_end_times_.end() || executor_.GetTime() >= end_time->second;
 }
 
 uint64_t LeaseHolders::SendNotice(LeaseHolder& holder, FileId file, NoticeKind kind, bool is_crowded,
@@ -239,6 +263,7 @@ void LeaseHolders::Remove(LeaseHolder& holder) {
   }
   const auto node = holders_.extract(holder.client);
   for (const auto& [sequence, notice] : node.mapped().notices) {
+    RecordNoticeDelay(node.mapped(), notice);
     for (const auto& barrier : notice.barriers) barrier->CompleteNotice();
   }
 }

@@ -37,6 +37,7 @@ struct LeaseHolder {
   LeaseHolderRecord record;
   LeaseEpoch epoch = 0;  // Zero after EndEpoch, or if it registered with an earlier leader.
   bool is_caching = false;
+  bool has_cluster_key = true;
   absl::flat_hash_set<FileId> files;  // Those on which it has any lease.
 
   absl::btree_map<uint64_t, PendingNotice> notices;  // Unacknowledged, by sequence.
@@ -85,6 +86,9 @@ class LeaseHolders {
   // Renews no lease of `holder` any more, and tells it to empty its caches and register again.
   void EndEpoch(LeaseHolder& holder);
 
+  // False for some time after a holder of the same user, without the cluster key, has delayed a change.
+  bool MayLeaseInodes(const LeaseHolder& holder) const;
+
   // Queues a notice and returns its sequence.
   uint64_t SendNotice(LeaseHolder& holder, FileId file, NoticeKind kind, bool is_crowded = false,
                       DrainPurpose purpose = DrainPurpose::kWrites);
@@ -101,6 +105,7 @@ class LeaseHolders {
   void Register(const Peer& peer, const PollLeasesRequest& request, Duration next_wait_time,
                 Callback<PollLeasesReply> done);
   void Acknowledge(LeaseHolder& holder, const NoticeAcknowledgement& acknowledgement);
+  void RecordNoticeDelay(const LeaseHolder& holder, const PendingNotice& pending);
   PollLeasesReply BuildReply(LeaseHolder& holder);
   void AnswerPoll(LeaseHolder& holder);
   void SendReply(uint64_t required_batch, PollLeasesReply reply, Callback<PollLeasesReply> done);
@@ -112,6 +117,7 @@ class LeaseHolders {
   Executor& executor_;
   Observer& observer_;
   std::map<ClientId, LeaseHolder> holders_;
+  std::map<uint32_t, TimePoint> penalty_end_times_;  // By uid. See MayLeaseInodes.
   SuspendedWriters suspended_writers_{executor_};
   const std::shared_ptr<NoticeBarrier> previous_term_barrier_ = std::make_shared<NoticeBarrier>();
   Lifetime lifetime_;

@@ -5,12 +5,15 @@
 #include <string_view>
 #include <vector>
 
+#include "protocol/lease_messages.h"
+
 namespace fairfs {
 namespace {
 
 // With the interval of the leader's checks, this ends well before a client concludes that all leases have.
 constexpr Duration kMaxSilence = 1200ms;
 constexpr Duration kCheckInterval = 100ms;
+static_assert(kMaxSilence + kCheckInterval <= kMaxIsolationDelay);
 
 }  // namespace
 

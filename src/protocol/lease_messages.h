@@ -15,6 +15,8 @@ inline constexpr Duration kFileLeaseDuration = 2200ms;
 inline constexpr Duration kLeaseExpiryTime = kFileLeaseDuration * 6 / 5;
 inline constexpr Duration kCachingPollTime = 900ms;    // The `wait_time` of a holder with caches.
 inline constexpr Duration kPollReplyTimeout = 1500ms;  // In addition to `wait_time`.
+// A leader counts as isolated at most this long after most storage servers have last heard it.
+inline constexpr Duration kMaxIsolationDelay = 1300ms;
 inline constexpr size_t kMaxLeaseCountPerHolder = 1 << 18;
 inline constexpr size_t kMaxPollItemCount = 2048;  // Of each list in a poll or its reply.
 inline constexpr size_t kMaxAnnouncedHandleCount = 16384;
@@ -61,6 +63,7 @@ enum class DrainPurpose : uint8_t {
   kWrites,
   kClosedLocks,  // The unlocks of the descriptors that have been closed.
   kExecution,    // The releases of such descriptors. `is_retained` says whether the file is being executed.
+  kWritableHandles,  // The same. `is_retained` says whether the file is open for writing.
 };
 
 struct LeaseNotice {
@@ -153,9 +156,11 @@ struct DrainWritesRequest {
 // Returns kWouldBlock if another mount that has a lease on the file is executing it.
 struct CheckExecutionRequest {
   FAIRFS_METADATA_REQUEST(578, EmptyReply, false);
+  static constexpr size_t kRequiredFieldCount = 2;
 
   RequestContext context;
   FileId file;
+  bool is_for_execution = false;  // The conflict is instead with a client that has it open for writing.
 };
 
 struct InodeLease {

@@ -234,6 +234,27 @@ def test_moved_directory_is_found_during_another_rename(
         assert (renamer.wait(), caller.wait()) == (0, 0)
 
 
+@pytest.mark.skipif(os.geteuid() != 0 or not os.path.exists("/proc/self/stack"), reason="reads kernel stacks")
+@pytest.mark.parametrize(
+    "rename_duration_s",
+    [5, pytest.param(30, marks=pytest.mark.xfail(strict=False, reason="WRONG15: the wait ends after 20 s"))],
+)
+def test_parent_follows_move_during_another_rename(
+    cluster: Cluster, mounts: list[Path], tmp_path: Path, rename_duration_s: int
+) -> None:
+    for name in ("running/job", "done/marker", "source/entry", "locked"):
+        (mounts[0] / name).mkdir(parents=True)
+    with open_descriptor(mounts[1] / "running/job") as descriptor:
+        with lock_kernel_inode(cluster, mounts[1] / "locked", tmp_path / "mount"):
+            renamer = start_python("os.rename('source/entry', 'locked/entry')", cwd=mounts[1])
+            wait_for_kernel_function(renamer, "lock_rename", "lock_two_directories")
+            os.rename(mounts[0] / "running/job", mounts[0] / "done/job")
+            caller = start_python(f"os.stat('../marker', dir_fd={descriptor})", pass_fds=[descriptor])
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                caller.wait(timeout=rename_duration_s)
+        assert (renamer.wait(), caller.wait()) == (0, 0)
+
+
 @pytest.mark.parametrize("is_target_empty", [True, False])
 def test_rename_of_two_moved_directories(mounts: list[Path], is_target_empty: bool) -> None:
     target = "old/target" if is_target_empty else "old/target/kept"
@@ -267,8 +288,9 @@ def test_reuse_of_vacated_name_does_not_wait_for_timeout(mounts: list[Path], is_
     assert min(durations_s) < 1
 
 
-@pytest.mark.xfail(strict=True, reason="OTHER8: an exec does not ask about the writers on other mounts")
 def test_program_that_another_mount_is_writing_cannot_start(mounts: list[Path]) -> None:
     shutil.copy("/bin/true", mounts[0] / "true")
-    with open_descriptor(mounts[0] / "true", os.O_WRONLY), pytest.raises(OSError, match="Text file busy"):
-        subprocess.run([mounts[1] / "true"])
+    for _ in range(20):
+        with open_descriptor(mounts[0] / "true", os.O_WRONLY), pytest.raises(OSError, match="Text file busy"):
+            subprocess.run([mounts[1] / "true"])
+        subprocess.run([mounts[1] / "true"], check=True)

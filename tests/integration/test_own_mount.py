@@ -84,6 +84,19 @@ def test_open_directory_of_another_user_is_listed_after_chmod(tmp_path: Path) ->
     assert run_as_mount_owner(body, tmp_path, setup) == "['entry']"
 
 
+@pytest.mark.xfail(strict=False, reason="WRONG15: the mount cannot list the new parent to find the new name")
+def test_parent_follows_move_into_unreadable_directory(tmp_path: Path) -> None:
+    setup = """
+        (home / "inbox/marker").mkdir(parents=True)
+        (home / "inbox").chmod(0o733)"""
+    body = """
+        (own_home / "job").mkdir()
+        descriptor = os.open(own_home / "job", os.O_RDONLY)
+        (shared_home / "job").rename(shared_home / "inbox/submitted")
+        return os.access("../marker", os.F_OK, dir_fd=descriptor)"""
+    assert run_as_mount_owner(body, tmp_path, setup) == "True"
+
+
 def test_appenders_lock_the_same_range_from_the_end(tmp_path: Path) -> None:
     """The caller has changed its uid without an exec, so it is not dumpable."""
     body = """

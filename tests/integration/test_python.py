@@ -289,3 +289,10 @@ def test_missing_cluster_file_is_never_a_missing_path(tmp_path):
 def test_position_does_not_wrap_with_a_numpy_offset(client, directory):
     with client.open(f"{directory}/f", "w") as file:
         assert type(file.seek(numpy.uint32(2**32 - 4))) is int
+
+
+@pytest.mark.xfail(strict=True, reason="OTHER8: the library does not ask whether a mount executes the file")
+def test_library_cannot_write_running_program(client, mounts):
+    shutil.copy("/bin/cat", mounts[0] / "cat")
+    with subprocess.Popen([mounts[0] / "cat"], stdin=subprocess.PIPE), pytest.raises(OSError):
+        client.open(f"/{mounts[0].name}/cat", "r+").close()
