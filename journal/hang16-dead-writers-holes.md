@@ -13,4 +13,7 @@
 | Rely on [the fence of late pieces](wrong22-late-pieces.md) | It refuses only an attempt. A writer that returns within its session sends the piece again |
 | Take a closed connection for death | A client closes connections after timeouts too, and a proxy or firewall can reset one |
 
+`ReaderWaitsForWriterWhoseLeasesHaveExpired` and the expected failure below isolate the writer in the same way, and no server or reader sees a difference for 14 s. The first
+needs the writer's data and the second an answer within 3 s, so no protocol passes both.
+
 **Test.** `HoleOfDeadWriterIsReadOnceItsSessionHasExpired` bounds the wait, and `HoleOfDeadWriterIsReadWithinThreeSeconds` is expected to fail.

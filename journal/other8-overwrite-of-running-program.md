@@ -12,7 +12,11 @@ the kernel's queued releases, as in WRONG8, so a program that has ended does not
 **The other order.** An `exec` of a file that has writers likewise asks the clients with a write lease, and gives `ETXTBSY` if one still has it open for writing
 (`test_program_that_another_mount_is_writing_cannot_start`).
 
+**The library** knows only a path. The leader refuses its first open for writing or truncation of an executable file that has a reader. It then asks as a mount does,
+and repeats the request or fails with `kWouldBlock` (`test_library_cannot_write_running_program`). That takes three more requests.
+
 **Cost.** One more request for such an open, and a notice to each of those mounts if the file has a reader. The same for an `exec`, unless the cached inode has no writer. Not measured.
 
-**Still open.** The library does not ask before it writes (`test_library_cannot_write_running_program`, expected to fail). A client without a lease is not asked, as for about a
-second after an election. The check precedes the open, so an `exec` and an open for writing that overlap can both succeed.
+**Still open.** A client without a lease is not asked, as for about a
+second after an election. The check precedes the open, so an `exec` and an open for writing that overlap can both succeed
+(`test_start_and_open_for_writing_exclude_each_other`, expected to fail).

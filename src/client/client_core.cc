@@ -55,6 +55,22 @@ void WaitForAllBufferedWrites(ClientContext& context, FileId first, const Deadli
                         });
 }
 
+// Fails with kWouldBlock if a mount is executing the file at `path`.
+void CheckExecution(ClientContext& context, const RequestContext& caller, const PathReference& path,
+                    const Deadline& deadline, Callback<void> done) {
+  context.metadata.Call(
+      StatRequest{caller, path, /*follow_symlink=*/true}, deadline,
+      [&context, caller, deadline, done = std::move(done)](const Result<FileAttributes>& attributes) mutable {
+        // After any other failure, such as a removal of the file, the caller's repeated request decides.
+        if (!attributes) return done({});
+        context.metadata.Call(CheckExecutionRequest{caller, FileId{attributes->inode}}, deadline,
+                              [done = std::move(done)](const Result<EmptyReply>& reply) mutable {
+                                if (reply || reply.error().code != ErrorCode::kWouldBlock) return done({});
+                                done(ForwardError(reply));
+                              });
+      });
+}
+
 void CallOpen(ClientContext& context, OpenRequest request, uint64_t write_behind_bytes,
               const Deadline& deadline, Callback<std::shared_ptr<FileHandle>> done) {
   const LeaseTicket ticket = context.leases.CreateTicket();
@@ -62,8 +78,17 @@ void CallOpen(ClientContext& context, OpenRequest request, uint64_t write_behind
   request.checks_lost_ranges = true;
   context.metadata.Call(
       request, deadline,
-      [&context, request, ticket, write_behind_bytes, handle = context.metadata.GetNextSequence(),
+      [&context, request, ticket, write_behind_bytes, deadline, handle = context.metadata.GetNextSequence(),
        done = std::move(done)](Result<OpenReply> reply) mutable {
+        if (!reply && reply.error().code == ErrorCode::kWouldBlock &&
+            std::exchange(request.checks_execution, false)) {
+          Callback<void> repeat = [&context, request, write_behind_bytes, deadline,
+                                   done = std::move(done)](const Result<void>& allowed) mutable {
+            if (!allowed) return done(ForwardError(allowed));
+            CallOpen(context, request, write_behind_bytes, deadline, std::move(done));
+          };
+          return CheckExecution(context, request.context, request.path, deadline, std::move(repeat));
+        }
         const Result<void> checked = reply ? ValidateFileView(reply->file) : ForwardError(reply);
         if (checked)
           return done(CreateFileHandle(context, request, std::move(*reply), ticket, write_behind_bytes));
@@ -98,6 +123,13 @@ void SendTruncation(ClientContext& context, TruncateRequest request, const Deadl
                     Callback<FileAttributes> done) {
   auto finish = [&context, request, deadline, done = std::move(done)](Result<TruncateReply> reply) mutable {
     if (reply) return done(reply->attributes);
+    if (reply.error().code == ErrorCode::kWouldBlock && std::exchange(request.checks_execution, false)) {
+      Callback<void> repeat = [&context, request, deadline,
+                               done = std::move(done)](const Result<void>& allowed) mutable {
+        allowed ? SendTruncation(context, request, deadline, std::move(done)) : done(ForwardError(allowed));
+      };
+      return CheckExecution(context, request.context, request.path, deadline, std::move(repeat));
+    }
     if (!request.MayNeedKnownSize(reply.error())) return done(ForwardError(reply));
     SendStatRequest(
         context, {request.context, request.path, /*follow_symlink=*/true}, deadline,

@@ -104,8 +104,9 @@ class ThreadedClient final : public Client {
   Result<void> Truncate(const std::string& path, uint64_t size, const CallOptions& options) override {
     ClientThread& thread = runtime_->SelectThread();
     return DropValue(thread.Wait<FileAttributes>([&](auto done) {
-      thread.core().Truncate({.context = runtime_->caller(), .path = MakePath(path), .size = size}, options,
-                             std::move(done));
+      thread.core().Truncate(
+          {.context = runtime_->caller(), .path = MakePath(path), .size = size, .checks_execution = true},
+          options, std::move(done));
     }));
   }
 
@@ -225,7 +226,8 @@ class ThreadedClient final : public Client {
                         .create = open_options.create,
                         .exclusive = open_options.exclusive,
                         .truncate = open_options.truncate,
-                        .mode = open_options.mode};
+                        .mode = open_options.mode,
+                        .checks_execution = open_options.write || open_options.truncate};
     if (!open_options.job.empty()) request.context.job = open_options.job;
     if (open_options.layout) request.policy = ConvertToPolicy(*open_options.layout);
     return request;

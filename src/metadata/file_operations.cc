@@ -194,6 +194,11 @@ Result<Inode> CreateFile(Operation& operation, ResolvedPath& path, const OpenReq
   return inode;
 }
 
+Result<void> CheckCannotBeExecuting(const Inode& inode) {
+  if ((inode.attributes.mode & 0111) == 0 || inode.handle_count == inode.writer_count) return {};
+  return MakeError(ErrorCode::kWouldBlock, "a mount may be executing file {}", inode.GetId());
+}
+
 Result<Inode> OpenExistingFile(Operation& operation, Inode inode, const OpenRequest& request,
                                bool is_authorized) {
   if (request.create && request.exclusive) {
@@ -209,6 +214,7 @@ Result<Inode> OpenExistingFile(Operation& operation, Inode inode, const OpenRequ
   const uint32_t mask = (request.is_readable || !request.is_writable ? read_mask : 0) |
                         (request.is_writable || request.truncate ? W_OK : 0);
   if (!is_authorized) FAIRFS_RETURN_IF_ERROR(CheckAccess(operation.credentials(), inode, mask));
+  if (request.checks_execution) FAIRFS_RETURN_IF_ERROR(CheckCannotBeExecuting(inode));
   if (request.is_writable || request.truncate)
     FAIRFS_RETURN_IF_ERROR(WaitForBufferedWrites(operation, inode));
   FAIRFS_RETURN_IF_ERROR(request.truncate ? SetSize(operation, inode, 0)
@@ -347,6 +353,7 @@ Result<TruncateReply> Execute(Operation& operation, const TruncateRequest& reque
   if (!inode) return ForwardError(inode);
   FAIRFS_RETURN_IF_ERROR(CheckRegular(*inode, request.path.path));
   if (!has_writable_handle) FAIRFS_RETURN_IF_ERROR(CheckAccess(operation.credentials(), *inode, W_OK));
+  if (request.checks_execution) FAIRFS_RETURN_IF_ERROR(CheckCannotBeExecuting(*inode));
   if (request.size > GetMaxSize(*inode)) {
     return MakeError(ErrorCode::kFileTooLarge, "size {} exceeds {}", request.size, GetMaxSize(*inode));
   }

@@ -89,6 +89,8 @@ struct OpenRequest {
   bool checks_lost_ranges = false;  // Otherwise a file with FileView::lost_ranges gives kCorrupt.
   // For a reopen: the handle writes nothing before a RecordAccessRequest that it has yet to send.
   bool will_prepare_write = false;
+  // An executable file with a reader gives kWouldBlock, so that the client sends a CheckExecutionRequest.
+  bool checks_execution = false;
 };
 
 struct SetBufferingReply {
@@ -183,6 +185,7 @@ struct TruncateRequest {
   bool grow_only = false;  // As for fallocate: never shrinks the file and keeps the generation.
   // Includes the writes that the leader has no report of. Up to here no quota applies.
   std::optional<uint64_t> known_size;
+  bool checks_execution = false;  // As in OpenRequest.
 
   bool MayNeedKnownSize(const Error& error) const {
     return error.code == ErrorCode::kQuotaExceeded && !grow_only && !known_size;

@@ -294,3 +294,22 @@ def test_program_that_another_mount_is_writing_cannot_start(mounts: list[Path]) 
         with open_descriptor(mounts[0] / "true", os.O_WRONLY), pytest.raises(OSError, match="Text file busy"):
             subprocess.run([mounts[1] / "true"])
         subprocess.run([mounts[1] / "true"], check=True)
+
+
+@pytest.mark.xfail(strict=False, reason="OTHER8: the check for ETXTBSY and the open are separate requests")
+def test_start_and_open_for_writing_exclude_each_other(mounts: list[Path]) -> None:
+    shutil.copy("/bin/cat", mounts[0] / "cat")
+    source = """
+        import time
+        print(flush=True)
+        time.sleep(float(input()))
+        descriptor = os.open("cat", os.O_WRONLY)
+        print(flush=True)
+        sys.stdin.read() """
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.DEVNULL}
+    for index in range(50):
+        with start_python(source, cwd=mounts[0], **pipes) as writer, contextlib.suppress(OSError):
+            writer.stdout.readline()
+            print(index / 20_000, file=writer.stdin, flush=True)
+            with subprocess.Popen([mounts[1] / "cat"], stdin=subprocess.PIPE):
+                assert writer.stdout.readline() == ""

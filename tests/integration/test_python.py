@@ -291,8 +291,16 @@ def test_position_does_not_wrap_with_a_numpy_offset(client, directory):
         assert type(file.seek(numpy.uint32(2**32 - 4))) is int
 
 
-@pytest.mark.xfail(strict=True, reason="OTHER8: the library does not ask whether a mount executes the file")
 def test_library_cannot_write_running_program(client, mounts):
     shutil.copy("/bin/cat", mounts[0] / "cat")
-    with subprocess.Popen([mounts[0] / "cat"], stdin=subprocess.PIPE), pytest.raises(OSError):
-        client.open(f"/{mounts[0].name}/cat", "r+").close()
+    path = f"/{mounts[0].name}/cat"
+    with subprocess.Popen([mounts[0] / "cat"], stdin=subprocess.PIPE) as program:
+        for mode in ("r+", "w"):
+            with pytest.raises(BlockingIOError, match="is executing"):
+                client.open(path, mode)
+    assert program.returncode == 0
+    with client.open(path, "r+"), pytest.raises(OSError, match="Text file busy"):
+        subprocess.run([mounts[0] / "cat", os.devnull])
+    subprocess.run([mounts[0] / "cat", os.devnull], check=True)
+    with open(mounts[0] / "cat", "rb"):
+        client.open(path, "r+").close()
