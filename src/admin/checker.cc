@@ -12,7 +12,8 @@ namespace {
 // Longer than a write may be durable on one member only.
 constexpr Duration kSettleTime = 3s;
 constexpr Duration kScrubTimeout = 10min;
-constexpr int kMaxScrubFailureCount = 10;
+constexpr int kMaxListFailureCount = 10;
+constexpr Duration kDiskRetryTimeout = 30s;  // Longer than the restart of a server.
 // Bounds on one disk's objects in one round. Together, small objects are read in order of address.
 constexpr size_t kMaxScrubBatchCount = 128;
 constexpr uint64_t kScrubBatchBytes = 32 * kMiB;
@@ -35,7 +36,6 @@ struct ScrubbedObject {
   ObjectId id;
   uint64_t data_bytes = 0;  // Not verified yet.
   uint64_t offset = 0;
-  int failure_count = 0;
   bool is_damaged = false;
 };
 
@@ -90,7 +90,7 @@ class Checker {
         return {};
       }
       RefreshMap();
-      if (map_.groups[group.value].epoch != epoch && failure_count < kMaxScrubFailureCount) continue;
+      if (map_.groups[group.value].epoch != epoch && failure_count < kMaxListFailureCount) continue;
       report_.problems.push_back(copies.error().message);
       return {};
     }
@@ -171,12 +171,16 @@ class Checker {
     if (!reply) {
       // Groups change their epochs during a long check, and a former member's copy no longer matters.
       if (map_.groups[object.id.group.value].FindMember(disk) == nullptr) return false;
-      if (ClassifyError(reply.error().code) == ErrorClass::kRetryable &&
-          ++object.failure_count < kMaxScrubFailureCount)
+      // A scrub may be repeated, so an unknown outcome is retried too.
+      const TimePoint now = std::chrono::steady_clock::now();
+      const TimePoint first_failure_time = first_failure_times_.try_emplace(disk, now).first->second;
+      if (ClassifyError(reply.error().code) != ErrorClass::kPermanent &&
+          now - first_failure_time < kDiskRetryTimeout)
         return true;
       AddProblem(object.id, disk, reply.error().message);
       return false;
     }
+    first_failure_times_.erase(disk);
     report_.verified_bytes += reply->verified_bytes;
     report_.repaired_count += reply->repaired_count;
     if (reply->unrepaired_count != 0 && !std::exchange(object.is_damaged, true)) {
@@ -195,6 +199,7 @@ class Checker {
   AdminClient& client_;
   ClusterMap map_;
   CheckReport report_;
+  std::map<DiskId, TimePoint> first_failure_times_;  // Since the disk's last successful scrub.
   Result<void> refusal_;  // A caller that may not list objects learns nothing about them.
 };
 

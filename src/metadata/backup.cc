@@ -18,6 +18,7 @@
 #include "metadata/schema.h"
 #include "metadata/snapshot_transfer.h"
 #include "protocol/leader_client.h"
+#include "replication/attachment.h"
 #include "rpc/blocking_call.h"
 #include "security/process_identity.h"
 
@@ -80,7 +81,38 @@ Result<std::string> ReadFrame(FILE* file, const std::string& path) {
   return MakeError(ErrorCode::kCorrupt, "backup {} is truncated or damaged after byte {}", path, offset);
 }
 
+// Returns the id of the file system in the backup `path`, or zero if it has no disk or is damaged before it.
+uint64_t ReadFileSystemId(const std::string& path) {
+  const File file(fopen(path.c_str(), "rbe"), fclose);
+  std::array<char, 64> magic{};
+  if (!file || fgets(magic.data(), magic.size(), file.get()) == nullptr) return 0;
+  const std::string key = MakeKey(Table::kDisk, DiskId{0});
+  for (Result<std::string> frame; (frame = ReadFrame(file.get(), path)) && !frame->empty();) {
+    for (const Change& change : ParseChanges(*frame).value_or(std::vector<Change>())) {
+      if (change.key != key) continue;
+      std::string_view value = change.value.value_or("");
+      DiskInfo disk;
+      return ConsumeKnownFields(value, disk) ? disk.uuid : 0;
+    }
+  }
+  return 0;
+}
+
+// After a loss of the metadata, a scheduled backup must not destroy the one that the operator needs.
+Result<void> CheckSuccessor(const ClusterMap& map, uint64_t replaced_id, const std::string& path) {
+  if (replaced_id == 0) return {};
+  if (replaced_id != map.GetIdentity().id) {
+    return MakeError(ErrorCode::kAlreadyExists,
+                     "{} is a backup of another file system; restore it, move it or choose another path",
+                     path);
+  }
+  if (std::ranges::none_of(map.groups, IsDetached)) return {};
+  return MakeError(ErrorCode::kAlreadyExists,
+                   "{} is not replaced while the restored cluster awaits `fairfs metadata attach`", path);
+}
+
 Result<void> WriteBackup(const ClusterConfig& config, FILE* file, const std::string& path) {
+  const uint64_t replaced_id = ReadFileSystemId(path);
   const Result<TransportOptions> transport_options = LoadClientTransportOptions(config.security);
   if (!transport_options) return ForwardError(transport_options);
   const std::unique_ptr<EventLoop> loop = EventLoop::Create();
@@ -97,6 +129,7 @@ Result<void> WriteBackup(const ClusterConfig& config, FILE* file, const std::str
   const auto source = std::ranges::find(status->metadata_servers, true, &MetadataServerStatus::is_leader);
   if (source == status->metadata_servers.end())
     return MakeError(ErrorCode::kProtocolError, "the status names no leader");
+  FAIRFS_RETURN_IF_ERROR(CheckSuccessor(status->map, replaced_id, path));
 
   FAIRFS_RETURN_IF_ERROR(WriteBytes(file, FormatMagic(kMetadataFormatVersion), path));
   FAIRFS_RETURN_IF_ERROR(RunUntilComplete<AppliedPosition>(*loop, [&](Callback<AppliedPosition> done) {

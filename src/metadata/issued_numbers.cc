@@ -68,15 +68,20 @@ Result<std::string> SkipIssuedNumbers(std::string_view key, std::string_view val
       });
     case Table::kInode:
       return UpdateRecord<Inode>(value, [&](Inode& inode) {
-        inode.is_unwritten &= inode.writer_count == 0 && !inode.has_lost_writer;
+        const bool is_unaudited = inode.needs_audit.value_or(false) && !inode.lost_generations.empty();
+        inode.has_restored_truncation =
+            inode.is_truncating || (is_unaudited && inode.has_restored_truncation);
+        inode.is_unwritten &= is_unaudited || (inode.writer_count == 0 && !inode.has_lost_writer);
         inode.has_lost_writer = inode.first_segment || inode.has_later_segments;  // It may have grown.
         inode.needs_audit = inode.has_lost_writer;
         if (inode.has_lost_writer) {
           inode.attributes.change_time =
               now;  // It may have been written, so no purge may take it for unused.
         }
-        // A file without segments may have lost the allocation of its first one.
-        if (inode.has_lost_writer || inode.segment_size != 0) {
+        if (is_unaudited) {  // It has not changed since the last restore, so one audit covers both.
+          inode.lost_generations.back().end = ComputeFloor(now, kGenerationsPerSecond);
+        } else if (inode.has_lost_writer || inode.segment_size != 0) {
+          // A file without segments may have lost the allocation of its first one.
           // With a writer, any move that has a generation may have been unfinished.
           inode.lost_generations.push_back(
               {inode.writer_count == 0 ? inode.GetNextGeneration() : inode.generation + 1,

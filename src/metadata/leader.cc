@@ -109,7 +109,8 @@ Leader::Leader(Executor& executor, Transport& transport, KeyValueStore& store, L
       mover_(state_, transport, cluster_, [this](FileId file) { ResumeBlockedRequests(file); }),
       poller_(poller),
       trimmer_(trimmer),
-      auditor_(state_, transport, cluster_, trimmer, [this](FileId file) { ResumeBlockedRequests(file); }) {
+      auditor_(state_, transport, cluster_, trimmer, reclaimer_,
+               [this](FileId file) { ResumeBlockedRequests(file); }) {
   Transaction transaction(state_);
   CreateRootIfMissing(transaction);
   SkipIssuedFileIds(transaction, executor);

@@ -22,6 +22,9 @@ class ObjectReclaimer {
   // allocation of its segment. Makes one attempt.
   void TruncateIfUnused(const ObjectId& object);
 
+  // Makes one attempt. Creates `object` if it is absent.
+  void TruncateObject(const ObjectId& object, const TruncationRecord& record, Callback<void> done);
+
   size_t CountTruncations() const { return truncating_files_.size(); }
   size_t CountDeletions() const { return deletion_count_; }
 
@@ -30,7 +33,6 @@ class ObjectReclaimer {
 
   void StartTruncation(FileId file);
   void ContinueTruncation(FileId file);
-  void TruncateObject(const ObjectId& object, const TruncationRecord& record, Callback<void> done);
   // Sends `request` through a disk outside its group and through the followers. One success suffices.
   void RelayOutsideGroup(const TruncateObjectRequest& request, Callback<void> done);
   void RecordTruncatedSegments(FileId file, const std::vector<uint32_t>& indexes);

@@ -18,11 +18,12 @@ constexpr size_t kMaxLostRangeCount = 64;
 }  // namespace
 
 RestoreAuditor::RestoreAuditor(SpeculativeState& state, Transport& transport, const ClusterState& cluster,
-                               const LogTrimmer& trimmer, Observer on_finished)
+                               const LogTrimmer& trimmer, ObjectReclaimer& reclaimer, Observer on_finished)
     : state_(state),
       transport_(transport),
       cluster_(cluster),
       trimmer_(trimmer),
+      reclaimer_(reclaimer),
       on_finished_(std::move(on_finished)) {
   Transaction transaction(state_);
   if (!LoadCounters(transaction).needs_audit) return;
@@ -75,6 +76,13 @@ void RestoreAuditor::ContinueAudit(FileId file) {
   audit.generation = inode->generation;
   std::vector<SegmentLayout> segments = LoadSegments(transaction, *inode, audit.next_index, uint64_t{1} << 32,
                                                      kSegmentsPerStep, ScanOrder::kAscending);
+  // Only a deletion removes an object, and its tombstone may have expired.
+  if (segments.empty() && !audit.was_deleted && (audit.has_tombstone || !audit.has_object) &&
+      (audit.data_end != 0 || (!inode->is_unwritten && inode->attributes.size != 0))) {
+    audit.was_deleted = true;
+    audit.next_index = 0;
+    return ContinueAudit(file);
+  }
   if (segments.empty()) {
     ApplyAudit(transaction, *inode, std::move(audit));
     transaction.Submit();
@@ -94,18 +102,19 @@ void RestoreAuditor::ContinueAudit(FileId file) {
       std::make_shared<std::pair<Inode, std::vector<SegmentLayout>>>(std::move(*inode), std::move(segments));
   auto query = [this, file, shared, objects = std::move(objects)](size_t index, Callback<void> done) {
     const SegmentLayout& layout = shared->second[objects[index].first];
+    const ObjectId object{objects[index].second, file, layout.index};
+    if (audits_.at(file).was_deleted) {
+      // This size cuts no data, even if a deposed leader's request arrives late.
+      return reclaimer_.TruncateObject(
+          object, {.size = kMaxFileSize - 1, .generation = shared->first.generation}, std::move(done));
+    }
     auto record = [this, file, shared, &layout, done = std::move(done)](Result<DataEndReply> reply) mutable {
       if (!reply) return done(ForwardError(reply));
-      Audit& running = audits_.at(file);
-      running.data_end = std::max(running.data_end, reply->data_end);
-      running.has_object |= !reply->is_absent;
-      running.has_tombstone |= reply->was_deleted;
-      if (IsGenerationLost(reply->generation, layout, shared->first.lost_generations))
-        running.lost_ranges.push_back(GetSegmentRange(layout.index, shared->first.segment_size));
+      RecordObject(shared->first, layout, *reply, audits_.at(file));
       done({});
     };
-    QueryObject({objects[index].second, file, layout.index},
-                std::max(shared->first.generation, layout.generation), lifetime_.Guard(std::move(record)));
+    QueryObject(object, std::max(shared->first.generation, layout.generation),
+                lifetime_.Guard(std::move(record)));
   };
   RunConcurrentLoop(object_count, kQueryConcurrency, lifetime_.Guard(std::move(query)),
                     lifetime_.Guard([this, file](const Result<void>& result) {
@@ -137,6 +146,21 @@ void RestoreAuditor::QueryObject(const ObjectId& object, uint64_t generation, Ca
   SendRequest(transport_, primary.address, request, kQueryTimeout, lifetime_.Guard(std::move(relay)));
 }
 
+void RestoreAuditor::RecordObject(const Inode& inode, const SegmentLayout& layout, const DataEndReply& reply,
+                                  Audit& audit) {
+  const std::vector<GenerationRange>& restores = inode.lost_generations;
+  const bool is_lost = IsGenerationLost(reply.generation, layout, restores);
+  if (is_lost) audit.lost_ranges.push_back(GetSegmentRange(layout.index, inode.segment_size));
+  audit.data_end = std::max(audit.data_end, reply.data_end);
+  // A later truncation or mark creates objects too.
+  audit.has_object |= reply.data_end != 0 || (!reply.is_absent && !is_lost && !inode.has_restored_truncation);
+  // The backup already reflects a deletion that an earlier restore has undone.
+  audit.has_tombstone |=
+      reply.undeletion_stamp > (restores.size() < 2 ? 0 : restores[restores.size() - 2].end);
+  // No truncation has the stamp as its generation, so this is the mark of an interrupted audit.
+  audit.has_tombstone |= !restores.empty() && reply.generation == restores.back().end;
+}
+
 void RestoreAuditor::ApplyAudit(Transaction& transaction, Inode& inode, Audit audit) {
   FileAttributes& attributes = inode.attributes;
   if (audit.data_end > attributes.size) {
@@ -145,9 +169,10 @@ void RestoreAuditor::ApplyAudit(Transaction& transaction, Inode& inode, Audit au
     SetChargedBytes(transaction, inode, std::max(inode.charged_bytes, attributes.size));
   }
   inode.is_unwritten &= audit.data_end == 0;
-  // Only a deletion removes an object, and its tombstone may have expired.
-  const bool was_deleted = !inode.is_unwritten && (audit.has_tombstone || !audit.has_object);
-  const std::vector<ByteRange>& found = was_deleted ? audit.allocated_ranges : audit.lost_ranges;
+  inode.has_restored_truncation = false;
+  // Objects keep their lost generations, which a later audit must not apply to a larger size.
+  for (GenerationRange& range : inode.lost_generations) range.begin = range.end;
+  const std::vector<ByteRange>& found = audit.was_deleted ? audit.allocated_ranges : audit.lost_ranges;
   inode.lost_ranges.insert(inode.lost_ranges.end(), found.begin(), found.end());
   inode.lost_ranges = MergeRanges(std::move(inode.lost_ranges), 0, kMaxLostRangeCount);
   inode.ClipLostRanges(attributes.size);

@@ -2,12 +2,16 @@
 //
 // The disks show what a restore has undone only until the next truncation, move or repair. So the result is
 // stored in the inode: the real size, and the ranges in which a hole may stand for acknowledged data.
+//
+// The same backup may be restored again, after a write has given a deleted file an object. So each object of
+// such a file gets the restore's stamp as its generation, which a later restore of that backup finds lost.
 #pragma once
 
 #include <map>
 
 #include "metadata/cluster_state.h"
 #include "metadata/log_trimmer.h"
+#include "metadata/object_reclaimer.h"
 #include "protocol/storage_messages.h"
 
 namespace fairfs {
@@ -18,7 +22,7 @@ class RestoreAuditor {
 
   // `on_finished` runs when an audit has been submitted or has failed.
   RestoreAuditor(SpeculativeState& state, Transport& transport, const ClusterState& cluster,
-                 const LogTrimmer& trimmer, Observer on_finished);
+                 const LogTrimmer& trimmer, ObjectReclaimer& reclaimer, Observer on_finished);
 
   // Has no effect if the audit of `file` is in progress.
   void StartAudit(FileId file);
@@ -28,8 +32,9 @@ class RestoreAuditor {
     std::optional<uint64_t> generation;  // Of the inode, at the first step.
     uint64_t next_index = 0;             // Of the first segment that has not been queried.
     uint64_t data_end = 0;
-    bool has_object = false;
+    bool has_object = false;  // One that may be from before the backup.
     bool has_tombstone = false;
+    bool was_deleted = false;  // The second pass over the segments, which marks the objects, has begun.
     std::vector<ByteRange> allocated_ranges;
     std::vector<ByteRange> lost_ranges;
   };
@@ -38,6 +43,8 @@ class RestoreAuditor {
   void AdvancePass();
   void ContinueAudit(FileId file);
   void QueryObject(const ObjectId& object, uint64_t generation, Callback<DataEndReply> done);
+  static void RecordObject(const Inode& inode, const SegmentLayout& layout, const DataEndReply& reply,
+                           Audit& audit);
   static void ApplyAudit(Transaction& transaction, Inode& inode, Audit audit);
   void EndAudit(FileId file);
 
@@ -45,6 +52,7 @@ class RestoreAuditor {
   Transport& transport_;
   const ClusterState& cluster_;
   const LogTrimmer& trimmer_;
+  ObjectReclaimer& reclaimer_;
   Observer on_finished_;
   std::map<FileId, Audit> audits_;
   std::optional<KeyRange> unscanned_inodes_;  // Absent unless Counters::needs_audit is set.

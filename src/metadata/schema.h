@@ -114,6 +114,8 @@ struct Inode {
   std::vector<ByteRange> lost_ranges;  // See FileView.
   // No write has been reported or abandoned since its creation or its last truncation to zero.
   bool is_unwritten = false;
+  // Until the audit: the backup had an unfinished truncation, which has created any objects that it missed.
+  bool has_restored_truncation = false;
 
   bool NeedsAudit() const { return needs_audit.value_or(!lost_generations.empty()); }
   void ClipLostRanges(uint64_t size) {

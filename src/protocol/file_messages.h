@@ -37,7 +37,7 @@ struct FileView {
   uint64_t segment_size = 0;
   std::vector<SegmentLayout> segments;
   Capability capability;
-  std::vector<GenerationRange> lost_generations;  // One for each restore since the file was created.
+  std::vector<GenerationRange> lost_generations;  // Each ends at the stamp of a restore of the file.
   std::optional<uint64_t> zero_truncation_count;  // Absent from a leader of an earlier release.
   // Sorted. A hole in these may stand for data that was moved, truncated or deleted after a restored backup.
   std::vector<ByteRange> lost_ranges;

@@ -110,8 +110,9 @@ struct DataEndReply {
   SettledPrefix settled_prefix;  // The highest that this disk remembers for the file.
   // These are for RestoreAuditor.
   bool is_absent = false;
-  uint64_t generation = 0;   // Of the object.
-  bool was_deleted = false;  // A restore has undone the deletion of the file, but not of its data.
+  uint64_t generation = 0;  // Of the object.
+  // Unless zero, the stamp of the restore that has undone a deletion of the file, but not of its data.
+  uint64_t undeletion_stamp = 0;
 };
 
 // Sent to the primary.

@@ -214,8 +214,9 @@ Result<DataEndReply> GroupReplica::GetDataEnd(const ObjectTarget& target) const 
                       group_->disk.settled_prefixes.Find(target.object.file),
                       /*is_absent=*/!group_->disk.GetStore().FindObject(target.object),
                       GetObjectGeneration(target.object),
-                      IsFromBeforeRestore(target.object) &&
-                          group_->disk.GetStore().WasFileDeletedBeforeRestore(target.object.file)};
+                      IsFromBeforeRestore(target.object)
+                          ? group_->disk.GetStore().GetUndeletionStamp(target.object.file)
+                          : 0};
 }
 
 bool GroupReplica::ShouldRedirect(const ReadRequest& request) const {

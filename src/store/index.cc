@@ -8,8 +8,11 @@ static_assert(kRetentionTime >= 1h, "DeleteFilesRecord promises an hour");
 constexpr Duration kMaxUptime = 24h * 365 * 200;
 constexpr uint64_t kEncodedTombstoneSize = 17;
 constexpr size_t kMaxRemovalCount = 256;  // For each group. Bounds the manifest.
-// The time of a tombstone from before a restore, which has no effect on writes and never expires.
-constexpr Duration kBeforeRestore = Duration::max();
+// A tombstone from before a restore has no effect on writes and never expires. Its time is Duration::max()
+// minus that restore's stamp.
+constexpr uint64_t kMaxUndeletionStamp = uint64_t{1} << 60;
+constexpr Duration kMinRestoredTime = Duration::max() - Duration(kMaxUndeletionStamp);
+static_assert(kMinRestoredTime > kMaxUptime);
 
 bool IsTruncationToZero(const Piece& piece) {
   return piece.extent.is_hole && piece.extent.offset == 0 && piece.extent.end() == kMaxFileSize;
@@ -121,7 +124,7 @@ Result<void> Index::ApplyRecord(const Record& record, std::span<const DiskRange>
     for (const RequestEntry& entry : write->requests)
       requests_.AddRequest(write->object.group, entry, uptime);
     if (write->generation != 0 && write->generation >= file_system_.restore_stamp &&
-        WasFileDeletedBeforeRestore(write->object.file) &&
+        GetUndeletionStamp(write->object.file) != 0 &&
         std::ranges::any_of(write->pieces, IsTruncationToZero)) {
       // The file's holes no longer stand for deleted data, also after a later restore.
       tombstones_.rows().erase(write->object.file);
@@ -181,7 +184,8 @@ void Index::DeleteFiles(const std::vector<FileId>& files) {
 void Index::JoinFileSystem(const JoinFileSystemRecord& record) {
   if (record.restore_stamp > file_system_.restore_stamp) {
     for (auto& [file, deletion_time] : tombstones_.rows()) {
-      deletion_time = kBeforeRestore;
+      if (deletion_time >= kMinRestoredTime) continue;
+      deletion_time = Duration::max() - Duration(std::min(record.restore_stamp, kMaxUndeletionStamp));
       tombstones_.MarkChanged(file);
     }
   }
@@ -190,12 +194,13 @@ void Index::JoinFileSystem(const JoinFileSystemRecord& record) {
 
 bool Index::IsFileDeleted(FileId file) const {
   const auto row = tombstones_.rows().find(file);
-  return row != tombstones_.rows().end() && row->second != kBeforeRestore;
+  return row != tombstones_.rows().end() && row->second < kMinRestoredTime;
 }
 
-bool Index::WasFileDeletedBeforeRestore(FileId file) const {
+uint64_t Index::GetUndeletionStamp(FileId file) const {
   const auto row = tombstones_.rows().find(file);
-  return row != tombstones_.rows().end() && row->second == kBeforeRestore;
+  if (row == tombstones_.rows().end() || row->second < kMinRestoredTime) return 0;
+  return std::max<uint64_t>((Duration::max() - row->second).count(), 1);  // Earlier builds stored no stamp.
 }
 
 std::vector<GroupId> Index::ListGroups() const {

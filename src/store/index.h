@@ -72,7 +72,7 @@ class Index {
   const ObjectIndex& objects() const { return objects_; }
   const RequestTable& requests() const { return requests_; }
   bool IsFileDeleted(FileId file) const;
-  bool WasFileDeletedBeforeRestore(FileId file) const;
+  uint64_t GetUndeletionStamp(FileId file) const;
   JoinFileSystemRecord file_system() const { return file_system_; }
   WitnessLogRecord witnessed_log() const { return witnessed_log_; }
   std::vector<GroupId> ListGroups() const;

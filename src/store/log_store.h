@@ -46,9 +46,7 @@ class LogStore final : public Store {
     return index_.objects().ListDamagedObjects(damage);
   }
   bool IsFileDeleted(FileId file) const override { return index_.IsFileDeleted(file); }
-  bool WasFileDeletedBeforeRestore(FileId file) const override {
-    return index_.WasFileDeletedBeforeRestore(file);
-  }
+  uint64_t GetUndeletionStamp(FileId file) const override { return index_.GetUndeletionStamp(file); }
   RequestStatus FindRequest(GroupId group, const RequestId& id) const override {
     return index_.requests().FindRequest(group, id);
   }

@@ -155,8 +155,8 @@ class Store {
   // DropObjectRecord may have changed `object` since. Those of other objects do not withdraw it.
   virtual std::optional<Epoch> FindCompleteEpoch(const ObjectId& object) const = 0;
   virtual bool IsFileDeleted(FileId file) const = 0;
-  // True if the file was still known as deleted when the disk learned of a restore.
-  virtual bool WasFileDeletedBeforeRestore(FileId file) const = 0;
+  // The stamp of the first restore after the file's deletion, or zero if there is no such tombstone.
+  virtual uint64_t GetUndeletionStamp(FileId file) const = 0;
   virtual RequestStatus FindRequest(GroupId group, const RequestId& id) const = 0;
   // Returns up to `max_count` entries that follow `after` in order of client and sequence. Each carries its
   // client's `completed_below`.

@@ -367,12 +367,8 @@ def test_member_that_missed_a_restore_is_replaced_without_a_trial(
     assert get_file(cluster, "file") == data
 
 
-@pytest.mark.parametrize("token", ["", "second\n"], ids=["first_member_id", "later_member_id"])
-def test_member_that_is_paused_through_a_restore_does_not_undo_it(
-    start_cluster: StartCluster, tmp_path: Path, token: str
-) -> None:
-    cluster = start_cluster("--servers", 2)
-    if token:
+def check_restore_beside_paused_member(cluster: Cluster, tmp_path: Path, is_replaced: bool, token: str) -> None:
+    if is_replaced:
         control_daemons(cluster, "kill", etcd=[0])
         shutil.rmtree(cluster.directory / "etcd-0")
         control_daemons(cluster, "restart", etcd=[0])
@@ -405,6 +401,20 @@ def test_member_that_is_paused_through_a_restore_does_not_undo_it(
     cluster.run("status", "--wait", 30)
     assert cluster.run("ls", "/").stdout.split() == ["file"]
     assert get_file(cluster, "file") == data
+
+
+@pytest.mark.parametrize("token", ["", "second\n"], ids=["first_member_id", "later_member_id"])
+def test_member_that_is_paused_through_a_restore_does_not_undo_it(
+    start_cluster: StartCluster, tmp_path: Path, token: str
+) -> None:
+    check_restore_beside_paused_member(start_cluster("--servers", 2), tmp_path, bool(token), token)
+
+
+@pytest.mark.xfail(reason="LOSS19: the new etcd cluster has the old id, and cannot remove an unknown member")
+def test_replaced_member_does_not_undo_a_restore_without_a_token(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    check_restore_beside_paused_member(start_cluster("--servers", 2), tmp_path, is_replaced=True, token="")
 
 
 def test_member_that_never_started_is_reported(start_cluster: StartCluster) -> None:
@@ -473,3 +483,16 @@ def test_disks_reveal_the_rollback_of_a_whole_host(start_cluster: StartCluster, 
     assert cluster.run("ls", "/", check=False).returncode != 0
     cluster.control("up")
     assert get_file(cluster, "new") == data
+
+
+@pytest.mark.xfail(reason="LOSS23: disks witness the log only from 2 s after a metadata server has stopped")
+def test_disks_reveal_a_rollback_of_the_last_second(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster = start_cluster("--servers", 2)
+    roll_back_member(cluster, tmp_path, is_whole_host=True)
+    for path in (cluster.directory / "etcd-1/member/wal").glob("*.wal"):
+        path.touch()
+    options = ["--etcd=1", "--etcd=2", "--metadata=1", "--metadata=2", "--server=0", "--server=1"]
+    cluster.control("restart", *options, "--no-wait")
+    for _ in range(3):  # Each attempt takes 15 s while the cluster waits.
+        listing = cluster.run("ls", "/", check=False)
+        assert listing.returncode != 0 or "new" in listing.stdout.split()

@@ -499,7 +499,6 @@ def test_overwrite_after_the_backup_changes_the_modification_time(start_cluster,
         assert (root / "stored").stat().st_mtime_ns > backup_time_ns
 
 
-@pytest.mark.xfail(reason="LOSS22: a write gives a deleted file an object again")
 def test_deleted_file_gives_eio_after_a_write_between_two_restores(start_cluster, tmp_path):
     cluster = start_cluster("--servers", 4, *ONE_METADATA_HOST)
     cluster.run("layout", "set", "/", "--servers", "0,1")
@@ -516,3 +515,70 @@ def test_deleted_file_gives_eio_after_a_write_between_two_restores(start_cluster
     restore_backup(cluster, tmp_path / "backup")
     with fairfs.Client(cluster.config_path) as client:
         expect_read_error(client, "/stored")
+
+
+def test_deleted_file_gives_eio_if_the_backup_has_its_truncation(start_cluster, tmp_path):
+    cluster = start_cluster("--servers", 4, *ONE_METADATA_HOST)
+    cluster.run("layout", "set", "/", "--servers", "0,1")
+    put_random_file(cluster, tmp_path, MIB // 2)
+    with fairfs.Client(cluster.config_path, timeout_s=2) as client, client.open("/stored", "r+") as file:
+        cluster.control("kill", "--server", 0, "--server", 1)
+        with pytest.raises(OSError):
+            file.truncate(MIB // 4)
+    cluster.run("metadata", "backup", tmp_path / "backup")
+    cluster.control("up")
+    cluster.run("rm", "/stored")
+    wait_until(lambda: json.loads(cluster.run("status", "--json").stdout)["pending_deletion_count"] == 0)
+    for index in range(2):  # Leaves the groups without the tombstone.
+        cluster.run("disk", "drain", "--server", index)
+    restore_backup(cluster, tmp_path / "backup")
+    with fairfs.Client(cluster.config_path) as client:
+        assert client.stat("/stored").size == MIB // 4
+        expect_read_error(client, "/stored")
+
+
+def test_tombstones_of_forgotten_segments_do_not_reach_a_second_restore(start_cluster, tmp_path):
+    cluster = start_cluster("--servers", 4, *ONE_METADATA_HOST)
+    put_random_file(cluster, tmp_path, 1000)
+    cluster.run("metadata", "backup", tmp_path / "backup")
+    with fairfs.Client(cluster.config_path) as client, client.open("/stored", "r+") as file:
+        file.write_at(0, os.urandom(12 * MIB))
+    cluster.run("rm", "/stored")
+    wait_until(lambda: json.loads(cluster.run("status", "--json").stdout)["pending_deletion_count"] == 0)
+    restore_backup(cluster, tmp_path / "backup")
+    with fairfs.Client(cluster.config_path) as client, client.open("/stored", "w") as file:
+        file.write_at(12 * MIB, b"end")
+    cluster.run("metadata", "backup", tmp_path / "backup")
+    time.sleep(3)  # A restore assumes at most two epochs for each second since the last one.
+    restore_backup(cluster, tmp_path / "backup")
+    assert read_stored_file(cluster, tmp_path) == bytes(12 * MIB) + b"end"
+
+
+@pytest.mark.xfail(reason="Without objects, it cannot be told from a file that was written and then deleted")
+def test_file_without_data_that_is_open_at_the_backup_reads_as_zeros(start_cluster, tmp_path):
+    cluster = start_cluster("--servers", 2, *ONE_METADATA_HOST)
+    with fairfs.Client(cluster.config_path) as client, client.open("/stored", "w") as file:
+        file.truncate(3 * MIB)
+        cluster.run("metadata", "backup", tmp_path / "backup")
+    restore_backup(cluster, tmp_path / "backup")
+    assert read_stored_file(cluster, tmp_path) == bytes(3 * MIB)
+
+
+def test_backup_is_not_replaced_by_a_new_or_unattached_file_system(start_cluster, tmp_path):
+    cluster = start_cluster("--servers", 2, *ONE_METADATA_HOST)
+    cluster.run("metadata", "backup", tmp_path / "early")
+    data = put_random_file(cluster, tmp_path, MIB // 2)
+    cluster.run("metadata", "backup", tmp_path / "backup")
+    cluster.control("down")
+    erase_metadata(cluster)
+    cluster.control("restart", "--metadata", 0, "--no-wait")
+    wait_until(lambda: cluster.run("ls", "/", check=False).returncode == 0)
+    assert "another file system" in cluster.run("metadata", "backup", tmp_path / "backup", check=False).stderr
+    cluster.control("down")
+    erase_metadata(cluster)
+    cluster.run("metadata", "restore", tmp_path / "early")
+    cluster.control("up")
+    assert "metadata attach" in cluster.run("metadata", "backup", tmp_path / "backup", check=False).stderr
+    restore_backup(cluster, tmp_path / "backup")
+    assert read_stored_file(cluster, tmp_path) == data
+    cluster.run("metadata", "backup", tmp_path / "backup")
