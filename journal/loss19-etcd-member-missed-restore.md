@@ -17,4 +17,9 @@ member neither starts nor counts towards a majority, and all wait if no log id h
 of an earlier replacement, which the new cluster does not know. So the first line of the bootstrap file is part of the cluster token, and the manual's procedure writes a new one.
 Test: `test_member_that_is_paused_through_a_restore_does_not_undo_it`, for both. It costs 10 s with an absent member, which must be restarted.
 
-**What remains.** A member with a replaced id, if the bootstrap has no new token (read, not run).
+**A bootstrap without a token.** A replaced member that was paused as etcd's leader still stopped the restored cluster. `metadata restore` now recognises the
+member ids of a bootstrap without a token, and fails unless the absent member's host refuses connections to its peer port, which means that it will pass the launcher.
+The same test checks the refusal. With a host that is off, the restore thus needs the manual's token.
+
+**What remains.** A firewall that rejects connections makes a running member look stopped, and a repeated token is not recognised.
+`test_replaced_member_behind_a_firewall_does_not_undo_a_restore_without_a_token` is expected to fail. Both need a departure from the manual's procedure.

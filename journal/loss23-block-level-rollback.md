@@ -14,4 +14,9 @@ Waiting for all three hosts was rejected, because a power loss with a dead host 
 
 **Cost.** One flush a second on each disk while a metadata server is down; not measured. That start also waits for storage servers.
 
-**What remains.** A rollback to an image from the last second before the failure, or a failure within 2 s of the first host's.
+**Second fix.** The disks became witnesses only 2 s after a metadata server had stopped, and never if it answered polls without reading the log. They now do after the first failed poll,
+and whenever a server is not current. Tests: `DisksWitnessTheLogAfterTheFirstFailedPoll`, `DisksWitnessTheLogWhileAServerCannotReadIt`.
+
+**What remains.** A rollback that undoes only the last second before the failure; `test_disks_reveal_a_rollback_of_the_last_second` is expected to fail. The servers that remain then hold no trace
+of those changes, so no rule at the start can help. Each change would have to wait for a flush on a third host, and with a metadata server down, on enough storage servers that any
+three include one. That was not built: a few slow or dead storage servers would stop all metadata changes.

@@ -1,12 +1,16 @@
 #include "cluster/absent_members.h"
 
+#include <openssl/sha.h>
+
 #include <algorithm>
+#include <array>
 #include <cstdlib>
 #include <filesystem>
 #include <numeric>
 #include <thread>
 
 #include "cluster/etcd_programs.h"
+#include "cluster/ports.h"
 #include "common/file_io.h"
 #include "metadata/etcd_log.h"
 #include "security/process_identity.h"
@@ -19,6 +23,32 @@ using Clock = std::chrono::steady_clock;
 constexpr Duration kStartTimeout = 10s;
 constexpr Duration kPollInterval = 200ms;
 
+// Returns the id that etcd derives from `peer_url` and `token` at a bootstrap.
+uint64_t ComputeBootstrapId(const std::string& peer_url, const std::string& token) {
+  const std::string text = peer_url + token;
+  std::array<unsigned char, SHA_DIGEST_LENGTH> hash{};
+  SHA1(reinterpret_cast<const unsigned char*>(text.data()), text.size(), hash.data());
+  return std::accumulate(hash.begin(), hash.begin() + sizeof(uint64_t), uint64_t{0},
+                         [](uint64_t id, unsigned char byte) { return id << 8 | byte; });
+}
+
+// Without a token, the new cluster has the old one's id. A process of the old cluster may have the id of a
+// replacement, which the new one does not know and cannot remove.
+Result<void> CheckExcluded(const ClusterConfig& config, const std::vector<ListedEtcdMember>& members,
+                           uint32_t absent_index) {
+  const auto has_default_id = [&](const ListedEtcdMember& member) {
+    return member.id == ComputeBootstrapId(member.peer_url, config.name);
+  };
+  if (std::ranges::none_of(members, has_default_id) ||
+      IsConnectionRefused(config.etcd_members[absent_index].peer_address)) {
+    return {};
+  }
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "etcd member {} does not answer and may still run with its old log; stop it, or bootstrap "
+                   "the other members again with one new token in their bootstrap files",
+                   absent_index);
+}
+
 // `config.etcd_members[0].directory` receives a client certificate.
 Result<void> RemoveMembers(const ClusterConfig& config, const std::optional<ClusterKey>& key,
                            const Address& endpoint, const std::vector<uint32_t>& indexes) {
@@ -27,6 +57,7 @@ Result<void> RemoveMembers(const ClusterConfig& config, const std::optional<Clus
   const Result<std::vector<ListedEtcdMember>> members = programs->ListMembers(endpoint);
   if (!members) return ForwardError(members);
   for (const uint32_t index : indexes) {
+    FAIRFS_RETURN_IF_ERROR(CheckExcluded(config, *members, index));
     const auto member =
         std::ranges::find(*members, programs->DescribeMember(index).peer_url, &ListedEtcdMember::peer_url);
     if (member != members->end()) FAIRFS_RETURN_IF_ERROR(programs->RemoveMember(endpoint, member->id));

@@ -15,6 +15,10 @@ std::vector<Address> ListPeers(const MetadataOptions& options) {
   return peers;
 }
 
+bool IsWitnessing(const ReplicaPoller::Server& server) {
+  return server.has_answered_last_poll && server.status.state == ReplicaState::kCurrent;
+}
+
 }  // namespace
 
 MetadataService::MetadataService(Executor& executor, Transport& transport, ConsensusLog& log,
@@ -125,8 +129,8 @@ void MetadataService::RegisterHandlers() {
         // Without a lease there may be another leader, which the sender must look for.
         if (!IsLeader()) return done(MakeNotLeaderError());
         reply.metadata_addresses = options_.addresses;
-        // With all metadata servers up, two witnesses remain after any one rollback.
-        if (!std::ranges::all_of(poller_.servers(), [&](const auto& server) { return poller_.IsUp(server); }))
+        // While all metadata servers read the log, two witnesses remain after any one rollback.
+        if (!std::ranges::all_of(poller_.servers(), IsWitnessing))
           reply.log_mark = replica_.GetStatus().witnessed;
         done(std::move(reply));
       });

@@ -36,6 +36,23 @@ TEST_F(MetadataServiceTest, FailoverKeepsAcknowledgedChanges) {
   EXPECT_LT(cluster.executor.GetTime() - start_time, 2s);
 }
 
+TEST_F(MetadataServiceTest, DisksWitnessTheLogAfterTheFirstFailedPoll) {
+  const size_t leader = cluster.WaitForLeader();
+  cluster.executor.RunFor(3s);
+  EXPECT_EQ(cluster.WaitForLeader(), leader);
+  EXPECT_EQ(client.CallServer(cluster.addresses[leader], HeartbeatRequest())->log_mark.index, 0);
+  cluster.Kill((leader + 1) % 3);
+  cluster.executor.RunFor(800ms);
+  EXPECT_NE(client.CallServer(cluster.addresses[leader], HeartbeatRequest())->log_mark.index, 0);
+}
+
+TEST_F(MetadataServiceTest, DisksWitnessTheLogWhileAServerCannotReadIt) {
+  const size_t leader = cluster.WaitForLeader();
+  cluster.servers[(leader + 1) % 3]->log.options().loss_probability = 1;
+  cluster.executor.RunFor(10s);
+  EXPECT_NE(client.CallServer(cluster.addresses[leader], HeartbeatRequest())->log_mark.index, 0);
+}
+
 TEST_F(MetadataServiceTest, FullRestartReplaysTheLog) {
   MakeFiles("flushed", 5);
   cluster.executor.RunFor(10s);

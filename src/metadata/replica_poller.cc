@@ -36,6 +36,7 @@ void ReplicaPoller::PollServers() {
 
 void ReplicaPoller::RecordStatus(Server& server, const Result<ReplicaStatus>& status) {
   server.is_polled = true;
+  server.has_answered_last_poll = status.has_value();
   if (status) {
     server.reply_time = executor_.GetTime();
     if (status->applied_index != server.status.applied_index || status->state == ReplicaState::kNeedsSnapshot)

@@ -14,6 +14,7 @@ class ReplicaPoller {
     std::optional<TimePoint> reply_time;
     std::optional<TimePoint> progress_time;  // When it last applied an entry or was copying a snapshot.
     bool is_polled = false;                  // A poll has succeeded or failed.
+    bool has_answered_last_poll = false;
   };
 
   // `addresses` are those of all metadata servers. Passes what the others report to `replica`.

@@ -83,7 +83,7 @@ struct HeartbeatReply {
   std::optional<JobTable> job_table;  // Present if newer than `job_table_version`.
   SuspensionList suspensions;
   std::vector<Address> metadata_addresses;  // See LeaderClient.
-  LogMark log_mark;  // For the disks to store. Empty while all metadata servers are up.
+  LogMark log_mark;  // For the disks to store. Empty while all metadata servers read the log.
 };
 
 // Sent by each storage shard every kHeartbeatInterval. Also registers its disks.

@@ -1,4 +1,5 @@
 """etcd members and metadata servers that return old, empty, damaged or late, and an etcd that fills."""
+import contextlib
 import json
 import os
 import re
@@ -7,7 +8,7 @@ import signal
 import socket
 import subprocess
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
@@ -367,29 +368,36 @@ def test_member_that_missed_a_restore_is_replaced_without_a_trial(
     assert get_file(cluster, "file") == data
 
 
-def check_restore_beside_paused_member(cluster: Cluster, tmp_path: Path, is_replaced: bool, token: str) -> None:
+def bootstrap_last_members(cluster: Cluster, token: str) -> None:
+    control_daemons(cluster, "kill", etcd=[1, 2], metadata=[0, 1, 2], server=[0, 1])
+    for path in [*cluster.directory.glob("etcd-[12]"), *cluster.directory.glob("metadata-[0-9]")]:
+        shutil.rmtree(path)
+    for index in (1, 2):
+        (cluster.directory / f"etcd-{index}.bootstrap").write_text(token)
+    cluster.control("restart", "--etcd=1", "--etcd=2", "--no-wait")
+
+
+@contextlib.contextmanager
+def pause_member_through_restore(cluster: Cluster, backup_path: Path, is_replaced: bool) -> Iterator[None]:
+    """Pause etcd member 0, the leader, while the caller restores `backup_path`, and check its return."""
     if is_replaced:
         control_daemons(cluster, "kill", etcd=[0])
         shutil.rmtree(cluster.directory / "etcd-0")
         control_daemons(cluster, "restart", etcd=[0])
         cluster.run("status", "--wait", 120)
-    cluster.run("metadata", "backup", tmp_path / "backup")
+    cluster.run("metadata", "backup", backup_path)
     for _ in range(3):  # Raises the Raft term above that of a new cluster.
         control_daemons(cluster, "restart", etcd=[0, 1, 2])
         cluster.run("status", "--wait", 60)
+    member_id = run_etcdctl(cluster, 0, "endpoint", "status").split(", ")[1]
+    for index in (1, 2):
+        with contextlib.suppress(subprocess.CalledProcessError):  # Only the leader accepts it.
+            run_etcdctl(cluster, index, "move-leader", member_id)
     put_file(cluster, "undone")
     paused_pid = cluster.get_pid("etcd-0")
     os.kill(paused_pid, signal.SIGSTOP)
     try:
-        control_daemons(cluster, "kill", etcd=[1, 2], metadata=[0, 1, 2], server=[0, 1])
-        for path in [*cluster.directory.glob("etcd-[12]"), *cluster.directory.glob("metadata-[0-9]")]:
-            shutil.rmtree(path)
-        for index in (1, 2):
-            (cluster.directory / f"etcd-{index}.bootstrap").write_text(token)
-        cluster.control("restart", "--etcd=1", "--etcd=2", "--no-wait")
-        wait_until(
-            lambda: cluster.run("metadata", "restore", tmp_path / "backup", check=False).returncode == 0
-        )
+        yield
         cluster.control("restart", "--metadata=all", "--server=0", "--server=1", "--no-wait")
         wait_until(lambda: cluster.run("metadata", "attach", check=False).returncode == 0)
         data = put_file(cluster, "file")
@@ -403,18 +411,33 @@ def check_restore_beside_paused_member(cluster: Cluster, tmp_path: Path, is_repl
     assert get_file(cluster, "file") == data
 
 
-@pytest.mark.parametrize("token", ["", "second\n"], ids=["first_member_id", "later_member_id"])
+@pytest.mark.parametrize("is_replaced", [False, True], ids=["first_member_id", "later_member_id"])
 def test_member_that_is_paused_through_a_restore_does_not_undo_it(
-    start_cluster: StartCluster, tmp_path: Path, token: str
+    start_cluster: StartCluster, tmp_path: Path, is_replaced: bool
 ) -> None:
-    check_restore_beside_paused_member(start_cluster("--servers", 2), tmp_path, bool(token), token)
+    cluster = start_cluster("--servers", 2)
+    command = ("metadata", "restore", tmp_path / "backup")
+    with pause_member_through_restore(cluster, tmp_path / "backup", is_replaced):
+        bootstrap_last_members(cluster, token="")
+        wait_until(lambda: "may still run with its old log" in cluster.run(*command, check=False).stderr)
+        bootstrap_last_members(cluster, token="second\n")
+        wait_until(lambda: cluster.run(*command, check=False).returncode == 0)
 
 
-@pytest.mark.xfail(reason="LOSS19: the new etcd cluster has the old id, and cannot remove an unknown member")
-def test_replaced_member_does_not_undo_a_restore_without_a_token(
+@pytest.mark.xfail(reason="LOSS19: a member whose port refuses connections counts as stopped")
+def test_replaced_member_behind_a_firewall_does_not_undo_a_restore_without_a_token(
     start_cluster: StartCluster, tmp_path: Path
 ) -> None:
-    check_restore_beside_paused_member(start_cluster("--servers", 2), tmp_path, is_replaced=True, token="")
+    cluster = start_cluster("--servers", 2)
+    # A closed port refuses the connections of `metadata restore`, as a firewall's REJECT rule would.
+    address = cluster.load_config()["etcd"][0]["peer_address"]
+    host = address.split(":")[0]
+    config_path = cluster.directory / "rejected.toml"
+    config_path.write_text(cluster.config_path.read_text().replace(address, f"{host}:{find_free_port(host)}"))
+    command = ("--config", config_path, "metadata", "restore", tmp_path / "backup")
+    with pause_member_through_restore(cluster, tmp_path / "backup", is_replaced=True):
+        bootstrap_last_members(cluster, token="")
+        wait_until(lambda: cluster.run(*command, check=False).returncode == 0)
 
 
 def test_member_that_never_started_is_reported(start_cluster: StartCluster) -> None:
@@ -485,7 +508,7 @@ def test_disks_reveal_the_rollback_of_a_whole_host(start_cluster: StartCluster, 
     assert get_file(cluster, "new") == data
 
 
-@pytest.mark.xfail(reason="LOSS23: disks witness the log only from 2 s after a metadata server has stopped")
+@pytest.mark.xfail(reason="LOSS23: a change is acknowledged before a disk has stored its log position")
 def test_disks_reveal_a_rollback_of_the_last_second(start_cluster: StartCluster, tmp_path: Path) -> None:
     cluster = start_cluster("--servers", 2)
     roll_back_member(cluster, tmp_path, is_whole_host=True)
