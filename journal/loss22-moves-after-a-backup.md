@@ -24,10 +24,11 @@ Tests: `test_lost_data_still_gives_eio_after_a_truncation_behind_it`, `test_dele
 `test_deleted_file_gives_eio_without_a_tombstone`.
 
 It costs 6 bytes in each inode, and after a restore one request for each object and one log write for each file; a first open waits for the file's disks.
-A file without any data gives `EIO` if an earlier release created it or it was open for writing at the backup. Not measured.
+Not measured.
 
-**What remains.** A deleted file whose tombstone is gone reads as zeros if it has an object again, which takes a truncation that was pending in the backup,
-or a write between two restores of the same backup. `test_deleted_file_gives_eio_after_a_write_between_two_restores` is expected to fail; the first case was only read.
+**Third fix.** A deleted file whose tombstone was gone read as zeros if it had an object again, after a truncation that was pending in the backup, or after a write between two restores of one backup.
+An object without data no longer counts if the backup has a truncation. And the audit gives each object of a deleted file the restore's stamp as its generation, which a later restore of that backup finds lost.
+Tests: `test_deleted_file_gives_eio_if_the_backup_has_its_truncation`, `test_deleted_file_gives_eio_after_a_write_between_two_restores`. It costs one byte in each inode, and one write for each object of a deleted file.
 
 **Two regressions of the first fix,** both found by a model tester.
 

@@ -10,5 +10,12 @@
 
 **Cost.** That of the audit.
 
-**What remains.** A file that was overwritten without growing keeps the backup's modification time, because the backup has no versions to compare with. Its change time is new.
-`test_overwrite_after_the_backup_changes_the_modification_time` is expected to fail.
+**Second fix.** The backup said nothing about the data. So a file that was overwritten without growing kept its modification time, and a file with a size but no data
+gave `EIO` like a deleted one, unless the leader knew that it had never been written. `metadata backup` now lists all objects before and after the snapshot. The first list gives each inode a digest,
+which the audit compares. The second shows which files had no data, if their change time is still that of the snapshot. Tests: `test_overwrite_after_the_backup_changes_the_modification_time`,
+`test_files_with_a_size_but_no_data_read_as_zeros`, `test_unchanged_file_keeps_its_modification_time_through_a_drain`.
+
+It costs 2 bytes in each inode. A backup needs the two lists in memory, 8 more bytes for each file, twice its size in its directory, and one request for each file with a size but no data. Not measured.
+
+**What remains.** Both symptoms, where no digests exist: after `metadata accept-loss`, and with a backup of an earlier release or one made while a group was offline.
+The two tests that end in `after_a_backup_without_digests` are expected to fail.

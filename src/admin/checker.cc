@@ -169,12 +169,14 @@ class Checker {
   // Returns true if part of `object` remains to be verified.
   bool RecordScrub(ScrubbedObject& object, DiskId disk, const Result<ScrubReply>& reply) {
     if (!reply) {
-      // Groups change their epochs during a long check, and a former member's copy no longer matters.
-      if (map_.groups[object.id.group.value].FindMember(disk) == nullptr) return false;
+      // Groups change their epochs during a long check, and a copy that has been replaced no longer matters.
+      const GroupInfo& group = map_.groups[object.id.group.value];
+      const bool is_member = group.FindMember(disk) != nullptr;
+      if (!is_member && GetGroupState(map_, group) <= GroupState::kMoving) return false;
       // A scrub may be repeated, so an unknown outcome is retried too.
       const TimePoint now = std::chrono::steady_clock::now();
       const TimePoint first_failure_time = first_failure_times_.try_emplace(disk, now).first->second;
-      if (ClassifyError(reply.error().code) != ErrorClass::kPermanent &&
+      if ((!is_member || ClassifyError(reply.error().code) != ErrorClass::kPermanent) &&
           now - first_failure_time < kDiskRetryTimeout)
         return true;
       AddProblem(object.id, disk, reply.error().message);

@@ -3,13 +3,16 @@
 #include "metadata/backup.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
 #include <cstdio>
 #include <fstream>
+#include <thread>
 
 #include "common/checksum.h"
 #include "common/file_io.h"
+#include "metadata/data_digests.h"
 #include "metadata/etcd_log.h"
 #include "metadata/issued_numbers.h"
 #include "metadata/log_format.h"
@@ -29,10 +32,17 @@ constexpr std::string_view kMagicPrefix = "fairfs metadata backup ";
 constexpr size_t kMaxFrameSize = 2 * kMaxMessageBodySize;
 constexpr int kAttemptCount = 50;
 constexpr Duration kRetryDelay = 200ms;
+constexpr Duration kGroupRetryTimeout = 5s;  // Longer than a failover.
 
 using File = std::unique_ptr<FILE, decltype(&fclose)>;
 
 std::string FormatMagic(uint32_t version) { return fmt::format("{}{}\n", kMagicPrefix, version); }
+
+// Replaces the XXXXXX at the end of `path`.
+File CreateTemporaryFile(std::string& path) {
+  const int descriptor = mkostemp(path.data(), O_CLOEXEC);
+  return {descriptor < 0 ? nullptr : fdopen(descriptor, "w+b"), fclose};
+}
 
 // A mistyped path must not destroy another file.
 Result<void> CheckReplaceable(const std::string& path) {
@@ -111,37 +121,128 @@ Result<void> CheckSuccessor(const ClusterMap& map, uint64_t replaced_id, const s
                    "{} is not replaced while the restored cluster awaits `fairfs metadata attach`", path);
 }
 
-Result<void> WriteBackup(const ClusterConfig& config, FILE* file, const std::string& path) {
-  const uint64_t replaced_id = ReadFileSystemId(path);
-  const Result<TransportOptions> transport_options = LoadClientTransportOptions(config.security);
-  if (!transport_options) return ForwardError(transport_options);
-  const std::unique_ptr<EventLoop> loop = EventLoop::Create();
-  const std::unique_ptr<Transport> transport = loop->CreateTransport(*transport_options);
-  LeaderClient leader(*transport, config.ListMetadataAddresses());
-  // Only the leader's store is known to be current. The snapshot waits for its writes.
-  const Result<ClusterStatus> status =
-      RunWithRetries<ClusterStatus>(*loop, [&](Callback<ClusterStatus> done) {
-        leader.Send(GetClusterStatusRequest{{.credentials = {.uid = geteuid(), .gid = getegid()}}}, 2s,
-                    std::move(done));
-      });
-  if (!status)
-    return MakeError(status.error().code, "cannot reach the metadata leader: {}", status.error().message);
-  const auto source = std::ranges::find(status->metadata_servers, true, &MetadataServerStatus::is_leader);
-  if (source == status->metadata_servers.end())
-    return MakeError(ErrorCode::kProtocolError, "the status names no leader");
-  FAIRFS_RETURN_IF_ERROR(CheckSuccessor(status->map, replaced_id, path));
+class BackupWriter {
+ public:
+  BackupWriter(const ClusterConfig& config, const TransportOptions& options, std::string path)
+      : path_(std::move(path)),
+        transport_(loop_->CreateTransport(options)),
+        leader_(*transport_, config.ListMetadataAddresses()) {}
 
-  FAIRFS_RETURN_IF_ERROR(WriteBytes(file, FormatMagic(kMetadataFormatVersion), path));
-  FAIRFS_RETURN_IF_ERROR(RunUntilComplete<AppliedPosition>(*loop, [&](Callback<AppliedPosition> done) {
-    const auto consume = [&](const AppliedPosition&, const std::string& changes, Callback<void> next) {
-      next(changes.empty() ? Result<void>() : WriteFrame(file, changes, path));
-    };
-    DownloadSnapshot(*transport, source->address, consume, std::move(done));
-  }));
-  FAIRFS_RETURN_IF_ERROR(WriteFrame(file, "", path));
-  if (fflush(file) != 0 || fsync(fileno(file)) != 0) return MakeSystemError(errno, "cannot write " + path);
-  return {};
-}
+  Result<void> WriteBackup(FILE* file) {
+    const Result<ClusterStatus> status = FetchStatus();
+    if (!status) return ForwardError(status);
+    FAIRFS_RETURN_IF_ERROR(CheckSuccessor(status->map, ReadFileSystemId(path_), path_));
+    std::string snapshot_path = path_ + ".XXXXXX";
+    const File snapshot = CreateTemporaryFile(snapshot_path);
+    if (!snapshot) return MakeSystemError(errno, "cannot create " + snapshot_path);
+    unlink(snapshot_path.c_str());
+
+    // A write that the snapshot lacks changes an earlier digest. Data that it has appears in a later one.
+    earlier_digests_ = CollectDigests();
+    FAIRFS_RETURN_IF_ERROR(WriteSnapshot(snapshot.get()));
+    later_digests_ = earlier_digests_ ? CollectDigests() : ForwardError(earlier_digests_);
+    if (!later_digests_)
+      spdlog::warn("the backup has no digests of the files' data: {}", later_digests_.error().message);
+
+    if (fseek(snapshot.get(), 0, SEEK_SET) != 0) return MakeSystemError(errno, "cannot write " + path_);
+    FAIRFS_RETURN_IF_ERROR(WriteBytes(file, FormatMagic(kMetadataFormatVersion), path_));
+    for (bool is_last = false; !is_last;) {
+      Result<std::string> frame = ReadFrame(snapshot.get(), path_);
+      if (frame && later_digests_) frame = AnnotateInodes(*frame);
+      if (!frame) return ForwardError(frame);
+      FAIRFS_RETURN_IF_ERROR(WriteFrame(file, *frame, path_));
+      is_last = frame->empty();
+    }
+    if (fflush(file) != 0 || fsync(fileno(file)) != 0) return MakeSystemError(errno, "cannot write " + path_);
+    return {};
+  }
+
+ private:
+  template <typename Request>
+  Result<typename Request::Reply> CallLeader(const Request& request) {
+    using Reply = typename Request::Reply;
+    Result<Reply> reply = RunWithRetries<Reply>(
+        *loop_, [&](Callback<Reply> done) { leader_.Send(request, 2s, std::move(done)); });
+    if (reply) return reply;
+    return MakeError(reply.error().code, "cannot reach the metadata leader: {}", reply.error().message);
+  }
+
+  Result<ClusterStatus> FetchStatus() {
+    return CallLeader(GetClusterStatusRequest{{.credentials = {.uid = geteuid(), .gid = getegid()}}});
+  }
+
+  Result<void> WriteSnapshot(FILE* file) {
+    // Only the leader's store is known to be current. The snapshot waits for its writes.
+    const Result<ClusterStatus> status = FetchStatus();
+    if (!status) return ForwardError(status);
+    const auto source = std::ranges::find(status->metadata_servers, true, &MetadataServerStatus::is_leader);
+    if (source == status->metadata_servers.end())
+      return MakeError(ErrorCode::kProtocolError, "the status names no leader");
+    FAIRFS_RETURN_IF_ERROR(RunUntilComplete<AppliedPosition>(*loop_, [&](Callback<AppliedPosition> done) {
+      const auto consume = [&](const AppliedPosition&, const std::string& changes, Callback<void> next) {
+        next(changes.empty() ? Result<void>() : WriteFrame(file, changes, path_));
+      };
+      DownloadSnapshot(*transport_, source->address, consume, std::move(done));
+    }));
+    return WriteFrame(file, "", path_);
+  }
+
+  Result<DataDigests> CollectDigests() {
+    DataDigests digests;
+    Result<ClusterStatus> status = FetchStatus();
+    TimePoint progress_time = loop_->GetTime();
+    for (size_t index = 0; status && index < status->map.groups.size();) {
+      const GroupInfo& group = status->map.groups[index];
+      if (const Result<void> added = AddGroupDigests(*loop_, *transport_, status->map, group, digests)) {
+        ++index;
+        progress_time = loop_->GetTime();
+      } else if (IsDetached(group) || loop_->GetTime() - progress_time > kGroupRetryTimeout) {
+        return ForwardError(added);
+      } else {
+        std::this_thread::sleep_for(kRetryDelay);
+        status = FetchStatus();
+      }
+    }
+    if (!status) return ForwardError(status);
+    return digests;
+  }
+
+  // Returns `frame` with Inode::backup_digest and Inode::has_no_data_in_backup set.
+  Result<std::string> AnnotateInodes(const std::string& frame) {
+    const Result<std::vector<Change>> changes = ParseChanges(frame);
+    if (!changes) return ForwardError(changes);
+    std::string annotated;
+    for (const Change& change : *changes) {
+      std::string_view later_fields = change.value.value_or("");
+      Inode inode;
+      if (GetTable(change.key) != Table::kInode || !ConsumeKnownFields(later_fields, inode) ||
+          inode.segment_size == 0 || inode.NeedsAudit()) {
+        AppendChange(change.key, change.value, annotated);
+        continue;
+      }
+      // The modification time lacks the unreported writes of an open handle, so any data counts as new.
+      const auto digest = earlier_digests_->find(inode.GetId().value);
+      inode.backup_digest = digest == earlier_digests_->end() || inode.writer_count != 0 ? 0 : digest->second;
+      if (inode.attributes.size != 0 && !has_stat_timed_out_ &&
+          !later_digests_->contains(inode.GetId().value)) {
+        // A deletion or a truncation since the snapshot may have removed the data.
+        const auto current = CallLeader(StatRequest{.path = {.base = inode.GetId()}});
+        has_stat_timed_out_ = !current && ClassifyError(current.error().code) != ErrorClass::kPermanent;
+        inode.has_no_data_in_backup = current && current->change_time == inode.attributes.change_time;
+      }
+      AppendChange(change.key, Encode(inode).append(later_fields), annotated);
+    }
+    return annotated;
+  }
+
+  const std::string path_;
+  const std::unique_ptr<EventLoop> loop_ = EventLoop::Create();
+  const std::unique_ptr<Transport> transport_;
+  LeaderClient leader_;
+  Result<DataDigests> earlier_digests_;  // From before the snapshot.
+  Result<DataDigests> later_digests_;
+  bool has_stat_timed_out_ = false;
+};
 
 // Only a detached group makes the cluster wait for `fairfs metadata attach`.
 Result<void> AddDetachedGroup(EventLoop& loop, KeyValueStore& store, WallTime now) {
@@ -197,11 +298,12 @@ Result<void> LoadBackup(EventLoop& loop, KeyValueStore& store, const std::string
 
 Result<uint64_t> BackUpMetadata(const ClusterConfig& config, const std::string& path) {
   FAIRFS_RETURN_IF_ERROR(CheckReplaceable(path));
+  const Result<TransportOptions> transport_options = LoadClientTransportOptions(config.security);
+  if (!transport_options) return ForwardError(transport_options);
   std::string temporary_path = path + ".XXXXXX";
-  const int descriptor = mkostemp(temporary_path.data(), O_CLOEXEC);
-  const File file(descriptor < 0 ? nullptr : fdopen(descriptor, "wb"), fclose);
+  const File file = CreateTemporaryFile(temporary_path);
   if (!file) return MakeSystemError(errno, "cannot create " + path);
-  Result<void> written = WriteBackup(config, file.get(), path);
+  Result<void> written = BackupWriter(config, *transport_options, path).WriteBackup(file.get());
   if (written) written = RenameDurably(temporary_path, path);
   if (written) return ftell(file.get());
   unlink(temporary_path.c_str());

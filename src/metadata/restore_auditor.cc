@@ -152,6 +152,7 @@ void RestoreAuditor::RecordObject(const Inode& inode, const SegmentLayout& layou
   const bool is_lost = IsGenerationLost(reply.generation, layout, restores);
   if (is_lost) audit.lost_ranges.push_back(GetSegmentRange(layout.index, inode.segment_size));
   audit.data_end = std::max(audit.data_end, reply.data_end);
+  if (reply.data_end != 0) audit.digest += reply.digest;
   // A later truncation or mark creates objects too.
   audit.has_object |= reply.data_end != 0 || (!reply.is_absent && !is_lost && !inode.has_restored_truncation);
   // The backup already reflects a deletion that an earlier restore has undone.
@@ -163,6 +164,8 @@ void RestoreAuditor::RecordObject(const Inode& inode, const SegmentLayout& layou
 
 void RestoreAuditor::ApplyAudit(Transaction& transaction, Inode& inode, Audit audit) {
   FileAttributes& attributes = inode.attributes;
+  if (std::exchange(inode.backup_digest, std::nullopt).value_or(audit.digest) != audit.digest)
+    attributes.modification_time = attributes.change_time;
   if (audit.data_end > attributes.size) {
     attributes.size = audit.data_end;
     attributes.modification_time = attributes.change_time;

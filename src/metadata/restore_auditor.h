@@ -32,6 +32,7 @@ class RestoreAuditor {
     std::optional<uint64_t> generation;  // Of the inode, at the first step.
     uint64_t next_index = 0;             // Of the first segment that has not been queried.
     uint64_t data_end = 0;
+    uint64_t digest = 0;      // See DataDigests.
     bool has_object = false;  // One that may be from before the backup.
     bool has_tombstone = false;
     bool was_deleted = false;  // The second pass over the segments, which marks the objects, has begun.

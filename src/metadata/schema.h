@@ -116,6 +116,8 @@ struct Inode {
   bool is_unwritten = false;
   // Until the audit: the backup had an unfinished truncation, which has created any objects that it missed.
   bool has_restored_truncation = false;
+  std::optional<uint64_t> backup_digest;  // In a backup and until the audit; see DataDigests.
+  bool has_no_data_in_backup = false;     // Only in a backup: the disks held no data of the file.
 
   bool NeedsAudit() const { return needs_audit.value_or(!lost_generations.empty()); }
   void ClipLostRanges(uint64_t size) {

@@ -209,14 +209,15 @@ Result<DataEndReply> GroupReplica::GetDataEnd(const ObjectTarget& target) const 
   FAIRFS_RETURN_IF_ERROR(CheckReadable(target));
   const uint64_t data_end = pipeline_->GetCommittedDataEnd(target.object);
   if (copier_) FAIRFS_RETURN_IF_ERROR(copier_->CheckDataEnd(target.object, data_end));
-  return DataEndReply{data_end,
-                      {group_->info.epoch, pipeline_->GetNextSequence()},
-                      group_->disk.settled_prefixes.Find(target.object.file),
-                      /*is_absent=*/!group_->disk.GetStore().FindObject(target.object),
-                      GetObjectGeneration(target.object),
-                      IsFromBeforeRestore(target.object)
-                          ? group_->disk.GetStore().GetUndeletionStamp(target.object.file)
-                          : 0};
+  const std::optional<ObjectSummary> summary = group_->disk.GetStore().FindObject(target.object);
+  return DataEndReply{
+      data_end,
+      {group_->info.epoch, pipeline_->GetNextSequence()},
+      group_->disk.settled_prefixes.Find(target.object.file),
+      /*is_absent=*/!summary,
+      GetObjectGeneration(target.object),
+      IsFromBeforeRestore(target.object) ? group_->disk.GetStore().GetUndeletionStamp(target.object.file) : 0,
+      summary ? summary->digest : 0};
 }
 
 bool GroupReplica::ShouldRedirect(const ReadRequest& request) const {

@@ -6,6 +6,7 @@ import json
 import os
 import shutil
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -484,7 +485,6 @@ def test_client_keeps_no_state_of_an_abandoned_restore(start_cluster, tmp_path):
     assert read_stored_file(cluster, tmp_path) == 2 * data
 
 
-@pytest.mark.xfail(reason="OTHER11: the backup has no versions that would reveal an overwrite")
 def test_overwrite_after_the_backup_changes_the_modification_time(start_cluster, tmp_path):
     cluster = start_cluster("--servers", 2, *ONE_METADATA_HOST)
     put_random_file(cluster, tmp_path, MIB // 2)
@@ -554,14 +554,73 @@ def test_tombstones_of_forgotten_segments_do_not_reach_a_second_restore(start_cl
     assert read_stored_file(cluster, tmp_path) == bytes(12 * MIB) + b"end"
 
 
-@pytest.mark.xfail(reason="Without objects, it cannot be told from a file that was written and then deleted")
-def test_file_without_data_that_is_open_at_the_backup_reads_as_zeros(start_cluster, tmp_path):
+def test_unchanged_file_keeps_its_modification_time_through_a_drain(start_cluster, tmp_path):
+    cluster = start_cluster("--servers", 4, *ONE_METADATA_HOST)
+    put_random_file(cluster, tmp_path, 12 * MIB)
+    with mount_cluster(cluster, tmp_path / "mount") as root:
+        with (root / "stored").open("r+b") as file:
+            os.pwrite(file.fileno(), b"overwrite", 5000)
+            file.truncate(3 * MIB + 1)
+        backup_time_ns = (root / "stored").stat().st_mtime_ns
+    cluster.run("metadata", "backup", tmp_path / "backup")
+    for index in range(2):
+        cluster.run("disk", "drain", "--server", index)
+    restore_backup(cluster, tmp_path / "backup")
+    with mount_cluster(cluster, tmp_path / "mount") as root:
+        assert len((root / "stored").read_bytes()) == 3 * MIB + 1
+        assert (root / "stored").stat().st_mtime_ns == backup_time_ns
+
+
+def test_files_with_a_size_but_no_data_read_as_zeros(start_cluster, tmp_path):
+    cluster = start_cluster("--servers", 2, *ONE_METADATA_HOST)
+    with fairfs.Client(cluster.config_path) as client:
+        with client.open("/truncated", "w") as file:
+            file.write_at(200 * MIB, b"data")
+            file.truncate(100 * MIB)
+            file.truncate(3 * MIB)
+        with client.open("/open", "w") as file, client.open("/deleted", "w") as deleted_file:
+            file.truncate(3 * MIB)
+            deleted_file.truncate(3 * MIB)
+            deleted_file.write_at(0, b"unreported")
+            cluster.run("metadata", "backup", tmp_path / "backup")
+        client.unlink("/deleted")
+    wait_until(lambda: json.loads(cluster.run("status", "--json").stdout)["pending_deletion_count"] == 0)
+    restore_backup(cluster, tmp_path / "backup")
+    with fairfs.Client(cluster.config_path) as client:
+        expect_read_error(client, "/deleted")
+        for path in ("/open", "/truncated"):
+            with client.open(path, "r") as file:
+                assert file.read() == bytes(3 * MIB)
+
+
+def back_up_without_digests(cluster, backup_path):
+    cluster.control("kill", "--server", 0, "--server", 1)
+    cluster.run("metadata", "backup", backup_path)
+    cluster.control("up")
+
+
+@pytest.mark.xfail(reason="OTHER11: a backup without digests cannot tell it from a written and deleted file")
+def test_file_without_data_reads_as_zeros_after_a_backup_without_digests(start_cluster, tmp_path):
     cluster = start_cluster("--servers", 2, *ONE_METADATA_HOST)
     with fairfs.Client(cluster.config_path) as client, client.open("/stored", "w") as file:
         file.truncate(3 * MIB)
-        cluster.run("metadata", "backup", tmp_path / "backup")
+        back_up_without_digests(cluster, tmp_path / "backup")
     restore_backup(cluster, tmp_path / "backup")
     assert read_stored_file(cluster, tmp_path) == bytes(3 * MIB)
+
+
+@pytest.mark.xfail(reason="OTHER11: a backup without digests cannot reveal an overwrite")
+def test_overwrite_changes_the_modification_time_after_a_backup_without_digests(start_cluster, tmp_path):
+    cluster = start_cluster("--servers", 2, *ONE_METADATA_HOST)
+    put_random_file(cluster, tmp_path, MIB // 2)
+    back_up_without_digests(cluster, tmp_path / "backup")
+    backup_time_ns = time.time_ns()
+    with fairfs.Client(cluster.config_path) as client, client.open("/stored", "r+") as file:
+        file.write_at(0, b"later")
+    restore_backup(cluster, tmp_path / "backup")
+    with mount_cluster(cluster, tmp_path / "mount") as root:
+        assert (root / "stored").read_bytes().startswith(b"later")
+        assert (root / "stored").stat().st_mtime_ns > backup_time_ns
 
 
 def test_backup_is_not_replaced_by_a_new_or_unattached_file_system(start_cluster, tmp_path):
@@ -582,3 +641,16 @@ def test_backup_is_not_replaced_by_a_new_or_unattached_file_system(start_cluster
     restore_backup(cluster, tmp_path / "backup")
     assert read_stored_file(cluster, tmp_path) == data
     cluster.run("metadata", "backup", tmp_path / "backup")
+
+
+def test_fsck_does_not_skip_a_server_that_restarts_during_the_scrub(start_cluster, tmp_path):
+    cluster = start_cluster("--servers", 2, "--disk-model", *ONE_METADATA_HOST)
+    put_random_file(cluster, tmp_path, 200 * MIB)
+    with ThreadPoolExecutor() as executor:
+        check = executor.submit(cluster.run, "fsck", "--json", check=False)
+        time.sleep(0.3)  # The scrub takes over a second.
+        cluster.control("kill", "--server", 0)
+        wait_until(lambda: not all(disk["is_up"] for disk in list_disks(cluster)))
+        cluster.control("restart", "--server", 0)
+    result = check.result()
+    assert result.returncode != 0 or json.loads(result.stdout)["verified_bytes"] >= 400 * MIB
