@@ -2,9 +2,9 @@
 
 **Found by** a model reviewer.
 
-**How it showed.** With one of two servers down for 3 s, `fsck` verified 313 of 600 MiB, and reported no problem.
+**How it showed.** With one of two servers down for 3 s, `fsck` verified 313 of 600 MiB, and reported no problem. In other runs it reported the closed connection as a problem of each object.
 
-**Cause.** It skipped every disk that had left a group, but a failed disk leaves its groups too, and returns with the same data.
+**Cause.** It skipped every disk that had left a group, but a failed disk leaves its groups too, and returns with the same data. And it did not repeat a request with an unknown outcome.
 
 **Fix.** It skips a former member only if the group has two full copies. Otherwise it retries for 30 s, and then reports the copy.
 

@@ -653,4 +653,6 @@ def test_fsck_does_not_skip_a_server_that_restarts_during_the_scrub(start_cluste
         wait_until(lambda: not all(disk["is_up"] for disk in list_disks(cluster)))
         cluster.control("restart", "--server", 0)
     result = check.result()
+    assert " of inode " not in result.stdout
+    # A check that starts after the kill reports the group instead.
     assert result.returncode != 0 or json.loads(result.stdout)["verified_bytes"] >= 400 * MIB
