@@ -59,3 +59,6 @@ expected to fail). Failing every write-back would lose the stores of others alth
 
 **Follow-up.** A model tester found that a refused lock attempt through a second descriptor hid the lost lock from later
 writes. The owner now stays with a handle whose lock may be lost (`mount/refused_lock_hides_lost_lock`).
+
+Another found that a truncation that waited for buffered writes ran after those had reopened the lost handle. It now checks the locks after
+its wait (`TruncationBehindABufferedWriteFailsAfterItsLockIsLost`).

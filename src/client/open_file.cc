@@ -209,9 +209,13 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
     if (!checked) return context_.PostResult(std::move(done), ForwardError(checked));
     const TruncateRequest request{
         .path = {.base = access_.handle->file()}, .size = size, .grow_only = grow_only};
-    RunAfterBufferedWrites(options, std::move(done), [this, request](const Deadline& deadline, auto tracked) {
-      SendTruncation(request, deadline, std::move(tracked));
-    });
+    RunAfterBufferedWrites(options, std::move(done),
+                           [this, request, loss_count = access_.handle->lock_loss_count()](
+                               const Deadline& deadline, auto tracked) {
+                             if (const Result<void> held = access_.handle->CheckLocks(loss_count); !held)
+                               return tracked(ForwardError(held));
+                             SendTruncation(request, deadline, std::move(tracked));
+                           });
   }
 
   void PrepareWrite(uint64_t end, const Deadline& deadline, Callback<void> done) {
@@ -243,6 +247,9 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
           *access_.handle, deadline,
           [this, request, deadline, done = std::move(done)](Result<SizeSnapshot> size) mutable {
             if (!size) return done(ForwardError(size));
+            if (const Result<void> held = access_.handle->CheckLocks(access_.handle->lock_loss_count());
+                !held)
+              return done(ForwardError(held));
             request.known_size = size->attributes.size;
             SendTruncation(std::move(request), deadline, std::move(done));
           });

@@ -343,6 +343,24 @@ TEST_F(SessionExpiryTest, WriteIsNotRetriedAfterItsLockIsLost) {
   EXPECT_EQ(Read(*other, 0, 3), "new");
 }
 
+TEST_F(SessionExpiryTest, TruncationBehindABufferedWriteFailsAfterItsLockIsLost) {
+  const auto file = Open(first, "file", kMiB);
+  ASSERT_OK(SetLock(*file, kExclusiveLock));
+  isolated_hosts = {"first"};
+  ASSERT_OK(Write(*file, 0, "bad", {1s}));
+  std::optional<bool> is_truncated;
+  file->Truncate(1, /*grow_only=*/false, {},
+                 [&](const Result<FileAttributes>& result) { is_truncated = result.has_value(); });
+  executor.RunFor(2 * kSessionTimeout);
+  const auto other = Open(second);
+  ASSERT_OK(SetLock(*other, kExclusiveLock));
+  ASSERT_OK(Write(*other, 0, "new"));
+  isolated_hosts = {};
+  ASSERT_TRUE(executor.RunUntil([&] { return is_truncated.has_value(); }));
+  EXPECT_EQ(is_truncated, false);
+  EXPECT_EQ(Read(*other, 0, 3), "new");
+}
+
 TEST_F(SessionExpiryTest, DelayedRequestDoesNotReplaceTheDataOfTheLocksNextHolder) {
   const auto file = Open(first);
   const auto other = Open(second);
