@@ -305,13 +305,27 @@ class FairfsFileSystem(AbstractFileSystem):
             )
             if not can_merge or not self._is_real_directory(source):
                 raise
-        self.client.make_directories(destination)
+        is_new = not self.isdir(destination)
+        if is_new:
+            self.client.make_directory(destination, 0o700)
         if self.client.stat(destination).inode in source_inodes:
             raise OSError(errno.EINVAL, "the destination is the source directory", source, None, destination)
         source_inodes += (self.client.stat(source).inode,)
         for name in self.client.list_directory(source):
             self._move_entry(posixpath.join(source, name), posixpath.join(destination, name), source_inodes)
+        if is_new:
+            self._copy_permissions(self.client.stat(source), destination)
         self.client.remove_directory(source)
+
+    def _copy_permissions(self, attributes: Attributes, path: str) -> None:
+        permissions = stat.S_IMODE(attributes.mode)
+        try:
+            self.client.set_attributes(path, gid=attributes.gid)
+        except PermissionError:
+            permissions &= ~(stat.S_IRWXG | stat.S_ISGID)
+        self.client.set_attributes(path, permissions=permissions)
+        with contextlib.suppress(PermissionError):
+            self.client.set_attributes(path, uid=attributes.uid)
 
     def cp_file(self, path1: str, path2: str, **options: Any) -> None:
         source_info = self.info(path1)

@@ -304,3 +304,12 @@ def test_library_cannot_write_running_program(client, mounts):
     subprocess.run([mounts[0] / "cat", os.devnull], check=True)
     with open(mounts[0] / "cat", "rb"):
         client.open(path, "r+").close()
+
+
+def test_fsspec_mv_into_project_keeps_permissions(cluster, client, filesystem, directory):
+    filesystem.mkdir(f"{directory}/project")
+    cluster.run("quota", "set", "--project", f"{directory}/project", "--bytes", "1GiB")
+    filesystem.pipe(f"{directory}/private/file", b"data")
+    client.set_attributes(f"{directory}/private", permissions=0o710)
+    filesystem.mv(f"{directory}/private", f"{directory}/project/private", recursive=True)
+    assert stat.S_IMODE(client.stat(f"{directory}/project/private").mode) == 0o710
