@@ -91,8 +91,9 @@ void ReplyDirectoryAttributes(const KernelRequest& request, NodeId node, bool is
   // After a timeout of VerifyLocation, ".." would be the old parent.
   reply = [request, directory = FileId{attributes.inode}, reply = std::move(reply)]() mutable {
     DirectoryTracker& tracker = request.mount().directories;
-    if (!tracker.IsMovePending(directory) || IsFromAgent(request) || MayBeRenaming(request.GetThreadId()))
-      return reply();
+    if (IsFromAgent(request)) return reply();
+    if (!tracker.IsMovePending(directory)) return tracker.VerifyAncestors(directory, std::move(reply));
+    if (MayBeRenaming(request.GetThreadId())) return reply();
     tracker.RelocateAfterRenames(directory, request.options(), std::move(reply));
   };
   const FileId moved_directory = request.walk().TakeMovedDirectory();

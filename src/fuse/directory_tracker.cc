@@ -114,6 +114,30 @@ void DirectoryTracker::VerifyLocation(const FileAttributes& attributes, Task don
                    });
 }
 
+void DirectoryTracker::VerifyAncestors(FileId directory, Task done, size_t depth) {
+  // The recorded names can form a cycle.
+  for (; depth < kMaxPathLength; ++depth) {
+    const auto name = names_.find(directory);
+    if (name == names_.end() || name->second.first == kRootDirectory) break;
+    directory = name->second.first;
+    const auto inode = inodes_.find(directory);
+    const std::shared_ptr<CachedInode> cached = metadata_.Find(directory);
+    if (cached && inode != inodes_.end() && !inode->second.is_move_pending &&
+        inode->second.verified_change_time == cached->attributes.change_time) {
+      continue;
+    }
+    Task verify_next = [this, directory, depth, done = std::move(done)]() mutable {
+      VerifyAncestors(directory, std::move(done), depth + 1);
+    };
+    return metadata_.LookUp(
+        GetDaemonCaller(), directory, "",
+        [this, verify_next = std::move(verify_next)](const Result<FileAttributes>& found) mutable {
+          found ? VerifyLocation(*found, std::move(verify_next)) : verify_next();
+        });
+  }
+  done();
+}
+
 void DirectoryTracker::Relocate(FileId directory, Task done) {
   FindParent(directory, "", [this, directory, finish = AddTimeout(kRelocationTimeout, std::move(done))] {
     if (const auto inode = inodes_.find(directory); inode != inodes_.end() && !is_lookup_blocked_)

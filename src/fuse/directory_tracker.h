@@ -44,6 +44,9 @@ class DirectoryTracker {
   bool IsMovePending(FileId directory) const;
   // Relocates the inode if it is a directory that has moved. `done` may run at once.
   void VerifyLocation(const FileAttributes& attributes, Task done);
+  // The same for the kernel's ancestors of `directory`, which a rename checks for
+  // a loop without a request. `depth` counts the ancestors that have been checked.
+  void VerifyAncestors(FileId directory, Task done, size_t depth = 0);
   // Looks up the present path of `directory` through the mount. Runs `done` then, or after a timeout.
   void Relocate(FileId directory, Task done);
   // The same for a caller that may hold a lock which the lookup needs, so the timeout is short.

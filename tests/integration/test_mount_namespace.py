@@ -313,3 +313,19 @@ def test_start_and_open_for_writing_exclude_each_other(mounts: list[Path]) -> No
             print(index / 20_000, file=writer.stdin, flush=True)
             with subprocess.Popen([mounts[1] / "cat"], stdin=subprocess.PIPE):
                 assert writer.stdout.readline() == ""
+
+
+@pytest.mark.parametrize("is_source", [True, False])
+@pytest.mark.parametrize(
+    "delay_s", [0.1, pytest.param(0, marks=pytest.mark.xfail(strict=False, reason="WRONG47: no getattr"))]
+)
+def test_rename_with_former_ancestor(mounts: list[Path], is_source: bool, delay_s: float) -> None:
+    (mounts[0] / "old/run/output/results").mkdir(parents=True)
+    with open_descriptor(mounts[0] / "old/run/output") as descriptor:
+        os.fstat(descriptor)
+        os.rename(mounts[1] / "old/run", mounts[1] / "run")
+        time.sleep(delay_s)  # The kernel's attributes of `descriptor` expire.
+        if is_source:
+            os.rename(mounts[0] / "old", "old", dst_dir_fd=descriptor)
+        else:
+            os.rename("results", mounts[0] / "old", src_dir_fd=descriptor)
