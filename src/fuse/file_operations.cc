@@ -378,6 +378,10 @@ void HandleCloseNotice(MountState& mount, const LeaseNotice& notice, NoticeCallb
   mount.channel.WaitForQueuedRequests([&mount, notice, done = std::move(done)]() mutable {
     const std::shared_ptr<KernelFile> kernel = mount.files.FindKernelFile(notice.file);
     if (!kernel) return done(false);
+    if (notice.lock) {
+      return WaitForOwnerLockReleases(mount, notice.file, *notice.lock,
+                                      [done = std::move(done)]() mutable { done(false); });
+    }
     if (notice.purpose == DrainPurpose::kClosedLocks)
       return WaitForLockReleases(mount, notice.file, [done = std::move(done)]() mutable { done(false); });
     done(std::ranges::any_of(kernel->handles(), [&](const auto& handle) {

@@ -140,5 +140,7 @@ void VerifyOwnerLocks(const KernelRequest& request, const MountHandle& handle, L
                       Task done);
 // Runs `done` once the releases that have begun have ended. The handle of each must stay open until then.
 void WaitForLockReleases(MountState& mount, FileId file, Task done);
+// The same for the releases of the owner of `lock`.
+void WaitForOwnerLockReleases(MountState& mount, FileId file, const FileLock& lock, Task done);
 
 }  // namespace fairfs

@@ -185,7 +185,7 @@ void TestRangeLock(fuse_req_t raw_request, fuse_ino_t, fuse_file_info* info, str
 void EndLockRelease(MountState& mount, FileId file, LockRelease& release) {
   release.is_complete = true;
   std::deque<std::shared_ptr<LockRelease>>& releases = mount.files.Find(file)->lock_releases;
-  std::vector<Task> waiters;
+  std::vector<Task> waiters = std::exchange(release.owner_waiters, {});
   while (!releases.empty() && releases.front()->is_complete) {
     std::ranges::move(releases.front()->waiters, std::back_inserter(waiters));
     releases.pop_front();
@@ -211,7 +211,8 @@ absl::AnyInvocable<void(Task)> BeginLockRelease(MountState& mount, const MountHa
   });
   if (unlocks.empty()) return [](Task done) { done(); };
   return [&mount, unlocks, id = handle.id, file = handle.file,
-          release = state.lock_releases.emplace_back(std::make_shared<LockRelease>())](Task done) {
+          release = state.lock_releases.emplace_back(
+              std::make_shared<LockRelease>(LockRelease{.unlocks = unlocks}))](Task done) {
     RunConcurrentLoop(
         unlocks.size(), unlocks.size(),
         [unlocks, file](size_t index, Callback<void> unlocked) {
@@ -282,6 +283,18 @@ void WaitForLockReleases(MountState& mount, FileId file, Task done) {
   const std::deque<std::shared_ptr<LockRelease>>& releases = mount.files.Find(file)->lock_releases;
   if (releases.empty()) return done();
   releases.back()->waiters.push_back(std::move(done));
+}
+
+void WaitForOwnerLockReleases(MountState& mount, FileId file, const FileLock& lock, Task done) {
+  const auto has_same_owner = [&](const FileLock& unlock) {
+    return unlock.kind == lock.kind && unlock.owner == lock.owner;
+  };
+  // An owner sets no new lock during its release, so the first one frees `lock`.
+  for (const std::shared_ptr<LockRelease>& release : mount.files.Find(file)->lock_releases) {
+    if (!release->is_complete && std::ranges::any_of(release->unlocks, has_same_owner))
+      return release->owner_waiters.push_back(std::move(done));
+  }
+  done();
 }
 
 void AddLockOperations(fuse_lowlevel_ops& operations) {

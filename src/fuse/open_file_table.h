@@ -26,6 +26,8 @@ constexpr FileId GetFileId(NodeId node) { return FileId{node & ~kRenameAliasBit}
 struct LockRelease {
   bool is_complete = false;
   std::vector<Task> waiters;  // These also wait for the file's earlier releases.
+  std::vector<FileLock> unlocks;
+  std::vector<Task> owner_waiters;  // These wait for no other release.
 };
 
 // The mode, uid and gid of an open file in the last reply to the kernel.

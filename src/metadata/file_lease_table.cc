@@ -207,8 +207,10 @@ Result<TestLockReply> FileLeaseTable::Execute(Operation& operation, const TestLo
   }
   LeaseHolder* holder = holders_.FindRegistered(conflict->client);
   if (holder != nullptr && holder->is_caching) {
-    WaitForNotice(*holder, holders_.SendNotice(*holder, request.file, NoticeKind::kDrainWrites,
-                                               /*is_crowded=*/false, DrainPurpose::kClosedLocks));
+    const uint64_t sequence = holders_.SendNotice(*holder, request.file, NoticeKind::kDrainWrites,
+                                                  /*is_crowded=*/false, DrainPurpose::kClosedLocks);
+    holder->notices.at(sequence).notice.lock = conflict->lock;
+    WaitForNotice(*holder, sequence);
     reply.drained_holder = holder_tag;
   } else if (holder == nullptr && holders_.previous_term_barrier()->IsPending()) {
     // The next request finds the holder registered, so this tag must not be its own.

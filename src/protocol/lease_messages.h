@@ -74,6 +74,7 @@ struct LeaseNotice {
   NoticeKind kind = NoticeKind::kRevokeInode;
   bool is_crowded = false;  // See kMinCrowdSize.
   DrainPurpose purpose = DrainPurpose::kWrites;
+  std::optional<FileLock> lock;  // With kClosedLocks: only the unlocks of its owner count.
 };
 
 struct NoticeAcknowledgement {

@@ -5,6 +5,7 @@ import os
 import signal
 import struct
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -176,6 +177,29 @@ def test_description_lock_is_free_on_another_mount_after_close(mounts, open_file
             holder.write(b"x")
         assert fcntl.fcntl(contender, command, lock) == (unlock if command == fcntl.F_OFD_GETLK else lock)
         fcntl.fcntl(contender, fcntl.F_OFD_SETLK, unlock)
+
+
+def test_refusal_does_not_wait_for_flush_of_another_owner(cluster, mounts, open_file):
+    fcntl.lockf(open_file(mounts[0] / "file"), fcntl.LOCK_EX)
+    contender = open_file(mounts[1] / "file", os.O_RDONLY)
+    source = """
+        descriptor = os.open(sys.argv[1], os.O_WRONLY)
+        fcntl.flock(descriptor, fcntl.LOCK_SH)
+        for _ in range(60):
+            os.write(descriptor, bytes(1 << 20))
+        os.kill(os.getpid(), signal.SIGKILL)
+        """
+    environment = os.environ | {"FAIRFS_JOB": "limited", "FAIRFS_WRITE_BEHIND": "64MiB"}
+    cluster.run("job", "set", "limited", "--limit", "1MiB/s")
+    try:
+        with start_worker(source, mounts[0] / "file", env=environment) as writer:
+            assert writer.wait() == -signal.SIGKILL
+        start_time = time.monotonic()
+        with pytest.raises(BlockingIOError):
+            fcntl.lockf(contender, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        assert time.monotonic() - start_time < 20
+    finally:
+        cluster.run("job", "set", "limited", "--limit", "1GiB/s")
 
 
 @pytest.mark.xfail(reason="WRONG24: the kernel does not pass on the locks of a directory", strict=True)
