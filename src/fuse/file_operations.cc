@@ -105,8 +105,18 @@ void OpenHandle(const KernelRequest& request, OpenRequest open, int flags, const
       handle->inspected_writers.insert(IdentifyProgram(ReadProcessStatus(self.GetThreadId()).process_id));
     on_success(self, handle);
   };
+  // If another client has made a symlink or special file of that name, the kernel must repeat its lookup.
+  auto handle_reply = [request, may_repeat = open.create && !request.walk().is_retry(),
+                       resume = request.MakeContinuation<std::shared_ptr<FileHandle>>(std::move(finish))](
+                          Result<std::shared_ptr<FileHandle>> file) mutable {
+    if (!file && may_repeat &&
+        (file.error().code == ErrorCode::kSymlinkLoop || file.error().code == ErrorCode::kInvalidArgument)) {
+      return request.ReplyError(ESTALE);
+    }
+    resume(std::move(file));
+  };
   request.mount().client.Open(std::move(open), /*write_behind_bytes=*/0, request.options(),
-                              request.MakeContinuation<std::shared_ptr<FileHandle>>(std::move(finish)));
+                              std::move(handle_reply));
 }
 
 void ReplyOpened(const KernelRequest& request, const std::shared_ptr<MountHandle>& handle,

@@ -8,6 +8,7 @@ import subprocess
 import sys
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -329,3 +330,14 @@ def test_rename_with_former_ancestor(mounts: list[Path], is_source: bool, delay_
             os.rename(mounts[0] / "old", "old", dst_dir_fd=descriptor)
         else:
             os.rename("results", mounts[0] / "old", src_dir_fd=descriptor)
+
+
+@pytest.mark.parametrize("create", [os.mkfifo, lambda path: os.symlink("target", path)])
+def test_open_succeeds_beside_creation_of_another_type(mounts: list[Path], create) -> None:
+    (mounts[0] / "target").touch()
+    with ThreadPoolExecutor(1) as executor:
+        for index in range(200):
+            creation = executor.submit(get_outcome, create, mounts[1] / str(index))
+            time.sleep(index % 10 / 10_000)
+            os.close(os.open(mounts[0] / str(index), os.O_RDWR | os.O_CREAT))
+            creation.result()
