@@ -27,11 +27,11 @@ and for 7 to 22 s without it.
 and a batch that the cleaner had queued as `system.clean` before the writes blocked.
 
 **Fix.** While a write is blocked, the engine serves queued cleaning before clients. Once that write is 1 s old, the minimum of scrubbing and cleaning is 50%.
-The higher minimum alone left waits of 5 to 7 s for the cleaner. Repair keeps its 10%; whether its pins stall writes was not tested.
+The higher minimum alone left waits of 5 to 7 s for the cleaner.
 
 **Tests.** `DiskEngineTest.BackgroundWorkIsExpeditedWhileWritesWaitForItsZones` and `DiskEngineTest.QueuedCleaningPrecedesClientReadsWhileAWriteIsBlocked`.
 
-**Result.** Without `fsck`, the slowest overwrite took 1.1 and 1.3 s. With `fsck` it took 1.0 to 1.3 s in four runs, and 7.6 to 9.0 s in three, so that case is only partly fixed:
-a scrub still holds its pins until it has read up to 32 batches. The tester's `test_fsck_pins_zones_and_blocks_writes.py` shows it in some runs.
+**Result.** Without `fsck`, the slowest overwrite took 1.1 and 1.3 s. With `fsck` it took 1.0 to 1.3 s in four runs, and 7.6 to 9.0 s in three.
+[Scrubs without pins](scrub-pins-block-writes.md) removed that remainder.
 
 **Cost.** Cleaning takes more of such a disk. The tester's reader falls from about 57 to 22 MiB/s and its slowest read rises from 1.2 s to under 3 s, while the overwriter rises from 3 to 9 MiB/s.

@@ -27,7 +27,8 @@ struct DiskContext {
   std::set<ObjectId> damaged_objects;  // Their index pages are unreadable; a backfill replaces them.
   SpaceLedger space;
   std::map<JobId, std::weak_ptr<void>> large_plans;  // See PlanClientRead.
-  uint32_t catch_up_count = 0;  // In progress; they share the bytes that the disk may have in flight.
+  std::weak_ptr<void> scrub_recheck;  // Set while a scrub reads a batch again with pins, one batch at a time.
+  uint32_t catch_up_count = 0;        // In progress; they share the bytes that the disk may have in flight.
   GrowthTracker growth;
   ReplicaRunClock run_clock;
   SettledPrefixTable settled_prefixes;

@@ -64,18 +64,6 @@ Coroutine ReadLargePlan(ReplicaStorage& storage, RequestTag tag, ReadPlan plan, 
   done(std::move(whole));
 }
 
-// Returns a plan whose result is the concatenated data of `extents`.
-ReadPlan PackExtents(const ObjectId& object, std::span<const PlannedExtent> extents) {
-  ReadPlan plan{object};
-  for (const PlannedExtent& planned : extents) {
-    if (planned.blocks.length == 0) continue;
-    plan.extents.push_back(planned);
-    plan.extents.back().extent.offset = plan.length;
-    plan.length += planned.extent.length;
-  }
-  return plan;
-}
-
 std::vector<PlannedExtent> SplitIntoBlocks(const PlannedExtent& planned) {
   std::vector<PlannedExtent> blocks;
   const uint64_t origin = planned.extent.offset - planned.skip_length;
@@ -93,6 +81,17 @@ std::vector<PlannedExtent> SplitIntoBlocks(const PlannedExtent& planned) {
 }
 
 }  // namespace
+
+ReadPlan PackExtents(const ObjectId& object, std::span<const PlannedExtent> extents) {
+  ReadPlan plan{object};
+  for (const PlannedExtent& planned : extents) {
+    if (planned.blocks.length == 0) continue;
+    plan.extents.push_back(planned);
+    plan.extents.back().extent.offset = plan.length;
+    plan.length += planned.extent.length;
+  }
+  return plan;
+}
 
 std::vector<Extent> GetExtents(const ReadPlan& plan) {
   std::vector<Extent> extents;

@@ -12,6 +12,8 @@ namespace fairfs {
 inline constexpr size_t kMaxPageExtentCount = 4096;
 inline constexpr size_t kMaxBatchExtentCount = 1024;
 
+// Returns a plan whose result is the concatenated data of `extents`.
+ReadPlan PackExtents(const ObjectId& object, std::span<const PlannedExtent> extents);
 std::vector<Extent> GetExtents(const ReadPlan& plan);
 std::vector<Extent> GetLostExtents(const ReadPlan& plan);
 

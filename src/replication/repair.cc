@@ -18,6 +18,7 @@ namespace {
 constexpr size_t kScrubConcurrency = 16;
 constexpr size_t kMaxBatchesPerScrub = 32;
 constexpr int kMaxScrubAttemptCount = 3;
+constexpr Duration kRecheckPollInterval = 10ms;
 
 // Rewrites what `source` has of `damaged`, and removes that from it. Returns true if `source` has other
 // versions, or none, for part of the remainder.
@@ -146,13 +147,107 @@ Coroutine VerifyPage(std::shared_ptr<GroupContext> group, JobId job, ObjectId ob
   done(totals);
 }
 
+// Reads a bounded prefix of `range`, and appends the ranges of the batches that fail to `failed_ranges`.
+// Unless `is_pinned`, a batch also fails if the log has reused one of its zones.
+Coroutine CheckPage(std::shared_ptr<GroupContext> group, ObjectId object, ByteRange range, bool is_pinned,
+                    std::vector<ByteRange>& failed_ranges, Callback<ScrubReply> done) {
+  Result<ReadPlan> plan = co_await AwaitCallback<ReadPlan>([&](auto resume) {
+    PlanRange(group->disk, object, range.begin, range.end - range.begin, std::move(resume),
+              kMaxPageExtentCount);
+  });
+  if (!plan) co_return done(ForwardError(plan));
+  if (!is_pinned) plan->pin.reset();
+  const std::vector<std::span<const PlannedExtent>> batches = SplitPlan(*plan);
+  const size_t batch_count = std::min(batches.size(), kMaxBatchesPerScrub);
+  ScrubReply totals;
+  totals.end =
+      batch_count < batches.size() ? batches[batch_count].front().extent.offset : range.begin + plan->length;
+  const auto check_batch = [&](size_t index, Callback<void> checked) {
+    const std::span<const PlannedExtent> batch = batches[index];
+    ReadPlan packed = PackExtents(object, batch);
+    packed.may_be_stale = !is_pinned;
+    group->disk.storage.SubmitRead(
+        group->MakeTag(kScrubJob), std::move(packed), /*streaming_unit=*/0,
+        [&totals, &failed_ranges, batch,
+         checked = std::move(checked)](const Result<ServedRead>& read) mutable {
+          if (!read && read.error().code != ErrorCode::kCorrupt) return checked(ForwardError(read));
+          if (read && std::ranges::none_of(batch, &PlannedExtent::is_lost)) {
+            totals.verified_bytes += read->data.size();
+          } else {
+            failed_ranges.push_back({batch.front().extent.offset, batch.back().extent.end()});
+          }
+          checked({});
+        });
+  };
+  const Result<void> result = co_await AwaitCallback<void>([&](auto resume) {
+    RunConcurrentLoop(batch_count, kScrubConcurrency, check_batch, std::move(resume));
+  });
+  if (!result) co_return done(ForwardError(result));
+  done(totals);
+}
+
+// Reads `range` again with pins, and repairs what still fails. Adds the outcome to `totals`.
+Coroutine RecheckRange(std::shared_ptr<GroupContext> group, ObjectId object, ByteRange range,
+                       ScrubReply& totals, Result<void>& repair_result, Callback<void> done) {
+  DiskContext& disk = group->disk;
+  while (!disk.scrub_recheck.expired()) {
+    co_await AwaitTask(
+        [&](Task resume) { disk.executor.ScheduleAfter(kRecheckPollInterval, std::move(resume)); });
+  }
+  auto lock = std::make_shared<char>();
+  disk.scrub_recheck = lock;
+  std::vector<ByteRange> failed_ranges;
+  while (range.begin < range.end) {
+    const Result<ScrubReply> page = co_await AwaitCallback<ScrubReply>([&](auto resume) {
+      CheckPage(group, object, range, /*is_pinned=*/true, failed_ranges, std::move(resume));
+    });
+    if (!page) co_return done(ForwardError(page));
+    totals.verified_bytes += page->verified_bytes;
+    range.begin = page->end;
+  }
+  lock.reset();  // A repair may wait for other disks.
+  for (ByteRange& failed : failed_ranges) {
+    while (failed.begin < failed.end) {
+      const Result<ScrubReply> page = co_await AwaitCallback<ScrubReply>([&](auto resume) {
+        VerifyPage(group, kScrubJob, object, failed, repair_result, std::move(resume));
+      });
+      if (!page) co_return done(ForwardError(page));
+      totals.verified_bytes += page->verified_bytes;
+      totals.repaired_count += page->repaired_count;
+      totals.unrepaired_count += page->unrepaired_count;
+      failed.begin = page->end;
+    }
+  }
+  done({});
+}
+
+// Like VerifyPage. The reads of a scrub can be queued for a minute, and writes would wait for the zones that
+// they pin. So the first read of each batch holds no pin.
+Coroutine ScrubPage(std::shared_ptr<GroupContext> group, ObjectId object, uint64_t offset,
+                    Result<void>& repair_result, Callback<ScrubReply> done) {
+  std::vector<ByteRange> failed_ranges;
+  Result<ScrubReply> totals = co_await AwaitCallback<ScrubReply>([&](auto resume) {
+    CheckPage(group, object, {offset, kMaxFileSize}, /*is_pinned=*/false, failed_ranges, std::move(resume));
+  });
+  if (!totals) co_return done(std::move(totals));
+  const auto recheck_range = [&](size_t index, Callback<void> checked) {
+    RecheckRange(group, object, failed_ranges[index], *totals, repair_result, std::move(checked));
+  };
+  const Result<void> result = co_await AwaitCallback<void>([&](auto resume) {
+    RunConcurrentLoop(failed_ranges.size(), kScrubConcurrency, recheck_range, std::move(resume));
+  });
+  if (!result) co_return done(ForwardError(result));
+  done(std::move(totals));
+}
+
 Coroutine RestoreObject(std::shared_ptr<GroupContext> group, DiskId source, ObjectId object,
                         Callback<void> done) {
   for (uint64_t offset = 0; offset < kMaxFileSize;) {
-    const Result<ReadPlan> plan = co_await AwaitCallback<ReadPlan>([&](auto resume) {
+    Result<ReadPlan> plan = co_await AwaitCallback<ReadPlan>([&](auto resume) {
       PlanRange(group->disk, object, offset, kMaxFileSize - offset, std::move(resume), kMaxPageExtentCount);
     });
     if (!plan) co_return done(ForwardError(plan));
+    plan->pin.reset();
     offset += plan->length;
     std::vector<Extent> lost = GetLostExtents(*plan);
     const Result<bool> restored = co_await AwaitCallback<bool>(
@@ -186,9 +281,8 @@ Coroutine ScrubObject(std::shared_ptr<GroupContext> group, ObjectId object, uint
   uint32_t repaired_count = 0;
   for (int attempt = 1;; ++attempt) {
     Result<void> repair_result;
-    Result<ScrubReply> page = co_await AwaitCallback<ScrubReply>([&](auto resume) {
-      VerifyPage(group, kScrubJob, object, {offset, kMaxFileSize}, repair_result, std::move(resume));
-    });
+    Result<ScrubReply> page = co_await AwaitCallback<ScrubReply>(
+        [&](auto resume) { ScrubPage(group, object, offset, repair_result, std::move(resume)); });
     if (!page && page.error().code == ErrorCode::kCorrupt) page = ScrubReply{.unrepaired_count = 1};
     if (!page) co_return done(std::move(page));
     // A repair is read back, because a failing disk may accept writes that it cannot read.

@@ -29,7 +29,7 @@ constexpr double kCopyFraction = 0.5;
 // it only these fractions of the disk's time. That lets a repair finish beside jobs of any weight.
 constexpr double kMinRepairFraction = 0.1;
 constexpr double kMinBackgroundFraction = 0.03;
-// Stalled writes may wait for a queued batch of the cleaner, or for zones that the reads of a scrub pin.
+// Stalled writes may wait for a queued batch of the cleaner, or for zones that background reads pin.
 constexpr double kMinBlockingFraction = 0.5;
 
 }  // namespace
@@ -208,8 +208,8 @@ uint64_t FairQueue::Charge(JobId job, const Slice& slice) {
   flow.round.seconds += seconds;
   served_seconds_ += seconds;
   if (IsBackgroundJob(job) && flow.head()) {
-    const double other_fraction = slice.has_stalled_writes ? kMinBlockingFraction : kMinBackgroundFraction;
-    const double min_fraction = job == kRepairJob ? kMinRepairFraction : other_fraction;
+    const double usual_fraction = job == kRepairJob ? kMinRepairFraction : kMinBackgroundFraction;
+    const double min_fraction = slice.has_stalled_writes ? kMinBlockingFraction : usual_fraction;
     flow.aging_start_time =
         std::min(now, flow.head()->arrival_time + ConvertFromSeconds(seconds / min_fraction));
   }

@@ -117,7 +117,7 @@ void ReadRepeatedly(DiskEngine& engine, JobId job, uint64_t address) {
 }
 
 TEST_F(DiskEngineTest, BackgroundWorkIsExpeditedWhileWritesWaitForItsZones) {
-  for (const JobId job : {kScrubJob, kCleanJob}) {
+  for (const JobId job : {kScrubJob, kCleanJob, kRepairJob}) {
     bool is_written = false;
     auto plans = std::make_shared<std::vector<ReadPlan>>(BlockWrite(is_written));
     for (uint64_t index = 0; index < 64; ++index)

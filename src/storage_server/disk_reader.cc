@@ -252,7 +252,9 @@ void DiskReader::CompleteRequest(PendingRead& request) {
     ++job.counters.read_count;
     job.counters.read_bytes += data->size();
     job.AddQueueTime(receipt.queue_time);
-  } else {
+  } else if (!request.plan.may_be_stale || std::ranges::any_of(request.chunks, [](const auto& chunk) {
+               return chunk->state == Chunk::State::kFailed;
+             })) {
     ++error_count_;
   }
   --job.reference_count;

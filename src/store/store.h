@@ -41,6 +41,7 @@ struct ReadPlan {
   uint64_t length = 0;
   std::vector<PlannedExtent> extents;  // In order of offset. Ranges that were never written have none.
   std::shared_ptr<void> pin;
+  bool may_be_stale = false;  // Nothing pins the ranges, so a checksum mismatch does not imply damage.
 };
 
 inline uint64_t CountDataBytes(const ReadPlan& plan) {

@@ -66,5 +66,30 @@ TEST(BackgroundWorkTest, DrainDoesNotDelaySmallReads) {
   EXPECT_LT(simulation.GetLatencyPercentile(1, 1), 250ms);
 }
 
+// The log wraps several times while the scrub's reads are queued.
+TEST(BackgroundWorkTest, ScrubDoesNotBlockOverwritesOnNearlyFullDisks) {
+  FairnessScenario scenario = MakeScenario(2, {MakeWriter("overwriter", 100, 16)});
+  scenario.disks.assign(2, {.bandwidth_bytes_per_s = 16 * kMiB});
+  scenario.disk_size = 256 * kMiB;
+  scenario.jobs[0].region_size = 9 * kMiB;
+  std::vector<Result<ScrubReply>> replies;
+  Simulation simulation(scenario);
+  simulation.RunFor(20s);
+  for (uint32_t disk = 0; disk < 2; ++disk) simulation.ScrubDisk(disk, replies);
+  simulation.RunFor(40s);
+  simulation.StopJob(0);
+  simulation.RunFor(30s);
+  EXPECT_LT(ConvertToSeconds(simulation.GetLatencyPercentile(0, 1)), 2);
+  uint64_t verified_bytes = 0;
+  for (const Result<ScrubReply>& reply : replies) {
+    ASSERT_TRUE(reply) << reply.error().message;
+    verified_bytes += reply->verified_bytes;
+    EXPECT_EQ(reply->repaired_count + reply->unrepaired_count, 0);
+  }
+  EXPECT_EQ(verified_bytes, 9 * kMiB * 16 * 2);
+  for (uint32_t disk = 0; disk < 2; ++disk)
+    EXPECT_EQ(simulation.GetEngine(disk).GetDiskCounters().read_error_count, 0);
+}
+
 }  // namespace
 }  // namespace fairfs

@@ -56,6 +56,7 @@ struct FairnessScenario {
   bool is_placement_load_aware = true;
   bool has_late_timers = false;
   uint64_t cache_bytes = DiskEngineOptions().cache_bytes;  // Of each disk.
+  uint64_t disk_size = 256 * kGiB;
   std::vector<DiskModel> disks;
   std::vector<FairnessJob> jobs;
   std::vector<AccountSettings> accounts;

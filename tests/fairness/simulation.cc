@@ -7,7 +7,6 @@
 namespace fairfs {
 namespace {
 
-constexpr uint64_t kDiskSize = 256 * kGiB;
 constexpr Duration kRegistrationTime = 10s;
 constexpr Duration kShareWindow = 10s;
 constexpr double kMinJudgedRequestCount = 50;
@@ -62,7 +61,7 @@ Simulation::Simulation(FairnessScenario scenario)
                 .disk = BuildScenarioDiskOptions(scenario_),
                 .is_placement_load_aware = scenario_.is_placement_load_aware}) {
   spdlog::set_level(spdlog::level::err);
-  for (const DiskModel& model : scenario_.disks) cluster_.AddServer(1, 1, kDiskSize, model);
+  for (const DiskModel& model : scenario_.disks) cluster_.AddServer(1, 1, scenario_.disk_size, model);
   executor_.RunFor(kRegistrationTime);
   for (FairnessJob& spec : scenario_.jobs) {
     if (spec.disk_count == 0) spec.disk_count = scenario_.disks.size();
@@ -107,6 +106,17 @@ void Simulation::UpdateSettings(const JobSettings& settings) {
 void Simulation::DrainDisk(uint32_t disk_index) {
   administrator_.CallMetadata(SetDiskModeRequest{.disk = {disk_index}, .mode = DiskMode::kDraining}, {},
                               [](const Result<EmptyReply>& reply) { FAIRFS_CHECK(reply); });
+}
+
+void Simulation::ScrubDisk(uint32_t disk_index, std::vector<Result<ScrubReply>>& replies) {
+  const Store& store = cluster_.GetShard({disk_index}).disks().front()->engine()->GetStore();
+  for (const GroupId group : store.ListGroups()) {
+    for (const ObjectSummary& summary : store.ListObjects({group}, SIZE_MAX)) {
+      SendRequest(*transport_, fmt::format("storage{}:1", disk_index),
+                  ScrubRequest{{disk_index}, Epoch{1}, summary.object}, 1h,
+                  [&replies](Result<ScrubReply> reply) { replies.push_back(std::move(reply)); });
+    }
+  }
 }
 
 void Simulation::RotateFiles() {

@@ -22,6 +22,8 @@ class Simulation {
   void RotateFiles();
   void UpdateSettings(const JobSettings& settings);
   void DrainDisk(uint32_t disk_index);
+  // Scrubs the first page of each object, whose group must be in its first epoch. Appends to `replies` later.
+  void ScrubDisk(uint32_t disk_index, std::vector<Result<ScrubReply>>& replies);
   ModelCluster& cluster() { return cluster_; }
 
   const FairnessScenario& scenario() const { return scenario_; }
