@@ -2,8 +2,10 @@
 
 - **Found by** the benchmark on 64 separate machines ([docs/scaling.md](../docs/scaling.md)). The slowest checkpoint write took 12.0 s after a partition of 5 s, and 8.7 s
   after a server was destroyed. The target is 3 s.
-- **Cause.** Not traced. In virtual time the stall grows with the bytes in flight, so it is probably the failover plus the queue at the disks that take over.
-- **Fix.** None was attempted.
+- **Cause.** Not traced on real machines. In virtual time, the failover takes 1.5 s, during which the job's writes gather at one group. Its new primary then admits
+  them in order of arrival and not of age, and completes them at about half its rate for 0.5 s.
+- **Failed attempts.** Over eight seeds, the slowest write took 4.1 s. Ordering the client's queue by the operation's start time gave 3.6 s. Also delaying the younger writes
+  after a failover, by up to 0.5 or 1 s, gave 4.0 and 3.3 s. None reached 3 s, so all were dropped.
 - **Test.** `OpenBugTest.Hang17PartitionOfOneServerStallsWritesAtPeakLoad`, which is expected to fail.
 
 The table gives the slowest write in virtual time. One job has 31 processes for each disk of 24 MiB/s, and one server is silently partitioned for 5 s.

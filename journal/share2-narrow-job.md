@@ -6,7 +6,11 @@
 gets about twice its share of 3.7 MiB/s, but it has 32 MiB in flight, so its slowest read takes 16 s. With equal weights and half a second of the share in flight, one request in
 eight goes to those disks and takes about 5 s.
 
-**Not fixed.** Two changes were considered, and neither was built. A higher floor on the contended disks takes the narrow job's share: a bound of 2 s needs over a quarter of
+**Not fixed.** Two changes were considered. A higher floor on the contended disks takes the narrow job's share: a bound of 2 s needs over a quarter of
 those disks in the first case. Delaying the reader's requests on its other disks spreads the wait evenly, but idles those disks for a job whose processes each use their own.
 
 **Tests.** `OpenBugTest.Share2*`, which are expected to fail. The first has the end-to-end bound that commit 69639da removed.
+
+**Failed attempt.** A job whose mean wait was under 0.8 s got a higher floor on a disk where its oldest request had waited over 0.8 s: an even spread of its share, plus 5% to 30% of its per-server share.
+The two tests fell from 7.8 and 14.6 s to at best 3.8 and 9.2 s. With 5%, the two tests of SHARE9 improved (a share of 0.69 for 0.45, a wait of 1.3 s for 16.7 s), and 12 of 48 mixes had
+a wait over 2 s instead of 15. But 4 had a job below 0.8 of its max-min share instead of 2, so the change was dropped.

@@ -12,14 +12,18 @@ starved some of its processes for 27 s, or got 12 MiB at once and then nothing f
   a debt decays with a time constant of 60 s, so that the copies converge.
 - Every disk admitted a large request at the moment that the limit allowed one. Each now draws a lead from an exponential distribution. It admits a large request
   only when that is due, and then serves all of it.
+- One process that wrote 1 MiB at a time to 64 disks, with a limit of 1 MiB/s, made ten requests before the counters arrived, and then waited 8.3 s. A request that takes
+  0.1 s or more at the limit is now deferred until it is a quarter of that time old, at most 0.2 s. The slowest write takes 1.8 s in virtual time.
 
 **Tests.** The tests with `Limit` in their names in `JobSettingsTest`.
 
 **What remains.** With 1 s of the limit in flight, the slowest read takes about 3 s in virtual time (36 s before), where the promise is 2 s.
-One process that writes 1 MiB at a time to 64 disks, with a limit of 1 MiB/s, still gets bursts of ten requests and waits of 8 s. `OpenBugTest` shows both.
+`OpenBugTest` shows it. For a single random reader on 64 disks it is 2.1 s (6.3 s without the deferral).
 
 **Cost.** In virtual time, a reader with 32 s of its limit in flight got 10% more than its limit over its first minute, and one with 1 s in flight 1% more.
-After an idle second, a job's first large request can wait for a round or two of the counters.
+After an idle second, a job's first large request can wait for a round or two of the counters. The deferral of up to 0.2 s also applies below the limit.
 
 **Failed attempts.** Leads that do not depend on the number of disks left the burst at the start: 27 requests on 64 disks, then 19 s of silence. A lead of
-half the size for old requests left waits of 5.7 s.
+half the size for old requests left waits of 5.7 s. For the remainder (3.4 s), we tried leads up to six times as large, counting the whole wait in the client, updating the lead
+at each arrival, and a further second of lead between waits of 1.5 and 1.8 s. The last three together left 26 reads over 2 s in 120 s, and 3.0 s at worst.
+Most of the slowest had been admitted and then waited for the deadline of 1.5 s; why was not traced.

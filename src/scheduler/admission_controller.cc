@@ -40,6 +40,9 @@ std::optional<ServiceReceipt> AdmissionController::ReserveOrDefer(const RequestT
                                                                   uint64_t bytes) {
   const TimePoint now = executor_.GetTime();
   ExpireCohorts(now);
+  if (const Duration delay = queue_.ComputeLimitDelay(tag.job, bytes) - tag.client_wait; delay > 0s) {
+    return ServiceReceipt{.is_admitted = false, .retry_delay = delay, .window_bytes = bytes};
+  }
   // The ordering key is the same in each attempt, so it identifies the request's position among the deferred.
   const WallTime cohort_key(tag.ordering_key.time_since_epoch() / kRoundTime * kRoundTime);
   double older_bytes = 0;

@@ -31,6 +31,10 @@ constexpr double kMinRepairFraction = 0.1;
 constexpr double kMinBackgroundFraction = 0.03;
 // Stalled writes may wait for a queued batch of the cleaner, or for zones that background reads pin.
 constexpr double kMinBlockingFraction = 0.5;
+// The delay of a request that takes a round or more at its job's limit, as a fraction of that time. The
+// counters report a request's service within the maximum.
+constexpr double kLimitDelayFraction = 0.25;
+constexpr Duration kMaxLimitDelay = 2 * kRoundTime;
 
 }  // namespace
 
@@ -276,6 +280,16 @@ ByteAllowance FairQueue::ComputeAllowance(const RequestTag& tag, bool is_write, 
   const double bytes_per_cost = std::max<double>(bytes, 1) / flow.request_cost;
   return {allowance.cost * bytes_per_cost, (flow.queued_cost + flow.reserved_cost) * bytes_per_cost,
           allowance.cost_per_s * bytes_per_cost};
+}
+
+// A sequential process sends each request to another disk, which learns of the previous ones only from the
+// counters. Without a delay, the process would incur many seconds of debt before they arrive.
+Duration FairQueue::ComputeLimitDelay(JobId job, uint64_t bytes) const {
+  const double limit_bytes_per_s = weights_->GetShare(job).limit_bytes_per_s;
+  if (limit_bytes_per_s == 0 || !options_.is_admission_enabled) return {};
+  const double seconds = static_cast<double>(bytes) / limit_bytes_per_s;
+  if (seconds < ConvertToSeconds(kRoundTime)) return {};
+  return ConvertFromSeconds(std::min(kLimitDelayFraction * seconds, ConvertToSeconds(kMaxLimitDelay)));
 }
 
 double FairQueue::GetCapacitySeconds() const {

@@ -86,6 +86,8 @@ class FairQueue {
 
   // For AdmissionController. Returns the queue behind which the request would wait for `wait_seconds`.
   ByteAllowance ComputeAllowance(const RequestTag& tag, bool is_write, uint64_t bytes, double wait_seconds);
+  // Returns the time for which a request of `bytes` must have waited in its client before it is admitted.
+  Duration ComputeLimitDelay(JobId job, uint64_t bytes) const;
   // Counts `bytes` as queued until they arrive or the round ends. A negative value takes that back.
   void ReserveBytes(JobId job, bool is_write, int64_t bytes);
   void RecordDeferral(JobId job, Duration client_wait, Duration retry_delay);

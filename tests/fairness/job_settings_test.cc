@@ -71,6 +71,22 @@ TEST(JobSettingsTest, LimitedJobWithLargeRequestsRunsSteadily) {
   }
 }
 
+// Each write goes to other disks, which learn of the previous ones only from the counters.
+TEST(JobSettingsTest, SequentialWriterAtItsLimitHasBoundedLatency) {
+  FairnessScenario scenario = MakeScenario(64, {MakeWriter("archive", 1, 1)});
+  scenario.disks.assign(64, kReferenceDisk);
+  scenario.jobs[0].request_size = scenario.jobs[0].stripe_unit = kMiB;
+  scenario.jobs[0].settings.limit_bytes_per_s = kMiB;
+  scenario.has_late_timers = true;
+  Duration max_latency{};
+  for (scenario.seed = 1; scenario.seed <= 4; ++scenario.seed) {
+    Simulation simulation(scenario);
+    simulation.RunFor(30s);
+    max_latency = std::max(max_latency, simulation.GetLatencyPercentile(0, 1));
+  }
+  EXPECT_LT(ConvertToSeconds(max_latency), 2);
+}
+
 TEST(JobSettingsTest, SmallReadsGetTheirWholeReservationAndLimit) {
   constexpr uint64_t kRate = 512 * kKiB;
   FairnessScenario scenario = MakeScenario(4, {MakeSmallReader("analysis"), MakeWriter("checkpoint", 2000)});

@@ -57,22 +57,6 @@ TEST(OpenBugTest, Share3RequestsOfAJobAtItsLimitAreNotServedInOrder) {
   ExpectExcessiveLatency(simulation.GetLatencyPercentile(0, 1));
 }
 
-// Each write goes to other disks, which admit it before the counters report the previous ones.
-TEST(OpenBugTest, Share3SequentialWriterExceedsItsLimitAndThenWaits) {
-  FairnessScenario scenario = MakeScenario(64, {MakeWriter("archive", 1, 1)});
-  scenario.disks.assign(64, kReferenceDisk);
-  scenario.jobs[0].request_size = scenario.jobs[0].stripe_unit = kMiB;
-  scenario.jobs[0].settings.limit_bytes_per_s = kMiB;
-  scenario.has_late_timers = true;
-  Duration max_latency{};
-  for (scenario.seed = 1; scenario.seed <= 4; ++scenario.seed) {
-    Simulation simulation(scenario);
-    simulation.RunFor(30s);
-    max_latency = std::max(max_latency, simulation.GetLatencyPercentile(0, 1));
-  }
-  ExpectExcessiveLatency(max_latency);
-}
-
 TEST(OpenBugTest, Share7SegmentedCheckpointCannotLeaveContendedDisks) {
   FairnessScenario scenario =
       MakeScenario(8, {MakeWriter("checkpoint", 1, 256), MakeWriter("narrow", 8, 32)});

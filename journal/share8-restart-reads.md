@@ -1,0 +1,12 @@
+# SHARE8: restart reads wait after their share falls (open)
+
+**Found by** a model tester, who reproduced a known issue. Reads of a restart took over 2 s after a heavier job had arrived. In virtual time the slowest takes 4.2 s.
+
+**Causes.** Reads that were admitted at the old share are charged at the new one, so the job has the maximum debt of 2 s within 0.5 s.
+Also, a congested `LogOrderReader` has one batch in flight for each disk, and does not tell the disk how long the read has waited.
+
+**Failed attempts.** Sending the extents of overdue reads at once gave 2.9 s. Also reporting their wait, and limiting the debt to 0.3 s for 1.5 s after the share
+has fallen by 70%, gave 1.7 s for three seeds. But of 48 random mixes, 4 then had a job below 0.8 of its max-min share instead of 2, and 18 had a wait over 2 s instead of 15.
+So the change was dropped. We did not measure how much of that difference is noise, nor which part causes it. An earlier attempt gave 2.5 s, and lowered the share in 15 of 22 mixes.
+
+**Test.** `OpenBugTest.Share8RestartReadsWaitAfterTheShareFalls`, which is expected to fail.
