@@ -72,3 +72,6 @@ suspect, and had no part in it. `cluster up` and `cluster restart` returned when
 | --- | --- |
 | `cluster up` could return before the leader had polled a follower, so the next `status` was degraded | It waits for that |
 | A test took the port after the last server's, and another an ephemeral port that it had released | Both probe the cluster's own loopback address, below the ephemeral range |
+
+`ReleasedDiskTest.KeepsItsDataWhileEveryZoneIsCleaned` compared the bounds of stored extents. A larger manifest changed the order of cleaning, and the cleaner
+joined two adjacent pieces of one write. The test now compares every byte and version with such pieces joined.

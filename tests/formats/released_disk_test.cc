@@ -33,7 +33,7 @@ TEST_P(ReleasedDiskTest, KeepsItsDataWhileEveryZoneIsCleaned) {
   const auto describe_old_objects = [&] {
     std::string text;
     for (const ObjectSummary& summary : harness_.store->ListObjects({}, 1000))
-      text += DescribeObject(harness_, summary);
+      text += DescribeObject(harness_, summary, ExtentBounds::kJoined);
     return text;
   };
   const std::string expected = describe_old_objects();
