@@ -74,7 +74,7 @@ class Leader {
   StorageContact storage_contact_{executor_, cluster_.committed_map()};
   SessionTable sessions_;
   FileLeaseTable leases_{state_, cluster_.committed_map(), storage_contact_,
-                         /*has_previous_sessions=*/sessions_.CountActiveSessions() != 0};
+                         /*has_previous_sessions=*/sessions_.MayHaveActiveSessions()};
   ObjectReclaimer reclaimer_;
   SegmentMover mover_;
   QuotaRecounter quota_recounter_{state_};

@@ -95,5 +95,21 @@ TEST_F(RequestBoundsTest, NewLeaderReadsSessionsInPagesBeforeItAnswers) {
   EXPECT_LT(cluster.servers[0]->store.largest_scan_count(), kSessionCount / 10);
 }
 
+TEST_F(RequestBoundsTest, NewLeaderWaitsForAWriterWhoseSessionIsNotInTheFirstPage) {
+  constexpr uint64_t kClosedSessionCount = 10'000;
+  TestClient reader(cluster);
+  ASSERT_GT(std::min(client.context.id.client, reader.context.id.client).value, kClosedSessionCount);
+  ASSERT_OK(client.OpenForWriting("file"));
+  const OpenReply open = reader.Call(OpenRequest{.path = {.path = "file"}, .is_readable = true}).value();
+  cluster.executor.RunFor(10s);
+  cluster.Kill(0);
+  for (uint64_t id = 1; id <= kClosedSessionCount; ++id)
+    cluster.images[0][MakeKey(Table::kSession, id)] = Encode(SessionRecord{.state = SessionState::kClosed});
+  cluster.Start(0);
+  const LeaseEpoch epoch = reader.Call(PollLeasesRequest{.incarnation = 1, .is_caching = true}).value().epoch;
+  const AcquireLeaseRequest request{.file = open.file.capability.file, .handle = open.handle, .epoch = epoch};
+  EXPECT_FALSE(reader.Call(request).value().has_contents);
+}
+
 }  // namespace
 }  // namespace fairfs

@@ -56,6 +56,8 @@ size_t SessionTable::CountActiveSessions() const {
                             [](const auto& entry) { return entry.second.record.state; });
 }
 
+bool SessionTable::MayHaveActiveSessions() const { return !is_loaded_ || CountActiveSessions() != 0; }
+
 uint32_t SessionTable::GetExpiryCount(ClientId client) const {
   const auto session = sessions_.find(client);
   return session == sessions_.end() ? 0 : session->second.record.expiry_count;

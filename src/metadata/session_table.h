@@ -15,6 +15,8 @@ class SessionTable {
   SessionTable(SpeculativeState& state, StorageContact& storage_contact);
 
   size_t CountActiveSessions() const;
+  // Also true until all sessions have been read.
+  bool MayHaveActiveSessions() const;
   // The time between a client's keep-alives or lease polls. It grows with the number of sessions.
   Duration renewal_interval() const { return renewal_interval_; }
   uint32_t GetExpiryCount(ClientId client) const;
