@@ -54,6 +54,15 @@ void ClusterMapCache::Poll(GroupId group, Duration min_interval) {
   }
 }
 
+void ClusterMapCache::PollShard(const Address& address) {
+  if (std::exchange(is_polling_shard_, true)) return;
+  SendRequest(transport_, address, GetClusterMapRequest{map_.version}, kPollTimeout,
+              [this](const Result<ClusterMapUpdate>& update) {
+                is_polling_shard_ = false;
+                ApplyUpdate(update);
+              });
+}
+
 void ClusterMapCache::PollLeader(Duration min_interval) {
   if (is_polling_ || executor_.GetTime() - poll_time_ < min_interval) return;
   is_polling_ = true;

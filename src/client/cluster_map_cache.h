@@ -21,6 +21,8 @@ class ClusterMapCache {
   // slow request does this, so the leader is asked only afterwards and once a second, in case no member
   // has the latest map.
   void Poll(GroupId group, Duration min_interval);
+  // Asks the storage shard at `address` for the changes, unless such a request is in progress.
+  void PollShard(const Address& address);
   // Polls, retrying for a few seconds, until the map has `group`.
   void FetchGroup(GroupId group);
   // Fetches the map and connects `lane` to the shards that are up, once. Large clusters are left out.
@@ -38,6 +40,7 @@ class ClusterMapCache {
   Task on_change_;
   std::array<bool, 2> is_lane_connected_{};
   bool is_polling_ = false;
+  bool is_polling_shard_ = false;
   TimePoint poll_time_;
   TimePoint member_poll_time_;
   uint64_t required_group_count_ = 0;

@@ -49,8 +49,8 @@ void LeaderWitness::AskWitnesses() {
     const bool is_other_domain = disk.failure_domain != first_domain;
     const bool is_needed = is_outage_suspected_ || witnesses.size() < kWitnessCount ||
                            (is_other_domain && other_domain_count < kMinOtherDomainCount);
-    if (disk.is_up && is_needed && witnesses.emplace(disk.server, disk).second && is_other_domain)
-      ++other_domain_count;
+    // A server that is down in the cached map may have returned.
+    if (is_needed && witnesses.emplace(disk.server, disk).second && is_other_domain) ++other_domain_count;
   }
   const size_t quorum_size = servers.size() / 2 + 1;
   const auto silences = std::make_shared<std::vector<Duration>>();
@@ -58,21 +58,27 @@ void LeaderWitness::AskWitnesses() {
   const auto answering_domains = std::make_shared<std::set<std::string>>();
   const auto witness_disks = std::make_shared<std::vector<DiskInfo>>();
   for (auto& [server, disk] : witnesses) witness_disks->push_back(std::move(disk));
+  const uint64_t map_version = map_cache_.map().version;
+  const auto is_map_stale = std::make_shared<bool>(false);
   RunConcurrentLoop(
       witnesses.size(), witnesses.size(),
-      [this, witness_disks, silences, answering_domains](size_t index, Callback<void> done) {
+      [this, witness_disks, silences, answering_domains, map_version, is_map_stale](size_t index,
+                                                                                    Callback<void> done) {
         const DiskInfo& disk = (*witness_disks)[index];
-        SendRequest(transport_, disk.address, GetLeaderSilenceRequest(), kQuestionTimeout,
-                    [silences, answering_domains, domain = disk.failure_domain,
-                     done = std::move(done)](Result<LeaderSilence> reply) mutable {
-                      if (reply) {
-                        silences->push_back(reply->duration);
-                        answering_domains->insert(domain);
-                      }
-                      done({});
-                    });
+        SendRequest(
+            transport_, disk.address, GetLeaderSilenceRequest(), kQuestionTimeout,
+            [this, silences, answering_domains, map_version, is_map_stale, address = disk.address,
+             domain = disk.failure_domain, done = std::move(done)](Result<LeaderSilence> reply) mutable {
+              if (reply) {
+                silences->push_back(reply->duration);
+                answering_domains->insert(domain);
+                if (reply->map_version > map_version) *is_map_stale = true;
+                if (reply->map_version > map_cache_.map().version) map_cache_.PollShard(address);
+              }
+              done({});
+            });
       },
-      [this, silences, answering_domains, quorum_size, min_domain_count,
+      [this, silences, answering_domains, quorum_size, min_domain_count, is_map_stale,
        send_time = executor_.GetTime()](const Result<void>&) {
         is_asking_ = false;
         answer_time_ = send_time;
@@ -80,7 +86,8 @@ void LeaderWitness::AskWitnesses() {
             !silences->empty() && std::ranges::min(*silences) >= kMinSilence - kHeartbeatInterval;
         const bool has_quorum =
             silences->size() >= quorum_size && answering_domains->size() >= min_domain_count;
-        silence_ = has_quorum ? std::ranges::min(*silences) : 0s;
+        // A majority of a stale map can be a minority of the cluster.
+        silence_ = has_quorum && !*is_map_stale ? std::ranges::min(*silences) : 0s;
       });
 }
 

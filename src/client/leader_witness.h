@@ -16,7 +16,7 @@ class LeaderWitness {
     Duration length{};
   };
 
-  LeaderWitness(Executor& executor, Transport& transport, const ClusterMapCache& map_cache)
+  LeaderWitness(Executor& executor, Transport& transport, ClusterMapCache& map_cache)
       : executor_(executor), transport_(transport), map_cache_(map_cache) {}
 
   // Returns the outage that recent answers show, if any. Asks again in the background. `reply_time` is when a
@@ -28,7 +28,7 @@ class LeaderWitness {
 
   Executor& executor_;
   Transport& transport_;
-  const ClusterMapCache& map_cache_;
+  ClusterMapCache& map_cache_;
   bool is_asking_ = false;
   bool is_outage_suspected_ = false;          // No witness of the last round had heard a leader recently.
   TimePoint answer_time_ = TimePoint::min();  // When the questions of `silence_` were sent.

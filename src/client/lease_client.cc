@@ -22,7 +22,7 @@ std::vector<T> TakePollItems(std::vector<T>& items) {
 }  // namespace
 
 LeaseClient::LeaseClient(Executor& executor, Transport& transport, MetadataClient& metadata,
-                         const ClusterMapCache& map_cache, NoticeHandler handle_write_notice,
+                         ClusterMapCache& map_cache, NoticeHandler handle_write_notice,
                          Task handle_registration)
     : executor_(executor),
       metadata_(metadata),

@@ -45,8 +45,8 @@ class LeaseClient {
  public:
   // `handle_write_notice` gets kRevokeWrite, kDrainWrites and kRevokeBuffer. `handle_registration` runs at
   // the start of each epoch.
-  LeaseClient(Executor& executor, Transport& transport, MetadataClient& metadata,
-              const ClusterMapCache& map_cache, NoticeHandler handle_write_notice, Task handle_registration);
+  LeaseClient(Executor& executor, Transport& transport, MetadataClient& metadata, ClusterMapCache& map_cache,
+              NoticeHandler handle_write_notice, Task handle_registration);
 
   // Registers as a caching holder. Must precede all other calls.
   // `last_incarnation` is that of the process whose session this continues. `cache` then expires first.

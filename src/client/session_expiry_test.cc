@@ -1,5 +1,8 @@
+#include <gtest/gtest-spi.h>
+
 #include "client/test_fixture.h"
 #include "common/checksum.h"
+#include "metadata/storage_contact.h"
 
 namespace fairfs {
 namespace {
@@ -325,6 +328,102 @@ TEST_F(ManyServersTest, LockLastsThroughAnOutageOfTheMetadataServers) {
   isolated_hosts = {"metadata", "storage0"};
   executor.RunFor(2 * kSessionTimeout);
   EXPECT_OK(VerifyLocks());
+}
+
+// The first client has a lock, and the map of a cluster of three storage servers.
+class StaleMapTest : public SessionExpiryTest {
+ protected:
+  void SetUp() override {
+    disk_sizes.resize(3);
+    SessionExpiryTest::SetUp();
+    file = Open(first);
+    ASSERT_OK(SetLock(*file, kExclusiveLock));
+    ASSERT_OK(Write(*file, 0, "data"));
+  }
+
+  void AddThreeServers() {
+    disk_sizes.resize(6, kGiB);
+    for (uint32_t index = 3; index < 6; ++index)
+      ASSERT_OK(servers.emplace_back(*this, index, fmt::format("storage{}", index)).shard.Start());
+    executor.RunFor(5s);
+  }
+
+  void PartitionFirstClientWithTwoServers() {
+    drop_message = [](const Envelope& envelope) {
+      const std::set<std::string_view> side = {"first", "storage0", "storage1"};
+      return side.contains(envelope.source) != side.contains(envelope.destination);
+    };
+  }
+
+  Result<void> VerifyLocks() {
+    return Wait<void>([&](auto done) { file->VerifyLocks({.timeout = 10s}, std::move(done)); });
+  }
+
+  std::shared_ptr<FileHandle> file;
+};
+
+TEST_F(StaleMapTest, MajorityOfAStaleMapDoesNotProveAnOutage) {
+  AddThreeServers();
+  PartitionFirstClientWithTwoServers();
+  executor.RunFor(2 * kSessionTimeout);
+  ASSERT_OK(SetLock(*Open(second), kExclusiveLock));
+  EXPECT_FALSE(VerifyLocks());
+}
+
+TEST_F(StaleMapTest, LeaderKeepsTheLockIfServersRegisterDuringThePartition) {
+  const auto other = Open(second);
+  PartitionFirstClientWithTwoServers();
+  AddThreeServers();
+  executor.RunFor(2 * kSessionTimeout);
+  EXPECT_OK(VerifyLocks());
+  EXPECT_FALSE(SetLock(*other, kExclusiveLock));
+  drop_message = nullptr;
+  ExpireFirstSession();
+  EXPECT_OK(SetLock(*other, kExclusiveLock));
+}
+
+TEST_F(StaleMapTest, ClientFetchesTheMapFromAWitnessDuringAnOutage) {
+  AddThreeServers();
+  isolated_hosts = {"metadata", "storage0", "storage1"};
+  executor.RunFor(2 * kSessionTimeout);
+  EXPECT_OK(VerifyLocks());
+}
+
+TEST_F(StaleMapTest, ClientAsksServersThatAreDownInItsMap) {
+  isolated_hosts = {"storage0"};
+  executor.RunFor(10s);
+  const auto other = Open(second, "other");
+  ASSERT_OK(SetLock(*other, kExclusiveLock));
+  ASSERT_OK(Write(*other, 0, "data"));
+  isolated_hosts = {};
+  executor.RunFor(30s);
+  isolated_hosts = {"metadata", "storage1"};
+  executor.RunFor(2 * kSessionTimeout);
+  EXPECT_OK(Wait<void>([&](auto done) { other->VerifyLocks({.timeout = 10s}, std::move(done)); }));
+}
+
+// Servers 0 and 1 are partitioned with a map of three servers, so a client beside them infers an outage.
+TEST(StorageContactTest, KnownIssueNewLeaderIgnoresTheMapOfPartitionedServers) {
+  ManualExecutor executor;
+  ClusterMap map;
+  StorageContact old_leader(executor, map);
+  for (uint32_t index = 0; index < 6; ++index) {
+    map.CommitChanges(
+        {.disks = {
+             {.id = DiskId{index}, .server = ServerId{index}, .failure_domain = std::to_string(index)}}});
+    old_leader.HandleMapChange();
+  }
+  for (uint32_t index = 0; index < 2; ++index)
+    old_leader.HandleHeartbeat({.server = ServerId{index}, .map_version = 3});
+  StorageContact new_leader(executor, map);
+  executor.RunFor(5s);
+  for (uint32_t index = 2; index < 6; ++index) {
+    const HeartbeatRequest heartbeat{.server = ServerId{index}, .map_version = map.version};
+    old_leader.HandleHeartbeat(heartbeat);
+    new_leader.HandleHeartbeat(heartbeat);
+  }
+  EXPECT_TRUE(old_leader.IsIsolated());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(new_leader.IsIsolated()), "new_leader");
 }
 
 TEST_F(SessionExpiryTest, WriteIsNotRetriedAfterItsLockIsLost) {

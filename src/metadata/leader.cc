@@ -350,6 +350,7 @@ void Leader::HandleCommit(const WriteSet& writes) {
   queue_.SetJobTable(jobs_.GetTable());
   queue_.StartNextBatch();
   ScheduleExecution();
+  storage_contact_.HandleMapChange();
 }
 
 void Leader::FailRequests() {

@@ -130,7 +130,10 @@ struct FindDeletedFilesRequest {
 };
 
 struct LeaderSilence {
+  static constexpr size_t kRequiredFieldCount = 1;
+
   Duration duration{};
+  uint64_t map_version = 0;  // The silence does not count toward a majority of an older cluster map.
 };
 
 // Asks a storage shard how long ago a leader last answered its heartbeat, or else the shard started.

@@ -36,7 +36,7 @@ class HeartbeatSender {
   // False until a leader has answered. An empty `map` means nothing before that.
   bool has_map() const { return has_map_; }
 
-  LeaderSilence GetLeaderSilence() const { return {executor_.GetTime() - reply_time_}; }
+  LeaderSilence GetLeaderSilence() const { return {executor_.GetTime() - reply_time_, map_.version}; }
   WriterStamp GetWriterStamp(ClientId client) const;
 
   bool CanWaitForRefresh() const;
