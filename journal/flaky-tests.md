@@ -75,3 +75,6 @@ suspect, and had no part in it. `cluster up` and `cluster restart` returned when
 
 `ReleasedDiskTest.KeepsItsDataWhileEveryZoneIsCleaned` compared the bounds of stored extents. A larger manifest changed the order of cleaning, and the cleaner
 joined two adjacent pieces of one write. The test now compares every byte and version with such pieces joined.
+
+`test_restored_member_waits_for_the_late_one` failed once on an overloaded machine. `cluster up` advised `metadata accept-loss` after 5 s, while the etcd member
+that it had just started was not yet in the quorum. It now waits for 30 s if no etcd member or metadata server is down.

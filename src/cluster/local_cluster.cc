@@ -36,6 +36,9 @@ constexpr Duration kStartTimeout = 120s;
 constexpr Duration kMergeTimeout = 60s;
 constexpr Duration kStatusTimeout = 1s;
 constexpr Duration kDoubtTimeout = 5s;  // Daemons that start together resolve their doubts sooner.
+// Replaces kDoubtTimeout if no etcd member or metadata server is down, because only a slow start or the loss
+// of several of them can then cause a doubt.
+constexpr Duration kCompleteClusterDoubtTimeout = 30s;
 constexpr Duration kTerminationTimeout = 5s;
 constexpr Duration kKillTimeout = 60s;
 constexpr Duration kPollInterval = 25ms;
@@ -311,7 +314,8 @@ Result<void> LocalCluster::WaitUntilReady(std::span<const DaemonId> daemons, boo
         doubt_start_time.reset();
       } else if (!doubt_start_time) {
         doubt_start_time = observation_time;
-      } else if (observation_time - *doubt_start_time > kDoubtTimeout) {
+      } else if (observation_time - *doubt_start_time >
+                 (AreConsensusDaemonsRunning() ? kCompleteClusterDoubtTimeout : kDoubtTimeout)) {
         return ReportDoubt(consensus.ListProblems());
       }
       ready = CheckCaughtUp(consensus, daemons);
@@ -329,10 +333,14 @@ Result<void> LocalCluster::WaitUntilReady(std::span<const DaemonId> daemons, boo
   }
 }
 
+bool LocalCluster::AreConsensusDaemonsRunning() const {
+  return CountRunning(DaemonKind::kEtcd) + CountRunning(DaemonKind::kMetadata) ==
+         config_.etcd_members.size() + config_.metadata_servers.size();
+}
+
 Result<void> LocalCluster::ReportDoubt(const std::vector<std::string>& problems) const {
   const std::string message = "the metadata has no leader: " + absl::StrJoin(problems, "; ");
-  if (CountRunning(DaemonKind::kEtcd) + CountRunning(DaemonKind::kMetadata) ==
-      config_.etcd_members.size() + config_.metadata_servers.size()) {
+  if (AreConsensusDaemonsRunning()) {
     return MakeError(ErrorCode::kWouldBlock, "{}", message);
   }
   spdlog::warn("{}", message);  // A daemon that is started later may resolve it.

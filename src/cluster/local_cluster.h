@@ -81,6 +81,7 @@ class LocalCluster {
   std::string GetPidPath(DaemonId daemon) const;
   std::string GetAddress(DaemonId daemon) const;
   size_t CountRunning(DaemonKind kind) const;
+  bool AreConsensusDaemonsRunning() const;
   Result<void> WaitUntilReady(std::span<const DaemonId> daemons, bool is_bootstrap) const;
 
   std::string directory_;
