@@ -9,8 +9,15 @@ that its own write had made.
 
 **Fix.** A copy within one file ends after one read and one write.
 
-**Test.** `test_copy_within_a_file_ends_at_the_end_of_its_source`.
+A model tester then showed the same with two descriptors, where the mount left the copy to the kernel's loop. The mount now serves
+that case too. Where it cannot, and the range passes the end, it makes the size exact and answers `EINTR` (`EIO` if that fails), so
+the kernel shortens the repeated call.
+
+**Test.** `test_copy_within_a_file_ends_at_the_end_of_its_source`, `test_copy_between_descriptors_of_a_file_ends_at_the_end_of_its_source`.
 
 **Cost.** Such a copy returns a short count after 32 MiB.
 
-**Failed attempts.** None.
+**Still open.** That `EINTR`, and `EINVAL` if the ranges overlap at the full length, which the kernel checks before any request.
+`test_first_copy_within_a_file_accepts_length_past_the_end` is an expected failure.
+
+**Failed attempts.** The first fix covered only a single descriptor.

@@ -494,9 +494,26 @@ class RangeCopy : public std::enable_shared_from_this<RangeCopy> {
         kernel_(request_.mount().files.FindKernelFile(destination_.handle->id)),
         length_(length) {}
 
-  void Start() { kernel_->TryBeginCopy() ? ReadChunk() : request_.ReplyError(EOPNOTSUPP); }
+  void Start() {
+    const bool may_extend_source =
+        source_.handle->id == destination_.handle->id && destination_.offset > source_.offset;
+    const bool has_second_handle = may_extend_source && source_.handle != destination_.handle;
+    if (kernel_->TryBeginCopy(has_second_handle && kernel_->IsUnbounded() ? 2 : 1)) return ReadChunk();
+    may_extend_source ? RefuseCopyWithinFile() : request_.ReplyError(EOPNOTSUPP);
+  }
 
  private:
+  // Unless an exact size has shortened `length_`, the kernel's own copy would read what it has added. So the
+  // call fails once the size is exact, and the kernel shortens its repetition.
+  void RefuseCopyWithinFile() {
+    kernel_->WaitUntilExact(request_.GetThreadId(), request_.options(), [this, self = shared_from_this()] {
+      if (request_.options().cancellation->IsCancelled()) return request_.ReplyError(EINTR);
+      if (source_.offset + length_ <= kernel_->size()) return request_.ReplyError(EOPNOTSUPP);
+      if (!kernel_->IsExact() || kernel_->IsSizeUnapplied()) return request_.ReplyError(EIO);
+      request_.ReplyError(source_.offset < kernel_->size() ? EINTR : EOPNOTSUPP);
+    });
+  }
+
   void ReadChunk() {
     const size_t length = std::min<uint64_t>(length_ - copied_length_, kMaxRequestDataSize);
     const MountHandle& source = *source_.handle;

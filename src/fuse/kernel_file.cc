@@ -17,6 +17,9 @@ constexpr Duration kFirstProbeTimeout = 500us;
 constexpr uint32_t kMinOverlapCount = 3;
 constexpr uint32_t kMaxProbeCount = 1000;
 constexpr Duration kTruncationPollInterval = 1ms;
+constexpr Duration kWritePollInterval = 1ms;
+// After this time, a stat that has seen part of a running write refreshes the size.
+constexpr Duration kExtendingWriteTimeout = 500ms;
 constexpr Duration kGrowthHoldTime = 2ms;
 constexpr Duration kMaxHoldTime = 200ms;
 constexpr uint32_t kMaxHeldProbeCount = 50;
@@ -658,6 +661,7 @@ FileAttributes KernelFile::AdjustAttributes(uint32_t thread_id, FileAttributes a
 void KernelFile::PrepareAttributeReply(uint32_t thread_id, const CallOptions& options, uint64_t size,
                                        bool is_seek, Task send_reply) {
   size_accesses_->RecordRequest(thread_id);
+  size_raises_->RecordRequest(thread_id);
   Task finish = [this, self = shared_from_this(), thread_id, size, is_seek,
                  send_reply = std::move(send_reply)]() mutable {
     if (IsExact() && running_probe_count_ == 0 && !write_ends_.empty() && size > size_ &&
@@ -685,11 +689,28 @@ void KernelFile::PrepareAttributeReply(uint32_t thread_id, const CallOptions& op
     });
     return Advance();
   }
-  // The caller may go on to map what another client has written but not yet announced.
-  const bool is_own_size = size <= size_ || (!write_ends_.empty() && size <= *write_ends_.rbegin());
-  if (!HasLease() || (is_own_size && !is_acquiring_ && running_probe_count_ == 0)) return finish();
-  if (!is_own_size) needs_refresh_ = is_shared_ = true;
-  step_waiters_.push_back(std::move(finish));
+  WaitForKernelSize(size, context_.executor.GetTime() + kExtendingWriteTimeout, std::move(finish));
+}
+
+// The caller of stat gets `size` even if the kernel discards the reply, and may go on to map those bytes.
+void KernelFile::WaitForKernelSize(uint64_t size, TimePoint write_deadline, Task done) {
+  if (!HasLease()) return done();
+  if (size > size_) {
+    const bool is_own_size = !write_ends_.empty() && size <= *write_ends_.rbegin();
+    if (is_own_size && context_.executor.GetTime() < write_deadline) {
+      context_.executor.ScheduleAfter(kWritePollInterval, [self = shared_from_this(), size, write_deadline,
+                                                           done = std::move(done)]() mutable {
+        self->WaitForKernelSize(size, write_deadline, std::move(done));
+      });
+      return;
+    }
+    needs_refresh_ = true;
+    is_shared_ |= !is_own_size;  // Another client has written but not yet announced it.
+  }
+  if (IsExact() && std::exchange(is_raise_unconfirmed_, false)) needs_probe_ |= !size_raises_->IsEmpty();
+  const bool is_confirmed = !needs_probe_ && (!is_size_unconfirmed_ || IsTruncating());
+  if (size <= size_ && is_confirmed && !is_acquiring_ && running_probe_count_ == 0) return done();
+  step_waiters_.push_back(std::move(done));
   Advance();
 }
 
@@ -703,6 +724,9 @@ void KernelFile::RecordTruncation(uint64_t size) {
 
 // A step cannot supply the size, because the kernel holds back the write-backs that its invalidation needs.
 void KernelFile::EndTruncation(bool is_refreshed, uint64_t size, const CallOptions& options, Task done) {
+  // The truncation holds the inode's lock, so the kernel has applied the replies to all earlier writes.
+  replied_end_ = 0;
+  may_raise_size_ = false;
   const bool is_overtaken = is_refreshed && state_ == State::kExact && !handles_.empty();
   RecordTruncation(is_overtaken ? size_ : size);
   if (!is_overtaken) return done();
@@ -764,6 +788,7 @@ void KernelFile::RaiseSize(const Write& write, Task send_reply) {
     return Advance();
   }
   written_end_ = std::max(written_end_, write.end);
+  is_raise_unconfirmed_ |= write.end > size_;
   size_ = std::max(size_, write.end);
   reply();
 }
@@ -781,6 +806,7 @@ std::function<bool()> KernelFile::WatchPages(uint64_t offset, size_t length) {
 void KernelFile::ReadPages(MountHandle& handle, uint32_t thread_id, uint64_t offset, size_t length,
                            const CallOptions& options, Callback<Buffer> done) {
   size_accesses_->RecordRequest(thread_id);
+  size_raises_->RecordRequest(thread_id);
   use_time_ = context_.executor.GetTime();
   handle.has_read_pages = true;
   if (offset + length > page_end_) {
@@ -1047,9 +1073,9 @@ void KernelFile::DropWrittenPages(const Write& write, Task done) {
   });
 }
 
-bool KernelFile::TryBeginCopy() {
-  if (is_busy_ || handles_.size() != 1 || has_pages_ || !page_reads_.empty() || running_probe_count_ != 0 ||
-      (HasLease() && is_shared_))
+bool KernelFile::TryBeginCopy(size_t own_handle_count) {
+  if (is_busy_ || handles_.size() != own_handle_count || has_pages_ || !page_reads_.empty() ||
+      running_probe_count_ != 0 || (HasLease() && is_shared_))
     return false;
   is_busy_ = is_copying_ = true;
   return true;

@@ -174,7 +174,8 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
 
   // A copy into this file runs as one step, because the kernel meanwhile ignores new sizes, and afterwards
   // discards the pages of the range even if they are dirty. Returns false if that could affect anyone.
-  bool TryBeginCopy();
+  // `own_handle_count` of the file's handles belong to the caller.
+  bool TryBeginCopy(size_t own_handle_count);
   // Whether something waits for the end of the copy.
   bool ShouldEndCopy() const {
     return !notices_.empty() || !step_waiters_.empty() || !exact_waiters_.empty() || !page_reads_.empty();
@@ -304,6 +305,9 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   // The kernel raises its size to the end of `write` after `send_reply`.
   void RaiseSize(const Write& write, Task send_reply);
   void WaitForSizeAccesses(Task done);
+  // Runs `done` once the kernel's size has reached `size`, or a later truncation has replaced it. A running
+  // write has until `write_deadline` to raise it.
+  void WaitForKernelSize(uint64_t size, TimePoint write_deadline, Task done);
   // Makes the kernel's size equal `size_`. The argument of `done` is false if the kernel has another size.
   void ApplySize(absl::AnyInvocable<void(bool)> done);
   void RetireSize(uint64_t size);
@@ -385,7 +389,8 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   const std::shared_ptr<ReplyTracker> size_raises_ =
       std::make_shared<ReplyTracker>(context_.executor, /*keeps_waiting_threads=*/true);
   uint64_t replied_end_ = 0;
-  bool may_raise_size_ = false;  // One of them may raise it above `size_` until the next refresh.
+  bool may_raise_size_ = false;        // One of them may raise it above `size_` until the next refresh.
+  bool is_raise_unconfirmed_ = false;  // No probe has been requested since a write raised `size_`.
   // Replies that make the kernel raise its size, although another client may since have truncated the file.
   std::vector<Task> overtaken_replies_;
   uint64_t truncation_count_ = 0;     // A size query that spans an increase is repeated.
