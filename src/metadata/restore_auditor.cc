@@ -76,9 +76,11 @@ void RestoreAuditor::ContinueAudit(FileId file) {
   audit.generation = inode->generation;
   std::vector<SegmentLayout> segments = LoadSegments(transaction, *inode, audit.next_index, uint64_t{1} << 32,
                                                      kSegmentsPerStep, ScanOrder::kAscending);
+  // A leader of release 0.2.0 does not clear `is_unwritten`, so only a backup's digest confirms it.
+  const bool is_unwritten = inode->is_unwritten && (inode->backup_digest.has_value() || !audit.has_tombstone);
   // Only a deletion removes an object, and its tombstone may have expired.
   if (segments.empty() && !audit.was_deleted && (audit.has_tombstone || !audit.has_object) &&
-      (audit.data_end != 0 || (!inode->is_unwritten && inode->attributes.size != 0))) {
+      (audit.data_end != 0 || (!is_unwritten && inode->attributes.size != 0))) {
     audit.was_deleted = true;
     audit.next_index = 0;
     return ContinueAudit(file);
@@ -110,6 +112,8 @@ void RestoreAuditor::ContinueAudit(FileId file) {
     }
     auto record = [this, file, shared, &layout, done = std::move(done)](Result<DataEndReply> reply) mutable {
       if (!reply) return done(ForwardError(reply));
+      if (!reply->has_audit_fields)
+        return done(MakeError(ErrorCode::kUnavailable, "a storage server of file {} needs an upgrade", file));
       RecordObject(shared->first, layout, *reply, audits_.at(file));
       done({});
     };

@@ -29,6 +29,11 @@ class FakeStorage {
           for (const FileId file : request.files) deletions.emplace(file, request.disk);
           done(EmptyReply());
         });
+    dispatcher_.Register<DataEndRequest>(
+        [this](const Peer&, const DataEndRequest&, Callback<DataEndReply> done) {
+          if (!data_end_reply) return done(MakeError(ErrorCode::kUnavailable, "data_end_reply is not set"));
+          done(*data_end_reply);
+        });
     address_ = dispatcher_.Listen(transport, address).value();
     executor.SchedulePeriodically(kHeartbeatInterval, [this, &executor, server_count] {
       for (uint32_t index = 0; index < server_count; ++index) SendHeartbeat(executor, index);
@@ -36,6 +41,7 @@ class FakeStorage {
   }
 
   bool is_refusing = false;
+  std::optional<DataEndReply> data_end_reply;  // For every object.
   std::vector<TruncateObjectRequest> truncations;
   std::set<std::pair<FileId, DiskId>> deletions;
   ClusterMap map;

@@ -113,7 +113,8 @@ struct DataEndReply {
   uint64_t generation = 0;  // Of the object.
   // Unless zero, the stamp of the restore that has undone a deletion of the file, but not of its data.
   uint64_t undeletion_stamp = 0;
-  uint64_t digest = 0;  // See ObjectSummary.
+  uint64_t digest = 0;            // See ObjectSummary.
+  bool has_audit_fields = false;  // False from release 0.2.0, which sends only the required fields.
 };
 
 // Sent to the primary.

@@ -205,9 +205,20 @@ class CatchUp {
     return local->damage == ObjectDamage::kNone || source.damage == ObjectDamage::kLostPage;
   }
 
+  // A deletion that a restore has undone may have removed committed writes from only this disk. A synced
+  // source has no uncommitted write before `first_epoch_`. A primary needs its tombstone, because
+  // RestoreAuditor otherwise detects the deletion by the absence of the object.
+  Epoch GetFirstEpoch(const ObjectId& object) const {
+    const GroupInfo& info = group_->info;
+    const GroupMember* source = info.FindMember(source_);
+    if (!info.is_sealed || !info.is_merging || source == nullptr || !source->is_synced) return first_epoch_;
+    return group_->IsPrimary() && GetStore().GetUndeletionStamp(object.file) == 0 ? first_epoch_ : Epoch{};
+  }
+
   // Compares and copies one page of extents at a time.
   Coroutine CopyObject(ObjectId object, Callback<void> done) {
     uint64_t generation = 0;
+    const Epoch first_epoch = GetFirstEpoch(object);
     bool has_offered = false;
     std::vector<Extent> missing;
     std::optional<Version> lost_version;  // Present once MergeHolders has found writes without a copy.
@@ -251,7 +262,7 @@ class CatchUp {
       }
       const Extent last = source->extents.empty() ? Extent{} : source->extents.back();
       for (std::vector<Extent>* extents : {&source->extents, &source->lost_extents})
-        std::erase_if(*extents, [this](const Extent& extent) { return extent.version.epoch < first_epoch_; });
+        std::erase_if(*extents, [&](const Extent& extent) { return extent.version.epoch < first_epoch; });
       Result<ReadPlan> plan = co_await AwaitCallback<ReadPlan>([&](auto resume) {
         PlanRange(group_->disk, object, offset, source->end - offset, std::move(resume), kMaxPageExtentCount);
       });
@@ -268,7 +279,7 @@ class CatchUp {
             SplitLostPage(source->lost_extents.front(), *lost_version, local);
       // A truncation that the merge ignores must not raise the generation. If this disk has the same
       // truncation, a higher generation is that of a later seal.
-      if (end == kMaxFileSize && last.end() == kMaxFileSize && last.version.epoch < first_epoch_ &&
+      if (end == kMaxFileSize && last.end() == kMaxFileSize && last.version.epoch < first_epoch &&
           (local.empty() || local.back().end() != kMaxFileSize || local.back().version < last.version)) {
         generation = 0;
       }

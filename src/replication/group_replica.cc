@@ -217,7 +217,8 @@ Result<DataEndReply> GroupReplica::GetDataEnd(const ObjectTarget& target) const 
       /*is_absent=*/!summary,
       GetObjectGeneration(target.object),
       IsFromBeforeRestore(target.object) ? group_->disk.GetStore().GetUndeletionStamp(target.object.file) : 0,
-      summary ? summary->digest : 0};
+      summary ? summary->digest : 0,
+      /*has_audit_fields=*/true};
 }
 
 bool GroupReplica::ShouldRedirect(const ReadRequest& request) const {

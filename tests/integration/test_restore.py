@@ -5,6 +5,7 @@ import fcntl
 import json
 import os
 import shutil
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -370,6 +371,44 @@ def test_deleted_file_still_gives_eio_after_a_drain(start_cluster, tmp_path):
         cluster.run("disk", "drain", "--server", index)
     with fairfs.Client(cluster.config_path) as client:
         expect_read_error(client, "/stored")
+
+
+def test_deletion_that_reached_one_copy_leaves_equal_copies(start_cluster, tmp_path):
+    cluster = start_cluster("--servers", 2, *ONE_METADATA_HOST)
+    contents = {f"/files/{index}": os.urandom(40000) for index in range(20)}
+    cluster.run("mkdir", "/files")
+    with fairfs.Client(cluster.config_path) as client:
+        for path, data in contents.items():
+            with client.open(path, "w") as file:
+                file.write(data)
+
+    def restart_storage_servers():
+        for index in range(2):
+            cluster.control("restart", "--server", index)
+            time.sleep(1)
+            cluster.run("status", "--wait", 60)
+
+    restart_storage_servers()  # The data now precedes the complete epoch of each copy.
+    cluster.run("metadata", "backup", tmp_path / "backup")
+    with fairfs.Client(cluster.config_path) as client:
+        client.stat("/files")
+        os.kill(cluster.get_pid("storage-0"), signal.SIGSTOP)
+        try:
+            client.remove_tree("/files")
+            time.sleep(0.3)  # Server 1 executes the deletion, and the failover has not begun.
+        finally:
+            client.close()
+            for name in ("metadata-0", "storage-0"):
+                os.kill(cluster.get_pid(name), signal.SIGKILL)
+    restore_backup(cluster, tmp_path / "backup")  # Its fsck compares the copies.
+    restart_storage_servers()
+    with fairfs.Client(cluster.config_path) as client:
+        for path, data in contents.items():
+            try:
+                with client.open(path, "r") as file:
+                    assert file.read() == data
+            except OSError as error:
+                assert error.errno == errno.EIO
 
 
 def test_deleted_file_gives_eio_without_a_tombstone(start_cluster, tmp_path):

@@ -1,0 +1,14 @@
+# LOSS39: a file that was closed under a leader of 0.2.0 read as zeros after a deletion and a restore
+
+**Found by** a model tester, who crashed the leader during a rolling upgrade.
+
+**Cause.** Release 0.2.0 preserves `Inode::is_unwritten` when it applies a write report, so the audit assumed that the file had no data to lose.
+
+**Fix.** The restore clears the flag if the backup's digest shows data. Without a digest, a tombstone overrides the flag.
+
+**Tests.** `RestoreAuditorTest.BackupDigestOverridesIsUnwritten` and `TombstoneOverridesIsUnwrittenWithoutABackupDigest`.
+
+**Cost.** Without digests, a deleted file that had a size but no data gives `EIO`.
+
+**Open.** With neither a digest nor a tombstone the file still reads as zeros: `Loss39StaleIsUnwrittenHidesADeletionWithoutDigestAndTombstone`.
+Ignoring the flag there would give `EIO` for every file with a size but no data after an accepted loss.

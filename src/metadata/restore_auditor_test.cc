@@ -1,0 +1,79 @@
+#include <gtest/gtest-spi.h>
+
+#include "metadata/issued_numbers.h"
+#include "metadata/schema.h"
+#include "metadata/test_cluster.h"
+
+namespace fairfs {
+namespace {
+
+class RestoreAuditorTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    const OpenReply open = client.OpenForWriting("f").value();
+    ASSERT_OK(client.Allocate(open, 0, 1));
+    ASSERT_OK(client.Close(open, {.generation = open.file.generation, .data_end = 100}));
+    cluster.executor.RunFor(20s);  // Flushes the store.
+    key = MakeKey(Table::kInode, open.file.capability.file);
+    inode = Decode<Inode>(cluster.images[0].at(key)).value();
+    ASSERT_EQ(inode.attributes.size, 100);
+  }
+
+  // Replaces the file's record with `inode`, as a restore does.
+  void RestoreInode() {
+    cluster.Kill(0);
+    const WallTime now = std::chrono::sys_days(std::chrono::year(2026) / 1 / 1);
+    cluster.images[0][key] = SkipIssuedNumbers(key, Encode(inode), now).value();
+    cluster.Start(0);
+    cluster.executor.RunFor(20s);
+  }
+
+  Result<size_t> CountLostRanges() {
+    const Result<OpenReply> open =
+        client.CallServer(cluster.addresses[cluster.WaitForLeader()],
+                          client.Prepare(OpenRequest{.path = {.path = "f"}, .checks_lost_ranges = true}));
+    if (!open) return ForwardError(open);
+    return open->file.lost_ranges.size();
+  }
+
+  TestCluster cluster{/*server_count=*/1};
+  TestClient client{cluster};
+  std::string key;
+  Inode inode;
+};
+
+TEST_F(RestoreAuditorTest, AuditWaitsForTheUpgradeOfAStorageServer) {
+  cluster.storage->data_end_reply = DataEndReply();
+  RestoreInode();
+  EXPECT_FALSE(CountLostRanges().has_value());
+  cluster.storage->data_end_reply = {.generation = inode.GetNextGeneration(), .has_audit_fields = true};
+  EXPECT_EQ(CountLostRanges().value(), 1);
+}
+
+// A leader of release 0.2.0 preserves Inode::is_unwritten when it applies a write report.
+TEST_F(RestoreAuditorTest, BackupDigestOverridesIsUnwritten) {
+  inode.is_unwritten = true;
+  inode.backup_digest = 7;
+  cluster.storage->data_end_reply = {.is_absent = true, .has_audit_fields = true};
+  RestoreInode();
+  EXPECT_EQ(CountLostRanges().value(), 1);
+}
+
+TEST_F(RestoreAuditorTest, TombstoneOverridesIsUnwrittenWithoutABackupDigest) {
+  inode.is_unwritten = true;
+  cluster.storage->data_end_reply = {.is_absent = true, .undeletion_stamp = 1, .has_audit_fields = true};
+  RestoreInode();
+  EXPECT_EQ(CountLostRanges().value(), 1);
+}
+
+// Shows a known bug, and fails once that is fixed.
+TEST_F(RestoreAuditorTest, Loss39StaleIsUnwrittenHidesADeletionWithoutDigestAndTombstone) {
+  inode.is_unwritten = true;
+  cluster.storage->data_end_reply = {.is_absent = true, .has_audit_fields = true};
+  RestoreInode();
+  const size_t lost_range_count = CountLostRanges().value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_range_count, 1), "lost_range_count");
+}
+
+}  // namespace
+}  // namespace fairfs
