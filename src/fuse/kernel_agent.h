@@ -42,6 +42,8 @@ struct AgentCommand {
     kRefreshPermissions,  // Makes the kernel send a setattr for `path`, which the daemon does not execute.
     kRefuseRequests,      // The daemon reads no more requests, so the agent fails them with ENOTCONN.
     kRecordOpener,        // The process `node` has opened a file after kReleaseMount.
+    kRaiseSize,  // Raises the kernel's size of `node` to `length`, and then waits for a read of the last
+                 // page.
   };
 
   Kind kind = Kind::kWatch;

@@ -11,6 +11,7 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <bit>
 #include <csignal>
 #include <functional>
 #include <system_error>
@@ -52,6 +53,12 @@ bool Notify(int device, fuse_notify_code code, Notification notification, std::s
 void InvalidatePages(int device, NodeId node, uint64_t offset, uint64_t length) {
   Notify(device, FUSE_NOTIFY_INVAL_INODE,
          fuse_notify_inval_inode_out{node, static_cast<int64_t>(offset), static_cast<int64_t>(length)});
+}
+
+// The kernel raises its size before it locks the page of a store. The byte is unreadable, so none is stored.
+void RaiseKernelSize(int device, NodeId node, uint64_t size) {
+  Notify(device, FUSE_NOTIFY_STORE, fuse_notify_store_out{node, size - 1, 1},
+         {std::bit_cast<const char*>(uintptr_t{1}), 1});
 }
 
 class AgentProcess {
@@ -232,6 +239,14 @@ class AgentProcess {
       case AgentCommand::Kind::kInvalidate:
         return invalidations_.Push(/*key=*/0, MakeInvalidation(command.node, command.offset, command.length),
                                    MakeReplier(command));
+      case AgentCommand::Kind::kRaiseSize:
+        return invalidations_.Push(
+            /*key=*/0,
+            [node = command.node, size = command.length] {
+              RaiseKernelSize(kAgentDeviceDescriptor, node, size);
+              return 0;
+            },
+            MakeReplier(command));
       case AgentCommand::Kind::kInvalidateEntry:
         return lookups_.Push(
             /*key=*/0,

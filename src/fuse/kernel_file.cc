@@ -519,11 +519,26 @@ void KernelFile::LimitHold(Duration timeout) {
   context_.executor.ScheduleAfter(timeout, [this, self = shared_from_this(), timeout, number = hold_number_] {
     if (number != hold_number_ || !held_offset_) return;
     if (page_reads_.empty() || IsTruncating()) return LimitHold(timeout);
+    if (!is_acquiring_ && !outgrown_sizes_.empty() && FindMappableHandle()) return SendSizeRaise();
     if (!is_acquiring_) return EndHold();
     // A new lease has no pages, and from the unbounded size the kernel's can only fall.
     SetUnboundedSize(context_.agent.device(), file_.value);
     outdated_probe_id_ = context_.probe_count;
   });
+}
+
+// The next probe then confirms the size, and ends the hold. A page that came earlier would take stores past
+// the kernel's size, which a write-back discards.
+void KernelFile::SendSizeRaise() {
+  ++running_probe_count_;
+  probe_time_ = context_.executor.GetTime();
+  context_.agent.Send({.kind = AgentCommand::Kind::kRaiseSize, .node = file_.value, .length = size_},
+                      [this, self = shared_from_this(), size = size_](int64_t) {
+                        if (--running_probe_count_ == 0) lowest_probed_size_ = kUnboundedSize;
+                        if (size <= size_) return;
+                        needs_refresh_ = needs_probe_ = true;
+                        Advance();
+                      });
 }
 
 void KernelFile::ConfirmSize(Task done) {

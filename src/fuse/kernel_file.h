@@ -296,6 +296,7 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   void DropTruncatedPages();
   void ChangeSize(const QueriedSize& query, Task done);
   void LimitHold(Duration timeout);
+  void SendSizeRaise();
   void ConfirmSize(Task done);
   // Drops the pages that were read past one of `outgrown_sizes_`, now that the kernel has a later size.
   void DropOutgrownPages(Task done);

@@ -764,7 +764,6 @@ def list_agent_processes(root: Path) -> list[int]:
     return [int(pid) for pid in children if "mount-agent" in Path(f"/proc/{pid}/cmdline").read_text()]
 
 
-@pytest.mark.xfail(reason="LOSS4: the page precedes the size", strict=False)
 def test_store_of_zero_into_bytes_of_running_append_is_kept(mounts: list[Path]) -> None:
     """The paused agent delays the new size, while the mapper waits to see the appended byte and clears it."""
     source = """
