@@ -23,14 +23,5 @@
 - **Failed attempt.** The first version let the former member restore every range. A write that is retried after a failover keeps its old version, so the placeholder
   replaced it, and the former member then restored the range without it. Such ranges now accept only an equal digest. Keeping the replacement's data instead is
   unsafe, because a retry can also deliver a write that a later one has overwritten.
-
-## Retried writes
-
-- **Cause.** Those ranges gave `EIO` if the former member was offline when the placeholder was copied.
-- **Fix.** The primary knows whether a retried write has been overwritten. If not, and it has the only full copy, the retry gets a new version. That changes no byte,
-  and the replacement keeps it like any other write of its epoch.
-- **Test.** `RetriedWriteTest.SurvivesALostPage`.
-- **Cost.** A read of that range waits until the retry commits. Not measured.
-- **Remaining.** A write that was partly overwritten before its retry keeps its version, because a request has only one:
-  `RetriedWriteTest.KnownIssueLostPageReplacesAPartlyOverwrittenWrite`. Data that the backfill had already copied needs an equal digest, and a copy that may be an
-  old image is still replaced. Waiting for the former member was rejected: if that is dead, the whole group would stay at one copy.
+- **Remaining.** Those ranges give `EIO` if the former member was offline when the placeholder was copied: `RepairTest.KnownIssueLostPageReplacesARetriedWrite`.
+  A copy that may be an old image is still replaced.

@@ -100,18 +100,6 @@ bool WritePipeline::IsHiddenByLostPage(const ObjectId& object, ByteRange range, 
          });
 }
 
-bool WritePipeline::IsUnchangedSince(const ObjectId& object, ByteRange range, Version version) const {
-  if (MayHoldData(object, range, {version.epoch, version.sequence + 1})) return false;
-  const std::optional<ReadPlan> plan =
-      group_->disk.GetStore().PlanRead(object, range.begin, range.end - range.begin);
-  if (!plan) return false;
-  uint64_t unchanged_bytes = 0;
-  for (const PlannedExtent& planned : plan->extents) {
-    if (planned.extent.version == version) unchanged_bytes += planned.extent.length;
-  }
-  return unchanged_bytes == range.end - range.begin;
-}
-
 void WritePipeline::Write(WriteRequest request, Buffer payload, Callback<WriteReply> done) {
   if (group_->is_retired) return done(group_->MakeRetiredError());
   const ObjectId object = request.target.object;
@@ -172,13 +160,8 @@ void WritePipeline::Write(WriteRequest request, Buffer payload, Callback<WriteRe
   next_sequence_ = std::max(next_sequence_, group_->disk.run_clock.sequence());
   group_->disk.run_clock.RecordPrimaryWrite(payload.size());
   // A retry is written again with its first version: that changes nothing on a member that has it, and
-  // puts it on a member that has joined since. If the range still holds exactly that write, a new version
-  // changes nothing either, and lets that member keep the write if this disk loses the index page.
-  Version version{group_->info.epoch, next_sequence_};
-  if (status.version &&
-      (group_->info.CountSyncedMembers() > 1 || !IsUnchangedSince(object, range, *status.version))) {
-    version = *status.version;
-  }
+  // puts it on a member that has joined since.
+  const Version version = status.version.value_or(Version{group_->info.epoch, next_sequence_});
   WriteRecord record{.object = object, .requests = {{request.id, version}}};
   record.pieces.push_back({{request.offset, payload.size(), version}, std::move(request.checksums)});
   sequence_by_request_[RequestKey(request.id.client, request.id.sequence)] = next_sequence_;

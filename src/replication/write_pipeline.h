@@ -97,8 +97,6 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
                          absl::AnyInvocable<void(Callback<Reply>)> repeat);
   // Returns true if a lost page with a version above `version` has replaced a part of `range`.
   bool IsHiddenByLostPage(const ObjectId& object, ByteRange range, Version version) const;
-  // Returns true if all of `range` has `version`, and no write to it is in progress.
-  bool IsUnchangedSince(const ObjectId& object, ByteRange range, Version version) const;
   bool IsBeingFenced(const ObjectId& object) const;
   Result<void> CheckRedundancy() const;
   // Returns the bytes that a write of `size` bytes leaves unwritten in its stripe unit, or zero if it is not

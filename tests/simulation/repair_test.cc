@@ -486,23 +486,19 @@ TEST_F(RepairTest, LostPageIsMergedFromTheFormerMemberAndTheReplacement) {
 }
 
 // The write gets its version before the failover, and commits after it.
-class RetriedWriteTest : public RepairTest {
- protected:
-  OperationId StartWriteDuringFailover() {
+TEST_F(RepairTest, KnownIssueLostPageReplacesARetriedWrite) {
+  for (const Duration outage : {0s, 60s}) {
+    SCOPED_TRACE(fmt::format("outage of {} s", ConvertToSeconds(outage)));
     StartCluster();
     EmptyCaches();
     RunFor(1s);
     secondary_->Kill();
     DropMessages(ListExtentsRequest::kType, /*is_reply=*/false, *primary_);
-    return Submit(0, MakeWrite(2 * kLength));
-  }
-
-  // The former member returns `outage` after the backfill has met the lost page.
-  void LosePage(Duration outage, uint64_t extent_count) {
+    const OperationId write = Run(0, MakeWrite(2 * kLength)).id;
     for (int restart = 0; restart < 2; ++restart) {
       RunFor(2s);
       primary_->Kill();
-      if (restart == 1) CorruptIndexPage(*primary_, extent_count);
+      if (restart == 1) CorruptIndexPage(*primary_, 2);
       primary_->Start();
     }
     RunFor(2s);
@@ -513,34 +509,13 @@ class RetriedWriteTest : public RepairTest {
     secondary_->Start();
     RunFor(10s);
     ExpectRange(0, kLength, first_write_);
+    const Operation read = cluster_->WaitForOperation(GetClient(1).Submit(MakeRead(2 * kLength), 30s));
+    if (outage == 0s || read.IsSuccessful()) {
+      EXPECT_THAT(read.runs, ElementsAre(DataRun{2 * kLength, 3 * kLength, write}));
+    }
+    // LOSS12, expected to fail: the placeholder has replaced the write while the former member was offline.
+    if (outage != 0s) EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(read.IsSuccessful()), "IsSuccessful");
   }
-};
-
-TEST_F(RetriedWriteTest, SurvivesALostPage) {
-  for (const Duration outage : {0s, 60s}) {
-    SCOPED_TRACE(fmt::format("outage of {} s", ConvertToSeconds(outage)));
-    const OperationId write = StartWriteDuringFailover();
-    ExpectSuccess(write);
-    LosePage(outage, /*extent_count=*/2);
-    ExpectRange(2 * kLength, kLength, write);
-  }
-}
-
-// An expected failure; see journal/loss12-placeholder-overwrites-copy.md.
-TEST_F(RetriedWriteTest, KnownIssueLostPageReplacesAPartlyOverwrittenWrite) {
-  const OperationId write = StartWriteDuringFailover();
-  RunFor(20ms);
-  GetClient(0).SetPaused(true);
-  Run(1, MakeWrite(3 * kLength - kWordSize, kWordSize));
-  GetClient(0).SetPaused(false);
-  ExpectSuccess(write);
-  LosePage(60s, /*extent_count=*/3);
-  const Operation read =
-      cluster_->WaitForOperation(GetClient(1).Submit(MakeRead(2 * kLength, kWordSize), 30s));
-  if (read.IsSuccessful()) {
-    EXPECT_THAT(read.runs, ElementsAre(DataRun{2 * kLength, 2 * kLength + kWordSize, write}));
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(read.IsSuccessful()), "IsSuccessful");
   cluster_.reset();
 }
 
