@@ -25,3 +25,5 @@
   unsafe, because a retry can also deliver a write that a later one has overwritten.
 - **Remaining.** Those ranges give `EIO` if the former member was offline when the placeholder was copied: `RepairTest.KnownIssueLostPageReplacesARetriedWrite`.
   A copy that may be an old image is still replaced.
+- **Second failed attempt.** The only full copy gave a retried write a new version if its range was unchanged. A model tester showed that this hides a later write which
+  only the failed disk had, and whose retry is acknowledged after a merge (`test_retried_write_hides_later_acknowledged_write.py`). That is worse than `EIO`, so it was undone.

@@ -1,0 +1,40 @@
+"""On a user's mount below a 0711 directory, ".." stays the old parent after another node's move. --control
+uses 0755.
+"""
+from site_support import (
+    ALICE_UID,
+    IS_CONTROL,
+    Path,
+    call_as,
+    get_outcome,
+    make_home,
+    os,
+    report_result,
+    sys,
+    time,
+)
+from user_mount_support import UserSite, enter_mount_namespace
+
+enter_mount_namespace()
+
+
+def write_to_parent():
+    home_a, home_b = mount_a / "home/alice", mount_b / "home/alice"
+    (home_a / "old/run").mkdir(parents=True)
+    (home_a / "new").mkdir()
+    (home_a / "old/result").write_text("earlier result")
+    os.chdir(home_a / "old/run")
+    os.rename(home_b / "old/run", home_b / "new/run")
+    time.sleep(5)
+    Path("../result").write_text("later result")
+    return [get_outcome((home_b / name / "result").read_text) for name in ("old", "new")]
+
+
+with UserSite() as site:
+    mount_b = site.mount("b")
+    make_home(make_home(mount_b, "home", 0, 0o755 if IS_CONTROL else 0o711), "alice", ALICE_UID)
+    mount_a = site.mount_as(ALICE_UID, "a")
+    actual = call_as(ALICE_UID, write_to_parent)
+expected = ["earlier result", "later result"]
+print(f"old/result and new/result: expected {expected}, got {actual}")
+sys.exit(report_result(actual != expected))
