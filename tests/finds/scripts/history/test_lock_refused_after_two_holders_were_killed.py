@@ -2,9 +2,7 @@
 holder's lock.
 """
 import fcntl
-import mmap
 import os
-import shutil
 import subprocess
 import sys
 import time

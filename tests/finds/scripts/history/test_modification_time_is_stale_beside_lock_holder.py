@@ -1,10 +1,8 @@
 """docs/mount.md: another mount sees no new modification time after msync, fsync and close. --control omits
 the lock of another process.
 """
-import fcntl
 import mmap
 import os
-import shutil
 import subprocess
 import sys
 import time
@@ -45,7 +43,8 @@ with TmpfsCluster(3, 2, "128MiB") as cluster:
         advance_ns = other_path.stat().st_mtime_ns - old_time
         holder.communicate()
         print(
-            f"expected a later mtime; got +{advance_ns} ns (+{other_path.stat().st_mtime_ns - old_time} ns after the holder's exit)"
+            f"expected a later mtime; got +{advance_ns} ns "
+            f"(+{other_path.stat().st_mtime_ns - old_time} ns after the holder's exit)"
         )
         stale_count += advance_ns == 0
 sys.exit(stale_count != 0)

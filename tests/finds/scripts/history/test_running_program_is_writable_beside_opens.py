@@ -1,8 +1,6 @@
 """OTHER8: a running program can be opened for writing while another client opens it for reading. --control
 omits that load.
 """
-import fcntl
-import mmap
 import os
 import shutil
 import subprocess
@@ -14,7 +12,7 @@ from tmpfs_cluster import TmpfsCluster
 
 IS_CONTROL = "--control" in sys.argv
 enter_private_namespaces()
-import library_client
+import library_client  # noqa: E402
 
 LOAD = """
 import library_client, sys, time

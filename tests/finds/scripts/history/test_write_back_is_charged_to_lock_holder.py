@@ -1,10 +1,8 @@
 """M10, B3: msync runs at the limit of another job that maps the file and locks one byte. --control omits the
 lock.
 """
-import fcntl
 import mmap
 import os
-import shutil
 import subprocess
 import sys
 import time

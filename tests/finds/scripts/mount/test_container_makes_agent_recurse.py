@@ -5,7 +5,10 @@ The agent then recurses, and the other node's writes take seconds. --control lea
 """
 from mount_cluster import Cluster, IS_CONTROL, Path, exit_with_verdict, os, signal, subprocess, time
 
-CONTAINER_SCRIPT = 'mount --bind "$0/run" "$1"; umount "$0"; cd "$1"; echo; read line; exec 3<f; echo; read line; for index in 1 2 3 4 5 6; do ls >/dev/null; done; echo; read line'
+CONTAINER_SCRIPT = (
+    'mount --bind "$0/run" "$1"; umount "$0"; cd "$1"; echo; read line; exec 3<f; echo; read line; '
+    'for index in 1 2 3 4 5 6; do ls >/dev/null; done; echo; read line'
+)
 with Cluster() as cluster:
     mount_a, mount_b = cluster.start_mount("a"), cluster.start_mount("b")
     mount_process = cluster.mount_processes[mount_a]

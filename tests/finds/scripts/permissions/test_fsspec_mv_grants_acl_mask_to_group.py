@@ -49,6 +49,7 @@ with Site() as site:
     assert call_as(ALICE_UID, move_directory, groups=[GROUP_ID]) is None
     actual = access_as_bob(mount / "project/private/file")
     print(
-        f"Bob's read and unlink: expected {expected}, got {actual}; entries: {os.listdir(mount / 'project/private')}"
+        f"Bob's read and unlink: expected {expected}, got {actual}; "
+        f"entries: {os.listdir(mount / 'project/private')}"
     )
 sys.exit(report_result(actual != expected))

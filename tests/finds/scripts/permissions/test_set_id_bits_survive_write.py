@@ -76,8 +76,9 @@ def main():
         kill_writer(writer)
 
         writer = start_writer(first_mount / "a", lambda: open(first_mount / "a", "r+b", buffering=0))
-        is_bug_shown = check_program("mount, descriptor open", second_mount / "a")
-        kill_writer(writer)
+        is_bug_shown = check_program("mount, descriptor open", second_mount / "a", is_executed=False)
+        kill_writer(writer)  # Until then, an exec gives ETXTBSY, as on a local file system.
+        is_bug_shown |= check_program("mount, after SIGKILL of the writer", second_mount / "a")
 
         kill_writer(start_writer(first_mount / "b", lambda: open_with_library("/b")))
         time.sleep(SESSION_EXPIRY_S)
