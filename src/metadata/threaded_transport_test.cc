@@ -53,7 +53,10 @@ TEST_F(ThreadedTransportTest, EachRequestGetsItsReplyFromTheHandlerLoop) {
 
 TEST_F(ThreadedTransportTest, BoundsTheBacklogOfAStalledHandlerLoop) {
   constexpr size_t kRequestCount = kMaxUndeliveredRequestBytes / kMiB + 2;
-  for (size_t index = 0; index < kRequestCount; ++index) SendEcho(std::string(kMiB, 'x'));
+  for (size_t index = 0; index < kRequestCount; ++index) {
+    SendEcho(std::string(kMiB, 'x'));
+    RunFor(*client_loop_, 1ms);  // Otherwise a slow build exceeds the timeout of the connection's handshake.
+  }
   ASSERT_TRUE(RunUntil(*client_loop_, [&] { return refusal_count_ == 2; }));
   ASSERT_TRUE(WaitForReplies(kRequestCount));
   SendEcho("after the stall");
