@@ -78,3 +78,9 @@ joined two adjacent pieces of one write. The test now compares every byte and ve
 
 `test_restored_member_waits_for_the_late_one` failed once on an overloaded machine. `cluster up` advised `metadata accept-loss` after 5 s, while the etcd member
 that it had just started was not yet in the quorum. It now waits for 30 s if no etcd member or metadata server is down.
+
+`BoundsTheBacklogOfAStalledHandlerLoop` failed under ThreadSanitizer. It queued all requests before it ran the client's loop, which took seconds, so the connection
+probably timed out. With three copies on one core, all three failed; with the loop running between the requests, all three passed.
+
+`test_set_id_bits_survive_write.py` started a program that another mount had open for writing, which now gives `ETXTBSY`. It checks the mode while the
+descriptor is open, and starts the program after the writer has ended.
