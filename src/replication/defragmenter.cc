@@ -17,12 +17,15 @@ constexpr size_t kMinRunExtentCount = 32;
 constexpr uint64_t kWritesPerExamination = 64;
 constexpr size_t kMaxQueueSize = 16384;
 
-// Returns the long runs of adjacent data. Gaps stay unwritten, because an append may still fill them.
-std::vector<std::span<const PlannedExtent>> FindRuns(std::span<const PlannedExtent> extents) {
+// Returns the long runs of adjacent data from `first_epoch` on. Gaps stay unwritten, because an append may
+// still fill them.
+std::vector<std::span<const PlannedExtent>> FindRuns(std::span<const PlannedExtent> extents,
+                                                     Epoch first_epoch) {
   std::vector<std::span<const PlannedExtent>> runs;
   while (!extents.empty()) {
     size_t count = 0;
     while (count < extents.size() && extents[count].blocks.length != 0 &&
+           extents[count].extent.version.epoch >= first_epoch &&
            (count == 0 || extents[count - 1].extent.end() == extents[count].extent.offset)) {
       ++count;
     }
@@ -70,7 +73,11 @@ Coroutine Defragmenter::RewriteRuns(ObjectId object, ByteRange range, Callback<u
   const std::optional<ReadPlan> plan =
       group_->disk.GetStore().PlanRead(object, range.begin, range.end - range.begin, kMaxBatchExtentCount);
   if (!version || !plan) co_return done(range.end);
-  for (const std::span<const PlannedExtent> run : FindRuns(plan->extents)) {
+  // A merge with a past member can add a write of an earlier epoch, and acknowledge its retry. A new version
+  // for older data would hide that write.
+  const GroupInfo& info = group_->info;
+  const Epoch first_epoch = info.is_merging || !info.past_memberships.empty() ? info.epoch : Epoch{};
+  for (const std::span<const PlannedExtent> run : FindRuns(plan->extents, first_epoch)) {
     const Result<std::vector<ExtentData>> parts = co_await AwaitCallback<std::vector<ExtentData>>(
         [&](auto resume) { ReadExtents(group_->disk, kCleanJob, object, run, std::move(resume)); });
     if (!parts || std::ranges::any_of(*parts, &ExtentData::is_damaged)) continue;

@@ -248,6 +248,38 @@ TEST_F(RestartTest, KnownIssueWriteThatWasReadWithoutAReplacementVanishesWithIts
   cluster_.reset();
 }
 
+// Only the failed disk has the write, so the merge restores its first version for the retry.
+TEST_F(RestartTest, DefragmentationDuringARepairDoesNotHideARetriedWrite) {
+  StartCluster({.storage_host_count = 3, .disk = {.size = 64 * kMiB}});
+  const auto write_words = [&](uint64_t first_index, uint64_t count) {
+    for (uint64_t index = first_index; index < first_index + count; ++index)
+      Run(1, MakeWrite(index * kWordSize, kWordSize));
+  };
+  write_words(0, 200);
+  DropMessages(ReplicateRequest::kType, /*is_reply=*/false, *secondary_);
+  const OperationId write = Submit(0, MakeWrite(0, kWordSize));
+  RunFor(100ms);
+  GetClient(0).SetPaused(true);
+  primary_->Kill();
+  DropMessages(FetchRequest::kType, /*is_reply=*/false, *secondary_);
+  const auto rewrite_count = std::make_shared<int>(0);
+  cluster_->network().InterceptOutgoing([rewrite_count](const InterceptedCall& call) {
+    if (call.request.type != ReplicateRequest::kType) return;
+    *rewrite_count += Decode<ReplicateRequest>(call.request.body).value().record.requests.empty() ? 1 : 0;
+  });
+  write_words(200, 600);
+  RunFor(1s);
+  EXPECT_GT(*rewrite_count, 0);
+  WipeDisks(*secondary_);
+  HealNetwork();
+  for (SimulatedHost* host : cluster_->hosts()) host->Start();
+  RunFor(5s);
+  ASSERT_OK(AcceptLoss());
+  GetClient(0).SetPaused(false);
+  ExpectSuccess(write);
+  EXPECT_THAT(Run(1, MakeRead(0, kWordSize)).runs, testing::ElementsAre(DataRun{0, kWordSize, write}));
+}
+
 TEST_F(RestartTest, AcceptLossContinuesWithoutTheDeadMember) {
   StartCluster();
   EXPECT_ERROR(AcceptLoss(), ErrorCode::kAlreadyExists);
