@@ -9,10 +9,8 @@ Found by model testers. The causes were read, not traced, and no fix has been tr
 | LOSS22 | The audit takes absent objects for holes if another object exists |
 | WRONG55 | `FindParent` needs to list each ancestor |
 | WRONG56 | `ChooseWriteBackHandle` uses the lock holder's handle (6ea56ff) |
-| WRONG8 | `drained_holders` covers a whole client, but the notice one owner (6d4aa25) |
 | WRONG57 | A failed `ConfirmSize` sets the unbounded size (for appenders since c0d83dd) |
 | WRONG58 | Without a matching entry, all mappings count as the buffer (c0d83dd) |
 | WRONG54 | `PathWalk::is_retry_` outlives a call that left the mount |
 | SEC8 | `_copy_permissions` copies the mask as group bits, and only in the first attempt (adcc86b) |
 | HANG41 | `OpenTopmostAncestor` causes a `getattr` that calls the agent again (27e4ac3) |
-| OTHER20 | `NoticeBarrier::Fail` does not keep its error |

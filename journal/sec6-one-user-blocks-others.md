@@ -18,4 +18,5 @@ Tests: `UserWhoNeverAcknowledgesGetsNoInodeLeaseForSomeTime` and `UserWhoAcknowl
 
 **Open.** The same with contents leases delays each write of a file that the user has open (`KnownIssueHolderThatNeverAcknowledgesDelaysChangesAgain`). Page reads need that
 lease, so the same penalty would stop the programs of a user whose mount was only paused.
+A client with the cluster key gets no penalty, because it serves all users of its node (`KnownIssueKeyHolderThatNeverAcknowledgesDelaysInodeChangesAgain`).
 Connections that have not yet authenticated count for no user.

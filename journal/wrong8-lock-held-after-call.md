@@ -25,3 +25,17 @@ An earlier leader or holder gives the old behaviour.
 
 **Cost.** A refused non-blocking call takes two more requests and a notice. It waits while the holder flushes a closed descriptor that had a lock, and
 once for up to 2.64 s if the holder is silent. A mount that is cut off keeps a closed lock until its session expires.
+
+## Several closed owners on one mount
+
+**Found by** a model tester: `LOCK_NB` gave `EAGAIN` after two shared holders with buffered data had been killed and reaped.
+
+**Cause.** Since the fix of [HANG38](hang38-nonblocking-lock-waits.md), a notice waits for one owner. The contender still listed the whole client as drained,
+so the second owner's lock was reported with no notice.
+
+**Fix.** The list names the client, the kind of lock and the owner.
+
+**Tests.** `LockTestWaitsForTheUnlockOfEachClosedOwnerOfOneClient` and `history/lock_refused_after_two_holders_were_killed`.
+
+**Cost.** One notice for each such owner. Beside 16 processes that open, lock and close the file in a loop, the median call took 38 ms and the longest 135 ms
+(32 and 133 ms before; one run each on a shared machine).

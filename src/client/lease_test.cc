@@ -153,6 +153,29 @@ TEST_F(LeaseTest, HolderThatPollsWithoutAcknowledgingExpires) {
   EXPECT_EQ(cache.expiry_count, 1);
 }
 
+// SEC6, expected to fail.
+TEST_F(LeaseTest, KnownIssueKeyHolderThatNeverAcknowledgesDelaysInodeChangesAgain) {
+  cache.is_acknowledging = false;
+  ASSERT_EQ(CountGrantedInodeLeases(second), 2);
+  MeasureModeChange();
+  executor.RunFor(5s);
+  CountGrantedInodeLeases(second);
+  const Duration second_delay = MeasureModeChange();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(second_delay, 1s), "second_delay");
+}
+
+TEST_F(LeaseTest, ConflictThatIsReportedBeforeTheCommitFailsTheExecutionCheck) {
+  const FileId id{Call(first, SetAttributesRequest{.path = {.path = "file"}, .mode = 0755}).value().inode};
+  const auto writer = Open(second);
+  executor.RunFor(1s);
+  log.options().delay = 50ms;
+  // The check reads the inode, so its reply also waits for the commit of this open.
+  first.core.Open({.path = {.path = "file"}}, 0, {}, [](const Result<std::shared_ptr<FileHandle>>&) {});
+  executor.RunFor(5ms);
+  EXPECT_ERROR(Call(first, CheckExecutionRequest{.file = id, .is_for_execution = true}),
+               ErrorCode::kWouldBlock);
+}
+
 // `user` lacks the cluster key, and acknowledges no notice by itself.
 class SlowUserTest : public LeaseTest {
  protected:
@@ -203,6 +226,24 @@ TEST_F(SlowUserTest, KnownIssueHolderThatNeverAcknowledgesDelaysChangesAgain) {
   measure_write();
   const Duration second_delay = measure_write();
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(second_delay, 1s), "second_delay");
+}
+
+TEST_F(LeaseTest, LockTestWaitsForTheUnlockOfEachClosedOwnerOfOneClient) {
+  const auto holder = Open(second);
+  const auto contender = Open(first);
+  for (const uint64_t owner : {1, 2}) {
+    ASSERT_OK(Wait<void>([&](auto done) {
+      holder->SetLock({.mode = LockMode::kShared, .owner = owner}, /*wait=*/false, {}, std::move(done));
+    }));
+  }
+  // Like a mount, completes only the release of the owner that the notice names.
+  leases.SetCloseHandler([&](const LeaseNotice& notice, NoticeCallback done) {
+    holder->SetLock({.owner = notice.lock.value().owner}, /*wait=*/false, {},
+                    [done = std::move(done)](const Result<void>&) mutable { done(false); });
+  });
+  EXPECT_OK(Wait<void>([&](auto done) {
+    contender->SetLock({.mode = LockMode::kExclusive}, /*wait=*/false, {}, std::move(done));
+  }));
 }
 
 TEST_F(LeaseTest, NoticeThatOvertakesGrantVoidsIt) {

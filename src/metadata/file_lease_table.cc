@@ -3,6 +3,7 @@
 #include <absl/hash/hash.h>
 #include <unistd.h>
 
+#include "common/checksum.h"
 #include "metadata/operations.h"
 #include "metadata/paths.h"
 #include "protocol/cluster_messages.h"
@@ -33,6 +34,11 @@ size_t ComputeContentsDigest(const Inode& inode) {
   return absl::HashOf(inode.generation, inode.attributes.size, inode.has_lost_writer,
                       inode.writer_loss_time.time_since_epoch().count(),
                       inode.attributes.modification_time.time_since_epoch().count());
+}
+
+// A notice covers the unlocks of one owner, so each has its own tag. It does not disclose the client id.
+uint32_t ComputeLockOwnerTag(const HeldLock& held) {
+  return ComputeChecksum(Encode(HeldLock{held.client, {.kind = held.lock.kind, .owner = held.lock.owner}}));
 }
 
 constexpr bool IsCrowded(size_t writer_count, size_t holder_count) {
@@ -200,7 +206,7 @@ Result<TestLockReply> FileLeaseTable::Execute(Operation& operation, const TestLo
   const std::optional<HeldLock>& conflict = *found;
   if (!conflict) return TestLockReply();
   TestLockReply reply{conflict->lock};
-  const auto holder_tag = static_cast<uint32_t>(conflict->client.value);  // Does not disclose the client id.
+  const uint32_t holder_tag = ComputeLockOwnerTag(*conflict);
   if (!request.drained_holders || std::ranges::count(*request.drained_holders, holder_tag) != 0 ||
       conflict->client == operation.context.id.client || operation.transaction.IsAborted()) {
     return reply;

@@ -78,11 +78,17 @@ void NoticeBarrier::CompleteNotice() {
 }
 
 void NoticeBarrier::Wait(Callback<void> done) {
+  if (error_) return done(tl::unexpected(*error_));
   if (!IsPending()) return done({});
   waiters_.push_back(std::move(done));
 }
 
 void NoticeBarrier::Fail(const Error& error) {
+  error_ = error;
+  FailWaiters(error);
+}
+
+void NoticeBarrier::FailWaiters(const Error& error) {
   for (Callback<void>& waiter : std::exchange(waiters_, {})) waiter(tl::unexpected(error));
 }
 

@@ -19,10 +19,14 @@ class NoticeBarrier {
   void CompleteNotice();
   // Invokes `done` once no notice is pending, or with the error of Fail.
   void Wait(Callback<void> done);
+  // Fails the present and all later waiters. A reply begins to wait only after its commit.
   void Fail(const Error& error);
+  // Fails only the present waiters.
+  void FailWaiters(const Error& error);
 
  private:
   size_t pending_count_ = 0;
+  std::optional<Error> error_;
   std::vector<Callback<void>> waiters_;
 };
 

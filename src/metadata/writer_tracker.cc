@@ -159,7 +159,7 @@ void WriterTracker::SendNotices(FileId file, Drain& drain) {
 void WriterTracker::FailRequests(const Error& error) {
   for (auto& [file, drain] : drains_) {
     for (const Round* round : {&drain.running, &drain.next}) {
-      if (round->barrier) round->barrier->Fail(error);
+      if (round->barrier) round->barrier->FailWaiters(error);
     }
   }
 }

@@ -280,7 +280,7 @@ struct TestLockRequest {
   FileLock lock;
   std::optional<Capability> capability;  // Of an open handle. Replaces the search permission.
   // A close on a mount does not wait for all its unlocks. If this is set, the reply waits for those of the
-  // conflict's holder, unless that is listed.
+  // conflict's owner, unless that is listed.
   std::optional<std::vector<uint32_t>> drained_holders;
 };
 

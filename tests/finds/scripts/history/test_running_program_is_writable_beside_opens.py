@@ -43,9 +43,13 @@ with TmpfsCluster(3, 3, "128MiB") as cluster:
     loads = []
     for index in range(0 if IS_CONTROL else 2):
         loads.append(
-            subprocess.Popen([sys.executable, "-Bc", LOAD, cluster.config_path, ("/cat", "/true")[index]])
+            subprocess.Popen(
+                [sys.executable, "-Bc", LOAD, cluster.config_path, ("/cat", "/true")[index]],
+                cwd=os.path.dirname(library_client.__file__),
+            )
         )
     time.sleep(2)
+    assert all(load.poll() is None for load in loads)
     client = library_client.Client(cluster.config_path)
     program = subprocess.Popen([first / "cat"], stdin=subprocess.PIPE)
     time.sleep(0.5)
