@@ -5,12 +5,10 @@ Found by model testers. The causes were read, not traced, and no fix has been tr
 | Id | Cause |
 | --- | --- |
 | LOSS42 | `FindBufferParts` skips the inode check for `IOSQE_FIXED_FILE` (c0d83dd) |
-| LOSS43 | fsspec sorts only the sources |
 | LOSS22 | The audit takes absent objects for holes if another object exists |
 | WRONG55 | `FindParent` needs to list each ancestor |
 | WRONG56 | `ChooseWriteBackHandle` uses the lock holder's handle (6ea56ff) |
 | WRONG57 | A failed `ConfirmSize` sets the unbounded size (for appenders since c0d83dd) |
 | WRONG58 | Without a matching entry, all mappings count as the buffer (c0d83dd) |
 | WRONG54 | `PathWalk::is_retry_` outlives a call that left the mount |
-| SEC8 | `_copy_permissions` copies the mask as group bits, and only in the first attempt (adcc86b) |
 | HANG41 | `OpenTopmostAncestor` causes a `getattr` that calls the agent again (27e4ac3) |

@@ -87,6 +87,7 @@ _OPERATIONS: dict[str, list[Any]] = {
     "unlink": [c_char_p],
     "rename": [c_char_p, c_char_p, c_int],
     "link": [c_char_p, c_char_p],
+    "copy_permissions": [c_char_p, c_char_p],
     "make_symlink": [c_char_p, c_char_p],
     "read_link": [c_char_p, c_char_p, c_size_t],
     "set_attributes": [c_char_p, POINTER(AttributeChanges)],

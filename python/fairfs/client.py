@@ -172,6 +172,10 @@ class Client:
                 setattr(changes, name, ctypes.pointer(ctypes.c_int64(check_unsigned(name, value))))
         self._call("set_attributes", path, changes)
 
+    def copy_permissions(self, source: Path, destination: Path) -> None:
+        """Give a new directory the owner, group, mode, ACLs and user attributes of the directory `source`."""
+        self._call("copy_permissions", source, encode_text(destination))
+
     def get_layout(self, path: Path) -> Layout:
         layout = _library.RawLayout()
         self._call("get_layout", path, layout)

@@ -8,7 +8,7 @@ import posixpath
 import re
 import shutil
 import stat
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import PurePosixPath
 from typing import Any
 
@@ -95,6 +95,31 @@ def _expand_patterns(
     if not paths:
         raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), path)
     return sorted(paths)
+
+
+def _are_paired(sources: Any, destinations: Any) -> bool:
+    return all(isinstance(paths, (list, tuple)) for paths in (sources, destinations)) and len(sources) > 1
+
+
+def _transfer_pairs(
+    transfer_file: Callable[..., None],
+    source_filesystem: AbstractFileSystem,
+    sources: Any,
+    destinations: Any,
+    recursive: bool,
+    options: dict[str, Any],
+) -> None:
+    """fsspec 2022.11 sorts the sources but not the destinations, which swaps the files' contents."""
+    callback = Callback.as_callback(options.pop("callback", None))
+    max_depth = options.pop("maxdepth", None)
+    paths = [path for source in sources for path in _expand_patterns(source_filesystem, source)]
+    if len(paths) != len(destinations):
+        raise ValueError(f"there are {len(paths)} sources but {len(destinations)} destinations")
+    if recursive and not set(paths).issuperset(_expand_patterns(source_filesystem, paths, True, max_depth)):
+        raise ValueError("the list of destinations does not cover the entries of a source directory")
+    callback.set_size(len(paths))
+    for source, destination in callback.wrap(list(zip(paths, destinations))):
+        transfer_file(source, destination, **options)
 
 
 class FairfsFileSystem(AbstractFileSystem):
@@ -215,21 +240,40 @@ class FairfsFileSystem(AbstractFileSystem):
             return super().expand_path(path, recursive, maxdepth, **options)
         return _expand_patterns(self, path, recursive, maxdepth)
 
+    def copy(
+        self, path1: Any, path2: Any, recursive: bool = False, *arguments: Any, **options: Any
+    ) -> None:
+        if not _are_paired(path1, path2):
+            return super().copy(path1, path2, recursive, *arguments, **options)
+        ignored_errors = (FileNotFoundError,) if "ignore" in (*arguments, options.get("on_error")) else ()
+
+        def copy_file(source: str, destination: str, **file_options: Any) -> None:
+            with contextlib.suppress(*ignored_errors):
+                self.cp_file(source, destination, **file_options)
+
+        _transfer_pairs(copy_file, self, path1, path2, recursive, options)
+
+    def get(
+        self, rpath: Any, lpath: Any, recursive: bool = False, callback: Any = None, **options: Any
+    ) -> None:
+        options["callback"] = Callback.as_callback(callback)
+        if not _are_paired(rpath, lpath):
+            return super().get(rpath, lpath, recursive, **options)
+        _transfer_pairs(self.get_file, self, rpath, lpath, recursive, options)
+
     def put(
         self, lpath: Any, rpath: Any, recursive: bool = False, callback: Any = None, **options: Any
     ) -> None:
         """fsspec's default would upload `run1` for the local path `run[1]`."""
         local_filesystem = LocalFileSystem()
         callback = Callback.as_callback(callback)
+        if _are_paired(lpath, rpath):
+            options["callback"] = callback
+            return _transfer_pairs(self.put_file, local_filesystem, lpath, rpath, recursive, options)
         absolute_paths = [local_filesystem._strip_protocol(item) for item in _list_paths(lpath)]
         if not _has_pattern_characters(absolute_paths):
             return super().put(lpath, rpath, recursive=recursive, callback=callback, **options)
-        if isinstance(rpath, list) and len(rpath) == len(absolute_paths) and not recursive:
-            sources = [path for item in absolute_paths for path in _expand_patterns(local_filesystem, item)]
-        else:
-            sources = _expand_patterns(
-                local_filesystem, absolute_paths, recursive, options.pop("maxdepth", None)
-            )
+        sources = _expand_patterns(local_filesystem, absolute_paths, recursive, options.pop("maxdepth", None))
         if isinstance(rpath, list):
             destinations = rpath
         else:
@@ -305,27 +349,23 @@ class FairfsFileSystem(AbstractFileSystem):
             )
             if not can_merge or not self._is_real_directory(source):
                 raise
-        is_new = not self.isdir(destination)
-        if is_new:
-            self.client.make_directory(destination, 0o700)
+        if not self.isdir(destination):
+            self._create_directory_like(source, destination)
         if self.client.stat(destination).inode in source_inodes:
             raise OSError(errno.EINVAL, "the destination is the source directory", source, None, destination)
         source_inodes += (self.client.stat(source).inode,)
         for name in self.client.list_directory(source):
             self._move_entry(posixpath.join(source, name), posixpath.join(destination, name), source_inodes)
-        if is_new:
-            self._copy_permissions(self.client.stat(source), destination)
         self.client.remove_directory(source)
 
-    def _copy_permissions(self, attributes: Attributes, path: str) -> None:
-        permissions = stat.S_IMODE(attributes.mode)
+    def _create_directory_like(self, source: str, destination: str) -> None:
+        """The permissions precede the entries, because a repeated `mv` merges into `destination` as it is."""
+        self.client.make_directory(destination, 0o700)
         try:
-            self.client.set_attributes(path, gid=attributes.gid)
-        except PermissionError:
-            permissions &= ~(stat.S_IRWXG | stat.S_ISGID)
-        self.client.set_attributes(path, permissions=permissions)
-        with contextlib.suppress(PermissionError):
-            self.client.set_attributes(path, uid=attributes.uid)
+            self.client.copy_permissions(source, destination)
+        except BaseException:
+            self.client.remove_directory(destination)
+            raise
 
     def cp_file(self, path1: str, path2: str, **options: Any) -> None:
         source_info = self.info(path1)

@@ -7,6 +7,7 @@ import random
 import shutil
 import signal
 import stat
+import struct
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -313,3 +314,53 @@ def test_fsspec_mv_into_project_keeps_permissions(cluster, client, filesystem, d
     client.set_attributes(f"{directory}/private", permissions=0o710)
     filesystem.mv(f"{directory}/private", f"{directory}/project/private", recursive=True)
     assert stat.S_IMODE(client.stat(f"{directory}/project/private").mode) == 0o710
+
+
+@pytest.mark.parametrize("has_acl", [True, False])
+def test_fsspec_mv_into_project_keeps_acls(cluster, filesystem, mounts, has_acl):
+    def describe_directory(path):
+        return path.stat().st_mode, {name: os.getxattr(path, name) for name in os.listxattr(path)}
+
+    root, directory = mounts[0], f"/{mounts[0].name}"
+    (root / "project").mkdir()
+    cluster.run("quota", "set", "--project", f"{directory}/project", "--bytes", "1GiB")
+    (root / "private").mkdir(0o700 if has_acl else 0o750)
+    (root / "private/file").touch()  # An empty directory would be renamed.
+    os.setxattr(root / "private", "user.origin", b"model")
+    # The entries are the owner, one named user, the group, the mask and others.
+    entries = [(1, 7, -1), (2, 7, 61000), (4, 0, -1), (16, 7, -1), (32, 0, -1)]
+    acl = struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in entries)
+    if has_acl:
+        os.setxattr(root / "private", "system.posix_acl_access", acl)
+    os.setxattr(root / ("private" if has_acl else "project"), "system.posix_acl_default", acl)
+    expected = describe_directory(root / "private")
+    filesystem.mv(f"{directory}/private", f"{directory}/project/private")
+    assert describe_directory(root / "project/private") == expected
+
+
+def test_fsspec_repeated_mv_into_project_keeps_permissions(cluster, client, filesystem, directory):
+    filesystem.mkdir(f"{directory}/project")
+    filesystem.pipe({f"{directory}/run/{index}": bytes(1 << 20) for index in range(4)})
+    client.set_attributes(f"{directory}/run", permissions=0o751)
+    cluster.run("quota", "set", "--project", f"{directory}/project", "--bytes", "2MiB")
+    with pytest.raises(OSError, match=str(errno.EDQUOT)):
+        filesystem.mv(f"{directory}/run", f"{directory}/project/run")
+    cluster.run("quota", "set", "--project", f"{directory}/project", "--bytes", "1GiB")
+    filesystem.mv(f"{directory}/run", f"{directory}/project/run")
+    assert stat.S_IMODE(client.stat(f"{directory}/project/run").mode) == 0o751
+
+
+@pytest.mark.parametrize("recursive", [False, True])
+@pytest.mark.parametrize("method", ["copy", "get", "put"])
+def test_fsspec_transfers_pair_unsorted_lists(filesystem, directory, tmp_path, method, recursive):
+    names = ["step9", "step10"]
+    for name in names:
+        filesystem.pipe(f"{directory}/{name}", name.encode())
+        (tmp_path / name).write_text(name)
+    sources = [f"{tmp_path if method == 'put' else directory}/{name}" for name in names]
+    destinations = [f"{tmp_path if method == 'get' else directory}/{name}.copy" for name in names]
+    getattr(filesystem, method)(sources, destinations, recursive=recursive)
+    destination_filesystem = fsspec.filesystem("file") if method == "get" else filesystem
+    assert [destination_filesystem.cat(path).decode() for path in destinations] == names
+    with pytest.raises(ValueError):
+        getattr(filesystem, method)(sources, destinations[:1], recursive=recursive)

@@ -1,0 +1,62 @@
+// fairfs_copy_permissions.
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "client/c_interface/conversions.h"
+#include "protocol/namespace_messages.h"
+
+using namespace fairfs;
+
+namespace {
+
+// Returns false if the caller may not make the change.
+Result<bool> TrySetAttributes(Client& client, const std::string& path, const AttributeChanges& changes,
+                              const CallOptions& options) {
+  const Result<void> changed = client.SetAttributes(path, changes, options);
+  if (!changed && changed.error().code != ErrorCode::kNotPermitted) return ForwardError(changed);
+  return changed.has_value();
+}
+
+Result<void> CopyPermissions(Client& client, const std::string& source, const std::string& destination,
+                             const CallOptions& options) {
+  const Result<FileAttributes> attributes = client.Stat(source, /*follow_symlink=*/true, options);
+  if (!attributes) return ForwardError(attributes);
+  if (attributes->type != FileType::kDirectory)
+    return MakeError(ErrorCode::kNotDirectory, "the source {} is not a directory", source);
+  const Result<std::vector<std::string>> names = client.ListExtendedAttributes(source, options);
+  if (!names) return ForwardError(names);
+  const auto copy_attribute = [&](const std::string& name) -> Result<void> {
+    const Result<std::string> value = client.GetExtendedAttribute(source, name, options);
+    if (!value) return ForwardError(value);
+    return client.SetExtendedAttribute(destination, name, *value, options);
+  };
+  for (const std::string& name : *names) {
+    if (name.starts_with("user.")) FAIRFS_RETURN_IF_ERROR(copy_attribute(name));
+  }
+  const Result<bool> has_group = TrySetAttributes(client, destination, {.gid = attributes->gid}, options);
+  if (!has_group) return ForwardError(has_group);
+  for (const std::string_view name : {kDefaultAclAttribute, kAccessAclAttribute}) {
+    // The destination may have inherited an ACL that the source lacks.
+    FAIRFS_RETURN_IF_ERROR(*has_group && std::ranges::count(*names, name) != 0
+                               ? copy_attribute(std::string(name))
+                               : client.SetExtendedAttribute(destination, std::string(name), {}, options));
+  }
+  uint32_t mode = attributes->mode & ALLPERMS;
+  if (!*has_group) {
+    // Whoever the source's group class restricts now belongs to the class of others.
+    const uint32_t other_bits = std::ranges::count(*names, kAccessAclAttribute) != 0 ? 0 : mode >> 3;
+    mode &= S_ISUID | S_ISVTX | S_IRWXU | (other_bits & S_IRWXO);
+  }
+  FAIRFS_RETURN_IF_ERROR(client.SetAttributes(destination, {.mode = mode}, options));
+  FAIRFS_RETURN_IF_ERROR(TrySetAttributes(client, destination, {.uid = attributes->uid}, options));
+  return {};
+}
+
+}  // namespace
+
+int fairfs_copy_permissions(fairfs_client* client, const char* source, const char* destination,
+                            const fairfs_call_options* call) {
+  FAIRFS_REQUIRE(client != nullptr && source != nullptr && destination != nullptr);
+  return ReportResult(CopyPermissions(*client->client, source, destination, ConvertCallOptions(call)));
+}
