@@ -11,7 +11,8 @@ AccessRecorder::AccessRecorder(ClientContext& context, const OpenRequest& reques
       unchecked_end_(reply.is_over_quota ? reply.file.attributes.size : UINT64_MAX) {
   const FileAttributes& attributes = reply.file.attributes;
   if (request.keeps_access_time) return;
-  const WallTime now = context_.executor.GetWallTime();
+  if (reply.leader_time) leader_clock_.RecordReply(*reply.leader_time);
+  const WallTime now = leader_clock_.GetTime();
   next_update_time_ = context_.executor.GetTime();
   if (!IsAccessTimeStale(attributes, now)) {
     next_update_time_ += std::min(attributes.access_time, now) + kAccessTimeResolution - now;
@@ -19,7 +20,7 @@ AccessRecorder::AccessRecorder(ClientContext& context, const OpenRequest& reques
 }
 
 void AccessRecorder::RecordAttributes(const FileAttributes& attributes) {
-  if (next_update_time_ != TimePoint::max() && IsAccessTimeStale(attributes, context_.executor.GetWallTime()))
+  if (next_update_time_ != TimePoint::max() && IsAccessTimeStale(attributes, leader_clock_.GetTime()))
     next_update_time_ = context_.executor.GetTime();
 }
 

@@ -25,6 +25,7 @@ class AccessRecorder {
 
  private:
   ClientContext& context_;
+  LeaderClock leader_clock_{context_.executor};
   TimePoint next_update_time_ = TimePoint::max();
   bool must_clear_set_id_bits_;
   uint64_t unchecked_end_;

@@ -154,6 +154,31 @@ TEST_F(LateWriteTest, LateWriteIsRefusedIfTheWritersClockIsAhead) {
   EXPECT_FALSE(DeliverWriteAfterPause(/*clock_lead=*/3min));
 }
 
+TEST_F(LateWriteTest, ReadUpdatesTheAccessTimeIfTheReadersClockIsBehind) {
+  executor.RunFor(1s);
+  reader->RecordRead();
+  executor.RunFor(1s);
+  for (const Duration clock_lag : {Duration(0h), Duration(48h)}) {
+    int update_count = 0;
+    second.transport.interceptor = [&](const Address&, const Message& request, Callback<Message>& done) {
+      if (request.type == RecordAccessRequest::kType) ++update_count;
+      if (request.type != OpenRequest::kType) return false;
+      done = [clock_lag, done = std::move(done)](Result<Message> reply) mutable {
+        OpenReply body = Decode<OpenReply>(reply.value().body).value();
+        body.leader_time = body.leader_time.value() + clock_lag;
+        reply->body = Encode(body);
+        done(std::move(reply));
+      };
+      return false;
+    };
+    const std::shared_ptr<FileHandle> file = OpenForReading();
+    file->RecordRead();
+    executor.RunFor(1s);
+    EXPECT_EQ(update_count, clock_lag == 0h ? 0 : 1);
+    second.transport.interceptor = nullptr;
+  }
+}
+
 // WRONG22, expected to fail.
 TEST_F(LateWriteTest, KnownIssueClockStepAdmitsALateWrite) {
   const bool is_written = DeliverWriteAfterPause(/*clock_lead=*/3min);

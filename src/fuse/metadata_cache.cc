@@ -255,13 +255,16 @@ void MetadataCache::List(const MetadataCaller& caller, FileId directory, uint64_
 
 void MetadataCache::ReadLink(const MetadataCaller& caller, FileId symlink, Callback<std::string> done) {
   const std::shared_ptr<CachedInode> inode = Find(symlink);
-  // Only a request updates the access time.
+  // Only a request updates the access time. The monotonic limit applies if the wall clock is behind.
+  constexpr Duration kMaxSymlinkTargetAge = 10min;
   if (inode && inode->symlink_target &&
+      executor_.GetTime() - inode->symlink_read_time < kMaxSymlinkTargetAge &&
       inode->attributes.access_time > executor_.GetWallTime() - kAccessTimeResolution)
     return done(*inode->symlink_target);
   client_.CallMetadata(ReadLinkRequest{caller.build_context(), {symlink}}, caller.options,
                        [this, inode, symlink, done = std::move(done)](Result<ReadLinkReply> reply) mutable {
                          if (!reply) return done(ForwardError(reply));
+                         if (inode) inode->symlink_read_time = executor_.GetTime();
                          if (inode && Find(symlink) == inode && !inode->symlink_target) {
                            inode->symlink_target = reply->target;
                            Charge(*inode, reply->target.size());

@@ -32,6 +32,7 @@ struct CachedInode {
   bool is_prefetching = false;
   uint32_t miss_count = 0;  // Of lookups in this directory.
   std::optional<std::string> symlink_target;
+  TimePoint symlink_read_time;  // Of the last ReadLinkRequest.
   std::map<std::string, std::optional<std::string>> extended_attributes;
 
   uint64_t grant_number = 0;
