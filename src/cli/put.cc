@@ -302,6 +302,21 @@ class Uploader {
   std::vector<std::pair<RemotePath, uint32_t>> final_modes_;
 };
 
+// Follows the symlinks in the last component of `path`.
+Result<std::string> ResolveSymlinks(Client& client, std::string path) {
+  constexpr int kMaxSymlinkCount = 40;
+  for (int symlink_count = 0; symlink_count <= kMaxSymlinkCount; ++symlink_count) {
+    const Result<FileAttributes> attributes = client.Stat(path, /*follow_symlink=*/false);
+    if (!attributes && attributes.error().code != ErrorCode::kNotFound) return ForwardError(attributes);
+    if (!attributes || attributes->type != FileType::kSymlink) return path;
+    const Result<std::string> target = client.ReadLink(path);
+    if (!target) return ForwardError(target);
+    path.resize(target->starts_with('/') ? 0 : path.rfind('/') + 1);
+    path += *target;
+  }
+  return MakeError(ErrorCode::kSymlinkLoop, "the path leads through more than {} symlinks", kMaxSymlinkCount);
+}
+
 }  // namespace
 
 Result<void> PutPath(Client& client, const CopyArguments& arguments) {
@@ -317,7 +332,14 @@ Result<void> PutPath(Client& client, const CopyArguments& arguments) {
   const std::optional<std::string> remote =
       ChooseDestination(arguments, existing && existing->type == FileType::kDirectory, is_directory);
   if (!remote) return MakeError(ErrorCode::kNotDirectory, "{} is not a directory", arguments.destination);
-  return Uploader(client).Run(*source, *remote);
+  if (is_directory || (existing && existing->type == FileType::kDirectory))
+    return Uploader(client).Run(*source, *remote);
+  // As with cp, a symlink that is named as the destination of a file is followed, and not replaced.
+  const Result<std::string> resolved = AddPathToError(*remote, ResolveSymlinks(client, *remote));
+  if (!resolved) return ForwardError(resolved);
+  if (!existing && *resolved != *remote)
+    return MakeError(ErrorCode::kNotFound, "the destination {} is a dangling symlink", *remote);
+  return Uploader(client).Run(*source, *resolved);
 }
 
 }  // namespace fairfs

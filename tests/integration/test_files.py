@@ -85,6 +85,25 @@ def test_boundary_sizes(cluster: Cluster, tmp_path: Path, size: int) -> None:
     assert_remote_equals(cluster, "/boundary", local)
 
 
+def test_put_follows_only_a_symlink_that_is_its_destination(cluster: Cluster, tmp_path: Path) -> None:
+    tree = tmp_path / "tree"
+    (tree / "data").mkdir(parents=True)
+    (tree / "data/target").write_text("old")
+    (tree / "data/relative").symlink_to("../data/target")
+    (tree / "absolute").symlink_to("/put-links/data/relative")
+    (tree / "dangling").symlink_to("missing")
+    cluster.run("put", "-r", tree, "/put-links")
+    source = tmp_path / "absolute"
+    source.write_text("new")
+    cluster.run("put", source, "/put-links/absolute")
+    assert cluster.run("get", "/put-links/data/target", "-").stdout == "new"
+    assert "absolute -> " in cluster.run("ls", "-l", "/put-links").stdout
+    assert "dangling symlink" in cluster.run("put", source, "/put-links/dangling", check=False).stderr
+    source.write_text("replacement")
+    cluster.run("put", source, "/put-links")
+    assert cluster.run("get", "/put-links/data/target", "-").stdout == "new"
+
+
 def test_tree_keeps_modes_symlinks_and_unusual_names(cluster: Cluster, tmp_path: Path) -> None:
     source = tmp_path / "source"
     (source / "read-only/empty").mkdir(parents=True)
