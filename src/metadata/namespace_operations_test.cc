@@ -1,4 +1,5 @@
 #include <fcntl.h>
+#include <gtest/gtest-spi.h>
 #include <sys/stat.h>
 
 #include <filesystem>
@@ -248,6 +249,30 @@ TEST_F(NamespaceTest, GuessedIdDoesNotBypassPrivateDirectory) {
   ASSERT_OK(bob.Call(OpenRequest{.path = {file}}));
   ASSERT_OK(alice.Call(SetAttributesRequest{.path = {.path = "home"}, .mode = 0700}));
   EXPECT_OK(bob.Call(GetLastSegmentsRequest{.file = file}));  // The file is still open.
+}
+
+class ManyHandlesTest : public NamespaceTest {
+ protected:
+  // The counts are of the client's other handles, which it opens before and after the file.
+  bool IsOpenFileReachable(int older_count, int newer_count) {
+    EXPECT_OK(alice.MakeDirectory("home", 0755));
+    EXPECT_OK(alice.MakeFile("other", 0644));
+    const FileId file{alice.MakeFile("home/open", 0644)->inode};
+    const FileId closed_file{alice.MakeFile("home/closed", 0644)->inode};
+    for (int index = -older_count; index <= newer_count; ++index)
+      EXPECT_OK(bob.Call(OpenRequest{.path = {.path = index == 0 ? "home/open" : "other"}}));
+    EXPECT_OK(alice.Call(SetAttributesRequest{.path = {.path = "home"}, .mode = 0700}));
+    EXPECT_ERROR(bob.Call(StatRequest{.path = {closed_file}}), ErrorCode::kPermissionDenied);
+    return bob.Call(StatRequest{.path = {file}}).has_value();
+  }
+};
+
+TEST_F(ManyHandlesTest, OpenFileStaysReachable) { EXPECT_TRUE(IsOpenFileReachable(4100, 4100)); }
+
+// WRONG51, expected to fail.
+TEST_F(ManyHandlesTest, KnownIssueHandleBeyondTheScanLimitIsIgnored) {
+  const bool is_reachable = IsOpenFileReachable(4096, 65536);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_reachable), "is_reachable");
 }
 
 TEST_F(NamespaceTest, ExecutePermissionGivesUserNoReadCapability) {

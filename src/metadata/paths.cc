@@ -13,7 +13,9 @@ namespace {
 constexpr int kMaxSymlinkCount = 40;
 // Of a path and all of its symlinks. This bounds the time for which one request holds the leader.
 constexpr int kMaxComponentCount = 4096;
-constexpr size_t kMaxScannedHandleCount = 4096;
+// A mount caches up to 32,768 handles of closed files.
+constexpr size_t kMaxScannedHandleCount = 65536;
+constexpr size_t kHandlePageSize = 4096;
 constexpr size_t kMaxScannedLinkDirectoryCount = 256;
 
 // Removes the first component of `path` and the slashes around it, and returns it.
@@ -74,10 +76,18 @@ bool HasReachableName(Operation& operation, const Inode& inode) {
   return false;
 }
 
+// Searches the client's newest kMaxScannedHandleCount handles, and one page of its oldest.
 bool HasOpenHandle(Operation& operation, FileId file) {
-  const KeyRange range = MakePrefixRange(MakeKey(Table::kHandle, operation.context.id.client));
-  return std::ranges::any_of(operation.transaction.Scan<HandleRecord>(range, kMaxScannedHandleCount),
-                             [&](const auto& row) { return row.record.file == file; });
+  KeyRange range = MakePrefixRange(MakeKey(Table::kHandle, operation.context.id.client));
+  const auto is_of_file = [&](const auto& row) { return row.record.file == file; };
+  for (size_t scanned_count = 0; scanned_count < kMaxScannedHandleCount; scanned_count += kHandlePageSize) {
+    const auto rows =
+        operation.transaction.Scan<HandleRecord>(range, kHandlePageSize, ScanOrder::kDescending);
+    if (std::ranges::any_of(rows, is_of_file)) return true;
+    if (rows.size() < kHandlePageSize) return false;
+    range.end = rows.back().key;
+  }
+  return std::ranges::any_of(operation.transaction.Scan<HandleRecord>(range, kHandlePageSize), is_of_file);
 }
 
 void TouchDirectory(Transaction& transaction, Inode& directory) {
