@@ -30,6 +30,16 @@ Not measured.
 An object without data no longer counts if the backup has a truncation. And the audit gives each object of a deleted file the restore's stamp as its generation, which a later restore of that backup finds lost.
 Tests: `test_deleted_file_gives_eio_if_the_backup_has_its_truncation`, `test_deleted_file_gives_eio_after_a_write_between_two_restores`. It costs one byte in each inode, and one write for each object of a deleted file.
 
+**Fourth fix.** A model tester deleted a file, restored an older backup, wrote the file, and restored a newer one. The audit took each absent object for a hole, because another object existed.
+A deletion that had reached only some disks had the same effect once its tombstones were gone. The backup now has a record for each object with data, in a table that the leader erases after the last audit.
+A file counts as deleted if an object that was not truncated ends before its record.
+Tests: `test_deleted_file_gives_eio_after_a_write_between_restores_of_two_backups`, `test_partly_deleted_file_gives_eio_without_a_tombstone`.
+
+It costs about 60 bytes in the backup for each object, one scan for each step of an audit, and one erasure through the log for each object after a restore. Not measured.
+Objects that `metadata attach --force` has given up now give `EIO` too, as do the true holes of their files.
+
+**What remains.** Both cases, where no digests exist; the first test is expected to fail there. Nothing then tells an absent object from a hole, and `EIO` for all of them would make every sparse file unreadable.
+
 **Two regressions of the first fix,** both found by a model tester.
 
 - A deleted file that was rewritten after a restore gave `EIO` for its true holes after a second one, because the tombstone stayed. A truncation

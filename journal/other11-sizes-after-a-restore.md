@@ -18,5 +18,11 @@ which the audit compares. The second shows which files had no data, if their cha
 It costs 2 bytes in each inode. A backup needs the two lists in memory, 8 more bytes for each file, twice its size in its directory, and one request for each file with a size but no data.
 With 10,000 files, a tenth of them without data, it took 0.35 to 0.44 s on a loaded machine, and 0.29 to 0.31 s before.
 
+**Two regressions of the second fix,** both found by a model tester. Each gave an unchanged file a new modification time.
+
+- A file without segments has no audit, so it kept its digest until a later restore without digests. The restore now clears it. Test: `test_digest_of_an_empty_file_does_not_reach_a_later_backup`.
+- The digest included the objects that an earlier restore had left outside the layout. The audit now sums the [backup's records](loss22-moves-after-a-backup.md) of the objects in the layout.
+  Test: `test_forgotten_segments_do_not_change_the_modification_time`. The time still changes if such an object is emptied between the backup's two lists.
+
 **What remains.** Both symptoms, where no digests exist: after `metadata accept-loss`, and with a backup of an earlier release or one made while a group was offline.
 The two tests that end in `after_a_backup_without_digests` are expected to fail.

@@ -138,11 +138,12 @@ class BackupWriter {
     unlink(snapshot_path.c_str());
 
     // A write that the snapshot lacks changes an earlier digest. Data that it has appears in a later one.
-    earlier_digests_ = CollectDigests();
+    earlier_digests_ = CollectDigests(/*object_file=*/nullptr);
     FAIRFS_RETURN_IF_ERROR(WriteSnapshot(snapshot.get()));
-    later_digests_ = earlier_digests_ ? CollectDigests() : ForwardError(earlier_digests_);
+    later_digests_ = earlier_digests_ ? CollectDigests(snapshot.get()) : ForwardError(earlier_digests_);
     if (!later_digests_)
       spdlog::warn("the backup has no digests of the files' data: {}", later_digests_.error().message);
+    FAIRFS_RETURN_IF_ERROR(WriteFrame(snapshot.get(), "", path_));
 
     if (fseek(snapshot.get(), 0, SEEK_SET) != 0) return MakeSystemError(errno, "cannot write " + path_);
     FAIRFS_RETURN_IF_ERROR(WriteBytes(file, FormatMagic(kMetadataFormatVersion), path_));
@@ -184,20 +185,36 @@ class BackupWriter {
       };
       DownloadSnapshot(*transport_, source->address, consume, std::move(done));
     }));
-    return WriteFrame(file, "", path_);
+    return {};
   }
 
-  Result<DataDigests> CollectDigests() {
+  Result<void> WriteObjectRecords(FILE* file, const std::vector<ObjectSummary>& objects) {
+    std::string changes;
+    for (const ObjectSummary& summary : objects) {
+      const ObjectId& object = summary.object;
+      const BackupObjectRecord record{summary.damage == ObjectDamage::kNone ? summary.data_end : 0,
+                                      summary.digest};
+      AppendChange(MakeKey(Table::kBackupObject, object.file, backup_id_, object.segment, object.group),
+                   Encode(record), changes);
+      if (changes.size() >= kMiB) FAIRFS_RETURN_IF_ERROR(WriteFrame(file, std::exchange(changes, {}), path_));
+    }
+    return changes.empty() ? Result<void>() : WriteFrame(file, changes, path_);
+  }
+
+  // Unless `object_file` is null, also appends a BackupObjectRecord for each object to it.
+  Result<DataDigests> CollectDigests(FILE* object_file) {
     DataDigests digests;
     Result<ClusterStatus> status = FetchStatus();
     TimePoint progress_time = loop_->GetTime();
     for (size_t index = 0; status && index < status->map.groups.size();) {
       const GroupInfo& group = status->map.groups[index];
-      if (const Result<void> added = AddGroupDigests(*loop_, *transport_, status->map, group, digests)) {
+      if (const auto objects = ListObjectsWithData(*loop_, *transport_, status->map, group)) {
+        for (const ObjectSummary& summary : *objects) digests[summary.object.file.value] += summary.digest;
+        if (object_file != nullptr) FAIRFS_RETURN_IF_ERROR(WriteObjectRecords(object_file, *objects));
         ++index;
         progress_time = loop_->GetTime();
       } else if (IsDetached(group) || loop_->GetTime() - progress_time > kGroupRetryTimeout) {
-        return ForwardError(added);
+        return ForwardError(objects);
       } else {
         std::this_thread::sleep_for(kRetryDelay);
         status = FetchStatus();
@@ -207,7 +224,7 @@ class BackupWriter {
     return digests;
   }
 
-  // Returns `frame` with Inode::backup_digest and Inode::has_no_data_in_backup set.
+  // Returns `frame` with Inode::backup_digest, Inode::backup_id and Inode::has_no_data_in_backup set.
   Result<std::string> AnnotateInodes(const std::string& frame) {
     const Result<std::vector<Change>> changes = ParseChanges(frame);
     if (!changes) return ForwardError(changes);
@@ -220,11 +237,15 @@ class BackupWriter {
         AppendChange(change.key, change.value, annotated);
         continue;
       }
-      // The modification time lacks the unreported writes of an open handle, so any data counts as new.
-      const auto digest = earlier_digests_->find(inode.GetId().value);
-      inode.backup_digest = digest == earlier_digests_->end() || inode.writer_count != 0 ? 0 : digest->second;
-      if (inode.attributes.size != 0 && !has_stat_timed_out_ &&
-          !later_digests_->contains(inode.GetId().value)) {
+      // The modification time lacks the unreported writes of an open handle, and may lack those between the
+      // two lists, so any data then counts as new.
+      const auto earlier = earlier_digests_->find(inode.GetId().value);
+      const auto later = later_digests_->find(inode.GetId().value);
+      const bool is_unchanged = earlier != earlier_digests_->end() && later != later_digests_->end() &&
+                                earlier->second == later->second && inode.writer_count == 0;
+      inode.backup_digest = is_unchanged ? earlier->second : 0;
+      inode.backup_id = backup_id_;
+      if (inode.attributes.size != 0 && !has_stat_timed_out_ && later == later_digests_->end()) {
         // A deletion or a truncation since the snapshot may have removed the data.
         const auto current = CallLeader(StatRequest{.path = {.base = inode.GetId()}});
         has_stat_timed_out_ = !current && ClassifyError(current.error().code) != ErrorClass::kPermanent;
@@ -238,6 +259,7 @@ class BackupWriter {
   const std::string path_;
   const std::unique_ptr<EventLoop> loop_ = EventLoop::Create();
   const std::unique_ptr<Transport> transport_;
+  const uint64_t backup_id_ = loop_->GenerateRandom();
   LeaderClient leader_;
   Result<DataDigests> earlier_digests_;  // From before the snapshot.
   Result<DataDigests> later_digests_;

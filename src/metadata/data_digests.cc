@@ -1,19 +1,18 @@
 #include "metadata/data_digests.h"
 
-#include "protocol/storage_messages.h"
 #include "replication/attachment.h"
 
 namespace fairfs {
 
-Result<void> AddGroupDigests(EventLoop& loop, Transport& transport, const ClusterMap& map,
-                             const GroupInfo& group, DataDigests& digests) {
+Result<std::vector<ObjectSummary>> ListObjectsWithData(EventLoop& loop, Transport& transport,
+                                                       const ClusterMap& map, const GroupInfo& group) {
   constexpr Duration kListTimeout = 2s;
   const auto member = std::ranges::find_if(group.members, [&](const GroupMember& candidate) {
     return candidate.is_synced && std::ranges::count(group.incomplete_disks, candidate.disk) == 0;
   });
   if (member == group.members.end() || group.is_merging || IsDetached(group))
     return MakeError(ErrorCode::kUnavailable, "no member of group {} is known to be complete", group.id);
-  DataDigests group_digests;
+  std::vector<ObjectSummary> objects;
   for (ListObjectsRequest request{member->disk, group.epoch, {group.id}};;) {
     const Result<ListObjectsReply> page =
         RunUntilComplete<ListObjectsReply>(loop, [&](Callback<ListObjectsReply> done) {
@@ -24,13 +23,11 @@ Result<void> AddGroupDigests(EventLoop& loop, Transport& transport, const Cluste
       return MakeError(page.error().code, "cannot list group {}: {}", group.id, page.error().message);
     if (page->objects.empty()) break;
     for (const ObjectSummary& summary : page->objects) {
-      if (summary.data_end != 0 || summary.damage != ObjectDamage::kNone)
-        group_digests[summary.object.file.value] += summary.digest;
+      if (summary.data_end != 0 || summary.damage != ObjectDamage::kNone) objects.push_back(summary);
     }
     request.first = GetSuccessor(page->objects.back().object);
   }
-  for (const auto& [inode, digest] : group_digests) digests[inode] += digest;
-  return {};
+  return objects;
 }
 
 }  // namespace fairfs

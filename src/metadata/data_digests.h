@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "protocol/cluster_map.h"
+#include "protocol/storage_messages.h"
 #include "rpc/blocking_call.h"
 
 namespace fairfs {
@@ -11,8 +12,8 @@ namespace fairfs {
 // By inode number, the sum of the digests of the objects that have data. A file without data has no entry.
 using DataDigests = absl::flat_hash_map<uint64_t, uint64_t>;
 
-// Adds the objects of `group` to `digests`, which is unchanged after a failure. Runs `loop`.
-Result<void> AddGroupDigests(EventLoop& loop, Transport& transport, const ClusterMap& map,
-                             const GroupInfo& group, DataDigests& digests);
+// Lists the objects of `group` that have data or are damaged. Runs `loop`.
+Result<std::vector<ObjectSummary>> ListObjectsWithData(EventLoop& loop, Transport& transport,
+                                                       const ClusterMap& map, const GroupInfo& group);
 
 }  // namespace fairfs

@@ -124,7 +124,7 @@ Result<void> SetSize(Operation& operation, Inode& inode, uint64_t size, uint64_t
   Transaction& transaction = operation.transaction;
   if (size != 0) FAIRFS_RETURN_IF_ERROR(WaitForAudit(operation, inode));
   if (inode.NeedsAudit()) inode.needs_audit = false;
-  inode.backup_digest.reset();
+  inode.ClearBackupFields();
   inode.ClipLostRanges(size);
   inode.is_unwritten = size == 0 || (inode.is_unwritten && !inode.has_lost_writer);
   const bool is_growing = size > std::max(inode.attributes.size, inode.IsSizeExact() ? 0 : known_size);

@@ -76,6 +76,7 @@ Result<std::string> SkipIssuedNumbers(std::string_view key, std::string_view val
         inode.is_unwritten |= std::exchange(inode.has_no_data_in_backup, false);
         inode.has_lost_writer = inode.first_segment || inode.has_later_segments;  // It may have grown.
         inode.needs_audit = inode.has_lost_writer;
+        if (!inode.has_lost_writer) inode.ClearBackupFields();  // No audit will clear them.
         if (inode.has_lost_writer) {
           inode.attributes.change_time =
               now;  // It may have been written, so no purge may take it for unused.

@@ -14,6 +14,21 @@ constexpr size_t kQueryConcurrency = 32;
 constexpr Duration kQueryTimeout = 2s;
 constexpr Duration kRetryDelay = 200ms;
 constexpr size_t kMaxLostRangeCount = 64;
+constexpr size_t kErasuresPerStep = 1024;
+
+using BackupObjects = std::map<std::pair<uint64_t, uint64_t>, BackupObjectRecord>;  // By segment and group.
+
+BackupObjects LoadBackupObjects(Transaction& transaction, const Inode& inode, uint64_t first_index,
+                                uint64_t end_index) {
+  BackupObjects objects;
+  if (!inode.backup_id) return objects;
+  const auto make_key = [&](uint64_t index) {
+    return MakeKey(Table::kBackupObject, inode.GetId(), *inode.backup_id, index);
+  };
+  for (const auto& row : transaction.Scan<BackupObjectRecord>({make_key(first_index), make_key(end_index)}))
+    objects[{GetKeyInteger(row.key, 2), GetKeyInteger(row.key, 3)}] = row.record;
+  return objects;
+}
 
 }  // namespace
 
@@ -28,7 +43,8 @@ RestoreAuditor::RestoreAuditor(SpeculativeState& state, Transport& transport, co
   Transaction transaction(state_);
   if (!LoadCounters(transaction).needs_audit) return;
   unscanned_inodes_ = MakePrefixRange(MakeKey(Table::kInode));
-  lifetime_.SchedulePeriodically(state_.executor(), kStepInterval, [this] { AdvancePass(); });
+  lifetime_.SchedulePeriodically(state_.executor(), kStepInterval,
+                                 [this] { unerased_backup_objects_ ? EraseBackupObjects() : AdvancePass(); });
 }
 
 void RestoreAuditor::AdvancePass() {
@@ -53,11 +69,24 @@ void RestoreAuditor::AdvancePass() {
     pass_start_time_ = now + (std::exchange(is_first_pass_, false) ? 5 * kRetryDelay : kPassDelay);
   } else {
     unscanned_inodes_.reset();
+    unerased_backup_objects_ = MakePrefixRange(MakeKey(Table::kBackupObject));
+  }
+}
+
+void RestoreAuditor::EraseBackupObjects() {
+  if (trimmer_.IsLogFull()) return;
+  Transaction transaction(state_);
+  const std::vector<KeyValue> page = transaction.ScanValues(*unerased_backup_objects_, kErasuresPerStep);
+  for (const KeyValue& entry : page) transaction.Erase(entry.key);
+  if (page.size() == kErasuresPerStep) {
+    unerased_backup_objects_->begin = page.back().key + '\0';
+  } else {
+    unerased_backup_objects_.reset();
     Counters counters = LoadCounters(transaction);
     counters.needs_audit = false;
     transaction.Put(MakeKey(Table::kCounters), counters);
-    transaction.Submit();
   }
+  transaction.Submit();
 }
 
 void RestoreAuditor::StartAudit(FileId file) {
@@ -79,8 +108,9 @@ void RestoreAuditor::ContinueAudit(FileId file) {
   // A leader of release 0.2.0 does not clear `is_unwritten`, so only a backup's digest confirms it.
   const bool is_unwritten = inode->is_unwritten && (inode->backup_digest.has_value() || !audit.has_tombstone);
   // Only a deletion removes an object, and its tombstone may have expired.
-  if (segments.empty() && !audit.was_deleted && (audit.has_tombstone || !audit.has_object) &&
-      (audit.data_end != 0 || (!is_unwritten && inode->attributes.size != 0))) {
+  const bool may_have_had_data = audit.data_end != 0 || (!is_unwritten && inode->attributes.size != 0);
+  if (segments.empty() && !audit.was_deleted &&
+      (audit.has_deleted_object || (may_have_had_data && (audit.has_tombstone || !audit.has_object)))) {
     audit.was_deleted = true;
     audit.next_index = 0;
     return ContinueAudit(file);
@@ -91,6 +121,9 @@ void RestoreAuditor::ContinueAudit(FileId file) {
     return EndAudit(file);
   }
   audit.next_index = uint64_t{segments.back().index} + 1;
+  BackupObjects backup_objects =
+      LoadBackupObjects(transaction, *inode, segments.front().index, audit.next_index);
+  if (transaction.IsAborted()) return EndAudit(file);
   std::vector<std::pair<size_t, GroupId>> objects;  // The first is an index into `segments`.
   for (size_t index = 0; index < segments.size(); ++index) {
     audit.allocated_ranges.push_back(GetSegmentRange(segments[index].index, inode->segment_size));
@@ -102,7 +135,8 @@ void RestoreAuditor::ContinueAudit(FileId file) {
   const size_t object_count = objects.size();
   const auto shared =
       std::make_shared<std::pair<Inode, std::vector<SegmentLayout>>>(std::move(*inode), std::move(segments));
-  auto query = [this, file, shared, objects = std::move(objects)](size_t index, Callback<void> done) {
+  auto query = [this, file, shared, objects = std::move(objects), backup_objects = std::move(backup_objects)](
+                   size_t index, Callback<void> done) {
     const SegmentLayout& layout = shared->second[objects[index].first];
     const ObjectId object{objects[index].second, file, layout.index};
     if (audits_.at(file).was_deleted) {
@@ -110,11 +144,14 @@ void RestoreAuditor::ContinueAudit(FileId file) {
       return reclaimer_.TruncateObject(
           object, {.size = kMaxFileSize - 1, .generation = shared->first.generation}, std::move(done));
     }
-    auto record = [this, file, shared, &layout, done = std::move(done)](Result<DataEndReply> reply) mutable {
+    const auto entry = backup_objects.find({layout.index, object.group.value});
+    const BackupObjectRecord backup = entry == backup_objects.end() ? BackupObjectRecord() : entry->second;
+    auto record = [this, file, shared, &layout, backup,
+                   done = std::move(done)](Result<DataEndReply> reply) mutable {
       if (!reply) return done(ForwardError(reply));
       if (!reply->has_audit_fields)
         return done(MakeError(ErrorCode::kUnavailable, "a storage server of file {} needs an upgrade", file));
-      RecordObject(shared->first, layout, *reply, audits_.at(file));
+      RecordObject(shared->first, layout, *reply, backup, audits_.at(file));
       done({});
     };
     QueryObject(object, std::max(shared->first.generation, layout.generation),
@@ -151,10 +188,15 @@ void RestoreAuditor::QueryObject(const ObjectId& object, uint64_t generation, Ca
 }
 
 void RestoreAuditor::RecordObject(const Inode& inode, const SegmentLayout& layout, const DataEndReply& reply,
-                                  Audit& audit) {
+                                  const BackupObjectRecord& backup, Audit& audit) {
   const std::vector<GenerationRange>& restores = inode.lost_generations;
   const bool is_lost = IsGenerationLost(reply.generation, layout, restores);
-  if (is_lost) audit.lost_ranges.push_back(GetSegmentRange(layout.index, inode.segment_size));
+  // The backup's unfinished truncation may have removed all of its data, or a deletion the remainder.
+  const bool was_truncated = inode.has_restored_truncation && backup.data_end > inode.attributes.size;
+  audit.has_deleted_object |= reply.data_end < backup.data_end && !is_lost && !was_truncated;
+  audit.backup_digest += backup.digest;
+  if (is_lost || (was_truncated && reply.data_end == 0))
+    audit.lost_ranges.push_back(GetSegmentRange(layout.index, inode.segment_size));
   audit.data_end = std::max(audit.data_end, reply.data_end);
   if (reply.data_end != 0) audit.digest += reply.digest;
   // A later truncation or mark creates objects too.
@@ -168,8 +210,11 @@ void RestoreAuditor::RecordObject(const Inode& inode, const SegmentLayout& layou
 
 void RestoreAuditor::ApplyAudit(Transaction& transaction, Inode& inode, Audit audit) {
   FileAttributes& attributes = inode.attributes;
-  if (std::exchange(inode.backup_digest, std::nullopt).value_or(audit.digest) != audit.digest)
+  // The inode's sum includes the objects that an earlier restore has left outside the layout.
+  if (inode.backup_id && inode.backup_digest != 0) inode.backup_digest = audit.backup_digest;
+  if (inode.backup_digest.value_or(audit.digest) != audit.digest)
     attributes.modification_time = attributes.change_time;
+  inode.ClearBackupFields();
   if (audit.data_end > attributes.size) {
     attributes.size = audit.data_end;
     attributes.modification_time = attributes.change_time;

@@ -32,9 +32,11 @@ class RestoreAuditor {
     std::optional<uint64_t> generation;  // Of the inode, at the first step.
     uint64_t next_index = 0;             // Of the first segment that has not been queried.
     uint64_t data_end = 0;
-    uint64_t digest = 0;      // See DataDigests.
-    bool has_object = false;  // One that may be from before the backup.
+    uint64_t digest = 0;         // See DataDigests.
+    uint64_t backup_digest = 0;  // The same sum over the BackupObjectRecords of the queried objects.
+    bool has_object = false;     // One that may be from before the backup.
     bool has_tombstone = false;
+    bool has_deleted_object = false;  // One has less data than in the backup, and was not truncated.
     bool was_deleted = false;  // The second pass over the segments, which marks the objects, has begun.
     std::vector<ByteRange> allocated_ranges;
     std::vector<ByteRange> lost_ranges;
@@ -42,10 +44,12 @@ class RestoreAuditor {
 
   // Starts the audits of one page of inodes.
   void AdvancePass();
+  // Erases one page of Table::kBackupObject. After the last, clears Counters::needs_audit.
+  void EraseBackupObjects();
   void ContinueAudit(FileId file);
   void QueryObject(const ObjectId& object, uint64_t generation, Callback<DataEndReply> done);
   static void RecordObject(const Inode& inode, const SegmentLayout& layout, const DataEndReply& reply,
-                           Audit& audit);
+                           const BackupObjectRecord& backup, Audit& audit);
   static void ApplyAudit(Transaction& transaction, Inode& inode, Audit audit);
   void EndAudit(FileId file);
 
@@ -56,8 +60,9 @@ class RestoreAuditor {
   ObjectReclaimer& reclaimer_;
   Observer on_finished_;
   std::map<FileId, Audit> audits_;
-  std::optional<KeyRange> unscanned_inodes_;  // Absent unless Counters::needs_audit is set.
-  bool has_found_file_ = false;               // In the current pass.
+  std::optional<KeyRange> unscanned_inodes_;         // Absent unless Counters::needs_audit is set.
+  std::optional<KeyRange> unerased_backup_objects_;  // Absent until the last pass has ended.
+  bool has_found_file_ = false;                      // In the current pass.
   bool is_first_pass_ = true;
   TimePoint pass_start_time_;
   Lifetime lifetime_;

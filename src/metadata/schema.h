@@ -31,6 +31,7 @@ enum class Table : char {
   kReply = 'r',           // client, sequence: ReplyRecord
   kSegment = 's',         // file, index: SegmentLayout; for segment 0 only after a move
   kTruncation = 't',      // file: TruncationRecord
+  kBackupObject = 'u',    // file, backup id, segment, group: BackupObjectRecord
   kExtendedAttribute = 'x',  // file, name: string
 };
 
@@ -118,8 +119,13 @@ struct Inode {
   bool has_restored_truncation = false;
   std::optional<uint64_t> backup_digest;  // In a backup and until the audit; see DataDigests.
   bool has_no_data_in_backup = false;     // Only in a backup: the disks held no data of the file.
+  std::optional<uint64_t> backup_id;      // In a backup and until the audit; selects its BackupObjectRecords.
 
   bool NeedsAudit() const { return needs_audit.value_or(!lost_generations.empty()); }
+  void ClearBackupFields() {
+    backup_digest.reset();
+    backup_id.reset();
+  }
   void ClipLostRanges(uint64_t size) {
     std::erase_if(lost_ranges, [size](const ByteRange& range) { return range.begin >= size; });
     if (!lost_ranges.empty()) lost_ranges.back().end = std::min(lost_ranges.back().end, size);
@@ -139,6 +145,15 @@ struct Inode {
     result.is_size_exact = IsSizeExact();
     return result;
   }
+};
+
+// An object that had data just after a backup's snapshot. Exists only in a backup, and after a restore until
+// every file has been audited.
+struct BackupObjectRecord {
+  static constexpr size_t kRequiredFieldCount = 2;
+
+  uint64_t data_end = 0;  // Zero if the object was damaged.
+  uint64_t digest = 0;
 };
 
 struct Counters {

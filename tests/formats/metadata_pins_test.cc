@@ -31,8 +31,8 @@ void AddStripeMapping(FormatPins& pins, const std::string& name, std::vector<Str
 TEST(FormatPinsTest, MetadataFormatIsUnchanged) {
   FormatPins pins;
   pins.AddTypes<Table, AccountSettings, DiskInfo, GroupInfo, JobRecord, LeaseHolderRecord, JobTableHeader,
-                AppendRecord, Counters, DeletionRecord, HandleRecord, Inode, HeldLock, SessionRecord,
-                QuotaRecord, ReplyRecord, SegmentLayout, TruncationRecord>();
+                AppendRecord, BackupObjectRecord, Counters, DeletionRecord, HandleRecord, Inode, HeldLock,
+                SessionRecord, QuotaRecord, ReplyRecord, SegmentLayout, TruncationRecord>();
   pins.AddTypes<AppliedPosition, LogHead, LogEntryKind, StoredEntry, WitnessRecord, BackupFrameHeader>();
   pins.AddBytes("value of a directory entry", Encode(FileId{0x0102}));
   pins.AddBytes("value of a file's groups", Encode(std::vector{GroupId{1}, GroupId{2}}));

@@ -6,6 +6,7 @@ import json
 import os
 import shutil
 import signal
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -556,6 +557,64 @@ def test_deleted_file_gives_eio_after_a_write_between_two_restores(start_cluster
         expect_read_error(client, "/stored")
 
 
+WITHOUT_DIGESTS = pytest.param(
+    False, marks=pytest.mark.xfail(reason="LOSS22: without digests, an absent object may be a hole")
+)
+
+
+@pytest.mark.parametrize("has_digests", [True, WITHOUT_DIGESTS])
+def test_deleted_file_gives_eio_after_a_write_between_restores_of_two_backups(
+    start_cluster, tmp_path, has_digests
+):
+    cluster = start_cluster("--servers", 2, *ONE_METADATA_HOST)
+    put_random_file(cluster, tmp_path, 1000)
+    cluster.run("metadata", "backup", tmp_path / "older")
+    with fairfs.Client(cluster.config_path) as client, client.open("/stored", "r+") as file:
+        file.write_at(0, os.urandom(8 * MIB))
+    if has_digests:
+        cluster.run("metadata", "backup", tmp_path / "newer")
+    else:
+        back_up_without_digests(cluster, tmp_path / "newer")
+    cluster.run("rm", "/stored")
+    wait_until(lambda: json.loads(cluster.run("status", "--json").stdout)["pending_deletion_count"] == 0)
+    restore_backup(cluster, tmp_path / "older")
+    with fairfs.Client(cluster.config_path) as client, client.open("/stored", "w") as file:
+        file.write(b"later")
+    time.sleep(3)  # A restore assumes at most two epochs for each second since the last one.
+    restore_backup(cluster, tmp_path / "newer")
+    with fairfs.Client(cluster.config_path) as client, client.open("/stored", "r") as file:
+        with pytest.raises(OSError) as failure:
+            file.read_at(MIB, 7 * MIB)
+        assert failure.value.errno == errno.EIO
+
+
+def test_partly_deleted_file_gives_eio_without_a_tombstone(start_cluster, tmp_path):
+    cluster = start_cluster("--servers", 6, "--disk-size", "128MiB", *ONE_METADATA_HOST)
+    with fairfs.Client(cluster.config_path) as client:
+        cluster.run("layout", "set", "/", "--servers", "0,1")
+        with client.open("/stored", "w") as file:
+            file.write(os.urandom(1000))
+        cluster.run("layout", "set", "/stored", "--servers", "2,3")
+        with client.open("/stored", "r+") as file:
+            file.write_at(MIB, os.urandom(4 * MIB))
+    cluster.run("metadata", "backup", tmp_path / "backup")
+    cluster.control("kill", "--server", 2, "--server", 3)
+    for index in (2, 3):
+        subprocess.run(["cp", get_disk_path(cluster, index), tmp_path / f"disk-{index}"], check=True)
+    cluster.control("up")
+    cluster.run("rm", "/stored")
+    wait_until(lambda: json.loads(cluster.run("status", "--json").stdout)["pending_deletion_count"] == 0)
+    cluster.control("kill", "--server", 2, "--server", 3)
+    for index in (2, 3):  # As if the leader had failed before its deletion reached these disks.
+        (tmp_path / f"disk-{index}").replace(get_disk_path(cluster, index))
+    wait_until(lambda: sum(disk["is_up"] for disk in list_disks(cluster)) == 4)
+    for index in range(2):  # Like an hour of uptime, this leaves the first segment without the tombstone.
+        cluster.run("disk", "drain", "--server", index)
+    restore_backup(cluster, tmp_path / "backup")
+    with fairfs.Client(cluster.config_path) as client:
+        expect_read_error(client, "/stored")
+
+
 def test_deleted_file_gives_eio_if_the_backup_has_its_truncation(start_cluster, tmp_path):
     cluster = start_cluster("--servers", 4, *ONE_METADATA_HOST)
     cluster.run("layout", "set", "/", "--servers", "0,1")
@@ -636,6 +695,39 @@ def back_up_without_digests(cluster, backup_path):
     cluster.control("kill", "--server", 0, "--server", 1)
     cluster.run("metadata", "backup", backup_path)
     cluster.control("up")
+
+
+def test_digest_of_an_empty_file_does_not_reach_a_later_backup(start_cluster, tmp_path):
+    cluster = start_cluster("--servers", 2, *ONE_METADATA_HOST)
+    with mount_cluster(cluster, tmp_path / "mount") as root:
+        os.mknod(root / "stored")  # It has no segment, so it needs no audit.
+    cluster.run("metadata", "backup", tmp_path / "backup")
+    restore_backup(cluster, tmp_path / "backup")
+    with mount_cluster(cluster, tmp_path / "mount") as root:
+        with (root / "stored").open("ab") as file:
+            file.write(b"data")
+        os.utime(root / "stored", (1000, 1000))
+    back_up_without_digests(cluster, tmp_path / "backup")
+    restore_backup(cluster, tmp_path / "backup")
+    with mount_cluster(cluster, tmp_path / "mount") as root:
+        assert (root / "stored").read_bytes() == b"data"
+        assert (root / "stored").stat().st_mtime == 1000
+
+
+def test_forgotten_segments_do_not_change_the_modification_time(start_cluster, tmp_path):
+    cluster = start_cluster("--servers", 2, *ONE_METADATA_HOST)
+    put_random_file(cluster, tmp_path, 1000)
+    cluster.run("metadata", "backup", tmp_path / "backup")
+    with fairfs.Client(cluster.config_path) as client, client.open("/stored", "r+") as file:
+        file.write_at(0, os.urandom(8 * MIB))
+    times_ns = []
+    for _ in range(2):
+        restore_backup(cluster, tmp_path / "backup")
+        with fairfs.Client(cluster.config_path) as client, client.open("/stored", "r"):
+            times_ns.append(client.stat("/stored").modification_time_ns)
+        cluster.run("metadata", "backup", tmp_path / "backup")  # The later segments keep their data for 5 s.
+        time.sleep(3)  # A restore assumes at most two epochs for each second since the last one.
+    assert times_ns[0] == times_ns[1]
 
 
 @pytest.mark.xfail(reason="OTHER11: a backup without digests cannot tell it from a written and deleted file")
