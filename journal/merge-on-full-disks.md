@@ -1,4 +1,4 @@
-# Overwrites kept a merge on full disks from ending
+# HANG24: overwrites kept a merge on full disks from ending
 
 - **Found by** a model tester. After a restart of a full cluster, some groups served nothing while others were overwritten.
 - **Cause.** A merge's records were refused while any group held a reservation, because the check left out the reserves.

@@ -1,4 +1,4 @@
-# One crash stopped all writes after two changes of address
+# HANG20: one crash stopped all writes after two changes of address
 
 **Found by** a model tester. Both followers had moved, and no storage server found the next leader.
 

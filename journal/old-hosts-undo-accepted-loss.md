@@ -1,4 +1,4 @@
-# Hosts whose loss was accepted undid it
+# LOSS26: hosts whose loss was accepted undid it
 
 **Found by** a model tester. Two such hosts booted before the survivor, served the old names, and made the disks erase every newer
 file.

@@ -15,4 +15,4 @@ A mount without the key now does so too for the directory's owner, who could res
 
 **Still open.** For another user's directory, such a mount needs the read permission for each page, because directories have no handles. A capability without a handle would let
 the user list the directory for 24 hours after the close, and a listing saved at the open would be out of date after `rewinddir`. Neither was tried.
-`ListDataRanges` still uses the search of 4,096 handles.
+`ListDataRanges` still uses the bounded search of handles (WRONG51).

@@ -1,4 +1,4 @@
-# A path that dropped only large packets blocked writes
+# HANG25: a path that dropped only large packets blocked writes
 
 - **Found by** a model tester. With an MTU mismatch between two servers, writes timed out while `status` was healthy.
 - **Cause.** Only the small lease requests detected a broken link.

@@ -1,4 +1,4 @@
-# `purge` removed a file that was written just before a restore
+# LOSS28: `purge` removed a file that was written just before a restore
 
 **Found by** a model tester. `--unused-for` saw only the times in the backup.
 

@@ -1,4 +1,4 @@
-# A rebalance filled a small disk
+# OTHER9: a rebalance filled a small disk
 
 - **Found by** a model tester. A group of 55 MiB went to a disk of 53.5 MiB, and overwrites got `ENOSPC`.
 - **Cause.** A move only had to narrow the gap between two disks.

@@ -1,4 +1,4 @@
-# Two copies on one server let the other server delete its copy
+# LOSS25: two copies on one server let the other server delete its copy
 
 - **Found by** a model tester. During a drain within a server, the other server restarted for 2 s and then deleted its copy. The loss of the first
   server then lost the files.

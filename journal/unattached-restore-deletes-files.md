@@ -1,4 +1,4 @@
-# A restore that was never attached deleted newer files
+# LOSS27: a restore that was never attached deleted newer files
 
 **Found by** a model tester. An older backup was restored by mistake, and the disks erased the files that only the newest had.
 

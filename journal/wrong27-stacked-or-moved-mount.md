@@ -16,8 +16,8 @@ descriptor of one of the last 64 processes that opened a file, in `/proc`. It ke
 **Remaining.** The lookup fails, and `sendfile` gives `EIO`, if those processes have no directory left in that mount
 (`test_file_grows_if_opened_in_unmounted_working_directory[False]`, expected to fail). The same holds for a covered mount of a user other than root.
 
-A second tester showed the same cause with a relative mount point whose path was later removed, and with a user's `umount --force`, which only
-detached the mount and failed no call. A mount that its agent can no longer reach after an unmount now ends.
+A second tester showed the same cause with a relative mount point whose path was later removed (WRONG38), and with a user's `umount --force`, which only
+detached the mount and failed no call (OTHER13). A mount that its agent can no longer reach after an unmount now ends.
 
 A third tester found three faults in this fix:
 

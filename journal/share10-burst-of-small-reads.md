@@ -1,0 +1,6 @@
+# SHARE10: a burst of small reads waits for over 2 s on slow disks (open)
+
+- **Found by** the simulator, with `--move-pressure` and the seeds 7402024 and 7402937: a read took 4.1 s.
+- **Cause.** In the test, 250 reads arrive at once at two disks that each serve under 50 in a second. No order of service can then keep the bound.
+- **Fix.** None.
+- **Test.** `OpenBugTest.Share10BurstOfSmallReadsWaitsOnSlowDisks`, which is expected to fail.
