@@ -4,7 +4,6 @@ Found by model testers. The causes were read, not traced, and no fix has been tr
 
 | Id | Cause |
 | --- | --- |
-| LOSS42 | `FindBufferParts` skips the inode check for `IOSQE_FIXED_FILE` (c0d83dd) |
 | WRONG55 | `FindParent` needs to list each ancestor |
 | WRONG56 | `ChooseWriteBackHandle` uses the lock holder's handle (6ea56ff) |
 | WRONG57 | A failed `ConfirmSize` sets the unbounded size (for appenders since c0d83dd) |

@@ -15,7 +15,7 @@
 - **Fix.** The mount finds the write among the control blocks of the `io_submit` or in the submission queues, by its inode, its range and, with io_uring, its first 64 KiB.
 - **Tests.** The two named `overwrites_what_another_mount_has_just_appended` in `test_mount_asynchronous_io.py`.
 - **Cost.** Such a write at the end of a file first reads the caller's memory map on another thread. Not measured.
-- **Still open:** a request whose entry the program has reused (an expected failure), and a caller that the mount may not trace. `fuse_write_flags` does not pass
+- **Still open:** a request without `O_DIRECT` whose entry is [ambiguous](loss42-ring-entry-of-another-write.md) (an expected failure), and a caller that the mount may not trace. `fuse_write_flags` does not pass
   `IOCB_APPEND` on, and the kernel then has the only copy of the flags.
 
 ## Why the false `EFBIG` cannot be fixed

@@ -355,6 +355,14 @@ void StartWrite(const KernelWrite& write, KernelFile& kernel, WritePosition posi
       if (error_number != 0) return request.ReplyError(error_number == EEXIST ? EAGAIN : error_number);
       fuse_reply_write(request.get(), size);
     };
+    // The repetition of the write must not be ambiguous again.
+    if (error_number == EEXIST) {
+      write.handle->has_hidden_write_flags = true;
+      reply = [kernel, reply = std::move(reply)]() mutable {
+        kernel->ForgetReplacedSizes();
+        reply();
+      };
+    }
     // The kernel chooses the offset of the next append after this reply.
     if (write.handle->has_hidden_write_flags && !kernel->IsUnbounded())
       reply = [kernel, reply = std::move(reply)]() mutable {

@@ -1009,6 +1009,11 @@ bool KernelFile::IsKernelEnd(uint64_t offset) const {
   return (state_ == State::kExact && offset == size_) || replaced_sizes_.contains(offset);
 }
 
+void KernelFile::ForgetReplacedSizes() {
+  const bool has_kernel_size = IsUnbounded() ? leases_.IsValid() : IsExact() && !is_size_unconfirmed_;
+  if (has_kernel_size && running_probe_count_ == 0) replaced_sizes_.clear();
+}
+
 bool KernelFile::MayBeKernelSize(uint64_t size) const {
   if (size < kUnboundedSize) return state_ == State::kUnchecked || IsKernelEnd(size);
   // Each append raises the unbounded size.

@@ -167,6 +167,9 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   }
   // Whether `offset` is the kernel's exact size, or was its size just now.
   bool IsKernelEnd(uint64_t offset) const;
+  // Call directly before the reply to a write. That holds the inode's lock, which an append needs exclusively
+  // from when it takes its offset, so no append can follow at an earlier size.
+  void ForgetReplacedSizes();
   // Whether the kernel can have put `size` in a request by itself.
   bool MayBeKernelSize(uint64_t size) const;
   // Gives the lease up unless something needs it, and then runs `done`.

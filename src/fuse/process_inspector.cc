@@ -169,10 +169,27 @@ std::vector<Transfer> ListCallTransfers(uint32_t thread_id, const SystemCall& ca
   return transfers;
 }
 
-// Returns the entries of the process's io_uring submission queues, or nothing if it has mapped no such queue.
-// An entry stays until the process reuses it, which can be before or after its transfer.
-std::optional<std::vector<io_uring_sqe>> ReadSubmissionEntries(uint32_t thread_id) {
-  std::optional<std::vector<io_uring_sqe>> entries;
+// The io_uring submission queues of a process. An entry stays until the process reuses it, which can be
+// before or after its transfer.
+struct SubmissionQueues {
+  bool has_ring = false;
+  bool is_complete = true;  // No queue has wrapped around, so `entries` has every request so far.
+  std::vector<io_uring_sqe> entries;
+};
+
+// `address` is that of the kernel's struct io_rings. Also returns true if that has another layout.
+bool MayHaveWrapped(uint32_t thread_id, uint64_t address) {
+  struct RingHeader {
+    uint32_t head, tail, completion_head, completion_tail, mask, completion_mask, entry_count;
+  };
+  const std::vector<RingHeader> header = ReadProcessArray<RingHeader>(thread_id, address, 1);
+  return header.empty() || header[0].entry_count != header[0].mask + 1 ||
+         header[0].tail >= header[0].entry_count;
+}
+
+SubmissionQueues ReadSubmissionQueues(uint32_t thread_id) {
+  SubmissionQueues queues;
+  std::vector<uint64_t> header_addresses;
   std::ifstream maps(fmt::format("/proc/{}/maps", thread_id));
   for (std::string line; std::getline(maps, line);) {
     if (!line.ends_with(":[io_uring]")) continue;
@@ -182,20 +199,22 @@ std::optional<std::vector<io_uring_sqe>> ReadSubmissionEntries(uint32_t thread_i
     char separator = 0;
     std::string permissions;
     std::istringstream(line) >> std::hex >> begin >> separator >> end >> permissions >> file_offset;
+    if (file_offset == IORING_OFF_SQ_RING) header_addresses.push_back(begin);
     if (file_offset != IORING_OFF_SQES) continue;
-    if (!entries) entries.emplace();
-    if (entries->size() >= kMaxSubmissionEntryCount) return std::vector<io_uring_sqe>();
+    queues.has_ring = true;
+    if (queues.entries.size() >= kMaxSubmissionEntryCount) return {.has_ring = true, .is_complete = false};
     std::ranges::copy(ReadProcessArray<io_uring_sqe>(thread_id, begin, (end - begin) / sizeof(io_uring_sqe)),
-                      std::back_inserter(*entries));
+                      std::back_inserter(queues.entries));
   }
-  return entries;
+  // The headers are read last, because the process may still be submitting.
+  queues.is_complete = std::ranges::none_of(
+      header_addresses, [thread_id](uint64_t address) { return MayHaveWrapped(thread_id, address); });
+  return queues;
 }
 
-std::vector<Transfer> ListRingTransfers(const std::optional<std::vector<io_uring_sqe>>& entries,
-                                        bool is_write) {
+std::vector<Transfer> ListRingTransfers(const SubmissionQueues& queues, bool is_write) {
   std::vector<Transfer> transfers;
-  if (!entries) return transfers;
-  for (const io_uring_sqe& entry : *entries) {
+  for (const io_uring_sqe& entry : queues.entries) {
     const auto has_opcode = [&](int read, int write) { return entry.opcode == (is_write ? write : read); };
     const bool is_vectored = has_opcode(IORING_OP_READV, IORING_OP_WRITEV);
     if ((!is_vectored && !has_opcode(IORING_OP_READ, IORING_OP_WRITE) &&
@@ -290,14 +309,29 @@ bool IsRingWorker(uint32_t thread_id) {
   return (ReadStatField(thread_id, kFlagsField) & kWorkerFlag) != 0;
 }
 
-// Returns false if the readable bytes of `parts` differ from `prefix`.
-bool MayStartWith(uint32_t thread_id, const std::vector<BufferPart>& parts, std::string_view prefix) {
+// Returns false if the bytes of `parts` differ from `prefix` or are unreadable.
+bool StartsWith(uint32_t thread_id, const std::vector<BufferPart>& parts, std::string_view prefix) {
   return std::ranges::all_of(parts, [&](const BufferPart& part) {
     if (part.data_offset >= prefix.size()) return true;
     const std::string_view expected = prefix.substr(part.data_offset, part.length);
     const std::vector<char> bytes = ReadProcessArray<char>(thread_id, part.address, expected.size());
-    return expected.starts_with(std::string_view(bytes.data(), bytes.size()));
+    return expected == std::string_view(bytes.data(), bytes.size());
   });
+}
+
+// Returns whether the ring entries `writes` that can include `sample` are all appends or all overwrites.
+// Their descriptors, iovecs and file positions can have changed since the submission, and so exclude none.
+bool HaveSameKind(const std::vector<Transfer>& writes, const WriteSample& sample) {
+  bool has_append = false;
+  bool has_overwrite = false;
+  for (const Transfer& write : writes) {
+    const bool is_append = IsAppend(sample.open_flags, write.flags);
+    const uint64_t start_offset = is_append ? sample.offset : write.offset.value_or(sample.offset);
+    if (start_offset <= sample.offset &&
+        (write.is_vectored || sample.offset - start_offset + sample.length <= write.count))
+      (is_append ? has_append : has_overwrite) = true;
+  }
+  return !(has_append && has_overwrite);
 }
 
 }  // namespace
@@ -326,7 +360,7 @@ Result<MappedBuffer> FindMappedReadBuffer(uint32_t thread_id, dev_t device_numbe
     return buffer;
   // io_uring can also read on the return path of any call or interrupt.
   buffer.is_exact = false;
-  add_matches(ListRingTransfers(ReadSubmissionEntries(thread_id), /*is_write=*/false));
+  add_matches(ListRingTransfers(ReadSubmissionQueues(thread_id), /*is_write=*/false));
   if (match_count == 0 ? (call ? call->number == SYS_io_uring_enter : IsRingWorker(thread_id))
                        : buffer.ranges.size() >= kMaxMappedRangeCount) {
     buffer.ranges.clear();
@@ -336,10 +370,11 @@ Result<MappedBuffer> FindMappedReadBuffer(uint32_t thread_id, dev_t device_numbe
 }
 
 WriteMatches FindWriteMatches(uint32_t thread_id, const WriteSample& sample) {
-  const std::optional<std::vector<io_uring_sqe>> entries = ReadSubmissionEntries(thread_id);
-  WriteMatches matches{.has_ring = entries.has_value()};
+  const SubmissionQueues queues = ReadSubmissionQueues(thread_id);
+  WriteMatches matches{.has_ring = queues.has_ring};
   const auto add_matches = [&](std::vector<Transfer> writes) {
     for (Transfer& write : writes) {
+      if (!write.descriptor) continue;  // It may be another file.
       const bool is_append = IsAppend(sample.open_flags, write.flags);
       if (is_append) write.offset = sample.offset;
       const auto find_parts = [&](uint64_t length) {
@@ -349,11 +384,14 @@ WriteMatches FindWriteMatches(uint32_t thread_id, const WriteSample& sample) {
       if (parts.empty()) continue;
       // The request can be any part of a longer append.
       if (is_append && !find_parts(sample.length + 1).empty()) matches.has_longer_append = true;
-      if (!matches.has_ring || MayStartWith(thread_id, parts, sample.prefix))
+      if (!matches.has_ring || StartsWith(thread_id, parts, sample.prefix))
         (is_append ? matches.has_append : matches.has_overwrite) = true;
     }
   };
-  add_matches(ListRingTransfers(entries, /*is_write=*/true));
+  // Another write of the same data also matches, so the request's own entry must be among them.
+  if (std::vector<Transfer> writes = ListRingTransfers(queues, /*is_write=*/true);
+      queues.is_complete && HaveSameKind(writes, sample))
+    add_matches(std::move(writes));
   if (const Result<SystemCall> call = WaitForSystemCall(thread_id))
     add_matches(ListCallTransfers(thread_id, *call, /*is_write=*/true));
   return matches;

@@ -65,8 +65,8 @@ struct WriteMatches {
   bool has_longer_append = false;  // Its data is not compared.
 };
 
-// Compares `sample` with the thread's system call and its process's io_uring submission queues. Waits for the
-// memory map of the process.
+// Compares `sample` with the thread's system call, and with its process's io_uring submission queues if those
+// are unambiguous. Waits for the memory map of the process.
 WriteMatches FindWriteMatches(uint32_t thread_id, const WriteSample& sample);
 
 // Returns whether this process may read the thread's system call and memory.

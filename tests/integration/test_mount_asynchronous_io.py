@@ -21,7 +21,8 @@ from read_paths import _IO_GETEVENTS, READ_PATHS, _call_kernel, call_aio  # noqa
 
 SYS_IO_URING_SETUP, SYS_IO_URING_ENTER, IORING_OFF_SQES = 425, 426, 0x10000000
 IORING_OP_POLL_ADD, IORING_OP_READ, IORING_OP_WRITE = 6, 22, 23
-IOSQE_IO_LINK, IOSQE_ASYNC = 4, 16
+IOSQE_FIXED_FILE, IOSQE_IO_LINK, IOSQE_ASYNC = 1, 4, 16
+SYS_IO_URING_REGISTER, IORING_REGISTER_FILES, IORING_OP_NOP = 427, 2, 0
 ENTRY_COUNT, ENTRY_SIZE, ADDRESS_OFFSET = 4, 64, 16
 
 
@@ -49,6 +50,12 @@ class Ring:
         struct.pack_into("BB2xiQQII", self.entries, self.request_count * ENTRY_SIZE, *fields)
         self.request_count += 1
         struct.pack_into("I", self.queues, self.tail_offset, self.request_count)
+
+    def register_files(self, *descriptors: int) -> None:
+        table = (ctypes.c_int * len(descriptors))(*descriptors)
+        _call_kernel(
+            SYS_IO_URING_REGISTER, self.descriptor, IORING_REGISTER_FILES, ctypes.addressof(table), len(table)
+        )
 
     def submit_requests(self) -> None:
         self.thread.submit(
@@ -145,12 +152,14 @@ def test_aio_overwrites_what_another_mount_has_just_appended(
 
 
 @pytest.mark.parametrize(
-    "entry_flags, is_entry_reused",
+    "entry_flags, is_entry_reused, open_flags",
     [
-        (0, False),
-        (IOSQE_ASYNC, False),
+        (0, False, os.O_DIRECT),
+        (IOSQE_ASYNC, False, os.O_DIRECT),
+        (IOSQE_ASYNC, False, 0),
+        (IOSQE_ASYNC, True, os.O_DIRECT),
         pytest.param(
-            IOSQE_ASYNC, True, marks=pytest.mark.xfail(reason="WRONG20: the flags are unknown", strict=False)
+            IOSQE_ASYNC, True, 0, marks=pytest.mark.xfail(reason="WRONG20: unknown flags", strict=False)
         ),
     ],
 )
@@ -161,7 +170,10 @@ def test_ring_overwrites_what_another_mount_has_just_appended(
     event_descriptor: int,
     entry_flags: int,
     is_entry_reused: bool,
+    open_flags: int,
 ) -> None:
+    """After EAGAIN, io_uring repeats a write only with O_DIRECT."""
+    fcntl.fcntl(shared_descriptors[0], fcntl.F_SETFL, open_flags)
     data = bytearray(b"nn")
     ring.add_request(
         IORING_OP_POLL_ADD, event_descriptor, entry_flags=IOSQE_IO_LINK, call_flags=select.POLLIN
@@ -170,6 +182,46 @@ def test_ring_overwrites_what_another_mount_has_just_appended(
     ring.submit_requests()
     if is_entry_reused:
         ring.erase_entries()
+    os.pwrite(shared_descriptors[1], b"aaaa", 4)
+    os.eventfd_write(event_descriptor, 1)
+    assert ring.complete_requests() == 2
+    assert (mounts[1] / "f").read_bytes() == b"oooonnaa"
+
+
+@pytest.mark.parametrize("offset", [4, 2**64 - 1], ids=["explicit_offset", "file_position"])
+def test_ring_overwrite_ignores_append_to_other_registered_file(
+    mounts: list[Path], shared_descriptors: list[int], ring: Ring, offset: int
+) -> None:
+    data = bytearray(b"nn")
+    with open(mounts[0] / "log", "wb", 0) as log_file:
+        ring.register_files(shared_descriptors[0], log_file.fileno())
+        ring.add_request(IORING_OP_WRITE, 1, data, 0, IOSQE_FIXED_FILE, os.RWF_APPEND)
+        assert ring.complete_requests() == 2
+        os.pwrite(shared_descriptors[1], b"aaaa", 4)
+        ring.add_request(IORING_OP_WRITE, 0, data, offset, IOSQE_FIXED_FILE)
+        assert ring.complete_requests() == 2
+    assert (mounts[1] / "f").read_bytes() == b"oooonnaa"
+
+
+@pytest.mark.parametrize("is_buffer_mapped", [True, False])
+def test_ring_overwrite_ignores_append_that_has_reused_its_entry(
+    mounts: list[Path],
+    shared_descriptors: list[int],
+    ring: Ring,
+    event_descriptor: int,
+    is_buffer_mapped: bool,
+) -> None:
+    """The append has the same file, and the same data or an unreadable buffer. It is never submitted."""
+    data = bytearray(b"nn")
+    ring.add_request(
+        IORING_OP_POLL_ADD, event_descriptor, entry_flags=IOSQE_IO_LINK, call_flags=select.POLLIN
+    )
+    ring.add_request(IORING_OP_WRITE, shared_descriptors[0], data, 4, IOSQE_ASYNC)
+    for _ in range(ENTRY_COUNT - 2 if is_buffer_mapped else 0):
+        ring.add_request(IORING_OP_NOP, -1)
+    ring.submit_requests()
+    address = ctypes.addressof(ctypes.c_char.from_buffer(data)) if is_buffer_mapped else 1
+    struct.pack_into("QII", ring.entries, ENTRY_SIZE + ADDRESS_OFFSET, address, len(data), os.RWF_APPEND)
     os.pwrite(shared_descriptors[1], b"aaaa", 4)
     os.eventfd_write(event_descriptor, 1)
     assert ring.complete_requests() == 2
