@@ -42,13 +42,26 @@ listed the real ranges (`ListLocksRequest`). Test: `RecoveredLocksAreThoseOfTheL
 **Stores beside another writer.** A write-back does not say who made the stores (`fuse_write_file_get` picks any mapped file of the inode), so any other writable
 descriptor on the node let the owner's stores through. A page read does name its descriptor.
 
-- A write-back now fails if a writable descriptor that has read pages, or its opener, has lost a lock. While such a lock is held, write-backs use that handle and its fence.
+- A write-back now fails if a writable descriptor that has read pages, or its opener, has lost a lock. While such a lock is held, it fences all write-backs of the file ([WRONG56](wrong56-write-back-through-lock-holder.md)).
 - Tests: `test_lost_lock_fails_stores_beside_another_process_that_writes` and `test_lost_lock_fails_stores_beside_later_mapping`.
 - Cost: until that owner unlocks or closes, the other processes' stores to the file fail too, with `EIO` from `msync`.
 
-**Not covered.** An owner that stores only to pages that other descriptors have read sends no request: `fuse_file_mmap` and `fuse_page_mkwrite` (fs/fuse/file.c) do not
-call the mount. Its stores reach the file if another process on the node has it open for writing (`test_lost_lock_fails_stores_to_page_that_another_process_has_read`,
-expected to fail). Failing every write-back would lose the stores of others although the owner has no mapping. A truncation by path under a read lock is checked only at its start.
+**Pages that another process has read.** A store to them sends no request: `fuse_file_mmap` and `fuse_page_mkwrite` (fs/fuse/file.c) do not call the mount.
+
+- Each page read now marks the other processes' readable and writable descriptors as mapped. Only a process whose locks are lost or unconfirmed, and whose
+  `/proc/PID/maps` has no shared mapping of the file, is left out. Its later `mmap` drops the pages, so the check runs again.
+- Test: `test_lost_lock_fails_stores_to_page_that_another_process_has_read`.
+- Cost: other processes' stores also fail if the lock's owner has no mapping, but had its descriptor open during their page reads before the loss. Beside a lost lock, a page read
+  waits for `/proc`, for at most 1 s.
+
+**`F_OFD_SETLK` and `flock`.** A model tester wrote through a second descriptor after the loss of an `F_OFD_SETLKW` lock. Its owner is the open file description, and a
+write was matched by owner id alone. `flock` had the same fault.
+
+- Changes of the file now also match locks of both kinds by the id of the process that set them, and reads match `F_OFD_SETLK` locks.
+- Test: `test_lost_description_lock_fails_write_through_second_descriptor`.
+- Cost: one read of `/proc` for each `flock`, and for each write while another owner on the mount has a lock on the file; not measured.
+
+**Not covered.** A lock fences only the descriptor and the process that set it, not a child's own descriptors. A truncation by path under a read lock is checked only at its start.
 
 **Two leads that are no bugs**, by the code.
 

@@ -33,6 +33,8 @@ struct ClientCoreOptions {
 // Returns $FAIRFS_READ_AHEAD, or else a quarter of the available memory.
 Result<uint64_t> ChooseReadAheadBytes();
 
+using LockFilter = std::function<bool(const FileLock&)>;
+
 // Which data a write may replace. A write that would replace other data fails with kAlreadyExists.
 struct WriteCondition {
   // Returns whether the caller knows every write to the range so far. Those may then be replaced, and no
@@ -40,9 +42,10 @@ struct WriteCondition {
   std::function<bool()> is_cache_current;
   bool may_replace_any_data = false;  // Overrides the above.
   bool keeps_size = false;            // The bytes past the end of the file are discarded.
+  // With `may_replace_any_data`, selects locks of the file's other handles that fence this write as its
+  // handle's own locks do. Their loss gives kIoError. May be null.
+  LockFilter is_fencing_lock;
 };
-
-using LockFilter = std::function<bool(const FileLock&)>;
 
 // An open regular file. Buffers must stay valid until the callback runs, and are not touched afterwards.
 // The owner must call Close; operations keep the handle alive.

@@ -123,6 +123,23 @@ TEST_F(SessionExpiryTest, AdoptedLockFencesAWriteInFlight) {
   EXPECT_EQ(Read(*file, 0, 3), "");
 }
 
+TEST_F(SessionExpiryTest, LockOfAnotherHandleFencesAWriteBackInFlight) {
+  const auto locked = Open(first);
+  const auto file = Open(first);
+  ASSERT_OK(SetLock(*locked, kExclusiveLock));
+  isolated_hosts = {"first"};
+  std::optional<Result<void>> written;
+  const WriteExtent extent{0, std::string_view("old")};
+  file->WriteBack(
+      {&extent, 1},
+      WriteCondition{.may_replace_any_data = true, .is_fencing_lock = [](const FileLock&) { return true; }},
+      {}, [&](Result<void> result) { written = std::move(result); });
+  ExpireFirstSession();
+  ASSERT_TRUE(executor.RunUntil([&] { return written.has_value(); }));
+  EXPECT_ERROR(*written, ErrorCode::kIoError);
+  EXPECT_EQ(Read(*file, 0, 3), "");
+}
+
 TEST_F(SessionExpiryTest, RecoveredLocksAreThoseOfTheLeader) {
   const auto locked = Open(first);
   const auto unlocked = Open(first);

@@ -405,13 +405,48 @@ class WriteTransfer final : public Transfer {
         lowest_offset_(lowest_offset),
         condition_(std::move(condition)),
         append_part_(part),
+        fencing_holders_(ListFencingHolders()),
         is_under_lock_((!condition_ || condition_->may_replace_any_data) &&
-                       this->access().handle->HasLocks()),
+                       (this->access().handle->HasLocks() || !fencing_holders_.empty())),
         done_(std::move(done)) {
     this->access().file->settled_size->BeginWrite(lowest_offset_);
   }
 
  private:
+  struct FencingHolder {
+    std::shared_ptr<HandleState> handle;
+    uint64_t lock_loss_count = 0;  // At the start of the write.
+  };
+
+  std::vector<FencingHolder> ListFencingHolders() const {
+    std::vector<FencingHolder> holders;
+    if (!condition_ || !condition_->is_fencing_lock) return holders;
+    for (const std::shared_ptr<HandleState>& holder : access().file->lock_holders) {
+      if (holder != access().handle && std::ranges::any_of(holder->locks(), condition_->is_fencing_lock))
+        holders.push_back({holder, holder->lock_loss_count()});
+    }
+    return holders;
+  }
+
+  // Returns false, having failed `piece` or scheduled its retry, unless the fencing locks are still held.
+  bool CheckFencingLocks(const Piece& piece) {
+    for (const FencingHolder& holder : fencing_holders_) {
+      if (Result<void> held = holder.handle->CheckLocks(holder.lock_loss_count); !held) {
+        FailPiece(piece, std::move(held.error()));
+        return false;
+      }
+      if (holder.handle->is_closed() || holder.handle->IsConfirmed()) continue;
+      holder.handle->Confirm(
+          /*generation=*/0, deadline(),
+          [this, self = shared_from_this(), piece, handle = holder.handle](Result<void> confirmed) {
+            confirmed || handle->is_closed() ? RetryPiece(piece)
+                                             : FailPiece(piece, std::move(confirmed.error()));
+          });
+      return false;
+    }
+    return true;
+  }
+
   void SendPiece(Piece piece, StorageRequest request) override {
     if (append_part_ && piece.generation != append_part_->generation) {
       return context().executor.Post([this, self = shared_from_this(), piece] {
@@ -457,6 +492,7 @@ class WriteTransfer final : public Transfer {
                               const StorageRequest& sent, Result<StorageReply> reply) mutable {
           if (!reply) return HandleStorageError(piece, sent.target, std::move(reply.error()));
           if (!MayUseHandle()) return RetryWhenConfirmed(piece);
+          if (!CheckFencingLocks(piece)) return;
           if (!is_under_lock_ && !condition_->is_cache_current())
             return FailPiece(piece, {ErrorCode::kAlreadyExists, "the cached data is out of date"});
           piece.version_limit = reply->next_version;
@@ -542,6 +578,7 @@ class WriteTransfer final : public Transfer {
   const uint64_t lowest_offset_;
   const std::optional<WriteCondition> condition_;
   const std::optional<AppendPart> append_part_;
+  const std::vector<FencingHolder> fencing_holders_;
   // However long such a write is delayed, it must not replace the data of the lock's next holder.
   const bool is_under_lock_;
   Callback<void> done_;

@@ -32,12 +32,17 @@ void ReplyData(const KernelRequest& request, const Buffer& data) {
 }
 
 void ReadPages(const KernelRequest& request, MountHandle& handle, uint64_t offset, size_t size) {
-  request.mount().files.FindKernelFile(handle.id)->ReadPages(
-      handle, request.GetThreadId(), offset, size, request.options(),
-      request.MakeContinuation<Buffer>([size](const KernelRequest& self, const Buffer& data) {
-        ReplyData(self, data);
-        self.mount().files.RecordPageRead(size);
-      }));
+  InspectLockOwnerMappings(request.mount(), handle, [=, &handle](std::set<uint32_t> unmapped_process_ids) {
+    request.mount().files.FindKernelFile(handle.id)->ReadPages(
+        handle, request.GetThreadId(), offset, size, request.options(),
+        request.MakeContinuation<Buffer>(
+            [size, &handle, unmapped_process_ids = std::move(unmapped_process_ids)](const KernelRequest& self,
+                                                                                    const Buffer& data) {
+              RecordSharedPages(handle, unmapped_process_ids);
+              ReplyData(self, data);
+              self.mount().files.RecordPageRead(size);
+            }));
+  });
 }
 
 // A regular reader of a file that has changed since its open caches it again once nobody writes it.
@@ -192,7 +197,8 @@ void Read(fuse_req_t raw_request, fuse_ino_t, size_t size, off_t offset, fuse_fi
       [source = handle.id, offset](const KernelRequest& self, const Buffer& data) {
         ReplyDirectRead(self, source, offset, data);
       });
-  reply = VerifyOwnerLocksAfterRead(request, handle, SelectLocksOfOwner(info->lock_owner), std::move(reply));
+  reply = VerifyOwnerLocksAfterRead(
+      request, handle, SelectLocksOfReader(request.GetThreadId(), info->lock_owner), std::move(reply));
   if ((info->flags & O_DIRECT) != 0 || !handle.file->AreLocksCurrent())
     return ReadDirectly(request, handle.file, offset, size, std::move(reply));
   CacheForReadAhead(request, handle);
@@ -213,7 +219,7 @@ class WriteBack : public std::enable_shared_from_this<WriteBack> {
  public:
   WriteBack(KernelRequest request, std::shared_ptr<MountHandle> handle, uint64_t offset, Buffer data)
       : request_(std::move(request)),
-        handle_(ChooseWriteBackHandle(request_.mount(), std::move(handle))),
+        handle_(std::move(handle)),
         kernel_(request_.mount().files.FindKernelFile(handle_->id)),
         offset_(offset),
         data_(std::move(data)),
@@ -259,7 +265,10 @@ class WriteBack : public std::enable_shared_from_this<WriteBack> {
     const size_t count = std::min(changes_.size() - first_index, kMaxBatchExtentCount);
     handle_->file->WriteBack(
         std::span(changes_).subspan(first_index, count),
-        WriteCondition{.may_replace_any_data = true, .keeps_size = true}, request_.options(),
+        WriteCondition{.may_replace_any_data = true,
+                       .keeps_size = true,
+                       .is_fencing_lock = SelectLocksOfMappings(request_.mount(), handle_->id)},
+        request_.options(),
         [self = shared_from_this(), end_index = first_index + count](const Result<void>& written) {
           written&& end_index < self->changes_.size() ? self->SendChanges(end_index) : self->Finish(written);
         });
@@ -483,7 +492,7 @@ void Write(fuse_req_t raw_request, fuse_ino_t, const char* bytes, size_t size, o
   const KernelWrite write{
       request,     handle, static_cast<uint64_t>(offset),
       info->flags, data,   request.mount().files.FindKernelFile(handle->id)->IsKernelEnd(offset)};
-  VerifyOwnerLocks(request, *handle, SelectLocksOfOwner(info->lock_owner),
+  VerifyOwnerLocks(request, *handle, SelectLocksOfThread(request.GetThreadId(), info->lock_owner),
                    [write] { ResolveWritePosition(write, /*attempt_number=*/1); });
 }
 

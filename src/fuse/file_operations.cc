@@ -335,10 +335,7 @@ void ReplySynced(const KernelRequest& request, const std::shared_ptr<MountHandle
       request.MakeContinuation<void>([](const KernelRequest& self) { self.ReplyError(0); }));
 }
 
-// The kernel writes mapped pages back through any handle of the file.
-void Sync(fuse_req_t raw_request, fuse_ino_t, int, fuse_file_info* info) {
-  const KernelRequest request(raw_request);
-  const std::shared_ptr<MountHandle> handle = request.GetHandle(info).shared_from_this();
+void SyncAndReply(const KernelRequest& request, const std::shared_ptr<MountHandle>& handle) {
   SyncHandle(handle, request.options(), [request, handle](int error_number) {
     if (error_number == EINTR) return request.ReplyError(EINTR);
     if (error_number != 0 || !request.mount().files.HasUnreportedError(handle->id))
@@ -349,6 +346,16 @@ void Sync(fuse_req_t raw_request, fuse_ino_t, int, fuse_file_info* info) {
                                ReplySynced(request, handle, /*error_number=*/0);
                              });
   });
+}
+
+// The kernel writes mapped pages back through any handle of the file, which then has the modification time.
+void Sync(fuse_req_t raw_request, fuse_ino_t, int, fuse_file_info* info) {
+  const KernelRequest request(raw_request);
+  const std::shared_ptr<MountHandle> handle = request.GetHandle(info).shared_from_this();
+  const bool may_be_mapped = handle->has_read_pages || handle->may_share_pages;
+  if (!may_be_mapped || request.mount().files.Find(handle->id)->last_writer.lock() == handle)
+    return SyncAndReply(request, handle);
+  SyncLastWriter(request, handle->id, [request, handle] { SyncAndReply(request, handle); });
 }
 
 }  // namespace

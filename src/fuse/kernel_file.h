@@ -47,6 +47,7 @@ struct MountHandle : std::enable_shared_from_this<MountHandle> {
   bool has_hidden_write_flags = false;
   std::optional<uint64_t> append_end;  // The kernel's end of the last append, where a large call continues.
   bool has_read_pages = false;
+  bool may_share_pages = false;  // A mapping of it may contain pages that another process has read.
   ReadSequence read_sequence;
   bool has_tried_to_cache = false;  // An attempt to get the lease for read-ahead is running or has failed.
   bool is_dirty = false;            // Written since the last Sync began.

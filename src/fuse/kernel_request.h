@@ -122,19 +122,23 @@ void AddLockOperations(fuse_lowlevel_ops& operations);
 // reuses owner ids.
 absl::AnyInvocable<void(Task)> BeginLockRelease(MountState& mount, const MountHandle& handle,
                                                 std::optional<uint64_t> range_owner);
-// A range lock belongs to the process, so its loss also fails the calls through other descriptors. These
-// select the range locks of a process for FileHandle::VerifyOwnerLocks. The kernel gives an owner id only for
-// reads and writes.
-LockFilter SelectLocksOfOwner(uint64_t owner);
+// The loss of a lock also fails the calls of its process through other descriptors. These select locks for
+// FileHandle::VerifyOwnerLocks. The first selects the range locks that the process has set.
 LockFilter SelectLocksOfProcess(uint32_t process_id);
-LockFilter SelectLocksOfThread(uint32_t thread_id);
-// Selects the locks of the writable handles of `file` that have read pages, and the range locks of their
-// openers. Any write-back of the file may contain stores that were made under them.
+// Selects the locks of any kind that the thread's process has set, and the range locks of `owner`, which the
+// kernel passes only for reads and writes. F_OFD_SETLK and flock locks have other owners.
+LockFilter SelectLocksOfThread(uint32_t thread_id, std::optional<uint64_t> owner = std::nullopt);
+// The same without flock locks.
+LockFilter SelectLocksOfReader(uint32_t thread_id, uint64_t owner);
+// Selects the locks of the handles of `file` that may have a writable mapping of cached pages, and the range
+// locks of their openers. Any write-back of the file may contain stores that were made under them.
 LockFilter SelectLocksOfMappings(MountState& mount, FileId file);
-// Returns a handle that has read pages and whose opener may have a lock, so that a write-back through it is
-// fenced by that lock. Returns `kernel_handle` if there is none.
-std::shared_ptr<MountHandle> ChooseWriteBackHandle(MountState& mount,
-                                                   std::shared_ptr<MountHandle> kernel_handle);
+// Precedes a page read through `reader`. Invokes `done`, possibly at once, with the other processes that may
+// have lost a lock on the file and are known not to map it. A later mmap drops the pages.
+void InspectLockOwnerMappings(MountState& mount, const MountHandle& reader,
+                              absl::AnyInvocable<void(std::set<uint32_t>)> done);
+// Precedes the reply to that read. Other processes can then store to its pages without a request.
+void RecordSharedPages(const MountHandle& reader, const std::set<uint32_t>& unmapped_process_ids);
 // Prepares a change of the file through `handle`. Runs `done` unless it has replied with an error.
 void VerifyOwnerLocks(const KernelRequest& request, const MountHandle& handle, LockFilter is_owned,
                       Task done);

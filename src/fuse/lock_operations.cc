@@ -1,6 +1,7 @@
 // fcntl and flock locks. The metadata leader holds them, so they exclude across mounts.
 #include <sys/file.h>
 
+#include <atomic>
 #include <iterator>
 
 #include "common/concurrent_loop.h"
@@ -10,6 +11,8 @@ namespace fairfs {
 namespace {
 
 constexpr uint64_t kMaxEndDistance = uint64_t{1} << 40;
+// An mmap holds the memory map of its process while it waits for a page read.
+constexpr Duration kMappingInspectionTimeout = 1s;
 
 FileLock ConvertRangeLock(const struct flock& lock, uint64_t owner) {
   const LockMode held_mode = lock.l_type == F_RDLCK ? LockMode::kShared : LockMode::kExclusive;
@@ -194,7 +197,30 @@ void EndLockRelease(MountState& mount, FileId file, LockRelease& release) {
 }
 
 bool MayHaveWritableMapping(const MountHandle& handle) {
-  return handle.is_writable && handle.has_read_pages && !handle.is_released;
+  return handle.is_writable && (handle.has_read_pages || handle.may_share_pages) && !handle.is_released;
+}
+
+// A read-only `reader` has no opener_process_id, so it counts as that of another process.
+bool IsMappableByOtherProcess(const MountHandle& handle, const MountHandle& reader) {
+  return handle.is_readable && handle.is_writable &&
+         (handle.opener_process_id != reader.opener_process_id || handle.opener_process_id == 0);
+}
+
+// Omits the processes whose handles already count as mapped.
+std::vector<uint32_t> ListOpenersWithUnconfirmedLocks(MountState& mount, const MountHandle& reader) {
+  const MountFile& state = *mount.files.Find(reader.id);
+  if (state.lock_owners.empty()) return {};
+  std::set<uint32_t> process_ids;
+  for (const std::shared_ptr<MountHandle>& holder : state.kernel->handles()) {
+    if (holder->file->AreLocksCurrent()) continue;
+    for (const std::shared_ptr<MountHandle>& handle : state.kernel->handles()) {
+      if (IsMappableByOtherProcess(*handle, reader) && !MayHaveWritableMapping(*handle) &&
+          (handle == holder || holder->file->HasLock(SelectLocksOfProcess(handle->opener_process_id)))) {
+        process_ids.insert(handle->opener_process_id);
+      }
+    }
+  }
+  return {process_ids.begin(), process_ids.end()};
 }
 
 }  // namespace
@@ -225,20 +251,24 @@ absl::AnyInvocable<void(Task)> BeginLockRelease(MountState& mount, const MountHa
   };
 }
 
-LockFilter SelectLocksOfOwner(uint64_t owner) {
-  return [owner](const FileLock& lock) { return lock.kind == LockKind::kRange && lock.owner == owner; };
-}
-
 LockFilter SelectLocksOfProcess(uint32_t process_id) {
   return
       [process_id](const FileLock& lock) { return lock.kind == LockKind::kRange && lock.pid == process_id; };
 }
 
-LockFilter SelectLocksOfThread(uint32_t thread_id) {
-  return [thread_id, process_id = std::optional<uint32_t>()](const FileLock& lock) mutable {
-    if (lock.kind != LockKind::kRange) return false;
+LockFilter SelectLocksOfThread(uint32_t thread_id, std::optional<uint64_t> owner) {
+  return [thread_id, owner, process_id = std::optional<uint32_t>()](const FileLock& lock) mutable {
+    if (lock.kind == LockKind::kRange && lock.owner == owner) return true;
+    // The process id is 0 for any process in another pid namespace.
+    if (lock.pid == 0 && (owner || lock.kind != LockKind::kRange)) return false;
     if (!process_id) process_id = ReadProcessStatus(thread_id).process_id;
     return lock.pid == *process_id;
+  };
+}
+
+LockFilter SelectLocksOfReader(uint32_t thread_id, uint64_t owner) {
+  return [is_owned = SelectLocksOfThread(thread_id, owner)](const FileLock& lock) {
+    return lock.kind == LockKind::kRange && is_owned(lock);
   };
 }
 
@@ -255,21 +285,41 @@ LockFilter SelectLocksOfMappings(MountState& mount, FileId file) {
   };
 }
 
-std::shared_ptr<MountHandle> ChooseWriteBackHandle(MountState& mount,
-                                                   std::shared_ptr<MountHandle> kernel_handle) {
-  const MountFile& state = *mount.files.Find(kernel_handle->id);
-  const auto may_have_lock = [&](const MountHandle& handle) {
-    LockFilter is_owned = SelectLocksOfProcess(handle.opener_process_id);
-    return std::ranges::any_of(state.lock_owners, [&](const auto& entry) {
-      return entry.second == &handle ||
-             (entry.first.first == LockKind::kRange && entry.second->file->HasLock(is_owned));
-    });
+void InspectLockOwnerMappings(MountState& mount, const MountHandle& reader,
+                              absl::AnyInvocable<void(std::set<uint32_t>)> done) {
+  const std::vector<uint32_t> process_ids = ListOpenersWithUnconfirmedLocks(mount, reader);
+  if (process_ids.empty()) return done({});
+  const auto unmapped_process_ids = std::make_shared<std::set<uint32_t>>();
+  const auto has_timed_out = [&mount, end_time = mount.loop.GetTime() + kMappingInspectionTimeout] {
+    return mount.loop.GetTime() >= end_time;
   };
-  if (state.lock_owners.empty() || may_have_lock(*kernel_handle)) return kernel_handle;
-  for (const std::shared_ptr<MountHandle>& handle : state.kernel->handles()) {
-    if (MayHaveWritableMapping(*handle) && may_have_lock(*handle)) return handle;
+  RunConcurrentLoop(
+      process_ids.size(), process_ids.size(),
+      [=, &mount, file = reader.id](size_t index, Callback<void> inspected) {
+        const uint32_t process_id = process_ids[index];
+        const auto may_map = std::make_shared<std::atomic<bool>>(true);
+        mount.inspector.Inspect(
+            process_id, has_timed_out,
+            [=, inspected = std::move(inspected)](const ProcessSettings&) mutable {
+              if (!*may_map) unmapped_process_ids->insert(process_id);
+              inspected({});
+            },
+            [=, device_number = mount.agent.device_number()] {
+              *may_map = MayHaveSharedMapping(process_id, device_number, file.value);
+            });
+      },
+      [unmapped_process_ids, done = std::move(done)](const Result<void>&) mutable {
+        done(std::move(*unmapped_process_ids));
+      });
+}
+
+void RecordSharedPages(const MountHandle& reader, const std::set<uint32_t>& unmapped_process_ids) {
+  const std::shared_ptr<KernelFile> kernel = reader.kernel.lock();
+  for (const std::shared_ptr<MountHandle>& handle : kernel->handles()) {
+    if (IsMappableByOtherProcess(*handle, reader) &&
+        !unmapped_process_ids.contains(handle->opener_process_id))
+      handle->may_share_pages = true;
   }
-  return kernel_handle;
 }
 
 void VerifyOwnerLocks(const KernelRequest& request, const MountHandle& handle, LockFilter is_owned,
@@ -306,7 +356,8 @@ void AddLockOperations(fuse_lowlevel_ops& operations) {
     const LockMode held_mode = (operation & LOCK_SH) != 0 ? LockMode::kShared : LockMode::kExclusive;
     const FileLock lock{.kind = LockKind::kFlock,
                         .mode = (operation & LOCK_UN) != 0 ? LockMode::kUnlocked : held_mode,
-                        .owner = info->lock_owner};
+                        .owner = info->lock_owner,
+                        .pid = ReadProcessStatus(fuse_req_ctx(request)->pid).process_id};
     SetLock(request, info, lock, (operation & LOCK_NB) == 0);
   };
 }

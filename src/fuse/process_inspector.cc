@@ -548,6 +548,18 @@ bool IsThreadOfProcess(uint32_t thread_id, uint32_t process_id) {
   return tgkill(static_cast<pid_t>(process_id), static_cast<pid_t>(thread_id), /*signal=*/0) == 0;
 }
 
+bool MayHaveSharedMapping(uint32_t process_id, dev_t device_number, uint64_t inode) {
+  const std::string file =
+      fmt::format(" {:02x}:{:02x} {} ", major(device_number), minor(device_number), inode);
+  std::ifstream maps(fmt::format("/proc/{}/maps", process_id));
+  bool is_empty = true;  // As without permission, or after the exit of the main thread.
+  for (std::string line; std::getline(maps, line); is_empty = false) {
+    // The permissions, the second field, end with "s" or "p".
+    if (line.find(file) != std::string::npos && line[line.find(' ') + 4] == 's') return true;
+  }
+  return is_empty || maps.bad();
+}
+
 ProcessInspector::ProcessInspector(EventLoop& loop) : loop_(loop), readers_(kMaxReaderCount) {
   readers_.Post([] {});  // A pool without any thread could run a later task on the loop.
   loop_.SchedulePeriodically(kJobCacheTime, [this] { older_jobs_ = std::exchange(recent_jobs_, {}); });

@@ -116,6 +116,10 @@ struct MappedBuffer {
 Result<MappedBuffer> FindMappedReadBuffer(uint32_t thread_id, dev_t device_number, uint64_t source_inode,
                                           uint64_t offset, uint64_t length);
 
+// Returns false if the process is known to have no shared mapping of `inode` on `device_number`. Waits for
+// the memory map of the process.
+bool MayHaveSharedMapping(uint32_t process_id, dev_t device_number, uint64_t inode);
+
 struct ProcessSettings {
   std::string job;
   // From FAIRFS_WRITE_BEHIND. Zero if the environment is unreadable, because that may turn it off.

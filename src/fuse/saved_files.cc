@@ -25,7 +25,8 @@ void OpenFileTable::Save(SavedMount& saved) const {
           .is_executing = handle->is_executing,
           .may_lock_untraced = handle->may_lock_untraced,
           .opener_process_id = handle->opener_process_id,
-          .has_saved_locks = true};
+          .has_saved_locks = true,
+          .may_share_pages = handle->may_share_pages};
       for (const auto& [owner, setter] : file.lock_owners) {
         if (setter == handle.get()) descriptor.lock_owners.push_back({owner.first, owner.second});
       }
@@ -62,6 +63,7 @@ void OpenFileTable::Restore(const SavedMount& saved) {
       handle->is_executing = descriptor.is_executing;
       handle->may_lock_untraced = descriptor.may_lock_untraced;
       handle->has_read_pages = descriptor.has_read_pages;
+      handle->may_share_pages = descriptor.may_share_pages;
       handle->sync_error = descriptor.sync_error;
       handle->opener_process_id = descriptor.opener_process_id;
       for (const SavedLockOwner& owner : descriptor.lock_owners) {

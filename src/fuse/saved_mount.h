@@ -32,6 +32,7 @@ struct SavedDescriptor {
   bool may_lock_untraced = false;
   uint32_t opener_process_id = 0;
   bool has_saved_locks = false;  // Release 0.2.0 saves only their owners.
+  bool may_share_pages = false;
 };
 
 struct SavedFile {

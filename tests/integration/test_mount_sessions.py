@@ -4,6 +4,7 @@ import errno
 import fcntl
 import mmap
 import os
+import struct
 import subprocess
 import sys
 
@@ -53,6 +54,14 @@ def test_descriptor_that_lost_its_lock_fails_until_it_unlocks(start_cluster):
         assert os.pread(next_writer, 3, 0) == b"New"
 
 
+def lock_open_file_description(descriptor, operation):
+    lock_type = fcntl.F_UNLCK if operation == fcntl.LOCK_UN else fcntl.F_WRLCK
+    fcntl.fcntl(descriptor, fcntl.F_OFD_SETLKW, struct.pack("hhqqi4x", lock_type, 0, 0, 0, 0))
+
+
+DESCRIPTION_LOCK_CALLS = {"ofd": lock_open_file_description, "flock": fcntl.flock}
+
+
 @pytest.fixture(scope="module")
 def descriptors_after_lock_loss(cluster):
     """For each file: the descriptor whose lock is lost, and another descriptor of this process."""
@@ -64,7 +73,7 @@ def descriptors_after_lock_loss(cluster):
         descriptors = {}
         lock_calls = dict.fromkeys(("written", "changed", "stored", "shared", "unattributed"), fcntl.lockf)
         lock_calls["mapped"] = fcntl.flock
-        lock_calls.update(mapped_twice=fcntl.lockf, preloaded=fcntl.lockf)
+        lock_calls.update(mapped_twice=fcntl.lockf, preloaded=fcntl.lockf, **DESCRIPTION_LOCK_CALLS)
         for name, lock_file in lock_calls.items():
             (other / name).write_bytes(b"old")
             descriptors[name] = [
@@ -86,6 +95,19 @@ def test_lost_lock_fails_write_through_second_descriptor(descriptors_after_lock_
     assert raised.value.errno == errno.EIO
     fcntl.lockf(locked, fcntl.LOCK_UN)
     fcntl.lockf(locked, fcntl.LOCK_EX)
+    os.pwrite(second, b"N", 0)
+    assert os.pread(second, 3, 0) == b"New"
+
+
+@pytest.mark.parametrize("lock_kind", DESCRIPTION_LOCK_CALLS)
+def test_lost_description_lock_fails_write_through_second_descriptor(descriptors_after_lock_loss, lock_kind):
+    locked, second = descriptors_after_lock_loss[lock_kind]
+    with pytest.raises(OSError, match="Input/output error"):
+        os.pwrite(second, b"bad", 0)
+    with pytest.raises(OSError, match="Input/output error"):
+        os.ftruncate(second, 0)
+    assert read_in_other_process(second) == b"new"
+    DESCRIPTION_LOCK_CALLS[lock_kind](locked, fcntl.LOCK_UN)
     os.pwrite(second, b"N", 0)
     assert os.pread(second, 3, 0) == b"New"
 
@@ -183,7 +205,33 @@ def test_lost_lock_fails_stores_beside_later_mapping(descriptors_after_lock_loss
     check_store_fails_beside_later_mapping(descriptor, is_page_preloaded=False)
 
 
-@pytest.mark.xfail(strict=False, reason="LOSS21: a store to a page that is already cached sends no request")
 def test_lost_lock_fails_stores_to_page_that_another_process_has_read(descriptors_after_lock_loss):
     descriptor = descriptors_after_lock_loss["preloaded"][1]
     check_store_fails_beside_later_mapping(descriptor, is_page_preloaded=True)
+
+
+@pytest.mark.parametrize("is_holder_last", [False, True])
+def test_fsync_reports_modification_time_of_stores_beside_lock_holder(cluster, tmp_path, is_holder_last):
+    source = """
+        import fcntl, mmap
+        descriptor = os.open(sys.argv[1], os.O_RDWR)
+        fcntl.lockf(descriptor, fcntl.LOCK_SH, 1)
+        mapping = mmap.mmap(descriptor, 3, prot=mmap.PROT_READ)
+        print(mapping[0], flush=True)
+        sys.stdin.read() """
+    with contextlib.ExitStack() as stack:
+        path, other_path = (
+            stack.enter_context(mount_cluster(cluster, tmp_path / name)) / tmp_path.name for name in "ab"
+        )
+        path.write_bytes(b"old")
+        os.utime(path, (1, 1))
+        descriptor = stack.enter_context(open(path, "r+b", 0)).fileno()
+        mapping = stack.enter_context(mmap.mmap(descriptor, 3))
+        holder = start_python(source, path, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        stack.enter_context(holder)
+        holder.stdout.readline()
+        if not is_holder_last:
+            mapping = stack.enter_context(mmap.mmap(stack.enter_context(open(path, "r+b", 0)).fileno(), 3))
+        mapping[:] = b"new"
+        mapping.flush()
+        assert other_path.stat().st_mtime > 1
