@@ -55,7 +55,12 @@ void ReplyAttributes(const KernelRequest& request, NodeId node, bool is_seek,
   const bool is_applied = kernel->IsExact() && kernel->size() == attributes.size;
   request.walk().RecordReportedSize(is_applied ? node : 0, attributes.size);
   kernel->PrepareAttributeReply(request.GetThreadId(), request.options(), attributes.size, is_seek,
-                                [request, attributes] { SendAttributes(request, attributes); });
+                                [request, attributes, is_seek, kernel] {
+                                  // lseek would return the unbounded size.
+                                  if (is_seek && kernel->IsExact() && kernel->IsSizeUnapplied())
+                                    return request.ReplyError(EIO);
+                                  SendAttributes(request, attributes);
+                                });
 }
 
 bool IsFromAgent(const KernelRequest& request) {
@@ -109,6 +114,14 @@ void ReplyDirectoryAttributes(const KernelRequest& request, NodeId node, bool is
 // The kernel passes a handle only for lseek.
 void GetAttributes(fuse_req_t raw_request, fuse_ino_t node, fuse_file_info* info) {
   const KernelRequest request(raw_request);
+  // The agent probes through a descriptor if no path leads to the mount.
+  if (const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(FileId{node});
+      kernel && kernel->HasRunningProbe() && IsFromAgent(request))
+    return SendAttributes(
+        request,
+        kernel->AdjustAttributes(
+            request.GetThreadId(),
+            request.mount().files.FindKernelAttributes(FileId{node}).value_or(kernel->attributes())));
   if (const std::optional<FileAttributes> created = request.walk().TakeCreatedAttributes(node))
     return ReplyAttributes(request, node, info != nullptr, *created);
   SyncLastWriter(request, GetFileId(node), [request, node, is_seek = info != nullptr] {

@@ -8,6 +8,7 @@
 
 #include <functional>
 #include <string>
+#include <vector>
 
 #include "common/file_descriptor.h"
 #include "rpc/event_loop.h"
@@ -35,7 +36,8 @@ struct AgentCommand {
     kExpire,      // Drops the pages of all watched nodes, and makes their sizes unbounded.
     kInvalidate,  // Drops the pages of `node` in `length` bytes from `offset`; all of them if `length` is 0.
     kStat,        // Looks `path` up below the mount point, and returns the kernel's size or an error.
-                  // Those with the same nonzero `node` may share one lookup.
+                  // Those with the same nonzero `node` may share one lookup. If that fails, a stat of a
+                  // descriptor of `node` in one of `thread_ids` replaces it.
     kSetMount,    // The mount has the device number `node`.
     kReleaseMount,        // Answers kUnmountReport: the kernel has no open file, so the connection may end.
     kInvalidateEntry,     // Drops the kernel's entry `path` of the directory `node`.
@@ -53,6 +55,7 @@ struct AgentCommand {
   TimePoint expiry_time;
   std::string path;
   uint64_t id = 0;  // Zero if no reply is needed.
+  std::vector<uint32_t> thread_ids;
 };
 
 // The id of a reply that tells the daemon, repeatedly, that its mount has been unmounted. Its value is 1

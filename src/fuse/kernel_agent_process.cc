@@ -161,13 +161,24 @@ class AgentProcess {
     return directory == root.directory ? result : call(AT_FDCWD, directory + "/" + path);
   }
 
-  static int64_t LookUpSize(const MountRoot& root, const std::string& path) {
-    return CallInMount(root, path, [](int directory, const std::string& name) -> int64_t {
+  static int64_t ReadKernelSize(int directory, const std::string& name) {
+    struct statx result {};
+    const int status = statx(directory, name.c_str(),
+                             AT_STATX_DONT_SYNC | AT_SYMLINK_NOFOLLOW | AT_EMPTY_PATH, STATX_SIZE, &result);
+    return status == 0 ? static_cast<int64_t>(result.stx_size) : -errno;
+  }
+
+  static int64_t LookUpSize(const MountRoot& root, dev_t device_number, const AgentCommand& command) {
+    const int64_t size = CallInMount(root, command.path, ReadKernelSize);
+    if (size >= 0) return size;
+    for (const uint32_t thread_id : command.thread_ids) {
+      const FileDescriptor file = FindOpenFile(thread_id, device_number, command.node);
+      // This call returns the size in the reply even if the kernel discards that.
       struct statx result {};
-      const int status =
-          statx(directory, name.c_str(), AT_STATX_DONT_SYNC | AT_SYMLINK_NOFOLLOW, STATX_SIZE, &result);
-      return status == 0 ? static_cast<int64_t>(result.stx_size) : -errno;
-    });
+      if (file && statx(file.get(), "", AT_STATX_FORCE_SYNC | AT_EMPTY_PATH, STATX_SIZE, &result) == 0)
+        return ReadKernelSize(file.get(), "");
+    }
+    return size;
   }
 
   static int64_t RefreshPermissions(const MountRoot& root, const std::string& path) {
@@ -263,7 +274,8 @@ class AgentProcess {
             MakeReplier(command));
       case AgentCommand::Kind::kStat:
         return lookups_.Push(
-            command.node, [root = root_, path = command.path] { return LookUpSize(*root, path); },
+            command.node,
+            [root = root_, device = device_number_, command] { return LookUpSize(*root, device, command); },
             MakeReplier(command));
       case AgentCommand::Kind::kRefuseRequests:
         return StartRefusingThread();

@@ -23,6 +23,7 @@ constexpr Duration kExtendingWriteTimeout = 500ms;
 constexpr Duration kGrowthHoldTime = 2ms;
 constexpr Duration kMaxHoldTime = 200ms;
 constexpr uint32_t kMaxHeldProbeCount = 50;
+constexpr size_t kMaxDescriptorThreadCount = 16;
 constexpr size_t kMaxWriteBackRecordCount = 1024;
 // How long a page is kept that was read without a lease, while no metadata server answered.
 constexpr Duration kUnleasedPageLifetime = 1s;
@@ -633,7 +634,8 @@ void KernelFile::SendProbe(const std::shared_ptr<SizeProbe>& probe) {
   context_.agent.Send(
       {.kind = AgentCommand::Kind::kStat,
        .node = file_.value,
-       .path = fmt::format("{}/{}-{}", context_.probe_directory, file_, id)},
+       .path = fmt::format("{}/{}-{}", context_.probe_directory, file_, id),
+       .thread_ids = ListDescriptorThreads()},
       [this, probe, id, send_next](int64_t kernel_size) {
         if (--running_probe_count_ == 0) lowest_probed_size_ = kUnboundedSize;
         if (!probe->done) return;
@@ -648,6 +650,15 @@ void KernelFile::SendProbe(const std::shared_ptr<SizeProbe>& probe) {
         }
         std::exchange(probe->done, nullptr)(is_applied);
       });
+}
+
+std::vector<uint32_t> KernelFile::ListDescriptorThreads() const {
+  std::vector<uint32_t> thread_ids = {seeking_thread_id_};
+  if (!page_reads_.empty()) thread_ids.push_back(page_reads_.back()->thread_id);
+  for (auto handle = handles_.rbegin();
+       handle != handles_.rend() && thread_ids.size() < kMaxDescriptorThreadCount; ++handle)
+    thread_ids.push_back((*handle)->opener.first);
+  return thread_ids;
 }
 
 void KernelFile::WaitForProbes(Task done) {
@@ -695,10 +706,11 @@ void KernelFile::PrepareAttributeReply(uint32_t thread_id, const CallOptions& op
   };
   // The kernel discards the reply if the inode has changed since the request, so its own size must be right.
   if (is_seek) {
-    if (!IsExact() || (size == size_ && !is_refreshing_))
+    seeking_thread_id_ = thread_id;
+    if (!IsExact() || (size == size_ && !is_refreshing_ && !is_size_unapplied_))
       return WaitUntilExact(thread_id, options, std::move(finish));
     // Other clients can see a change before this mount has had its notice.
-    needs_refresh_ |= size != size_;
+    needs_refresh_ |= size != size_ || is_size_unapplied_;
     step_waiters_.emplace_back([this, thread_id, options, finish = std::move(finish)]() mutable {
       WaitUntilExact(thread_id, options, std::move(finish));
     });

@@ -114,6 +114,7 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   // Returns `attributes` with the size for a reply that the kernel applies and no caller sees.
   FileAttributes AdjustAttributes(uint32_t thread_id, FileAttributes attributes);
   const FileAttributes& attributes() const { return attributes_; }
+  bool HasRunningProbe() const { return running_probe_count_ != 0; }
   // Runs `send_reply` when a reply with the real `size` cannot disturb the kernel's. For lseek, which
   // returns the kernel's size in place of the reply's, `is_seek` must be set.
   void PrepareAttributeReply(uint32_t thread_id, const CallOptions& options, uint64_t size, bool is_seek,
@@ -317,6 +318,8 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   void ApplySize(absl::AnyInvocable<void(bool)> done);
   void RetireSize(uint64_t size);
   void SendProbe(const std::shared_ptr<SizeProbe>& probe);
+  // Returns some threads that probably have a descriptor of the file.
+  std::vector<uint32_t> ListDescriptorThreads() const;
 
   // A page must not have bytes past the kernel's size: the kernel would zero them, and a write-back would
   // take the zeros for a change.
@@ -382,6 +385,7 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   const std::shared_ptr<ReplyTracker> size_accesses_ = std::make_shared<ReplyTracker>(context_.executor);
   uint32_t running_probe_count_ = 0;
   uint64_t outdated_probe_id_ = 0;                // This probe and earlier ones confirm nothing.
+  uint32_t seeking_thread_id_ = 0;                // Of the last lseek.
   TimePoint probe_time_;                          // Of the last one.
   uint64_t lowest_probed_size_ = kUnboundedSize;  // That a running probe may have applied.
   TimePoint size_change_time_;                    // Between an exact and an unbounded size.

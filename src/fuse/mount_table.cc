@@ -113,4 +113,14 @@ FileDescriptor OpenDetachedRoot(uint32_t process_id, dev_t device_number) {
   return root;
 }
 
+FileDescriptor FindOpenFile(uint32_t thread_id, dev_t device_number, uint64_t inode) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", thread_id), error), end;
+       !error && entry != end; entry.increment(error)) {
+    FileDescriptor file(open(entry->path().c_str(), O_PATH | O_CLOEXEC));
+    if (FindInodeOnDevice(file, device_number) == inode) return file;
+  }
+  return {};
+}
+
 }  // namespace fairfs

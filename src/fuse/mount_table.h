@@ -26,5 +26,7 @@ FileDescriptor CloneMount(const std::string& directory, dev_t device_number);
 // Returns the root of a lazily unmounted mount in which the process has its working directory or an open
 // directory, or else no descriptor. As an exception, this waits for the mount.
 FileDescriptor OpenDetachedRoot(uint32_t process_id, dev_t device_number);
+// Returns an O_PATH descriptor of `inode` if the thread has that file open, or else no descriptor.
+FileDescriptor FindOpenFile(uint32_t thread_id, dev_t device_number, uint64_t inode);
 
 }  // namespace fairfs

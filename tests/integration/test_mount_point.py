@@ -2,6 +2,7 @@
 import contextlib
 import os
 import shutil
+import socket
 import subprocess
 import sys
 import time
@@ -117,10 +118,7 @@ def test_file_grows_if_opened_after_lazy_unmount(
         assert count_sent_bytes_after_growth(descriptor, mounts[0] / "f") == 2 * MIB
 
 
-@pytest.mark.parametrize(
-    "keeps_directory",
-    [True, pytest.param(False, marks=pytest.mark.xfail(strict=False, reason="WRONG27: no path is left"))],
-)
+@pytest.mark.parametrize("keeps_directory", [True, False])
 def test_file_grows_if_opened_in_unmounted_working_directory(
     cluster: Cluster, mounts: list[Path], tmp_path: Path, keeps_directory: bool
 ) -> None:
@@ -132,6 +130,39 @@ def test_file_grows_if_opened_in_unmounted_working_directory(
             if not keeps_directory:
                 os.chdir("/")
             assert count_sent_bytes_after_growth(file.fileno(), mounts[0] / "f") == 2 * MIB
+
+
+@pytest.mark.xfail(strict=False, reason="WRONG27: the mount knows no process that has the descriptor")
+def test_file_grows_after_its_opener_has_left_the_unmounted_mount(
+    cluster: Cluster, mounts: list[Path], tmp_path: Path
+) -> None:
+    source = "import socket; socket.send_fds(socket.socket(fileno=1), [b'f'], [(f := open('f')).fileno()])"
+    (mounts[0] / "f").write_bytes(b"a" * MIB)
+    receiver, sender = socket.socketpair()
+    with receiver, sender, mount_cluster(cluster, tmp_path / "mount") as root:
+        with contextlib.chdir(root / mounts[0].name):
+            subprocess.run(["umount", "--lazy", root], check=True, cwd="/")
+            time.sleep(0.5)  # The agent reads the mount table.
+            subprocess.run([sys.executable, "-c", source], stdout=sender, check=True)
+        with open(socket.recv_fds(receiver, 1, 1)[1][0], "rb", 0) as file:
+            (mounts[0] / "f").write_bytes(b"a" * 1000)
+            assert len(READ_PATHS["sendfile"](file.fileno(), 0, MIB)) == 1000
+
+
+@pytest.mark.parametrize("open_flags", [os.O_WRONLY | os.O_APPEND, os.O_RDONLY])
+def test_seek_end_gives_real_size_if_no_path_leads_to_the_mount(
+    cluster: Cluster, mounts: list[Path], tmp_path: Path, open_flags: int
+) -> None:
+    (mounts[0] / "f").write_bytes(b"a" * 1000)
+    with mount_cluster(cluster, tmp_path / "mount") as root, contextlib.chdir(root / mounts[0].name):
+        subprocess.run(["umount", "--lazy", root], check=True, cwd="/")
+        time.sleep(0.5)  # The agent reads the mount table.
+        with open(os.open("f", open_flags), "rb", 0) as file:
+            os.chdir("/")
+            for size in (2000, 3000, 500):
+                time.sleep(0.1)  # An idle appender gives its lease up.
+                os.truncate(mounts[0] / "f", size)
+                assert os.lseek(file.fileno(), 0, os.SEEK_END) == size
 
 
 @pytest.mark.skipif("FAIRFS_PREVIOUS_BUILD" not in os.environ, reason="needs a build of release 0.2.0")
