@@ -15,11 +15,18 @@ earlier set of servers until too few of them can still have that map, and holds 
 **Tests.** `MajorityOfAStaleMapDoesNotProveAnOutage` and `LeaderKeepsTheLockIfServersRegisterDuringThePartition`.
 
 **Cost.** By the code, not measured: a client with a stale map needs one more round of requests, 0.2 to 0.4 s, to infer an outage.
-If most servers fail for good at once, adding or removing servers lets sessions expire again only after the next election.
 `LeaderSilence` has one more field.
 
-**Still open.** The earlier sets are not stored. If most servers are partitioned with a client, added or removed servers make
-them a minority during the partition, and then the leader changes, the new leader expires a session that the client relies on.
-`StorageContactTest.KnownIssueNewLeaderIgnoresTheMapOfPartitionedServers` shows the leader's part, and is expected to fail.
+**A change of the leader.** The earlier sets were only in memory, so a new leader expired a session that the client relied on. Each is now stored with the change
+of the map, in the table `kPastMembership`, and erased once too few of its servers can still have that map. A later leader also erases a set whose silent servers
+have all been removed. Tests: `NewLeaderKeepsTheLockIfServersRegisteredDuringThePartition`, `NewLeaderKeepsTheLockWhileAPartitionedServerIsInTheMap` and
+`NewLeaderIgnoresAMapThatNoServerHas`. They run the servers in virtual time; this case was not run on real processes.
+
+That costs a record and one more commit for each change of the set. If most servers fail for good at once, sessions expire again only after those have been
+drained and the leader has changed; adding servers no longer suffices. The leader logs a warning that says so.
+
+**Still open.** If every partitioned server is removed but keeps running, and the leader changes, the client still relies on them
+(`KnownIssueClientReliesOnRemovedServersThatStillRun`, expected to fail). The leader cannot tell them from servers that are lost for good, after which no session
+would ever expire.
 
 **Failed attempts.** None.

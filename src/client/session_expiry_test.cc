@@ -2,7 +2,6 @@
 
 #include "client/test_fixture.h"
 #include "common/checksum.h"
-#include "metadata/storage_contact.h"
 
 namespace fairfs {
 namespace {
@@ -358,11 +357,21 @@ class StaleMapTest : public SessionExpiryTest {
     ASSERT_OK(Write(*file, 0, "data"));
   }
 
-  void AddThreeServers() {
-    disk_sizes.resize(6, kGiB);
-    for (uint32_t index = 3; index < 6; ++index)
+  void AddThreeServers() { AddServers(/*server_count=*/6); }
+
+  void AddServers(uint32_t server_count) {
+    disk_sizes.resize(server_count, kGiB);
+    for (uint32_t index = 3; index < server_count; ++index)
       ASSERT_OK(servers.emplace_back(*this, index, fmt::format("storage{}", index)).shard.Start());
     executor.RunFor(5s);
+  }
+
+  void StartNewTerm() {
+    const uint64_t old_term = log_state.head.term;
+    log.options().loss_probability = 1;
+    executor.RunFor(3s);
+    log.options().loss_probability = 0;
+    ASSERT_TRUE(executor.RunUntil([&] { return metadata.IsLeader() && log_state.head.term != old_term; }));
   }
 
   void PartitionFirstClientWithTwoServers() {
@@ -419,28 +428,66 @@ TEST_F(StaleMapTest, ClientAsksServersThatAreDownInItsMap) {
   EXPECT_OK(Wait<void>([&](auto done) { other->VerifyLocks({.timeout = 10s}, std::move(done)); }));
 }
 
-// Servers 0 and 1 are partitioned with a map of three servers, so a client beside them infers an outage.
-TEST(StorageContactTest, KnownIssueNewLeaderIgnoresTheMapOfPartitionedServers) {
-  ManualExecutor executor;
-  ClusterMap map;
-  StorageContact old_leader(executor, map);
-  for (uint32_t index = 0; index < 6; ++index) {
-    map.CommitChanges(
-        {.disks = {
-             {.id = DiskId{index}, .server = ServerId{index}, .failure_domain = std::to_string(index)}}});
-    old_leader.HandleMapChange();
+TEST_F(StaleMapTest, NewLeaderKeepsTheLockIfServersRegisteredDuringThePartition) {
+  const auto other = Open(second);
+  PartitionFirstClientWithTwoServers();
+  AddThreeServers();
+  StartNewTerm();
+  executor.RunFor(2 * kSessionTimeout);
+  EXPECT_OK(VerifyLocks());
+  EXPECT_ERROR(SetLock(*other, kExclusiveLock), ErrorCode::kWouldBlock);
+  drop_message = nullptr;
+  ExpireFirstSession();
+  EXPECT_OK(SetLock(*other, kExclusiveLock));
+}
+
+TEST_F(StaleMapTest, NewLeaderIgnoresAMapThatNoServerHas) {
+  const auto other = Open(second);
+  AddThreeServers();
+  PartitionFirstClientWithTwoServers();
+  StartNewTerm();
+  executor.RunFor(2 * kSessionTimeout);
+  EXPECT_OK(SetLock(*other, kExclusiveLock));
+}
+
+// `second` has the lock, and is partitioned with the four of seven servers that hold no data.
+class RemovedServersTest : public StaleMapTest {
+ protected:
+  void SetUp() override {
+    StaleMapTest::SetUp();
+    ASSERT_OK(SetLock(*file, {}));
+    AddServers(/*server_count=*/7);
+    holder = Open(second);
+    ASSERT_OK(SetLock(*holder, kExclusiveLock));
+    ASSERT_OK(Write(*holder, 0, "data"));
+    drop_message = [](const Envelope& envelope) {
+      const std::set<std::string_view> side = {"second", "storage3", "storage4", "storage5", "storage6"};
+      return side.contains(envelope.source) != side.contains(envelope.destination);
+    };
   }
-  for (uint32_t index = 0; index < 2; ++index)
-    old_leader.HandleHeartbeat({.server = ServerId{index}, .map_version = 3});
-  StorageContact new_leader(executor, map);
-  executor.RunFor(5s);
-  for (uint32_t index = 2; index < 6; ++index) {
-    const HeartbeatRequest heartbeat{.server = ServerId{index}, .map_version = map.version};
-    old_leader.HandleHeartbeat(heartbeat);
-    new_leader.HandleHeartbeat(heartbeat);
+
+  void RemoveServersAndStartNewTerm(uint32_t removed_count) {
+    for (uint32_t index = 3; index < 3 + removed_count; ++index)
+      ASSERT_OK(Call(first, SetDiskModeRequest{.disk = DiskId{index}, .mode = DiskMode::kRemoved}));
+    StartNewTerm();
+    executor.RunFor(2 * kSessionTimeout);
   }
-  EXPECT_TRUE(old_leader.IsIsolated());
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(new_leader.IsIsolated()), "new_leader");
+
+  std::shared_ptr<FileHandle> holder;
+};
+
+TEST_F(RemovedServersTest, NewLeaderKeepsTheLockWhileAPartitionedServerIsInTheMap) {
+  RemoveServersAndStartNewTerm(/*removed_count=*/3);
+  EXPECT_ERROR(SetLock(*file, kExclusiveLock), ErrorCode::kWouldBlock);
+}
+
+// LOSS37, expected to fail. The leader must take the removed servers for stopped, or no session would expire.
+TEST_F(RemovedServersTest, KnownIssueClientReliesOnRemovedServersThatStillRun) {
+  RemoveServersAndStartNewTerm(/*removed_count=*/4);
+  ASSERT_OK(SetLock(*file, kExclusiveLock));
+  const Result<void> verified =
+      Wait<void>([&](auto done) { holder->VerifyLocks({.timeout = 10s}, std::move(done)); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(verified), "verified");
 }
 
 TEST_F(SessionExpiryTest, WriteIsNotRetriedAfterItsLockIsLost) {

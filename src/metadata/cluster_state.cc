@@ -4,6 +4,7 @@
 #include <bit>
 #include <set>
 
+#include "metadata/storage_contact.h"
 #include "replication/attachment.h"
 #include "replication/rebalancer.h"
 
@@ -95,8 +96,11 @@ void ClusterState::RunController() {
 void ClusterState::SubmitChanges(ClusterMapUpdate changes) {
   if (changes.empty()) return;
   const size_t group_count = map_.groups.size();
+  const MembershipRecord old_membership = changes.disks.empty() ? MembershipRecord() : BuildMembership(map_);
   map_.CommitChanges(changes);
   Transaction transaction(state_);
+  if (!old_membership.servers.empty() && old_membership.servers != BuildMembership(map_).servers)
+    transaction.Put(MakeKey(Table::kPastMembership, map_.version), old_membership);
   for (const DiskInfo& disk : changes.disks) {
     transaction.Put(MakeKey(Table::kDisk, disk.id), map_.disks[disk.id.value]);
   }

@@ -350,7 +350,7 @@ void Leader::HandleCommit(const WriteSet& writes) {
   queue_.SetJobTable(jobs_.GetTable());
   queue_.StartNextBatch();
   ScheduleExecution();
-  storage_contact_.HandleMapChange();
+  storage_contact_.HandleCommit(writes);
 }
 
 void Leader::FailRequests() {

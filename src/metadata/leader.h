@@ -71,7 +71,7 @@ class Leader {
   ClusterState cluster_;
   JobRegistry jobs_;
   JobActivityTable job_activity_{executor_};
-  StorageContact storage_contact_{executor_, cluster_.committed_map()};
+  StorageContact storage_contact_{state_, cluster_.committed_map()};
   SessionTable sessions_;
   FileLeaseTable leases_{state_, cluster_.committed_map(), storage_contact_,
                          /*has_previous_sessions=*/sessions_.MayHaveActiveSessions()};

@@ -13,6 +13,7 @@ enum class Table : char {
   kGroup = 'G',           // group: GroupInfo
   kJob = 'J',             // name: JobRecord
   kLeaseHolder = 'L',     // client: LeaseHolderRecord
+  kPastMembership = 'M',  // the map version that replaced it: MembershipRecord
   kJobTableHeader = 'V',  // JobTableHeader
   kAppend = 'a',          // file: AppendRecord
   kCounters = 'c',        // Counters
@@ -49,7 +50,7 @@ constexpr bool IsScanned(Table table) {
 constexpr bool IsObserved(Table table) {
   return table == Table::kAccount || table == Table::kDisk || table == Table::kGroup ||
          table == Table::kJob || table == Table::kJobTableHeader || table == Table::kDeletion ||
-         table == Table::kTruncation;
+         table == Table::kTruncation || table == Table::kPastMembership;
 }
 
 // The first fields of SegmentLayout.
@@ -231,6 +232,20 @@ struct LeaseHolderRecord {
 
   uint32_t peer_uid = 0;
   uint64_t incarnation = 0;
+};
+
+struct MemberServer {
+  ServerId server;
+  std::string failure_domain;
+
+  bool operator==(const MemberServer&) const = default;
+};
+
+// The storage servers of a cluster map. See StorageContact.
+struct MembershipRecord {
+  static constexpr size_t kRequiredFieldCount = 1;
+
+  std::vector<MemberServer> servers;  // Sorted by id.
 };
 
 struct Truncation {

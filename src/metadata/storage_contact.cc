@@ -1,5 +1,7 @@
 #include "metadata/storage_contact.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <set>
 #include <string_view>
@@ -17,14 +19,31 @@ static_assert(kMaxSilence + kCheckInterval <= kMaxIsolationDelay);
 
 }  // namespace
 
-void StorageContact::HandleMapChange() {
-  if (std::exchange(membership_version_, map_.version) == map_.version) return;
-  Membership membership;
-  for (const DiskInfo& disk : map_.disks) {
-    if (disk.mode != DiskMode::kRemoved) membership.try_emplace(disk.server, disk.failure_domain);
+MembershipRecord BuildMembership(const ClusterMap& map) {
+  std::map<ServerId, std::string_view> domains;
+  for (const DiskInfo& disk : map.disks) {
+    if (disk.mode != DiskMode::kRemoved) domains.try_emplace(disk.server, disk.failure_domain);
   }
-  if (membership != membership_)
-    past_memberships_.emplace(map_.version, std::exchange(membership_, std::move(membership)));
+  MembershipRecord membership;
+  for (const auto& [server, domain] : domains) membership.servers.push_back({server, std::string(domain)});
+  return membership;
+}
+
+StorageContact::StorageContact(SpeculativeState& state, const ClusterMap& map)
+    : state_(state), executor_(state.executor()), map_(map), membership_(BuildMembership(map)) {
+  for (auto& [key, record] :
+       Transaction(state_).Scan<MembershipRecord>(MakePrefixRange(MakeKey(Table::kPastMembership)))) {
+    past_memberships_[GetKeyInteger(key, 0)] = {std::move(record), /*is_from_earlier_term=*/true};
+  }
+  lifetime_.SchedulePeriodically(executor_, kCheckInterval, [this] { CheckPastMemberships(); });
+}
+
+void StorageContact::HandleCommit(const WriteSet& writes) {
+  ForEachWrite<MembershipRecord>(writes, Table::kPastMembership, [&](std::string_view key, auto record) {
+    if (record) past_memberships_[GetKeyInteger(key, 0)] = {std::move(*record)};
+  });
+  if (std::ranges::any_of(writes, [](const auto& write) { return GetTable(write.first) == Table::kDisk; }))
+    membership_ = BuildMembership(map_);
 }
 
 void StorageContact::HandleHeartbeat(const HeartbeatRequest& request) {
@@ -43,22 +62,52 @@ TimePoint StorageContact::GetContactTime() {
   if (now - check_time_ < kCheckInterval) return contact_time_;
   check_time_ = contact_time_ = now;
   contact_time_ = FindSilenceStart(membership_, UINT64_MAX).value_or(now);
-  for (auto entry = past_memberships_.begin(); entry != past_memberships_.end();) {
-    const std::optional<TimePoint> silence_start = FindSilenceStart(entry->second, entry->first);
-    contact_time_ = std::min(contact_time_, silence_start.value_or(now));
-    entry = silence_start ? std::next(entry) : past_memberships_.erase(entry);
-  }
+  for (const auto& [end_version, past] : past_memberships_)
+    contact_time_ = std::min(contact_time_, FindSilenceStart(past.record, end_version).value_or(now));
   return contact_time_;
 }
 
-std::optional<TimePoint> StorageContact::FindSilenceStart(const Membership& membership,
+void StorageContact::CheckPastMemberships() {
+  for (auto entry = past_memberships_.begin(); entry != past_memberships_.end();) {
+    const uint64_t end_version = entry->first;
+    PastMembership& past = entry->second;
+    const std::optional<TimePoint> silence_start = FindSilenceStart(past.record, end_version);
+    const auto is_awaited = [&](const MemberServer& member) {
+      return MayHaveOlderMap(member.server, end_version) &&
+             std::ranges::binary_search(membership_.servers, member.server, {}, &MemberServer::server);
+    };
+    // Servers that are lost for good never report a later map, so their removal must end the wait.
+    if (!silence_start ||
+        (past.is_from_earlier_term && std::ranges::none_of(past.record.servers, is_awaited))) {
+      Transaction transaction(state_);
+      transaction.Erase(MakeKey(Table::kPastMembership, end_version));
+      transaction.Submit();
+      entry = past_memberships_.erase(entry);
+      continue;
+    }
+    if (executor_.GetTime() - *silence_start > kSessionTimeout &&
+        !std::exchange(past.has_logged_warning, true)) {
+      spdlog::warn(
+          "most of the {} storage servers before map version {} are silent; no session expires until they "
+          "return, or until their disks are drained and the metadata leader has changed",
+          past.record.servers.size(), end_version);
+    }
+    ++entry;
+  }
+}
+
+bool StorageContact::MayHaveOlderMap(ServerId server, uint64_t end_version) const {
+  const auto version = reported_map_versions_.find(server);
+  return version == reported_map_versions_.end() || version->second < end_version;
+}
+
+std::optional<TimePoint> StorageContact::FindSilenceStart(const MembershipRecord& membership,
                                                           uint64_t end_version) const {
   std::set<std::string_view> domains;
   std::vector<std::pair<TimePoint, std::string_view>> contacts;
-  for (const auto& [server, domain] : membership) {
+  for (const auto& [server, domain] : membership.servers) {
     domains.insert(domain);
-    const auto version = reported_map_versions_.find(server);
-    if (version != reported_map_versions_.end() && version->second >= end_version) continue;
+    if (!MayHaveOlderMap(server, end_version)) continue;
     const auto contact = contact_times_.find(server);
     contacts.emplace_back(contact == contact_times_.end() ? start_time_ : contact->second, domain);
   }
@@ -67,7 +116,7 @@ std::optional<TimePoint> StorageContact::FindSilenceStart(const Membership& memb
   bool has_enough_domains = domains.size() == 1;
   for (size_t index = 0; index < contacts.size(); ++index) {
     has_enough_domains |= contacts[index].second != contacts.front().second;
-    if (index >= membership.size() / 2 && has_enough_domains) return contacts[index].first;
+    if (index >= membership.servers.size() / 2 && has_enough_domains) return contacts[index].first;
   }
   return std::nullopt;
 }

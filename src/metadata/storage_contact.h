@@ -7,46 +7,55 @@
 
 #include <map>
 #include <optional>
-#include <string>
 
-#include "common/executor.h"
+#include "metadata/transaction.h"
 #include "protocol/cluster_messages.h"
 
 namespace fairfs {
 
+// Lists the servers that have a disk that is not removed.
+MembershipRecord BuildMembership(const ClusterMap& map);
+
 class StorageContact {
  public:
-  StorageContact(Executor& executor, const ClusterMap& map) : executor_(executor), map_(map) {
-    HandleMapChange();
-  }
+  // `map` is the committed one.
+  StorageContact(SpeculativeState& state, const ClusterMap& map);
 
-  // Must see every version of the map that a client can get. Does nothing if the version is unchanged.
-  void HandleMapChange();
+  // Call after `writes` have been applied to the map.
+  void HandleCommit(const WriteSet& writes);
   void HandleHeartbeat(const HeartbeatRequest& request);
   // Whether more than half of the servers have not heard a leader for over a second, and they are not all in
-  // one of several failure domains. This applies to the current map and to each earlier one of this term
-  // that the silent servers may still have.
+  // one of several failure domains. This applies to the current map and to each earlier one that the silent
+  // servers may still have.
   bool IsIsolated();
   // No outage that a client can infer from the storage servers has begun before this time.
   TimePoint GetContactTime();
 
  private:
-  using Membership = std::map<ServerId, std::string>;  // The failure domain of each server.
+  struct PastMembership {
+    MembershipRecord record;
+    bool is_from_earlier_term = false;
+    bool has_logged_warning = false;
+  };
 
+  bool MayHaveOlderMap(ServerId server, uint64_t end_version) const;
   // Returns since when a quorum of `membership` has been silent, counting only servers whose map may be older
   // than `end_version`. Returns nothing if those servers are no quorum.
-  std::optional<TimePoint> FindSilenceStart(const Membership& membership, uint64_t end_version) const;
+  std::optional<TimePoint> FindSilenceStart(const MembershipRecord& membership, uint64_t end_version) const;
+  // Erases those that no client can infer an outage from, and warns of those that isolate this leader.
+  void CheckPastMemberships();
 
+  SpeculativeState& state_;
   Executor& executor_;
   const ClusterMap& map_;
   const TimePoint start_time_ = executor_.GetTime();
   std::map<ServerId, TimePoint> contact_times_;  // When each server last got a reply, as far as is known.
   std::map<ServerId, uint64_t> reported_map_versions_;
-  uint64_t membership_version_ = 0;
-  Membership membership_;
-  std::map<uint64_t, Membership> past_memberships_;  // By the map version that replaced each.
+  MembershipRecord membership_;
+  std::map<uint64_t, PastMembership> past_memberships_;  // By the map version that replaced each.
   TimePoint check_time_ = start_time_;
   TimePoint contact_time_ = start_time_;  // As of `check_time_`.
+  Lifetime lifetime_;
 };
 
 }  // namespace fairfs

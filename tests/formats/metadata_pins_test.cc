@@ -32,7 +32,7 @@ TEST(FormatPinsTest, MetadataFormatIsUnchanged) {
   FormatPins pins;
   pins.AddTypes<Table, AccountSettings, DiskInfo, GroupInfo, JobRecord, LeaseHolderRecord, JobTableHeader,
                 AppendRecord, BackupObjectRecord, Counters, DeletionRecord, HandleRecord, Inode, HeldLock,
-                SessionRecord, QuotaRecord, ReplyRecord, SegmentLayout, TruncationRecord>();
+                SessionRecord, QuotaRecord, ReplyRecord, SegmentLayout, TruncationRecord, MembershipRecord>();
   pins.AddTypes<AppliedPosition, LogHead, LogEntryKind, StoredEntry, WitnessRecord, BackupFrameHeader>();
   pins.AddBytes("value of a directory entry", Encode(FileId{0x0102}));
   pins.AddBytes("value of a file's groups", Encode(std::vector{GroupId{1}, GroupId{2}}));
