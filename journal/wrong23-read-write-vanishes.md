@@ -16,7 +16,7 @@ write since the first failover counted as in doubt, and an unanswered copy did n
 epoch, and an unanswered copy makes the lease requests large, which suspends that server. Reads of the writes that were in doubt at the failover still
 wait for that: 14 s in one run. Test: `test_returned_server_with_small_mtu_blocks_reads.py`.
 
-A survivor that restarted forgot which writes were in doubt. It now treats all as in doubt until the backfill ends, so the first read of each MiB waits for a copy (not measured).
+A survivor that restarted forgot which writes were in doubt. It then treated all as in doubt until the backfill ended, which caused [HANG40](hang40-hung-replacement.md).
 The test has that case.
 
 **Failed attempt for two failure domains.** A survivor without a replacement refused the reads of writes in doubt, and the simulator's fault no longer dropped writes. But after

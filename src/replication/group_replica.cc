@@ -18,6 +18,9 @@ namespace {
 constexpr Duration kBackfillRetryDelay = 200ms;
 // For this long, writes wait for the activation. A refused write would send its payload again and again.
 constexpr Duration kActivationWaitTimeout = 500ms;
+// For CommittedVersionsRecord. An omitted epoch only makes its writes count as possibly uncommitted.
+constexpr Duration kBoundsInterval = 1s;
+constexpr size_t kMaxBoundCount = 16;
 
 // Returns the start of the run of data that reaches `end`, which is `plan.offset` if no hole precedes `end`.
 uint64_t FindLastHoleEnd(const ReadPlan& plan, uint64_t end) {
@@ -67,9 +70,14 @@ void GroupReplica::Start() {
       RecordMergeEnd(*group_);
       if (group_->info.CountSyncedMembers() == 1) {
         std::map<Epoch, uint64_t>& sequences = group_->disk.first_uncommitted_sequences[group_->info.id];
-        // After a restart, any write may be one that was in progress at the failover.
+        if (sequences.empty()) {
+          for (const Version bound : group_->disk.GetStore().GetCommittedBounds(group_->info.id))
+            sequences[bound.epoch] = bound.sequence;
+        }
+        // After a restart without that record, any write may be one that was in progress at the failover.
         if (sequences.empty()) sequences[Epoch{}] = 0;
         copier_ = std::make_shared<UncommittedCopier>(group_, sequences);
+        RecordCommittedVersions();
       }
       on_active_();
       ReleaseEarlyWrites();
@@ -126,6 +134,22 @@ void GroupReplica::RecordCompleteEpoch() {
   }
   group_->AppendRecord(kUrgentJob, CompleteEpochRecord{group_->info.id, group_->info.epoch}, Buffer(),
                        [](const Result<void>&) {});
+}
+
+void GroupReplica::RecordCommittedVersions() {
+  const TimePoint now = group_->disk.executor.GetTime();
+  if (!copier_ || group_->info.CountSyncedMembers() > 1 || now < next_bounds_time_) return;
+  CommittedVersionsRecord record{group_->info.id};
+  for (const auto& [epoch, sequence] : group_->disk.first_uncommitted_sequences[group_->info.id]) {
+    if (record.bounds.size() + 1 < kMaxBoundCount) record.bounds.push_back({epoch, sequence});
+  }
+  record.bounds.push_back({group_->info.epoch, pipeline_->GetCommittedBelow()});
+  if (record.bounds == group_->disk.GetStore().GetCommittedBounds(group_->info.id)) return;
+  next_bounds_time_ = TimePoint::max();
+  group_->AppendRecord(kUrgentJob, std::move(record), Buffer(),
+                       [self = shared_from_this(), now](const Result<void>&) {
+                         self->next_bounds_time_ = now + kBoundsInterval;
+                       });
 }
 
 bool GroupReplica::IsBackfilled() const {

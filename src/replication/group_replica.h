@@ -52,6 +52,10 @@ class GroupReplica : public std::enable_shared_from_this<GroupReplica> {
   void MergeFromPrimary(Callback<EmptyReply> done);
   ListRequestsReply ListRequests(const ListRequestsRequest& request) const;
 
+  // Call periodically. The only synced member logs which writes have committed, so that it can serve them
+  // without another member after a restart.
+  void RecordCommittedVersions();
+
   LeaseEntry BuildLeaseEntry() const;
   void HandleCommitNotice(uint64_t committed_below);
   void SetStandingBudget(DiskId member, uint64_t standing_budget);
@@ -88,6 +92,7 @@ class GroupReplica : public std::enable_shared_from_this<GroupReplica> {
   std::shared_ptr<WritePipeline> pipeline_;  // Present on an active primary.
 
   std::shared_ptr<UncommittedCopier> copier_;  // Present on a primary that was the only synced member.
+  TimePoint next_bounds_time_;                 // The earliest time for the next CommittedVersionsRecord.
   // The latest attempt of each running FetchRequest, by its id.
   std::map<uint64_t, ReplyCallback<FetchRequest>> fetch_callbacks_;
   // The rest is used on the other members.

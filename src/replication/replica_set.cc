@@ -18,6 +18,7 @@ ReplicaSet::ReplicaSet(DiskContext context, uint64_t incarnation, TimePoint star
   disk_.run_clock = ReplicaRunClock(disk_.map.disks.at(disk_.disk.value).server);
   disk_.executor.SchedulePeriodically(kLeaseRenewalInterval, [this] {
     RenewLeases(/*is_periodic=*/true);
+    for (const auto& [group, replica] : replicas_) replica->RecordCommittedVersions();
     DropObsoleteGroups();
   });
   HandleMapChange();

@@ -140,6 +140,7 @@ Result<void> Index::ApplyRecord(const Record& record, std::span<const DiskRange>
   } else if (const auto* drop_group = std::get_if<DropGroupRecord>(&record)) {
     complete_epochs_.erase(drop_group->group);
     removals_.erase(drop_group->group);
+    committed_bounds_.erase(drop_group->group);
     objects_.DropObjects({drop_group->group}, {drop_group->group, FileId{UINT64_MAX}, UINT32_MAX});
     requests_.DropGroup(drop_group->group);
   } else if (const auto* deletion = std::get_if<DeleteFilesRecord>(&record)) {
@@ -154,6 +155,8 @@ Result<void> Index::ApplyRecord(const Record& record, std::span<const DiskRange>
     JoinFileSystem(*join);
   } else if (const auto* witness = std::get_if<WitnessLogRecord>(&record)) {
     witnessed_log_ = *witness;
+  } else if (const auto* committed = std::get_if<CommittedVersionsRecord>(&record)) {
+    committed_bounds_[committed->group] = committed->bounds;
   } else {
     FAIRFS_CHECK(std::holds_alternative<AcknowledgeLossRecord>(record));
     has_lost_records_ = false;
@@ -231,6 +234,11 @@ Epoch Index::GetCompleteEpoch(GroupId group) const {
   return entry == complete_epochs_.end() ? Epoch{} : entry->second;
 }
 
+std::vector<Version> Index::GetCommittedBounds(GroupId group) const {
+  const auto entry = committed_bounds_.find(group);
+  return entry == committed_bounds_.end() ? std::vector<Version>() : entry->second;
+}
+
 TableChunk Index::TakeChanges(Manifest& manifest) {
   manifest.uptime = GetUptime();
   manifest.has_lost_records = has_lost_records_;
@@ -241,6 +249,9 @@ TableChunk Index::TakeChanges(Manifest& manifest) {
   for (const auto& [group, epoch] : complete_epochs_) manifest.complete_epochs.push_back({group, epoch});
   manifest.removals.clear();
   for (const auto& [group, removals] : removals_) manifest.removals.push_back(removals);
+  manifest.committed_versions.clear();
+  for (const auto& [group, bounds] : committed_bounds_)
+    manifest.committed_versions.push_back({group, bounds});
   PassState& pass = manifest.pass;
   const bool is_last_step = ++pass.completed_step_count == pass.step_count;
   const Duration expiry_time = manifest.uptime - kRetentionTime;
@@ -269,6 +280,7 @@ Result<void> Index::FinishRestore(const Manifest& manifest) {
   witnessed_log_ = manifest.witnessed_log;
   for (const auto& [group, epoch] : manifest.complete_epochs) complete_epochs_[group] = epoch;
   for (const GroupRemovals& removals : manifest.removals) removals_[removals.group] = removals;
+  for (const auto& [group, bounds] : manifest.committed_versions) committed_bounds_[group] = bounds;
   FAIRFS_RETURN_IF_ERROR(requests_.FinishRestore());
   return objects_.FinishRestore();
 }

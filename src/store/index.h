@@ -50,6 +50,7 @@ struct Manifest {
   JoinFileSystemRecord file_system;
   std::vector<GroupRemovals> removals;
   WitnessLogRecord witnessed_log;
+  std::vector<CommittedVersionsRecord> committed_versions;
 };
 
 // Applies frames in log order. A frame whose object needs a page load delays those after it.
@@ -81,6 +82,7 @@ class Index {
   void MarkRecordsLost();
   Epoch GetCompleteEpoch(GroupId group) const;
   std::optional<Epoch> FindCompleteEpoch(const ObjectId& object) const;
+  std::vector<Version> GetCommittedBounds(GroupId group) const;
 
   // Performs one step of `manifest.pass`, updates `manifest` except its chunks, and returns the rows to
   // save. Rows expire only here, so that replay sees the same tombstones as the first application.
@@ -112,6 +114,7 @@ class Index {
   TombstoneTable tombstones_;
   absl::btree_map<GroupId, Epoch> complete_epochs_;
   absl::btree_map<GroupId, GroupRemovals> removals_;
+  absl::btree_map<GroupId, std::vector<Version>> committed_bounds_;
   JoinFileSystemRecord file_system_;
   WitnessLogRecord witnessed_log_;
   bool has_lost_records_ = false;

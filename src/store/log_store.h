@@ -42,6 +42,9 @@ class LogStore final : public Store {
   std::optional<Epoch> FindCompleteEpoch(const ObjectId& object) const override {
     return index_.FindCompleteEpoch(object);
   }
+  std::vector<Version> GetCommittedBounds(GroupId group) const override {
+    return index_.GetCommittedBounds(group);
+  }
   std::vector<ObjectId> ListDamagedObjects(ObjectDamage damage) const override {
     return index_.objects().ListDamagedObjects(damage);
   }

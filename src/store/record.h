@@ -99,8 +99,15 @@ struct WitnessLogRecord {
   uint64_t index = 0;
 };
 
+// States that each write of the group committed in its own epoch if that has an element in `bounds` and the
+// write is below it, or if it precedes the epochs of all elements. Replaces the group's earlier record.
+struct CommittedVersionsRecord {
+  GroupId group;
+  std::vector<Version> bounds;  // At most one for each epoch.
+};
+
 using Record = std::variant<WriteRecord, DiscardRecord, DropObjectRecord, DropGroupRecord, DeleteFilesRecord,
                             RequestsRecord, AcknowledgeLossRecord, CompleteEpochRecord, JoinFileSystemRecord,
-                            WitnessLogRecord>;
+                            WitnessLogRecord, CommittedVersionsRecord>;
 
 }  // namespace fairfs

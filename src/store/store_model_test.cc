@@ -98,6 +98,7 @@ class Model {
   void ApplyAlternative(const AcknowledgeLossRecord& /*record*/) {}
   void ApplyAlternative(const JoinFileSystemRecord& /*record*/) {}
   void ApplyAlternative(const WitnessLogRecord& /*record*/) {}
+  void ApplyAlternative(const CommittedVersionsRecord& /*record*/) {}
   void ApplyAlternative(const CompleteEpochRecord& /*record*/) {}
 
   ModelState state_;

@@ -231,6 +231,35 @@ TEST_F(RestartTest, UnacknowledgedWriteThatWasReadSurvivesTheOnlyFullCopy) {
   }
 }
 
+TEST_F(RestartTest, RestartedSurvivorServesCommittedWritesWithoutItsReplacement) {
+  for (const bool is_primary_surviving : {true, false}) {
+    StartCluster({.storage_host_count = 3});
+    StorageHost& survivor = is_primary_surviving ? *primary_ : *secondary_;
+    StorageHost& failed_host = is_primary_surviving ? *secondary_ : *primary_;
+    RunFor(1s);
+    cluster_->network().AddDeliveryFilter([](const Envelope& envelope, Delivery& delivery) {
+      delivery.is_dropped |= envelope.type == FetchRequest::kType;
+    });
+    failed_host.Kill();
+    RunFor(3s);
+    const OperationId write = Run(0, MakeWrite(kLength)).id;
+    // After the second restart, a checkpoint has the committed versions.
+    for (int restart = 0; restart < 2; ++restart) {
+      RunFor(3s);
+      survivor.Kill();
+      survivor.Start();
+    }
+    RunFor(3s);
+    ASSERT_EQ(GetGroup().CountSyncedMembers(), 1);
+    DropMessages(ReplicateRequest::kType, /*is_reply=*/false,
+                 GetMemberHost(cluster_->GetStatus().value().map, 1));
+    EXPECT_THAT(
+        Run(1, MakeRead(0, 2 * kLength), 5s).runs,
+        testing::ElementsAre(DataRun{0, kLength, first_write_}, DataRun{kLength, 2 * kLength, write}));
+    HealNetwork();
+  }
+}
+
 // An expected failure; see journal/wrong23-read-write-vanishes.md.
 TEST_F(RestartTest, KnownIssueWriteThatWasReadWithoutAReplacementVanishesWithItsCopy) {
   StartCluster({.storage_host_count = 2});
