@@ -7,8 +7,8 @@
   finds the buffer in /proc. If that is a shared mapping of one of its files, it writes the data there before it replies. Pinned pages are dirty, so a write-back shows even a drop by `mmap`.
   AIO is [synchronous](asynchronous-read-deadlock.md), so its buffer is visible.
 - **Fixed:** io_uring on the same mount. The submission queue is readable, but an entry can be old or reused, so the mount writes nothing by it. It answers `EAGAIN` if
-  a possible buffer has been written back since the thread's previous read, and `io_uring` then repeats the read with the present pages.
-  `test_ring_read_into_dropped_mapping_is_repeated` shows it. Under continuous write-backs of the buffer the program gets the `EAGAIN`.
+  a possible buffer has been [written back and dropped](wrong58-ring-read-beside-msync.md) since the thread's previous read, and `io_uring` then repeats the read with the present pages.
+  `test_ring_read_into_dropped_mapping_is_repeated` shows it. Under continuous drops of the buffer the program gets the `EAGAIN`.
 - **Failed attempt.** The mount looked back 1.5 s from the request. A model tester showed that pinning 32 MiB takes longer on busy disks.
 - **Tests.** The five with `into_mapping` in their names in `test_mount_data_races.py`, and the testers' scripts.
 - **Cost.** After a write-back or such a drop, and during a drop, each thread's next read reads /proc. Such a cached read of 4 KiB took 214 to 821 us in place of 9 to 13 us in the first version

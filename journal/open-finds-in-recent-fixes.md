@@ -5,6 +5,5 @@ Found by model testers. The causes were read, not traced, and no fix has been tr
 | Id | Cause |
 | --- | --- |
 | WRONG55 | `FindParent` needs to list each ancestor |
-| WRONG58 | Without a matching entry, all mappings count as the buffer (c0d83dd) |
 | WRONG54 | `PathWalk::is_retry_` outlives a call that left the mount |
 | HANG41 | `OpenTopmostAncestor` causes a `getattr` that calls the agent again (27e4ac3) |

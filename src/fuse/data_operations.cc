@@ -1,6 +1,7 @@
 // Reading and writing open files.
 #include <fcntl.h>
 
+#include <map>
 #include <tuple>
 
 #include "common/concurrent_loop.h"
@@ -22,6 +23,9 @@ constexpr uint32_t kMaxFlagAttemptCount = 100;
 // An mmap holds the memory map while it waits for the file's writes.
 constexpr Duration kWriteInspectionTimeout = 1s;
 constexpr size_t kWriteSampleSize = 64 * kKiB;
+// These limit the work for one io_uring read whose possible buffers are written back continuously.
+constexpr uint64_t kMaxDirtiedLength = 64 * kMiB;
+constexpr Duration kDirtyingTimeout = 5s;
 constexpr uint64_t kMaxCopyLength = 2 * kGiB;  // The count in the reply has 32 bits.
 // An abandoned write can leave holes and an inexact size. A healthy cluster, or one failover, ends a write
 // within this time.
@@ -130,18 +134,78 @@ void WriteMappedRange(const KernelRequest& request, const MappedRange& range, co
   kernel->BypassPages(range.file_offset, range.length, write, std::move(done));
 }
 
-// Pinned pages are dirty, so they are still in their file unless they have been written back since
-// `pin_time`. After EAGAIN, io_uring repeats the read, which pins the present pages.
-void ReplyRingRead(const KernelRequest& request, std::vector<MappedRange> ranges, TimePoint pin_time,
-                   const Buffer& data) {
-  request.mount().channel.WaitForQueuedRequests([request, ranges = std::move(ranges), pin_time, data] {
-    const bool may_be_dropped = std::ranges::any_of(ranges, [&](const MappedRange& range) {
-      const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(FileId{range.inode});
-      return kernel && kernel->HasWriteBackSince(pin_time, range.file_offset, range.length);
-    });
-    may_be_dropped ? request.ReplyError(EAGAIN) : ReplyData(request, data);
-  });
-}
+// Answers an io_uring read whose buffer may be in `ranges`. Pinned pages are dirty, so they are still in
+// their file unless they have been written back since `pin_time`. Those that have are clean, and an mmap
+// could drop them without a request, so the agent makes them dirty again. If any has been dropped, the reply
+// is EAGAIN: io_uring then repeats the read, which pins the present pages.
+class RingReadReply : public std::enable_shared_from_this<RingReadReply> {
+ public:
+  RingReadReply(KernelRequest request, std::vector<MappedRange> ranges, TimePoint pin_time, Buffer data)
+      : request_(std::move(request)),
+        ranges_(std::move(ranges)),
+        pin_time_(pin_time),
+        dirty_time_(pin_time),
+        data_(std::move(data)) {}
+
+  void Start() {
+    request_.mount().channel.WaitForQueuedRequests([self = shared_from_this()] { self->CheckPages(); });
+  }
+
+ private:
+  void CheckPages() {
+    if (is_answered_) return;
+    std::map<uint64_t, uint64_t> clean_lengths;  // By address.
+    for (const MappedRange& range : ranges_) {
+      const std::shared_ptr<KernelFile> kernel = request_.mount().files.FindKernelFile(FileId{range.inode});
+      if (!kernel) continue;
+      const ByteRange bytes{range.file_offset, range.file_offset + range.length};
+      if (kernel->MayHaveDroppedPages(pin_time_, bytes)) return Refuse();
+      for (const ByteRange& clean : kernel->ListWriteBacksSince(dirty_time_, bytes)) {
+        uint64_t& length = clean_lengths[range.address + (clean.begin - bytes.begin)];
+        length = std::max(length, clean.end - clean.begin);
+      }
+    }
+    if (!clean_lengths.empty()) return DirtyPages(clean_lengths);
+    is_answered_ = true;
+    ReplyData(request_, data_);
+  }
+
+  // Each of `parts` is an address and a length.
+  void DirtyPages(const std::map<uint64_t, uint64_t>& parts) {
+    for (const auto& [address, length] : parts) dirtied_length_ += length;
+    if (dirtied_length_ > kMaxDirtiedLength) return Refuse();
+    EventLoop& loop = request_.mount().loop;
+    if (std::exchange(dirty_time_, loop.GetTime()) == pin_time_) {
+      loop.ScheduleAfter(kDirtyingTimeout, [weak = weak_from_this()] {
+        if (const std::shared_ptr<RingReadReply> self = weak.lock()) self->Refuse();
+      });
+    }
+    running_count_ = parts.size();
+    for (const auto& [address, length] : parts) {
+      request_.mount().agent.Send({.kind = AgentCommand::Kind::kDirtyPages,
+                                   .offset = address,
+                                   .length = length,
+                                   .thread_ids = {request_.GetThreadId()}},
+                                  [self = shared_from_this()](int64_t status) {
+                                    if (status != 0) self->Refuse();
+                                    if (--self->running_count_ == 0 && !self->is_answered_) self->Start();
+                                  });
+    }
+  }
+
+  void Refuse() {
+    if (!std::exchange(is_answered_, true)) request_.ReplyError(EAGAIN);
+  }
+
+  const KernelRequest request_;
+  const std::vector<MappedRange> ranges_;
+  const TimePoint pin_time_;
+  TimePoint dirty_time_;  // The pages of earlier write-backs have been made dirty again.
+  const Buffer data_;
+  uint64_t dirtied_length_ = 0;
+  size_t running_count_ = 0;  // Of the agent's commands.
+  bool is_answered_ = false;
+};
 
 // The kernel has pinned the pages of the caller's buffer. If those belong to a mapping and have been dropped
 // since, the reply would not reach the mapped file, so the mount writes `data` there itself.
@@ -161,7 +225,8 @@ void ReplyDirectRead(const KernelRequest& request, FileId source, uint64_t offse
         if (!*buffer) return request.ReplyError(EAGAIN);
         const std::vector<MappedRange>& ranges = (*buffer)->ranges;
         if (ranges.empty()) return ReplyData(request, data);
-        if (!(*buffer)->is_exact) return ReplyRingRead(request, ranges, pin_time, data);
+        if (!(*buffer)->is_exact)
+          return std::make_shared<RingReadReply>(request, ranges, pin_time, data)->Start();
         RunConcurrentLoop(
             ranges.size(), /*concurrency=*/1,
             [request, data, buffer](size_t index, Callback<void> done) {

@@ -44,8 +44,10 @@ struct AgentCommand {
     kRefreshPermissions,  // Makes the kernel send a setattr for `path`, which the daemon does not execute.
     kRefuseRequests,      // The daemon reads no more requests, so the agent fails them with ENOTCONN.
     kRecordOpener,        // The process `node` has opened a file after kReleaseMount.
-    kRaiseSize,  // Raises the kernel's size of `node` to `length`, and then waits for a read of the last
-                 // page.
+    kRaiseSize,   // Raises the kernel's size of `node` to `length`, and then waits for a read of the last
+                  // page.
+    kDirtyPages,  // DirtyProcessPages for the first of `thread_ids` and the address `offset`. Returns 0 or an
+                  // error.
   };
 
   Kind kind = Kind::kWatch;

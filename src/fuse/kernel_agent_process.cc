@@ -23,6 +23,7 @@
 #include "fuse/kernel_agent.h"
 #include "fuse/large_requests.h"
 #include "fuse/mount_table.h"
+#include "fuse/process_inspector.h"
 
 namespace fairfs {
 namespace {
@@ -114,7 +115,9 @@ class AgentProcess {
     if (descriptors.back().revents != 0) LocateMount(/*should_clone=*/false);
   }
 
-  std::array<CommandQueue*, 3> ListQueues() { return {&lookups_, &invalidations_, &expiry_tasks_}; }
+  std::array<CommandQueue*, 4> ListQueues() {
+    return {&lookups_, &invalidations_, &expiry_tasks_, &page_faults_};
+  }
   bool ShouldReportUnmount() const { return !is_mounted_ && device_number_ != 0 && !is_released_; }
 
   void RunMaintenance(TimePoint now) {
@@ -258,6 +261,14 @@ class AgentProcess {
               return 0;
             },
             MakeReplier(command));
+      case AgentCommand::Kind::kDirtyPages:
+        return page_faults_.Push(
+            /*key=*/0,
+            [command] {
+              return DirtyProcessPages(command.thread_ids.at(0), command.offset, command.length) ? 0
+                                                                                                 : -EFAULT;
+            },
+            MakeReplier(command));
       case AgentCommand::Kind::kInvalidateEntry:
         return lookups_.Push(
             /*key=*/0,
@@ -393,6 +404,7 @@ class AgentProcess {
   CommandQueue lookups_;
   CommandQueue invalidations_;
   CommandQueue expiry_tasks_;
+  CommandQueue page_faults_;
   TimePoint maintenance_time_;
   const FileDescriptor mount_table_{open(kMountTablePath, O_RDONLY | O_CLOEXEC)};
   dev_t device_number_ = 0;

@@ -1127,7 +1127,7 @@ std::vector<WriteExtent> KernelFile::BeginWriteBack(uint64_t offset, std::string
   // Pinned pages are dirty, so a write-back also precedes the invalidation that an mmap makes by itself.
   context_.mapped_invalidation_time = context_.executor.GetTime();
   const uint64_t end = offset + data.size();
-  write_backs_.push_back({context_.mapped_invalidation_time, offset, end});
+  write_backs_.push_back({context_.mapped_invalidation_time, offset, end, original_pages_.version()});
   if (write_backs_.size() > kMaxWriteBackRecordCount) {
     write_backs_.pop_front();
     write_backs_.front() = {write_backs_.front().time, 0, UINT64_MAX};
@@ -1136,9 +1136,20 @@ std::vector<WriteExtent> KernelFile::BeginWriteBack(uint64_t offset, std::string
   return original_pages_.FindChanges(offset, data);
 }
 
-bool KernelFile::HasWriteBackSince(TimePoint time, uint64_t offset, uint64_t length) const {
+std::vector<ByteRange> KernelFile::ListWriteBacksSince(TimePoint time, ByteRange range) const {
+  std::vector<ByteRange> parts;
+  for (const WriteBackRecord& record : write_backs_) {
+    const ByteRange part{std::max(range.begin, record.offset), std::min(range.end, record.end)};
+    if (record.time >= time && part.begin < part.end) parts.push_back(part);
+  }
+  return parts;
+}
+
+bool KernelFile::MayHaveDroppedPages(TimePoint time, ByteRange range) const {
   return std::ranges::any_of(write_backs_, [&](const WriteBackRecord& record) {
-    return record.time >= time && record.offset < offset + length && offset < record.end;
+    const ByteRange part{std::max(range.begin, record.offset), std::min(range.end, record.end)};
+    return record.time >= time && part.begin < part.end &&
+           !original_pages_.HasPagesOfVersion(part.begin, part.end - part.begin, record.page_version);
   });
 }
 

@@ -191,8 +191,10 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   OriginalPages& original_pages() { return original_pages_; }
   // Returns the parts of the written-back `data` that a program has changed.
   std::vector<WriteExtent> BeginWriteBack(uint64_t offset, std::string_view data);
-  // Returns whether a write-back of the range may have begun at `time` or later.
-  bool HasWriteBackSince(TimePoint time, uint64_t offset, uint64_t length) const;
+  // Returns the parts of `range` whose write-back may have begun at `time` or later.
+  std::vector<ByteRange> ListWriteBacksSince(TimePoint time, ByteRange range) const;
+  // Returns whether a page of such a part may have been read again since, or invalidated by the mount.
+  bool MayHaveDroppedPages(TimePoint time, ByteRange range) const;
   // Returns null if the range's pages may lack an acknowledged write, and otherwise a function that returns
   // whether the file has had no change since, other than write-backs.
   std::function<bool()> WatchPages(uint64_t offset, size_t length);
@@ -235,6 +237,7 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
     TimePoint time;
     uint64_t offset = 0;
     uint64_t end = 0;
+    uint64_t page_version = 0;  // Of `original_pages_` at that time; zero if it is unknown.
   };
 
   // The kernel keeps its pages locked until the reply.

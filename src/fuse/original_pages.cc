@@ -79,6 +79,14 @@ uint64_t OriginalPages::FindOldestVersion(uint64_t offset, size_t length) const 
   return oldest_version;
 }
 
+bool OriginalPages::HasPagesOfVersion(uint64_t offset, size_t length, uint64_t version) const {
+  for (uint64_t index = offset / page_size_; index * page_size_ < offset + length; ++index) {
+    const auto page = pages_.find(index);
+    if (page == pages_.end() || page->second.version > version) return false;
+  }
+  return true;
+}
+
 void OriginalPages::VisitPages(absl::FunctionRef<void(uint64_t, const std::string&)> visit) const {
   for (const auto& [index, page] : pages_) visit(index * page_size_, page.bytes);
 }

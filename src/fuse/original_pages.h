@@ -29,6 +29,8 @@ class OriginalPages {
   uint64_t version() const { return version_; }
   // Returns the lowest version of the range's pages, or 0 if one has no record.
   uint64_t FindOldestVersion(uint64_t offset, size_t length) const;
+  // Returns whether each page of the range has a record of `version` or earlier.
+  bool HasPagesOfVersion(uint64_t offset, size_t length, uint64_t version) const;
   // Forgets the pages of `version` and earlier, which the kernel has dropped.
   void Forget(uint64_t version);
   // Calls `visit` with the offset and the bytes of each page, for a later RecordRead.

@@ -298,7 +298,7 @@ void AddMappedRanges(const std::vector<BufferPart>& parts, const std::vector<Sha
       const uint64_t end = std::min(part.address + part.length, mapping.end);
       if (begin >= end) continue;
       ranges.push_back({mapping.inode, mapping.file_offset + (begin - mapping.begin),
-                        part.data_offset + (begin - part.address), end - begin});
+                        part.data_offset + (begin - part.address), end - begin, begin});
     }
   }
 }
@@ -367,6 +367,19 @@ Result<MappedBuffer> FindMappedReadBuffer(uint32_t thread_id, dev_t device_numbe
     AddMappedRanges({{.length = UINT64_MAX}}, mappings, buffer.ranges);
   }
   return buffer;
+}
+
+// The kernel pins a page for writing before it reads the source, which is unreadable here.
+bool DirtyProcessPages(uint32_t thread_id, uint64_t address, uint64_t length) {
+  const auto page_size = static_cast<uint64_t>(getpagesize());
+  const iovec local{std::bit_cast<void*>(uintptr_t{1}), 1};
+  for (uint64_t page = address - address % page_size; page < address + length; page += page_size) {
+    const iovec remote{std::bit_cast<void*>(page), 1};
+    if (process_vm_writev(static_cast<pid_t>(thread_id), &local, 1, &remote, 1, 0) >= 0 || errno != EFAULT ||
+        ReadProcessArray<char>(thread_id, page, 1).empty())
+      return false;
+  }
+  return true;
 }
 
 WriteMatches FindWriteMatches(uint32_t thread_id, const WriteSample& sample) {

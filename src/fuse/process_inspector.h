@@ -102,6 +102,7 @@ struct MappedRange {
   uint64_t file_offset = 0;
   uint64_t data_offset = 0;
   uint64_t length = 0;
+  uint64_t address = 0;  // In the process.
 };
 
 struct MappedBuffer {
@@ -119,6 +120,10 @@ Result<MappedBuffer> FindMappedReadBuffer(uint32_t thread_id, dev_t device_numbe
 // Returns false if the process is known to have no shared mapping of `inode` on `device_number`. Waits for
 // the memory map of the process.
 bool MayHaveSharedMapping(uint32_t process_id, dev_t device_number, uint64_t inode);
+
+// Makes the pages of `length` bytes at `address` of the thread's memory dirty, and changes no byte. Returns
+// false if one is unreadable. Waits for the page faults, so the mount's main process must not call it.
+bool DirtyProcessPages(uint32_t thread_id, uint64_t address, uint64_t length);
 
 struct ProcessSettings {
   std::string job;

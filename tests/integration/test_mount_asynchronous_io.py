@@ -289,3 +289,66 @@ def test_ring_read_into_ordinary_memory_succeeds_beside_write_backs(
                 mapping[0] = 1
                 os.fsync(file.fileno())
     assert pending_read.result() == data.count(b"n") == len(data)
+
+
+@pytest.mark.parametrize("is_dropped", [False, True])
+def test_ring_read_into_written_back_mapping_reaches_file(
+    cluster: Cluster,
+    mounts: list[Path],
+    ring: Ring,
+    event_descriptor: int,
+    is_dropped: bool,
+) -> None:
+    """The pages are clean when the mmap drops them."""
+    (mounts[1] / "input").write_bytes(b"n" * 8192)
+    (mounts[1] / "f").write_bytes(b"o" * 8192)
+    with open(mounts[0] / "f", "r+b") as file, open(mounts[0] / "input", "rb", 0) as source:
+        fcntl.fcntl(source, fcntl.F_SETFL, os.O_DIRECT)
+        with mmap.mmap(file.fileno(), 0) as mapping:
+            mapping[:] = b"o" * 8192  # A write-back without changes needs no storage server.
+            ring.add_request(
+                IORING_OP_POLL_ADD, event_descriptor, entry_flags=IOSQE_IO_LINK, call_flags=select.POLLIN
+            )
+            ring.add_request(IORING_OP_READ, source.fileno(), mapping, 0, IOSQE_ASYNC)
+            ring.submit_requests()
+            ring.erase_entries()
+            with ThreadPoolExecutor() as pool, pause_storage(cluster):
+                pending_read = ring.thread.submit(ring.wait_for_result)
+                os.eventfd_write(event_descriptor, 1)
+                time.sleep(0.3)
+                pool.submit(os.fsync, file.fileno())
+                time.sleep(0.3)
+                if is_dropped:
+                    pool.submit(map_locally, [mounts[0] / "f"])
+                    time.sleep(0.3)
+            assert pending_read.result() == 8192
+    assert (mounts[1] / "f").read_bytes() == b"n" * 8192
+
+
+@pytest.mark.parametrize(
+    "is_dropped",
+    [False, pytest.param(True, marks=pytest.mark.xfail(reason="WRONG58: unknown buffer", strict=False))],
+)
+def test_ring_read_with_reused_entry_succeeds_beside_write_backs(
+    mounts: list[Path], ring: Ring, event_descriptor: int, is_dropped: bool
+) -> None:
+    data = bytearray(16 << 20)
+    (mounts[1] / "input").write_bytes(b"n" * len(data))
+    (mounts[1] / "f").write_bytes(b"oo")
+    with open(mounts[0] / "f", "r+b") as file, open(mounts[0] / "input", "rb", 0) as source:
+        fcntl.fcntl(source, fcntl.F_SETFL, os.O_DIRECT)
+        with mmap.mmap(file.fileno(), 0) as mapping:
+            ring.add_request(
+                IORING_OP_POLL_ADD, event_descriptor, entry_flags=IOSQE_IO_LINK, call_flags=select.POLLIN
+            )
+            ring.add_request(IORING_OP_READ, source.fileno(), data, 0, IOSQE_ASYNC)
+            ring.submit_requests()
+            ring.erase_entries()
+            pending_read = ring.thread.submit(ring.wait_for_result)
+            while not pending_read.done():
+                mapping[1] = ord("n")
+                map_locally([mounts[0] / "f"]) if is_dropped else os.fsync(file.fileno())
+                os.eventfd_write(event_descriptor, 1)
+            assert mapping[:] == b"on"
+    assert pending_read.result() == data.count(b"n") == len(data)
+    assert (mounts[1] / "f").read_bytes() == b"on"
