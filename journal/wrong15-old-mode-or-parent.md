@@ -25,8 +25,7 @@ A mount that may not trace the caller cannot read its system call, so there a `s
 `..` is old if another rename on the node takes over 20 s (`test_parent_follows_move_during_another_rename[30]`, expected to fail), or over 1 s for a caller that may be
 renaming. The wait has a timeout because the caller may hold a lock that the agent needs. The mode is old if a running write holds the inode's lock for over 1 s.
 The mode is not refreshed in this way on a read-only mount, for a directory, or after a `chmod` during the file's first open. A user's own
-mount finds the new path only if the user may read its ancestors (`test_parent_follows_move_into_unreadable_directory`, expected to fail): only a lookup of the new
-name moves the kernel's entry, and that user must not learn the name.
+mount finds the new path only if the user may search its ancestors ([WRONG55](wrong55-old-parent-below-unreadable-directory.md)).
 
 **Follow-up.** A model tester found that `ls -l` of many moved directories listed their parent once for each. The
 recorded name is now tried first.

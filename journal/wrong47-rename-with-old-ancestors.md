@@ -6,4 +6,5 @@
 - **Test.** `test_rename_with_former_ancestor`.
 - **Cost.** Each such `getattr` visits the cached ancestors, and asks the leader about the others. Not measured.
 - **Failed attempt.** Verifying only for a caller that is renaming missed `mv`, whose earlier `stat` leaves the attributes in the kernel.
-- **Still open.** The kernel keeps those for 10 ms, so a rename that soon after the move can still fail (the test's cases without a delay, expected to fail).
+- **Within 10 ms of the move** the kernel still had those attributes, and sent no `getattr`. A directory now gets that timeout only while its ancestors are verified and
+  leased, and a notice for one of them ends it (the test's cases without a delay). Such a notice costs one invalidation for each directory below it that was used in the last 2 s.

@@ -47,9 +47,13 @@ void ReplyAttributes(const KernelRequest& request, NodeId node, bool is_seek,
   const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(FileId{node});
   if (!kernel) {
     request.walk().RecordReportedSize(node, attributes.size);
-    return SendAttributes(
-        request, attributes,
-        node == attributes.inode ? request.mount().files.GetAttributeTimeout(attributes) : 0s);
+    Duration timeout = node == attributes.inode ? request.mount().files.GetAttributeTimeout(attributes) : 0s;
+    if (timeout != 0s && attributes.type == FileType::kDirectory) {
+      const auto ancestors = request.mount().directories.ListVerifiedAncestors(attributes);
+      if (ancestors) request.mount().files.RecordDirectoryTimeout(FileId{node}, *ancestors);
+      if (!ancestors) timeout = 0s;
+    }
+    return SendAttributes(request, attributes, timeout);
   }
   // The file may be closed before this thread's open arrives.
   const bool is_applied = kernel->IsExact() && kernel->size() == attributes.size;
@@ -93,10 +97,11 @@ void ReplyDirectoryAttributes(const KernelRequest& request, NodeId node, bool is
                               const FileAttributes& attributes) {
   DirectoryTracker& directories = request.mount().directories;
   Task reply = [request, node, is_seek, attributes] { ReplyAttributes(request, node, is_seek, attributes); };
+  // A relocation would call the agent again, which may need this getattr to reach the mount.
+  if (IsFromAgent(request)) return reply();
   // After a timeout of VerifyLocation, ".." would be the old parent.
   reply = [request, directory = FileId{attributes.inode}, reply = std::move(reply)]() mutable {
     DirectoryTracker& tracker = request.mount().directories;
-    if (IsFromAgent(request)) return reply();
     if (!tracker.IsMovePending(directory)) return tracker.VerifyAncestors(directory, std::move(reply));
     if (MayBeRenaming(request.GetThreadId())) return reply();
     tracker.RelocateAfterRenames(directory, request.options(), std::move(reply));

@@ -1,5 +1,7 @@
 #include "fuse/directory_tracker.h"
 
+#include <charconv>
+
 namespace fairfs {
 namespace {
 
@@ -13,6 +15,10 @@ ListRequest BuildListRequest(FileId directory, uint64_t cookie, uint32_t entry_c
   return {BuildDaemonContext(), {directory}, cookie, entry_count};
 }
 
+std::string PrependName(const std::string& name, const std::string& path) {
+  return path.empty() ? name : name + "/" + path;
+}
+
 bool IsTracked(FileType type) { return type != FileType::kRegular && type != FileType::kSymlink; }
 
 }  // namespace
@@ -23,7 +29,9 @@ FileId DirectoryTracker::RecordName(const PathReference& name, FileId directory)
   if (previous == directory) return {};
   EraseName(previous);
   EraseName(directory);
-  if (directory != FileId{}) directories_[names_[directory] = key] = directory;
+  if (directory == FileId{}) return previous;
+  directories_[names_[directory] = key] = directory;
+  inodes_[directory].last_parent = name.base;
   return previous;
 }
 
@@ -39,6 +47,28 @@ FileId DirectoryTracker::FindDirectory(const PathReference& name) const {
   return entry == directories_.end() ? FileId{} : entry->second;
 }
 
+FileId DirectoryTracker::ParsePlaceholderName(std::string_view name) const {
+  if (!name.starts_with(placeholder_prefix_)) return {};
+  FileId directory;
+  const char* end = name.data() + name.size();
+  return std::from_chars(name.data() + placeholder_prefix_.size(), end, directory.value).ptr == end
+             ? directory
+             : FileId{};
+}
+
+void DirectoryTracker::LookUpPlaceholder(FileId parent, FileId directory, const CallOptions& options,
+                                         Callback<FileAttributes> done) {
+  client_.CallMetadata(StatRequest{BuildDaemonContext(), {directory, ".."}}, options,
+                       [this, parent, directory, options,
+                        done = std::move(done)](const Result<FileAttributes>& found) mutable {
+                         if (!found) return done(found);
+                         if (found->inode != parent.value)
+                           return done(MakeError(ErrorCode::kNotFound, "directory {} is not in directory {}",
+                                                 directory, parent));
+                         metadata_.LookUp({BuildDaemonContext, options}, directory, "", std::move(done));
+                       });
+}
+
 void DirectoryTracker::EraseName(FileId directory) {
   if (const auto node = names_.extract(directory)) directories_.erase(node.mapped());
   if (const auto inode = inodes_.find(directory); inode != inodes_.end())
@@ -48,7 +78,9 @@ void DirectoryTracker::EraseName(FileId directory) {
 void DirectoryTracker::RecordEntryReply(const FileAttributes& attributes) {
   if (!IsTracked(attributes.type)) return;
   KernelInode& inode = inodes_[FileId{attributes.inode}];
-  inode = {inode.reference_count + 1, attributes, attributes.change_time, inode.is_move_pending};
+  ++inode.reference_count;
+  inode.attributes = attributes;
+  inode.verified_change_time = attributes.change_time;
 }
 
 void DirectoryTracker::RecordAttributes(const FileAttributes& attributes) {
@@ -67,7 +99,8 @@ void DirectoryTracker::Forget(FileId file, uint64_t reference_count) {
 
 std::optional<FileAttributes> DirectoryTracker::FindRemovedAttributes(FileId file) const {
   const auto inode = inodes_.find(file);
-  if (inode == inodes_.end()) return std::nullopt;
+  // A name that a restart has restored has no attributes.
+  if (inode == inodes_.end() || inode->second.attributes.inode == 0) return std::nullopt;
   FileAttributes attributes = inode->second.attributes;
   attributes.link_count = 0;
   if (attributes.type == FileType::kDirectory) attributes.size = 0;
@@ -82,12 +115,15 @@ std::function<void()> DirectoryTracker::AddTimeout(Duration timeout, Task done) 
   return finish;
 }
 
-bool DirectoryTracker::DetectPendingMove(const PathReference& name, FileId directory) {
-  const auto old = names_.find(directory);
-  if (old == names_.end()) return false;
-  bool& is_move_pending = inodes_[directory].is_move_pending;
-  if (old->second.first != name.base) is_move_pending = true;
-  return is_move_pending;
+bool DirectoryTracker::DetectPendingMove(const PathReference& name, FileId directory, bool is_agent_lookup) {
+  const auto entry = inodes_.find(directory);
+  if (entry == inodes_.end()) return false;
+  KernelInode& inode = entry->second;
+  if (inode.last_parent != FileId{} && inode.last_parent != name.base) {
+    inode.is_move_pending = true;
+    if (!is_agent_lookup) ++inode.move_count;
+  }
+  return inode.is_move_pending;
 }
 
 bool DirectoryTracker::IsMovePending(FileId directory) const {
@@ -120,12 +156,8 @@ void DirectoryTracker::VerifyAncestors(FileId directory, Task done, size_t depth
     const auto name = names_.find(directory);
     if (name == names_.end() || name->second.first == kRootDirectory) break;
     directory = name->second.first;
-    const auto inode = inodes_.find(directory);
     const std::shared_ptr<CachedInode> cached = metadata_.Find(directory);
-    if (cached && inode != inodes_.end() && !inode->second.is_move_pending &&
-        inode->second.verified_change_time == cached->attributes.change_time) {
-      continue;
-    }
+    if (cached && IsLocationVerified(directory, cached->attributes.change_time)) continue;
     Task verify_next = [this, directory, depth, done = std::move(done)]() mutable {
       VerifyAncestors(directory, std::move(done), depth + 1);
     };
@@ -138,12 +170,41 @@ void DirectoryTracker::VerifyAncestors(FileId directory, Task done, size_t depth
   done();
 }
 
+bool DirectoryTracker::IsLocationVerified(FileId directory, FileTime change_time) const {
+  const auto inode = inodes_.find(directory);
+  return inode != inodes_.end() && !inode->second.is_move_pending &&
+         inode->second.verified_change_time == change_time;
+}
+
+std::optional<std::vector<FileId>> DirectoryTracker::ListVerifiedAncestors(const FileAttributes& attributes) {
+  std::vector<FileId> ancestors;
+  FileId directory{attributes.inode};
+  if (directory == kRootDirectory) return ancestors;
+  FileTime change_time = attributes.change_time;
+  while (ancestors.size() < kMaxPathLength) {
+    const auto name = names_.find(directory);
+    if (name == names_.end() || !IsLocationVerified(directory, change_time)) break;
+    directory = name->second.first;
+    if (directory == kRootDirectory) return ancestors;
+    const std::shared_ptr<CachedInode> cached = metadata_.Find(directory);
+    if (!cached) break;
+    change_time = cached->attributes.change_time;
+    ancestors.push_back(directory);
+  }
+  return std::nullopt;
+}
+
 void DirectoryTracker::Relocate(FileId directory, Task done) {
-  FindParent(directory, "", [this, directory, finish = AddTimeout(kRelocationTimeout, std::move(done))] {
-    if (const auto inode = inodes_.find(directory); inode != inodes_.end() && !is_lookup_blocked_)
-      inode->second.is_move_pending = false;
-    finish();
-  });
+  const auto start_inode = inodes_.find(directory);
+  const uint64_t move_count = start_inode == inodes_.end() ? 0 : start_inode->second.move_count;
+  FindParent(directory, "",
+             [this, directory, move_count, finish = AddTimeout(kRelocationTimeout, std::move(done))] {
+               // After a later move, this attempt may have looked up an earlier path.
+               if (const auto inode = inodes_.find(directory);
+                   inode != inodes_.end() && !is_lookup_blocked_ && inode->second.move_count == move_count)
+                 inode->second.is_move_pending = false;
+               finish();
+             });
 }
 
 void DirectoryTracker::RelocateUnderLock(FileId directory, Task done) {
@@ -193,21 +254,31 @@ void DirectoryTracker::FindParent(FileId directory, std::string path, Task done)
   client_.CallMetadata(
       BuildListRequest(directory, 0, 1), {kRelocationTimeout},
       [this, directory, path = std::move(path), done = std::move(done)](Result<ListReply> page) mutable {
-        if (!page) return done();
-        const FileId parent = page->parent;
-        const auto known = names_.find(directory);
-        if (known == names_.end() || known->second.first != parent)
-          return FindName(directory, parent, 0, std::move(path), std::move(done));
-        // One lookup of the recorded name usually saves a listing of the whole parent.
-        const std::string name = known->second.second;
-        metadata_.LookUp(GetDaemonCaller(), parent, name,
-                         [this, directory, parent, name, path = std::move(path),
-                          done = std::move(done)](const Result<FileAttributes>& found) mutable {
-                           if (!found || found->inode != directory.value)
-                             return FindName(directory, parent, 0, std::move(path), std::move(done));
-                           FindParent(parent, path.empty() ? name : name + "/" + path, std::move(done));
-                         });
+        if (page) return FindKnownName(directory, page->parent, std::move(path), std::move(done));
+        if (page.error().code != ErrorCode::kPermissionDenied) return done();
+        // Unlike a listing, this needs only search permission.
+        client_.CallMetadata(StatRequest{BuildDaemonContext(), {directory, ".."}}, {kRelocationTimeout},
+                             [this, directory, path = std::move(path),
+                              done = std::move(done)](const Result<FileAttributes>& parent) mutable {
+                               parent ? FindKnownName(directory, FileId{parent->inode}, std::move(path),
+                                                      std::move(done))
+                                      : done();
+                             });
       });
+}
+
+// One lookup of the recorded name usually saves a listing of the whole parent.
+void DirectoryTracker::FindKnownName(FileId directory, FileId parent, std::string path, Task done) {
+  const auto known = names_.find(directory);
+  if (known == names_.end()) return FindName(directory, parent, 0, std::move(path), std::move(done));
+  const std::string name = known->second.second;
+  metadata_.LookUp(GetDaemonCaller(), parent, name,
+                   [this, directory, parent, name, path = std::move(path),
+                    done = std::move(done)](const Result<FileAttributes>& found) mutable {
+                     if (!found || found->inode != directory.value)
+                       return FindName(directory, parent, 0, std::move(path), std::move(done));
+                     FindParent(parent, PrependName(name, path), std::move(done));
+                   });
 }
 
 void DirectoryTracker::FindName(FileId directory, FileId parent, uint64_t cookie, std::string path,
@@ -216,10 +287,15 @@ void DirectoryTracker::FindName(FileId directory, FileId parent, uint64_t cookie
       BuildListRequest(parent, cookie, kMaxListPageSize), {kRelocationTimeout},
       [this, directory, parent, path = std::move(path),
        done = std::move(done)](Result<ListReply> page) mutable {
+        if (!page && page.error().code == ErrorCode::kPermissionDenied) {
+          return FindParent(parent,
+                            PrependName(fmt::format("{}{}", placeholder_prefix_, directory.value), path),
+                            std::move(done));
+        }
         if (!page) return done();
         for (const DirectoryEntry& entry : page->entries) {
           if (entry.attributes.inode == directory.value)
-            return FindParent(parent, path.empty() ? entry.name : entry.name + "/" + path, std::move(done));
+            return FindParent(parent, PrependName(entry.name, path), std::move(done));
         }
         if (page->is_last_page) return done();
         FindName(directory, parent, page->entries.back().cookie, std::move(path), std::move(done));

@@ -28,6 +28,13 @@ class DirectoryTracker {
   // Returns the directory that the kernel has under `name`, or zero.
   FileId FindDirectory(const PathReference& name) const;
 
+  // A user's own mount cannot list every directory that its user may search. The kernel then gets a
+  // subdirectory under a placeholder name. Returns the directory of such a `name`, or zero.
+  FileId ParsePlaceholderName(std::string_view name) const;
+  // Returns the attributes of `directory`, or kNotFound unless it is in `parent`.
+  void LookUpPlaceholder(FileId parent, FileId directory, const CallOptions& options,
+                         Callback<FileAttributes> done);
+
   // For each reply that gives the kernel a reference to the inode.
   void RecordEntryReply(const FileAttributes& attributes);
   // For each other reply with attributes.
@@ -40,13 +47,16 @@ class DirectoryTracker {
   // Precedes RecordName for a lookup. Returns whether the kernel's entry of `directory` may be in another
   // parent than `name`. The kernel cannot move it while any rename between directories is running. It then
   // discards the reply without a message, and repeats the system call once.
-  bool DetectPendingMove(const PathReference& name, FileId directory);
+  bool DetectPendingMove(const PathReference& name, FileId directory, bool is_agent_lookup);
   bool IsMovePending(FileId directory) const;
   // Relocates the inode if it is a directory that has moved. `done` may run at once.
   void VerifyLocation(const FileAttributes& attributes, Task done);
   // The same for the kernel's ancestors of `directory`, which a rename checks for
   // a loop without a request. `depth` counts the ancestors that have been checked.
   void VerifyAncestors(FileId directory, Task done, size_t depth = 0);
+  // Returns the kernel's ancestors of the directory, without the root, if it and they are known to be in
+  // their present parents and a notice would tell of their next move.
+  std::optional<std::vector<FileId>> ListVerifiedAncestors(const FileAttributes& attributes);
   // Looks up the present path of `directory` through the mount. Runs `done` then, or after a timeout.
   void Relocate(FileId directory, Task done);
   // The same for a caller that may hold a lock which the lookup needs, so the timeout is short.
@@ -62,22 +72,27 @@ class DirectoryTracker {
     FileAttributes attributes;
     // The change time at which the kernel's entry was last correct. A rename updates that time.
     std::optional<FileTime> verified_change_time;
+    FileId last_parent;  // Also after the name is erased: an entry that is in use stays in its parent.
     bool is_move_pending = false;  // From DetectPendingMove until Relocate succeeds.
+    uint64_t move_count = 0;       // Of the moves that other callers than the agent have found.
   };
 
   void EraseName(FileId directory);
+  bool IsLocationVerified(FileId directory, FileTime change_time) const;
   // Returns a task that runs `done`, unless a timeout has done so.
   std::function<void()> AddTimeout(Duration timeout, Task done);
   void RepeatRelocation(FileId directory, const CallOptions& options, TimePoint deadline, Task done);
   void LookUpPath(const std::string& path, TimePoint deadline, Task done);
   // `path` leads from `directory` to the one that has moved.
   void FindParent(FileId directory, std::string path, Task done);
+  void FindKnownName(FileId directory, FileId parent, std::string path, Task done);
   void FindName(FileId directory, FileId parent, uint64_t cookie, std::string path, Task done);
 
   Executor& executor_;
   ClientCore& client_;
   KernelAgent& agent_;
   MetadataCache& metadata_;
+  const std::string placeholder_prefix_ = fmt::format(".fairfs-{:016x}-", executor_.GenerateRandom());
   absl::flat_hash_map<FileId, KernelInode> inodes_;
   std::map<Name, FileId> directories_;
   std::map<FileId, Name> names_;

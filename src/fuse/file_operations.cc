@@ -106,12 +106,14 @@ void OpenHandle(const KernelRequest& request, OpenRequest open, int flags, const
     on_success(self, handle);
   };
   // If another client has made a symlink or special file of that name, the kernel must repeat its lookup.
-  auto handle_reply = [request, may_repeat = open.create && !request.walk().is_retry(),
+  auto handle_reply = [request, is_create = open.create, name = open.path,
                        resume = request.MakeContinuation<std::shared_ptr<FileHandle>>(std::move(finish))](
                           Result<std::shared_ptr<FileHandle>> file) mutable {
-    if (!file && may_repeat &&
-        (file.error().code == ErrorCode::kSymlinkLoop || file.error().code == ErrorCode::kInvalidArgument)) {
-      return request.ReplyError(ESTALE);
+    if (!file && is_create &&
+        (file.error().code == ErrorCode::kSymlinkLoop || file.error().code == ErrorCode::kInvalidArgument) &&
+        request.walk().BeginCreateRetry(name)) {
+      fuse_reply_err(request.get(), ESTALE);
+      return;
     }
     resume(std::move(file));
   };

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/fuse.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
@@ -70,7 +71,8 @@ FileDescriptor OpenTopmostAncestor(const std::filesystem::path& path, dev_t devi
   FileDescriptor directory(open(path.c_str(), kFlags));
   std::optional<uint64_t> child_inode;
   while (const std::optional<uint64_t> inode = FindInodeOnDevice(directory, device_number)) {
-    if (std::exchange(child_inode, inode) == inode) return directory;
+    if (*inode == FUSE_ROOT_ID) return directory;
+    if (std::exchange(child_inode, inode) == inode) break;  // The root of a bind mount of a subdirectory.
     directory = FileDescriptor(openat(directory.get(), "..", kFlags));
   }
   return {};

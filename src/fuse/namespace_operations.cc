@@ -68,18 +68,21 @@ class Lookup : public std::enable_shared_from_this<Lookup> {
   Lookup(KernelRequest request, PathReference name) : request_(std::move(request)), name_(std::move(name)) {}
 
   void FindInode() {
-    MetadataCache& cache = request_.mount().metadata;
-    if (request_.walk().is_retry()) cache.Erase(name_.base);
-    cache.LookUp(request_.GetCaller(), name_.base, name_.path,
-                 [this, self = shared_from_this()](Result<FileAttributes> attributes) {
-                   if (attributes) {
-                     attributes_ = *attributes;
-                     return PinInode();
-                   }
-                   const int error_number = ConvertDirectoryError(attributes.error());
-                   if (error_number == ENOENT) RecordDirectory({});
-                   request_.ReplyError(error_number);
-                 });
+    MountState& mount = request_.mount();
+    if (request_.walk().is_retry()) mount.metadata.Erase(name_.base);
+    Callback<FileAttributes> finish = [this, self = shared_from_this()](Result<FileAttributes> attributes) {
+      if (attributes) {
+        attributes_ = *attributes;
+        return PinInode();
+      }
+      const int error_number = ConvertDirectoryError(attributes.error());
+      if (error_number == ENOENT) RecordDirectory({});
+      request_.ReplyError(error_number);
+    };
+    if (const FileId directory = mount.directories.ParsePlaceholderName(name_.path); directory != FileId{})
+      return mount.directories.LookUpPlaceholder(name_.base, directory, request_.options(),
+                                                 std::move(finish));
+    mount.metadata.LookUp(request_.GetCaller(), name_.base, name_.path, std::move(finish));
   }
 
  private:
@@ -120,13 +123,12 @@ class Lookup : public std::enable_shared_from_this<Lookup> {
     MountState& mount = request_.mount();
     const bool may_be_destination = request_.walk().FollowsRelocatedDirectory(name_);
     request_.walk().RecordFoundDirectory(name_, directory);
-    const bool is_move_pending = mount.directories.DetectPendingMove(name_, directory);
+    const bool is_agent_lookup =
+        directory != FileId{} && IsThreadOfProcess(request_.GetThreadId(), mount.agent.process_id());
+    const bool is_move_pending = mount.directories.DetectPendingMove(name_, directory, is_agent_lookup);
     const FileId detached_directory = mount.directories.RecordName(name_, directory);
     request_.walk().RecordMovedDirectory(detached_directory, /*is_detached=*/true);
-    if (detached_directory != FileId{} || !is_move_pending ||
-        IsThreadOfProcess(request_.GetThreadId(), mount.agent.process_id())) {
-      return false;
-    }
+    if (detached_directory != FileId{} || !is_move_pending || is_agent_lookup) return false;
     if (may_be_destination && IsInRenameCall(request_.GetThreadId())) return true;
     request_.walk().RecordMovedDirectory(directory, /*is_detached=*/false);
     // A repeated walk then sends a getattr before it takes any lock, and that waits for the agent's lookup.

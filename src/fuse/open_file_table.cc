@@ -41,6 +41,7 @@ OpenFileTable::OpenFileTable(Executor& executor, ClientCore& client, KernelAgent
   read_cache.SetOpenPredicate([this](FileId file) { return files_.contains(file); });
   executor.SchedulePeriodically(1s, [this] {
     unbounded_files_[1] = std::exchange(unbounded_files_[0], {});
+    cached_descendants_[1] = std::exchange(cached_descendants_[0], {});
     std::erase_if(entry_replies_,
                   [oldest_time = context_.executor.GetTime() - kMaxReplyDelay - kMaxKernelLifetime](
                       const auto& entry) { return entry.second->last_reply_time() < oldest_time; });
@@ -144,6 +145,10 @@ Duration OpenFileTable::GetAttributeTimeout(const FileAttributes& attributes) {
                          Encode(inode->attributes) == Encode(attributes) &&
                          context_.client.GetLeaseClient().GetRemainingTime() > kMaxKernelLifetime;
   return is_leased ? kKernelTimeout : 0s;
+}
+
+void OpenFileTable::RecordDirectoryTimeout(FileId directory, std::span<const FileId> ancestors) {
+  for (const FileId ancestor : ancestors) cached_descendants_[0][ancestor].insert(directory);
 }
 
 Duration OpenFileTable::GrantEntryTimeout(uint32_t thread_id, const PathReference& name,
@@ -269,6 +274,12 @@ void OpenFileTable::HandleNotice(const LeaseNotice& notice, NoticeCallback done)
   }
   metadata_.Erase(notice.file);
   InvalidateAttributes(context_.agent.device(), notice.file.value);
+  for (auto& descendants : cached_descendants_) {
+    if (const auto node = descendants.extract(notice.file)) {
+      for (const FileId directory : node.mapped())
+        InvalidateAttributes(context_.agent.device(), directory.value);
+    }
+  }
   EvictUnlessLinked(notice.file);
   WaitForEntryTimeouts(notice.file, [done = std::move(done)]() mutable { done(false); });
 }

@@ -84,7 +84,10 @@ class OpenFileTable final : public LeaseCache {
 
   // Returns how long the kernel may keep `attributes`.
   Duration GetAttributeTimeout(const FileAttributes& attributes);
-  // The same for the entry `name` of `directory`, in a reply to the thread that must be sent in this task.
+  // A notice for one of `ancestors` then ends the timeout of `directory`, whose next getattr verifies them.
+  void RecordDirectoryTimeout(FileId directory, std::span<const FileId> ancestors);
+  // As GetAttributeTimeout, for the entry `name` of `directory`, in a reply to the thread that must be sent
+  // in this task.
   Duration GrantEntryTimeout(uint32_t thread_id, const PathReference& name, const FileAttributes& attributes);
 
   // For each reply with the attributes of a file that may be open.
@@ -123,6 +126,8 @@ class OpenFileTable final : public LeaseCache {
   absl::flat_hash_map<FileId, UnreportedError> unreported_errors_;  // Of closed handles.
   // Closed in this period or the previous one with an unbounded size, which the kernel may still have.
   std::array<absl::flat_hash_set<FileId>, 2> unbounded_files_;
+  // By ancestor, the directories whose attributes got a timeout in this period or the previous one.
+  std::array<absl::flat_hash_map<FileId, absl::flat_hash_set<FileId>>, 2> cached_descendants_;
   std::map<FileId, std::shared_ptr<ReplyTracker>> entry_replies_;  // With timeouts, by directory.
   absl::flat_hash_map<uint32_t, TimePoint> buffer_check_times_;    // By thread.
   uint64_t unchecked_page_bytes_ = 0;

@@ -9,6 +9,10 @@ constexpr Duration kExpiryInterval = 2s;
 // A stat can consist of lookups alone, so nothing else may show that the retried call has ended.
 constexpr uint64_t kMaxRetryLookupCount = 1024;
 
+bool IsSameName(const PathReference& first, const PathReference& second) {
+  return first.base == second.base && first.path == second.path;
+}
+
 }  // namespace
 
 void PathWalk::BeginLookup() {
@@ -21,7 +25,8 @@ void PathWalk::BeginLookup() {
 NodeId PathWalk::FinishLookup(uint32_t thread_id, const PathReference& name, NodeId node,
                               const FileAttributes& attributes) {
   // The kernel looks a name up a second time if the first reply differs from its cached entry.
-  if (name.base != last_name_.base || name.path != last_name_.path) preceding_node_ = last_node_;
+  if (!IsSameName(name, last_name_)) preceding_node_ = last_node_;
+  if (retried_create_name_ && IsSameName(name, *retried_create_name_)) retried_create_name_.reset();
   last_name_ = name;
   last_attributes_ = attributes;
   last_node_ = node == preceding_node_ && MayBeRenaming(thread_id) ? node ^ kRenameAliasBit : node;
@@ -65,6 +70,16 @@ int PathWalk::HandleStaleInode() {
   Reset();
   is_retry_ = true;
   return ESTALE;
+}
+
+// `is_retry_` cannot decide this: it outlives a retry that ends without a request, as outside the mount.
+bool PathWalk::BeginCreateRetry(const PathReference& name) {
+  const bool is_repeated = retried_create_name_ && IsSameName(name, *retried_create_name_);
+  Reset();
+  if (is_repeated) return false;
+  is_retry_ = true;
+  retried_create_name_ = name;
+  return true;
 }
 
 void PathWalk::PinFile(std::shared_ptr<FileHandle> file) {

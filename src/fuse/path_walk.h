@@ -76,6 +76,9 @@ class PathWalk {
   // once.
   int HandleStaleInode();
   bool is_retry() const { return is_retry_; }
+  // For a create that has found a symlink or special file, or has an invalid argument. Returns whether to
+  // reply ESTALE, which is false if the kernel has repeated the walk and again found no entry `name`.
+  bool BeginCreateRetry(const PathReference& name);
 
   // A retry pins each file that it looks up, so that the final request cannot fail again. Closes the handle
   // of the preceding call. `file` may be null.
@@ -99,6 +102,7 @@ class PathWalk {
   FileId relocated_directory_;
   std::pair<PathReference, FileId> found_directory_;
   std::optional<std::pair<uint64_t, FileAttributes>> created_;  // With `request_count_` at the create.
+  std::optional<PathReference> retried_create_name_;            // Until a lookup finds it.
   PathReference last_name_;
   NodeId last_node_ = 0;
   NodeId preceding_node_ = 0;

@@ -256,6 +256,25 @@ def test_parent_follows_move_during_another_rename(
         assert (renamer.wait(), caller.wait()) == (0, 0)
 
 
+@pytest.mark.skipif(os.geteuid() != 0 or not os.path.exists("/proc/self/stack"), reason="reads kernel stacks")
+def test_moved_directory_can_be_moved_after_stat_of_its_old_name(
+    cluster: Cluster, mounts: list[Path], tmp_path: Path
+) -> None:
+    """The other rename keeps the kernel's entry in its old parent during the stat."""
+    for name in ("first/job", "second", "third", "source/entry", "locked"):
+        (mounts[0] / name).mkdir(parents=True)
+    with open_descriptor(mounts[1] / "first/job"):
+        with lock_kernel_inode(cluster, mounts[1] / "locked", tmp_path / "mount"):
+            renamer = start_python("os.rename('source/entry', 'locked/entry')", cwd=mounts[1])
+            wait_for_kernel_function(renamer, "lock_rename", "lock_two_directories")
+            os.rename(mounts[0] / "first/job", mounts[0] / "second/job")
+            assert start_python("assert not os.path.exists('first/job')", cwd=mounts[1]).wait() == 0
+            time.sleep(1)  # The agent's lookups of the new path time out.
+        assert renamer.wait() == 0
+        os.rename(mounts[1] / "second/job", mounts[1] / "third/job")
+    assert os.listdir(mounts[0] / "third") == ["job"]
+
+
 @pytest.mark.parametrize("is_target_empty", [True, False])
 def test_rename_of_two_moved_directories(mounts: list[Path], is_target_empty: bool) -> None:
     target = "old/target" if is_target_empty else "old/target/kept"
@@ -317,9 +336,7 @@ def test_start_and_open_for_writing_exclude_each_other(mounts: list[Path]) -> No
 
 
 @pytest.mark.parametrize("is_source", [True, False])
-@pytest.mark.parametrize(
-    "delay_s", [0.1, pytest.param(0, marks=pytest.mark.xfail(strict=False, reason="WRONG47: no getattr"))]
-)
+@pytest.mark.parametrize("delay_s", [0.1, 0])
 def test_rename_with_former_ancestor(mounts: list[Path], is_source: bool, delay_s: float) -> None:
     (mounts[0] / "old/run/output/results").mkdir(parents=True)
     with open_descriptor(mounts[0] / "old/run/output") as descriptor:
@@ -332,7 +349,10 @@ def test_rename_with_former_ancestor(mounts: list[Path], is_source: bool, delay_
             os.rename("results", mounts[0] / "old", src_dir_fd=descriptor)
 
 
-@pytest.mark.parametrize("create", [os.mkfifo, lambda path: os.symlink("target", path)])
+@pytest.mark.parametrize(
+    "create",
+    [os.mkfifo, lambda path: os.symlink("target", path), lambda path: os.symlink(os.devnull, path)],
+)
 def test_open_succeeds_beside_creation_of_another_type(mounts: list[Path], create) -> None:
     (mounts[0] / "target").touch()
     with ThreadPoolExecutor(1) as executor:

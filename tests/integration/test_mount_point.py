@@ -165,6 +165,21 @@ def test_seek_end_gives_real_size_if_no_path_leads_to_the_mount(
                 assert os.lseek(file.fileno(), 0, os.SEEK_END) == size
 
 
+def test_parent_follows_move_in_unmounted_working_directory(
+    cluster: Cluster, mounts: list[Path], tmp_path: Path
+) -> None:
+    """The agent reaches the mount through ".." of the moved directory, which must start no relocation."""
+    for name in ("old/run", "new/marker"):
+        (mounts[0] / name).mkdir(parents=True)
+    with mount_cluster(cluster, tmp_path / "mount") as root:
+        with contextlib.chdir(root / mounts[0].name / "old/run"):
+            subprocess.run(["umount", "--lazy", root], check=True, cwd="/")
+            time.sleep(0.5)  # The agent reads the mount table.
+            with open("f", "wb"):
+                os.rename(mounts[0] / "old/run", mounts[0] / "new/run")
+                assert os.access("../marker", os.F_OK)
+
+
 @pytest.mark.skipif("FAIRFS_PREVIOUS_BUILD" not in os.environ, reason="needs a build of release 0.2.0")
 @pytest.mark.parametrize("target", ["mount/", "mount/../mount/."])
 def test_remount_from_release_that_kept_an_unresolved_path(

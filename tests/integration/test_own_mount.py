@@ -84,7 +84,6 @@ def test_open_directory_of_another_user_is_listed_after_chmod(tmp_path: Path) ->
     assert run_as_mount_owner(body, tmp_path, setup) == "['entry']"
 
 
-@pytest.mark.xfail(strict=False, reason="WRONG15: the mount cannot list the new parent to find the new name")
 def test_parent_follows_move_into_unreadable_directory(tmp_path: Path) -> None:
     setup = """
         (home / "inbox/marker").mkdir(parents=True)
@@ -95,6 +94,34 @@ def test_parent_follows_move_into_unreadable_directory(tmp_path: Path) -> None:
         (shared_home / "job").rename(shared_home / "inbox/submitted")
         return os.access("../marker", os.F_OK, dir_fd=descriptor)"""
     assert run_as_mount_owner(body, tmp_path, setup) == "True"
+
+
+def test_parent_follows_move_below_unreadable_directory(tmp_path: Path) -> None:
+    setup = """
+        make_home(make_home(home, "users", 0, 0o711), "alice", ALICE_UID)"""
+    body = """
+        own_home, shared_home = own_home / "users/alice", shared_home / "users/alice"
+        (own_home / "old/run").mkdir(parents=True)
+        (own_home / "new/marker").mkdir(parents=True)
+        os.chdir(own_home / "old/run")
+        (shared_home / "old/run").rename(shared_home / "new/run")
+        return "marker" in os.listdir("..") and os.path.relpath(os.getcwd(), own_home)"""
+    assert run_as_mount_owner(body, tmp_path, setup) == "new/run"
+
+
+def test_working_directory_has_a_path_after_move_into_unreadable_directory(tmp_path: Path) -> None:
+    setup = """
+        (home / "inbox").mkdir()
+        (home / "inbox").chmod(0o733)"""
+    body = """
+        (own_home / "job/output").mkdir(parents=True)
+        os.chdir(own_home / "job")
+        (shared_home / "job").rename(shared_home / "inbox/submitted")
+        os.stat(".")
+        assert os.listdir(os.getcwd()) == ["output"]
+        os.stat(own_home / "inbox/submitted")
+        return os.path.relpath(os.getcwd(), own_home)"""
+    assert run_as_mount_owner(body, tmp_path, setup) == "inbox/submitted"
 
 
 def test_appenders_lock_the_same_range_from_the_end(tmp_path: Path) -> None:
