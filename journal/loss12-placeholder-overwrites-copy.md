@@ -23,7 +23,16 @@
 - **Failed attempt.** The first version let the former member restore every range. A write that is retried after a failover keeps its old version, so the placeholder
   replaced it, and the former member then restored the range without it. Such ranges now accept only an equal digest. Keeping the replacement's data instead is
   unsafe, because a retry can also deliver a write that a later one has overwritten.
-- **Remaining.** Those ranges give `EIO` if the former member was offline when the placeholder was copied: `RepairTest.KnownIssueLostPageReplacesARetriedWrite`.
-  A copy that may be an old image is still replaced.
 - **Second failed attempt.** The only full copy gave a retried write a new version if its range was unchanged. A model tester showed that this hides a later write which
   only the failed disk had, and whose retry is acknowledged after a merge (`test_retried_write_hides_later_acknowledged_write.py`). That is worse than `EIO`, so it was undone.
+
+## Retried writes, and data that the replacement has copied
+
+- **Cause.** Those ranges gave `EIO` if the former member was offline when the placeholder was copied. The replacement had the data, but could not know whether it was the latest.
+- **Fix.** No version changes. A replacement that joins without an object of the group logs an `EmptyJoinRecord`, so its older extents are all from the primary. With each retry, the primary says
+  whether the write is still the latest of the earlier epochs. If not, or before extents of another disk, the replacement logs a `StaleObjectRecord`. For every other object it keeps its extents, and the
+  placeholder fills only the gaps. A backfill also no longer asks for the version of a lost page, which gave such an extent another version on the next copy.
+- **Tests.** `RetriedWriteTest.SurvivesALostPage` and `SurvivesALostPageAfterARestartOfTheReplacement`.
+- **Cost.** Two new records and a manifest field in disk format 3, and a field in `ReplicateRequest`. A replacement logs one more record, and one before each overwritten retry.
+- **Remaining.** A stale object, or a replacement with an old copy of the group, is treated as before: `RetriedWriteTest.KnownIssueOverwrittenRetryStaysUnreadableAfterALostPage`.
+  That test also checks that the overwritten write is not returned. A copy that may be an old image is still replaced.

@@ -46,6 +46,12 @@ std::vector<Extent> SplitLostPage(Extent page, Version version, const std::vecto
   return pieces;
 }
 
+// Returns the parts of `extents` outside `removed`, whatever their versions.
+std::vector<Extent> SubtractExtents(const std::vector<Extent>& extents, std::vector<Extent> removed) {
+  for (Extent& extent : removed) extent.version = {Epoch{UINT32_MAX}, UINT64_MAX};
+  return FindNewerExtents(extents, removed);
+}
+
 // Bounds the bytes that one catch-up has in flight. A waiting batch owns its catch-up, so only running
 // batches own this, and shutdown destroys both.
 struct FetchQueue {
@@ -67,7 +73,12 @@ class CatchUp {
   // be lost halfway. A backfill lists them last, because that also yields the commit barrier.
   Coroutine Run(Callback<CatchUpResult> done) {
     Result<void> result;
-    if (!is_backfill_)
+    // The source of a merge may have overwritten data.
+    if (!is_backfill_ && GetStore().GetEmptyJoinEpoch({group_->info.id}) != Epoch{}) {
+      result = co_await AwaitCallback<void>(
+          [&](auto resume) { AppendRecord(EmptyJoinRecord{group_->info.id}, std::move(resume)); });
+    }
+    if (result && !is_backfill_)
       result = co_await AwaitCallback<void>([&](auto resume) { ListRequests(std::move(resume)); });
     if (result) result = co_await AwaitCallback<void>([&](auto resume) { CopyObjects(std::move(resume)); });
     if (result && is_backfill_) {
@@ -274,9 +285,15 @@ class CatchUp {
 
       const uint64_t end = offset + plan->length;
       const std::vector<Extent> local = GetExtents(*plan);
-      if (lost_version && !source->lost_extents.empty())
+      if (lost_version && !source->lost_extents.empty()) {
+        const Extent page = source->lost_extents.front();
+        const std::vector<Extent> kept =
+            ClipExtents(FindLatestExtents(*plan, lost_version->epoch), page.end());
         source->extents = source->lost_extents =
-            SplitLostPage(source->lost_extents.front(), *lost_version, local);
+            SubtractExtents(SplitLostPage(page, *lost_version, local), kept);
+        source->extents.insert(source->extents.end(), kept.begin(), kept.end());
+        std::ranges::sort(source->extents, {}, &Extent::offset);
+      }
       // A truncation that the merge ignores must not raise the generation. If this disk has the same
       // truncation, a higher generation is that of a later seal.
       if (end == kMaxFileSize && last.end() == kMaxFileSize && last.version.epoch < first_epoch &&
@@ -313,6 +330,17 @@ class CatchUp {
       if (!result) co_return done(std::move(result));
     }
     done({});
+  }
+
+  // Returns the readable extents of `plan` up to `lost_epoch` that no write up to that epoch has overwritten.
+  // This disk knows that only if it joined later without old data, and so got them from the primary.
+  std::vector<Extent> FindLatestExtents(const ReadPlan& plan, Epoch lost_epoch) const {
+    if (GetStore().GetEmptyJoinEpoch(plan.object) <= lost_epoch) return {};
+    std::vector<Extent> extents = FindNewerExtents(GetExtents(plan), GetLostExtents(plan));
+    std::erase_if(extents, [&](const Extent& extent) {
+      return extent.version.epoch > lost_epoch || IsLostPageVersion(extent.version);
+    });
+    return extents;
   }
 
   // Adds what the present and past members have of an object whose page the only synced member has lost.
@@ -362,6 +390,7 @@ class CatchUp {
   Coroutine MergeHolder(DiskId holder, ObjectId object, uint64_t max_generation,
                         Callback<std::optional<Epoch>> done) {
     std::optional<Epoch> first_epoch = Epoch{};
+    bool is_stale = false;
     uint64_t generation = 0;
     std::vector<Extent> missing;
     for (uint64_t offset = 0; offset < kMaxFileSize;) {
@@ -388,7 +417,11 @@ class CatchUp {
       WriteRecord record = ComparePage(*listed, *plan, missing);
       if (offset == kMaxFileSize && generation > GetGeneration(object)) record.generation = generation;
       Result<void> result;
-      if (record.generation != 0 || !record.pieces.empty()) {
+      if ((!record.pieces.empty() || !missing.empty()) && !std::exchange(is_stale, true)) {
+        result = co_await AwaitCallback<void>(
+            [&](auto resume) { AppendRecord(StaleObjectRecord{object}, std::move(resume)); });
+      }
+      if (result && (record.generation != 0 || !record.pieces.empty())) {
         result = co_await AwaitCallback<void>(
             [&](auto resume) { AppendRecord(std::move(record), std::move(resume)); });
       }
@@ -504,7 +537,8 @@ class CatchUp {
     };
     if (result) {
       result = co_await AwaitCallback<void>([&](auto resume) {
-        FetchExtents(group_, source, GetJob(), object, std::move(batch), append, std::move(resume));
+        FetchExtents(group_, source, GetJob(), object, std::move(batch), /*lost_version=*/{}, append,
+                     std::move(resume));
       });
     }
     queue->in_flight_bytes -= read_bytes;

@@ -14,10 +14,11 @@ constexpr Duration kLastFetchTimeout = 80s;
 }  // namespace
 
 Coroutine FetchExtents(std::shared_ptr<GroupContext> group, DiskId source, JobId job, ObjectId object,
-                       std::vector<Extent> extents, PieceConsumer consume, Callback<void> done) {
+                       std::vector<Extent> extents, Version lost_version, PieceConsumer consume,
+                       Callback<void> done) {
   FetchRequest request{group->MakeTarget(source), job, object};
   for (const Extent& extent : extents) request.ranges.push_back({extent.offset, extent.end()});
-  if (!extents.empty()) request.version = extents.front().version;
+  request.version = lost_version;
   Duration timeout = kFirstFetchTimeout;
   while (!request.ranges.empty()) {
     if (request.id == 0) request.id = uint64_t{group->disk.disk.value + 1} << 32 | group->fetch_count++;

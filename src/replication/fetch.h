@@ -12,9 +12,10 @@ namespace fairfs {
 using PieceConsumer = absl::AnyInvocable<void(std::vector<Piece>, Buffer, Callback<void>)>;
 
 // Passes what `source` now has in the ranges of `extents`, at most kMaxBatchExtentCount, to `consume`. That
-// takes one reply if it fits.
+// takes one reply if it fits. `lost_version` is FetchRequest::version.
 Coroutine FetchExtents(std::shared_ptr<GroupContext> group, DiskId source, JobId job, ObjectId object,
-                       std::vector<Extent> extents, PieceConsumer consume, Callback<void> done);
+                       std::vector<Extent> extents, Version lost_version, PieceConsumer consume,
+                       Callback<void> done);
 
 // Splits `extents` into batches that each fit in one reply. A batch ends inside a stripe unit window only if
 // that window alone has too many extents.

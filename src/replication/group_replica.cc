@@ -33,6 +33,13 @@ uint64_t FindLastHoleEnd(const ReadPlan& plan, uint64_t end) {
   return end;
 }
 
+// True for the retry of a write that a later write of an earlier epoch may have overwritten.
+bool MayBeOverwritten(const ReplicateRequest& request) {
+  return !request.is_latest && std::ranges::any_of(request.record.pieces, [&](const Piece& piece) {
+    return piece.extent.version.epoch < request.target.epoch;
+  });
+}
+
 // The map that ends a merge may also demote this member, which then never sees itself synced afterwards.
 void RecordMergeEnd(const GroupContext& group) {
   if (!group.is_retired && group.IsSynced())
@@ -64,6 +71,11 @@ void GroupReplica::Start() {
   }
   group_->disk.storage.FenceGroup(group_->info.id, [this, self = shared_from_this()] {
     is_fenced_ = true;
+    if (!group_->IsSynced() &&
+        group_->disk.GetStore().ListObjects({group_->info.id}, /*max_count=*/1).empty()) {
+      group_->AppendRecord(kUrgentJob, EmptyJoinRecord{group_->info.id, group_->info.epoch}, Buffer(),
+                           [](const Result<void>&) {});
+    }
     if (group_->is_retired || !group_->IsPrimary() || !group_->IsSynced()) return;
     ActivateEpoch(group_, leases_, [this, self] {
       pipeline_ = std::make_shared<WritePipeline>(group_);
@@ -389,11 +401,24 @@ void GroupReplica::Replicate(ReplicateRequest request, Buffer payload, Callback<
             [self = shared_from_this(), request = std::move(request), payload = std::move(payload),
              done = std::move(done)](const Result<ReadPlan>& loaded) mutable {
               if (self->group_->is_retired) return done(self->group_->MakeRetiredError());
+              if (loaded && !self->group_->IsSynced() && MayBeOverwritten(request))
+                return self->StoreStaleReplica(std::move(request), std::move(payload), std::move(done));
               if (loaded) return self->StoreReplica(std::move(request), std::move(payload), std::move(done));
               if (loaded.error().code == ErrorCode::kCorrupt)
                 self->HandleDamagedObject(request.record.object);
               done(ForwardError(loaded));
             });
+}
+
+void GroupReplica::StoreStaleReplica(ReplicateRequest request, Buffer payload, Callback<EmptyReply> done) {
+  const StaleObjectRecord record{request.record.object};
+  group_->AppendRecord(kUrgentJob, record, Buffer(),
+                       [self = shared_from_this(), request = std::move(request), payload = std::move(payload),
+                        done = std::move(done)](const Result<void>& appended) mutable {
+                         if (self->group_->is_retired) return done(self->group_->MakeRetiredError());
+                         if (!appended) return done(ForwardError(appended));
+                         self->StoreReplica(std::move(request), std::move(payload), std::move(done));
+                       });
 }
 
 void GroupReplica::StoreReplica(ReplicateRequest request, Buffer payload, Callback<EmptyReply> done) {

@@ -78,6 +78,8 @@ class GroupReplica : public std::enable_shared_from_this<GroupReplica> {
   void ServePlan(const ReadRequest& request, ReadPlan plan, bool is_repaired,
                  ReplyCallback<ReadRequest> done);
   void RepairAndRead(const ReadRequest& request, ReplyCallback<ReadRequest> done);
+  // Appends a StaleObjectRecord first.
+  void StoreStaleReplica(ReplicateRequest request, Buffer payload, Callback<EmptyReply> done);
   void StoreReplica(ReplicateRequest request, Buffer payload, Callback<EmptyReply> done);
   void HandleDamagedObject(const ObjectId& object);
   void RunBackfillPass();

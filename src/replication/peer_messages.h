@@ -19,6 +19,7 @@ struct MemberTarget {
 
 // Sent by the primary; answered when `record` is durable. Idempotent.
 struct ReplicateRequest {
+  static constexpr size_t kRequiredFieldCount = 4;
   static constexpr MessageType kType = 200;
   static constexpr Access kAccess = Access::kServerOnly;
   using Reply = EmptyReply;
@@ -27,6 +28,8 @@ struct ReplicateRequest {
   uint64_t committed_below = 0;  // See LeaseEntry.
   RequestTag tag;
   WriteRecord record;
+  // For pieces of earlier epochs: the primary has no later write of an earlier epoch in their ranges.
+  bool is_latest = false;
 };
 
 // Answered once the disk has left all earlier epochs of the group and their writes have completed. Unlike
@@ -115,8 +118,8 @@ struct FetchRequest {
   JobId job;
   ObjectId object;
   std::vector<ByteRange> ranges;  // In order of offset.
-  // The version of the first range at the sender. If the receiver has what was lost under it (see
-  // lost_page.h), every older piece gets this version and holes fill the gaps.
+  // In a repair, the version of the first range at the sender. If the receiver has what was lost under it
+  // (see lost_page.h), every older piece gets this version and holes fill the gaps.
   Version version;
   // If not 0, identifies the request within the epoch. A repetition gets the result of a running attempt.
   uint64_t id = 0;

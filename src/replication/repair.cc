@@ -59,8 +59,9 @@ Coroutine RestoreFromDisk(std::shared_ptr<GroupContext> group, DiskId source, Ob
   for (const auto& [version, extents] : extents_by_page)
     std::ranges::move(SplitIntoBatches(extents), std::back_inserter(batches));
   for (std::vector<Extent>& batch : batches) {
+    const Version version = batch.front().version;
     const Result<void> fetched = co_await AwaitCallback<void>([&](auto resume) {
-      FetchExtents(group, source, kUrgentJob, object, std::move(batch), rewrite, std::move(resume));
+      FetchExtents(group, source, kUrgentJob, object, std::move(batch), version, rewrite, std::move(resume));
     });
     if (!fetched) co_return done(ForwardError(fetched));
   }

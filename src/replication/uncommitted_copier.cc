@@ -101,7 +101,8 @@ Coroutine UncommittedCopier::CopyRanges(FetchRequest request, Callback<uint64_t>
     const Result<WithPayload<EmptyReply>> reply =
         co_await AwaitCallback<WithPayload<EmptyReply>>([&](auto resume) {
           SendRequest(group_->disk.transport, group_->GetAddress(peer.disk), Lane::kData,
-                      ReplicateRequest{group_->MakeTarget(peer.disk), 0, group_->MakeTag(kUrgentJob), record},
+                      ReplicateRequest{group_->MakeTarget(peer.disk), 0, group_->MakeTag(kUrgentJob), record,
+                                       /*is_latest=*/true},
                       stored->payload, kCopyTimeout, std::move(resume));
         });
     if (!reply && reply.error().code == ErrorCode::kOutcomeUnknown && !group_->is_retired)

@@ -100,6 +100,16 @@ bool WritePipeline::IsHiddenByLostPage(const ObjectId& object, ByteRange range, 
          });
 }
 
+bool WritePipeline::IsLatestOfEarlierEpochs(const ObjectId& object, const Extent& extent) const {
+  const std::optional<ReadPlan> plan =
+      group_->disk.GetStore().PlanRead(object, extent.offset, extent.length, kExtentsPerTask);
+  return plan && plan->length == extent.length &&
+         std::ranges::none_of(plan->extents, [&](const PlannedExtent& planned) {
+           const Version version = planned.extent.version;
+           return version > extent.version && version.epoch < group_->info.epoch;
+         });
+}
+
 void WritePipeline::Write(WriteRequest request, Buffer payload, Callback<WriteReply> done) {
   if (group_->is_retired) return done(group_->MakeRetiredError());
   const ObjectId object = request.target.object;
@@ -394,6 +404,8 @@ void WritePipeline::StartWrite(const RequestTag& tag, WriteRecord record, Buffer
   PendingWrite& write = writes_.try_emplace(writes_.end(), sequence)->second;
   const bool is_seal = record.pieces.empty();
   if (!is_seal) write.range = {record.pieces.front().extent.offset, record.pieces.front().extent.end()};
+  if (!is_seal && record.pieces.front().extent.version.epoch < group_->info.epoch)
+    write.is_latest = IsLatestOfEarlierEpochs(record.object, record.pieces.front().extent);
   // A truncation follows all of the object's writes, because it recomputes the end of its data.
   const ByteRange conflict_range = busy.is_fencing && !is_seal ? ByteRange{0, kMaxFileSize} : write.range;
   for (const uint64_t predecessor : busy.FindOverlappingWrites(conflict_range)) {
@@ -434,7 +446,8 @@ void WritePipeline::WriteCopy(uint64_t sequence, DiskId member, uint32_t attempt
     return;
   }
   SendRequest(group_->disk.transport, group_->GetAddress(member), Lane::kData,
-              ReplicateRequest{group_->MakeTarget(member), GetCommittedBelow(), write.tag, write.record},
+              ReplicateRequest{group_->MakeTarget(member), GetCommittedBelow(), write.tag, write.record,
+                               write.is_latest},
               write.payload, kReplicateTimeout * (attempt + 1),
               [self = shared_from_this(), sequence, member, attempt](Result<WithPayload<EmptyReply>> reply) {
                 if (self->group_->is_retired) return;

@@ -61,6 +61,7 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
     ServiceReceipt receipt;
     size_t missing_copy_count = 0;
     bool is_page_lost = false;     // This disk cannot store the write, which is therefore not acknowledged.
+    bool is_latest = false;        // See ReplicateRequest.
     size_t predecessor_count = 0;  // Earlier overlapping writes that have not committed.
     std::vector<uint64_t> successors;
     absl::InlinedVector<Callback<WriteReply>, 1> callbacks;
@@ -97,6 +98,8 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
                          absl::AnyInvocable<void(Callback<Reply>)> repeat);
   // Returns true if a lost page with a version above `version` has replaced a part of `range`.
   bool IsHiddenByLostPage(const ObjectId& object, ByteRange range, Version version) const;
+  // Returns false if another write of an earlier epoch may have overwritten a part of `extent`.
+  bool IsLatestOfEarlierEpochs(const ObjectId& object, const Extent& extent) const;
   bool IsBeingFenced(const ObjectId& object) const;
   Result<void> CheckRedundancy() const;
   // Returns the bytes that a write of `size` bytes leaves unwritten in its stripe unit, or zero if it is not

@@ -7,7 +7,8 @@ constexpr Duration kRetentionTime = 2 * kMaxRetryAge;
 static_assert(kRetentionTime >= 1h, "DeleteFilesRecord promises an hour");
 constexpr Duration kMaxUptime = 24h * 365 * 200;
 constexpr uint64_t kEncodedTombstoneSize = 17;
-constexpr size_t kMaxRemovalCount = 256;  // For each group. Bounds the manifest.
+constexpr size_t kMaxRemovalCount = 256;      // For each group. Bounds the manifest.
+constexpr size_t kMaxStaleObjectCount = 256;  // Likewise.
 // A tombstone from before a restore has no effect on writes and never expires. Its time is Duration::max()
 // minus that restore's stamp.
 constexpr uint64_t kMaxUndeletionStamp = uint64_t{1} << 60;
@@ -140,6 +141,7 @@ Result<void> Index::ApplyRecord(const Record& record, std::span<const DiskRange>
   } else if (const auto* drop_group = std::get_if<DropGroupRecord>(&record)) {
     complete_epochs_.erase(drop_group->group);
     removals_.erase(drop_group->group);
+    empty_joins_.erase(drop_group->group);
     committed_bounds_.erase(drop_group->group);
     objects_.DropObjects({drop_group->group}, {drop_group->group, FileId{UINT64_MAX}, UINT32_MAX});
     requests_.DropGroup(drop_group->group);
@@ -151,12 +153,22 @@ Result<void> Index::ApplyRecord(const Record& record, std::span<const DiskRange>
   } else if (const auto* complete = std::get_if<CompleteEpochRecord>(&record)) {
     complete_epochs_[complete->group] = complete->epoch;
     removals_.erase(complete->group);
+    empty_joins_.erase(complete->group);
   } else if (const auto* join = std::get_if<JoinFileSystemRecord>(&record)) {
     JoinFileSystem(*join);
   } else if (const auto* witness = std::get_if<WitnessLogRecord>(&record)) {
     witnessed_log_ = *witness;
   } else if (const auto* committed = std::get_if<CommittedVersionsRecord>(&record)) {
     committed_bounds_[committed->group] = committed->bounds;
+  } else if (const auto* empty = std::get_if<EmptyJoinRecord>(&record)) {
+    empty_joins_.try_emplace(empty->group, EmptyJoin{empty->group}).first->second.epoch = empty->epoch;
+  } else if (const auto* stale = std::get_if<StaleObjectRecord>(&record)) {
+    const GroupId group = stale->object.group;
+    std::vector<ObjectId>& objects =
+        empty_joins_.try_emplace(group, EmptyJoin{group}).first->second.stale_objects;
+    const auto position = std::ranges::lower_bound(objects, stale->object);
+    if (objects.size() < kMaxStaleObjectCount && (position == objects.end() || *position != stale->object))
+      objects.insert(position, stale->object);
   } else {
     FAIRFS_CHECK(std::holds_alternative<AcknowledgeLossRecord>(record));
     has_lost_records_ = false;
@@ -218,6 +230,7 @@ std::vector<GroupId> Index::ListGroups() const {
 void Index::MarkRecordsLost() {
   has_lost_records_ = true;
   complete_epochs_.clear();
+  for (auto& [group, join] : empty_joins_) join.epoch = {};
   for (auto& [group, removals] : removals_) removals.complete_epoch = {};
 }
 
@@ -232,6 +245,14 @@ std::optional<Epoch> Index::FindCompleteEpoch(const ObjectId& object) const {
 Epoch Index::GetCompleteEpoch(GroupId group) const {
   const auto entry = complete_epochs_.find(group);
   return entry == complete_epochs_.end() ? Epoch{} : entry->second;
+}
+
+Epoch Index::GetEmptyJoinEpoch(const ObjectId& object) const {
+  const auto entry = empty_joins_.find(object.group);
+  if (entry == empty_joins_.end()) return {};
+  const std::vector<ObjectId>& objects = entry->second.stale_objects;
+  if (objects.size() >= kMaxStaleObjectCount || std::ranges::binary_search(objects, object)) return {};
+  return entry->second.epoch;
 }
 
 std::vector<Version> Index::GetCommittedBounds(GroupId group) const {
@@ -252,6 +273,8 @@ TableChunk Index::TakeChanges(Manifest& manifest) {
   manifest.committed_versions.clear();
   for (const auto& [group, bounds] : committed_bounds_)
     manifest.committed_versions.push_back({group, bounds});
+  manifest.empty_joins.clear();
+  for (const auto& [group, join] : empty_joins_) manifest.empty_joins.push_back(join);
   PassState& pass = manifest.pass;
   const bool is_last_step = ++pass.completed_step_count == pass.step_count;
   const Duration expiry_time = manifest.uptime - kRetentionTime;
@@ -281,6 +304,7 @@ Result<void> Index::FinishRestore(const Manifest& manifest) {
   for (const auto& [group, epoch] : manifest.complete_epochs) complete_epochs_[group] = epoch;
   for (const GroupRemovals& removals : manifest.removals) removals_[removals.group] = removals;
   for (const auto& [group, bounds] : manifest.committed_versions) committed_bounds_[group] = bounds;
+  for (const EmptyJoin& join : manifest.empty_joins) empty_joins_[join.group] = join;
   FAIRFS_RETURN_IF_ERROR(requests_.FinishRestore());
   return objects_.FinishRestore();
 }

@@ -36,6 +36,13 @@ struct GroupRemovals {
   std::vector<ObjectId> objects;  // Sorted. Empty if there are too many, which stands for all objects.
 };
 
+// The effect of the EmptyJoinRecord and the StaleObjectRecords of `group`.
+struct EmptyJoin {
+  GroupId group;
+  Epoch epoch;
+  std::vector<ObjectId> stale_objects;  // Sorted. A full list stands for all objects.
+};
+
 struct Manifest {
   static constexpr size_t kRequiredFieldCount = 5;
 
@@ -51,6 +58,7 @@ struct Manifest {
   std::vector<GroupRemovals> removals;
   WitnessLogRecord witnessed_log;
   std::vector<CommittedVersionsRecord> committed_versions;
+  std::vector<EmptyJoin> empty_joins;
 };
 
 // Applies frames in log order. A frame whose object needs a page load delays those after it.
@@ -82,6 +90,7 @@ class Index {
   void MarkRecordsLost();
   Epoch GetCompleteEpoch(GroupId group) const;
   std::optional<Epoch> FindCompleteEpoch(const ObjectId& object) const;
+  Epoch GetEmptyJoinEpoch(const ObjectId& object) const;
   std::vector<Version> GetCommittedBounds(GroupId group) const;
 
   // Performs one step of `manifest.pass`, updates `manifest` except its chunks, and returns the rows to
@@ -115,6 +124,7 @@ class Index {
   absl::btree_map<GroupId, Epoch> complete_epochs_;
   absl::btree_map<GroupId, GroupRemovals> removals_;
   absl::btree_map<GroupId, std::vector<Version>> committed_bounds_;
+  absl::btree_map<GroupId, EmptyJoin> empty_joins_;
   JoinFileSystemRecord file_system_;
   WitnessLogRecord witnessed_log_;
   bool has_lost_records_ = false;

@@ -42,6 +42,7 @@ class LogStore final : public Store {
   std::optional<Epoch> FindCompleteEpoch(const ObjectId& object) const override {
     return index_.FindCompleteEpoch(object);
   }
+  Epoch GetEmptyJoinEpoch(const ObjectId& object) const override { return index_.GetEmptyJoinEpoch(object); }
   std::vector<Version> GetCommittedBounds(GroupId group) const override {
     return index_.GetCommittedBounds(group);
   }

@@ -106,8 +106,22 @@ struct CommittedVersionsRecord {
   std::vector<Version> bounds;  // At most one for each epoch.
 };
 
+// States that the disk had no object of the group at the start of `epoch`. So each of its extents of an
+// earlier epoch was the latest of those epochs on the primary. It is withdrawn by one with epoch 0, by lost
+// records, and by each CompleteEpochRecord or DropGroupRecord of the group.
+struct EmptyJoinRecord {
+  GroupId group;
+  Epoch epoch;
+};
+
+// Precedes extents that a later write of an earlier epoch may have overwritten on another disk. Excludes
+// `object` from its group's EmptyJoinRecord, also from one that follows.
+struct StaleObjectRecord {
+  ObjectId object;
+};
+
 using Record = std::variant<WriteRecord, DiscardRecord, DropObjectRecord, DropGroupRecord, DeleteFilesRecord,
                             RequestsRecord, AcknowledgeLossRecord, CompleteEpochRecord, JoinFileSystemRecord,
-                            WitnessLogRecord, CommittedVersionsRecord>;
+                            WitnessLogRecord, CommittedVersionsRecord, EmptyJoinRecord, StaleObjectRecord>;
 
 }  // namespace fairfs

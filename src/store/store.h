@@ -155,6 +155,8 @@ class Store {
   // Returns the epoch of the group's last CompleteEpochRecord, or epoch 0, unless a DiscardRecord or
   // DropObjectRecord may have changed `object` since. Those of other objects do not withdraw it.
   virtual std::optional<Epoch> FindCompleteEpoch(const ObjectId& object) const = 0;
+  // Returns the epoch of the EmptyJoinRecord that applies to `object`, or epoch 0.
+  virtual Epoch GetEmptyJoinEpoch(const ObjectId& object) const = 0;
   // Returns the bounds of the group's CommittedVersionsRecord, or none.
   virtual std::vector<Version> GetCommittedBounds(GroupId group) const = 0;
   virtual bool IsFileDeleted(FileId file) const = 0;

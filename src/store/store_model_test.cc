@@ -99,6 +99,8 @@ class Model {
   void ApplyAlternative(const JoinFileSystemRecord& /*record*/) {}
   void ApplyAlternative(const WitnessLogRecord& /*record*/) {}
   void ApplyAlternative(const CommittedVersionsRecord& /*record*/) {}
+  void ApplyAlternative(const EmptyJoinRecord& /*record*/) {}
+  void ApplyAlternative(const StaleObjectRecord& /*record*/) {}
   void ApplyAlternative(const CompleteEpochRecord& /*record*/) {}
 
   ModelState state_;

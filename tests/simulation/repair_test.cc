@@ -486,19 +486,23 @@ TEST_F(RepairTest, LostPageIsMergedFromTheFormerMemberAndTheReplacement) {
 }
 
 // The write gets its version before the failover, and commits after it.
-TEST_F(RepairTest, KnownIssueLostPageReplacesARetriedWrite) {
-  for (const Duration outage : {0s, 60s}) {
-    SCOPED_TRACE(fmt::format("outage of {} s", ConvertToSeconds(outage)));
+class RetriedWriteTest : public RepairTest {
+ protected:
+  OperationId StartWriteDuringFailover() {
     StartCluster();
     EmptyCaches();
     RunFor(1s);
     secondary_->Kill();
     DropMessages(ListExtentsRequest::kType, /*is_reply=*/false, *primary_);
-    const OperationId write = Run(0, MakeWrite(2 * kLength)).id;
+    return Submit(0, MakeWrite(2 * kLength));
+  }
+
+  // The former member returns `outage` after the backfill has met the lost page.
+  void LosePage(Duration outage, uint64_t extent_count) {
     for (int restart = 0; restart < 2; ++restart) {
       RunFor(2s);
       primary_->Kill();
-      if (restart == 1) CorruptIndexPage(*primary_, 2);
+      if (restart == 1) CorruptIndexPage(*primary_, extent_count);
       primary_->Start();
     }
     RunFor(2s);
@@ -509,13 +513,67 @@ TEST_F(RepairTest, KnownIssueLostPageReplacesARetriedWrite) {
     secondary_->Start();
     RunFor(10s);
     ExpectRange(0, kLength, first_write_);
-    const Operation read = cluster_->WaitForOperation(GetClient(1).Submit(MakeRead(2 * kLength), 30s));
-    if (outage == 0s || read.IsSuccessful()) {
-      EXPECT_THAT(read.runs, ElementsAre(DataRun{2 * kLength, 3 * kLength, write}));
-    }
-    // LOSS12, expected to fail: the placeholder has replaced the write while the former member was offline.
-    if (outage != 0s) EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(read.IsSuccessful()), "IsSuccessful");
   }
+
+  // Returns false if the read fails.
+  bool ExpectRangeOrError(uint64_t offset, uint64_t length, OperationId source) {
+    const Operation read = cluster_->WaitForOperation(GetClient(1).Submit(MakeRead(offset, length), 30s));
+    if (read.IsSuccessful()) {
+      EXPECT_THAT(read.runs, ElementsAre(DataRun{offset, offset + length, source}));
+    }
+    return read.IsSuccessful();
+  }
+};
+
+TEST_F(RetriedWriteTest, SurvivesALostPage) {
+  for (const Duration outage : {0s, 60s}) {
+    SCOPED_TRACE(fmt::format("outage of {} s", ConvertToSeconds(outage)));
+    const OperationId write = StartWriteDuringFailover();
+    ExpectSuccess(write);
+    LosePage(outage, /*extent_count=*/2);
+    ExpectRange(2 * kLength, kLength, write);
+    ExpectIntactReplicas();
+    TearDown();
+  }
+}
+
+TEST_F(RetriedWriteTest, SurvivesALostPageAfterARestartOfTheReplacement) {
+  const OperationId write = StartWriteDuringFailover();
+  ExpectSuccess(write);
+  StorageHost& replacement = GetMemberHost(cluster_->GetStatus().value().map, 1);
+  // After the second restart, its records are in a checkpoint.
+  for (int restart = 0; restart < 2; ++restart) {
+    replacement.Kill();
+    replacement.Start();
+    RunFor(2s);
+  }
+  LosePage(60s, /*extent_count=*/2);
+  ExpectRange(2 * kLength, kLength, write);
+  ExpectIntactReplicas();
+}
+
+// The replacement has only the first write, and must not keep it instead of the second. LOSS12, expected to
+// fail: the former member cannot prove that it has the latest data of that range.
+TEST_F(RetriedWriteTest, KnownIssueOverwrittenRetryStaysUnreadableAfterALostPage) {
+  StartCluster();
+  EmptyCaches();
+  ExpectData(0, first_write_);
+  DropMessages(WriteRequest::kType, /*is_reply=*/true, GetClient(0));
+  const OperationId retried_write = Submit(0, MakeWrite(2 * kLength));
+  RunFor(100ms);
+  GetClient(0).SetPaused(true);
+  ExpectRange(2 * kLength, kLength, retried_write);
+  const OperationId write = Run(1, MakeWrite(2 * kLength)).id;
+  RunFor(1s);
+  secondary_->Kill();
+  DropMessages(ListExtentsRequest::kType, /*is_reply=*/false, *primary_);
+  RunFor(2s);
+  GetClient(0).SetPaused(false);
+  ExpectSuccess(retried_write);
+  Run(1, MakeWrite(4 * kLength));  // The former member no longer has the digest of the page.
+  LosePage(60s, /*extent_count=*/3);
+  const bool is_readable = ExpectRangeOrError(2 * kLength, kLength, write);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable), "is_readable");
   cluster_.reset();
 }
 
