@@ -18,4 +18,7 @@ Found by three model testers, as a false end of file, a wrong `SEEK_END` and a s
   drops its pages, and so may wait for a read of the last page. That read now fails with `EIO` for `sendfile` and `splice`, where it gave zeros past the end.
   `test_sendfile_has_no_zeros_after_truncation_overtakes_write` shows it.
 - **Still open.** A page fault must get that page or `SIGBUS`, and `filemap_splice_read` uses a cached page with no request. Without a mapping, the test still saw zeros in 1 of 6 runs under load, where it had failed in three of three; that cause was not traced. Both cases are expected failures.
+  The test also counts each `EIO`, which it used to accept; four runs had 1 to 12 of them and no zeros.
+- **Why the `EIO` stays.** The writer waits for the locked page, so its read must be answered first. After data, the writer and the splice wake together, and the splice
+  may see the raised size. After an error, it may be the splice's own read that has failed. A short count for the write would avoid the raise, but deny bytes that others have read.
 - **Failed attempt.** Probing throughout a truncation kept its reply waiting for the probes.

@@ -17,7 +17,10 @@ the kernel shortens the repeated call.
 
 **Cost.** Such a copy returns a short count after 32 MiB.
 
-**Still open.** That `EINTR`, and `EINVAL` if the ranges overlap at the full length, which the kernel checks before any request.
-`test_first_copy_within_a_file_accepts_length_past_the_end` is an expected failure.
+The mount also serves the copy beside descriptors that cannot make a page dirty (the `EINTR` case of `test_first_copy_within_a_file_accepts_length_past_the_end`).
+
+**Still open.** That `EINTR` beside another descriptor for reading and writing, whose stores the kernel would discard after the copy, and while the size
+becomes exact. Also `EINVAL` if the ranges overlap at the full length, an expected failure of that test. The kernel checks this against its own size before any request,
+so only an exact size at all times could fix it, which a mount without the lease cannot know.
 
 **Failed attempts.** The first fix covered only a single descriptor.

@@ -12,9 +12,12 @@ end of such replies through a local truncation, and took a former writer that wa
 
 **Tests.** `test_sendfile_succeeds_after_finished_truncation`, `test_sendfile_succeeds_after_truncation_beside_blocked_writer`.
 
-**Cost.** None.
+After another client's truncation, a former writer that waited uninterruptibly for something else still counted as writing. The mount now
+reads its system call, and counts it only if that can write this file or waits for a page. The `remote` case of the second test shows it.
 
-**Still open.** If another client truncates the file, and the former writer waits uninterruptibly for something else, `EIO` remains possible
-until 1.5 s after its write. The `remote` case of the second test is an expected failure.
+**Cost.** Up to three more files of /proc for such a thread.
+
+**Limit.** A thread that the mount may not trace, that waits for any page, or that is in a splice, `fallocate` or asynchronous call cannot be told
+from one that is still writing. For 1.5 s, WRONG3 then applies to it.
 
 **Failed attempts.** None.

@@ -579,8 +579,13 @@ class RangeCopy : public std::enable_shared_from_this<RangeCopy> {
   void Start() {
     const bool may_extend_source =
         source_.handle->id == destination_.handle->id && destination_.offset > source_.offset;
-    const bool has_second_handle = may_extend_source && source_.handle != destination_.handle;
-    if (kernel_->TryBeginCopy(has_second_handle && kernel_->IsUnbounded() ? 2 : 1)) return ReadChunk();
+    const auto is_unaffected = [this](const std::shared_ptr<MountHandle>& handle) {
+      return handle == source_.handle || handle == destination_.handle || !handle->is_readable ||
+             !handle->is_writable;
+    };
+    const bool may_pass_end = may_extend_source && kernel_->IsUnbounded();
+    if (kernel_->TryBeginCopy(may_pass_end ? std::ranges::count_if(kernel_->handles(), is_unaffected) : 1))
+      return ReadChunk();
     may_extend_source ? RefuseCopyWithinFile() : request_.ReplyError(EOPNOTSUPP);
   }
 

@@ -1105,8 +1105,8 @@ void KernelFile::DropWrittenPages(const Write& write, Task done) {
   });
 }
 
-bool KernelFile::TryBeginCopy(size_t own_handle_count) {
-  if (is_busy_ || handles_.size() != own_handle_count || has_pages_ || !page_reads_.empty() ||
+bool KernelFile::TryBeginCopy(size_t unaffected_count) {
+  if (is_busy_ || handles_.size() != unaffected_count || has_pages_ || !page_reads_.empty() ||
       running_probe_count_ != 0 || (HasLease() && is_shared_))
     return false;
   is_busy_ = is_copying_ = true;

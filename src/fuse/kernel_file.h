@@ -179,8 +179,8 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
 
   // A copy into this file runs as one step, because the kernel meanwhile ignores new sizes, and afterwards
   // discards the pages of the range even if they are dirty. Returns false if that could affect anyone.
-  // `own_handle_count` of the file's handles belong to the caller.
-  bool TryBeginCopy(size_t own_handle_count);
+  // `unaffected_count` of the file's handles belong to the caller, or cannot make a page dirty.
+  bool TryBeginCopy(size_t unaffected_count);
   // Whether something waits for the end of the copy.
   bool ShouldEndCopy() const {
     return !notices_.empty() || !step_waiters_.empty() || !exact_waiters_.empty() || !page_reads_.empty();
@@ -399,7 +399,7 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   uint64_t written_end_ = 0;                      // Of the writes that have ended during a size query.
   // The threads that may yet raise the kernel's size, to at most `replied_end_`.
   const std::shared_ptr<ReplyTracker> size_raises_ =
-      std::make_shared<ReplyTracker>(context_.executor, /*keeps_waiting_threads=*/true);
+      std::make_shared<ReplyTracker>(context_.executor, /*written_inode=*/file_.value);
   uint64_t replied_end_ = 0;
   bool may_raise_size_ = false;        // One of them may raise it above `size_` until the next refresh.
   bool is_raise_unconfirmed_ = false;  // No probe has been requested since a write raised `size_`.

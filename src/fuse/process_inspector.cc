@@ -477,6 +477,22 @@ Result<WriteCall> ReadWriteCall(uint32_t thread_id, uint64_t inode, uint64_t off
   return WriteCall{write.flags, (write.flags & RWF_APPEND) != 0 && !write.offset, start_offset};
 }
 
+bool MayBeWriting(uint32_t thread_id, uint64_t inode) {
+  constexpr auto kIndirectCalls = std::to_array<int64_t>(
+      {SYS_io_submit, SYS_io_uring_enter, SYS_fallocate, SYS_sendfile, SYS_splice, SYS_copy_file_range});
+  const Result<SystemCall> call = ReadSystemCall(thread_id);
+  if (!call || std::ranges::count(kIndirectCalls, call->number) != 0) return true;
+  // io_uring can write on the return path of any call.
+  const std::string thread = std::to_string(thread_id);
+  if (ReadProcessFile(thread, "wchan").starts_with("folio_")) return true;
+  const std::vector<Transfer> writes = ListCallTransfers(thread_id, *call, /*is_write=*/true);
+  if (writes.empty()) return false;
+  const std::string descriptor =
+      ReadProcessFile(thread, fmt::format("fdinfo/{}", writes.front().descriptor.value_or(-1)));
+  uint64_t call_inode = 0;
+  return !(GetField(descriptor, "\nino:") >> call_inode) || call_inode == inode;
+}
+
 bool MayTraceThread(uint32_t thread_id) {
   return !ReadProcessFile(std::to_string(thread_id), "syscall").empty();
 }

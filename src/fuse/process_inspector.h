@@ -69,6 +69,8 @@ struct WriteMatches {
 // are unambiguous. Waits for the memory map of the process.
 WriteMatches FindWriteMatches(uint32_t thread_id, const WriteSample& sample);
 
+// Returns false if the thread is known to wait in a call that does not write `inode`, and not for a page.
+bool MayBeWriting(uint32_t thread_id, uint64_t inode);
 // Returns whether this process may read the thread's system call and memory.
 bool MayTraceThread(uint32_t thread_id);
 // Returns whether the thread is known to wait in ftruncate.

@@ -25,7 +25,8 @@ void ReplyTracker::WaitUntilApplied(Task done) {
     std::optional<Duration> cpu_time;
     const bool is_recent = executor_.GetTime() - reply.time <= kMaxReplyDelay;
     if (is_recent) cpu_time = ReadCpuTimeIfRunnable(entry->first);
-    if (is_recent && !cpu_time && keeps_waiting_threads_ && IsWaitingUninterruptibly(entry->first)) {
+    if (is_recent && !cpu_time && written_inode_ && IsWaitingUninterruptibly(entry->first) &&
+        MayBeWriting(entry->first, *written_inode_)) {
       ++waiting_count;
       ++entry;
       continue;

@@ -15,10 +15,10 @@ inline constexpr Duration kMaxReplyDelay = 1500ms;
 
 class ReplyTracker : public std::enable_shared_from_this<ReplyTracker> {
  public:
-  // With `keeps_waiting_threads`, a thread in an uninterruptible wait does not delay WaitUntilApplied but
-  // stays recorded.
-  explicit ReplyTracker(Executor& executor, bool keeps_waiting_threads = false)
-      : executor_(executor), keeps_waiting_threads_(keeps_waiting_threads) {}
+  // A thread in an uninterruptible wait that may be writing `written_inode` does not delay WaitUntilApplied
+  // but stays recorded.
+  explicit ReplyTracker(Executor& executor, std::optional<uint64_t> written_inode = std::nullopt)
+      : executor_(executor), written_inode_(written_inode) {}
 
   // The reply must be sent in the same task.
   void RecordReply(uint32_t thread_id);
@@ -36,7 +36,7 @@ class ReplyTracker : public std::enable_shared_from_this<ReplyTracker> {
   };
 
   Executor& executor_;
-  const bool keeps_waiting_threads_;
+  const std::optional<uint64_t> written_inode_;
   std::map<uint32_t, Reply> replies_;  // By thread.
   TimePoint last_reply_time_;
 };

@@ -656,6 +656,7 @@ def test_sendfile_has_no_zeros_after_truncation_overtakes_write(
         import errno, mmap, select
         descriptor, copy, zero_count = os.open(sys.argv[1], os.O_RDONLY), os.memfd_create("copy"), 0
         mapping = mmap.mmap(descriptor, 1, prot=mmap.PROT_READ) if sys.argv[2] == "True" else b"o"
+        error_count = 0
         print(flush=True)
         input()
         while not select.select([0], [], [], 0)[0]:
@@ -665,8 +666,9 @@ def test_sendfile_has_no_zeros_after_truncation_overtakes_write(
                 zero_count += os.pread(copy, os.sendfile(copy, descriptor, 0, 4096), 0).count(0)
             except OSError as error:
                 assert error.errno == errno.EIO
+                error_count += 1
         assert os.sendfile(copy, descriptor, 0, 4096) == os.fstat(descriptor).st_size
-        print(zero_count)"""
+        print(zero_count, error_count)"""
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
     for attempt in range(6):
         names = [f"{attempt}-{index}" for index in range(8)]
@@ -714,8 +716,9 @@ def test_sendfile_has_no_zeros_after_truncation_overtakes_write(
             time.sleep(0.3)
             for reader in readers:
                 reader.stdin.close()
-            zero_count = sum(int(reader.stdout.readline()) for reader in readers)
-        assert zero_count == 0
+            counts = [map(int, reader.stdout.readline().split()) for reader in readers]
+            zero_count, error_count = map(sum, zip(*counts, strict=True))
+        assert (zero_count, error_count) == (0, 0)
 
 
 def test_seek_of_appender_that_overlaps_attribute_change_gives_real_size(

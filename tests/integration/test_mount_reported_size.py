@@ -83,11 +83,7 @@ def test_sendfile_succeeds_after_finished_truncation(paths, remote_writer, is_lo
         assert read_with_sendfile(file, 4000) == b"a" * 1000
 
 
-@pytest.mark.parametrize("is_local", [
-    pytest.param(True, id="local"),
-    pytest.param(False, id="remote",
-                 marks=pytest.mark.xfail(reason="WRONG46: the write seems to run", strict=False)),
-])
+@pytest.mark.parametrize("is_local", [True, False], ids=["local", "remote"])
 def test_sendfile_succeeds_after_truncation_beside_blocked_writer(paths, remote_writer, tmp_path, is_local):
     os.mkfifo(tmp_path / "fifo")
     command = [sys.executable, "-c", BLOCKED_WRITER_SOURCE, paths[0], tmp_path / "fifo"]
@@ -110,8 +106,11 @@ def test_copy_between_descriptors_of_a_file_ends_at_the_end_of_its_source(paths,
     assert paths[1].read_bytes() == b"a" * 1000 + bytes(4000) + b"a" * 100
 
 
-@pytest.mark.xfail(reason="WRONG42: the kernel checks the range against the unbounded size", strict=False)
-@pytest.mark.parametrize("destination_offset", [1000, 5000], ids=["EINVAL", "EINTR"])
+@pytest.mark.parametrize("destination_offset", [
+    pytest.param(1000, id="EINVAL", marks=pytest.mark.xfail(
+        reason="WRONG42: the kernel checks the range against the unbounded size", strict=False)),
+    pytest.param(5000, id="EINTR"),
+])
 def test_first_copy_within_a_file_accepts_length_past_the_end(paths, remote_writer, destination_offset):
     remote_writer.write(b"a" * 1000)
     with open(paths[0], "r+b", 0) as file, open(paths[0], "rb", 0):
