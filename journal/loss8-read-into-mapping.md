@@ -19,5 +19,9 @@
   whatever its references, and `fuse_launder_folio` cleans it whatever the reply, so a file system cannot refuse. `FUSE_NOTIFY_STORE` in place of the mount's own invalidations would not stop that one,
   and would overwrite concurrent stores. Another thread can then read the page again before the transfer ends. From there to the caller's load of the old bytes the mount gets no request:
   `fuse_release_user_pages` dirties a page that has no file. So only the mount that serves the read can repair it. For a source on another file system no fix is possible.
+- **Failed attempt, for two io_uring reads of one range.** Once a queue had wrapped around, the mount ignored its entries and took every mapping for a possible buffer. Beside a mapping
+  that was dropped about every 10 ms, 4,673 of 20,816 reads into heap memory then failed with `EAGAIN`, against none of 28,320. The change was undone.
+- **Options not built, for other sources.** Delaying the write-back until the transfer has ended needs the transfer, which /proc does not show for io_uring or AIO. A reference
+  to the dropped page in a pipe would let a later `msync` save the data, but loads would give the old bytes until then, and the repair would overwrite later stores.
 - **Options not built.** Without `FOPEN_DIRECT_IO`, `read` would come from pages, which can be stale after a pause. A notice with the written range, or a
   comparison of each page with the servers' data, would spare the pages that the other client has not changed, but not the other cases.
