@@ -207,6 +207,16 @@ void DirectoryTracker::Relocate(FileId directory, Task done) {
              });
 }
 
+void DirectoryTracker::RelocateInLookup(FileId directory, Task done) {
+  ++waiting_lookup_count_;
+  const TimePoint deadline = executor_.GetTime() + kRelocationTimeout;
+  Relocate(directory, [this, deadline, done = std::move(done)]() mutable {
+    --waiting_lookup_count_;
+    if (executor_.GetTime() >= deadline) ++blocked_lookup_count_;
+    done();
+  });
+}
+
 void DirectoryTracker::RelocateUnderLock(FileId directory, Task done) {
   Relocate(directory, AddTimeout(kLockedRelocationTimeout, std::move(done)));
 }
@@ -221,7 +231,8 @@ void DirectoryTracker::RepeatRelocation(FileId directory, const CallOptions& opt
   Relocate(directory, [this, directory, options, deadline, start_time = executor_.GetTime(),
                        blocked_count = blocked_lookup_count_, done = std::move(done)]() mutable {
     const TimePoint now = executor_.GetTime();
-    if (now - start_time < kRelocationTimeout || blocked_count == blocked_lookup_count_ || now >= deadline ||
+    const bool may_be_blocked = blocked_count != blocked_lookup_count_ || waiting_lookup_count_ != 0;
+    if (now - start_time < kRelocationTimeout || !may_be_blocked || now >= deadline ||
         options.cancellation->IsCancelled()) {
       return done();
     }

@@ -59,6 +59,9 @@ class DirectoryTracker {
   std::optional<std::vector<FileId>> ListVerifiedAncestors(const FileAttributes& attributes);
   // Looks up the present path of `directory` through the mount. Runs `done` then, or after a timeout.
   void Relocate(FileId directory, Task done);
+  // The same for a lookup, which may hold its directory's shared lock. A rename that waits for that lock
+  // blocks all of the agent's lookups in its other directory until `done` has run.
+  void RelocateInLookup(FileId directory, Task done);
   // The same for a caller that may hold a lock which the lookup needs, so the timeout is short.
   void RelocateUnderLock(FileId directory, Task done);
   // The same for a caller that holds no lock. It also waits for a running rename, unless it is cancelled.
@@ -97,8 +100,10 @@ class DirectoryTracker {
   std::map<Name, FileId> directories_;
   std::map<FileId, Name> names_;
   bool is_lookup_blocked_ = false;  // Set during the completion of a LookUpPath that has ended with ESTALE.
-  uint64_t blocked_lookup_count_ =
-      0;  // Of the agent's lookups that have failed because a rename was running.
+  // Of the agent's lookups that have failed because a rename was running, and the timeouts of
+  // RelocateInLookup.
+  uint64_t blocked_lookup_count_ = 0;
+  size_t waiting_lookup_count_ = 0;  // In RelocateInLookup.
 };
 
 }  // namespace fairfs
