@@ -104,7 +104,13 @@ void ReplyDirectoryAttributes(const KernelRequest& request, NodeId node, bool is
     DirectoryTracker& tracker = request.mount().directories;
     if (!tracker.IsMovePending(directory)) return tracker.VerifyAncestors(directory, std::move(reply));
     if (MayBeRenaming(request.GetThreadId())) return reply();
-    tracker.RelocateAfterRenames(directory, request.options(), std::move(reply));
+    const TimePoint deadline = request.mount().loop.GetTime() + DirectoryTracker::kRenameTimeout;
+    tracker.RelocateAfterRenames(
+        directory, request.options(), [=, &tracker, reply = std::move(reply)]() mutable {
+          if (!tracker.IsMovePending(directory) || request.mount().loop.GetTime() < deadline) return reply();
+          // The kernel releases the caller's locks, which the rename may need, and repeats the call once.
+          fuse_reply_err(request.get(), ESTALE);
+        });
   };
   const FileId moved_directory = request.walk().TakeMovedDirectory();
   if (moved_directory == FileId{}) return directories.VerifyLocation(attributes, std::move(reply));

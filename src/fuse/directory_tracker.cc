@@ -8,7 +8,6 @@ namespace {
 // The caller of the lookup may hold a lock that the agent's lookup needs.
 constexpr Duration kRelocationTimeout = 1s;
 constexpr Duration kLockedRelocationTimeout = 50ms;
-constexpr Duration kRenameTimeout = 20s;
 constexpr Duration kLookupRetryInterval = 1ms;
 
 ListRequest BuildListRequest(FileId directory, uint64_t cookie, uint32_t entry_count) {

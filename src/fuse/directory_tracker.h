@@ -18,6 +18,8 @@ namespace fairfs {
 
 class DirectoryTracker {
  public:
+  static constexpr Duration kRenameTimeout = 20s;  // Of RelocateAfterRenames.
+
   DirectoryTracker(Executor& executor, ClientCore& client, KernelAgent& agent, MetadataCache& metadata)
       : executor_(executor), client_(client), agent_(agent), metadata_(metadata) {}
 

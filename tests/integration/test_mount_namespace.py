@@ -236,10 +236,7 @@ def test_moved_directory_is_found_during_another_rename(
 
 
 @pytest.mark.skipif(os.geteuid() != 0 or not os.path.exists("/proc/self/stack"), reason="reads kernel stacks")
-@pytest.mark.parametrize(
-    "rename_duration_s",
-    [5, pytest.param(30, marks=pytest.mark.xfail(strict=False, reason="WRONG15: the wait ends after 20 s"))],
-)
+@pytest.mark.parametrize("rename_duration_s", [5, 30])
 def test_parent_follows_move_during_another_rename(
     cluster: Cluster, mounts: list[Path], tmp_path: Path, rename_duration_s: int
 ) -> None:

@@ -124,6 +124,23 @@ def test_working_directory_has_a_path_after_move_into_unreadable_directory(tmp_p
     assert run_as_mount_owner(body, tmp_path, setup) == "inbox/submitted"
 
 
+@pytest.mark.xfail(strict=True, reason="WRONG15: the agent may not search the new parent")
+def test_former_parent_is_unreachable_after_move_into_private_directory(tmp_path: Path) -> None:
+    setup = """
+        import subprocess
+        (home / "private").mkdir(0o700)
+        script = "until [ -e opened ]; do sleep 0.1; done; mv job private; touch moved"
+        subprocess.Popen(["timeout", "60", "sh", "-c", script], cwd=home, stdout=subprocess.DEVNULL)"""
+    body = """
+        (own_home / "job").mkdir()
+        descriptor = os.open(own_home / "job", os.O_RDONLY)
+        (own_home / "opened").touch()
+        while not (own_home / "moved").exists():
+            os.sched_yield()
+        return os.access("../opened", os.F_OK, dir_fd=descriptor)"""
+    assert run_as_mount_owner(body, tmp_path, setup) == "False"
+
+
 def test_appenders_lock_the_same_range_from_the_end(tmp_path: Path) -> None:
     """The caller has changed its uid without an exec, so it is not dumpable."""
     body = """
