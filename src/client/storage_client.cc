@@ -219,18 +219,20 @@ void StorageClient::SendWrite(const Address& address, const PendingRequest& pend
   const Duration timeout = std::min<Duration>(
       kAttemptTimeout * (1 << write_timeout_exponent_),
       kAttemptTimeout + 1s * static_cast<int64_t>(write_bytes_in_flight_ / kMinWriteBytesPerSecond));
-  SendRequest(
-      transport_, address, Lane::kData, message, request.payload, timeout,
-      [this, attempt, next_hop = pending.next_hop](Result<WithPayload<WriteReply>> reply) {
-        write_bytes_in_flight_ -= attempt.length;
-        if (reply || !prober_.HasFailedProbe(GetAddress(next_hop)))
-          AdaptWriteTimeout(executor_.GetTime() - attempt.send_time);
-        if (!reply) return HandleAttemptResult(attempt, ForwardError(reply));
-        if (reply->body.server_time)
-          clock_offsets_[attempt.disk] = *reply->body.server_time - executor_.GetWallTime();
-        if (reply->body.receipt.is_admitted) leases_.RecordWriterStamp(attempt.send_time, reply->body.stamp);
-        HandleAttemptResult(attempt, AttemptReply{reply->body.receipt, {.data_end = reply->body.data_end}});
-      });
+  SendRequest(transport_, address, Lane::kData, message, request.payload, timeout,
+              [this, attempt, next_hop = pending.next_hop](Result<WithPayload<WriteReply>> reply) {
+                write_bytes_in_flight_ -= attempt.length;
+                if (reply || !prober_.HasFailedProbe(GetAddress(next_hop)))
+                  AdaptWriteTimeout(executor_.GetTime() - attempt.send_time);
+                if (!reply) return HandleAttemptResult(attempt, ForwardError(reply));
+                if (reply->body.server_time)
+                  clock_offsets_[attempt.disk] = *reply->body.server_time - executor_.GetWallTime();
+                if (reply->body.receipt.is_admitted)
+                  leases_.RecordWriterStamp(attempt.send_time, reply->body.stamp);
+                HandleAttemptResult(attempt, AttemptReply{reply->body.receipt,
+                                                          {.data_end = reply->body.data_end,
+                                                           .may_have_moved = reply->body.may_have_moved}});
+              });
 }
 
 // An attempt's time includes its wait for the link. If that is too short, each request is sent just before

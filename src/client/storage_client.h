@@ -67,6 +67,7 @@ struct StorageReply {
   // For kDataEnd.
   Version next_version;
   SettledPrefix settled_prefix;
+  bool may_have_moved = false;  // See WriteReply.
 };
 
 using StorageCallback = absl::AnyInvocable<void(const StorageRequest&, Result<StorageReply>)>;

@@ -531,6 +531,11 @@ class WriteTransfer final : public Transfer {
 
   void HandleReply(Piece piece, const StorageRequest& sent, Result<StorageReply> reply) {
     piece.write = sent.write;
+    if (reply && reply->may_have_moved) {
+      // The write keeps its identity, so it takes effect only once if its unit has stayed.
+      piece.write.may_have_taken_effect = true;
+      return HandleStorageError(piece, sent.target, {ErrorCode::kStaleGeneration, "the unit may have moved"});
+    }
     // If no attempt has taken effect or ever will, the next one is a new write.
     if (reply || !piece.write.may_have_taken_effect || RefutesAllAttempts(reply.error().code, piece.write))
       context().storage.EndWrite(std::exchange(piece.write, {}));

@@ -76,6 +76,8 @@ struct GroupInfo {
   bool is_pinned = false;  // Holds the segments of files whose layout policy names their servers.
   // The servers that those policies name, sorted. Empty for a group from before metadata format 4.
   std::vector<ServerId> allowed_servers;
+  // A merge may have added writes of up to this epoch that a seal did not report, so their units have moved.
+  Epoch uncertain_epoch;
 
   const GroupMember* FindMember(DiskId disk) const;
   bool IsServerAllowed(ServerId server) const;

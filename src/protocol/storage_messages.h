@@ -48,6 +48,9 @@ struct WriteReply {
   WriterStamp stamp;
   // The server's clock, if the write was not admitted because of its `send_time`.
   std::optional<WallTime> server_time;
+  // The write is stored, but its unit may have moved without it; see GroupInfo::uncertain_epoch. The client
+  // must repeat it with the current layout.
+  bool may_have_moved = false;
 };
 
 // Writes the payload, which lies inside one stripe unit, at `offset`. Sent to the primary.

@@ -64,6 +64,7 @@ void StartMergingEpoch(GroupInfo& group, std::vector<OnlineCopy> copies) {
                             copy.complete_epoch == copies.front().complete_epoch);
     members.push_back({copy.disk, copy.incarnation, is_synced, member != nullptr && member->is_leaving});
   }
+  if (copies.front().complete_epoch < group.epoch) group.uncertain_epoch = group.epoch;
   group.members = std::move(members);
   group.is_merging = true;
   ++group.epoch.value;

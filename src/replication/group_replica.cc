@@ -206,6 +206,19 @@ void GroupReplica::Write(WriteRequest request, Buffer payload, Callback<WriteRep
   if (checked) checked = VerifyPayload({{{request.offset, payload.size()}, request.checksums}}, payload);
   if (!checked) return done(ForwardError(checked));
   group_->disk.settled_prefixes.Record(request.target.object.file, request.settled_prefix);
+  if (group_->info.uncertain_epoch != Epoch{}) {
+    const RequestStatus status = group_->disk.GetStore().FindRequest(group_->info.id, request.id);
+    if (status.version && status.version->epoch <= group_->info.uncertain_epoch) {
+      done = [group = group_, target = request.target,
+              reply = std::move(done)](Result<WriteReply> written) mutable {
+        if (written) {
+          const Result<void> current = CheckStoredGeneration(group->disk.GetStore(), target);
+          written->may_have_moved = !current && current.error().code == ErrorCode::kStaleGeneration;
+        }
+        reply(std::move(written));
+      };
+    }
+  }
   pipeline_->Write(std::move(request), std::move(payload), std::move(done));
 }
 
@@ -288,7 +301,7 @@ void GroupReplica::StartRead(const ReadRequest& request, bool is_repaired, Reply
         // Stored data is current in every generation; only the meaning of a hole depends on the
         // layout.
         if (!checked && !(checked.error().code == ErrorCode::kStaleGeneration && plan &&
-                          CountDataBytes(*plan) == request.length)) {
+                          CountDataBytes(*plan) == request.length && !MayHaveMoved(*plan))) {
           return done(ForwardError(checked));
         }
         if (ShouldRedirect(request)) return done(WithPayload<ReadReply>{{.is_redirected = true}});
@@ -298,6 +311,13 @@ void GroupReplica::StartRead(const ReadRequest& request, bool is_repaired, Reply
         const ErrorCode code = group_->info.members.size() > 1 ? ErrorCode::kUnavailable : plan.error().code;
         done(MakeError(code, "{}", plan.error().message));
       });
+}
+
+bool GroupReplica::MayHaveMoved(const ReadPlan& plan) const {
+  const Epoch uncertain_epoch = group_->info.uncertain_epoch;
+  return uncertain_epoch != Epoch{} && std::ranges::any_of(plan.extents, [&](const PlannedExtent& planned) {
+           return planned.extent.version.epoch <= uncertain_epoch;
+         });
 }
 
 bool GroupReplica::IsCommitted(Version version) const {

@@ -69,6 +69,9 @@ class GroupReplica : public std::enable_shared_from_this<GroupReplica> {
   uint64_t GetObjectGeneration(const ObjectId& object) const;
   // True if the object predates a restore, and has been neither truncated nor sealed since.
   bool IsFromBeforeRestore(const ObjectId& object) const;
+  // True if `plan` has data that only a client with the current layout may read; see
+  // GroupInfo::uncertain_epoch.
+  bool MayHaveMoved(const ReadPlan& plan) const;
   bool IsCommitted(Version version) const;
   // For a secondary. Returns std::nullopt if a write or truncation that may be uncommitted has set the end.
   std::optional<uint64_t> FindCommittedDataEnd(const ObjectId& object) const;

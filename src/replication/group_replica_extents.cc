@@ -73,7 +73,8 @@ Result<ReadPlan> GroupReplica::PlanCommittedRanges(const ReadExtentsRequest& req
   packed_plan.pin = std::move(pins);
   // As in StartRead, the lease is checked after the snapshot, and stored data is current in every generation.
   const Result<void> checked = CheckReadable(request.target);
-  if (!checked && checked.error().code != ErrorCode::kStaleGeneration) return ForwardError(checked);
+  if (!checked && (checked.error().code != ErrorCode::kStaleGeneration || MayHaveMoved(packed_plan)))
+    return ForwardError(checked);
   return packed_plan;
 }
 

@@ -309,6 +309,77 @@ TEST_F(RestartTest, DefragmentationDuringARepairDoesNotHideARetriedWrite) {
   EXPECT_THAT(Run(1, MakeRead(0, kWordSize)).runs, testing::ElementsAre(DataRun{0, kWordSize, write}));
 }
 
+// Client 0 writes an empty stripe unit, and only the primary gets the write before it fails. The survivor
+// seals the object without that unit and is destroyed. The merge then restores the write in the sealed
+// object.
+class MovedUnitTest : public RestartTest {
+ protected:
+  static constexpr uint64_t kOffset = 4 * kMinStripeUnit;
+
+  static Operation UseSecondFile(Operation operation) {
+    operation.file = 1;
+    return operation;
+  }
+
+  void SimulateFullServer(const InterceptedCall& call, ServerId server) const {
+    if (call.request.type == HeartbeatRequest::kType) {
+      HeartbeatRequest heartbeat = Decode<HeartbeatRequest>(call.request.body).value();
+      if (heartbeat.server == server) heartbeat.disks.front().free_bytes = 0;
+      call.request.body = Encode(heartbeat);
+    } else if (call.request.type == WriteRequest::kType &&
+               Decode<WriteRequest>(call.request.body).value().target.object.group == group_) {
+      call.executor.Post([done = std::exchange(call.done, nullptr)]() mutable {
+        done(MakeError(ErrorCode::kNoSpace, "injected"));
+      });
+    }
+  }
+
+  void SetUp() override {
+    StartCluster();
+    ASSERT_OK(cluster_->CreateFile(1, LayoutPolicy{.stripe_unit = kMinStripeUnit}));
+    Run(0, UseSecondFile(MakeWrite()));
+    group_ = Decode<WriteRequest>(last_write_request_.body).value().target.object.group;
+    const ClusterMap map = cluster_->WaitUntilSettled().value().map;
+    primary_ = &GetMemberHost(map, 0);
+    secondary_ = &GetMemberHost(map, 1);
+    Run(2, UseSecondFile(MakeRead()));
+    DropMessages(ReplicateRequest::kType, /*is_reply=*/false, *secondary_);
+    retried_write_ = Submit(0, UseSecondFile(MakeWrite(kOffset, 2 * kLength)));
+    RunFor(100ms);
+    GetClient(0).SetPaused(true);
+    primary_->Kill();
+    DropMessages(FetchRequest::kType, /*is_reply=*/false, *secondary_);
+    RunFor(2s);
+    const ServerId survivor = map.FindDisk(map.FindGroup(group_)->members[1].disk)->server;
+    cluster_->network().InterceptOutgoing([this, survivor](const InterceptedCall& call) {
+      if (moved_write_ == kNoWrite) SimulateFullServer(call, survivor);
+    });
+    moved_write_ = Run(1, UseSecondFile(MakeWrite(kOffset))).id;
+    RunFor(1s);
+    WipeDisks(*secondary_);
+    HealNetwork();
+    for (SimulatedHost* host : cluster_->hosts()) host->Start();
+    RunFor(5s);
+    ASSERT_OK(AcceptLoss());
+    RunFor(2s);
+  }
+
+  OperationId retried_write_ = kNoWrite;
+  OperationId moved_write_ = kNoWrite;
+};
+
+TEST_F(MovedUnitTest, RetriedWriteFollowsTheMove) {
+  GetClient(0).SetPaused(false);
+  ExpectSuccess(retried_write_);
+  EXPECT_THAT(Run(1, UseSecondFile(MakeRead(kOffset + kLength))).runs,
+              testing::ElementsAre(DataRun{kOffset + kLength, kOffset + 2 * kLength, retried_write_}));
+}
+
+TEST_F(MovedUnitTest, ReadWithTheOldLayoutFollowsTheMove) {
+  EXPECT_THAT(Run(2, UseSecondFile(MakeRead(kOffset))).runs,
+              testing::ElementsAre(DataRun{kOffset, kOffset + kLength, moved_write_}));
+}
+
 TEST_F(RestartTest, AcceptLossContinuesWithoutTheDeadMember) {
   StartCluster();
   EXPECT_ERROR(AcceptLoss(), ErrorCode::kAlreadyExists);
