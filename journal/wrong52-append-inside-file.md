@@ -1,11 +1,23 @@
-# WRONG52: an append lands inside the file
+# WRONG52: an append landed inside the file (partly fixed)
 
 Found by a model tester.
 
 **How it showed.** After another mount had extended the file with `fallocate` and read the range as zeros, a delayed append landed there. It overwrote no data.
 
-**Cause** (read, not traced). The condition of `WriteHead` covers only its own range.
+**Cause.** A reader waits for the writes in flight only at a hole that is not [settled](settled-holes.md). The inode's size and another writer's prefix counted as
+settled, although an append had already chosen a lower offset.
 
-**Fix.** None has been tried.
+**Fix.** The first append lock records the inode's size as `append_floor`, until the file has no writer. Above it, only a round settles a hole, and a round waits
+for appends. So the reader sees the append, which precedes the extension. The leader answers a size query before the storage servers do, so a prefix counts only once
+the next query has found no lower floor.
 
-**Test.** `test_append_lands_inside_file.py`, which is expected to fail.
+**Tests.** `DelayedAppendTest`, and `history/append_lands_inside_file`. That script ended its partition only after the read, which now waits; a timer ends it instead.
+
+**Cost.** By the code, not measured. In a file with an appender, a read of such a hole takes a round, and so waits for any writer that is paused, dead or cut off
+from storage. A hole below a writer's prefix can take one more size query. `Inode` and `FileView` have a new field.
+
+**Still open.** No round waits for a client whose session has expired, and that client repeats its write when it returns
+(`KnownIssueAppendOfAnExpiredSessionLandsInAHole`, expected to fail). Only the repetition tells it whether an earlier attempt took effect.
+A size query does not wait, so it can show the new size before an append that ends past it.
+
+**Rejected.** A new generation for `fallocate` would drop the other writers' size reports, and would not cover a write past the end.

@@ -559,7 +559,8 @@ std::shared_ptr<FileHandle> CreateFileHandle(ClientContext& context, const OpenR
   if (handle->is_readable() && (is_parallel || has_full_stripe))
     context.map_cache.ConnectToShards(Lane::kControl);
   if (handle->is_writable()) file->write_lease->AddHandle(handle, ticket, reply.lease);
-  file->settled_size->Record(reply.file.generation, reply.file.attributes.size);
+  file->settled_size->Record(reply.file.generation, std::min(reply.file.attributes.size,
+                                                             reply.file.append_floor.value_or(UINT64_MAX)));
   const bool has_contents_lease =
       reply.lease.has_contents &&
       context.leases.IsGrantCurrent(ticket, handle->file(), NoticeKind::kContentsChanged, reply.lease.number);

@@ -22,7 +22,10 @@ void SettledSize::Advance(const HandleAccess& access, uint64_t size, const Deadl
     if (!snapshot) return done(ForwardError(snapshot));
     access.file->layouts->ObserveGeneration(snapshot->generation);
     Record(snapshot->generation, snapshot->settled_size);
-    if (Get(snapshot->generation) >= std::min(size, snapshot->attributes.size)) return done({});
+    // The query of the caller's next attempt confirms `prefix_size`.
+    if (std::max(Get(snapshot->generation), snapshot->prefix_size) >=
+        std::min(size, snapshot->attributes.size))
+      return done({});
     waiters_.push_back(
         context_.deadlines.Guard(deadline, false, "waiting for the writes in flight", std::move(done)));
     if (std::exchange(is_running_, true)) return;

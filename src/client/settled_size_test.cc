@@ -63,6 +63,89 @@ TEST_F(SettledSizeTest, ReaderWaitsForOneMinuteWhileStorageDelaysWriteAndSizeQue
   EXPECT_EQ(ReadRecords(*reader), data);
 }
 
+// The append of `first` has chosen offset zero, and its write is delayed.
+class DelayedAppendTest : public SettledSizeTest {
+ protected:
+  void StartDelayedAppend() {
+    DelayWrites([](uint64_t) { return true; });
+    writer->Append(record, {kNoTimeout}, [](const Result<uint64_t>&) {});
+    executor.RunFor(100ms);
+  }
+
+  void ExtendFile() {
+    ASSERT_OK(Wait<FileAttributes>(
+        [&](auto done) { reader->Truncate(kRecordSize, /*grow_only=*/true, {}, std::move(done)); }));
+  }
+
+  const std::string record = "record";
+};
+
+TEST_F(DelayedAppendTest, ReaderWaitsForAppendBelowAnAllocatedSize) {
+  StartDelayedAppend();
+  ExtendFile();
+  FillGapAfter(2s);
+  EXPECT_EQ(Read(*reader, 0, record.size()), record);
+}
+
+TEST_F(DelayedAppendTest, NewReaderWaitsForAppendBelowAnAllocatedSize) {
+  StartDelayedAppend();
+  ExtendFile();
+  TestClient third(*this, "third");
+  FillGapAfter(2s);
+  EXPECT_EQ(Read(*Open(third), 0, record.size()), record);
+}
+
+TEST_F(DelayedAppendTest, ReaderWaitsForAppendBelowTheWriteOfAnotherClient) {
+  StartDelayedAppend();
+  ASSERT_OK(Write(*reader, kRecordSize, "end"));
+  FillGapAfter(2s);
+  EXPECT_EQ(Read(*reader, 0, record.size()), record);
+}
+
+TEST_F(DelayedAppendTest, ReaderWaitsForAppendThatBeganDuringItsSizeQuery) {
+  TestClient third(*this, "third");
+  const auto other_writer = Open(third);
+  Task send_query;
+  second.transport.interceptor = [&](const Address& address, const Message& request,
+                                     Callback<Message>& done) {
+    if (request.type != DataEndRequest::kType || send_query) return false;
+    send_query = [this, address, request, done = std::move(done)]() mutable {
+      second.transport.Call(address, Lane::kData, request, 1s, std::move(done));
+    };
+    return true;
+  };
+  std::string buffer(record.size(), '?');
+  bool has_read = false;
+  reader->Read(0, buffer, {}, [&](const Result<size_t>&) { has_read = true; });
+  ASSERT_TRUE(executor.RunUntil([&] { return send_query != nullptr; }));
+  StartDelayedAppend();
+  ASSERT_OK(Write(*other_writer, kRecordSize, "end"));
+  send_query();
+  FillGapAfter(2s);
+  ASSERT_TRUE(executor.RunUntil([&] { return has_read; }));
+  EXPECT_EQ(buffer, record);
+}
+
+TEST_F(DelayedAppendTest, HoleBelowTheFirstAppendIsReadWithoutWaiting) {
+  ExtendFile();
+  StartDelayedAppend();
+  EXPECT_EQ(TryRead(*reader, 0, kRecordSize, {.timeout = 1s}).value_or(""), std::string(kRecordSize, '\0'));
+  first.transport.interceptor = nullptr;
+  EXPECT_OK(Close(*writer));
+}
+
+// WRONG52, expected to fail.
+TEST_F(DelayedAppendTest, KnownIssueAppendOfAnExpiredSessionLandsInAHole) {
+  StartDelayedAppend();
+  isolated_hosts.insert("first");
+  ExtendFile();
+  const std::string first_data = Read(*reader, 0, record.size());
+  FillGapAfter(0s);
+  executor.RunFor(10s);
+  const std::string second_data = Read(*reader, 0, record.size());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(first_data, second_data), "second_data");
+}
+
 TEST_F(SettledSizeTest, ReaderWaitsWhileManyClientsHaveWritableHandles) {
   std::deque<TestClient> clients;
   std::deque<std::shared_ptr<FileHandle>> handles;

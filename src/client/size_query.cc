@@ -10,11 +10,12 @@ namespace {
 class SizeQuery : public std::enable_shared_from_this<SizeQuery> {
  public:
   SizeQuery(ClientContext& context, GetLastSegmentsRequest request, Deadline deadline,
-            Callback<SizeSnapshot> done)
+            Callback<SizeSnapshot> done, const SettledPrefix& known_prefix)
       : context_(context),
         request_(std::move(request)),
         deadline_(std::move(deadline)),
-        done_(std::move(done)) {}
+        done_(std::move(done)),
+        known_prefix_(known_prefix) {}
 
   void FetchSegments(uint32_t end_index) {
     request_.end_index = end_index;
@@ -79,17 +80,21 @@ class SizeQuery : public std::enable_shared_from_this<SizeQuery> {
   }
 
   void Finish() {
-    const uint64_t prefix_size = prefix_.generation == view_.generation ? prefix_.size : 0;
-    const uint64_t settled_size = std::max(view_.attributes.size, std::min(prefix_size, data_end_));
+    const uint64_t append_floor = view_.append_floor.value_or(UINT64_MAX);
+    const uint64_t known_size = known_prefix_.generation == view_.generation ? known_prefix_.size : 0;
+    const uint64_t settled_size = std::min(std::max(view_.attributes.size, known_size), append_floor);
+    const uint64_t prefix_size =
+        prefix_.generation == view_.generation ? std::min({prefix_.size, data_end_, append_floor}) : 0;
     view_.attributes.size = std::max(view_.attributes.size, data_end_);
     view_.attributes.is_size_exact = true;
-    done_(SizeSnapshot{view_.attributes, view_.generation, settled_size});
+    done_(SizeSnapshot{view_.attributes, view_.generation, settled_size, prefix_size});
   }
 
   ClientContext& context_;
   GetLastSegmentsRequest request_;
   const Deadline deadline_;
   Callback<SizeSnapshot> done_;
+  const SettledPrefix known_prefix_;
   FileView view_;
   size_t position_ = 0;  // The next entry of `view_.segments`.
   size_t pending_count_ = 0;
@@ -103,8 +108,8 @@ class SizeQuery : public std::enable_shared_from_this<SizeQuery> {
 }  // namespace
 
 void QuerySize(ClientContext& context, GetLastSegmentsRequest request, const Deadline& deadline,
-               Callback<SizeSnapshot> done) {
-  std::make_shared<SizeQuery>(context, std::move(request), deadline, std::move(done))
+               Callback<SizeSnapshot> done, const SettledPrefix& known_prefix) {
+  std::make_shared<SizeQuery>(context, std::move(request), deadline, std::move(done), known_prefix)
       ->FetchSegments(UINT32_MAX);
 }
 
@@ -124,17 +129,20 @@ void SizeQueryBatcher::StartNextQuery() {
   });
   if (waiters_.empty()) return;
   is_running_ = true;
-  QuerySize(context_, request_, context_.MakeSharedDeadline(),
-            [this, self = shared_from_this(),
-             batch = std::exchange(waiters_, {})](Result<SizeSnapshot> size) mutable {
-              if (size || ClassifyError(size.error().code) == ErrorClass::kPermanent) {
-                for (Waiter& waiter : batch) waiter.done(size);
-              } else {
-                std::ranges::move(batch, std::back_inserter(waiters_));
-              }
-              is_running_ = false;
-              StartNextQuery();
-            });
+  QuerySize(
+      context_, request_, context_.MakeSharedDeadline(),
+      [this, self = shared_from_this(),
+       batch = std::exchange(waiters_, {})](Result<SizeSnapshot> size) mutable {
+        if (size) last_prefix_ = {size->generation, size->prefix_size};
+        if (size || ClassifyError(size.error().code) == ErrorClass::kPermanent) {
+          for (Waiter& waiter : batch) waiter.done(size);
+        } else {
+          std::ranges::move(batch, std::back_inserter(waiters_));
+        }
+        is_running_ = false;
+        StartNextQuery();
+      },
+      last_prefix_);
 }
 
 }  // namespace fairfs

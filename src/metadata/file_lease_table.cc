@@ -23,9 +23,10 @@ constexpr Duration kWriterGraceTime = kLeaseExpiryTime;
 // A writer skips its notices once most storage servers have heard no leader for this long.
 constexpr Duration kUnannouncedWriteDelay = kLeaseExpiryTime + kHeartbeatInterval;
 
-// Opening a file for reading changes only `handle_count`, which no holder caches.
+// No holder caches `handle_count`, which an open for reading changes, or `append_floor`.
 size_t ComputeInodeDigest(Inode inode) {
   inode.handle_count = 0;
+  inode.append_floor.reset();
   return absl::HashOf(Encode(inode));
 }
 

@@ -32,7 +32,8 @@ FileView BuildView(Operation& operation, const Inode& inode, const HandleRecord&
                                .expiry_time = operation.transaction.time() + kCapabilityLifetime},
                 .lost_generations = inode.lost_generations,
                 .zero_truncation_count = inode.zero_truncation_count,
-                .lost_ranges = inode.lost_ranges};
+                .lost_ranges = inode.lost_ranges,
+                .append_floor = inode.append_floor};
   if (operation.sign_capability) operation.sign_capability(view.capability);
   return view;
 }
@@ -126,6 +127,7 @@ Result<void> SetSize(Operation& operation, Inode& inode, uint64_t size, uint64_t
   if (inode.NeedsAudit()) inode.needs_audit = false;
   inode.ClearBackupFields();
   inode.ClipLostRanges(size);
+  if (inode.append_floor) inode.append_floor = std::min(*inode.append_floor, size);
   inode.is_unwritten = size == 0 || (inode.is_unwritten && !inode.has_lost_writer);
   const bool is_growing = size > std::max(inode.attributes.size, inode.IsSizeExact() ? 0 : known_size);
   if (inode.is_truncating) {

@@ -86,6 +86,15 @@ uint64_t RemoveAppendReservation(Transaction& transaction, ClientId client, File
   return record->end;
 }
 
+Result<void> RecordAppendFloor(Transaction& transaction, FileId file) {
+  Result<Inode> inode = LoadInode(transaction, file);
+  if (!inode) return ForwardError(inode);
+  if (inode->append_floor) return {};
+  inode->append_floor = inode->attributes.size;
+  StoreInode(transaction, *inode);
+  return {};
+}
+
 }  // namespace
 
 Result<EmptyReply> Execute(Operation& operation, const SetLockRequest& request) {
@@ -114,6 +123,8 @@ Result<EmptyReply> Execute(Operation& operation, const SetLockRequest& request) 
   if (lock_count > kMaxLocksPerFile) {
     return MakeError(ErrorCode::kLimitExceeded, "file {} has {} locks", request.file, kMaxLocksPerFile);
   }
+  if (request.lock.kind == LockKind::kAppend && request.lock.mode == LockMode::kExclusive)
+    FAIRFS_RETURN_IF_ERROR(RecordAppendFloor(operation.transaction, request.file));
   if (request.lock.kind == LockKind::kAppend && HoldsAppendLock(old_locks, requested.client))
     RemoveAppendReservation(operation.transaction, requested.client, request.file);
   if (!locks.empty() || !old_locks.empty())

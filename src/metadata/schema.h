@@ -121,6 +121,8 @@ struct Inode {
   std::optional<uint64_t> backup_digest;  // In a backup and until the audit; see DataDigests.
   bool has_no_data_in_backup = false;     // Only in a backup: the disks held no data of the file.
   std::optional<uint64_t> backup_id;      // In a backup and until the audit; selects its BackupObjectRecords.
+  // See FileView. Set by the first append lock, until the file has no writer.
+  std::optional<uint64_t> append_floor;
 
   bool NeedsAudit() const { return needs_audit.value_or(!lost_generations.empty()); }
   void ClearBackupFields() {

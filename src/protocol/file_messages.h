@@ -41,6 +41,8 @@ struct FileView {
   std::optional<uint64_t> zero_truncation_count;  // Absent from a leader of an earlier release.
   // Sorted. A hole in these may stand for data that was moved, truncated or deleted after a restored backup.
   std::vector<ByteRange> lost_ranges;
+  // An append in flight may have chosen any offset from this one on, whatever has extended the file since.
+  std::optional<uint64_t> append_floor;
 };
 
 struct OpenReply {

@@ -1,6 +1,6 @@
 """C3, C8: an O_APPEND write lands inside the file, in a range that another mount has already read as a hole.
 
-The appender is cut off from storage for 0.1 s in the middle of a stream of appends, while the other mount
+The appender is cut off from storage for 0.4 s in the middle of a stream of appends, while the other mount
 extends the file with fallocate. --control extends it with ftruncate.
 """
 import os
@@ -37,8 +37,10 @@ with TmpfsCluster(3, 2, "128MiB") as cluster:
             os.ftruncate(descriptor, size + GAP_SIZE)
         else:
             os.posix_fallocate(descriptor, size, GAP_SIZE)
+        restorer = threading.Timer(0.3, cluster.restore_links)  # The read may wait for the append.
+        restorer.start()
         first_data = os.pread(descriptor, GAP_SIZE, size)
-        cluster.restore_links()
+        restorer.join()
         time.sleep(0.7)
         second_data = os.pread(descriptor, GAP_SIZE, size)
         if first_data == bytes(GAP_SIZE) and second_data != first_data:
