@@ -253,22 +253,40 @@ Callback<Buffer> VerifyOwnerLocksAfterRead(const KernelRequest& request, const M
   };
 }
 
+void StartDirectRead(const KernelRequest& request, MountHandle& handle, const ShortReadTracker::Read& read,
+                     const fuse_file_info& info) {
+  if (handle.short_reads.MayBeContinuation(read)) {
+    const Result<bool> is_read_call = IsInReadCall(read.thread_id);
+    if (!is_read_call && is_read_call.error().code == ErrorCode::kWouldBlock &&
+        !request.options().cancellation->IsCancelled()) {
+      request.mount().loop.ScheduleAfter(kFlagAttemptInterval,
+                                         [=, &handle] { StartDirectRead(request, handle, read, info); });
+      return;
+    }
+    handle.short_reads.EraseShortRead(read);
+    // Unlike a count of 0, this is no false end of file if `read` is a new call.
+    if (!is_read_call || !*is_read_call) return request.ReplyError(EINTR);
+  }
+  Callback<Buffer> reply =
+      request.MakeContinuation<Buffer>([&handle, read](const KernelRequest& self, const Buffer& data) {
+        handle.short_reads.RecordReply(read, data.size(), MayReadWithRing);
+        ReplyDirectRead(self, handle.id, read.offset, data);
+      });
+  reply = VerifyOwnerLocksAfterRead(request, handle, SelectLocksOfReader(read.thread_id, info.lock_owner),
+                                    std::move(reply));
+  if ((info.flags & O_DIRECT) != 0 || !handle.file->AreLocksCurrent())
+    return ReadDirectly(request, handle.file, read.offset, read.size, std::move(reply));
+  CacheForReadAhead(request, handle);
+  request.mount().read_cache.Read(*handle.file, read.offset, read.size, &handle.read_sequence,
+                                  request.options(), std::move(reply));
+}
+
 void Read(fuse_req_t raw_request, fuse_ino_t, size_t size, off_t offset, fuse_file_info* info) {
   const KernelRequest request(raw_request);
   MountHandle& handle = request.GetHandle(info);
   // Only a read that fills the page cache has no owner.
   if (info->lock_owner == 0) return ReadPages(request, handle, offset, size);
-  Callback<Buffer> reply = request.MakeContinuation<Buffer>(
-      [source = handle.id, offset](const KernelRequest& self, const Buffer& data) {
-        ReplyDirectRead(self, source, offset, data);
-      });
-  reply = VerifyOwnerLocksAfterRead(
-      request, handle, SelectLocksOfReader(request.GetThreadId(), info->lock_owner), std::move(reply));
-  if ((info->flags & O_DIRECT) != 0 || !handle.file->AreLocksCurrent())
-    return ReadDirectly(request, handle.file, offset, size, std::move(reply));
-  CacheForReadAhead(request, handle);
-  request.mount().read_cache.Read(*handle.file, offset, size, &handle.read_sequence, request.options(),
-                                  std::move(reply));
+  StartDirectRead(request, handle, {request.GetThreadId(), static_cast<uint64_t>(offset), size}, *info);
 }
 
 // Whether one store to a mapping may have made two of the sorted `changes`.

@@ -18,6 +18,7 @@
 #include "fuse/read_cache.h"
 #include "fuse/reply_tracker.h"
 #include "fuse/saved_mount.h"
+#include "fuse/short_read_tracker.h"
 
 namespace fairfs {
 
@@ -49,6 +50,7 @@ struct MountHandle : std::enable_shared_from_this<MountHandle> {
   bool has_read_pages = false;
   bool may_share_pages = false;  // A mapping of it may contain pages that another process has read.
   ReadSequence read_sequence;
+  ShortReadTracker short_reads;
   bool has_tried_to_cache = false;  // An attempt to get the lease for read-ahead is running or has failed.
   bool is_dirty = false;            // Written since the last Sync began.
   uint32_t running_sync_count = 0;

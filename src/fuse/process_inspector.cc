@@ -514,6 +514,21 @@ Result<bool> IsInPageFault(uint32_t thread_id) {
   return text.starts_with("-1 ");
 }
 
+Result<bool> IsInReadCall(uint32_t thread_id) {
+  const Result<SystemCall> call = ReadSystemCall(thread_id);
+  if (!call) return ForwardError(call);
+  constexpr std::array kReadCalls = {
+      SYS_read,     SYS_pread64, SYS_readv,           SYS_preadv, SYS_preadv2, SYS_io_submit,
+      SYS_sendfile, SYS_splice,  SYS_copy_file_range, SYS_execve, SYS_execveat};
+  return std::ranges::find(kReadCalls, call->number) != kReadCalls.end();
+}
+
+bool MayReadWithRing(uint32_t thread_id) {
+  const Result<bool> is_read_call = IsInReadCall(thread_id);
+  if (is_read_call) return !*is_read_call;
+  return is_read_call.error().code == ErrorCode::kWouldBlock || IsRingWorker(thread_id);
+}
+
 Result<bool> IsInSpliceCall(uint32_t thread_id) {
   const std::string text = ReadProcessFile(std::to_string(thread_id), "syscall");
   if (text.starts_with("running"))

@@ -1,5 +1,6 @@
 """The kernel's pages and sizes, and the mount's caches, while other processes and mounts change a file."""
 import contextlib
+import ctypes
 import errno
 import fcntl
 import json
@@ -465,3 +466,24 @@ def test_new_leader_waits_for_paused_holder(cluster: Cluster, mounts: list[Path]
         assert isinstance(result.exception(), FileNotFoundError)
     os.close(directory)
     cluster.control("up")
+
+
+@pytest.mark.skipif("io_uring" not in READ_PATHS, reason="needs io_uring")
+@pytest.mark.parametrize("open_flags", [0, os.O_DIRECT, os.O_NONBLOCK])
+@pytest.mark.parametrize("size, length", [(10, 100), (2048, 4096), (10, 40 << 20), (33 << 20, 34 << 20)])
+def test_io_uring_read_ends_at_end_of_file(
+    mounts: list[Path], open_flags: int, size: int, length: int
+) -> None:
+    expected = random.Random(1).randbytes(size)
+    (mounts[0] / "f").write_bytes(expected)
+    with open(os.open(mounts[1] / "f", open_flags), "rb", 0) as reader:
+        data = READ_PATHS["io_uring"](reader.fileno(), 0, length)
+        assert (len(data), data == expected) == (size, True)
+
+
+def test_read_with_offset_and_size_of_a_continuation_succeeds(mounts: list[Path]) -> None:
+    """os.pread would hide EINTR."""
+    (mounts[0] / "f").write_bytes(b"old")
+    buffer, libc = ctypes.create_string_buffer(6), ctypes.CDLL(None)
+    with open(mounts[0] / "f", "rb", 0) as reader:
+        assert [libc.pread(reader.fileno(), buffer, size, ctypes.c_long(0)) for size in (6, 3)] == [3, 3]
