@@ -1,6 +1,7 @@
 // fairfs fsck, rebalance and disk.
 #include <fmt/ranges.h>
 
+#include <map>
 #include <set>
 #include <thread>
 
@@ -79,6 +80,9 @@ Result<void> Rebalance(AdminClient& client, const MaintenanceArguments& argument
   }
   // Measured once: with sizes that follow the applications' writes, the moves might never end.
   std::vector<uint64_t> group_bytes;
+  // With fixed sizes, a move is planned again only if the leader has cancelled or undone it.
+  constexpr int kMaxAttemptCount = 3;
+  std::map<std::pair<GroupId, DiskId>, int> attempt_counts;
   while (true) {
     const Result<ClusterMap> map = WaitForMap(client, [](const ClusterStatus& current) {
       return std::ranges::none_of(current.map.groups, [&](const GroupInfo& group) {
@@ -96,6 +100,13 @@ Result<void> Rebalance(AdminClient& client, const MaintenanceArguments& argument
         PlanMoves(*map, group_bytes, arguments.tolerance_percent / 100);
     if (moves.empty()) break;
     for (const ChangeGroupRequest& move : moves) {
+      if (++attempt_counts[{move.group, *move.replacement}] > kMaxAttemptCount) {
+        return MakeError(
+            ErrorCode::kNoSpace,
+            "the move of group {} to disk {} was cancelled {} times, because that disk has filled up or "
+            "failed; run the command again to plan with the current sizes",
+            move.group, *move.replacement, kMaxAttemptCount);
+      }
       fmt::print("Moving {} of group {} from disk {} to disk {}\n", FormatSize(group_bytes[move.group.value]),
                  move.group, move.member, *move.replacement);
       FAIRFS_RETURN_IF_ERROR(client.CallLeader(move));

@@ -217,6 +217,32 @@ TEST_F(MoveTest, OverwritesMoveTheirGroupOffAFullDisk) {
   EXPECT_TRUE(Read(*file, 0, data.size()) == data);
 }
 
+TEST_F(MoveTest, UnregisteredServersInALayoutCreateNoGroups) {
+  for (uint32_t index = 0; index < 100; ++index) {
+    const auto file =
+        Create(fmt::format("file{}", index), {.servers = {ServerId{3}, ServerId{4}, ServerId{100 + index}}});
+    ASSERT_OK(Write(*file, 0, "a"));
+  }
+  // GroupSelector's limit for the unwritten allocations of one list.
+  EXPECT_LE(Call(first, GetClusterStatusRequest()).value().map.groups.size(), 48);
+}
+
+TEST_F(MoveTest, GroupsOfALayoutWithADrainedServerStayOnTheirDisks) {
+  const LayoutPolicy policy{.servers = {ServerId{0}, ServerId{1}}};
+  for (const DiskInfo& disk : std::vector(Call(first, GetClusterStatusRequest()).value().map.disks)) {
+    if (disk.server == ServerId{1}) {
+      ASSERT_OK(Call(first, SetDiskModeRequest{.disk = disk.id, .mode = DiskMode::kDraining}));
+    }
+  }
+  for (uint32_t index = 0; index < 20; ++index)
+    ASSERT_OK(Write(*Create(fmt::format("file{}", index), policy), 0, "a"));
+  executor.RunFor(5s);
+  for (const GroupInfo& group : std::vector(Call(first, GetClusterStatusRequest()).value().map.groups)) {
+    EXPECT_EQ(group.epoch, Epoch{1}) << "group " << group.id.value;
+    EXPECT_FALSE(group.is_pinned);
+  }
+}
+
 // WRONG18, expected to fail. The file may use every server, and three of them are empty. But its group also
 // holds a file whose layout names the full ones.
 TEST_F(MoveTest, KnownIssueOverwriteOnFullServersGetsNoSpace) {

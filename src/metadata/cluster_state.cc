@@ -252,22 +252,39 @@ Result<std::vector<StripeTarget>> ClusterState::ChooseTargets(JobId job, const L
   return SelectGroups(*pairs, policy, byte_count);
 }
 
-std::vector<StripeTarget> ClusterState::SelectGroups(const std::vector<WeightedPair>& pairs,
-                                                     const LayoutPolicy& policy, uint64_t byte_count) {
+Result<std::vector<StripeTarget>> ClusterState::SelectGroups(const std::vector<WeightedPair>& pairs,
+                                                             const LayoutPolicy& policy,
+                                                             uint64_t byte_count) {
   std::vector<StripeTarget> targets;
   ClusterMapUpdate changes;
   group_selector_.AgeAllocations(state_.executor().GetTime());
-  const bool is_pinned = !policy.servers.empty();
-  std::vector<ServerId> allowed_servers = policy.servers;
-  std::ranges::sort(allowed_servers);
+  const bool is_pinned = !policy.servers.empty() && !AreServersDrained(map_, policy);
+  // Each distinct list needs its own groups, so unregistered and repeated ids are left out.
+  std::vector<ServerId> servers;
+  if (is_pinned) {
+    const std::set<ServerId> named_servers(policy.servers.begin(), policy.servers.end());
+    std::set<ServerId> registered_servers;
+    for (const DiskInfo& disk : map_.disks) {
+      if (named_servers.contains(disk.server)) registered_servers.insert(disk.server);
+    }
+    servers.assign(registered_servers.begin(), registered_servers.end());
+  }
   for (const WeightedPair& pair : pairs) {
     const GroupId new_group{static_cast<uint32_t>(map_.groups.size() + changes.groups.size())};
     const DiskInfo& primary = map_.disks[pair.primary.value];
+    const DiskInfo& secondary = map_.disks[pair.secondary.value];
+    const std::vector<ServerId> allowed_servers =
+        group_selector_.ChooseAllowedServers(servers, primary, secondary);
     const GroupId group = group_selector_.SelectGroup(
-        {primary, map_.disks[pair.secondary.value], is_pinned, byte_count / pairs.size(), new_group,
-         allowed_servers},
+        {primary, secondary, is_pinned, byte_count / pairs.size(), new_group, allowed_servers},
         [&](GroupId id) { return controller_.monitor().GetStoredGroup(primary, id).byte_count; });
     if (group == new_group) {
+      if (is_pinned && !group_selector_.MayCreatePinnedGroup()) {
+        return MakeError(ErrorCode::kLimitExceeded,
+                         "the cluster map is at its limit of groups for layouts that name servers, and disks "
+                         "{} and {} need another",
+                         primary.id, secondary.id);
+      }
       changes.groups.push_back(map_.BuildGroup(group, pair.primary, pair.secondary));
       changes.groups.back().epoch = first_epoch_;
       changes.groups.back().is_pinned = is_pinned;

@@ -41,8 +41,8 @@ class ClusterState {
   // Ignores the stripe count of `policy`.
   Result<DesiredPlacement> ComputeDesiredPlacement(JobId job, const LayoutPolicy& policy, FileId file);
   // Finds or creates a group for each of `pairs`, which get `byte_count` bytes together.
-  std::vector<StripeTarget> SelectGroups(const std::vector<WeightedPair>& pairs, const LayoutPolicy& policy,
-                                         uint64_t byte_count);
+  Result<std::vector<StripeTarget>> SelectGroups(const std::vector<WeightedPair>& pairs,
+                                                 const LayoutPolicy& policy, uint64_t byte_count);
 
   FileSystemUsage GetUsage() const;  // Without the file count.
   std::vector<DiskHealth> GetDiskHealth() const;

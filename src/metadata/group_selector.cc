@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <span>
 
+#include "common/codec.h"
 #include "replication/rebalancer.h"
 
 namespace fairfs {
@@ -12,6 +13,10 @@ constexpr uint64_t kGroupsPerDiskCapacity = 16;
 // Groups are never deleted. On a disk with this many, allocations that may stay unwritten create no more.
 constexpr uint32_t kLargeGroupCount = 48;
 constexpr Duration kAllocationHalfLife = 5min;
+// Of the encoded pinned groups. Any user can create them, and the cluster map must fit in a message of 16
+// MiB.
+constexpr uint64_t kMaxPinnedBytesWithLists = 4 * kMiB;
+constexpr uint64_t kMaxPinnedBytes = 8 * kMiB;
 
 }  // namespace
 
@@ -26,6 +31,7 @@ GroupSelector::PairKey GroupSelector::MakePairKey(DiskId first, DiskId second, b
 void GroupSelector::IndexGroups(const ClusterMap& map) {
   for (auto& [key, groups] : pairs_) groups.clear();
   group_counts_.assign(map.disks.size(), 0);
+  pinned_bytes_ = 0;
   IndexNewGroups(map, 0);
 }
 
@@ -33,6 +39,7 @@ void GroupSelector::IndexNewGroups(const ClusterMap& map, size_t first_index) {
   expected_bytes_.resize(map.groups.size());
   for (const GroupInfo& group : std::span(map.groups).subspan(first_index)) {
     for (const GroupMember& member : group.members) ++group_counts_[member.disk.value];
+    if (group.is_pinned) pinned_bytes_ += Encode(group).size();
     if (group.is_sealed || !IsMovable(map, group)) continue;
     pairs_[MakePairKey(group.members[0].disk, group.members[1].disk, group.is_pinned, group.allowed_servers)]
         .push_back(group.id);
@@ -44,6 +51,15 @@ void GroupSelector::AgeAllocations(TimePoint now) {
   const int64_t half_life_count = (now - std::exchange(aging_time_, now)) / kAllocationHalfLife;
   for (uint64_t& byte_count : expected_bytes_) byte_count >>= std::min<int64_t>(half_life_count, 63);
 }
+
+std::vector<ServerId> GroupSelector::ChooseAllowedServers(std::span<const ServerId> servers,
+                                                          const DiskInfo& first,
+                                                          const DiskInfo& second) const {
+  if (servers.empty() || pinned_bytes_ < kMaxPinnedBytesWithLists) return {servers.begin(), servers.end()};
+  return {std::min(first.server, second.server), std::max(first.server, second.server)};
+}
+
+bool GroupSelector::MayCreatePinnedGroup() const { return pinned_bytes_ < kMaxPinnedBytes; }
 
 GroupId GroupSelector::SelectGroup(const Allocation& allocation,
                                    absl::FunctionRef<uint64_t(GroupId)> get_stored_bytes) {

@@ -29,6 +29,13 @@ class GroupSelector {
   void IndexNewGroups(const ClusterMap& map, size_t first_index);
   // Lets earlier allocations fade, because they have been written and reported by now, or never will be.
   void AgeAllocations(TimePoint now);
+  // Returns the `allowed_servers` of a group on `first` and `second` whose layout names `servers`. Once
+  // pinned groups take much of the cluster map, all lists share the groups that allow only those disks'
+  // servers.
+  std::vector<ServerId> ChooseAllowedServers(std::span<const ServerId> servers, const DiskInfo& first,
+                                             const DiskInfo& second) const;
+  // False if pinned groups take so much of the cluster map that it might no longer fit in a message.
+  bool MayCreatePinnedGroup() const;
   // Records `allocation` and returns its group. The caller creates the group if that is `new_group`.
   GroupId SelectGroup(const Allocation& allocation, absl::FunctionRef<uint64_t(GroupId)> get_stored_bytes);
 
@@ -42,6 +49,7 @@ class GroupSelector {
   absl::flat_hash_map<PairKey, std::vector<GroupId>> pairs_;  // The groups that accept new segments.
   std::vector<uint32_t> group_counts_;                        // By disk id.
   std::vector<uint64_t> expected_bytes_;                      // By group id; includes recent allocations.
+  uint64_t pinned_bytes_ = 0;                                 // The encoded size of the pinned groups.
   TimePoint aging_time_;
 };
 

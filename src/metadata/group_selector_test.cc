@@ -59,5 +59,29 @@ TEST_F(GroupSelectorTest, PinnedSegmentsHaveTheirOwnGroups) {
   EXPECT_EQ(map_.groups.size(), 2);
 }
 
+TEST_F(GroupSelectorTest, PinnedGroupsShareListsAndThenStopBeforeTheMapOverflows) {
+  map_.disks[1].server = ServerId{1};
+  std::vector<ServerId> servers;
+  for (uint32_t index = 0; index < 1000; ++index) servers.push_back(ServerId{index});
+  const auto add_groups = [&](size_t count) {
+    for (size_t index = 0; index < count; ++index) {
+      GroupInfo& group = map_.groups.emplace_back(
+          map_.BuildGroup(GroupId{static_cast<uint32_t>(map_.groups.size())}, DiskId{0}, DiskId{1}));
+      group.is_pinned = true;
+      group.allowed_servers = servers;
+    }
+    selector_.IndexGroups(map_);
+  };
+  add_groups(1000);
+  EXPECT_EQ(selector_.ChooseAllowedServers(servers, map_.disks[1], map_.disks[0]), servers);
+  add_groups(100);
+  EXPECT_EQ(selector_.ChooseAllowedServers(servers, map_.disks[1], map_.disks[0]),
+            (std::vector{ServerId{0}, ServerId{1}}));
+  EXPECT_TRUE(selector_.ChooseAllowedServers({}, map_.disks[1], map_.disks[0]).empty());
+  EXPECT_TRUE(selector_.MayCreatePinnedGroup());
+  add_groups(1000);
+  EXPECT_FALSE(selector_.MayCreatePinnedGroup());
+}
+
 }  // namespace
 }  // namespace fairfs

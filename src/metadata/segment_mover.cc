@@ -355,9 +355,11 @@ void SegmentMover::LogMove(SegmentKey key) {
   }
   std::ranges::sort(move.sealed_groups);
   const uint64_t moved_bytes = (range.end - range.begin) / layout->targets.size() * move.sealed_groups.size();
+  Result<std::vector<StripeTarget>> targets =
+      cluster_.SelectGroups(move.plan.pairs, inode->policy, moved_bytes);
+  if (!targets) return;
   layout->moves.push_back({move.generation, std::move(move.sealed_groups), std::move(kept_ranges),
-                           move.is_exact,
-                           cluster_.SelectGroups(move.plan.pairs, inode->policy, moved_bytes)});
+                           move.is_exact, std::move(*targets)});
   StoreSegment(transaction, *inode, *layout);
   const size_t byte_count = transaction.Submit();
   ++move_count_;

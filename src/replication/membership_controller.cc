@@ -9,6 +9,7 @@
 #include "replication/group_recovery.h"
 #include "replication/rebalancer.h"
 #include "replication/repair_placement.h"
+#include "scheduler/placement.h"
 
 namespace fairfs {
 namespace {
@@ -234,11 +235,17 @@ class MapPlanner {
   }
 
   std::optional<GroupInfo> PlanRequiredMove(const GroupInfo& group) {
-    const std::optional<DiskId> leaving = FindUnsuitableMember(group);
+    if (!FindUnsuitableMember(group)) return std::nullopt;
+    GroupInfo effective = group;
+    if (AreServersDrained(map_, {.servers = group.allowed_servers})) {
+      effective.is_pinned = false;
+      effective.allowed_servers.clear();
+    }
+    const std::optional<DiskId> leaving = FindUnsuitableMember(effective);
     if (!leaving) return std::nullopt;
     std::vector<GroupMember> kept = group.members;
     std::erase_if(kept, [&](const GroupMember& member) { return member.disk == leaving; });
-    const std::optional<DiskId> target = GetPlacement().ChooseAllowedTarget(group, kept);
+    const std::optional<DiskId> target = GetPlacement().ChooseAllowedTarget(effective, kept);
     if (!target) return std::nullopt;
     GroupInfo next = group;
     StartMove(next, *leaving, disks_[target->value]);

@@ -418,6 +418,15 @@ TEST_F(MembershipControllerTest, GroupReturnsToAnAllowedServer) {
   EXPECT_EQ(DescribeMembers(), "1 3");
 }
 
+TEST_F(MembershipControllerTest, GroupDoesNotReturnToTheRemainderOfDrainedServers) {
+  map_.groups[0].allowed_servers = {ServerId{2}, ServerId{3}};
+  DiskInfo drained = map_.disks[3];
+  drained.mode = DiskMode::kDraining;
+  map_.CommitChanges({.disks = {drained}});
+  RunFor(2s);
+  EXPECT_EQ(DescribeMembers(), "0 1");
+}
+
 TEST_F(MembershipControllerTest, MoveOffAFullDiskIsCancelledIfNoDiskHasSpace) {
   StoreGroups({0, 1}, 100 * kMiB);
   reports_[0].full_members = {{GroupId{0}, DiskId{1}}};

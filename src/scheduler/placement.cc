@@ -48,19 +48,6 @@ bool HasTwoDomains(const ClusterMap& map, const LayoutPolicy& policy, Predicate 
   });
 }
 
-// Returns true if drains have left the servers of `policy` without a second failure domain.
-bool AreServersDrained(const ClusterMap& map, const LayoutPolicy& policy) {
-  if (policy.servers.empty() ||
-      HasTwoDomains(map, policy, [](const DiskInfo& disk) { return disk.mode == DiskMode::kActive; })) {
-    return false;
-  }
-  std::set<std::string_view> domains;
-  for (const DiskInfo& disk : map.disks) {
-    if (std::ranges::count(policy.servers, disk.server) != 0) domains.insert(disk.failure_domain);
-  }
-  return domains.size() > 1;
-}
-
 tl::unexpected<Error> ExplainFailure(const ClusterMap& map, std::span<const PlacementDisk> statuses,
                                      const LayoutPolicy& policy) {
   if (HasTwoDomains(map, policy, [&](const DiskInfo& disk) {
@@ -117,6 +104,18 @@ void ReduceStalledWeights(std::span<const PlacementDisk* const> statuses, const 
 }
 
 }  // namespace
+
+bool AreServersDrained(const ClusterMap& map, const LayoutPolicy& policy) {
+  if (policy.servers.empty() ||
+      HasTwoDomains(map, policy, [](const DiskInfo& disk) { return disk.mode == DiskMode::kActive; })) {
+    return false;
+  }
+  std::set<std::string_view> domains;
+  for (const DiskInfo& disk : map.disks) {
+    if (std::ranges::count(policy.servers, disk.server) != 0) domains.insert(disk.failure_domain);
+  }
+  return domains.size() > 1;
+}
 
 std::vector<WeightedPair> SamplePairs(const std::vector<WeightedPair>& pairs, size_t count, uint64_t seed) {
   std::vector<uint64_t> ends;

@@ -47,6 +47,10 @@ struct WeightedPair {
 Result<std::vector<WeightedPair>> PlaceSegment(const ClusterMap& map, std::span<const PlacementDisk> statuses,
                                                const PlacementRequest& request);
 
+// Returns true if drains have left the servers of `policy` without a second failure domain. It then allows
+// all.
+bool AreServersDrained(const ClusterMap& map, const LayoutPolicy& policy);
+
 // The first step of PlaceSegment, which then samples GetMaxPairCount pairs if there are more.
 Result<std::vector<WeightedPair>> PairAllowedDisks(const ClusterMap& map,
                                                    std::span<const PlacementDisk> statuses,
