@@ -21,5 +21,9 @@ Test: `test_member_that_is_paused_through_a_restore_does_not_undo_it`, for both.
 member ids of a bootstrap without a token, and fails unless the absent member's host refuses connections to its peer port, which means that it will pass the launcher.
 The same test checks the refusal. With a host that is off, the restore thus needs the manual's token.
 
-**What remains.** A firewall that rejects connections makes a running member look stopped, and a repeated token is not recognised.
-`test_replaced_member_behind_a_firewall_does_not_undo_a_restore_without_a_token` is expected to fail. Both need a departure from the manual's procedure.
+**A firewall, or a repeated token.** A firewall that rejects connections made a running member look stopped. Without a token, `metadata restore` now fails for any absent member,
+so the original script now writes a token, as the manual does. And a launcher records its tokens beside its directory and refuses to repeat one.
+Tests: `test_replaced_member_behind_a_firewall_does_not_undo_a_restore_without_a_token`, `test_repeated_token_is_refused`. A bootstrap that has failed needs a new token too.
+
+**What remains.** Reinstalled hosts have no such record, so they accept the old token. That case of the second test is expected to fail. It needs a departure from the manual's procedure.
+Members cannot derive a fresh cluster id by themselves, because they must agree on it before any of them runs.

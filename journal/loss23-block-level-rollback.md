@@ -20,3 +20,6 @@ and whenever a server is not current. Tests: `DisksWitnessTheLogAfterTheFirstFai
 **What remains.** A rollback that undoes only the last second before the failure; `test_disks_reveal_a_rollback_of_the_last_second` is expected to fail. The servers that remain then hold no trace
 of those changes, so no rule at the start can help. Each change would have to wait for a flush on a third host, and with a metadata server down, on enough storage servers that any
 three include one. That was not built: a few slow or dead storage servers would stop all metadata changes.
+
+Also rejected, on paper: waiting for the third host whenever the two that remain include one that was down. It covers this case, but a power loss with a stale and a dead host would then need an operator,
+which `test_power_loss_with_a_stale_and_a_dead_host_needs_no_operator` forbids.

@@ -10,5 +10,8 @@
 
 **Cost.** Without digests, a deleted file that had a size but no data gives `EIO`.
 
-**Open.** With neither a digest nor a tombstone the file still reads as zeros: `Loss39StaleIsUnwrittenHidesADeletionWithoutDigestAndTombstone`.
-Ignoring the flag there would give `EIO` for every file with a size but no data after an accepted loss.
+**Second fix.** With neither a digest nor a tombstone the file still read as zeros. Ignoring the flag there would give `EIO` for every file with a size but no data after an accepted loss.
+So the flag now comes with a checksum of the change time, the size and the writers. A leader of 0.2.0 changes those but not the checksum, which invalidates the flag.
+Tests: `StaleIsUnwrittenHidesNoDeletionWithoutDigestAndTombstone`, `UnwrittenFileHasNoLostRangeWithoutABackupDigest`.
+
+It costs 1 byte in each inode, and 4 more in an unwritten one. Any change by a leader of 0.2.0 clears the flag, so such a file can give `EIO` after a restore without digests (OTHER11).

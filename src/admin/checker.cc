@@ -112,6 +112,12 @@ class Checker {
     return copies;
   }
 
+  // Each disk drops the objects of a deleted file by itself, at the latest in its scan for orphans.
+  bool IsFileDeleted(FileId file) {
+    const auto attributes = client_.CallLeader(StatRequest{.path = {.base = file}});
+    return !attributes && attributes.error().code == ErrorCode::kStaleHandle;
+  }
+
   void ConfirmDifferences(GroupId id, const Copies& earlier) {
     const Copies current = ListCopies(id);
     const GroupInfo& group = map_.groups[id.value];
@@ -122,6 +128,7 @@ class Checker {
         ++report_.changing_object_count;
         continue;
       }
+      if (IsFileDeleted(object.file)) continue;
       report_.problems.push_back(fmt::format("the copies of segment {} of inode {} in group {} differ",
                                              object.segment, object.file, group.id));
     }

@@ -23,6 +23,7 @@ struct Arguments {
   std::string path;
   uint32_t index = 0;
   bool is_forced = false;
+  bool keeps_offline_disks = false;
   std::vector<std::string> drained_servers;
   std::vector<std::string> adopted_disks;
 };
@@ -64,7 +65,11 @@ Result<void> TryAttach(AdminClient& client, bool is_forced, const Arguments& arg
   }
   const Result<ClusterStatus> status = client.CallLeader(GetClusterStatusRequest{});
   FAIRFS_RETURN_IF_ERROR(status);
-  AttachGroupsRequest request;
+  AttachGroupsRequest request{.keeps_offline_disks = arguments.keeps_offline_disks};
+  for (uint32_t server = 0; server < client.config().storage_servers.size(); ++server) {
+    if (std::ranges::count(arguments.drained_servers, std::to_string(server)) != 0)
+      request.drained_servers.push_back(ServerId{server});
+  }
   if (!is_forced) {
     Result<std::vector<DiskId>> disks =
         ListConfiguredDisks(client.config(), *status, arguments.drained_servers);
@@ -75,7 +80,7 @@ Result<void> TryAttach(AdminClient& client, bool is_forced, const Arguments& arg
   return {};
 }
 
-Result<void> Attach(const GlobalOptions& options, bool is_forced, const Arguments& arguments = {}) {
+Result<void> Attach(const GlobalOptions& options, bool is_forced, const Arguments& arguments) {
   const auto client = AdminClient::Connect(options.config_path);
   if (!client) return ForwardError(client);
   const auto deadline = std::chrono::steady_clock::now() + kAttachTimeout;
@@ -139,7 +144,8 @@ void RegisterCommands(Command root) {
         FAIRFS_RETURN_IF_ERROR(RestartMetadataLog(**client));
         fmt::print(
             "The metadata has a leader. Waiting for the disks, as `fairfs metadata attach --force` does.\n");
-        return Attach(options, /*is_forced=*/true);
+        // The administrator has not declared any disk drained or lost.
+        return Attach(options, /*is_forced=*/true, {.keeps_offline_disks = true});
       });
 }
 

@@ -10,7 +10,6 @@
 #include <thread>
 
 #include "cluster/etcd_programs.h"
-#include "cluster/ports.h"
 #include "common/file_io.h"
 #include "metadata/etcd_log.h"
 #include "security/process_identity.h"
@@ -33,20 +32,19 @@ uint64_t ComputeBootstrapId(const std::string& peer_url, const std::string& toke
 }
 
 // Without a token, the new cluster has the old one's id. A process of the old cluster may have the id of a
-// replacement, which the new one does not know and cannot remove.
+// replacement, which the new one does not know and cannot remove. A refused connection does not prove that it
+// has stopped, because a firewall may reject it.
 Result<void> CheckExcluded(const ClusterConfig& config, const std::vector<ListedEtcdMember>& members,
                            uint32_t absent_index) {
   const auto has_default_id = [&](const ListedEtcdMember& member) {
     return member.id == ComputeBootstrapId(member.peer_url, config.name);
   };
-  if (std::ranges::none_of(members, has_default_id) ||
-      IsConnectionRefused(config.etcd_members[absent_index].peer_address)) {
-    return {};
-  }
-  return MakeError(ErrorCode::kInvalidArgument,
-                   "etcd member {} does not answer and may still run with its old log; stop it, or bootstrap "
-                   "the other members again with one new token in their bootstrap files",
-                   absent_index);
+  if (std::ranges::none_of(members, has_default_id)) return {};
+  return MakeError(
+      ErrorCode::kInvalidArgument,
+      "etcd member {} does not answer and may still run with its old log; empty the directories of "
+      "the other members, and bootstrap them again with one new token in their bootstrap files",
+      absent_index);
 }
 
 // `config.etcd_members[0].directory` receives a client certificate.

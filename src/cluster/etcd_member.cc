@@ -155,12 +155,14 @@ class EtcdLauncher {
     EtcdObservation observation{.members = std::vector<EtcdMemberObservation>(config_.etcd_members.size()),
                                 .metadata_server_count = config_.metadata_servers.size()};
     std::set<uint32_t> storage_servers;
+    std::set<uint32_t> removed_servers;
     bool has_earlier_release = false;  // Its metadata server reports no disks.
     for (const Result<ConsensusStatus>& status :
          client_.CallMetadataServers(ReportEtcdMemberRequest{report_}, kReportTimeout)) {
       if (!status) continue;
       observation.witnessed_marks.push_back(status->is_superseded ? LogMark() : status->replica.witnessed);
       observation.is_loss_accepted |= status->is_loss_accepted;
+      removed_servers.insert(status->removed_servers.begin(), status->removed_servers.end());
       has_earlier_release |= !status->disk_evidence;
       if (const std::optional<DiskEvidence>& evidence = status->disk_evidence) {
         observation.disk_marks.push_back(evidence->mark);
@@ -170,7 +172,12 @@ class EtcdLauncher {
         if (report.index < observation.members.size()) observation.members[report.index].report = report;
       }
     }
-    const size_t required_count = std::min(kMaxStorageWitnessCount, (config_.storage_servers.size() + 1) / 2);
+    // A drained server keeps its entry in the cluster file after it has been switched off.
+    size_t server_count = 0;
+    for (uint32_t server = 0; server < config_.storage_servers.size(); ++server) {
+      if (storage_servers.contains(server) || !removed_servers.contains(server)) ++server_count;
+    }
+    const size_t required_count = std::min(kMaxStorageWitnessCount, (server_count + 1) / 2);
     if (!has_earlier_release && storage_servers.size() < required_count)
       observation.missing_storage_server_count = required_count - storage_servers.size();
     observation.members[report_.index].report = report_;
@@ -225,7 +232,23 @@ class EtcdLauncher {
     return action == EtcdStartAction::kStartAsVoter ? RunTrial(/*may_campaign=*/false) : Result<void>();
   }
 
+  // A repeated token yields the id of an earlier cluster, of which a member may still run.
+  Result<void> RecordToken() const {
+    const std::string path = member_.directory + ".tokens";
+    const Result<std::string> tokens =
+        access(path.c_str(), F_OK) == 0 ? ReadSmallFile(path, kMiB) : Result<std::string>();
+    if (!tokens) return ForwardError(tokens);
+    if (("\n" + *tokens).find("\n" + token_suffix_ + "\n") != std::string::npos) {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "token '{}' has been used before (see {}); write one new token to the bootstrap file "
+                       "of every member",
+                       token_suffix_, path);
+    }
+    return ReplaceFile(path, *tokens + token_suffix_ + "\n");
+  }
+
   Result<void> Bootstrap() {
+    if (!token_suffix_.empty() && !report_.has_log) FAIRFS_RETURN_IF_ERROR(RecordToken());
     std::vector<ListedEtcdMember> members(config_.etcd_members.size());
     for (size_t index = 0; index < members.size(); ++index) members[index] = programs_.DescribeMember(index);
     // etcd ignores these options if it finds a log.

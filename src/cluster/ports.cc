@@ -27,14 +27,13 @@ AddressList ResolveHost(const std::string& host, uint32_t port) {
 
 // Returns whether `operation`, which is bind or connect, succeeds on a new socket.
 bool TrySocketOperation(const std::string& host, uint32_t port,
-                        int (*operation)(int, const sockaddr*, socklen_t), int* last_error = nullptr) {
+                        int (*operation)(int, const sockaddr*, socklen_t)) {
   const AddressList entries = ResolveHost(host, port);
   for (const addrinfo* entry = entries.get(); entry != nullptr; entry = entry->ai_next) {
     const FileDescriptor probe(socket(entry->ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
     const timeval timeout{.tv_usec = 500'000};
     setsockopt(probe.get(), SOL_SOCKET, SO_SNDTIMEO, &timeout, sizeof(timeout));
     if (operation(probe.get(), entry->ai_addr, entry->ai_addrlen) == 0) return true;
-    if (last_error != nullptr) *last_error = errno;
   }
   return false;
 }
@@ -44,12 +43,6 @@ bool TrySocketOperation(const std::string& host, uint32_t port,
 bool IsListening(const std::string& address) {
   const Result<HostPort> parsed = ParseAddress(address);
   return parsed && TrySocketOperation(parsed->host, parsed->port, connect);
-}
-
-bool IsConnectionRefused(const std::string& address) {
-  const Result<HostPort> parsed = ParseAddress(address);
-  int error = 0;
-  return parsed && !TrySocketOperation(parsed->host, parsed->port, connect, &error) && error == ECONNREFUSED;
 }
 
 std::string ResolveListenAddress(const std::string& address) {

@@ -10,9 +10,6 @@ namespace fairfs {
 // Returns whether a connection to `address` ("host:port") succeeds within half a second.
 bool IsListening(const std::string& address);
 
-// Returns whether the host of `address` answers that nothing listens on the port.
-bool IsConnectionRefused(const std::string& address);
-
 // Returns `address` with its host as an IP address, or unchanged if the host cannot be resolved.
 std::string ResolveListenAddress(const std::string& address);
 

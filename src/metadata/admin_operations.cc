@@ -110,7 +110,7 @@ Result<EmptyReply> Execute(Operation& operation, const ChangeGroupRequest& reque
 
 Result<EmptyReply> Execute(Operation& operation, const AttachGroupsRequest& request) {
   FAIRFS_RETURN_IF_ERROR(CheckAdministrator(operation));
-  FAIRFS_RETURN_IF_ERROR(operation.cluster.AttachGroups(request.required_disks));
+  FAIRFS_RETURN_IF_ERROR(operation.cluster.AttachGroups(request));
   return EmptyReply();
 }
 

@@ -167,12 +167,22 @@ Result<void> ClusterState::ChangeGroup(const ChangeGroupRequest& request) {
   return {};
 }
 
-Result<void> ClusterState::AttachGroups(const std::vector<DiskId>& required_disks) {
-  Result<std::vector<GroupInfo>> groups = PlanAttachment(map_, controller_, first_epoch_, required_disks);
+Result<void> ClusterState::AttachGroups(const AttachGroupsRequest& request) {
+  Result<std::vector<GroupInfo>> groups =
+      PlanAttachment(map_, controller_, first_epoch_, request.required_disks);
   if (!groups) return ForwardError(groups);
   if (groups->empty()) return {};
   SubmitChanges({.groups = std::move(*groups)});
-  SubmitChanges({.disks = RemoveAbandonedDisks(map_)});
+  if (!request.keeps_offline_disks) SubmitChanges({.disks = RemoveAbandonedDisks(map_)});
+  // Only a removed disk tells that its server may be switched off.
+  for (const ServerId server : request.drained_servers) {
+    if (std::ranges::count(map_.disks, server, &DiskInfo::server) != 0) continue;
+    const DiskInfo disk{.id = DiskId{static_cast<uint32_t>(map_.disks.size())},
+                        .uuid = state_.executor().GenerateRandom(),
+                        .server = server,
+                        .mode = DiskMode::kRemoved};
+    SubmitChanges({.disks = {disk}});
+  }
   return {};
 }
 

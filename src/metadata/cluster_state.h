@@ -24,7 +24,7 @@ class ClusterState {
   void HandleHeartbeat(const HeartbeatRequest& heartbeat);
   Result<void> SetDiskMode(DiskId id, DiskMode mode);
   Result<void> ChangeGroup(const ChangeGroupRequest& request);
-  Result<void> AttachGroups(const std::vector<DiskId>& required_disks);
+  Result<void> AttachGroups(const AttachGroupsRequest& request);
   void AdoptDisk(uint64_t uuid) { controller_.AdoptDisk(uuid); }
   bool is_awaiting_attachment() const { return is_awaiting_attachment_; }
 

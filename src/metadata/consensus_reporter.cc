@@ -1,6 +1,7 @@
 #include "metadata/consensus_reporter.h"
 
 #include "common/release.h"
+#include "metadata/schema.h"
 #include "security/handshake.h"
 
 namespace fairfs {
@@ -8,6 +9,23 @@ namespace {
 
 constexpr Duration kMaxReportAge = 3s;
 constexpr Duration kMaxDiskReportAge = 30s;  // Without a leader, a shard tries the servers in turn.
+
+std::vector<uint32_t> ListRemovedServers(KeyValueStore& store) {
+  const Result<std::vector<KeyValue>> entries =
+      store.Scan(MakePrefixRange(MakeKey(Table::kDisk)), SIZE_MAX, ScanOrder::kAscending);
+  if (!entries) return {};
+  std::map<ServerId, bool> is_in_use_by_server;
+  for (const KeyValue& entry : *entries) {
+    const Result<DiskInfo> disk = Decode<DiskInfo>(entry.value, UnknownFields::kSkip);
+    if (!disk) return {};
+    is_in_use_by_server[disk->server] |= disk->mode != DiskMode::kRemoved;
+  }
+  std::vector<uint32_t> servers;
+  for (const auto& [server, is_in_use] : is_in_use_by_server) {
+    if (!is_in_use) servers.push_back(server.value);
+  }
+  return servers;
+}
 
 }  // namespace
 
@@ -25,7 +43,9 @@ void ConsensusReporter::RegisterHandlers(Dispatcher& dispatcher) {
   dispatcher.Register<ReportEtcdMemberRequest>(
       [this](const Peer&, const ReportEtcdMemberRequest& request, Callback<ConsensusStatus> done) {
         waiting_members_[request.report.index] = {request.report, executor_.GetTime()};
-        done(BuildStatus());
+        ConsensusStatus status = BuildStatus();
+        status.removed_servers = ListRemovedServers(store_);
+        done(std::move(status));
       });
   dispatcher.Register<AcceptMetadataLossRequest>(
       [this](const Peer&, const AcceptMetadataLossRequest& request, Callback<EmptyReply> done) {

@@ -10,8 +10,9 @@ namespace fairfs {
 
 class ConsensusReporter {
  public:
-  ConsensusReporter(Executor& executor, ConsensusLog& log, LogReplica& replica, const LogTrimmer& trimmer)
-      : executor_(executor), log_(log), replica_(replica), trimmer_(trimmer) {}
+  ConsensusReporter(Executor& executor, ConsensusLog& log, LogReplica& replica, const LogTrimmer& trimmer,
+                    KeyValueStore& store)
+      : executor_(executor), log_(log), replica_(replica), trimmer_(trimmer), store_(store) {}
 
   void RegisterHandlers(Dispatcher& dispatcher);
   void RecordHeartbeat(const HeartbeatRequest& heartbeat);
@@ -30,6 +31,7 @@ class ConsensusReporter {
   ConsensusLog& log_;
   LogReplica& replica_;
   const LogTrimmer& trimmer_;
+  KeyValueStore& store_;
   bool is_superseded_ = false;
   std::map<uint32_t, WaitingMember> waiting_members_;
   std::map<ServerId, TimePoint> map_holder_times_;  // When each last reported that it holds a cluster map.

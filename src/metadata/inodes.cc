@@ -62,6 +62,7 @@ Counters LoadCounters(Transaction& transaction) {
 Result<Inode> LoadInode(Transaction& transaction, FileId file) {
   std::optional<Inode> inode = transaction.Get<Inode>(MakeKey(Table::kInode, file));
   if (!inode) return MakeError(ErrorCode::kStaleHandle, "inode {} does not exist", file);
+  inode->VerifyUnwrittenChecksum();
   return std::move(*inode);
 }
 
@@ -73,7 +74,11 @@ void RequireInodes(Transaction& transaction, const std::vector<FileId>& files) {
 }
 
 void StoreInode(Transaction& transaction, const Inode& inode) {
-  transaction.Put(MakeKey(Table::kInode, inode.GetId()), inode);
+  std::string key = MakeKey(Table::kInode, inode.GetId());
+  if (!inode.is_unwritten) return transaction.Put(std::move(key), inode);
+  Inode record = inode;
+  record.SetUnwrittenChecksum();
+  transaction.Put(std::move(key), record);
 }
 
 void StoreOrDeleteInode(Transaction& transaction, const Inode& inode) {

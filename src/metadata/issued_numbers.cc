@@ -68,6 +68,7 @@ Result<std::string> SkipIssuedNumbers(std::string_view key, std::string_view val
       });
     case Table::kInode:
       return UpdateRecord<Inode>(value, [&](Inode& inode) {
+        inode.VerifyUnwrittenChecksum();
         const bool is_unaudited = inode.needs_audit.value_or(false) && !inode.lost_generations.empty();
         inode.has_restored_truncation =
             inode.is_truncating || (is_unaudited && inode.has_restored_truncation);
@@ -90,6 +91,7 @@ Result<std::string> SkipIssuedNumbers(std::string_view key, std::string_view val
               {inode.writer_count == 0 ? inode.GetNextGeneration() : inode.generation + 1,
                ComputeFloor(now, kGenerationsPerSecond)});
         }
+        inode.SetUnwrittenChecksum();
         return RaiseNumber(inode.generation, now, kGenerationsPerSecond);
       });
     case Table::kGroup:

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "metadata/issued_numbers.h"
+#include "metadata/schema.h"
 #include "metadata/snapshot_transfer.h"
 
 namespace fairfs {
@@ -22,6 +23,15 @@ constexpr Duration kAcceptanceDuration = 10s;
 
 bool IsAheadOfHead(const LogMark& mark, const LogHead& head) {
   return mark.index > head.index && (head.index == 0 || mark.log_id == head.log_id);
+}
+
+bool HasRemovedDisk(std::string_view changes) {
+  const Result<std::vector<Change>> parsed = ParseChanges(changes);
+  return parsed && std::ranges::any_of(*parsed, [](const Change& change) {
+           if (change.key.empty() || GetTable(change.key) != Table::kDisk || !change.value) return false;
+           const Result<DiskInfo> disk = Decode<DiskInfo>(*change.value, UnknownFields::kSkip);
+           return disk && disk->mode == DiskMode::kRemoved;
+         });
 }
 
 }  // namespace
@@ -294,6 +304,7 @@ void LogReplica::StepDown() {
 }
 
 void LogReplica::Apply(std::string changes, Task on_applied) {
+  has_unflushed_removal_ |= HasRemovedDisk(changes);
   unflushed_bytes_ += changes.size();
   position_.index = read_index_;
   position_.term = read_term_;
@@ -302,7 +313,7 @@ void LogReplica::Apply(std::string changes, Task on_applied) {
   unapplied_bytes_ += size;
   store_.Write(std::move(changes), RequireSuccess([this, size, on_applied = std::move(on_applied)]() mutable {
                  unapplied_bytes_ -= size;
-                 if (durable_index_ < snapshot_index_) FlushIfDue();
+                 if (durable_index_ < snapshot_index_ || has_unflushed_removal_) FlushIfDue();
                  if (on_applied) on_applied();
                }));
 }
@@ -312,10 +323,12 @@ void LogReplica::FlushIfDue() {
                       (durable_index_ < snapshot_index_ && snapshot_index_ <= position_.index);
   if (is_flushing_ || !is_due) return;
   is_flushing_ = true;
+  has_unflushed_removal_ = false;
   unflushed_bytes_ = 0;
   store_.Flush(RequireSuccess([this, index = position_.index, clear_count = clear_count_] {
     is_flushing_ = false;
     if (clear_count == clear_count_) durable_index_ = index;
+    if (has_unflushed_removal_) FlushIfDue();
   }));
 }
 

@@ -111,6 +111,8 @@ class LogReplica {
   size_t unapplied_bytes_ = 0;
   size_t unflushed_bytes_ = 0;
   bool is_flushing_ = false;
+  // A disk has been removed. After a power loss, etcd's start needs that without the log.
+  bool has_unflushed_removal_ = false;
   size_t snapshot_attempt_count_ = 0;
   uint64_t snapshot_index_ = 0;  // The state is only in memory until this index is durable.
   uint64_t clear_count_ = 0;

@@ -31,7 +31,7 @@ MetadataService::MetadataService(Executor& executor, Transport& transport, Conse
                *this),
       poller_(executor, transport, replica_, options_.addresses, options_.index),
       trimmer_(executor, log, replica_, poller_),
-      reporter_(executor, log, replica_, trimmer_),
+      reporter_(executor, log, replica_, trimmer_, store),
       snapshot_source_(executor, store),
       relay_(transport, options_.addresses[options_.index],
              std::bind_front(&MetadataService::HandleRequest, this)) {

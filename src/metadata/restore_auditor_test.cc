@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "metadata/issued_numbers.h"
 #include "metadata/schema.h"
 #include "metadata/test_cluster.h"
@@ -12,9 +10,11 @@ class RestoreAuditorTest : public testing::Test {
   void SetUp() override {
     const OpenReply open = client.OpenForWriting("f").value();
     ASSERT_OK(client.Allocate(open, 0, 1));
-    ASSERT_OK(client.Close(open, {.generation = open.file.generation, .data_end = 100}));
-    cluster.executor.RunFor(20s);  // Flushes the store.
     key = MakeKey(Table::kInode, open.file.capability.file);
+    cluster.executor.RunFor(6s);  // Flushes the store.
+    open_inode = Decode<Inode>(cluster.images[0].at(key)).value();
+    ASSERT_OK(client.Close(open, {.generation = open.file.generation, .data_end = 100}));
+    cluster.executor.RunFor(20s);
     inode = Decode<Inode>(cluster.images[0].at(key)).value();
     ASSERT_EQ(inode.attributes.size, 100);
   }
@@ -39,6 +39,7 @@ class RestoreAuditorTest : public testing::Test {
   TestCluster cluster{/*server_count=*/1};
   TestClient client{cluster};
   std::string key;
+  Inode open_inode;  // Before the write report.
   Inode inode;
 };
 
@@ -53,6 +54,7 @@ TEST_F(RestoreAuditorTest, AuditWaitsForTheUpgradeOfAStorageServer) {
 // A leader of release 0.2.0 preserves Inode::is_unwritten when it applies a write report.
 TEST_F(RestoreAuditorTest, BackupDigestOverridesIsUnwritten) {
   inode.is_unwritten = true;
+  inode.SetUnwrittenChecksum();
   inode.backup_digest = 7;
   cluster.storage->data_end_reply = {.is_absent = true, .has_audit_fields = true};
   RestoreInode();
@@ -61,18 +63,29 @@ TEST_F(RestoreAuditorTest, BackupDigestOverridesIsUnwritten) {
 
 TEST_F(RestoreAuditorTest, TombstoneOverridesIsUnwrittenWithoutABackupDigest) {
   inode.is_unwritten = true;
+  inode.SetUnwrittenChecksum();
   cluster.storage->data_end_reply = {.is_absent = true, .undeletion_stamp = 1, .has_audit_fields = true};
   RestoreInode();
   EXPECT_EQ(CountLostRanges().value(), 1);
 }
 
-// Shows a known bug, and fails once that is fixed.
-TEST_F(RestoreAuditorTest, Loss39StaleIsUnwrittenHidesADeletionWithoutDigestAndTombstone) {
+TEST_F(RestoreAuditorTest, StaleIsUnwrittenHidesNoDeletionWithoutDigestAndTombstone) {
+  ASSERT_TRUE(open_inode.is_unwritten);
   inode.is_unwritten = true;
+  inode.unwritten_checksum = open_inode.unwritten_checksum;
   cluster.storage->data_end_reply = {.is_absent = true, .has_audit_fields = true};
   RestoreInode();
-  const size_t lost_range_count = CountLostRanges().value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_range_count, 1), "lost_range_count");
+  EXPECT_EQ(CountLostRanges().value(), 1);
+}
+
+TEST_F(RestoreAuditorTest, UnwrittenFileHasNoLostRangeWithoutABackupDigest) {
+  ASSERT_OK(client.Call(TruncateRequest{.path = {.path = "f"}, .size = 0}));
+  ASSERT_OK(client.Call(TruncateRequest{.path = {.path = "f"}, .size = 100}));
+  cluster.executor.RunFor(20s);
+  inode = Decode<Inode>(cluster.images[0].at(key)).value();
+  cluster.storage->data_end_reply = {.is_absent = true, .has_audit_fields = true};
+  RestoreInode();
+  EXPECT_EQ(CountLostRanges().value(), 0);
 }
 
 }  // namespace

@@ -123,7 +123,21 @@ struct Inode {
   std::optional<uint64_t> backup_id;      // In a backup and until the audit; selects its BackupObjectRecords.
   // See FileView. Set by the first append lock, until the file has no writer.
   std::optional<uint64_t> append_floor;
+  // Present with `is_unwritten`. A leader of release 0.2.0 preserves both, but changes what this covers.
+  std::optional<uint32_t> unwritten_checksum;
 
+  uint32_t ComputeUnwrittenChecksum() const {
+    const uint64_t time_hash = MixBits(attributes.change_time.time_since_epoch().count());
+    return MixBits(MixBits(time_hash + attributes.size) + uint64_t{2} * writer_count + has_lost_writer);
+  }
+  // Call this after decoding an inode that will be stored again, and the next before encoding it.
+  void VerifyUnwrittenChecksum() {
+    if (is_unwritten && unwritten_checksum != ComputeUnwrittenChecksum()) is_unwritten = false;
+    unwritten_checksum.reset();
+  }
+  void SetUnwrittenChecksum() {
+    if (is_unwritten) unwritten_checksum = ComputeUnwrittenChecksum();
+  }
   bool NeedsAudit() const { return needs_audit.value_or(!lost_generations.empty()); }
   void ClearBackupFields() {
     backup_digest.reset();

@@ -149,6 +149,8 @@ struct AttachGroupsRequest {
   // If not empty, no data is given up: the request fails with kUnavailable unless these disks are up, and
   // also all former members of each group that no disk holds.
   std::vector<DiskId> required_disks;
+  std::vector<ServerId> drained_servers;  // They are switched off, and the restored map may lack them.
+  bool keeps_offline_disks = false;       // Otherwise those that hold no group are removed.
 };
 
 // Lets this leader register a disk that the restored backup lacks and that names no file system.

@@ -70,6 +70,8 @@ struct ConsensusStatus {
   bool is_superseded = false;
   std::string user_verification_failure;  // See GetUserVerificationFailure.
   std::optional<DiskEvidence> disk_evidence;
+  // Only for a ReportEtcdMemberRequest: the storage servers whose disks are all removed in its store.
+  std::vector<uint32_t> removed_servers;
 };
 
 // The reply describes probes of the etcd members that began after the request arrived.

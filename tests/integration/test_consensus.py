@@ -225,6 +225,30 @@ def test_power_loss_with_a_stale_and_a_dead_host_needs_no_operator(start_cluster
     assert get_file(cluster, "file") == data
 
 
+def test_drained_servers_are_not_awaited_after_a_power_loss(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--servers", 5)
+    for index in (3, 4):
+        cluster.run("disk", "drain", "--server", index)
+    put_file(cluster, "file")
+    time.sleep(6)  # Even a loaded machine has then flushed the metadata directories.
+    cluster.control("down")
+    control_daemons(cluster, "restart", etcd=[0], metadata=[0], server=[0, 1])
+    control_daemons(cluster, "restart", etcd=[1], metadata=[1])
+    assert "file" in cluster.run("ls", "/").stdout
+
+
+def test_accepted_loss_does_not_hide_a_dead_storage_server(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--servers", 3)
+    cluster.run("layout", "set", "/", "--servers", "0,1")
+    put_file(cluster, "file")  # Without a group, there is nothing to attach.
+    time.sleep(6)  # The metadata servers flush their directories every 5 s.
+    cluster.control("down")
+    control_daemons(cluster, "restart", etcd=[0], metadata=[0], server=[0, 1])
+    wait_until(lambda: ACCEPT_COMMAND in list_problems(cluster))
+    cluster.run("metadata", "accept-loss")
+    assert "storage server 2 does not answer" in list_problems(cluster)
+
+
 def test_restart_keeps_the_log_and_survives_the_loss_of_another_member(
     start_cluster: StartCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -424,7 +448,6 @@ def test_member_that_is_paused_through_a_restore_does_not_undo_it(
         wait_until(lambda: cluster.run(*command, check=False).returncode == 0)
 
 
-@pytest.mark.xfail(reason="LOSS19: a member whose port refuses connections counts as stopped")
 def test_replaced_member_behind_a_firewall_does_not_undo_a_restore_without_a_token(
     start_cluster: StartCluster, tmp_path: Path
 ) -> None:
@@ -437,7 +460,30 @@ def test_replaced_member_behind_a_firewall_does_not_undo_a_restore_without_a_tok
     command = ("--config", config_path, "metadata", "restore", tmp_path / "backup")
     with pause_member_through_restore(cluster, tmp_path / "backup", is_replaced=True):
         bootstrap_last_members(cluster, token="")
+        wait_until(lambda: "may still run with its old log" in cluster.run(*command, check=False).stderr)
+        bootstrap_last_members(cluster, token="second\n")
         wait_until(lambda: cluster.run(*command, check=False).returncode == 0)
+
+
+REINSTALLED = pytest.param(
+    True, marks=pytest.mark.xfail(reason="LOSS19: a reinstalled host has no record of its earlier tokens")
+)
+
+
+@pytest.mark.parametrize("is_reinstalled", [False, REINSTALLED])
+def test_repeated_token_is_refused(start_cluster: StartCluster, tmp_path: Path, is_reinstalled: bool) -> None:
+    cluster = start_cluster("--servers", 2)
+    cluster.run("metadata", "backup", tmp_path / "backup")
+    command = ("metadata", "restore", tmp_path / "backup")
+    control_daemons(cluster, "kill", etcd=[0])
+    bootstrap_last_members(cluster, token="first\n")
+    wait_until(lambda: cluster.run(*command, check=False).returncode == 0)
+    for path in cluster.directory.glob("etcd-*.tokens") if is_reinstalled else ():
+        path.unlink()
+    bootstrap_last_members(cluster, token="first\n")
+    wait_until(lambda: not any(cluster.directory.glob("etcd-*.bootstrap")))
+    assert cluster.run(*command, check=False).returncode != 0
+    assert "has been used before" in (cluster.directory / "logs/etcd-1.log").read_text()
 
 
 def test_member_that_never_started_is_reported(start_cluster: StartCluster) -> None:

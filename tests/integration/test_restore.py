@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from conftest import wait_until
+from conftest import find_free_port, wait_until
 from mount_support import mount_cluster
 from test_maintenance import MIB, edit_config, get_disk_path, list_disks, put_random_file, read_stored_file
 from test_moves import fairfs
@@ -460,6 +460,44 @@ def test_server_that_was_drained_after_the_backup_stays_removed(start_cluster, t
     cluster.run("status", "--wait", 60)
     assert len(list_disks(cluster)) == 2
     assert read_stored_file(cluster, tmp_path) == data
+
+
+def test_server_that_was_added_and_drained_after_the_backup_may_stay_off(start_cluster, tmp_path):
+    cluster = start_cluster("--servers", 2, *ONE_METADATA_HOST)
+    data = put_random_file(cluster, tmp_path, 4 * MIB)
+    cluster.run("metadata", "backup", tmp_path / "backup")
+    cluster.control("down")
+    # Its entry in the cluster file is all that remains of the server.
+    host = cluster.load_config()["storage"][0]["host"]
+    disks = '[{ path = "drained", size = "128MiB" }]'
+    server = f'[[storage]]\nhost = "{host}"\nport = {find_free_port(host)}\ndisks = {disks}\n'
+    edit_config(cluster, lambda text: f"{text}\n{server}")
+    erase_metadata(cluster)
+    cluster.run("metadata", "restore", tmp_path / "backup")
+    cluster.control("restart", "--metadata", 0, "--server", 0, "--server", 1)
+    cluster.run("metadata", "attach", "--drained-server", 2)
+    cluster.run("status", "--wait", 30)
+    cluster.control("restart", "--metadata", 0)
+    cluster.run("status", "--wait", 30)
+    assert len(list_disks(cluster)) == 2
+    assert read_stored_file(cluster, tmp_path) == data
+    data = put_random_file(cluster, tmp_path, 8 * MIB)
+    assert read_stored_file(cluster, tmp_path) == data
+    cluster.run("fsck")
+
+
+def test_fsck_ignores_the_forgotten_segments_of_a_deleted_file(start_cluster, tmp_path):
+    cluster = start_cluster("--servers", 4, *ONE_METADATA_HOST)
+    cluster.run("layout", "set", "/", "--servers", "0,1")
+    put_random_file(cluster, tmp_path, 1000)
+    cluster.run("metadata", "backup", tmp_path / "backup")
+    cluster.run("layout", "set", "/stored", "--servers", "1,2")
+    with fairfs.Client(cluster.config_path) as client, client.open("/stored", "r+") as file:
+        file.write_at(MIB, os.urandom(4 * MIB))
+    restore_backup(cluster, tmp_path / "backup")
+    cluster.run("rm", "/stored")  # It reaches only servers 0 and 1.
+    wait_until(lambda: json.loads(cluster.run("status", "--json").stdout)["pending_deletion_count"] == 0)
+    cluster.run("fsck")
 
 
 def test_lock_of_a_session_that_a_restore_loses_gives_eio(start_cluster, tmp_path):

@@ -47,8 +47,10 @@ def restore_and_boot_old_host(cluster):
             shutil.rmtree(cluster.directory / f"{kind}-{index}", ignore_errors=True)
         if kind == "metadata" or "--control" not in sys.argv:
             shutil.copytree(cluster.directory / f"old-{kind}", cluster.directory / f"{kind}-0")
+    token = f"{time.time_ns()}\n"
     for index in (1, 2):
-        cluster.start("etcd", index, "--bootstrap")
+        (cluster.directory / f"etcd-{index}.bootstrap").write_text(token)
+        cluster.start("etcd", index)
     cluster.run("metadata", "restore", cluster.directory / "backup", "--index", 1)
     for index in (1, 2):
         cluster.start("metadata", index)
