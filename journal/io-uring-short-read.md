@@ -9,4 +9,4 @@
 - **Tests.** `test_io_uring_read_ends_at_end_of_file` and `test_read_with_offset_and_size_of_a_continuation_succeeds`.
 - **Cost.** A new io_uring read, or a read of a process that the mount may not trace, gives `EINTR` once if it equals such a continuation.
 - **Not covered.** A call that needs several requests, if the mount may not trace it or it has more than 256 buffers, and a continuation that arrives after a `remount`.
-  The file position after an io_uring read or write, and short writes, were not checked.
+  Short writes were not checked. The file position has [the same cause](loss53-io-uring-file-position.md).

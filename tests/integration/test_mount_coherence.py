@@ -487,3 +487,13 @@ def test_read_with_offset_and_size_of_a_continuation_succeeds(mounts: list[Path]
     buffer, libc = ctypes.create_string_buffer(6), ctypes.CDLL(None)
     with open(mounts[0] / "f", "rb", 0) as reader:
         assert [libc.pread(reader.fileno(), buffer, size, ctypes.c_long(0)) for size in (6, 3)] == [3, 3]
+
+
+@pytest.mark.skipif("io_uring" not in READ_PATHS, reason="needs io_uring")
+@pytest.mark.xfail(strict=False, reason="LOSS53: the kernel does not advance the position")
+def test_io_uring_read_advances_file_position(mounts: list[Path]) -> None:
+    position_offset = (1 << 64) - 1
+    (mounts[0] / "f").write_bytes(b"012345")
+    with open(mounts[0] / "f", "rb", 0) as reader:
+        parts = [READ_PATHS["io_uring"](reader.fileno(), position_offset, 3) for _ in range(2)]
+    assert parts == [b"012", b"345"]
