@@ -7,6 +7,8 @@
 - **Fix.** Such a merge sets the group's `uncertain_epoch`. For data of up to that epoch, a read with an old layout is refused, and the reply to a retry tells the client to repeat it with
   the current layout and the same identity.
 - **Tests.** `MovedUnitTest.RetriedWriteFollowsTheMove` and `ReadWithTheOldLayoutFollowsTheMove`.
-- **Cost.** A field in the cluster map and one in `WriteReply`. Those requests need a metadata leader, and such a retry ends with an unknown outcome if a truncation has removed its segment.
+- **Cost.** A field in the cluster map and one in `WriteReply`. Those requests need a metadata leader, and such a retry can end with an unknown outcome if its file was both moved and truncated.
   A client of an earlier release ignores the field in the reply. Read-ahead in log order names no generation, so it falls back to ordinary reads for such data in a moved or truncated object.
 - **Failed idea.** Refusing seals during a repair would stop moves off full disks for its whole duration.
+- **Regression.** The first version also gave an unknown outcome after a truncation alone; 3 of 2,000 simulator seeds showed it. The client now acknowledges the stored write unless a move has
+  sealed its group: `RestartTest.RetryAfterAMergeIsAcknowledgedIfATruncationRemovedItsSegment`.

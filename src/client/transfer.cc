@@ -32,7 +32,8 @@ struct Piece {
   WriteIdentity write;
   GroupId written_group;
   uint64_t written_generation = 0;
-  Version version_limit;  // In `written_group`, for a write with a condition.
+  bool is_stored = false;  // In `written_group`, whose reply had WriteReply::may_have_moved.
+  Version version_limit;   // In `written_group`, for a write with a condition.
 
   uint64_t GetEnd() const { return offset + length; }
 };
@@ -447,7 +448,21 @@ class WriteTransfer final : public Transfer {
     return true;
   }
 
+  bool IsSealedInLayout(uint32_t segment, GroupId group) const {
+    const StripeMap* map = access().file->layouts->FindLayout(segment);
+    return map == nullptr || std::ranges::any_of(map->layout().moves, [&](const LayoutMove& move) {
+             return std::ranges::binary_search(move.sealed_groups, group);
+           });
+  }
+
   void SendPiece(Piece piece, StorageRequest request) override {
+    // A truncation followed the stored write, and its unit has not moved or its segment was removed.
+    if (piece.is_stored && piece.generation != piece.written_generation &&
+        !IsSealedInLayout(request.target.object.segment, piece.written_group)) {
+      context().storage.EndWrite(std::exchange(piece.write, {}));
+      has_taken_effect_ = true;
+      return context().executor.Post([this, self = shared_from_this(), piece] { EndPiece(piece); });
+    }
     if (append_part_ && piece.generation != append_part_->generation) {
       return context().executor.Post([this, self = shared_from_this(), piece] {
         FailPiece(piece, {ErrorCode::kStaleGeneration, "the file was truncated during an append"});
@@ -512,6 +527,7 @@ class WriteTransfer final : public Transfer {
                   {ErrorCode::kOutcomeUnknown, "the file was truncated while a write was being retried"});
       });
     }
+    piece.is_stored &= request.target.object.group == piece.written_group;
     piece.written_group = request.target.object.group;
     piece.written_generation = piece.generation;
     request.kind = RequestKind::kWrite;
@@ -533,7 +549,8 @@ class WriteTransfer final : public Transfer {
     piece.write = sent.write;
     if (reply && reply->may_have_moved) {
       // The write keeps its identity, so it takes effect only once if its unit has stayed.
-      piece.write.may_have_taken_effect = true;
+      piece.write.may_have_taken_effect = piece.is_stored = true;
+      access().handle->RecordWrite(piece.generation, reply->data_end);
       return HandleStorageError(piece, sent.target, {ErrorCode::kStaleGeneration, "the unit may have moved"});
     }
     // If no attempt has taken effect or ever will, the next one is a new write.

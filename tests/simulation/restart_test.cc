@@ -380,6 +380,33 @@ TEST_F(MovedUnitTest, ReadWithTheOldLayoutFollowsTheMove) {
               testing::ElementsAre(DataRun{kOffset, kOffset + kLength, moved_write_}));
 }
 
+// The segment's next layout may give the unit to another group, which depends on the seed.
+TEST_F(RestartTest, RetryAfterAMergeIsAcknowledgedIfATruncationRemovedItsSegment) {
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    StartCluster({.storage_host_count = 4}, PlantedBug::kNone, seed);
+    Run(0, MakeWrite(kGiB));
+    group_ = Decode<WriteRequest>(last_write_request_.body).value().target.object.group;
+    const ClusterMap map = cluster_->WaitUntilSettled().value().map;
+    StorageHost& survivor = GetMemberHost(map, 1);
+    DropMessages(WriteRequest::kType, /*is_reply=*/true, GetClient(0));
+    const OperationId write = Submit(0, MakeWrite(kGiB));
+    RunFor(100ms);
+    GetClient(0).SetPaused(true);
+    GetMemberHost(map, 0).Kill();
+    DropMessages(ListObjectsRequest::kType, /*is_reply=*/false, survivor);  // Blocks the backfill.
+    Run(1, MakeTruncation(0));
+    WipeDisks(survivor);
+    HealNetwork();
+    for (SimulatedHost* host : cluster_->hosts()) host->Start();
+    RunFor(5s);
+    ASSERT_OK(AcceptLoss());
+    GetClient(0).SetPaused(false);
+    ExpectSuccess(write);
+    cluster_.reset();
+  }
+}
+
 TEST_F(RestartTest, AcceptLossContinuesWithoutTheDeadMember) {
   StartCluster();
   EXPECT_ERROR(AcceptLoss(), ErrorCode::kAlreadyExists);
