@@ -22,3 +22,7 @@ The test has that case.
 **Failed attempt for two failure domains.** A survivor without a replacement refused the reads of writes in doubt, and the simulator's fault no longer dropped writes. But after
 one crash of a primary, a write that it had just acknowledged was unreadable until it returned. A secondary cannot tell such a write from one that the primary lacks, and the
 write has already replaced the older data in its index. So it must either serve the write from one copy, or break the promise that reads continue with one domain. The attempt was undone.
+A further commit round would tell the secondary which writes were acknowledged, but the older data would still be gone, so reads of that range would still wait.
+
+**The simulator's fault with two hosts** no longer skips the loss if the replicas differ. In that case, and in half of the others, writes stay in progress during the failover, and reads
+and size queries are dropped until the loss instead. 2,000 seeds pass. Only a read of such a write before the loss remains excluded, which is this bug.

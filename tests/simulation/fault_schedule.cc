@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "protocol/extent_messages.h"
 #include "replication/peer_messages.h"
 
 namespace fairfs {
@@ -322,15 +323,23 @@ Result<void> FaultSchedule::LoseCopyDuringRepair(const ClusterMap& map) {
   };
   StorageHost& stopped_host = get_host(stopped_index);
   StorageHost& host = get_host(1 - stopped_index);
-  // Without a third host, a write in progress at the failover can be read while only `host` has it, so the
-  // loss of everything since the failover then begins with no write in progress.
+  // Without a third host, a write in progress at the failover can be read while only `host` has it. So the
+  // loss of everything since the failover then has either no such write or no read before the loss.
   bool loses_failover = random_.DrawChance(0.5);
   std::vector<decltype(lost_types_)::iterator> lost_mutations;
+  std::vector<decltype(lost_types_)::iterator> lost_queries;
   if (loses_failover && cluster_.storage_hosts().size() == 2) {
-    for (const MessageType type : {WriteRequest::kType, TruncateObjectRequest::kType})
-      lost_mutations.push_back(lost_types_.emplace(type, false));
-    RunUntil([] { return false; }, 1s);
-    loses_failover = cluster_.CheckReplicasAreEqual(map).has_value();
+    bool has_no_write = random_.DrawChance(0.5);
+    if (has_no_write) {
+      for (const MessageType type : {WriteRequest::kType, TruncateObjectRequest::kType})
+        lost_mutations.push_back(lost_types_.emplace(type, false));
+      RunUntil([] { return false; }, 1s);
+      has_no_write = cluster_.CheckReplicasAreEqual(map).has_value();
+    }
+    if (!has_no_write) {
+      for (const MessageType type : {ReadRequest::kType, ReadExtentsRequest::kType, DataEndRequest::kType})
+        lost_queries.push_back(lost_types_.emplace(type, false));
+    }
   }
   const auto lost_fetches = lost_types_.emplace(FetchRequest::kType, false);
   stopped_host.CutPower();
@@ -343,6 +352,7 @@ Result<void> FaultSchedule::LoseCopyDuringRepair(const ClusterMap& map) {
   RunUntil([] { return false; }, random_.DrawDuration(10ms, 2s));
   lost_types_.erase(lost_fetches);
   ScheduleEnd(random_.DrawDuration(1s, 10s), [&stopped_host] { stopped_host.Start(); });
+  for (const auto entry : lost_queries) lost_types_.erase(entry);
   FAIRFS_RETURN_IF_ERROR(ReplaceDisks(host, images));
   return {};
 }
