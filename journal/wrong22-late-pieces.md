@@ -21,4 +21,7 @@ the leader's time, from the reply to its open. Test: `LateWriteIsRefusedIfTheWri
 **Still open.** The fence compares wall clocks, so a step of over 30 s between the client's estimate and the piece's arrival can admit a late piece
 (`KnownIssueClockStepAdmitsALateWrite`, expected to fail). Clients of 0.2.0 send no time.
 
+**Not tried.** A server could compare with a clock that never steps back, and a client could advance the server's last reported time with its monotonic clock. The leader's
+2 minutes use its wall clock too (`MayHaveAbandonedWrites`). The test would have to step a clock; today it edits the request's time.
+
 **Rejected.** A new generation for the file would block its opens and size queries while it visits every object, and for good if a group is unavailable.

@@ -99,8 +99,11 @@ void ClusterState::SubmitChanges(ClusterMapUpdate changes) {
   const MembershipRecord old_membership = changes.disks.empty() ? MembershipRecord() : BuildMembership(map_);
   map_.CommitChanges(changes);
   Transaction transaction(state_);
-  if (!old_membership.servers.empty() && old_membership.servers != BuildMembership(map_).servers)
+  // No client gets a restored map before its attachment has committed, so none counts its servers.
+  if (!old_membership.servers.empty() && old_membership.servers != BuildMembership(map_).servers &&
+      std::ranges::none_of(committed_map_.groups, IsDetached)) {
     transaction.Put(MakeKey(Table::kPastMembership, map_.version), old_membership);
+  }
   for (const DiskInfo& disk : changes.disks) {
     transaction.Put(MakeKey(Table::kDisk, disk.id), map_.disks[disk.id.value]);
   }

@@ -7,6 +7,7 @@ import os
 import shutil
 import signal
 import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -498,6 +499,29 @@ def test_fsck_ignores_the_forgotten_segments_of_a_deleted_file(start_cluster, tm
     cluster.run("rm", "/stored")  # It reaches only servers 0 and 1.
     wait_until(lambda: json.loads(cluster.run("status", "--json").stdout)["pending_deletion_count"] == 0)
     cluster.run("fsck")
+
+
+def test_session_expires_after_a_restore_without_most_servers_of_the_backup(start_cluster, tmp_path):
+    cluster = start_cluster("--servers", 5, *ONE_METADATA_HOST)
+    put_random_file(cluster, tmp_path, MIB // 2)
+    cluster.run("metadata", "backup", tmp_path / "backup")
+    for index in (2, 3, 4):
+        cluster.run("disk", "drain", "--server", index)
+    cluster.control("down")
+    erase_metadata(cluster)
+    cluster.run("metadata", "restore", tmp_path / "backup")
+    cluster.control("restart", "--metadata", 0, "--server", 0, "--server", 1)
+    cluster.run("metadata", "attach", *(f"--drained-server={index}" for index in (2, 3, 4)))
+    cluster.run("status", "--wait", 60)
+
+    def count_sessions():
+        return json.loads(cluster.run("status", "--json").stdout)["session_count"]
+
+    source = "import fairfs, os, sys; file = fairfs.Client(sys.argv[1]).open('/new', 'w'); os._exit(0)"
+    environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}
+    subprocess.run([sys.executable, "-c", source, cluster.config_path], env=environment, check=True)
+    assert count_sessions() != 0
+    wait_until(lambda: count_sessions() == 0)
 
 
 def test_lock_of_a_session_that_a_restore_loses_gives_eio(start_cluster, tmp_path):
