@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <functional>
 #include <set>
 #include <thread>
 
@@ -71,6 +72,7 @@ class EtcdLauncher {
       if (std::exchange(running_peer_count_, running_peers.size()) < running_peers.size())
         WithdrawDoubt("it is checking a member that has started");
       if (running_peers.empty()) peer_start_deadline_ = Clock::now() + kPeerStartTime;
+      FAIRFS_RETURN_IF_ERROR(CompleteAddition());
       if (const std::optional<Quorum> quorum =
               ArePeersStarting() ? std::nullopt : FindQuorum(running_peers)) {
         Result<void> joined = JoinQuorum(*quorum);
@@ -350,6 +352,9 @@ class EtcdLauncher {
       if (is_predecessor(member))
         FAIRFS_RETURN_IF_ERROR(programs_.RemoveMember(quorum.endpoints.front(), member.id));
     }
+    // A single peer loses its quorum through the addition, so this function could not be repeated.
+    if (std::ranges::count_if(members, std::not_fn(is_predecessor)) == 1)
+      addition_endpoint_ = quorum.endpoints.front();
     FAIRFS_RETURN_IF_ERROR(programs_.AddOwnMember(quorum.endpoints.front()));
     // etcd refuses to join if the peer that it asks has another list of members. After a linearizable read a
     // peer has applied the addition. A single peer cannot serve one, but has applied it before replying.
@@ -360,6 +365,19 @@ class EtcdLauncher {
     members.push_back(own);
     spdlog::info("etcd member {} rejoins with a new id and an empty directory", report_.index);
     return ExecuteEtcd(programs_.BuildInitialCommand("existing", members));
+  }
+
+  // Starts this member if an addition whose reply was an error has taken effect.
+  Result<void> CompleteAddition() {
+    if (addition_endpoint_.empty()) return {};
+    Result<std::vector<ListedEtcdMember>> members = programs_.ListMembers(addition_endpoint_);
+    if (!members || members->size() != 2) return {};
+    const ListedEtcdMember own = programs_.DescribeMember(report_.index);
+    const auto added = std::ranges::find(*members, own.peer_url, &ListedEtcdMember::peer_url);
+    if (added == members->end() || !added->name.empty()) return {};
+    *added = own;
+    spdlog::info("etcd member {} rejoins with a new id and an empty directory", report_.index);
+    return ExecuteEtcd(programs_.BuildInitialCommand("existing", *members));
   }
 
   Result<void> ExecuteEtcd(const std::vector<std::string>& command) {
@@ -375,7 +393,8 @@ class EtcdLauncher {
   AdminClient client_;
   EtcdMemberReport report_;
   uint64_t member_id_ = 0;
-  std::string token_suffix_;  // The first line of the bootstrap file.
+  std::string token_suffix_;   // The first line of the bootstrap file.
+  Address addition_endpoint_;  // Of the single peer that this launcher has asked to add its member.
   size_t running_peer_count_ = 0;
   TimePoint peer_start_deadline_;
   TimePoint late_member_deadline_ = Clock::now() + kLateEtcdMemberTimeout;
