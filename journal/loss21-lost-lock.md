@@ -25,7 +25,7 @@ share a handle, and then share the error.
   write a rollback journal of stale pages. A program must now unlock before it locks again. Test: `OwnerOfLostLockGetsNoOtherLock`.
 - A regression: stores through the mapping of a descriptor without a lock were discarded, because the kernel writes back through the descriptor that was mapped
   last. A write-back that fails on a handle with a lost lock now uses another writable handle of the file. The mount cannot tell who made a store, so the lock's
-  holder then has no fence for its stores. Test: `test_lost_lock_keeps_stores_through_mapping_of_second_descriptor`.
+  holder then has no fence for its stores. Test: `test_lost_lock_keeps_stores_of_another_process`.
 
 **Other descriptors of the owner.** A model tester showed that only the start of a `write` was checked there.
 
@@ -60,6 +60,12 @@ write was matched by owner id alone. `flock` had the same fault.
 - Changes of the file now also match locks of both kinds by the id of the process that set them, and reads match `F_OFD_SETLK` locks.
 - Test: `test_lost_description_lock_fails_write_through_second_descriptor`.
 - Cost: one read of `/proc` for each `flock`, and for each write while another owner on the mount has a lock on the file; not measured.
+
+**`flock` and stores.** A model tester stored through a mapping of the process's second descriptor after the loss of a `flock` lock. A write-back matched only range locks by
+process id, and now matches both kinds.
+
+- Test: `test_lost_flock_fails_stores_through_mapping_of_second_descriptor`. It replaces a test that expected these stores to succeed.
+- Cost: while the process holds a `flock` lock, such a write-back has the extra round trip of a write under a lock; not measured.
 
 **Not covered.** A lock fences only the descriptor and the process that set it, not a child's own descriptors. A truncation by path under a read lock is checked only at its start.
 

@@ -9,6 +9,7 @@ namespace {
 constexpr std::string_view kRequestCountsAttribute = "user.fairfs.request_counts";
 constexpr uint64_t kFragmentSize = 4096;
 constexpr uint64_t kAdvertisedFileCapacity = uint64_t{1} << 40;  // There is no inode table to fill.
+constexpr uint32_t kMaxSeekAttemptCount = 3;
 constexpr Duration kCallerPollInterval = 1ms;
 
 void SendAttributes(const KernelRequest& request, const FileAttributes& attributes, Duration timeout = 0s) {
@@ -41,6 +42,17 @@ void LoadAttributes(const KernelRequest& request, FileId file, Callback<FileAttr
       });
 }
 
+void ReplyOpenFileAttributes(const KernelRequest& request, const std::shared_ptr<KernelFile>& kernel,
+                             bool is_seek, const FileAttributes& attributes, uint32_t attempt_number) {
+  kernel->PrepareAttributeReply(request.GetThreadId(), request.options(), attributes.size, is_seek, [=] {
+    if (!is_seek || !kernel->IsExact() || !kernel->IsSizeUnapplied())
+      return SendAttributes(request, attributes);
+    // lseek would return the unbounded size. The failed probe may have begun without the caller's descriptor.
+    if (attempt_number == kMaxSeekAttemptCount) return request.ReplyError(EIO);
+    ReplyOpenFileAttributes(request, kernel, is_seek, attributes, attempt_number + 1);
+  });
+}
+
 void ReplyAttributes(const KernelRequest& request, NodeId node, bool is_seek,
                      const FileAttributes& attributes) {
   if (attributes.type == FileType::kDirectory) request.walk().RecordPermissionCheck();
@@ -58,13 +70,7 @@ void ReplyAttributes(const KernelRequest& request, NodeId node, bool is_seek,
   // The file may be closed before this thread's open arrives.
   const bool is_applied = kernel->IsExact() && kernel->size() == attributes.size;
   request.walk().RecordReportedSize(is_applied ? node : 0, attributes.size);
-  kernel->PrepareAttributeReply(request.GetThreadId(), request.options(), attributes.size, is_seek,
-                                [request, attributes, is_seek, kernel] {
-                                  // lseek would return the unbounded size.
-                                  if (is_seek && kernel->IsExact() && kernel->IsSizeUnapplied())
-                                    return request.ReplyError(EIO);
-                                  SendAttributes(request, attributes);
-                                });
+  ReplyOpenFileAttributes(request, kernel, is_seek, attributes, /*attempt_number=*/1);
 }
 
 bool IsFromAgent(const KernelRequest& request) {

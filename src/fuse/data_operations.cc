@@ -464,6 +464,11 @@ void StartWrite(const KernelWrite& write, KernelFile& kernel, WritePosition posi
   };
   if (position == WritePosition::kEnd)
     return handle->file->AppendWithPrefix(data.view(), request.options(), prefix, end_write);
+  // One atomic write at the exact end of the file cannot split another client's append, nor be split by it.
+  const bool is_atomic_at_end = kernel.IsExact() && !kernel.IsShared() && offset == kernel.size() &&
+                                offset % kMinStripeUnit + data.size() <= kMinStripeUnit;
+  if (position == WritePosition::kUnknown && !is_atomic_at_end)
+    return handle->file->WriteUnderAppendLock(offset, data.view(), request.options(), end_write);
   auto finish = [end_write, offset = offset](const Result<void>& written) {
     end_write(written ? Result<uint64_t>(offset) : ForwardError(written));
   };

@@ -123,14 +123,14 @@ void AddLockOperations(fuse_lowlevel_ops& operations);
 absl::AnyInvocable<void(Task)> BeginLockRelease(MountState& mount, const MountHandle& handle,
                                                 std::optional<uint64_t> range_owner);
 // The loss of a lock also fails the calls of its process through other descriptors. These select locks for
-// FileHandle::VerifyOwnerLocks. The first selects the range locks that the process has set.
+// FileHandle::VerifyOwnerLocks. The first selects the locks that the process has set.
 LockFilter SelectLocksOfProcess(uint32_t process_id);
 // Selects the locks of any kind that the thread's process has set, and the range locks of `owner`, which the
 // kernel passes only for reads and writes. F_OFD_SETLK and flock locks have other owners.
 LockFilter SelectLocksOfThread(uint32_t thread_id, std::optional<uint64_t> owner = std::nullopt);
 // The same without flock locks.
 LockFilter SelectLocksOfReader(uint32_t thread_id, uint64_t owner);
-// Selects the locks of the handles of `file` that may have a writable mapping of cached pages, and the range
+// Selects the locks of the handles of `file` that may have a writable mapping of cached pages, and the
 // locks of their openers. Any write-back of the file may contain stores that were made under them.
 LockFilter SelectLocksOfMappings(MountState& mount, FileId file);
 // Precedes a page read through `reader`. Invokes `done`, possibly at once, with the other processes that may

@@ -196,6 +196,11 @@ void EndLockRelease(MountState& mount, FileId file, LockRelease& release) {
   for (Task& waiter : waiters) waiter();
 }
 
+// The process id is 0 for any process in another pid namespace.
+bool IsLockOfProcess(const FileLock& lock, uint32_t process_id) {
+  return lock.pid == process_id && (lock.kind == LockKind::kRange || process_id != 0);
+}
+
 bool MayHaveWritableMapping(const MountHandle& handle) {
   return handle.is_writable && (handle.has_read_pages || handle.may_share_pages) && !handle.is_released;
 }
@@ -252,8 +257,7 @@ absl::AnyInvocable<void(Task)> BeginLockRelease(MountState& mount, const MountHa
 }
 
 LockFilter SelectLocksOfProcess(uint32_t process_id) {
-  return
-      [process_id](const FileLock& lock) { return lock.kind == LockKind::kRange && lock.pid == process_id; };
+  return [process_id](const FileLock& lock) { return IsLockOfProcess(lock, process_id); };
 }
 
 LockFilter SelectLocksOfThread(uint32_t thread_id, std::optional<uint64_t> owner) {
@@ -278,10 +282,9 @@ LockFilter SelectLocksOfMappings(MountState& mount, FileId file) {
     if (state == nullptr) return false;
     const auto setter = state->lock_owners.find({lock.kind, lock.owner});
     if (setter != state->lock_owners.end() && MayHaveWritableMapping(*setter->second)) return true;
-    return lock.kind == LockKind::kRange &&
-           std::ranges::any_of(state->kernel->handles(), [&](const auto& handle) {
-             return handle->opener_process_id == lock.pid && MayHaveWritableMapping(*handle);
-           });
+    return std::ranges::any_of(state->kernel->handles(), [&](const auto& handle) {
+      return IsLockOfProcess(lock, handle->opener_process_id) && MayHaveWritableMapping(*handle);
+    });
   };
 }
 

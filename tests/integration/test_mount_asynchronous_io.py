@@ -188,6 +188,19 @@ def test_ring_overwrites_what_another_mount_has_just_appended(
     assert (mounts[1] / "f").read_bytes() == b"oooonnaa"
 
 
+def test_refused_ring_write_of_several_stripe_units_writes_nothing(
+    mounts: list[Path], shared_descriptors: list[int], ring: Ring
+) -> None:
+    """The mount cannot read the flags for a registered file. io_uring repeats after EAGAIN, but not EIO."""
+    data, offset = bytearray(b"n" * (512 << 10)), (1 << 20) + 10
+    os.ftruncate(shared_descriptors[0], offset)
+    ring.register_files(shared_descriptors[0])
+    os.pwrite(shared_descriptors[1], b"aaaa", offset)
+    ring.add_request(IORING_OP_WRITE, 0, data, offset, IOSQE_FIXED_FILE)
+    assert ring.complete_requests() == len(data)
+    assert (mounts[1] / "f").read_bytes()[offset:] == data
+
+
 @pytest.mark.parametrize("offset", [4, 2**64 - 1], ids=["explicit_offset", "file_position"])
 def test_ring_overwrite_ignores_append_to_other_registered_file(
     mounts: list[Path], shared_descriptors: list[int], ring: Ring, offset: int

@@ -165,6 +165,39 @@ def test_seek_end_gives_real_size_if_no_path_leads_to_the_mount(
                 assert os.lseek(file.fileno(), 0, os.SEEK_END) == size
 
 
+def test_seek_end_succeeds_in_new_process_if_no_path_leads_to_the_mount(
+    cluster: Cluster, mounts: list[Path], tmp_path: Path
+) -> None:
+    """Each lseek can meet a probe that has begun with the descriptor of the previous, exited process."""
+    opener_source = "import socket as s; s.send_fds(s.socket(fileno=1), [b'f'], [(f := open('f')).fileno()])"
+    seeker_source = """if True:
+        import os, sys
+        if (appender_id := os.fork()) == 0:
+            with open(sys.argv[1], "ab", 0) as appender:
+                while True:
+                    appender.write(b"a")
+        try:
+            for _ in range(300):
+                if (seeker_id := os.fork()) == 0:
+                    try:
+                        os._exit(os.lseek(0, 0, os.SEEK_END) >= 1 << 40)
+                    except OSError as error:
+                        os._exit(error.errno)
+                assert os.waitstatus_to_exitcode(os.waitpid(seeker_id, 0)[1]) == 0
+        finally:
+            os.kill(appender_id, 9)
+            os.waitpid(appender_id, 0)"""
+    (mounts[0] / "f").write_bytes(b"a")
+    receiver, sender = socket.socketpair()
+    with receiver, sender, mount_cluster(cluster, tmp_path / "mount") as root:
+        with contextlib.chdir(root / mounts[0].name):
+            subprocess.run(["umount", "--lazy", root], check=True, cwd="/")
+            time.sleep(0.5)  # The agent reads the mount table.
+            subprocess.run([sys.executable, "-c", opener_source], stdout=sender, check=True)
+        with open(socket.recv_fds(receiver, 1, 1)[1][0], "rb", 0) as file:
+            subprocess.run([sys.executable, "-c", seeker_source, mounts[0] / "f"], stdin=file, check=True)
+
+
 def test_parent_follows_move_in_unmounted_working_directory(
     cluster: Cluster, mounts: list[Path], tmp_path: Path
 ) -> None:

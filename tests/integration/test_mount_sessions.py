@@ -112,15 +112,18 @@ def test_lost_description_lock_fails_write_through_second_descriptor(descriptors
     assert os.pread(second, 3, 0) == b"New"
 
 
-def test_lost_lock_keeps_stores_through_mapping_of_second_descriptor(descriptors_after_lock_loss):
+def test_lost_flock_fails_stores_through_mapping_of_second_descriptor(descriptors_after_lock_loss):
     locked, second = descriptors_after_lock_loss["mapped"]
     assert os.pread(second, 3, 0) == b"new"
     with mmap.mmap(second, 3) as mapping:
-        assert mapping[:] == b"new"
-        # The kernel writes pages back through the descriptor that was mapped last.
-        with mmap.mmap(locked, 3):
-            mapping[:1] = b"N"
+        mapping[:] = b"bad"
+        with pytest.raises(OSError, match="Input/output error"):
             mapping.flush()
+        assert read_in_other_process(second) == b"new"
+    fcntl.flock(locked, fcntl.LOCK_UN)
+    with mmap.mmap(second, 3) as mapping:
+        mapping[:1] = b"N"
+        mapping.flush()
     assert os.pread(second, 3, 0) == b"New"
 
 
