@@ -27,6 +27,7 @@ constexpr Duration kUnannouncedWriteDelay = kLeaseExpiryTime + kHeartbeatInterva
 size_t ComputeInodeDigest(Inode inode) {
   inode.handle_count = 0;
   inode.append_floor.reset();
+  inode.unwritten_checksum.reset();  // Present only in the stored value.
   return absl::HashOf(Encode(inode));
 }
 
