@@ -8,6 +8,7 @@ import posixpath
 import re
 import shutil
 import stat
+from collections import Counter
 from collections.abc import Callable, Iterator
 from pathlib import PurePosixPath
 from typing import Any
@@ -95,6 +96,20 @@ def _expand_patterns(
     if not paths:
         raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), path)
     return sorted(paths)
+
+
+def _check_moves(moves: list[tuple[str, str]]) -> None:
+    """Raise an error if one move could replace a file that another one moves."""
+    paths = [[PurePosixPath(posixpath.normpath(path)) for path in move] for move in moves]
+    sources = {source for source, _ in paths}
+    source_counts = Counter(ancestor for source in sources for ancestor in source.parents)
+    destination_counts = Counter(destination for _, destination in paths)
+    for source, destination in paths:
+        is_in_source = source != destination and not sources.isdisjoint([destination, *destination.parents])
+        has_other_source = source_counts[destination] > (destination in source.parents)
+        if destination_counts[destination] > 1 or is_in_source or has_other_source:
+            message = "the destination is repeated, lies in a source, or contains another source"
+            raise OSError(errno.EINVAL, message, str(source), None, str(destination))
 
 
 def _are_paired(sources: Any, destinations: Any) -> bool:
@@ -302,14 +317,7 @@ class FairfsFileSystem(AbstractFileSystem):
     def mv(self, path1: Any, path2: Any, recursive: bool = False, **options: Any) -> None:
         """Move by atomic renames only. fsspec's default copies, and then removes whatever the source has."""
         moves = self._plan_moves(path1, path2)
-        sources = {PurePosixPath(source) for source, _ in moves}
-        destinations: set[str] = set()
-        for source, destination in moves:
-            ancestors = PurePosixPath(destination, "_").parents
-            if destination in destinations or (source != destination and not sources.isdisjoint(ancestors)):
-                message = "the destination is repeated, or lies in a source"
-                raise OSError(errno.EINVAL, message, source, None, destination)
-            destinations.add(destination)
+        _check_moves(moves)
         for source, destination in moves:
             if self.auto_mkdir:
                 self.client.make_directories(self._parent(destination))
@@ -318,8 +326,8 @@ class FairfsFileSystem(AbstractFileSystem):
     def _plan_moves(self, path1: Any, path2: Any) -> list[tuple[str, str]]:
         """Return the path and the new path of each entry."""
         sources = self._find_move_sources(path1)
-        if isinstance(path2, list):
-            return list(zip(sources, self._strip_protocol(path2), strict=True))
+        if isinstance(path2, (list, tuple)):
+            return list(zip(sources, self._strip_protocol(list(path2)), strict=True))
         destination = self._strip_protocol(path2)
         if len(sources) == 1:
             is_into_directory = os.fspath(path2).endswith("/")
@@ -335,7 +343,7 @@ class FairfsFileSystem(AbstractFileSystem):
         return [(path, posixpath.join(destination, posixpath.relpath(path, parent))) for path in top_paths]
 
     def _find_move_sources(self, path: Any) -> list[str]:
-        if isinstance(path, list):
+        if isinstance(path, (list, tuple)):
             return [source for item in path for source in self._find_move_sources(item)]
         return _expand_patterns(self, path)
 

@@ -364,3 +364,20 @@ def test_fsspec_transfers_pair_unsorted_lists(filesystem, directory, tmp_path, m
     assert [destination_filesystem.cat(path).decode() for path in destinations] == names
     with pytest.raises(ValueError):
         getattr(filesystem, method)(sources, destinations[:1], recursive=recursive)
+
+
+@pytest.mark.parametrize("names", [("out/*", ""), (["out/result", "out/out/result"], ["new/z", "new//z"])])
+def test_fsspec_mv_replaces_none_of_its_sources(filesystem, directory, names):
+    expected = {f"{directory}/out/result": b"outer", f"{directory}/out/out/result": b"inner"}
+    filesystem.pipe(expected)
+    add_prefix = f"{directory}/{{}}".format
+    paths = [add_prefix(name) if isinstance(name, str) else list(map(add_prefix, name)) for name in names]
+    with pytest.raises(OSError, match="the destination is repeated"):
+        filesystem.mv(*paths, recursive=True)
+    assert filesystem.cat(filesystem.find(directory)) == expected
+
+
+def test_fsspec_mv_pairs_unsorted_tuple(filesystem, directory):
+    filesystem.pipe({f"{directory}/9": b"9", f"{directory}/10": b"10"})
+    filesystem.mv((f"{directory}/9", f"{directory}/10"), [f"{directory}/new9", f"{directory}/new10"])
+    assert filesystem.cat(f"{directory}/new9") == b"9"
