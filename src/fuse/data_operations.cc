@@ -270,7 +270,9 @@ void StartDirectRead(const KernelRequest& request, MountHandle& handle, const Sh
   Callback<Buffer> reply =
       request.MakeContinuation<Buffer>([&handle, read](const KernelRequest& self, const Buffer& data) {
         handle.short_reads.RecordReply(read, data.size(), MayReadWithRing);
-        ReplyDirectRead(self, handle.id, read.offset, data);
+        self.mount().files.FindKernelFile(handle.id)->PrepareReadReply(
+            read.thread_id, read.offset, data,
+            [self, source = handle.id, read, data] { ReplyDirectRead(self, source, read.offset, data); });
       });
   reply = VerifyOwnerLocksAfterRead(request, handle, SelectLocksOfReader(read.thread_id, info.lock_owner),
                                     std::move(reply));

@@ -344,7 +344,9 @@ void KernelFile::GiveUpLease() {
   EndHold();
   Task finish = [this, self = shared_from_this(), page_read_count = page_read_count_] {
     WaitForSizeAccesses([this, page_read_count] {
-      if (HasLease() && (page_read_count_ != page_read_count || !overtaken_replies_.empty() || NeedsLease()))
+      // A running probe could wait for a page read, which would wait for the next lease and so for the probe.
+      if (HasLease() && (page_read_count_ != page_read_count || !overtaken_replies_.empty() || NeedsLease() ||
+                         (running_probe_count_ != 0 && !has_failed_size_query_)))
         return Refresh();
       if (NeedsSize()) {
         MakeUnbounded();
@@ -721,24 +723,66 @@ void KernelFile::PrepareAttributeReply(uint32_t thread_id, const CallOptions& op
 
 // The caller of stat gets `size` even if the kernel discards the reply, and may go on to map those bytes.
 void KernelFile::WaitForKernelSize(uint64_t size, TimePoint write_deadline, Task done) {
+  const bool is_own_size = size > size_ && !write_ends_.empty() && size <= *write_ends_.rbegin();
+  if (HasLease() ? is_own_size && context_.executor.GetTime() < write_deadline : IsExpiring()) {
+    context_.executor.ScheduleAfter(kWritePollInterval, [self = shared_from_this(), size, write_deadline,
+                                                         done = std::move(done)]() mutable {
+      self->WaitForKernelSize(size, write_deadline, std::move(done));
+    });
+    return;
+  }
   if (!HasLease()) return done();
   if (size > size_) {
-    const bool is_own_size = !write_ends_.empty() && size <= *write_ends_.rbegin();
-    if (is_own_size && context_.executor.GetTime() < write_deadline) {
-      context_.executor.ScheduleAfter(kWritePollInterval, [self = shared_from_this(), size, write_deadline,
-                                                           done = std::move(done)]() mutable {
-        self->WaitForKernelSize(size, write_deadline, std::move(done));
-      });
-      return;
-    }
     needs_refresh_ = true;
     is_shared_ |= !is_own_size;  // Another client has written but not yet announced it.
   }
   if (IsExact() && std::exchange(is_raise_unconfirmed_, false)) needs_probe_ |= !size_raises_->IsEmpty();
   const bool is_confirmed = !needs_probe_ && (!is_size_unconfirmed_ || IsTruncating());
   if (size <= size_ && is_confirmed && !is_acquiring_ && running_probe_count_ == 0) return done();
-  step_waiters_.push_back(std::move(done));
+  step_waiters_.emplace_back(
+      [this, size, write_deadline, generation = lease_generation_, done = std::move(done)]() mutable {
+        if (HasLease() && generation == lease_generation_) return done();
+        context_.executor.Post(
+            [self = shared_from_this(), size, write_deadline, done = std::move(done)]() mutable {
+              self->WaitForKernelSize(size, write_deadline, std::move(done));
+            });
+      });
   Advance();
+}
+
+bool KernelFile::IsExpiring() const {
+  return !handles_.empty() && NeedsSize() &&
+         (context_.running_expiry_count != 0 || (state_ == State::kExact && !leases_.IsValid()));
+}
+
+void KernelFile::PrepareReadReply(uint32_t thread_id, uint64_t offset, const Buffer& data, Task send_reply) {
+  if (data.empty() || !FindMappableHandle()) return send_reply();
+  size_accesses_->RecordRequest(thread_id);
+  size_raises_->RecordRequest(thread_id);
+  const uint64_t end = offset + data.size();
+  if (IsExact() && end <= std::min(size_, last_exact_size_))
+    return DropOlderPages(offset, data, std::move(send_reply));
+  WaitForKernelSize(end, context_.executor.GetTime() + kExtendingWriteTimeout,
+                    [self = shared_from_this(), offset, data, send_reply = std::move(send_reply)]() mutable {
+                      self->DropOlderPages(offset, data, std::move(send_reply));
+                    });
+}
+
+// A write-back would omit a store that restores the byte of such a page.
+void KernelFile::DropOlderPages(uint64_t offset, const Buffer& data, Task done) {
+  if (!IsExact() || (!is_shared_ && write_ends_.empty())) return done();
+  const uint64_t length = data.size();
+  const bool has_page_read = std::ranges::any_of(page_reads_, [&](const auto& read) {
+    return read->offset < offset + length && offset < read->offset + read->length;
+  });
+  if (!has_page_read && !original_pages_.HasOtherData(offset, data.view())) return done();
+  SendInvalidation(offset, length,
+                   [this, offset, length, version = original_pages_.version(),
+                    done = std::move(done)](bool is_complete) mutable {
+                     if (!is_complete) return WaitForKernelSize(0, TimePoint::min(), std::move(done));
+                     original_pages_.RecordDrop(offset, length, version);
+                     done();
+                   });
 }
 
 void KernelFile::RecordTruncation(uint64_t size) {

@@ -72,7 +72,8 @@ struct KernelFileContext {
   // of one.
   uint64_t mapped_invalidation_count = 0;
   TimePoint mapped_invalidation_time = TimePoint::min();
-  bool has_mapped_pages = false;  // A page of such a file has been read since the last expiry.
+  uint32_t running_expiry_count = 0;  // The agent has yet to drop the pages and sizes of the ended leases.
+  bool has_mapped_pages = false;      // A page of such a file has been read since the last expiry.
 };
 
 class KernelFile : public std::enable_shared_from_this<KernelFile> {
@@ -121,6 +122,9 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   // returns the kernel's size in place of the reply's, `is_seek` must be set.
   void PrepareAttributeReply(uint32_t thread_id, const CallOptions& options, uint64_t size, bool is_seek,
                              Task send_reply);
+  // Runs `send_reply` for a direct read once no store can go to a page, or past a size, that precedes `data`.
+  // The write that `data` shows may not have sent its notice yet.
+  void PrepareReadReply(uint32_t thread_id, uint64_t offset, const Buffer& data, Task send_reply);
   // The thread sets or reads the kernel's size after its reply, so that must not change meanwhile.
   void RecordSizeAccess(uint32_t thread_id) { size_accesses_->RecordReply(thread_id); }
   // A lookup that applies a size goes on to zero and drop the cached bytes past it, at any later time. This
@@ -319,6 +323,10 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   // Runs `done` once the kernel's size has reached `size`, or a later truncation has replaced it. A running
   // write has until `write_deadline` to raise it.
   void WaitForKernelSize(uint64_t size, TimePoint write_deadline, Task done);
+  // Whether the kernel may still have the size and the pages of a lease that has ended.
+  bool IsExpiring() const;
+  // Runs `done` once each page that the kernel has for `data` at `offset` is at least as new.
+  void DropOlderPages(uint64_t offset, const Buffer& data, Task done);
   // Makes the kernel's size equal `size_`. The argument of `done` is false if the kernel has another size.
   void ApplySize(absl::AnyInvocable<void(bool)> done);
   void RetireSize(uint64_t size);

@@ -291,6 +291,7 @@ void OpenFileTable::HandleRenewal(TimePoint expiry_time) {
 void OpenFileTable::HandleExpiry(Task done) {
   if (std::exchange(context_.has_mapped_pages, false))
     context_.mapped_invalidation_time = context_.executor.GetTime();
+  ++context_.running_expiry_count;
   metadata_.Clear();
   context_.read_cache.Clear();
   std::vector<std::shared_ptr<KernelFile>> files;
@@ -304,6 +305,7 @@ void OpenFileTable::HandleExpiry(Task done) {
       [this, done = std::move(done)](const Result<void>&) mutable {
         context_.agent.Send({.kind = AgentCommand::Kind::kExpire},
                             [this, done = std::move(done)](int64_t) mutable {
+                              --context_.running_expiry_count;
                               context_.executor.ScheduleAfter(kMaxKernelLifetime, std::move(done));
                             });
       });

@@ -29,6 +29,7 @@ void OriginalPages::RecordRead(uint64_t offset, std::string_view data, size_t le
     if (is_new) byte_count_ += kPageOverheadBytes;
     entry->second.version = version_;
     entry->second.kernel_end = SIZE_MAX;
+    entry->second.is_dropped = false;
     StoreBytes(entry->second, data.substr(std::min(position, data.size()), page_size_));
   }
 }
@@ -85,6 +86,23 @@ bool OriginalPages::HasPagesOfVersion(uint64_t offset, size_t length, uint64_t v
     if (page == pages_.end() || page->second.version > version) return false;
   }
   return true;
+}
+
+bool OriginalPages::HasOtherData(uint64_t offset, std::string_view data) const {
+  for (auto page = pages_.lower_bound(offset / page_size_);
+       page != pages_.end() && page->first * page_size_ < offset + data.size(); ++page) {
+    const uint64_t begin = std::max(offset, page->first * page_size_);
+    if (!page->second.is_dropped &&
+        !FindChanges(begin, data.substr(begin - offset, page_size_ - begin % page_size_)).empty())
+      return true;
+  }
+  return false;
+}
+
+void OriginalPages::RecordDrop(uint64_t offset, size_t length, uint64_t version) {
+  for (auto page = pages_.lower_bound(offset / page_size_);
+       page != pages_.end() && page->first * page_size_ < offset + length; ++page)
+    page->second.is_dropped |= page->second.version <= version;
 }
 
 void OriginalPages::VisitPages(absl::FunctionRef<void(uint64_t, const std::string&)> visit) const {

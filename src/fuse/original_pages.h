@@ -31,6 +31,10 @@ class OriginalPages {
   uint64_t FindOldestVersion(uint64_t offset, size_t length) const;
   // Returns whether each page of the range has a record of `version` or earlier.
   bool HasPagesOfVersion(uint64_t offset, size_t length, uint64_t version) const;
+  // Returns whether a page that the kernel may still have differs from `data` at `offset`.
+  bool HasOtherData(uint64_t offset, std::string_view data) const;
+  // Excludes the range's pages of `version` and earlier from HasOtherData.
+  void RecordDrop(uint64_t offset, size_t length, uint64_t version);
   // Forgets the pages of `version` and earlier, which the kernel has dropped.
   void Forget(uint64_t version);
   // Calls `visit` with the offset and the bytes of each page, for a later RecordRead.
@@ -41,6 +45,7 @@ class OriginalPages {
   struct Page {
     uint64_t version = 0;
     size_t kernel_end = SIZE_MAX;
+    bool is_dropped = false;
     std::string bytes;  // Without the trailing zeros.
   };
 

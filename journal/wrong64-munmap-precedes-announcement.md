@@ -1,0 +1,7 @@
+# WRONG64: after `munmap`, another mount's mapping can show the old byte (open)
+
+- **Found by** a model tester, while a third mount wrote another page. The store is durable, and `read` shows it.
+- **Cause.** While an invalidation waits for a write-back, the mount answers that write-back before its announcement, because two such mounts would otherwise wait for each other.
+  `msync` and `close` then wait in a request of their own, but `munmap` sends none.
+- **Fix.** None was tried: the write-back's reply releases both `munmap` and the invalidation.
+- **Test.** `test_munmap_leaves_stale_mapping.py`, which is expected to fail.
