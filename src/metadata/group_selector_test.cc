@@ -83,5 +83,17 @@ TEST_F(GroupSelectorTest, PinnedGroupsShareListsAndThenStopBeforeTheMapOverflows
   EXPECT_FALSE(selector_.MayCreatePinnedGroup());
 }
 
+// HANG42, expected to fail.
+TEST_F(GroupSelectorTest, KnownIssueEmptyPinnedGroupsBlockNewOnes) {
+  for (uint32_t index = 0; index < 2100; ++index) {
+    GroupInfo& group = map_.groups.emplace_back(map_.BuildGroup(GroupId{index}, DiskId{0}, DiskId{1}));
+    group.is_pinned = true;
+    group.allowed_servers.resize(1000);
+  }
+  selector_.IndexGroups(map_);
+  selector_.AgeAllocations(TimePoint() + 24h);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(selector_.MayCreatePinnedGroup()), "MayCreatePinnedGroup");
+}
+
 }  // namespace
 }  // namespace fairfs

@@ -407,6 +407,10 @@ def open_locally(paths: list[Path]) -> None:
     os.close(os.open(paths[0], os.O_RDONLY))
 
 
+def open_remotely_for_writing(paths: list[Path]) -> None:
+    os.close(os.open(paths[1], os.O_WRONLY))
+
+
 def expire_lease(paths: list[Path]) -> None:
     with pause_processes(find_mount_process(paths[0].parents[1])):
         time.sleep(3)
@@ -422,6 +426,7 @@ def map_locally(paths: list[Path]) -> None:
     [
         (open_locally, 0),
         (map_locally, 0),
+        (open_remotely_for_writing, 0),
         (expire_lease, 0),
         pytest.param(
             map_locally,

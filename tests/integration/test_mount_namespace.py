@@ -208,7 +208,11 @@ def test_bind_mounted_file_survives_its_removal(mounts: list[Path], tmp_path: Pa
     assert run_shell(script, mounts[0]) == "data"
 
 
-@pytest.mark.parametrize("change", [lambda path: path.write_bytes(b""), lambda path: os.truncate(path, 0)])
+@pytest.mark.parametrize("change", [
+    lambda path: path.write_bytes(b""),
+    lambda path: os.truncate(path, 0),
+    lambda path: os.close(os.open(path, os.O_WRONLY)),
+])
 def test_running_program_cannot_be_written_on_other_mount(mounts: list[Path], change) -> None:
     for _ in range(20):
         shutil.copy("/bin/cat", mounts[0] / "cat")
