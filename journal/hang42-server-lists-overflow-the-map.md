@@ -6,3 +6,4 @@
 - **Tests.** `MoveTest.UnregisteredServersInALayoutCreateNoGroups`; `GroupSelectorTest.PinnedGroupsShareListsAndThenStopBeforeTheMapOverflows` covers the two limits, which no test reaches on real processes.
 - **Cost.** A named server that registers later takes no copy of the earlier groups. Above the first limit a repair may use a server outside the layout until the group's own returns. Above the second,
   writes that need a new pinned group fail with `E2BIG`, for all users and for good.
+  `KnownIssueEmptyPinnedGroupsBlockNewOnes` is the expected failure for that.

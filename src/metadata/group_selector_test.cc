@@ -1,5 +1,7 @@
 #include "metadata/group_selector.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "common/test_support.h"
 
 namespace fairfs {
