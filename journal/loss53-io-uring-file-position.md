@@ -1,7 +1,19 @@
 # LOSS53: io_uring does not advance the file position
 
 - **Found by** a model developer, on Linux 7.3. Writes of `aaa` and `bbb` with offset -1 left `bbb` and position 0; a local file had `aaabbb`. Two such reads returned the same bytes.
-- **Cause** (inferred). The kernel's path for asynchronous calls on a `FOPEN_DIRECT_IO` file does not advance the position that io_uring copies back.
-- **Failed attempt.** Accepting `FUSE_ASYNC_DIO` gave the same results.
-- **Open.** No reply sets a file position, and the request equals one with an explicit offset. Refusing it would need the submission entry, and was not tried.
-- **Test.** `test_io_uring_read_advances_file_position`, expected to fail.
+- **Cause.** For a `FOPEN_DIRECT_IO` file, `fuse_direct_read_iter` and `fuse_direct_write_iter` pass an asynchronous call to `fuse_direct_IO`, which advances only a local copy
+  of `ki_pos`. io_uring then stores the unchanged `ki_pos` as the file position. Linux 6.8 takes that path only with `O_DIRECT`. This is from upstream sources and patches of
+  several versions, not from the exact source of 7.3.
+- **No flag avoids it.** Accepting `FUSE_ASYNC_DIO` gave the same results. Without `FOPEN_DIRECT_IO`, reads would use the page cache, which is not coherent.
+  `FOPEN_STREAM` and `FOPEN_NONSEEKABLE` forbid `pread` and `lseek`. No reply sets a file position.
+- **Narrowed.** Each handle records the range of its latest consecutive reads, and of its writes. If an io_uring request starts in that range, the mount reads the submission queues.
+  It replies `EOPNOTSUPP` if no queue has wrapped around, no entry with an explicit offset or an append can be the source, and two entries with offset -1 name a descriptor of
+  that file at that position (`ring_position_guard.cc`, `IsRepeatedRingPosition`).
+- **Tests.** `test_ring_call_at_file_position_advances_or_fails` failed before. `test_explicit_offset_and_append_succeed_after_ring_calls_at_file_position` and
+  `test_refused_ring_write_at_file_position_keeps_append_of_other_mount` check the refusal's limits. `test_io_uring_read_advances_file_position` is still expected to fail.
+- **Cost.** A request that starts in the recorded range reads the thread's system call from `/proc`, and one of io_uring also its memory map and queues. Not measured.
+  A second call with offset -1 is also refused after an `lseek` back, and on a later kernel without the defect. A call with an explicit offset could be refused only if its entry is invisible
+  (overwritten before the queue wraps, or in a queue without a mapping) and two entries with offset -1 name the same file and position.
+- **Open.** After a queue has wrapped around, the request's own entry may be gone, so a refusal could hit an explicit offset. That loss remains, and likewise for registered files,
+  untraceable callers, ambiguous entries, a new ring for each call, and Linux 6 without `O_DIRECT` if it is affected. The first call succeeds, so a following `write`, `read` or
+  `lseek` with `SEEK_CUR` uses the old position.

@@ -253,6 +253,25 @@ Callback<Buffer> VerifyOwnerLocksAfterRead(const KernelRequest& request, const M
   };
 }
 
+void ServeDirectRead(const KernelRequest& request, MountHandle& handle, const ShortReadTracker::Read& read,
+                     const fuse_file_info& info) {
+  Callback<Buffer> reply =
+      request.MakeContinuation<Buffer>([&handle, read](const KernelRequest& self, const Buffer& data) {
+        handle.short_reads.RecordReply(read, data.size(), MayReadWithRing);
+        handle.read_range.RecordTransfer(read.offset, data.size());
+        self.mount().files.FindKernelFile(handle.id)->PrepareReadReply(
+            read.thread_id, read.offset, data,
+            [self, source = handle.id, read, data] { ReplyDirectRead(self, source, read.offset, data); });
+      });
+  reply = VerifyOwnerLocksAfterRead(request, handle, SelectLocksOfReader(read.thread_id, info.lock_owner),
+                                    std::move(reply));
+  if ((info.flags & O_DIRECT) != 0 || !handle.file->AreLocksCurrent())
+    return ReadDirectly(request, handle.file, read.offset, read.size, std::move(reply));
+  CacheForReadAhead(request, handle);
+  request.mount().read_cache.Read(*handle.file, read.offset, read.size, &handle.read_sequence,
+                                  request.options(), std::move(reply));
+}
+
 void StartDirectRead(const KernelRequest& request, MountHandle& handle, const ShortReadTracker::Read& read,
                      const fuse_file_info& info) {
   if (handle.short_reads.MayBeContinuation(read)) {
@@ -267,20 +286,8 @@ void StartDirectRead(const KernelRequest& request, MountHandle& handle, const Sh
     // Unlike a count of 0, this is no false end of file if `read` is a new call.
     if (!is_read_call || !*is_read_call) return request.ReplyError(EINTR);
   }
-  Callback<Buffer> reply =
-      request.MakeContinuation<Buffer>([&handle, read](const KernelRequest& self, const Buffer& data) {
-        handle.short_reads.RecordReply(read, data.size(), MayReadWithRing);
-        self.mount().files.FindKernelFile(handle.id)->PrepareReadReply(
-            read.thread_id, read.offset, data,
-            [self, source = handle.id, read, data] { ReplyDirectRead(self, source, read.offset, data); });
-      });
-  reply = VerifyOwnerLocksAfterRead(request, handle, SelectLocksOfReader(read.thread_id, info.lock_owner),
-                                    std::move(reply));
-  if ((info.flags & O_DIRECT) != 0 || !handle.file->AreLocksCurrent())
-    return ReadDirectly(request, handle.file, read.offset, read.size, std::move(reply));
-  CacheForReadAhead(request, handle);
-  request.mount().read_cache.Read(*handle.file, read.offset, read.size, &handle.read_sequence,
-                                  request.options(), std::move(reply));
+  VerifyRingPosition(request, handle.read_range, {handle.id.value, info.flags, read.offset, read.size},
+                     [=, &handle] { ServeDirectRead(request, handle, read, info); });
 }
 
 void Read(fuse_req_t raw_request, fuse_ino_t, size_t size, off_t offset, fuse_file_info* info) {
@@ -444,6 +451,7 @@ void StartWrite(const KernelWrite& write, KernelFile& kernel, WritePosition posi
       real_offset = prefix->begin;
     }
     RecordWrite(write.request.mount(), write.handle);
+    if (real_offset) write.handle->written_range.RecordTransfer(record.offset, record.end - record.offset);
     const int error_number = real_offset ? 0 : ConvertToErrno(real_offset.error().code);
     Task reply = [request = write.request, error_number, size = record.end - record.offset] {
       if (error_number != 0) return request.ReplyError(error_number == EEXIST ? EAGAIN : error_number);
@@ -582,8 +590,13 @@ void Write(fuse_req_t raw_request, fuse_ino_t, const char* bytes, size_t size, o
   const KernelWrite write{
       request,     handle, static_cast<uint64_t>(offset),
       info->flags, data,   request.mount().files.FindKernelFile(handle->id)->IsKernelEnd(offset)};
-  VerifyOwnerLocks(request, *handle, SelectLocksOfThread(request.GetThreadId(), info->lock_owner),
-                   [write] { ResolveWritePosition(write, /*attempt_number=*/1); });
+  VerifyRingPosition(request, handle->written_range,
+                     {handle->id.value, info->flags, write.offset, size, /*is_write=*/true},
+                     [write, owner = info->lock_owner] {
+                       VerifyOwnerLocks(write.request, *write.handle,
+                                        SelectLocksOfThread(write.request.GetThreadId(), owner),
+                                        [write] { ResolveWritePosition(write, /*attempt_number=*/1); });
+                     });
 }
 
 // The kernel's own copy makes one durable write of 64 KiB at a time.

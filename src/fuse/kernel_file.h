@@ -17,6 +17,7 @@
 #include "fuse/original_pages.h"
 #include "fuse/read_cache.h"
 #include "fuse/reply_tracker.h"
+#include "fuse/ring_position_guard.h"
 #include "fuse/saved_mount.h"
 #include "fuse/short_read_tracker.h"
 
@@ -51,6 +52,8 @@ struct MountHandle : std::enable_shared_from_this<MountHandle> {
   bool may_share_pages = false;  // A mapping of it may contain pages that another process has read.
   ReadSequence read_sequence;
   ShortReadTracker short_reads;
+  TransferredRange read_range;
+  TransferredRange written_range;
   bool has_tried_to_cache = false;  // An attempt to get the lease for read-ahead is running or has failed.
   bool is_dirty = false;            // Written since the last Sync began.
   uint32_t running_sync_count = 0;

@@ -14,6 +14,7 @@
 #include <bit>
 #include <csignal>
 #include <fstream>
+#include <map>
 #include <sstream>
 #include <thread>
 
@@ -527,6 +528,43 @@ bool MayReadWithRing(uint32_t thread_id) {
   const Result<bool> is_read_call = IsInReadCall(thread_id);
   if (is_read_call) return !*is_read_call;
   return is_read_call.error().code == ErrorCode::kWouldBlock || IsRingWorker(thread_id);
+}
+
+bool MayBeInRingCall(uint32_t thread_id) {
+  const Result<SystemCall> call = ReadSystemCall(thread_id);
+  if (call) return call->number == SYS_io_uring_enter;
+  return call.error().code == ErrorCode::kWouldBlock || IsRingWorker(thread_id);
+}
+
+bool IsRepeatedRingPosition(uint32_t thread_id, const TransferSample& sample) {
+  const Result<SystemCall> call = WaitForSystemCall(thread_id);
+  if (call ? call->number != SYS_io_uring_enter : !IsRingWorker(thread_id)) return false;
+  // ListRingTransfers omits these, although they can have an explicit offset.
+  const auto may_be_unlisted_transfer = [](const io_uring_sqe& entry) {
+    constexpr int kFirstUnknownOpcode = 49;  // IORING_OP_READ_MULTISHOT. IORING_OP_WRITEV_FIXED is later.
+    return entry.opcode == IORING_OP_SPLICE || entry.opcode >= kFirstUnknownOpcode ||
+           (entry.flags & IOSQE_BUFFER_SELECT) != 0;
+  };
+  const SubmissionQueues queues = ReadSubmissionQueues(thread_id);
+  if (!queues.is_complete || std::ranges::any_of(queues.entries, may_be_unlisted_transfer)) return false;
+  std::map<int, size_t> entry_counts;  // Of those with offset -1, by descriptor.
+  for (const Transfer& transfer : ListRingTransfers(queues, sample.is_write)) {
+    if (sample.is_write && IsAppend(sample.open_flags, transfer.flags)) return false;
+    // A descriptor and iovecs can have changed since the submission, and so exclude no entry.
+    if (transfer.offset && *transfer.offset <= sample.offset &&
+        (transfer.is_vectored || sample.offset - *transfer.offset + sample.length <= transfer.count))
+      return false;
+    if (!transfer.offset && transfer.descriptor) ++entry_counts[*transfer.descriptor];
+  }
+  return std::ranges::any_of(entry_counts, [&](const std::pair<const int, size_t>& entry) {
+    if (entry.second < 2) return false;
+    const std::string descriptor =
+        ReadProcessFile(std::to_string(thread_id), fmt::format("fdinfo/{}", entry.first));
+    uint64_t inode = 0;
+    uint64_t position = 0;
+    return GetField(descriptor, "\nino:") >> inode && GetField(descriptor, "pos:") >> position &&
+           inode == sample.inode && position == sample.offset;
+  });
 }
 
 Result<bool> IsInSpliceCall(uint32_t thread_id) {

@@ -102,6 +102,21 @@ bool IsThreadOfProcess(uint32_t thread_id, uint32_t process_id);
 // which the thread waits. Fails as ReadWriteCall does. Waits for the memory map of the process.
 Result<std::optional<int64_t>> ReadLockOffsetFromEnd(uint32_t thread_id);
 
+// A direct read or write request of the kernel.
+struct TransferSample {
+  uint64_t inode = 0;
+  int open_flags = 0;
+  uint64_t offset = 0;
+  uint64_t length = 0;
+  bool is_write = false;
+};
+
+// Returns whether the thread belongs to io_uring, waits in io_uring_enter, or is running.
+bool MayBeInRingCall(uint32_t thread_id);
+// Returns whether `sample` is known to start an io_uring call with offset -1 that does not append, and the
+// process has another such entry for that descriptor. Waits for the memory map of the process.
+bool IsRepeatedRingPosition(uint32_t thread_id, const TransferSample& sample);
+
 // A part of a read's data whose destination is a shared mapping.
 struct MappedRange {
   uint64_t inode = 0;

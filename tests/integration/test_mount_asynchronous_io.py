@@ -1,6 +1,7 @@
 """AIO and io_uring requests, whose buffers and flags the kernel does not pass to the mount."""
 import contextlib
 import ctypes
+import errno
 import fcntl
 import mmap
 import os
@@ -24,6 +25,7 @@ IORING_OP_POLL_ADD, IORING_OP_READ, IORING_OP_WRITE = 6, 22, 23
 IOSQE_FIXED_FILE, IOSQE_IO_LINK, IOSQE_ASYNC = 1, 4, 16
 SYS_IO_URING_REGISTER, IORING_REGISTER_FILES, IORING_OP_NOP = 427, 2, 0
 ENTRY_COUNT, ENTRY_SIZE, ADDRESS_OFFSET = 4, 64, 16
+POSITION_OFFSET = 2**64 - 1
 
 
 class Ring:
@@ -365,3 +367,78 @@ def test_ring_read_with_reused_entry_succeeds_beside_write_backs(
             assert mapping[:] == b"on"
     assert pending_read.result() == data.count(b"n") == len(data)
     assert (mounts[1] / "f").read_bytes() == b"on"
+
+
+@pytest.mark.parametrize("opcode", [IORING_OP_READ, IORING_OP_WRITE], ids=["read", "write"])
+@pytest.mark.parametrize("entry_flags", [0, IOSQE_ASYNC])
+@pytest.mark.parametrize("open_flags, length", [(0, 3), (os.O_DIRECT, 3), (0, 33 << 20)])
+def test_ring_call_at_file_position_advances_or_fails(
+    mounts: list[Path], ring: Ring, opcode: int, entry_flags: int, open_flags: int, length: int
+) -> None:
+    expected = [letter * length for letter in (b"a", b"b", b"c")]
+    is_read = opcode == IORING_OP_READ
+    (mounts[0] / "f").write_bytes(b"".join(expected) if is_read else b"")
+    buffers = [bytearray(length if is_read else part) for part in expected]
+    results = []
+    with open(os.open(mounts[0] / "f", os.O_RDWR | open_flags), "r+b", 0) as file:
+        for buffer in buffers:
+            ring.add_request(opcode, file.fileno(), buffer, POSITION_OFFSET, entry_flags)
+            results.append(ring.complete_requests())
+    assert results in ([length] * 3, [length, -errno.EOPNOTSUPP, -errno.EOPNOTSUPP])
+    success_count = results.count(length)
+    actual = b"".join(buffers[:success_count]) if is_read else (mounts[1] / "f").read_bytes()
+    has_expected_data = actual == b"".join(expected[:success_count])
+    assert has_expected_data, (results, actual[:9])
+
+
+def test_refused_ring_write_at_file_position_keeps_append_of_other_mount(
+    mounts: list[Path], shared_descriptors: list[int], ring: Ring
+) -> None:
+    """The kernel sends a truncation after the failure of a write past its size."""
+    first_data, second_data = bytearray(b"aa"), bytearray(b"b" * 100)
+    ring.add_request(IORING_OP_WRITE, shared_descriptors[0], first_data, POSITION_OFFSET)
+    assert ring.complete_requests() == 2
+    os.pwrite(shared_descriptors[1], b"++", 6)
+    os.lseek(shared_descriptors[0], 4, os.SEEK_SET)
+    ring.add_request(IORING_OP_WRITE, shared_descriptors[0], second_data, POSITION_OFFSET)
+    assert (ring.complete_requests(), (mounts[1] / "f").read_bytes()) in [
+        (-errno.EOPNOTSUPP, b"ooooaa++"),
+        (100, b"oooo" + second_data),
+    ]
+
+
+@pytest.mark.parametrize(
+    "opcode, offset, call_flags, is_entry_reused",
+    [
+        (IORING_OP_READ, 0, 0, False),
+        (IORING_OP_WRITE, 0, 0, False),
+        (IORING_OP_WRITE, 0, 0, True),
+        (IORING_OP_WRITE, POSITION_OFFSET, os.RWF_APPEND, False),
+    ],
+)
+def test_explicit_offset_and_append_succeed_after_ring_calls_at_file_position(
+    mounts: list[Path], ring: Ring, opcode: int, offset: int, call_flags: int, is_entry_reused: bool
+) -> None:
+    data = bytearray(b"nn")
+    (mounts[0] / "f").write_bytes(b"oo")
+    with open(mounts[0] / "f", "r+b", 0) as file:
+        for _ in range(2):
+            ring.add_request(opcode, file.fileno(), data, POSITION_OFFSET)
+            ring.complete_requests()
+            file.seek(0)
+        assert (os.pwrite(file.fileno(), b"pp", 0), len(os.pread(file.fileno(), 2, 0))) == (2, 2)
+        if call_flags != 0:
+            file.truncate(0)  # The append then has the offset of the earlier writes.
+        if not is_entry_reused:
+            ring.add_request(opcode, file.fileno(), data, offset, call_flags=call_flags)
+            assert ring.complete_requests() == 2
+            return
+        with open(os.eventfd(0), "rb", 0) as event:
+            ring.add_request(
+                IORING_OP_POLL_ADD, event.fileno(), entry_flags=IOSQE_IO_LINK, call_flags=select.POLLIN
+            )
+            ring.add_request(opcode, file.fileno(), data, offset)
+            ring.submit_requests()
+            ring.entries[-ENTRY_SIZE:] = ring.entries[:ENTRY_SIZE]
+            os.eventfd_write(event.fileno(), 1)
+            assert ring.complete_requests() == 2

@@ -1,4 +1,4 @@
-# An io_uring read past the end of a file returned its bytes repeatedly
+# WRONG69: an io_uring read past the end of a file returned its bytes repeatedly
 
 - **Found by** a model developer, as a failure of `test_open_descriptor_sees_each_change_of_other_mount` on Linux 7.3. A read of 100 bytes from a file with `old` returned
   100 bytes, `oldoldold...`.
