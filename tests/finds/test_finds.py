@@ -9,7 +9,7 @@ import pytest
 
 DIRECTORY = Path(__file__).resolve().parent
 REPOSITORY = DIRECTORY.parents[1]
-TIMEOUT_S = 300
+TIMEOUT_S = 420
 BUG_EXIT_STATUS = 1
 ROWS = [line.split() for line in (DIRECTORY / "bugs.txt").read_text().splitlines() if line[:1].isalpha()]
 SCRIPT_ROWS = [

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from conftest import REPOSITORY, Cluster, list_processes
+from conftest import REPOSITORY, Cluster, list_processes, wait_until
 from mount_support import mount_cluster, pause_processes, start_python
 from test_mount_coherence import get_parent_pid
 from test_mount_write_behind import pause_storage
@@ -133,6 +133,10 @@ def test_reused_pid_does_not_inherit_job(cluster: Cluster, mounts: list[Path]) -
     assert start_python(source, mounts[0], NOBODY).wait() == 0
 
 
+def count_kernel_requests(root: Path) -> int:
+    return int(os.getxattr(root, "user.fairfs.request_counts").split()[0].split(b"=")[1])
+
+
 def test_waiting_asynchronous_reads_leave_room_for_others(
     cluster: Cluster, mounts: list[Path]
 ) -> None:
@@ -145,20 +149,30 @@ def test_waiting_asynchronous_reads_leave_room_for_others(
                 file.fileno(), index * stride, 4096, os.POSIX_FADV_WILLNEED
             )
 
-    def count_requests() -> int:
-        return int(
-            os.getxattr(mounts[0].parent, "user.fairfs.request_counts")
-            .split()[0]
-            .split(b"=")[1]
-        )
-
     (mounts[1] / "f").write_bytes(bytes(read_count * stride))
     with open(
         mounts[0] / "f", "rb", 0
     ) as file, ThreadPoolExecutor() as pool, pause_storage(cluster):
-        first_count = count_requests()
+        first_count = count_kernel_requests(mounts[0].parent)
         pool.submit(start_page_reads).result(timeout=30)
-        assert count_requests() - first_count >= read_count
+        assert count_kernel_requests(mounts[0].parent) - first_count >= read_count
+
+
+def test_waiting_direct_reads_leave_room_for_others(cluster: Cluster, mounts: list[Path]) -> None:
+    """The reads exceed the limit of one job, so some wait in the mount."""
+    read_count, stride = 1500, 8192
+
+    def have_reads_arrived() -> bool:
+        time.sleep(1)  # Each query adds requests, which must stay far fewer than the excess.
+        return count_kernel_requests(mounts[0].parent) - first_count >= read_count
+
+    (mounts[1] / "f").write_bytes(bytes(read_count * stride))
+    with open(os.open(mounts[0] / "f", os.O_RDONLY | os.O_DIRECT), "rb", 0) as file:
+        with ThreadPoolExecutor(read_count) as pool, pause_storage(cluster):
+            first_count = count_kernel_requests(mounts[0].parent)
+            reads = [pool.submit(os.pread, file.fileno(), 1, index * stride) for index in range(read_count)]
+            wait_until(have_reads_arrived, timeout_s=30)
+        assert [read.result() for read in reads] == [bytes(1)] * read_count
 
 
 def test_reader_does_not_wait_for_fetch_of_limited_job(

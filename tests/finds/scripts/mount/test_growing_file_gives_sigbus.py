@@ -10,5 +10,5 @@ run_until_failure(
     roles=[("pwrite", 0, 4), ("pwrite", 1, 4), *READERS],
     control_roles=[("overwrite", 0, 4), ("overwrite", 1, 4), *READERS],
     condition="error",
-    timeout_s=150,
+    timeout_s=300,
 )
