@@ -18,10 +18,14 @@ costs one retry. Tests: `WriteThatArrivesAfterTheLastNoticeIsRefused` and `Write
 A client whose clock was ahead by the length of its pause passed that fence with its first write to a disk. A client that is over 10 s ahead of the leader now starts with
 the leader's time, from the reply to its open. Test: `LateWriteIsRefusedIfTheWritersClockIsAhead`. Requests grow by 9 bytes.
 
-**Still open.** The fence compares wall clocks, so a step of over 30 s between the client's estimate and the piece's arrival can admit a late piece
-(`KnownIssueClockStepAdmitsALateWrite`, expected to fail). Clients of 0.2.0 send no time.
+**Clock steps.** A step of one wall clock defeated the fence in three ways. Now a server measures the age with a clock that never steps back, a client advances
+its estimate with its monotonic clock, and a leader whose clock steps forward by 5 s or more begins the 2 minutes again. Tests:
+`LateWriteIsRefusedAfterTheServersClockStepsBack`, `LateWriteIsRefusedIfTheWritersClockSteppedForward` and `NoticesContinueAfterTheLeadersClockStepsForward`.
+They use virtual time; no real clock was stepped. After a step back, a server costs each client one retry for each disk until it restarts.
 
-**Not tried.** A server could compare with a clock that never steps back, and a client could advance the server's last reported time with its monotonic clock. The leader's
-2 minutes use its wall clock too (`MayHaveAbandonedWrites`). The test would have to step a clock; today it edits the request's time.
+**Still open.** A client that has not learned a server's clock uses its own or the leader's. If the server's has been over 30 s behind that since the server started,
+it can admit a late piece (`KnownIssueClockStepAdmitsALateWrite`, expected to fail). Clients of 0.2.0 send no time.
+
+**Not tried.** A client could ask for each server's clock before its first write, at the cost of a round trip.
 
 **Rejected.** A new generation for the file would block its opens and size queries while it visits every object, and for good if a group is unavailable.

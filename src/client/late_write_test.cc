@@ -179,7 +179,31 @@ TEST_F(LateWriteTest, ReadUpdatesTheAccessTimeIfTheReadersClockIsBehind) {
   }
 }
 
-// WRONG22, expected to fail.
+TEST_F(LateWriteTest, LateWriteIsRefusedAfterTheServersClockStepsBack) {
+  executor.ScheduleAfter(1min, [this] { executor.StepWallClock(-3min); });
+  EXPECT_FALSE(DeliverWriteAfterPause(/*clock_lead=*/0s));
+}
+
+TEST_F(LateWriteTest, LateWriteIsRefusedIfTheWritersClockSteppedForward) {
+  executor.StepWallClock(2min);
+  // The executor is shared, so the step is undone after the last retry and before the server reads its clock.
+  executor.ScheduleAfter(1min, [this] { executor.StepWallClock(-2min); });
+  EXPECT_FALSE(DeliverWriteAfterPause(/*clock_lead=*/0s));
+}
+
+TEST_F(LateWriteTest, NoticesContinueAfterTheLeadersClockStepsForward) {
+  executor.RunFor(3min);  // A new leader announces all lost writers for 2 minutes.
+  ASSERT_TRUE(HasOtherWriters());
+  isolated_hosts.insert("first");
+  executor.RunFor(40s);
+  executor.StepWallClock(3min);
+  EXPECT_TRUE(HasOtherWriters());
+  executor.RunFor(30s);
+  EXPECT_TRUE(HasOtherWriters());
+  ExpectEndOfNotices();
+}
+
+// WRONG22, expected to fail. The server's clock has been behind the writer's and the leader's from its start.
 TEST_F(LateWriteTest, KnownIssueClockStepAdmitsALateWrite) {
   const bool is_written = DeliverWriteAfterPause(/*clock_lead=*/3min);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_written), "is_written");

@@ -161,7 +161,7 @@ void StorageClient::SendAttempt(PendingRequest& pending, Channel* channel) {
   request.tag.note = request.source->notes.BuildNote(pending.send_time);
   if (request.kind == RequestKind::kRead) return SendRead(address, pending, attempt);
   // Read first, so that a pause after the check counts towards the age of the write.
-  const WallTime send_time = executor_.GetWallTime();
+  const TimePoint send_time = executor_.GetTime();
   if (request.source->may_write && !request.source->may_write(request.ignores_lost_locks)) {
     return executor_.Post([this, attempt] {
       HandleAttemptResult(attempt, MakeError(ErrorCode::kCapabilityExpired, "the session may have expired"));
@@ -196,17 +196,18 @@ void StorageClient::SendRead(const Address& address, const PendingRequest& pendi
 
 // With a clock that is ahead, a late write would look recent. One that is behind only costs a retry.
 void StorageClient::RecordLeaderTime(WallTime leader_time) {
-  const Duration offset = leader_time - executor_.GetWallTime();
-  default_clock_offset_ = offset < -kMaxWriteClockLead ? offset : 0s;
+  const WallTime local_origin = ReadClockOrigin(executor_);
+  const WallTime leader_origin = leader_time - executor_.GetTime().time_since_epoch();
+  default_clock_origin_ = local_origin > leader_origin + kMaxWriteClockLead ? leader_origin : local_origin;
 }
 
 void StorageClient::SendWrite(const Address& address, const PendingRequest& pending, Attempt attempt,
-                              WallTime send_time) {
+                              TimePoint send_time) {
   const StorageRequest& request = pending.request;
   const RequestId id{client_id_, request.write.sequence, write_sequences_.completed_below()};
-  const auto known_offset = clock_offsets_.find(attempt.disk);
-  const Duration clock_offset =
-      known_offset == clock_offsets_.end() ? default_clock_offset_ : known_offset->second;
+  const auto known_origin = clock_origins_.find(attempt.disk);
+  const WallTime clock_origin =
+      known_origin == clock_origins_.end() ? default_clock_origin_ : known_origin->second;
   const WriteRequest message{request.target,
                              request.tag,
                              id,
@@ -214,7 +215,7 @@ void StorageClient::SendWrite(const Address& address, const PendingRequest& pend
                              pending.checksums,
                              request.version_limit,
                              request.settled_prefix,
-                             send_time + clock_offset};
+                             clock_origin + send_time.time_since_epoch()};
   write_bytes_in_flight_ += attempt.length;
   const Duration timeout = std::min<Duration>(
       kAttemptTimeout * (1 << write_timeout_exponent_),
@@ -226,7 +227,8 @@ void StorageClient::SendWrite(const Address& address, const PendingRequest& pend
                   AdaptWriteTimeout(executor_.GetTime() - attempt.send_time);
                 if (!reply) return HandleAttemptResult(attempt, ForwardError(reply));
                 if (reply->body.server_time)
-                  clock_offsets_[attempt.disk] = *reply->body.server_time - executor_.GetWallTime();
+                  clock_origins_[attempt.disk] =
+                      *reply->body.server_time - executor_.GetTime().time_since_epoch();
                 if (reply->body.receipt.is_admitted)
                   leases_.RecordWriterStamp(attempt.send_time, reply->body.stamp);
                 HandleAttemptResult(attempt, AttemptReply{reply->body.receipt,

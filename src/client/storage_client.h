@@ -11,6 +11,7 @@
 #include "client/lease_client.h"
 #include "client/replica_selector.h"
 #include "client/shard_prober.h"
+#include "common/clock_origin.h"
 #include "scheduler/note_tracker.h"
 
 namespace fairfs {
@@ -157,7 +158,7 @@ class StorageClient {
   void DrainChannel(Channel& channel);
   void SendAttempt(PendingRequest& pending, Channel* channel);
   void SendRead(const Address& address, const PendingRequest& pending, Attempt attempt);
-  void SendWrite(const Address& address, const PendingRequest& pending, Attempt attempt, WallTime send_time);
+  void SendWrite(const Address& address, const PendingRequest& pending, Attempt attempt, TimePoint send_time);
   void AdaptWriteTimeout(Duration latency);
   void AdaptDeliveryWindow(Channel& channel, const Attempt& attempt, bool is_delivered);
   void HandleAttemptResult(const Attempt& attempt, Result<AttemptReply> result);
@@ -188,9 +189,10 @@ class StorageClient {
   HedgingPolicy small_read_hedging_{/*min_delay=*/10ms, /*initial_delay=*/100ms};
   HedgingPolicy bulk_read_hedging_{/*min_delay=*/250ms, /*initial_delay=*/HedgingPolicy::kMaxDelay};
   SequenceWindow write_sequences_;
-  // How far the wall clock of each disk's server is ahead of this one, as of its last refusal of a write.
-  absl::flat_hash_map<DiskId, Duration> clock_offsets_;
-  Duration default_clock_offset_{};  // For the other disks.
+  // The time of each disk's server at which this monotonic clock was zero, as of its last refusal of a write.
+  // So no step of this host's wall clock changes the send time of a write.
+  absl::flat_hash_map<DiskId, WallTime> clock_origins_;
+  WallTime default_clock_origin_ = ReadClockOrigin(executor_);  // For the other disks.
   uint64_t write_bytes_in_flight_ = 0;
   uint32_t write_timeout_exponent_ = 0;
   TimePoint slow_write_time_;  // When an attempt last took a quarter of the timeout, or that was lowered.

@@ -15,6 +15,7 @@ constexpr size_t kMaxLeaseCount = 32'000'000;
 constexpr Duration kWatchInterval = 500ms;
 // Longer than a dead client's kernel keeps retransmitting, and than a disk may hang before it goes offline.
 constexpr Duration kAbandonedWriteLifetime = 2min;
+constexpr Duration kMinClockStep = 5s;
 constexpr Duration kContentionPeriod = 500ms;
 // By then no writer relies on a lease of the old leader, or on a storage server's word that there is no
 // leader.
@@ -72,6 +73,8 @@ FileLeaseTable::FileLeaseTable(SpeculativeState& state, const ClusterMap& map,
   lifetime_.SchedulePeriodically(executor_, kWatchInterval, [this, &map] {
     const size_t up_disk_count = std::ranges::count_if(map.disks, &DiskInfo::is_up);
     if (std::exchange(up_disk_count_, up_disk_count) < up_disk_count) disk_return_time_ = executor_.GetTime();
+    if (HasClockSteppedForward()) disk_return_time_ = executor_.GetTime();
+    clock_origin_ = ReadClockOrigin(executor_);
     for (const FileId id : std::exchange(watched_files_, {})) {
       if (WatchWriters(id)) watched_files_.insert(id);
     }
@@ -320,11 +323,15 @@ bool FileLeaseTable::MayHaveUnknownWriter(const Inode& inode) {
   return known_count < inode.writer_count;
 }
 
+bool FileLeaseTable::HasClockSteppedForward() const {
+  return ReadClockOrigin(executor_) - clock_origin_ >= kMinClockStep;
+}
+
 bool FileLeaseTable::MayHaveAbandonedWrites(FileTime writer_loss_time) const {
   // A paused storage server keeps the requests that it has received.
   return writer_loss_time != FileTime() &&
          (executor_.GetWallTime() - writer_loss_time < kAbandonedWriteLifetime ||
-          executor_.GetTime() - disk_return_time_ < kAbandonedWriteLifetime);
+          executor_.GetTime() - disk_return_time_ < kAbandonedWriteLifetime || HasClockSteppedForward());
 }
 
 bool FileLeaseTable::HasOtherWriter(FileId id, ClientId client, uint32_t writer_count,

@@ -6,6 +6,7 @@
 
 #include <array>
 
+#include "common/clock_origin.h"
 #include "metadata/buffer_grants.h"
 #include "metadata/lease_holders.h"
 #include "metadata/operation.h"
@@ -92,6 +93,7 @@ class FileLeaseTable final : private LeaseHolders::Observer {
   Lease* FindLease(LeaseHolder& holder, FileId id, LeaseKind kind);
   bool HasOtherHolder(FileId id, LeaseKind kind);
   bool MayHaveUnknownWriter(const Inode& inode);
+  bool HasClockSteppedForward() const;
   // Whether pieces of a write that nobody will announce may still become durable.
   bool MayHaveAbandonedWrites(FileTime writer_loss_time) const;
   // Whether the data may change other than by the writes of `client`. The counts and times are the inode's.
@@ -106,7 +108,8 @@ class FileLeaseTable final : private LeaseHolders::Observer {
   StorageContact& storage_contact_;
   const TimePoint writer_grace_end_time_;
   size_t up_disk_count_ = 0;
-  TimePoint disk_return_time_;
+  TimePoint disk_return_time_;                          // Or that of the last forward step of the wall clock.
+  WallTime clock_origin_ = ReadClockOrigin(executor_);  // As of the last periodic check.
   absl::btree_set<FileId> watched_files_;  // They have kContents leases, and other or lost writers.
   absl::flat_hash_map<FileId, LeasedFile> files_;
   size_t lease_count_ = 0;

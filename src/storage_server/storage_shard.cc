@@ -202,7 +202,8 @@ void StorageShard::RouteToReplica(Handler handler, bool may_refresh, Request req
 void StorageShard::RegisterClientHandlers() {
   RegisterGroupHandler<WriteRequest>(
       [this](ServedDisk& disk, GroupReplica& replica, WriteRequest request, Buffer payload, auto done) {
-        if (const WallTime now = executor_.GetWallTime();
+        write_clock_origin_ = std::max(write_clock_origin_, ReadClockOrigin(executor_));
+        if (const WallTime now = write_clock_origin_ + executor_.GetTime().time_since_epoch();
             request.send_time &&
             (*request.send_time < now - kMaxWriteAge || *request.send_time > now + kMaxWriteClockLead)) {
           return done(WithPayload<WriteReply>{{.receipt = {.is_admitted = false}, .server_time = now}});

@@ -6,6 +6,7 @@
 #include <memory>
 #include <vector>
 
+#include "common/clock_origin.h"
 #include "scheduler/counter_exchange.h"
 #include "security/capability_key.h"
 #include "storage_server/heartbeat_sender.h"
@@ -64,6 +65,8 @@ class StorageShard final : private HeartbeatSender::Listener {
 
   Executor& executor_;
   Transport& transport_;
+  // The latest origin so far, so that the clock that measures the age of a write never steps back.
+  WallTime write_clock_origin_ = ReadClockOrigin(executor_);
   const ShardOptions options_;
   Dispatcher dispatcher_;
   LeaderClient leader_;

@@ -18,7 +18,8 @@ class ManualExecutor final : public Executor {
   explicit ManualExecutor(uint64_t seed = 1) : random_(seed) {}
 
   TimePoint GetTime() const override { return time_; }
-  WallTime GetWallTime() const override { return WallTime(1'800'000'000s) + time_.time_since_epoch(); }
+  WallTime GetWallTime() const override { return wall_clock_origin_ + time_.time_since_epoch(); }
+  void StepWallClock(Duration step) { wall_clock_origin_ += step; }
   uint64_t GenerateRandom() override { return random_(); }
   void Post(Task task) override { ScheduleAt(time_, std::move(task)); }
   TimerId ScheduleAt(TimePoint time, Task task) override;
@@ -30,6 +31,7 @@ class ManualExecutor final : public Executor {
   bool RunUntil(const std::function<bool()>& condition, Duration timeout = 60s);
 
  private:
+  WallTime wall_clock_origin_{1'800'000'000s};
   using Entry = std::pair<TimePoint, TimerId>;
 
   TimePoint time_ = TimePoint(1h);
