@@ -3,8 +3,10 @@
 - **Found by** a model tester. One mount set a flag with `pwrite`. Another saw it with `pread`, cleared it through a mapping and called `msync`. The flag stayed set in 170 of 300 rounds.
   Stores into the new bytes of a growing file were lost too.
 - **Cause.** A read shows a write before the mount has had its notice. The kernel then still has the old page, against which the store is no change, or the old size, at which it cuts the write-back.
-- **Fix.** If the file is open for reading and writing on the mount, such a read waits until the kernel has the size, and drops the pages that differ from its data or are being read.
+- **Fix.** If the file is open for reading and writing on the mount, such a read waits until the kernel has the size, and drops the pages that differ from its data. A running page read that differs is fetched again.
 - **Tests.** `test_store_after_read_of_running_overwrite_is_kept` and `test_kernel_has_size_that_read_has_shown`. The tester's two scripts lost 0 of 300 and 0 of 2,355 stores.
 - **Cost.** Such a read waits for one refresh or invalidation, and beside another writer it is compared with the mapped pages. Not measured.
 - **Still open.** A program can learn of the running write through a third client, which this mount does not see (`test_store_after_read_on_third_mount_is_kept`, expected to fail).
   A fix must revoke all pages before a write's data lands, and keep them revoked until it has. That changes the lease protocol, and was not tried.
+- **Failed attempt.** Dropping the pages of running page reads too made a `read` wait for up to 29 s for a limited job's page faults, as a second tester showed
+  (`test_read_waits_for_limited_jobs_page_fault.py`).

@@ -339,7 +339,8 @@ class FairfsFileSystem(AbstractFileSystem):
                 return [(sources[0], destination)]
         paths = set(map(PurePosixPath, sources))
         top_paths = sorted(str(path) for path in paths if paths.isdisjoint(path.parents))
-        parent = posixpath.commonpath([posixpath.dirname(path) for path in top_paths])
+        # `relpath` normalizes its arguments, and would lead out of `destination` if `parent` had not been.
+        parent = posixpath.commonpath([posixpath.dirname(posixpath.normpath(path)) for path in top_paths])
         return [(path, posixpath.join(destination, posixpath.relpath(path, parent))) for path in top_paths]
 
     def _find_move_sources(self, path: Any) -> list[str]:

@@ -768,14 +768,31 @@ void KernelFile::PrepareReadReply(uint32_t thread_id, uint64_t offset, const Buf
                     });
 }
 
+void KernelFile::PageRead::RecordDirectRead(uint64_t read_offset, std::string_view read_data) {
+  const uint64_t begin = std::max(offset, read_offset);
+  const uint64_t end = std::min(offset + length, read_offset + read_data.size());
+  if (!data || begin >= end) return;
+  returned_bytes.resize(length);
+  for (uint64_t position = begin; position < end; ++position) {
+    const char byte = read_data[position - read_offset];
+    is_outdated |= std::exchange(returned_bytes[position - offset], byte).value_or(byte) != byte;
+  }
+  CompareReturnedBytes();
+}
+
+void KernelFile::PageRead::CompareReturnedBytes() {
+  const std::string_view bytes = data ? data->view().substr(0, returned_bytes.size()) : "";
+  for (size_t index = 0; index < bytes.size(); ++index)
+    is_outdated |= returned_bytes[index].value_or(bytes[index]) != bytes[index];
+}
+
 // A write-back would omit a store that restores the byte of such a page.
 void KernelFile::DropOlderPages(uint64_t offset, const Buffer& data, Task done) {
   if (!IsExact() || (!is_shared_ && write_ends_.empty())) return done();
   const uint64_t length = data.size();
-  const bool has_page_read = std::ranges::any_of(page_reads_, [&](const auto& read) {
-    return read->offset < offset + length && offset < read->offset + read->length;
-  });
-  if (!has_page_read && !original_pages_.HasOtherData(offset, data.view())) return done();
+  // An invalidation would wait for these, although they may belong to a job at its limit.
+  for (const auto& read : page_reads_) read->RecordDirectRead(offset, data.view());
+  if (!original_pages_.HasOtherData(offset, data.view())) return done();
   SendInvalidation(offset, length,
                    [this, offset, length, version = original_pages_.version(),
                     done = std::move(done)](bool is_complete) mutable {
@@ -933,6 +950,7 @@ void KernelFile::FetchPages(const std::shared_ptr<PageRead>& read) {
   read->lease_generation = is_leased ? lease_generation_ : 0;
   read->limit = is_leased ? GetPageLimit() : UINT64_MAX;
   read->is_outdated = false;
+  read->returned_bytes.clear();
   read->data = Buffer();
   // A splice keeps the last page while it waits for the next one, so the size must not grow during that wait.
   if (read->offset >= read->limit) return ContinuePageRead(read);
@@ -943,6 +961,7 @@ void KernelFile::FetchPages(const std::shared_ptr<PageRead>& read) {
                              read->is_fetching = false;
                              if (data) {
                                read->data = std::move(*data);
+                               read->CompareReturnedBytes();
                                ContinuePageRead(read);
                              } else {
                                FinishPageRead(read, std::move(data));

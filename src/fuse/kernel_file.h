@@ -265,6 +265,12 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
     uint64_t limit = 0;
     bool is_outdated = false;
     std::optional<TimePoint> delay_start_time;
+    // What direct reads have returned for its range during that fetch. Empty, or one element for each byte.
+    std::vector<std::optional<char>> returned_bytes;
+
+    // Each sets `is_outdated` if the fetch may lack a write that a direct read has returned.
+    void RecordDirectRead(uint64_t read_offset, std::string_view read_data);
+    void CompareReturnedBytes();
   };
 
   bool HasLease() const { return grant_number_ != 0 && leases_.IsValid(); }

@@ -381,3 +381,9 @@ def test_fsspec_mv_pairs_unsorted_tuple(filesystem, directory):
     filesystem.pipe({f"{directory}/9": b"9", f"{directory}/10": b"10"})
     filesystem.mv((f"{directory}/9", f"{directory}/10"), [f"{directory}/new9", f"{directory}/new10"])
     assert filesystem.cat(f"{directory}/new9") == b"9"
+
+
+def test_fsspec_mv_stays_in_its_destination(filesystem, directory):
+    filesystem.pipe({f"{directory}/{name}": b"" for name in ("run/out/a", "run/b", "b")})
+    filesystem.mv([f"{directory}/run/out/a", f"{directory}/run/out/../b"], f"{directory}/new/")
+    assert filesystem.find(directory) == [f"{directory}/{name}" for name in ("b", "new/b", "new/out/a")]
