@@ -239,8 +239,21 @@ TEST_F(MoveTest, GroupsOfALayoutWithADrainedServerStayOnTheirDisks) {
   executor.RunFor(5s);
   for (const GroupInfo& group : std::vector(Call(first, GetClusterStatusRequest()).value().map.groups)) {
     EXPECT_EQ(group.epoch, Epoch{1}) << "group " << group.id.value;
-    EXPECT_FALSE(group.is_pinned);
+    // The controller returns the group to these servers once they have active disks again.
+    EXPECT_EQ(group.allowed_servers, policy.servers) << "group " << group.id.value;
   }
+}
+
+TEST_F(MoveTest, GroupAllowsANamedServerThatHasNotRegisteredYet) {
+  ASSERT_OK(Write(*Create("file", {.servers = {ServerId{3}, ServerId{4}, ServerId{5}}}), 0, "a"));
+  EXPECT_TRUE(Call(first, GetClusterStatusRequest()).value().map.groups.at(0).IsServerAllowed(ServerId{5}));
+}
+
+// OTHER23, expected to fail. The index is twice the number of registered servers.
+TEST_F(MoveTest, KnownIssueGroupOmitsAnUnregisteredServerWithAHighIndex) {
+  ASSERT_OK(Write(*Create("file", {.servers = {ServerId{3}, ServerId{4}, ServerId{10}}}), 0, "a"));
+  const GroupInfo group = Call(first, GetClusterStatusRequest()).value().map.groups.at(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(group.IsServerAllowed(ServerId{10})), "IsServerAllowed");
 }
 
 // WRONG18, expected to fail. The file may use every server, and three of them are empty. But its group also

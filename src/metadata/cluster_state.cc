@@ -271,17 +271,8 @@ Result<std::vector<StripeTarget>> ClusterState::SelectGroups(const std::vector<W
   std::vector<StripeTarget> targets;
   ClusterMapUpdate changes;
   group_selector_.AgeAllocations(state_.executor().GetTime());
-  const bool is_pinned = !policy.servers.empty() && !AreServersDrained(map_, policy);
-  // Each distinct list needs its own groups, so unregistered and repeated ids are left out.
-  std::vector<ServerId> servers;
-  if (is_pinned) {
-    const std::set<ServerId> named_servers(policy.servers.begin(), policy.servers.end());
-    std::set<ServerId> registered_servers;
-    for (const DiskInfo& disk : map_.disks) {
-      if (named_servers.contains(disk.server)) registered_servers.insert(disk.server);
-    }
-    servers.assign(registered_servers.begin(), registered_servers.end());
-  }
+  const std::vector<ServerId> servers = group_selector_.ListStoredServers(map_, policy);
+  const bool is_pinned = !servers.empty();
   for (const WeightedPair& pair : pairs) {
     const GroupId new_group{static_cast<uint32_t>(map_.groups.size() + changes.groups.size())};
     const DiskInfo& primary = map_.disks[pair.primary.value];

@@ -1,10 +1,12 @@
 #include "metadata/group_selector.h"
 
 #include <algorithm>
+#include <set>
 #include <span>
 
 #include "common/codec.h"
 #include "replication/rebalancer.h"
+#include "scheduler/placement.h"
 
 namespace fairfs {
 namespace {
@@ -15,6 +17,7 @@ constexpr uint32_t kLargeGroupCount = 48;
 constexpr Duration kAllocationHalfLife = 5min;
 // Of the encoded pinned groups. Any user can create them, and the cluster map must fit in a message of 16
 // MiB.
+constexpr uint64_t kMaxPinnedBytesWithUnregisteredServers = kMiB;
 constexpr uint64_t kMaxPinnedBytesWithLists = 4 * kMiB;
 constexpr uint64_t kMaxPinnedBytes = 8 * kMiB;
 
@@ -50,6 +53,24 @@ void GroupSelector::AgeAllocations(TimePoint now) {
   if (now < aging_time_ + kAllocationHalfLife) return;
   const int64_t half_life_count = (now - std::exchange(aging_time_, now)) / kAllocationHalfLife;
   for (uint64_t& byte_count : expected_bytes_) byte_count >>= std::min<int64_t>(half_life_count, 63);
+}
+
+std::vector<ServerId> GroupSelector::ListStoredServers(const ClusterMap& map,
+                                                       const LayoutPolicy& policy) const {
+  if (policy.servers.empty()) return {};
+  // ChooseAllowedServers would pin the group to two servers that `policy` may not name.
+  if (pinned_bytes_ >= kMaxPinnedBytesWithLists && AreServersDrained(map, policy)) return {};
+  std::set<ServerId> registered_servers;
+  for (const DiskInfo& disk : map.disks) registered_servers.insert(disk.server);
+  // Each distinct list needs its own groups, so repeated ids and most unregistered ones are left out. Ids are
+  // indexes in the configuration, so those below `end_id` cover a doubling of the cluster.
+  const size_t end_id =
+      pinned_bytes_ < kMaxPinnedBytesWithUnregisteredServers ? 2 * registered_servers.size() : 0;
+  std::set<ServerId> servers;
+  for (const ServerId server : policy.servers) {
+    if (server.value < end_id || registered_servers.contains(server)) servers.insert(server);
+  }
+  return {servers.begin(), servers.end()};
 }
 
 std::vector<ServerId> GroupSelector::ChooseAllowedServers(std::span<const ServerId> servers,

@@ -8,6 +8,7 @@
 
 #include "common/executor.h"
 #include "protocol/cluster_map.h"
+#include "protocol/layout.h"
 
 namespace fairfs {
 
@@ -29,6 +30,8 @@ class GroupSelector {
   void IndexNewGroups(const ClusterMap& map, size_t first_index);
   // Lets earlier allocations fade, because they have been written and reported by now, or never will be.
   void AgeAllocations(TimePoint now);
+  // Returns the servers of `policy` that its new groups record, sorted. If there are none, they are unpinned.
+  std::vector<ServerId> ListStoredServers(const ClusterMap& map, const LayoutPolicy& policy) const;
   // Returns the `allowed_servers` of a group on `first` and `second` whose layout names `servers`. Once
   // pinned groups take much of the cluster map, all lists share the groups that allow only those disks'
   // servers.

@@ -61,6 +61,23 @@ TEST_F(GroupSelectorTest, PinnedSegmentsHaveTheirOwnGroups) {
   EXPECT_EQ(map_.groups.size(), 2);
 }
 
+TEST_F(GroupSelectorTest, LargeMapStoresNeitherUnregisteredServersNorDrainedLists) {
+  map_.disks[1].server = ServerId{1};
+  map_.disks[1].failure_domain = "other";
+  map_.disks[1].mode = DiskMode::kDraining;
+  const LayoutPolicy policy{.servers = {ServerId{2}, ServerId{1}, ServerId{0}, ServerId{1}}};
+  const auto list_servers_beside = [&](uint64_t pinned_bytes) {
+    map_.groups = {map_.BuildGroup(GroupId{0}, DiskId{0}, DiskId{1})};
+    map_.groups[0].is_pinned = true;
+    map_.groups[0].allowed_servers.resize(pinned_bytes / sizeof(ServerId));
+    selector_.IndexGroups(map_);
+    return selector_.ListStoredServers(map_, policy);
+  };
+  EXPECT_EQ(list_servers_beside(0), (std::vector{ServerId{0}, ServerId{1}, ServerId{2}}));
+  EXPECT_EQ(list_servers_beside(kMiB), (std::vector{ServerId{0}, ServerId{1}}));
+  EXPECT_TRUE(list_servers_beside(4 * kMiB).empty());
+}
+
 TEST_F(GroupSelectorTest, PinnedGroupsShareListsAndThenStopBeforeTheMapOverflows) {
   map_.disks[1].server = ServerId{1};
   std::vector<ServerId> servers;

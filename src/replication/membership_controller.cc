@@ -234,13 +234,19 @@ class MapPlanner {
     return std::nullopt;
   }
 
+  // Returns `group` as the choice of a disk must see it. The stored group keeps its `allowed_servers`, which
+  // apply again once they have active disks in two failure domains.
+  GroupInfo UnpinIfDrained(GroupInfo group) const {
+    if (AreServersDrained(map_, {.servers = group.allowed_servers})) {
+      group.is_pinned = false;
+      group.allowed_servers.clear();
+    }
+    return group;
+  }
+
   std::optional<GroupInfo> PlanRequiredMove(const GroupInfo& group) {
     if (!FindUnsuitableMember(group)) return std::nullopt;
-    GroupInfo effective = group;
-    if (AreServersDrained(map_, {.servers = group.allowed_servers})) {
-      effective.is_pinned = false;
-      effective.allowed_servers.clear();
-    }
+    const GroupInfo effective = UnpinIfDrained(group);
     const std::optional<DiskId> leaving = FindUnsuitableMember(effective);
     if (!leaving) return std::nullopt;
     std::vector<GroupMember> kept = group.members;
@@ -405,7 +411,7 @@ class MapPlanner {
     if (kept.size() < kReplicaCount) {
       if (CancelMoves(group, kept.size())) return true;
       if (group.members.size() >= kMaxMemberCount) return RemoveSurplusMember(group, kept);
-      const std::optional<DiskId> target = GetPlacement().ChooseTarget(group, kept);
+      const std::optional<DiskId> target = GetPlacement().ChooseTarget(UnpinIfDrained(group), kept);
       if (!target) return false;
       AddMember(group, *target);
       if (ShouldDeferBackfill(group)) group.deferred_disks.push_back(*target);
@@ -472,7 +478,7 @@ class MapPlanner {
     // A target that has begun to copy stays beside the returned disk, and may finish first.
     bool keeps_target = std::ranges::count(group.deferred_disks, target) == 0;
     if (!disk && monitor_.GetClock() >= repair_times_.at(group.id).choice_time + kMinChoiceInterval) {
-      disk = GetPlacement().ChooseEmptierDisk(group, kept, target);
+      disk = GetPlacement().ChooseEmptierDisk(UnpinIfDrained(group), kept, target);
       if (!disk && GetPlacement().IsOverfilled(target)) return CancelMoveTo(group, target);
       if (disk && !keeps_target) group.deferred_disks.push_back(*disk);
       keeps_target = false;

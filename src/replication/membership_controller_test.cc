@@ -427,6 +427,15 @@ TEST_F(MembershipControllerTest, GroupDoesNotReturnToTheRemainderOfDrainedServer
   EXPECT_EQ(DescribeMembers(), "0 1");
 }
 
+TEST_F(MembershipControllerTest, ReplacementDoesNotPreferTheRemainderOfDrainedServers) {
+  map_.groups[0].allowed_servers = {ServerId{0}, ServerId{3}};
+  DiskInfo drained = map_.disks[0];
+  drained.mode = DiskMode::kDraining;
+  map_.CommitChanges({.disks = {drained}});
+  RunFor(2s);
+  EXPECT_EQ(DescribeMembers(), "0 1 2?");  // Disk 2 has more free space than disk 3.
+}
+
 TEST_F(MembershipControllerTest, MoveOffAFullDiskIsCancelledIfNoDiskHasSpace) {
   StoreGroups({0, 1}, 100 * kMiB);
   reports_[0].full_members = {{GroupId{0}, DiskId{1}}};

@@ -1,9 +1,11 @@
 #include "replication/rebalancer.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "replication/group_recovery.h"
+#include "scheduler/placement.h"
 
 namespace fairfs {
 namespace {
@@ -18,16 +20,29 @@ struct DiskFill {
   std::vector<const GroupInfo*> groups;
 };
 
+// Returns, by group id, whether the group's `allowed_servers` are drained, so that it may use every server.
+std::vector<bool> FindDrainedLists(const ClusterMap& map) {
+  std::vector<bool> has_drained_list(map.groups.size());
+  std::map<std::vector<ServerId>, bool> results;
+  for (const GroupInfo& group : map.groups) {
+    const auto [result, is_new] = results.try_emplace(group.allowed_servers);
+    if (is_new) result->second = AreServersDrained(map, {.servers = group.allowed_servers});
+    has_drained_list[group.id.value] = result->second;
+  }
+  return has_drained_list;
+}
+
 // Returns the group whose move leaves the two disks closest together, if one brings them closer.
 const GroupInfo* ChooseGroup(const ClusterMap& map, const std::vector<uint64_t>& group_bytes,
                              const DiskFill& source, const DiskFill& destination,
-                             const std::set<GroupId>& moving_groups) {
+                             const std::set<GroupId>& moving_groups,
+                             const std::vector<bool>& has_drained_list) {
   const double gap = source.fraction - destination.fraction;
   const GroupInfo* best = nullptr;
   double best_gain = kMinGainPerGap * gap;
   for (const GroupInfo* group : source.groups) {
     if (!IsMovable(map, *group) || moving_groups.contains(group->id) ||
-        !group->IsServerAllowed(destination.disk->server)) {
+        (!has_drained_list[group->id.value] && !group->IsServerAllowed(destination.disk->server))) {
       continue;
     }
     const DiskId partner = group->members[group->members[0].disk == source.disk->id ? 1 : 0].disk;
@@ -62,13 +77,15 @@ void StartMove(GroupInfo& group, DiskId member, const DiskInfo& replacement) {
 
 std::vector<ChangeGroupRequest> PlanMoves(const ClusterMap& map, const std::vector<uint64_t>& group_bytes,
                                           double tolerance, PinnedGroups pinned_groups) {
+  const std::vector<bool> has_drained_list = FindDrainedLists(map);
   std::vector<DiskFill> fills;
   for (const DiskInfo& disk : map.disks) fills.push_back({&disk});
   for (const GroupInfo& group : map.groups) {
     for (const GroupMember& member : group.members) {
       DiskFill& fill = fills[member.disk.value];
       fill.fraction += static_cast<double>(group_bytes[group.id.value]) / fill.disk->capacity_bytes;
-      if (!group.is_pinned || pinned_groups == PinnedGroups::kMove) fill.groups.push_back(&group);
+      if (!group.is_pinned || has_drained_list[group.id.value] || pinned_groups == PinnedGroups::kMove)
+        fill.groups.push_back(&group);
     }
   }
   std::erase_if(fills, [](const DiskFill& fill) { return !fill.disk->IsPlaceable(); });
@@ -82,7 +99,8 @@ std::vector<ChangeGroupRequest> PlanMoves(const ClusterMap& map, const std::vect
     for (auto destination = fills.begin();
          destination != fills.end() && source.fraction - destination->fraction > tolerance; ++destination) {
       if (destination->disk->is_slow) continue;
-      const GroupInfo* group = ChooseGroup(map, group_bytes, source, *destination, moving_groups);
+      const GroupInfo* group =
+          ChooseGroup(map, group_bytes, source, *destination, moving_groups, has_drained_list);
       if (group == nullptr) continue;
       moves.push_back({.group = group->id,
                        .epoch = group->epoch,

@@ -29,6 +29,33 @@ TEST(RebalancerTest, MovesLargeAndSmallGroups) {
 
 TEST(RebalancerTest, KeepsTheOnlyGroupOfADisk) { EXPECT_TRUE(PlanMovesToEmptyDisk(1).empty()); }
 
+TEST(RebalancerTest, IgnoresAListOfServersOnlyWhileItIsDrained) {
+  ClusterMap map;
+  for (uint32_t index = 0; index < 4; ++index) {
+    DiskInfo& disk = map.disks.emplace_back(DiskInfo{
+        .id = DiskId{index}, .failure_domain = std::to_string(index), .capacity_bytes = kGiB, .is_up = true});
+    disk.server = ServerId{index};
+  }
+  for (uint32_t index = 0; index < 8; ++index) {
+    GroupInfo& group = map.groups.emplace_back(map.BuildGroup(GroupId{index}, DiskId{0}, DiskId{1}));
+    group.is_pinned = true;
+    group.allowed_servers = {ServerId{0}, ServerId{3}};
+  }
+  const std::vector<uint64_t> group_bytes(8, 64 * kMiB);
+  const std::vector<ChangeGroupRequest> allowed_moves = PlanMoves(map, group_bytes, /*tolerance=*/0.05);
+  ASSERT_EQ(allowed_moves.size(), 1);
+  EXPECT_EQ(allowed_moves[0].replacement, DiskId{3});
+  EXPECT_TRUE(PlanMoves(map, group_bytes, /*tolerance=*/0.05, PinnedGroups::kStay).empty());
+
+  map.disks[3].mode = DiskMode::kRemoved;
+  for (const PinnedGroups pinned_groups : {PinnedGroups::kMove, PinnedGroups::kStay}) {
+    const std::vector<ChangeGroupRequest> moves =
+        PlanMoves(map, group_bytes, /*tolerance=*/0.05, pinned_groups);
+    ASSERT_EQ(moves.size(), 1);
+    EXPECT_EQ(moves[0].replacement, DiskId{2});
+  }
+}
+
 TEST(RebalancerTest, MovesNoGroupThatOverfillsASmallDisk) {
   ClusterMap map;
   for (uint32_t index = 0; index < 3; ++index) {
