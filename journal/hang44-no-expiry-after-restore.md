@@ -11,4 +11,10 @@ was switched off, so the leader took itself for isolated.
 
 **Cost.** None.
 
-**Failed attempts.** None.
+**Removals after the attachment.** Another model tester showed the same after the restore of a backup that was made during the drains, and after
+`metadata accept-loss` had lost them. Only a later leader erased a set whose silent servers were all removed. Now a leader also does so if it has heard none of them
+in its term. So the drains and the change of the leader may come in either order, and so they may in the open case of LOSS37. Tests:
+`SessionExpiresAfterTheRemovalOfServersThatStoppedBeforeTheTerm`, `LeaderKeepsTheLockAfterTheRemovalOfServersThatItHasHeard`,
+`operator/sessions_never_expire_after_restore_of_backup_during_drain` and `operator/sessions_never_expire_after_accepted_loss_of_drains`.
+
+**Failed attempts.** The first fix covered only removals before the attachment.

@@ -466,9 +466,13 @@ class RemovedServersTest : public StaleMapTest {
     };
   }
 
-  void RemoveServersAndStartNewTerm(uint32_t removed_count) {
+  void RemoveServers(uint32_t removed_count) {
     for (uint32_t index = 3; index < 3 + removed_count; ++index)
       ASSERT_OK(Call(first, SetDiskModeRequest{.disk = DiskId{index}, .mode = DiskMode::kRemoved}));
+  }
+
+  void RemoveServersAndStartNewTerm(uint32_t removed_count) {
+    RemoveServers(removed_count);
     StartNewTerm();
     executor.RunFor(2 * kSessionTimeout);
   }
@@ -479,6 +483,23 @@ class RemovedServersTest : public StaleMapTest {
 TEST_F(RemovedServersTest, NewLeaderKeepsTheLockWhileAPartitionedServerIsInTheMap) {
   RemoveServersAndStartNewTerm(/*removed_count=*/3);
   EXPECT_ERROR(SetLock(*file, kExclusiveLock), ErrorCode::kWouldBlock);
+}
+
+TEST_F(RemovedServersTest, LeaderKeepsTheLockAfterTheRemovalOfServersThatItHasHeard) {
+  RemoveServers(/*removed_count=*/4);
+  executor.RunFor(2 * kSessionTimeout);
+  EXPECT_ERROR(SetLock(*file, kExclusiveLock), ErrorCode::kWouldBlock);
+}
+
+TEST_F(RemovedServersTest, SessionExpiresAfterTheRemovalOfServersThatStoppedBeforeTheTerm) {
+  isolated_hosts = {"second", "storage3", "storage4", "storage5", "storage6"};
+  StartNewTerm();
+  RemoveServers(/*removed_count=*/3);
+  executor.RunFor(2 * kSessionTimeout);
+  EXPECT_ERROR(SetLock(*file, kExclusiveLock), ErrorCode::kWouldBlock);
+  ASSERT_OK(Call(first, SetDiskModeRequest{.disk = DiskId{6}, .mode = DiskMode::kRemoved}));
+  executor.RunFor(2 * kSessionTimeout);
+  EXPECT_OK(SetLock(*file, kExclusiveLock));
 }
 
 // LOSS37, expected to fail. The leader must take the removed servers for stopped, or no session would expire.

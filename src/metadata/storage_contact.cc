@@ -74,11 +74,12 @@ void StorageContact::CheckPastMemberships() {
     const std::optional<TimePoint> silence_start = FindSilenceStart(past.record, end_version);
     const auto is_awaited = [&](const MemberServer& member) {
       return MayHaveOlderMap(member.server, end_version) &&
-             std::ranges::binary_search(membership_.servers, member.server, {}, &MemberServer::server);
+             (std::ranges::binary_search(membership_.servers, member.server, {}, &MemberServer::server) ||
+              (!past.is_from_earlier_term && contact_times_.contains(member.server)));
     };
-    // Servers that are lost for good never report a later map, so their removal must end the wait.
-    if (!silence_start ||
-        (past.is_from_earlier_term && std::ranges::none_of(past.record.servers, is_awaited))) {
+    // Servers that are lost for good never report a later map, so their removal and a change of the leader
+    // must end the wait, in either order.
+    if (!silence_start || std::ranges::none_of(past.record.servers, is_awaited)) {
       Transaction transaction(state_);
       transaction.Erase(MakeKey(Table::kPastMembership, end_version));
       transaction.Submit();
