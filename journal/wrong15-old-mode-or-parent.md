@@ -40,3 +40,7 @@ recorded name is now tried first.
 | A rename or `mkdir` on a name that another node had vacated took 1 s | The lookup waited for the agent, which waited for the caller's lock | Such a call waits for 50 ms, and the agent finishes after it | `test_reuse_of_vacated_name_does_not_wait_for_timeout` |
 
 The last three need permission to trace the caller.
+
+A model tester found that `..` of `job` took 1 s and was old after another node's `mv current job/previous; mkdir current; mv job current/`. The agent's lookup of
+`current/job` waited for the relocation of the replaced `current`, whose path needs the same entries. The agent's lookups now start that relocation and do not wait for it
+(`test_parent_follows_move_into_replacement_of_nested_sibling`).

@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kRelocationTimeout = 1s;
 constexpr Duration kLockedRelocationTimeout = 50ms;
 constexpr Duration kLookupRetryInterval = 1ms;
+constexpr int kMaxRelocationAttemptCount = 32;
 
 ListRequest BuildListRequest(FileId directory, uint64_t cookie, uint32_t entry_count) {
   return {BuildDaemonContext(), {directory}, cookie, entry_count};
@@ -130,6 +131,14 @@ bool DirectoryTracker::IsMovePending(FileId directory) const {
   return inode != inodes_.end() && inode->second.is_move_pending;
 }
 
+void DirectoryTracker::RelocateIfAliased(FileId directory) {
+  const auto inode = inodes_.find(directory);
+  if (inode == inodes_.end() || !std::exchange(inode->second.has_alias, false)) return;
+  inode->second.is_move_pending = true;
+  ++inode->second.move_count;
+  Relocate(directory, [] {});
+}
+
 void DirectoryTracker::VerifyLocation(const FileAttributes& attributes, Task done) {
   const FileId directory{attributes.inode};
   if (attributes.type != FileType::kDirectory || directory == kRootDirectory) return done();
@@ -196,14 +205,27 @@ std::optional<std::vector<FileId>> DirectoryTracker::ListVerifiedAncestors(const
 void DirectoryTracker::Relocate(FileId directory, Task done) {
   const auto start_inode = inodes_.find(directory);
   const uint64_t move_count = start_inode == inodes_.end() ? 0 : start_inode->second.move_count;
-  FindParent(directory, "",
-             [this, directory, move_count, finish = AddTimeout(kRelocationTimeout, std::move(done))] {
-               // After a later move, this attempt may have looked up an earlier path.
-               if (const auto inode = inodes_.find(directory);
-                   inode != inodes_.end() && !is_lookup_blocked_ && inode->second.move_count == move_count)
-                 inode->second.is_move_pending = false;
-               finish();
-             });
+  AttemptRelocation(directory, executor_.GetTime() + kRelocationTimeout, /*attempt_number=*/1,
+                    [this, directory, move_count, finish = AddTimeout(kRelocationTimeout, std::move(done))] {
+                      // After a later move, this attempt may have looked up an earlier path.
+                      if (const auto inode = inodes_.find(directory); inode != inodes_.end() &&
+                                                                      !is_lookup_blocked_ &&
+                                                                      inode->second.move_count == move_count)
+                        inode->second.is_move_pending = false;
+                      finish();
+                    });
+}
+
+void DirectoryTracker::AttemptRelocation(FileId directory, TimePoint deadline, int attempt_number,
+                                         Task done) {
+  FindParent(
+      directory, "",
+      [this, directory, deadline, attempt_number, done = std::move(done)](bool is_path_outdated) mutable {
+        if (!is_path_outdated || attempt_number >= kMaxRelocationAttemptCount ||
+            executor_.GetTime() >= deadline)
+          return done();
+        AttemptRelocation(directory, deadline, attempt_number + 1, std::move(done));
+      });
 }
 
 void DirectoryTracker::RelocateInLookup(FileId directory, Task done) {
@@ -240,13 +262,13 @@ void DirectoryTracker::RepeatRelocation(FileId directory, const CallOptions& opt
 }
 
 // ESTALE means that a rename holds the mutex that the kernel needs to move its entry.
-void DirectoryTracker::LookUpPath(const std::string& path, TimePoint deadline, Task done) {
+void DirectoryTracker::LookUpPath(const std::string& path, TimePoint deadline, AttemptCallback done) {
   agent_.Send({.kind = AgentCommand::Kind::kStat, .path = path},
               [this, path, deadline, done = std::move(done)](int64_t result) mutable {
                 if (result == -ESTALE) ++blocked_lookup_count_;
                 if (result != -ESTALE || executor_.GetTime() >= deadline) {
                   is_lookup_blocked_ = result == -ESTALE;
-                  done();
+                  done(/*is_path_outdated=*/result == -ENOENT);
                   is_lookup_blocked_ = false;
                   return;
                 }
@@ -257,28 +279,29 @@ void DirectoryTracker::LookUpPath(const std::string& path, TimePoint deadline, T
               });
 }
 
-void DirectoryTracker::FindParent(FileId directory, std::string path, Task done) {
-  if (path.size() > kMaxPathLength) return done();
+void DirectoryTracker::FindParent(FileId directory, std::string path, AttemptCallback done) {
+  if (path.size() > kMaxPathLength) return done(/*is_path_outdated=*/false);
   if (directory == kRootDirectory)
     return LookUpPath(path, executor_.GetTime() + kRelocationTimeout, std::move(done));
   client_.CallMetadata(
       BuildListRequest(directory, 0, 1), {kRelocationTimeout},
       [this, directory, path = std::move(path), done = std::move(done)](Result<ListReply> page) mutable {
         if (page) return FindKnownName(directory, page->parent, std::move(path), std::move(done));
-        if (page.error().code != ErrorCode::kPermissionDenied) return done();
+        if (page.error().code != ErrorCode::kPermissionDenied) return done(/*is_path_outdated=*/false);
         // Unlike a listing, this needs only search permission.
         client_.CallMetadata(StatRequest{BuildDaemonContext(), {directory, ".."}}, {kRelocationTimeout},
                              [this, directory, path = std::move(path),
                               done = std::move(done)](const Result<FileAttributes>& parent) mutable {
                                parent ? FindKnownName(directory, FileId{parent->inode}, std::move(path),
                                                       std::move(done))
-                                      : done();
+                                      : done(/*is_path_outdated=*/false);
                              });
       });
 }
 
 // One lookup of the recorded name usually saves a listing of the whole parent.
-void DirectoryTracker::FindKnownName(FileId directory, FileId parent, std::string path, Task done) {
+void DirectoryTracker::FindKnownName(FileId directory, FileId parent, std::string path,
+                                     AttemptCallback done) {
   const auto known = names_.find(directory);
   if (known == names_.end()) return FindName(directory, parent, 0, std::move(path), std::move(done));
   const std::string name = known->second.second;
@@ -292,7 +315,7 @@ void DirectoryTracker::FindKnownName(FileId directory, FileId parent, std::strin
 }
 
 void DirectoryTracker::FindName(FileId directory, FileId parent, uint64_t cookie, std::string path,
-                                Task done) {
+                                AttemptCallback done) {
   client_.CallMetadata(
       BuildListRequest(parent, cookie, kMaxListPageSize), {kRelocationTimeout},
       [this, directory, parent, path = std::move(path),
@@ -302,12 +325,12 @@ void DirectoryTracker::FindName(FileId directory, FileId parent, uint64_t cookie
                             PrependName(fmt::format("{}{}", placeholder_prefix_, directory.value), path),
                             std::move(done));
         }
-        if (!page) return done();
+        if (!page) return done(/*is_path_outdated=*/false);
         for (const DirectoryEntry& entry : page->entries) {
           if (entry.attributes.inode == directory.value)
             return FindParent(parent, PrependName(entry.name, path), std::move(done));
         }
-        if (page->is_last_page) return done();
+        if (page->is_last_page) return done(/*is_path_outdated=*/true);
         FindName(directory, parent, page->entries.back().cookie, std::move(path), std::move(done));
       });
 }

@@ -51,6 +51,10 @@ class DirectoryTracker {
   // discards the reply without a message, and repeats the system call once.
   bool DetectPendingMove(const PathReference& name, FileId directory, bool is_agent_lookup);
   bool IsMovePending(FileId directory) const;
+  // A lookup has given the kernel an alias node id for `directory`.
+  void RecordAlias(FileId directory) { inodes_[directory].has_alias = true; }
+  // Follows this mount's rename of `directory`, in which the kernel may have moved only the alias.
+  void RelocateIfAliased(FileId directory);
   // Relocates the inode if it is a directory that has moved. `done` may run at once.
   void VerifyLocation(const FileAttributes& attributes, Task done);
   // The same for the kernel's ancestors of `directory`, which a rename checks for
@@ -79,19 +83,24 @@ class DirectoryTracker {
     std::optional<FileTime> verified_change_time;
     FileId last_parent;  // Also after the name is erased: an entry that is in use stays in its parent.
     bool is_move_pending = false;  // From DetectPendingMove until Relocate succeeds.
+    bool has_alias = false;        // From RecordAlias until RelocateIfAliased.
     uint64_t move_count = 0;       // Of the moves that other callers than the agent have found.
   };
+
+  // `is_path_outdated` is true if a name on the directory's path has disappeared during the attempt.
+  using AttemptCallback = absl::AnyInvocable<void(bool is_path_outdated)>;
 
   void EraseName(FileId directory);
   bool IsLocationVerified(FileId directory, FileTime change_time) const;
   // Returns a task that runs `done`, unless a timeout has done so.
   std::function<void()> AddTimeout(Duration timeout, Task done);
   void RepeatRelocation(FileId directory, const CallOptions& options, TimePoint deadline, Task done);
-  void LookUpPath(const std::string& path, TimePoint deadline, Task done);
+  void AttemptRelocation(FileId directory, TimePoint deadline, int attempt_number, Task done);
+  void LookUpPath(const std::string& path, TimePoint deadline, AttemptCallback done);
   // `path` leads from `directory` to the one that has moved.
-  void FindParent(FileId directory, std::string path, Task done);
-  void FindKnownName(FileId directory, FileId parent, std::string path, Task done);
-  void FindName(FileId directory, FileId parent, uint64_t cookie, std::string path, Task done);
+  void FindParent(FileId directory, std::string path, AttemptCallback done);
+  void FindKnownName(FileId directory, FileId parent, std::string path, AttemptCallback done);
+  void FindName(FileId directory, FileId parent, uint64_t cookie, std::string path, AttemptCallback done);
 
   Executor& executor_;
   ClientCore& client_;

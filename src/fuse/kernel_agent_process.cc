@@ -155,7 +155,7 @@ class AgentProcess {
         if (const FileDescriptor directory = OpenDetachedRoot(process_id, root.device_number))
           return call(directory.get(), path);
       }
-      return -ENOENT;
+      return -ENODEV;  // ENOENT would make a relocation start again.
     }
     const int64_t result = call(AT_FDCWD, root.directory + "/" + path);
     if (result >= 0) return result;

@@ -142,6 +142,8 @@ class Lookup : public std::enable_shared_from_this<Lookup> {
     const uint32_t thread_id = request_.GetThreadId();
     const NodeId node = request_.walk().FinishLookup(
         thread_id, name_, attributes_.inode | (needs_alias ? kRenameAliasBit : 0), attributes_);
+    if (node != attributes_.inode && attributes_.type == FileType::kDirectory)
+      request_.mount().directories.RecordAlias(FileId{attributes_.inode});
     ReplyNode(request_, node, attributes_,
               node == attributes_.inode
                   ? request_.mount().files.GrantEntryTimeout(thread_id, name_, attributes_)
@@ -189,6 +191,11 @@ void LookUp(fuse_req_t raw_request, fuse_ino_t parent, const char* name) {
   Task resume = [lookup] { lookup->FindInode(); };
   if (!is_detached)
     return directories.RelocateAfterRenames(moved_directory, request.options(), std::move(resume));
+  // The agent's next lookup may need this entry, and no caller depends on their order.
+  if (IsThreadOfProcess(request.GetThreadId(), request.mount().agent.process_id())) {
+    directories.Relocate(moved_directory, [] {});
+    return resume();
+  }
   if (IsInEntryCreatingCall(request.GetThreadId()))
     return directories.RelocateUnderLock(moved_directory, std::move(resume));
   directories.RelocateInLookup(moved_directory, std::move(resume));
@@ -259,9 +266,13 @@ void Rename(fuse_req_t raw_request, fuse_ino_t parent, const char* name, fuse_in
   // The kernel moves its own entries.
   ChangeEntry(request, rename, [rename](const KernelRequest& self, const EmptyReply&) {
     DirectoryTracker& directories = self.mount().directories;
-    const FileId replaced =
-        directories.RecordName(rename.destination, directories.RecordName(rename.source, {}));
-    if (rename.mode == RenameMode::kExchange) directories.RecordName(rename.source, replaced);
+    const FileId moved = directories.RecordName(rename.source, {});
+    const FileId replaced = directories.RecordName(rename.destination, moved);
+    directories.RelocateIfAliased(moved);
+    if (rename.mode == RenameMode::kExchange) {
+      directories.RecordName(rename.source, replaced);
+      directories.RelocateIfAliased(replaced);
+    }
     self.ReplyError(0);
   });
 }

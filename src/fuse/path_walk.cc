@@ -25,7 +25,11 @@ void PathWalk::BeginLookup() {
 NodeId PathWalk::FinishLookup(uint32_t thread_id, const PathReference& name, NodeId node,
                               const FileAttributes& attributes) {
   // The kernel looks a name up a second time if the first reply differs from its cached entry.
-  if (!IsSameName(name, last_name_)) preceding_node_ = last_node_;
+  if (!IsSameName(name, last_name_)) {
+    // During a rename, the kernel cannot move a directory's entry to another parent, and repeats the call.
+    const bool may_need_alias = attributes.type != FileType::kDirectory || name.base == last_name_.base;
+    preceding_node_ = may_need_alias ? last_node_ : 0;
+  }
   if (retried_create_name_ && IsSameName(name, *retried_create_name_)) retried_create_name_.reset();
   last_name_ = name;
   last_attributes_ = attributes;

@@ -1,5 +1,6 @@
 """Directories and special files that are moved or removed while a mount's kernel refers to them."""
 import contextlib
+import ctypes
 import errno
 import os
 import shutil
@@ -288,6 +289,52 @@ def test_rename_of_two_moved_directories(mounts: list[Path], is_target_empty: bo
     for mount in mounts:
         assert os.listdir(mount / "second/target") == ["entry" if is_target_empty else "kept"]
         assert os.listdir(mount / "first") == ([] if is_target_empty else ["source"])
+
+
+@pytest.mark.parametrize(("parent_name", "new_name"), [("first", "job"), (".", "renamed")])
+def test_parent_follows_own_rename_after_stat_and_remote_move(
+    mounts: list[Path], parent_name: str, new_name: str
+) -> None:
+    """The thread's last lookup before the rename has found the source under its old name."""
+    for name in ("job", "first", "second"):
+        (mounts[0] / name).mkdir()
+    with (
+        open_descriptor(mounts[1] / "job") as job,
+        open_descriptor(mounts[1] / parent_name) as parent,
+        open_descriptor(mounts[1] / "second") as second,
+    ):
+        (mounts[1] / "job").stat()
+        os.rename(mounts[0] / "job", mounts[0] / parent_name / new_name)
+        time.sleep(0.2)  # The kernel's cached attributes expire.
+        os.rename(new_name, "job", src_dir_fd=parent, dst_dir_fd=second)
+        time.sleep(0.5)  # The agent's lookup of the path from before the rename ends.
+        assert os.stat("..", dir_fd=job).st_ino == (mounts[0] / "second").stat().st_ino
+        os.rename(mounts[1] / "second/job", mounts[1] / "first/job")
+        assert os.stat("..", dir_fd=job).st_ino == (mounts[0] / "first").stat().st_ino
+
+
+def test_parents_follow_exchange_of_two_moved_directories(mounts: list[Path]) -> None:
+    at_fdcwd, rename_exchange = -100, 2
+    for name in ("first", "second", "live", "staging"):
+        (mounts[0] / name).mkdir()
+    with open_descriptor(mounts[1] / "first") as first, open_descriptor(mounts[1] / "second") as second:
+        os.rename(mounts[0] / "first", mounts[0] / "live/first")
+        os.rename(mounts[0] / "second", mounts[0] / "staging/second")
+        source, destination = bytes(mounts[1] / "live/first"), bytes(mounts[1] / "staging/second")
+        assert ctypes.CDLL(None).renameat2(at_fdcwd, source, at_fdcwd, destination, rename_exchange) == 0
+        time.sleep(0.5)  # The agent's lookup of the path from before the exchange ends.
+        assert os.stat("..", dir_fd=first).st_ino == (mounts[0] / "staging").stat().st_ino
+        assert os.stat("..", dir_fd=second).st_ino == (mounts[0] / "live").stat().st_ino
+
+
+def test_parent_follows_move_into_replacement_of_nested_sibling(mounts: list[Path]) -> None:
+    for name in ("job", "current"):
+        (mounts[0] / name).mkdir()
+    with open_descriptor(mounts[1] / "job") as job, open_descriptor(mounts[1] / "current"):
+        os.rename(mounts[0] / "current", mounts[0] / "job/previous")
+        (mounts[0] / "current").mkdir()
+        os.rename(mounts[0] / "job", mounts[0] / "current/job")
+        assert os.stat("..", dir_fd=job).st_ino == (mounts[0] / "current").stat().st_ino
 
 
 @pytest.mark.parametrize("is_rename", [True, False])
