@@ -96,10 +96,6 @@ class FileHandle {
   // written.
   virtual void AppendWithPrefix(std::span<const char> data, const CallOptions& options,
                                 std::shared_ptr<ByteRange> prefix, Callback<uint64_t> done) = 0;
-  // Writes at `offset` without replacing data or splitting an append. Fails with kAlreadyExists, having
-  // written nothing, if an append has taken `offset`.
-  virtual void WriteUnderAppendLock(uint64_t offset, std::span<const char> data, const CallOptions& options,
-                                    Callback<uint64_t> done) = 0;
 
   // For the write-back of a cache: completes once the data is durable, without waiting for the caches of
   // other clients, which may be waiting for this one. WaitForAnnouncement or Sync completes the write.

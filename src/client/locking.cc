@@ -227,11 +227,10 @@ bool IsUnknownRequestError(const Error& error) {
 // The appends of one client take turns locally, so they can share one lock owner.
 class Append : public std::enable_shared_from_this<Append> {
  public:
-  Append(HandleAccess access, std::optional<uint64_t> fixed_offset, std::span<const char> data,
-         std::shared_ptr<ByteRange> prefix, Deadline deadline, Callback<uint64_t> done, Task on_idle)
+  Append(HandleAccess access, std::span<const char> data, std::shared_ptr<ByteRange> prefix,
+         Deadline deadline, Callback<uint64_t> done, Task on_idle)
       : access_(std::move(access)),
         context_(access_.file->context),
-        fixed_offset_(fixed_offset),
         data_(data.begin(), data.end()),
         prefix_(std::move(prefix)),
         deadline_(std::move(deadline)),
@@ -276,7 +275,7 @@ class Append : public std::enable_shared_from_this<Append> {
                                  }
                                  if (!snapshot) return ReleaseLock(ForwardError(snapshot));
                                  access_.file->layouts->ObserveGeneration(snapshot->generation);
-                                 offset_ = fixed_offset_.value_or(snapshot->attributes.size);
+                                 offset_ = snapshot->attributes.size;
                                  ReserveRange(snapshot->generation);
                                });
   }
@@ -344,27 +343,26 @@ class Append : public std::enable_shared_from_this<Append> {
       if (self->GetHeadLength() == self->data_.size()) self->YieldLock();
     });
     const AppendPart part{.generation = generation, .is_reserved = GetHeadLength() < data_.size()};
-    StartAppendingWrite(
-        access_, {offset_, std::span(data_).first(GetHeadLength())}, part,
-        [this, self = shared_from_this(), part, timer](Result<void> written) {
-          context_.executor.CancelTimer(timer);
-          if (written) return WriteTail(part, offset_ + GetHeadLength(), offset_ + data_.size());
-          // The lock expired with the session, or a plain write or a truncation came first.
-          const ErrorCode code = written.error().code;
-          if ((code == ErrorCode::kAlreadyExists && !fixed_offset_) || code == ErrorCode::kStaleGeneration)
-            return AcquireLock();
-          ReleaseLock(ForwardError(written));
-        });
+    StartAppendingWrite(access_, {offset_, std::span(data_).first(GetHeadLength())}, part,
+                        [this, self = shared_from_this(), part, timer](Result<void> written) {
+                          context_.executor.CancelTimer(timer);
+                          if (written)
+                            return WriteTail(part, offset_ + GetHeadLength(), offset_ + data_.size());
+                          // The lock expired with the session, or a plain write or a truncation came first.
+                          const ErrorCode code = written.error().code;
+                          if (code == ErrorCode::kAlreadyExists || code == ErrorCode::kStaleGeneration)
+                            return AcquireLock();
+                          ReleaseLock(ForwardError(written));
+                        });
   }
 
   // Writes one stripe unit at a time, so that a lack of space leaves a prefix of the record and nothing else.
-  // With `fixed_offset_`, the units are written concurrently, as by a plain write.
   void WriteTail(const AppendPart& part, uint64_t begin, uint64_t end) {
     if (end <= begin) return ReleaseLock(offset_);
     const LayoutCache& layouts = *access_.file->layouts;
     const StripeMap* map = layouts.FindLayout(GetSegmentIndex(begin, layouts.segment_size()));
     const uint64_t unit = map == nullptr ? kMinStripeUnit : map->layout().stripe_unit;
-    const uint64_t length = fixed_offset_ ? end - begin : std::min(end - begin, unit - begin % unit);
+    const uint64_t length = std::min(end - begin, unit - begin % unit);
     StartAppendingWrite(access_, {begin, std::span(data_).subspan(begin - offset_, length)}, part,
                         [this, self = shared_from_this(), part, begin, length, end](Result<void> written) {
                           if (written) return WriteTail(part, begin + length, end);
@@ -433,7 +431,6 @@ class Append : public std::enable_shared_from_this<Append> {
 
   const HandleAccess access_;
   ClientContext& context_;
-  const std::optional<uint64_t> fixed_offset_;
   const std::vector<char> data_;
   const std::shared_ptr<ByteRange> prefix_;
   const Deadline deadline_;
@@ -527,11 +524,10 @@ void RecoverFileLocks(const HandleAccess& access, LockKind kind, uint64_t owner)
   QueryOwnerLocks(access, whole_file);
 }
 
-void StartAppend(HandleAccess access, std::optional<uint64_t> fixed_offset, std::span<const char> data,
-                 std::shared_ptr<ByteRange> prefix, Deadline deadline, Callback<uint64_t> done,
-                 Task on_idle) {
-  std::make_shared<Append>(std::move(access), fixed_offset, data, std::move(prefix), std::move(deadline),
-                           std::move(done), std::move(on_idle))
+void StartAppend(HandleAccess access, std::span<const char> data, std::shared_ptr<ByteRange> prefix,
+                 Deadline deadline, Callback<uint64_t> done, Task on_idle) {
+  std::make_shared<Append>(std::move(access), data, std::move(prefix), std::move(deadline), std::move(done),
+                           std::move(on_idle))
       ->Enqueue();
 }
 

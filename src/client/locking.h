@@ -23,8 +23,8 @@ void RecoverFileLocks(const HandleAccess& access, LockKind kind, uint64_t owner)
 
 // Copies `data`, and writes it at the end of the file under a LockKind::kAppend lock. Once the write has
 // begun it runs to completion, so that it cannot land on a later append. `on_idle` runs when that is over.
-// See OpenFile::AppendWithPrefix for `prefix`, and WriteUnderAppendLock for `fixed_offset`.
-void StartAppend(HandleAccess access, std::optional<uint64_t> fixed_offset, std::span<const char> data,
-                 std::shared_ptr<ByteRange> prefix, Deadline deadline, Callback<uint64_t> done, Task on_idle);
+// See OpenFile::AppendWithPrefix for `prefix`.
+void StartAppend(HandleAccess access, std::span<const char> data, std::shared_ptr<ByteRange> prefix,
+                 Deadline deadline, Callback<uint64_t> done, Task on_idle);
 
 }  // namespace fairfs

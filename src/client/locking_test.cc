@@ -216,30 +216,6 @@ TEST_F(LockingTest, PartlyWrittenAppendStartsAgainAfterATruncation) {
   EXPECT_TRUE(Read(*other, 0, 2 * kMiB) == record);
 }
 
-TEST_F(LockingTest, WriteUnderAppendLockDoesNotSplitAnAppend) {
-  const auto appender = Open(first);
-  const auto writer = Open(second);
-  ASSERT_OK(Write(*writer, kMiB - 11, "x"));
-  const std::string record = GenerateBytes(100);
-  const std::string data(2 * kMiB, 'w');
-  StartStalledAppend(*appender, record, /*write_count=*/1);
-  std::optional<Result<uint64_t>> written;
-  writer->WriteUnderAppendLock(kMiB, data, {}, [&](Result<uint64_t> offset) { written = std::move(offset); });
-  executor.RunFor(1s);
-  EXPECT_EQ(FinishStalledAppend().value_or(1), kMiB - 10);
-  ASSERT_TRUE(executor.RunUntil([&] { return written.has_value(); }));
-  EXPECT_ERROR(*written, ErrorCode::kAlreadyExists);
-  EXPECT_TRUE(Read(*writer, kMiB - 10, 3 * kMiB) == record);
-}
-
-TEST_F(LockingTest, WriteUnderAppendLockFillsAHole) {
-  const auto writer = Open(first);
-  ASSERT_OK(Write(*writer, 2 * kMiB, "x"));
-  const std::string data = GenerateBytes(2 * kMiB);
-  ASSERT_OK(Wait<uint64_t>([&](auto done) { writer->WriteUnderAppendLock(0, data, {}, std::move(done)); }));
-  EXPECT_TRUE(Read(*writer, 0, 3 * kMiB) == data + "x");
-}
-
 TEST_F(LockingTest, AppendPrecedesATruncationThatKeepsItsHead) {
   const auto appender = Open(first);
   const auto other = Open(second);

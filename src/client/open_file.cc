@@ -178,27 +178,16 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
 
   void AppendWithPrefix(std::span<const char> data, const CallOptions& options,
                         std::shared_ptr<ByteRange> prefix, Callback<uint64_t> done) override {
-    SubmitAppend(/*fixed_offset=*/std::nullopt, data, options, std::move(prefix), std::move(done));
-  }
-
-  void WriteUnderAppendLock(uint64_t offset, std::span<const char> data, const CallOptions& options,
-                            Callback<uint64_t> done) override {
-    SubmitAppend(offset, data, options, /*prefix=*/nullptr, std::move(done));
-  }
-
-  void SubmitAppend(std::optional<uint64_t> fixed_offset, std::span<const char> data,
-                    const CallOptions& options, std::shared_ptr<ByteRange> prefix, Callback<uint64_t> done) {
     const Result<void> checked = CheckWriteAccess();
     if (!checked) return context_.PostResult(std::move(done), ForwardError(checked));
-    RunPreparedWrite(
-        /*end=*/UINT64_MAX, options, std::move(done),
-        [this, fixed_offset, data, prefix = std::move(prefix)](const Deadline& deadline, auto tracked) {
-          // The append may outlast its callback, and a Close must still wait for it.
-          const uint64_t sequence = operations_.Allocate();
-          StartAppend(access_, fixed_offset, data, prefix, deadline,
-                      TrackWrite(/*is_write_back=*/false, deadline, std::move(tracked)),
-                      [self = shared_from_this(), sequence] { self->EndOperation(sequence); });
-        });
+    RunPreparedWrite(/*end=*/UINT64_MAX, options, std::move(done),
+                     [this, data, prefix = std::move(prefix)](const Deadline& deadline, auto tracked) {
+                       // The append may outlast its callback, and a Close must still wait for it.
+                       const uint64_t sequence = operations_.Allocate();
+                       StartAppend(access_, data, prefix, deadline,
+                                   TrackWrite(/*is_write_back=*/false, deadline, std::move(tracked)),
+                                   [self = shared_from_this(), sequence] { self->EndOperation(sequence); });
+                     });
   }
 
   void Stat(const CallOptions& options, Callback<FileAttributes> done) override {

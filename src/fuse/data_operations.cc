@@ -294,7 +294,9 @@ void Read(fuse_req_t raw_request, fuse_ino_t, size_t size, off_t offset, fuse_fi
   const KernelRequest request(raw_request);
   MountHandle& handle = request.GetHandle(info);
   // Only a read that fills the page cache has no owner.
-  if (info->lock_owner == 0) return ReadPages(request, handle, offset, size);
+  if (info->lock_owner == 0)
+    return WaitForClosedLostLocks(request, handle,
+                                  [=, &handle] { ReadPages(request, handle, offset, size); });
   StartDirectRead(request, handle, {request.GetThreadId(), static_cast<uint64_t>(offset), size}, *info);
 }
 
@@ -474,11 +476,6 @@ void StartWrite(const KernelWrite& write, KernelFile& kernel, WritePosition posi
   };
   if (position == WritePosition::kEnd)
     return handle->file->AppendWithPrefix(data.view(), request.options(), prefix, end_write);
-  // One atomic write at the exact end of the file cannot split another client's append, nor be split by it.
-  const bool is_atomic_at_end = kernel.IsExact() && !kernel.IsShared() && offset == kernel.size() &&
-                                offset % kMinStripeUnit + data.size() <= kMinStripeUnit;
-  if (position == WritePosition::kUnknown && !is_atomic_at_end)
-    return handle->file->WriteUnderAppendLock(offset, data.view(), request.options(), end_write);
   auto finish = [end_write, offset = offset](const Result<void>& written) {
     end_write(written ? Result<uint64_t>(offset) : ForwardError(written));
   };
@@ -593,9 +590,11 @@ void Write(fuse_req_t raw_request, fuse_ino_t, const char* bytes, size_t size, o
   VerifyRingPosition(request, handle->written_range,
                      {handle->id.value, info->flags, write.offset, size, /*is_write=*/true},
                      [write, owner = info->lock_owner] {
-                       VerifyOwnerLocks(write.request, *write.handle,
-                                        SelectLocksOfThread(write.request.GetThreadId(), owner),
-                                        [write] { ResolveWritePosition(write, /*attempt_number=*/1); });
+                       WaitForClosedLostLocks(write.request, *write.handle, [write, owner] {
+                         VerifyOwnerLocks(write.request, *write.handle,
+                                          SelectLocksOfThread(write.request.GetThreadId(), owner),
+                                          [write] { ResolveWritePosition(write, /*attempt_number=*/1); });
+                       });
                      });
 }
 
