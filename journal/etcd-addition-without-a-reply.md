@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**What remains** (read, not run). A launcher that is killed between the addition and its start forgets the addition.
+A launcher that is killed between the addition and its start is [HANG49](hang49-launcher-killed-after-addition.md).

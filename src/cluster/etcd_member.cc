@@ -62,6 +62,7 @@ class EtcdLauncher {
 
   Result<void> Run(bool is_bootstrap) {
     FAIRFS_RETURN_IF_ERROR(InspectDirectory());
+    LoadAddition();
     const TimePoint start_time = Clock::now();
     for (;; std::this_thread::sleep_for(report_.is_in_doubt ? kDoubtPollInterval : kPollInterval)) {
       // The file stands for --bootstrap under a service manager, whose command line must not keep that
@@ -113,6 +114,14 @@ class EtcdLauncher {
     }
     // The writes of a trial would make a copy look original.
     return report_.is_original ? Result<void>() : MarkEtcdDirectoryCopied(member_.directory);
+  }
+
+  std::string GetAdditionPath() const { return member_.directory + "/addition"; }
+
+  // An earlier launcher may have been killed after its addition, before etcd had created a log.
+  void LoadAddition() {
+    if (report_.has_log) unlink(GetAdditionPath().c_str());
+    addition_endpoint_ = ReadSmallFile(GetAdditionPath(), kKiB).value_or("");
   }
 
   Result<LogHead> ReadHead(const Address& endpoint, EtcdRead read = EtcdRead::kLinearizable) const {
@@ -353,8 +362,10 @@ class EtcdLauncher {
         FAIRFS_RETURN_IF_ERROR(programs_.RemoveMember(quorum.endpoints.front(), member.id));
     }
     // A single peer loses its quorum through the addition, so this function could not be repeated.
-    if (std::ranges::count_if(members, std::not_fn(is_predecessor)) == 1)
+    if (std::ranges::count_if(members, std::not_fn(is_predecessor)) == 1) {
       addition_endpoint_ = quorum.endpoints.front();
+      FAIRFS_RETURN_IF_ERROR(ReplaceFile(GetAdditionPath(), addition_endpoint_));
+    }
     FAIRFS_RETURN_IF_ERROR(programs_.AddOwnMember(quorum.endpoints.front()));
     // etcd refuses to join if the peer that it asks has another list of members. After a linearizable read a
     // peer has applied the addition. A single peer cannot serve one, but has applied it before replying.
@@ -367,15 +378,18 @@ class EtcdLauncher {
     return ExecuteEtcd(programs_.BuildInitialCommand("existing", members));
   }
 
-  // Starts this member if an addition whose reply was an error has taken effect.
+  // Starts this member if an addition has taken effect whose reply was an error, or whose launcher was
+  // killed.
   Result<void> CompleteAddition() {
-    if (addition_endpoint_.empty()) return {};
+    if (addition_endpoint_.empty() || !IsListening(addition_endpoint_)) return {};
     Result<std::vector<ListedEtcdMember>> members = programs_.ListMembers(addition_endpoint_);
     if (!members || members->size() != 2) return {};
     const ListedEtcdMember own = programs_.DescribeMember(report_.index);
     const auto added = std::ranges::find(*members, own.peer_url, &ListedEtcdMember::peer_url);
     if (added == members->end() || !added->name.empty()) return {};
     *added = own;
+    FAIRFS_RETURN_IF_ERROR(
+        RetireEtcdLog(member_.directory));  // A killed etcd may have left an incomplete one.
     spdlog::info("etcd member {} rejoins with a new id and an empty directory", report_.index);
     return ExecuteEtcd(programs_.BuildInitialCommand("existing", *members));
   }
@@ -394,7 +408,7 @@ class EtcdLauncher {
   EtcdMemberReport report_;
   uint64_t member_id_ = 0;
   std::string token_suffix_;   // The first line of the bootstrap file.
-  Address addition_endpoint_;  // Of the single peer that this launcher has asked to add its member.
+  Address addition_endpoint_;  // Of the single peer that has been asked to add this member.
   size_t running_peer_count_ = 0;
   TimePoint peer_start_deadline_;
   TimePoint late_member_deadline_ = Clock::now() + kLateEtcdMemberTimeout;

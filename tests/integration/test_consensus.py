@@ -249,8 +249,9 @@ def test_accepted_loss_does_not_hide_a_dead_storage_server(start_cluster: StartC
     assert "storage server 2 does not answer" in list_problems(cluster)
 
 
+@pytest.mark.parametrize("kills_launcher", [False, True])
 def test_second_member_joins_although_the_reply_to_its_addition_is_lost(
-    start_cluster: StartCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+    start_cluster: StartCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, kills_launcher: bool
 ) -> None:
     cluster = start_cluster("--servers", 2)
     time.sleep(6)  # The metadata servers flush their directories every 5 s.
@@ -259,12 +260,15 @@ def test_second_member_joins_although_the_reply_to_its_addition_is_lost(
     wait_until(lambda: ACCEPT_COMMAND in list_problems(cluster))
     cluster.run("metadata", "accept-loss")
     marker = tmp_path / "added"
-    command = f'{shutil.which("etcdctl")} "$@" || exit\ncase "$*" in *"member add"*) touch {marker}; exit 1'
+    fault = f"{'kill -KILL $PPID; ' if kills_launcher else ''}touch {marker}; exit 1"
+    command = f'{shutil.which("etcdctl")} "$@" || exit\ncase "$*" in *"member add"*) {fault}'
     (tmp_path / "etcdctl").write_text(f"#!/bin/sh\n{command}; esac\n")
     (tmp_path / "etcdctl").chmod(0o755)
     monkeypatch.setenv("PATH", f"{tmp_path}{os.pathsep}{os.environ['PATH']}")
     cluster.control("restart", "--etcd=1", "--no-wait")
     wait_until(marker.exists)
+    if kills_launcher:
+        cluster.control("restart", "--etcd=1", "--no-wait")
     wait_until(lambda: cluster.run("mkdir", "-p", "/later", check=False).returncode == 0)
 
 
