@@ -7,7 +7,7 @@ Found by a model tester.
 **Cause.** A reader waits for the writes in flight only at a hole that is not [settled](settled-holes.md). The inode's size and another writer's prefix counted as
 settled, although an append had already chosen a lower offset.
 
-**Fix.** The first append lock records the inode's size as `append_floor`, until the file has no writer. Above it, only a round settles a hole, and a round waits
+**Fix.** An append lock records the inode's size as `append_floor`, until [that append has ended](hang48-append-floor-outlasts-append.md). Above it, only a round settles a hole, and a round waits
 for appends. So the reader sees the append, which precedes the extension. The leader answers a size query before the storage servers do, so a prefix counts only once
 the next query has found no lower floor.
 

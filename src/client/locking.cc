@@ -100,6 +100,8 @@ class LockCall : public std::enable_shared_from_this<LockCall> {
     StartAttempt(std::move(queue));
   }
 
+  void set_has_append_ended(bool has_append_ended) { has_append_ended_ = has_append_ended; }
+
  private:
   struct Progress {
     bool has_returned = false;
@@ -162,7 +164,7 @@ class LockCall : public std::enable_shared_from_this<LockCall> {
   void SendRequest() {
     HandleState& handle = *access_.handle;
     handle.CallWithHandle(
-        SetLockRequest{.file = handle.file(), .lock = lock_}, {},
+        SetLockRequest{.file = handle.file(), .lock = lock_, .has_append_ended = has_append_ended_}, {},
         [this, self = shared_from_this(), loss_count = handle.loss_count(),
          send_time = context_.executor.GetTime()](Result<EmptyReply> reply) {
           if (!reply && reply.error().code == ErrorCode::kOutcomeUnknown)
@@ -217,6 +219,7 @@ class LockCall : public std::enable_shared_from_this<LockCall> {
   Callback<void> done_;
   std::shared_ptr<LockQueue> queue_;  // Set during an attempt.
   uint32_t conflict_count_ = 0;
+  bool has_append_ended_ = false;  // See SetLockRequest.
 };
 
 bool IsUnknownRequestError(const Error& error) {
@@ -412,9 +415,13 @@ class Append : public std::enable_shared_from_this<Append> {
       // This client's own caches have missed the write too, and only this brings them a notice.
       access_.handle->ReportUnknownOutcome();
     }
-    RunAfterYield([this] {
-      SetFileLock(access_, {LockKind::kAppend, LockMode::kUnlocked}, /*wait=*/false, {},
-                  [self = shared_from_this()](Result<void>) { self->StartNextAppend(); });
+    // A write that has failed may still take effect.
+    RunAfterYield([this, has_append_ended = result.has_value() || !has_begun_writing_] {
+      const auto unlock = std::make_shared<LockCall>(
+          access_, FileLock{LockKind::kAppend, LockMode::kUnlocked}, /*wait=*/false, Deadline(),
+          [self = shared_from_this()](Result<void>) { self->StartNextAppend(); });
+      unlock->set_has_append_ended(has_append_ended);
+      unlock->EnqueueAttempt();
     });
     done_(std::move(result));
   }

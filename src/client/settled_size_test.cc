@@ -72,6 +72,11 @@ class DelayedAppendTest : public SettledSizeTest {
     executor.RunFor(100ms);
   }
 
+  void CompleteAppend(FileHandle& file) {
+    ASSERT_OK(Wait<uint64_t>([&](auto done) { file.Append(record, {kNoTimeout}, std::move(done)); }));
+    executor.RunFor(100ms);  // The lock is released in the background.
+  }
+
   void ExtendFile() {
     ASSERT_OK(Wait<FileAttributes>(
         [&](auto done) { reader->Truncate(kRecordSize, /*grow_only=*/true, {}, std::move(done)); }));
@@ -132,6 +137,47 @@ TEST_F(DelayedAppendTest, HoleBelowTheFirstAppendIsReadWithoutWaiting) {
   EXPECT_EQ(TryRead(*reader, 0, kRecordSize, {.timeout = 1s}).value_or(""), std::string(kRecordSize, '\0'));
   first.transport.interceptor = nullptr;
   EXPECT_OK(Close(*writer));
+}
+
+TEST_F(DelayedAppendTest, HoleIsReadWithoutWaitingOnceTheAppendsHaveEnded) {
+  CompleteAppend(*writer);
+  CompleteAppend(*reader);
+  ExtendFile();
+  isolated_hosts.insert("first");
+  TestClient third(*this, "third");
+  const auto file = Open(third);
+  RefuseCalls(third, DrainWritesRequest::kType, ErrorCode::kUnavailable);
+  EXPECT_EQ(TryRead(*file, 100, 1, {.timeout = 1s}).value_or(""), std::string(1, '\0'));
+  isolated_hosts.clear();
+}
+
+TEST_F(DelayedAppendTest, ReaderWaitsForAppendThatFollowsAnEndedOne) {
+  CompleteAppend(*writer);
+  StartDelayedAppend();
+  ExtendFile();
+  FillGapAfter(2s);
+  EXPECT_EQ(Read(*reader, record.size(), record.size()), record);
+}
+
+TEST_F(DelayedAppendTest, ReaderWaitsForAppendThatHasYieldedItsLockToAnEndedOne) {
+  StartDelayedAppend();
+  ExtendFile();
+  CompleteAppend(*reader);
+  FillGapAfter(2s);
+  EXPECT_EQ(Read(*reader, 0, record.size()), record);
+}
+
+// HANG48, expected to fail.
+TEST_F(DelayedAppendTest, KnownIssueHoleNeedsARoundAfterAnAppendHasYieldedItsLock) {
+  StartDelayedAppend();
+  ExtendFile();
+  CompleteAppend(*reader);
+  FillGapAfter(0s);
+  executor.RunFor(5s);
+  RefuseCalls(second, DrainWritesRequest::kType, ErrorCode::kUnavailable);
+  const bool has_read = TryRead(*reader, 100, 1, {.timeout = 1s}).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_read), "has_read");
+  second.transport.interceptor = nullptr;
 }
 
 // WRONG52, expected to fail.

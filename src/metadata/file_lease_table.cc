@@ -27,7 +27,7 @@ constexpr Duration kUnannouncedWriteDelay = kLeaseExpiryTime + kHeartbeatInterva
 // No holder caches `handle_count`, which an open for reading changes, or `append_floor`.
 size_t ComputeInodeDigest(Inode inode) {
   inode.handle_count = 0;
-  inode.append_floor.reset();
+  inode.ClearAppendFloor();
   inode.unwritten_checksum.reset();  // Present only in the stored value.
   return absl::HashOf(Encode(inode));
 }

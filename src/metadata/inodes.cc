@@ -154,7 +154,7 @@ void ReleaseHandle(Transaction& transaction, std::string key, const HandleRecord
   transaction.Erase(std::move(key));
   --inode.handle_count;
   if (handle.is_writable) --inode.writer_count;
-  if (inode.writer_count == 0) inode.append_floor.reset();
+  if (inode.writer_count == 0) inode.ClearAppendFloor();
   if (handle.is_buffering) inode.RemoveBufferingHandle();
   if (inode.IsSizeExact()) SetChargedBytes(transaction, inode, inode.attributes.size);
   StoreOrDeleteInode(transaction, inode);

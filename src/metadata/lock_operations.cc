@@ -86,13 +86,23 @@ uint64_t RemoveAppendReservation(Transaction& transaction, ClientId client, File
   return record->end;
 }
 
-Result<void> RecordAppendFloor(Transaction& transaction, FileId file) {
+Result<void> RecordAppendFloor(Transaction& transaction, FileId file, bool is_lock_held) {
   Result<Inode> inode = LoadInode(transaction, file);
   if (!inode) return ForwardError(inode);
-  if (inode->append_floor) return {};
-  inode->append_floor = inode->attributes.size;
+  if (!inode->append_floor) {
+    inode->append_floor = inode->attributes.size;
+  } else if (is_lock_held || std::exchange(inode->has_unlocked_append, true)) {
+    return {};
+  }
   StoreInode(transaction, *inode);
   return {};
+}
+
+void RecordAppendEnd(Transaction& transaction, FileId file) {
+  Result<Inode> inode = LoadInode(transaction, file);
+  if (!inode || inode->has_unlocked_append) return;
+  inode->ClearAppendFloor();
+  StoreInode(transaction, *inode);
 }
 
 }  // namespace
@@ -123,10 +133,15 @@ Result<EmptyReply> Execute(Operation& operation, const SetLockRequest& request) 
   if (lock_count > kMaxLocksPerFile) {
     return MakeError(ErrorCode::kLimitExceeded, "file {} has {} locks", request.file, kMaxLocksPerFile);
   }
-  if (request.lock.kind == LockKind::kAppend && request.lock.mode == LockMode::kExclusive)
-    FAIRFS_RETURN_IF_ERROR(RecordAppendFloor(operation.transaction, request.file));
-  if (request.lock.kind == LockKind::kAppend && HoldsAppendLock(old_locks, requested.client))
-    RemoveAppendReservation(operation.transaction, requested.client, request.file);
+  if (request.lock.kind == LockKind::kAppend) {
+    const bool is_lock_held = HoldsAppendLock(old_locks, requested.client);
+    if (request.lock.mode == LockMode::kExclusive) {
+      FAIRFS_RETURN_IF_ERROR(RecordAppendFloor(operation.transaction, request.file, is_lock_held));
+    } else if (is_lock_held && request.has_append_ended.value_or(false)) {
+      RecordAppendEnd(operation.transaction, request.file);
+    }
+    if (is_lock_held) RemoveAppendReservation(operation.transaction, requested.client, request.file);
+  }
   if (!locks.empty() || !old_locks.empty())
     StoreLocks(operation.transaction, requested.client, request.file, locks);
   return EmptyReply();

@@ -121,10 +121,17 @@ struct Inode {
   std::optional<uint64_t> backup_digest;  // In a backup and until the audit; see DataDigests.
   bool has_no_data_in_backup = false;     // Only in a backup: the disks held no data of the file.
   std::optional<uint64_t> backup_id;      // In a backup and until the audit; selects its BackupObjectRecords.
-  // See FileView. Set by the first append lock, until the file has no writer.
+  // See FileView. Set by an append lock, until that append has ended or the file has no writer.
   std::optional<uint64_t> append_floor;
   // Present with `is_unwritten`. A leader of release 0.2.0 preserves both, but changes what this covers.
   std::optional<uint32_t> unwritten_checksum;
+  // An append may have outlasted its lock, so the end of a later append does not clear `append_floor`.
+  bool has_unlocked_append = false;
+
+  void ClearAppendFloor() {
+    append_floor.reset();
+    has_unlocked_append = false;
+  }
 
   uint32_t ComputeUnwrittenChecksum() const {
     const uint64_t time_hash = MixBits(attributes.change_time.time_since_epoch().count());

@@ -240,12 +240,15 @@ struct GetLastSegmentsRequest {
 // Acquires, converts or releases a lock, as F_SETLK does. Returns kWouldBlock on a conflict; a client that
 // wants to wait sends a new request later. CloseRequest releases no lock, but the end of the session does.
 struct SetLockRequest {
+  static constexpr size_t kRequiredFieldCount = 4;
   FAIRFS_METADATA_REQUEST(555, EmptyReply, true);
 
   RequestContext context;
   FileId file;
   HandleId handle = 0;  // Not needed to unlock.
   FileLock lock;
+  // With the release of a kAppend lock: the append is durable or has sent no write. See Inode::append_floor.
+  std::optional<bool> has_append_ended;
 };
 
 struct AppendReservation {
