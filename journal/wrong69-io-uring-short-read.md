@@ -4,9 +4,18 @@
   100 bytes, `oldoldold...`.
 - **Cause** (inferred from the results; that kernel's source was not read). Since the mount [declines `FUSE_ASYNC_DIO`](asynchronous-read-deadlock.md), the kernel completes such a read
   at once, but does not advance its position. io_uring continues a short read, and so asks for the rest of the buffer at the first offset.
-- **Fix.** The mount records short reads. A request of the same thread with the offset and size of that continuation gets `EINTR`, unless the thread is in `read`, `pread` or
-  a similar call. io_uring then returns the count that it has. A count of 0 would be a false end of file if the request were a new call.
-- **Tests.** `test_io_uring_read_ends_at_end_of_file` and `test_read_with_offset_and_size_of_a_continuation_succeeds`.
-- **Cost.** A new io_uring read, or a read of a process that the mount may not trace, gives `EINTR` once if it equals such a continuation.
-- **Not covered.** A call that needs several requests, if the mount may not trace it or it has more than 256 buffers, and a continuation that arrives after a `remount`.
-  Short writes were not checked. The file position has [the same cause](loss53-io-uring-file-position.md).
+- **Fix.** The continuation gets `EINTR`, and io_uring then returns the count that it has. The mount identifies it by `FUSE_POLL`: io_uring arms a poll with distinct events before a retry.
+  The mount sends a wake-up before its reply, so the kernel polls again directly before the continuation, in the same thread. A worker (`IOSQE_ASYNC`) continues directly after the first poll.
+  A retry after the mount's own `EAGAIN` or `EOPNOTSUPP` is served. `remount` keeps the state.
+- **Failed attempts.** The first fix matched the offset and size of the continuation. A model tester showed that a new read can equal it: that read got a false `EINTR`, and the continuation
+  then got repeated bytes. A record without a continuation gave `EINTR` in a reader's next pass, and a continuation that ran during a `read` of an eventfd was served.
+  Replying to the armed poll without events failed with `IOSQE_ASYNC`, whose retry then runs in any worker.
+- **Tests.** `test_io_uring_read_ends_at_end_of_file`, `test_read_with_offset_and_size_of_a_continuation_succeeds`, and the scripts `ring_read_repeats_bytes_past_end`,
+  `ring_reread_gives_false_eintr` and `ring_random_reads_end_at_end_of_file`, which all fail with the first fix.
+- **Cost.** One more request for each io_uring read or write and each `poll`, `select` or `epoll_ctl` of a file, and three more for a short io_uring read. The time was not measured.
+  The events of the polls are a detail of the kernel, and were verified only on Linux 7.3.
+- **Open.** Readers outside the mount's PID namespace all have thread id 0, so concurrent ones and workers are not identified. If the file is truncated to the read's offset before the
+  continuation, the kernel does not send it, and the thread's next `read` of the descriptor gets its `EINTR`. The thread's system call cannot decide that case, because a continuation
+  can run on the return path of an equal `pread`. A `poll` for exactly `POLLIN`, `POLLRDNORM`, `POLLPRI`, `POLLRDHUP` and the output flag `POLLNVAL`
+  equals the kernel's poll, and gives the thread's next read `EINTR` too.
+- **Not checked.** Short writes. The file position has [the same cause](loss53-io-uring-file-position.md).

@@ -1,5 +1,6 @@
 // Reading and writing open files.
 #include <fcntl.h>
+#include <poll.h>
 
 #include <map>
 #include <tuple>
@@ -140,8 +141,10 @@ void WriteMappedRange(const KernelRequest& request, const MappedRange& range, co
 // is EAGAIN: io_uring then repeats the read, which pins the present pages.
 class RingReadReply : public std::enable_shared_from_this<RingReadReply> {
  public:
-  RingReadReply(KernelRequest request, std::vector<MappedRange> ranges, TimePoint pin_time, Buffer data)
+  RingReadReply(KernelRequest request, std::vector<MappedRange> ranges, TimePoint pin_time, Buffer data,
+                std::function<void()> refuse)
       : request_(std::move(request)),
+        refuse_(std::move(refuse)),
         ranges_(std::move(ranges)),
         pin_time_(pin_time),
         dirty_time_(pin_time),
@@ -194,10 +197,11 @@ class RingReadReply : public std::enable_shared_from_this<RingReadReply> {
   }
 
   void Refuse() {
-    if (!std::exchange(is_answered_, true)) request_.ReplyError(EAGAIN);
+    if (!std::exchange(is_answered_, true)) refuse_();
   }
 
   const KernelRequest request_;
+  const std::function<void()> refuse_;  // Replies EAGAIN.
   const std::vector<MappedRange> ranges_;
   const TimePoint pin_time_;
   TimePoint dirty_time_;  // The pages of earlier write-backs have been made dirty again.
@@ -209,7 +213,8 @@ class RingReadReply : public std::enable_shared_from_this<RingReadReply> {
 
 // The kernel has pinned the pages of the caller's buffer. If those belong to a mapping and have been dropped
 // since, the reply would not reach the mapped file, so the mount writes `data` there itself.
-void ReplyDirectRead(const KernelRequest& request, FileId source, uint64_t offset, const Buffer& data) {
+void ReplyDirectRead(const KernelRequest& request, MountHandle& handle, const ShortReadTracker::Read& read,
+                     const Buffer& data) {
   MountState& mount = request.mount();
   if (data.empty()) return ReplyData(request, data);
   const std::optional<TimePoint> pin_time = mount.files.CheckForDroppedBuffer(request.GetThreadId());
@@ -218,15 +223,19 @@ void ReplyDirectRead(const KernelRequest& request, FileId source, uint64_t offse
   const auto is_cancelled = [cancellation = request.options().cancellation] {
     return cancellation->IsCancelled();
   };
+  const auto refuse = [request, &handle, read] {
+    handle.short_reads.RecordRefusal(read);
+    request.ReplyError(EAGAIN);
+  };
   mount.inspector.Inspect(
       request.GetThreadId(), is_cancelled,
-      [request, data, buffer, is_cancelled, pin_time = *pin_time](const ProcessSettings&) {
+      [request, data, buffer, is_cancelled, refuse, pin_time = *pin_time](const ProcessSettings&) {
         if (is_cancelled()) return request.ReplyError(EINTR);
-        if (!*buffer) return request.ReplyError(EAGAIN);
+        if (!*buffer) return refuse();
         const std::vector<MappedRange>& ranges = (*buffer)->ranges;
         if (ranges.empty()) return ReplyData(request, data);
         if (!(*buffer)->is_exact)
-          return std::make_shared<RingReadReply>(request, ranges, pin_time, data)->Start();
+          return std::make_shared<RingReadReply>(request, ranges, pin_time, data, refuse)->Start();
         RunConcurrentLoop(
             ranges.size(), /*concurrency=*/1,
             [request, data, buffer](size_t index, Callback<void> done) {
@@ -234,8 +243,8 @@ void ReplyDirectRead(const KernelRequest& request, FileId source, uint64_t offse
             },
             request.MakeContinuation<void>([data](const KernelRequest& self) { ReplyData(self, data); }));
       },
-      [buffer, thread_id = request.GetThreadId(), device_number = mount.agent.device_number(), source, offset,
-       length = data.size()] {
+      [buffer, thread_id = request.GetThreadId(), device_number = mount.agent.device_number(),
+       source = handle.id, offset = read.offset, length = data.size()] {
         *buffer = FindMappedReadBuffer(thread_id, device_number, source.value, offset, length);
       });
 }
@@ -257,12 +266,15 @@ void ServeDirectRead(const KernelRequest& request, MountHandle& handle, const Sh
                      const fuse_file_info& info) {
   Callback<Buffer> reply =
       request.MakeContinuation<Buffer>([&handle, read](const KernelRequest& self, const Buffer& data) {
-        handle.short_reads.RecordReply(read, data.size(), MayReadWithRing);
         handle.read_range.RecordTransfer(read.offset, data.size());
         self.mount().files.FindKernelFile(handle.id)->PrepareReadReply(
             read.thread_id, read.offset, data,
-            [self, source = handle.id, read, data] { ReplyDirectRead(self, source, read.offset, data); });
+            [self, &handle, read, data] { ReplyDirectRead(self, handle, read, data); });
       });
+  reply = [&handle, read, reply = std::move(reply)](Result<Buffer> data) mutable {
+    if (!data) handle.short_reads.RecordRefusal(read);
+    reply(std::move(data));
+  };
   reply = VerifyOwnerLocksAfterRead(request, handle, SelectLocksOfReader(read.thread_id, info.lock_owner),
                                     std::move(reply));
   if ((info.flags & O_DIRECT) != 0 || !handle.file->AreLocksCurrent())
@@ -274,20 +286,12 @@ void ServeDirectRead(const KernelRequest& request, MountHandle& handle, const Sh
 
 void StartDirectRead(const KernelRequest& request, MountHandle& handle, const ShortReadTracker::Read& read,
                      const fuse_file_info& info) {
-  if (handle.short_reads.MayBeContinuation(read)) {
-    const Result<bool> is_read_call = IsInReadCall(read.thread_id);
-    if (!is_read_call && is_read_call.error().code == ErrorCode::kWouldBlock &&
-        !request.options().cancellation->IsCancelled()) {
-      request.mount().loop.ScheduleAfter(kFlagAttemptInterval,
-                                         [=, &handle] { StartDirectRead(request, handle, read, info); });
-      return;
-    }
-    handle.short_reads.EraseShortRead(read);
-    // Unlike a count of 0, this is no false end of file if `read` is a new call.
-    if (!is_read_call || !*is_read_call) return request.ReplyError(EINTR);
-  }
-  VerifyRingPosition(request, handle.read_range, {handle.id.value, info.flags, read.offset, read.size},
-                     [=, &handle] { ServeDirectRead(request, handle, read, info); });
+  // Unlike a count of 0, this is no false end of file if `read` is a new call.
+  if (handle.short_reads.RecordRead(read, IsRingWorker)) return request.ReplyError(EINTR);
+  VerifyRingPosition(
+      request, handle.read_range, {handle.id.value, info.flags, read.offset, read.size},
+      [=, &handle] { ServeDirectRead(request, handle, read, info); },
+      [read, &handle] { handle.short_reads.RecordRefusal(read); });
 }
 
 void Read(fuse_req_t raw_request, fuse_ino_t, size_t size, off_t offset, fuse_file_info* info) {
@@ -298,6 +302,15 @@ void Read(fuse_req_t raw_request, fuse_ino_t, size_t size, off_t offset, fuse_fi
     return WaitForClosedLostLocks(request, handle,
                                   [=, &handle] { ReadPages(request, handle, offset, size); });
   StartDirectRead(request, handle, {request.GetThreadId(), static_cast<uint64_t>(offset), size}, *info);
+}
+
+// A regular file is always ready. The mount answers polls only because they identify io_uring's retries.
+void Poll(fuse_req_t raw_request, fuse_ino_t, fuse_file_info* info, fuse_pollhandle* poll_handle) {
+  MountHandle& handle = static_cast<MountState*>(fuse_req_userdata(raw_request))->files.GetHandle(info->fh);
+  const bool needs_wake_up = handle.short_reads.RecordPoll(fuse_req_ctx(raw_request)->pid, info->poll_events);
+  if (needs_wake_up && poll_handle != nullptr) fuse_lowlevel_notify_poll(poll_handle);
+  if (poll_handle != nullptr) fuse_pollhandle_destroy(poll_handle);
+  fuse_reply_poll(raw_request, POLLIN | POLLOUT | POLLRDNORM | POLLWRNORM);
 }
 
 // Whether one store to a mapping may have made two of the sorted `changes`.
@@ -732,6 +745,7 @@ void Allocate(fuse_req_t raw_request, fuse_ino_t, int mode, off_t offset, off_t 
 
 void AddDataOperations(fuse_lowlevel_ops& operations) {
   operations.read = Read;
+  operations.poll = Poll;
   operations.write = Write;
   operations.copy_file_range = CopyRange;
   operations.fallocate = Allocate;

@@ -304,12 +304,6 @@ void AddMappedRanges(const std::vector<BufferPart>& parts, const std::vector<Sha
   }
 }
 
-bool IsRingWorker(uint32_t thread_id) {
-  constexpr int kFlagsField = 9;
-  constexpr uint64_t kWorkerFlag = 0x10;  // The kernel's PF_IO_WORKER.
-  return (ReadStatField(thread_id, kFlagsField) & kWorkerFlag) != 0;
-}
-
 // Returns false if the bytes of `parts` differ from `prefix` or are unreadable.
 bool StartsWith(uint32_t thread_id, const std::vector<BufferPart>& parts, std::string_view prefix) {
   return std::ranges::all_of(parts, [&](const BufferPart& part) {
@@ -515,19 +509,10 @@ Result<bool> IsInPageFault(uint32_t thread_id) {
   return text.starts_with("-1 ");
 }
 
-Result<bool> IsInReadCall(uint32_t thread_id) {
-  const Result<SystemCall> call = ReadSystemCall(thread_id);
-  if (!call) return ForwardError(call);
-  constexpr std::array kReadCalls = {
-      SYS_read,     SYS_pread64, SYS_readv,           SYS_preadv, SYS_preadv2, SYS_io_submit,
-      SYS_sendfile, SYS_splice,  SYS_copy_file_range, SYS_execve, SYS_execveat};
-  return std::ranges::find(kReadCalls, call->number) != kReadCalls.end();
-}
-
-bool MayReadWithRing(uint32_t thread_id) {
-  const Result<bool> is_read_call = IsInReadCall(thread_id);
-  if (is_read_call) return !*is_read_call;
-  return is_read_call.error().code == ErrorCode::kWouldBlock || IsRingWorker(thread_id);
+bool IsRingWorker(uint32_t thread_id) {
+  constexpr int kFlagsField = 9;
+  constexpr uint64_t kWorkerFlag = 0x10;  // The kernel's PF_IO_WORKER.
+  return (ReadStatField(thread_id, kFlagsField) & kWorkerFlag) != 0;
 }
 
 bool MayBeInRingCall(uint32_t thread_id) {

@@ -82,10 +82,8 @@ bool IsInSubmitCall(uint32_t thread_id);
 Result<bool> IsInPageFault(uint32_t thread_id);
 // Returns whether the thread is known to wait in sendfile, splice or copy_file_range. Fails likewise.
 Result<bool> IsInSpliceCall(uint32_t thread_id);
-// Returns whether the thread waits in a call that reads a file without io_uring. Fails as ReadWriteCall does.
-Result<bool> IsInReadCall(uint32_t thread_id);
-// Returns whether the thread belongs to io_uring, or may be traced and is not known to wait in such a call.
-bool MayReadWithRing(uint32_t thread_id);
+// Returns whether io_uring has started the thread. This needs no permission to trace it.
+bool IsRingWorker(uint32_t thread_id);
 // Returns false if the thread is known to wait in a call that does not rename.
 bool MayBeRenaming(uint32_t thread_id);
 // Returns whether the thread is known to wait in a call that renames.

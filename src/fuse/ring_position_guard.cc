@@ -27,7 +27,7 @@ bool IsPositionKnownNotToAdvance(int open_flags) {
 }  // namespace
 
 void VerifyRingPosition(const KernelRequest& request, const TransferredRange& previous_range,
-                        const TransferSample& sample, Task done) {
+                        const TransferSample& sample, Task done, Task on_refusal) {
   const uint32_t thread_id = request.GetThreadId();
   if (!previous_range.ContainsOffset(sample.offset) ||
       (sample.is_write && (sample.open_flags & O_APPEND) != 0) ||
@@ -40,8 +40,11 @@ void VerifyRingPosition(const KernelRequest& request, const TransferredRange& pr
   const auto is_repeated = std::make_shared<std::atomic<bool>>(false);
   request.mount().inspector.Inspect(
       thread_id, has_timed_out,
-      [request, is_repeated, done = std::move(done)](const ProcessSettings&) mutable {
-        *is_repeated ? request.ReplyError(EOPNOTSUPP) : done();
+      [request, is_repeated, done = std::move(done),
+       on_refusal = std::move(on_refusal)](const ProcessSettings&) mutable {
+        if (!*is_repeated) return done();
+        on_refusal();
+        request.ReplyError(EOPNOTSUPP);
       },
       [is_repeated, thread_id, sample] { *is_repeated = IsRepeatedRingPosition(thread_id, sample); });
 }

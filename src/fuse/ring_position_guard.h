@@ -28,8 +28,9 @@ class TransferredRange {
 };
 
 // Replies EOPNOTSUPP if `sample` starts in `previous_range` and IsRepeatedRingPosition holds. Otherwise runs
-// `done`, possibly at once.
-void VerifyRingPosition(const KernelRequest& request, const TransferredRange& previous_range,
-                        const TransferSample& sample, Task done);
+// `done`, possibly at once. `on_refusal` precedes that reply.
+void VerifyRingPosition(
+    const KernelRequest& request, const TransferredRange& previous_range, const TransferSample& sample,
+    Task done, Task on_refusal = [] {});
 
 }  // namespace fairfs

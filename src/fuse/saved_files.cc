@@ -26,7 +26,8 @@ void OpenFileTable::Save(SavedMount& saved) const {
           .may_lock_untraced = handle->may_lock_untraced,
           .opener_process_id = handle->opener_process_id,
           .has_saved_locks = true,
-          .may_share_pages = handle->may_share_pages};
+          .may_share_pages = handle->may_share_pages,
+          .ring_retries = handle->short_reads.SaveRetries()};
       for (const auto& [owner, setter] : file.lock_owners) {
         if (setter == handle.get()) descriptor.lock_owners.push_back({owner.first, owner.second});
       }
@@ -64,6 +65,7 @@ void OpenFileTable::Restore(const SavedMount& saved) {
       handle->may_lock_untraced = descriptor.may_lock_untraced;
       handle->has_read_pages = descriptor.has_read_pages;
       handle->may_share_pages = descriptor.may_share_pages;
+      handle->short_reads.RestoreRetries(descriptor.ring_retries);
       handle->sync_error = descriptor.sync_error;
       handle->opener_process_id = descriptor.opener_process_id;
       for (const SavedLockOwner& owner : descriptor.lock_owners) {

@@ -16,6 +16,14 @@ struct SavedLockOwner {
   uint64_t owner = 0;
 };
 
+// The last poll that a thread has sent for a retry of io_uring. See ShortReadTracker.
+enum class RingRetryState : uint8_t { kArmed, kWoken, kPolled };
+
+struct SavedRingRetry {
+  uint32_t thread_id = 0;
+  RingRetryState state = RingRetryState::kArmed;
+};
+
 // A MountHandle.
 struct SavedDescriptor {
   static constexpr size_t kRequiredFieldCount = 8;
@@ -33,6 +41,7 @@ struct SavedDescriptor {
   uint32_t opener_process_id = 0;
   bool has_saved_locks = false;  // Release 0.2.0 saves only their owners.
   bool may_share_pages = false;
+  std::vector<SavedRingRetry> ring_retries;
 };
 
 struct SavedFile {

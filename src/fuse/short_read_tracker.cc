@@ -1,59 +1,57 @@
 #include "fuse/short_read_tracker.h"
 
-#include <unistd.h>
+#include <poll.h>
 
 #include <algorithm>
-
-#include "fuse/large_requests.h"
 
 namespace fairfs {
 namespace {
 
-constexpr uint64_t kDefaultRequestPageCount = 256;
-constexpr size_t kMaxShortReadCount = 4096;
-constexpr size_t kMaxSequenceCount = 1024;
-// One call reads less than 2 GiB.
-constexpr size_t kMaxSequenceLength = 2100;
+// Those of io_arm_poll_handler for a read. poll, select and epoll always add POLLHUP.
+constexpr uint32_t kArmingEvents = POLLIN | POLLRDNORM | POLLPRI | POLLERR;
+// Those of io_poll_check_events after a wake-up. select adds POLLRDBAND, and programs do not request
+// POLLNVAL.
+constexpr uint32_t kWokenEvents = kArmingEvents | POLLHUP | POLLNVAL | POLLRDHUP;
+constexpr size_t kMaxRefusedReadCount = 4096;
 
 }  // namespace
 
-void ShortReadTracker::RecordReply(const Read& read, uint64_t count, bool (*may_use_ring)(uint32_t)) {
-  const uint64_t page_size = getpagesize();
-  has_large_requests_ |= read.size > kDefaultRequestPageCount * page_size;
-  // A buffer that starts within a page shortens the request.
-  const uint64_t min_full_size =
-      (has_large_requests_ ? kMaxRequestDataSize : kDefaultRequestPageCount * page_size) - page_size + 1;
-  const bool is_full_size = read.size >= min_full_size;
-  std::vector<uint64_t> offsets;
-  if (auto node = sequences_.extract(read.thread_id); node && node.mapped().end == read.offset)
-    offsets = std::move(node.mapped().offsets);
-  if (count == read.size) {
-    if (!is_full_size) return;
-    if (offsets.size() >= kMaxSequenceLength) offsets.erase(offsets.begin());
-    if (sequences_.size() >= kMaxSequenceCount) sequences_.erase(sequences_.begin());
-    offsets.push_back(read.offset);
-    sequences_[read.thread_id] = {std::move(offsets), read.offset + count};
-    return;
+bool ShortReadTracker::RecordPoll(uint32_t thread_id, uint32_t events) {
+  const auto previous = retries_.extract(thread_id);
+  if (const auto refusal = last_refusals_.extract(thread_id); refusal && events == kArmingEvents) {
+    if (refused_reads_.size() >= kMaxRefusedReadCount) refused_reads_.pop_front();
+    refused_reads_.emplace_back(refusal.mapped().offset, refusal.mapped().size);
   }
-  const bool may_be_split = is_full_size || !offsets.empty();
-  if (count != 0) offsets.push_back(read.offset);
-  if (offsets.empty() || (may_be_split && !may_use_ring(read.thread_id))) return;
-  if (short_reads_.size() >= kMaxShortReadCount) short_reads_.pop_front();
-  const uint64_t remaining_size = read.size - count;
-  short_reads_.push_back({read.thread_id, std::move(offsets), std::min(remaining_size, min_full_size),
-                          is_full_size ? UINT64_MAX : remaining_size});
+  if (events == kArmingEvents) retries_[thread_id] = RingRetryState::kArmed;
+  if (events == kWokenEvents) retries_[thread_id] = RingRetryState::kWoken;
+  if (events == POLLIN && previous && previous.mapped() == RingRetryState::kWoken)
+    retries_[thread_id] = RingRetryState::kPolled;
+  return events == kArmingEvents;
 }
 
-void ShortReadTracker::EraseShortRead(const Read& read) {
-  if (const auto found = FindShortRead(read); found != short_reads_.end()) short_reads_.erase(found);
+bool ShortReadTracker::RecordRead(const Read& read, bool (*is_ring_worker)(uint32_t)) {
+  last_refusals_.erase(read.thread_id);
+  const auto previous = retries_.extract(read.thread_id);
+  if (!previous) return false;
+  // With IORING_SETUP_DEFER_TASKRUN, a thread can call pread before its retry.
+  if (previous.mapped() == RingRetryState::kArmed && !is_ring_worker(read.thread_id)) return false;
+  const auto refused = std::ranges::find(refused_reads_, std::pair(read.offset, read.size));
+  if (refused == refused_reads_.end()) return true;
+  refused_reads_.erase(refused);
+  return false;
 }
 
-std::deque<ShortReadTracker::ShortRead>::const_iterator ShortReadTracker::FindShortRead(
-    const Read& read) const {
-  return std::ranges::find_if(short_reads_, [&](const ShortRead& earlier) {
-    return earlier.thread_id == read.thread_id && read.size >= earlier.min_size &&
-           read.size <= earlier.max_size && std::ranges::binary_search(earlier.offsets, read.offset);
-  });
+void ShortReadTracker::RecordRefusal(const Read& read) { last_refusals_[read.thread_id] = read; }
+
+std::vector<SavedRingRetry> ShortReadTracker::SaveRetries() const {
+  std::vector<SavedRingRetry> retries;
+  retries.reserve(retries_.size());
+  for (const auto& [thread_id, state] : retries_) retries.push_back({thread_id, state});
+  return retries;
+}
+
+void ShortReadTracker::RestoreRetries(const std::vector<SavedRingRetry>& retries) {
+  for (const SavedRingRetry& retry : retries) retries_[retry.thread_id] = retry.state;
 }
 
 }  // namespace fairfs

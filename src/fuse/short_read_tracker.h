@@ -3,12 +3,19 @@
 // Without FUSE_ASYNC_DIO, fuse_direct_IO completes a read without advancing its position. io_uring then asks
 // for the rest of its buffer at the call's first offset, and would return the same bytes twice. After an
 // error for that request, it returns the count that it has.
+//
+// Before it retries a read, io_uring arms a poll on the file, which gets a wake-up before its reply. A worker
+// then sends the read at once. Otherwise the thread later sends three consecutive requests: the armed poll
+// again, a poll for POLLIN (not with O_NONBLOCK), and the read.
 #pragma once
 
 #include <cstdint>
 #include <deque>
 #include <map>
+#include <utility>
 #include <vector>
+
+#include "fuse/saved_mount.h"
 
 namespace fairfs {
 
@@ -21,32 +28,21 @@ class ShortReadTracker {
     uint64_t size = 0;
   };
 
-  // Precedes the reply with `count` bytes. `may_use_ring` is invoked only for a call of several requests.
-  void RecordReply(const Read& read, uint64_t count, bool (*may_use_ring)(uint32_t thread_id));
-  // Returns whether `read` has the offset and size of such a continuation.
-  bool MayBeContinuation(const Read& read) const { return FindShortRead(read) != short_reads_.end(); }
-  // Erases the short read that `read` may continue.
-  void EraseShortRead(const Read& read);
+  // Returns whether the poll for `events` needs a wake-up.
+  bool RecordPoll(uint32_t thread_id, uint32_t events);
+  // Returns whether `read` continues a short read.
+  bool RecordRead(const Read& read, bool (*is_ring_worker)(uint32_t thread_id));
+  // Precedes an error reply. io_uring retries after EAGAIN and EOPNOTSUPP, and that is no continuation.
+  void RecordRefusal(const Read& read);
+
+  std::vector<SavedRingRetry> SaveRetries() const;
+  void RestoreRetries(const std::vector<SavedRingRetry>& retries);
 
  private:
-  struct ShortRead {
-    uint32_t thread_id = 0;
-    std::vector<uint64_t> offsets;  // Ascending. The call starts at one of them.
-    uint64_t min_size = 0;          // Of the continuation.
-    uint64_t max_size = 0;
-  };
-
-  // Consecutive requests of the maximum size, which may be parts of one call.
-  struct RequestSequence {
-    std::vector<uint64_t> offsets;
-    uint64_t end = 0;
-  };
-
-  std::deque<ShortRead>::const_iterator FindShortRead(const Read& read) const;
-
-  std::deque<ShortRead> short_reads_;
-  std::map<uint32_t, RequestSequence> sequences_;  // By thread.
-  bool has_large_requests_ = false;
+  std::map<uint32_t, RingRetryState> retries_;  // By thread.
+  std::deque<std::pair<uint64_t, uint64_t>>
+      refused_reads_;                       // Offsets and sizes of those that io_uring will retry.
+  std::map<uint32_t, Read> last_refusals_;  // By thread, until its next request.
 };
 
 }  // namespace fairfs
