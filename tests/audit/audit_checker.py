@@ -185,13 +185,16 @@ def check_append(calls):
             latest_start = max(latest_start, call["start"])
 
 
+_MIN_EXPIRY_WAIT_S = 15  # A session lasts for 20 s from its last renewal.
+
+
 def apply_name_call(inodes, call):
     """Return the inode of each name after `call`, or None if its result contradicts `inodes`."""
     inode, operation = inodes[call["name"]], call["operation"]
     if (inode is None) != ((operation == "create") != ("error" in call)):
         return None
     if "error" in call or operation == "lookup":
-        return inodes if call.get("inode", inode) == inode else None
+        return inodes if call.get("inode", inode) == inode or inode < 0 else None
     changed = list(inodes)
     changed[call["name"]] = call["inode"] if operation == "create" else None
     if operation == "rename":
@@ -222,6 +225,10 @@ def check_names(calls):
                     unexplored.append(state)
         running.remove(index)
         states = {(inodes, applied - {index}) for inodes, applied in states if index in applied}
+        # ESTALE is right only if the open file has lost its name, and its session can have expired.
+        if (call := calls[index]).get("is_stale"):
+            may_have_expired = call["end"] - call["start"] >= _MIN_EXPIRY_WAIT_S
+            states = {state for state in states if may_have_expired and call["inode"] not in state[0]}
         if not states:
             yield f"no order of the calls explains {calls[index]}"
             return

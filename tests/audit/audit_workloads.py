@@ -400,8 +400,15 @@ def run_names(recorder):
         operation = recorder.random.choices(["create", "rename", "unlink", "lookup"], [3, 2, 1, 3])[0]
         with recorder.record_call(operation, name=name, destination=destination) as call:
             if operation == "create":
-                with contextlib.closing(recorder.interface.open(path, "x+")) as file:
-                    call["inode"] = file.get_inode()
+                file = recorder.interface.open(path, "x+")
+                try:
+                    with contextlib.closing(file):
+                        call["inode"] = file.get_inode()
+                except OSError as error:
+                    if error.errno != errno.ESTALE:
+                        raise
+                    call["is_stale"] = True
+                    call.setdefault("inode", -1 - recorder.allocate_id())  # A negative one is unknown.
             elif operation == "rename":
                 recorder.interface.rename(path, f"/name-{destination}")
             elif operation == "unlink":

@@ -5,6 +5,7 @@ import mmap
 import os
 import platform
 import struct
+import threading
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -85,12 +86,14 @@ def _read_with_splice(descriptor: int, offset: int, length: int) -> bytes:
 def _read_with_copy_file_range(descriptor: int, offset: int, length: int) -> bytes:
     """The copy is in the same directory, because Linux refuses a copy between file systems."""
     path = Path(os.readlink(f"/proc/self/fd/{descriptor}")).with_name(
-        f"copy-{os.getpid()}"
+        f"copy-{threading.get_native_id()}"
     )
-    with path.open("w+b", 0) as copy:
-        path.unlink()
-        count = os.copy_file_range(descriptor, copy.fileno(), length, offset)
-        return os.pread(copy.fileno(), count, 0)
+    try:
+        with path.open("w+b", 0) as copy:
+            count = os.copy_file_range(descriptor, copy.fileno(), length, offset)
+            return os.pread(copy.fileno(), count, 0)
+    finally:
+        path.unlink(missing_ok=True)  # After the close, because a session expiry deletes an unlinked file.
 
 
 def call_aio(

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from audit_checker import find_violations
+from audit_checker import check_names, find_violations
 from audit_data import BLOCK_SIZE, generate_bytes, summarize_bytes
 
 
@@ -190,3 +190,12 @@ def test_checker_rejects_a_forged_record(name):
     workload, prefix, valid_call, forged_fields = FORGERIES[name]
     assert find_violations([call | {"workload": workload} for call in [*prefix, valid_call]]) == []
     assert find_violations([call | {"workload": workload} for call in [*prefix, valid_call | forged_fields]])
+
+
+@pytest.mark.parametrize(
+    "end, is_removed, is_valid", [(24, True, True), (24, False, False), (3, True, False)]
+)
+def test_stale_create_needs_a_removal_and_an_expiry(end, is_removed, is_valid):
+    calls = [make_call("create", 0, end, name=0, destination=1, inode=-1, is_stale=True)]
+    calls.append(make_call("unlink" if is_removed else "lookup", 1, 2, name=0, destination=1))
+    assert (list(check_names(calls)) == []) == is_valid
