@@ -68,7 +68,7 @@ process id, and now matches both kinds.
 - Cost: while the process holds a `flock` lock, such a write-back has the extra round trip of a write under a lock; not measured.
 
 **A regression of that fix.** After the `close` of the lost lock's descriptor, the next store gave `SIGBUS`, because the kernel releases a `flock` lock in the background.
-Beside a lost or unconfirmed lock, page reads and writes now wait for such releases. The test is the tester's `test_store_after_closing_lost_flock_gives_sigbus.py`.
+A page read through a handle with a lost or unconfirmed lock now waits for such releases; [other calls](wrong72-call-after-closing-a-lost-lock.md) do not. The test is the tester's `test_store_after_closing_lost_flock_gives_sigbus.py`.
 
 **Not covered.** A lock fences only the descriptor and the process that set it, not a child's own descriptors. A truncation by path under a read lock is checked only at its start.
 

@@ -10,3 +10,4 @@
   A fix must revoke all pages before a write's data lands, and keep them revoked until it has. That changes the lease protocol, and was not tried.
 - **Failed attempt.** Dropping the pages of running page reads too made a `read` wait for up to 29 s for a limited job's page faults, as a second tester showed
   (`test_read_waits_for_limited_jobs_page_fault.py`).
+  Dropping the whole range of the read for one differing page did the same (`test_read_of_changed_page_waits_for_page_faults.py`).

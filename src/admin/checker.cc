@@ -14,7 +14,6 @@ constexpr Duration kSettleTime = 3s;
 constexpr Duration kScrubTimeout = 10min;
 constexpr int kMaxListFailureCount = 10;
 constexpr Duration kDiskRetryTimeout = 30s;  // Longer than the restart of a server.
-constexpr Duration kBackfillTimeout = 30s;   // For all objects of one check together.
 // Bounds on one disk's objects in one round. Together, small objects are read in order of address.
 constexpr size_t kMaxScrubBatchCount = 128;
 constexpr uint64_t kScrubBatchBytes = 32 * kMiB;
@@ -38,7 +37,6 @@ struct ScrubbedObject {
   uint64_t data_bytes = 0;  // Not verified yet.
   uint64_t offset = 0;
   bool is_damaged = false;
-  bool awaits_backfill = false;
 };
 
 class Checker {
@@ -71,12 +69,6 @@ class Checker {
     if (!differences.empty()) std::this_thread::sleep_for(kSettleTime);
     for (const auto& [group, earlier] : differences) ConfirmDifferences(group, earlier);
     ScrubObjects(objects_by_disk);
-    backfill_deadline_ = std::chrono::steady_clock::now() + kBackfillTimeout;
-    while (!deferred_objects_.empty()) {
-      RefreshMap();
-      objects_by_disk = std::exchange(deferred_objects_, {});
-      ScrubObjects(objects_by_disk);
-    }
     return report_;
   }
 
@@ -198,20 +190,9 @@ class Checker {
       return false;
     }
     first_failure_times_.erase(disk);
-    // A scrub only detects a damaged index page. The backfill that replaces it drops the object first, so a
-    // later scrub proves nothing until the group has two copies again.
-    const bool is_unreadable = reply->unrepaired_count != 0 && reply->verified_bytes == 0;
-    const bool is_backfilling = object.awaits_backfill &&
-                                GetGroupState(map_, map_.groups[object.id.group.value]) > GroupState::kMoving;
-    if ((is_unreadable || is_backfilling) && !object.is_damaged &&
-        std::chrono::steady_clock::now() < backfill_deadline_) {
-      object.awaits_backfill = true;
-      deferred_objects_[disk].push_back(object);
-      return false;
-    }
     report_.verified_bytes += reply->verified_bytes;
     report_.repaired_count += reply->repaired_count;
-    if ((reply->unrepaired_count != 0 || is_backfilling) && !std::exchange(object.is_damaged, true)) {
+    if (reply->unrepaired_count != 0 && !std::exchange(object.is_damaged, true)) {
       AddProblem(object.id, disk, "damaged, and not repaired");
     }
     object.data_bytes -= std::min(object.data_bytes, reply->verified_bytes);
@@ -227,9 +208,7 @@ class Checker {
   AdminClient& client_;
   ClusterMap map_;
   CheckReport report_;
-  std::map<DiskId, TimePoint> first_failure_times_;                 // Since the disk's last successful scrub.
-  std::map<DiskId, std::vector<ScrubbedObject>> deferred_objects_;  // Scrubbed again after all others.
-  TimePoint backfill_deadline_ = TimePoint::max();
+  std::map<DiskId, TimePoint> first_failure_times_;  // Since the disk's last successful scrub.
   Result<void> refusal_;  // A caller that may not list objects learns nothing about them.
 };
 

@@ -603,11 +603,9 @@ void Write(fuse_req_t raw_request, fuse_ino_t, const char* bytes, size_t size, o
   VerifyRingPosition(request, handle->written_range,
                      {handle->id.value, info->flags, write.offset, size, /*is_write=*/true},
                      [write, owner = info->lock_owner] {
-                       WaitForClosedLostLocks(write.request, *write.handle, [write, owner] {
-                         VerifyOwnerLocks(write.request, *write.handle,
-                                          SelectLocksOfThread(write.request.GetThreadId(), owner),
-                                          [write] { ResolveWritePosition(write, /*attempt_number=*/1); });
-                       });
+                       VerifyOwnerLocks(write.request, *write.handle,
+                                        SelectLocksOfThread(write.request.GetThreadId(), owner),
+                                        [write] { ResolveWritePosition(write, /*attempt_number=*/1); });
                      });
 }
 

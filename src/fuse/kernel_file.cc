@@ -4,6 +4,7 @@
 
 #include <bit>
 
+#include "common/concurrent_loop.h"
 #include "fuse/process_inspector.h"
 
 namespace fairfs {
@@ -789,17 +790,26 @@ void KernelFile::PageRead::CompareReturnedBytes() {
 // A write-back would omit a store that restores the byte of such a page.
 void KernelFile::DropOlderPages(uint64_t offset, const Buffer& data, Task done) {
   if (!IsExact() || (!is_shared_ && write_ends_.empty())) return done();
-  const uint64_t length = data.size();
   // An invalidation would wait for these, although they may belong to a job at its limit.
   for (const auto& read : page_reads_) read->RecordDirectRead(offset, data.view());
-  if (!original_pages_.HasOtherData(offset, data.view())) return done();
-  SendInvalidation(offset, length,
-                   [this, offset, length, version = original_pages_.version(),
-                    done = std::move(done)](bool is_complete) mutable {
-                     if (!is_complete) return WaitForKernelSize(0, TimePoint::min(), std::move(done));
-                     original_pages_.RecordDrop(offset, length, version);
-                     done();
-                   });
+  const std::vector<ByteRange> runs = original_pages_.ListDifferingPages(offset, data.view());
+  if (runs.empty()) return done();
+  RunConcurrentLoop(
+      runs.size(), /*concurrency=*/1,
+      [this, runs](size_t index, Callback<void> dropped) {
+        const ByteRange run = runs[index];
+        SendInvalidation(run.begin, run.end - run.begin,
+                         [this, run, version = original_pages_.version(),
+                          dropped = std::move(dropped)](bool is_complete) mutable {
+                           if (!is_complete)
+                             return dropped(MakeError(ErrorCode::kCancelled, "the lease has ended"));
+                           original_pages_.RecordDrop(run.begin, run.end - run.begin, version);
+                           dropped({});
+                         });
+      },
+      [self = shared_from_this(), done = std::move(done)](const Result<void>& dropped) mutable {
+        dropped ? done() : self->WaitForKernelSize(0, TimePoint::min(), std::move(done));
+      });
 }
 
 void KernelFile::RecordTruncation(uint64_t size) {
@@ -897,6 +907,7 @@ void KernelFile::ReadPages(MountHandle& handle, uint32_t thread_id, uint64_t off
   size_raises_->RecordRequest(thread_id);
   use_time_ = context_.executor.GetTime();
   handle.has_read_pages = true;
+  original_pages_.RecordDrop(offset, length, original_pages_.version());
   if (offset + length > page_end_) {
     page_end_ = offset + length;
     UpdateWatch();

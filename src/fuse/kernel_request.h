@@ -122,7 +122,7 @@ void AddLockOperations(fuse_lowlevel_ops& operations);
 // reuses owner ids.
 absl::AnyInvocable<void(Task)> BeginLockRelease(MountState& mount, const MountHandle& handle,
                                                 std::optional<uint64_t> range_owner);
-// The kernel releases a closed descriptor's locks in the background. If a lock of the file may be lost, this
+// The kernel releases a closed descriptor's locks in the background. If a lock of `handle` may be lost, this
 // waits for such releases, so that the lock does not fail a call that follows the close.
 void WaitForClosedLostLocks(const KernelRequest& request, const MountHandle& handle, Task done);
 // The loss of a lock also fails the calls of its process through other descriptors. These select locks for

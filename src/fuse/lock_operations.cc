@@ -257,12 +257,7 @@ absl::AnyInvocable<void(Task)> BeginLockRelease(MountState& mount, const MountHa
 }
 
 void WaitForClosedLostLocks(const KernelRequest& request, const MountHandle& handle, Task done) {
-  if (std::ranges::all_of(request.mount().files.FindKernelFile(handle.id)->handles(),
-                          [](const auto& other) { return other->file->AreLocksCurrent(); }))
-    return done();
-  request.mount().channel.WaitForQueuedRequests([request, &handle, done = std::move(done)]() mutable {
-    WaitForClosedLocks(request, handle, std::move(done));
-  });
+  handle.file->AreLocksCurrent() ? done() : WaitForClosedLocks(request, handle, std::move(done));
 }
 
 LockFilter SelectLocksOfProcess(uint32_t process_id) {

@@ -88,15 +88,17 @@ bool OriginalPages::HasPagesOfVersion(uint64_t offset, size_t length, uint64_t v
   return true;
 }
 
-bool OriginalPages::HasOtherData(uint64_t offset, std::string_view data) const {
+std::vector<ByteRange> OriginalPages::ListDifferingPages(uint64_t offset, std::string_view data) const {
+  std::vector<ByteRange> runs;
   for (auto page = pages_.lower_bound(offset / page_size_);
        page != pages_.end() && page->first * page_size_ < offset + data.size(); ++page) {
     const uint64_t begin = std::max(offset, page->first * page_size_);
-    if (!page->second.is_dropped &&
-        !FindChanges(begin, data.substr(begin - offset, page_size_ - begin % page_size_)).empty())
-      return true;
+    const std::string_view part = data.substr(begin - offset, page_size_ - begin % page_size_);
+    if (page->second.is_dropped || FindChanges(begin, part).empty()) continue;
+    if (runs.empty() || runs.back().end != begin) runs.push_back({begin, begin});
+    runs.back().end += part.size();
   }
-  return false;
+  return runs;
 }
 
 void OriginalPages::RecordDrop(uint64_t offset, size_t length, uint64_t version) {

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "fairfs/client.h"
+#include "protocol/layout.h"
 
 namespace fairfs {
 
@@ -31,9 +32,9 @@ class OriginalPages {
   uint64_t FindOldestVersion(uint64_t offset, size_t length) const;
   // Returns whether each page of the range has a record of `version` or earlier.
   bool HasPagesOfVersion(uint64_t offset, size_t length, uint64_t version) const;
-  // Returns whether a page that the kernel may still have differs from `data` at `offset`.
-  bool HasOtherData(uint64_t offset, std::string_view data) const;
-  // Excludes the range's pages of `version` and earlier from HasOtherData.
+  // Returns the runs of pages that the kernel may still have, and that differ from `data` at `offset`.
+  std::vector<ByteRange> ListDifferingPages(uint64_t offset, std::string_view data) const;
+  // Excludes the range's pages of `version` and earlier from ListDifferingPages.
   void RecordDrop(uint64_t offset, size_t length, uint64_t version);
   // Forgets the pages of `version` and earlier, which the kernel has dropped.
   void Forget(uint64_t version);
