@@ -7,5 +7,6 @@
 - **Failed attempt, undone.** Such a write followed the protocol of an append, but kept its offset. A second tester showed that this was worse. Ordinary writes at the end of a file were
   no longer atomic in a stripe unit, because an append's head has at most 64 KiB. They also waited for a metadata outage, or for 20 s behind a dead writer's append lock.
   The `manual` scripts of this bug in `tests/finds/bugs.txt` show those cases.
+- **Also without an append.** A third tester showed that a write with an explicit offset at that end fails in the same way (`test_positional_ring_write_gives_eio.py`).
 - **Why LOSS42's fix stays.** That bug overwrote acknowledged appends. This one fails the call, and loses no acknowledged byte.
 - **Tests.** `test_refused_ring_write_of_several_stripe_units_writes_nothing` and the tester's script, which are expected to fail.

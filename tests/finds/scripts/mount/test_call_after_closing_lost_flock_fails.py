@@ -26,7 +26,7 @@ CALLS = {
     "fallocate": lambda path, descriptor, other, mapping: os.posix_fallocate(descriptor, 0, 8192),
     "fsync": lambda path, descriptor, other, mapping: os.fsync(descriptor),
     "open": lambda path, descriptor, other, mapping: os.open(path, os.O_WRONLY | os.O_TRUNC),
-    "copy_file_range": lambda path, descriptor, other, mapping: os.copy_file_range(other, descriptor, 1, 0, 0),
+    "copy_file_range": lambda path, descriptor, other, _: os.copy_file_range(other, descriptor, 1, 0, 0),
     "store": lambda path, descriptor, other, mapping: store_and_flush(mapping),
 }
 
