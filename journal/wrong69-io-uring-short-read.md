@@ -19,3 +19,5 @@
   can run on the return path of an equal `pread`. A `poll` for exactly `POLLIN`, `POLLRDNORM`, `POLLPRI`, `POLLRDHUP` and the output flag `POLLNVAL`
   equals the kernel's poll, and gives the thread's next read `EINTR` too.
 - **Not checked.** Short writes. The file position has [the same cause](loss53-io-uring-file-position.md).
+- **Also open,** found by a model tester in the second fix. The `SQPOLL` thread counts as a worker, so with `O_NONBLOCK` a read that follows a short one gets `EINTR`.
+  A kernel whose poll an earlier release has refused sends none after a `remount`, and the bytes repeat. That script needs `FAIRFS_OLD_BUILD`, and is skipped without it.
