@@ -16,6 +16,16 @@ from package_support import package_directory  # noqa: F401 (fixture)
 REPOSITORY = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("FAIRFS_BINARY", REPOSITORY / "build/bin/fairfs")).resolve()
 COMMAND_TIMEOUT_S = 300
+# The tests of these files share no fixture or port, and take too long for one worker.
+PARALLEL_FILE_NAMES = {"test_consensus.py", "test_restore.py"}
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+    """Make one worker run all tests of each file that is not in PARALLEL_FILE_NAMES."""
+    for item in items:
+        if item.path.name not in PARALLEL_FILE_NAMES:
+            item.add_marker(pytest.mark.xdist_group(item.path.stem))
 
 
 def run_fairfs(*arguments: object, check: bool = True, **options: Any) -> subprocess.CompletedProcess[str]:
