@@ -105,6 +105,8 @@ void ReplyDirectoryAttributes(const KernelRequest& request, NodeId node, bool is
   Task reply = [request, node, is_seek, attributes] { ReplyAttributes(request, node, is_seek, attributes); };
   // A relocation would call the agent again, which may need this getattr to reach the mount.
   if (IsFromAgent(request)) return reply();
+  // No relocation moves an alias, and its caller's rename would block one.
+  if (node != attributes.inode) return reply();
   // After a timeout of VerifyLocation, ".." would be the old parent.
   reply = [request, directory = FileId{attributes.inode}, reply = std::move(reply)]() mutable {
     DirectoryTracker& tracker = request.mount().directories;

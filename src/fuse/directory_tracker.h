@@ -53,6 +53,7 @@ class DirectoryTracker {
   bool IsMovePending(FileId directory) const;
   // A lookup has given the kernel an alias node id for `directory`.
   void RecordAlias(FileId directory) { inodes_[directory].has_alias = true; }
+  uint64_t AllocateAliasNumber() { return ++alias_count_; }
   // Follows this mount's rename of `directory`, in which the kernel may have moved only the alias.
   void RelocateIfAliased(FileId directory);
   // Relocates the inode if it is a directory that has moved. `done` may run at once.
@@ -110,6 +111,7 @@ class DirectoryTracker {
   absl::flat_hash_map<FileId, KernelInode> inodes_;
   std::map<Name, FileId> directories_;
   std::map<FileId, Name> names_;
+  uint64_t alias_count_ = 0;
   bool is_lookup_blocked_ = false;  // Set during the completion of a LookUpPath that has ended with ESTALE.
   // Of the agent's lookups that have failed because a rename was running, and the timeouts of
   // RelocateInLookup.

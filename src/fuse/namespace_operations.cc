@@ -117,31 +117,32 @@ class Lookup : public std::enable_shared_from_this<Lookup> {
                 });
   }
 
-  // Returns true if the reply needs an alias, because the caller's own rename keeps the kernel from moving
-  // the entry of `directory`.
-  bool RecordDirectory(FileId directory) {
+  // Returns the alias bits that the reply needs if the caller's own rename keeps the kernel from moving the
+  // entry of `directory`, and otherwise zero.
+  NodeId RecordDirectory(FileId directory) {
     MountState& mount = request_.mount();
-    const bool may_be_destination = request_.walk().FollowsRelocatedDirectory(name_);
     request_.walk().RecordFoundDirectory(name_, directory);
     const bool is_agent_lookup =
         directory != FileId{} && IsThreadOfProcess(request_.GetThreadId(), mount.agent.process_id());
     const bool is_move_pending = mount.directories.DetectPendingMove(name_, directory, is_agent_lookup);
     const FileId detached_directory = mount.directories.RecordName(name_, directory);
     request_.walk().RecordMovedDirectory(detached_directory, /*is_detached=*/true);
-    if (detached_directory != FileId{} || !is_move_pending || is_agent_lookup) return false;
-    if (may_be_destination && IsInRenameCall(request_.GetThreadId())) return true;
+    if (detached_directory != FileId{} || !is_move_pending || is_agent_lookup) return 0;
+    // Each alias is new, because an earlier one may still have an entry in another parent.
+    if (request_.walk().MayBeRepeatedRename(name_) && IsInRenameCall(request_.GetThreadId()))
+      return kRenameAliasBit | mount.directories.AllocateAliasNumber() << kAliasNumberShift;
     request_.walk().RecordMovedDirectory(directory, /*is_detached=*/false);
     // A repeated walk then sends a getattr before it takes any lock, and that waits for the agent's lookup.
     InvalidateAttributes(mount.agent.device(), name_.base.value);
-    return false;
+    return 0;
   }
 
   void SendReply() {
-    const bool needs_alias =
+    const NodeId alias_bits =
         RecordDirectory(FileId{attributes_.type == FileType::kDirectory ? attributes_.inode : 0});
     const uint32_t thread_id = request_.GetThreadId();
-    const NodeId node = request_.walk().FinishLookup(
-        thread_id, name_, attributes_.inode | (needs_alias ? kRenameAliasBit : 0), attributes_);
+    const NodeId node =
+        request_.walk().FinishLookup(thread_id, name_, attributes_.inode | alias_bits, attributes_);
     if (node != attributes_.inode && attributes_.type == FileType::kDirectory)
       request_.mount().directories.RecordAlias(FileId{attributes_.inode});
     ReplyNode(request_, node, attributes_,
@@ -179,6 +180,13 @@ void LookUp(fuse_req_t raw_request, fuse_ino_t parent, const char* name) {
   if (parent == kProbeDirectoryNode) return ReplyProbedFile(request, name);
   if (parent == FUSE_ROOT_ID && name == request.mount().files.probe_directory())
     return ReplyProbeDirectory(request);
+  // The alias was not a final component. The kernel would attach entries to it, and no relocation moves an
+  // alias, so their ancestors would stay old. The kernel repeats the walk.
+  if (parent != GetFileId(parent).value) {
+    request.walk().Reset();
+    fuse_reply_err(raw_request, ESTALE);
+    return;
+  }
   const FileId moved_directory = request.walk().TakeMovedDirectory();
   const bool is_detached = request.walk().is_moved_directory_detached();
   request.walk().BeginLookup();
@@ -261,7 +269,8 @@ void Rename(fuse_req_t raw_request, fuse_ino_t parent, const char* name, fuse_in
     return;
   }
   const KernelRequest request(raw_request);
-  if (rename.mode == RenameMode::kReplace)
+  // The kernel marks the replaced directory as removed, which does no harm to an alias.
+  if (rename.mode == RenameMode::kReplace && !request.walk().HasAlias(rename.destination))
     rename.expected_directory = FindKernelDirectory(request, rename.destination);
   // The kernel moves its own entries.
   ChangeEntry(request, rename, [rename](const KernelRequest& self, const EmptyReply&) {

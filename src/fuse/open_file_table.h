@@ -17,10 +17,15 @@ namespace fairfs {
 // A node id is a file id. This bit marks the second name of a rename; see PathWalk::FinishLookup.
 inline constexpr NodeId kRenameAliasBit = NodeId{1} << 63;
 
+// A file id has 48 bits. The bits above them distinguish the aliases of one directory.
+inline constexpr int kAliasNumberShift = 48;
+
 // The node id of KernelFileContext::probe_directory.
 inline constexpr NodeId kProbeDirectoryNode = NodeId{1} << 62;
 
-constexpr FileId GetFileId(NodeId node) { return FileId{node & ~kRenameAliasBit}; }
+constexpr FileId GetFileId(NodeId node) {
+  return FileId{(node & kRenameAliasBit) != 0 ? node % (NodeId{1} << kAliasNumberShift) : node};
+}
 
 // The unlocks of one flush or release, which may outlast the caller's close.
 struct LockRelease {

@@ -22,6 +22,11 @@ void PathWalk::BeginLookup() {
   ++lookup_count_;
 }
 
+void PathWalk::RecordPermissionCheck() {
+  if (request_count_ != 0) --request_count_;
+  has_permission_check_ = true;
+}
+
 NodeId PathWalk::FinishLookup(uint32_t thread_id, const PathReference& name, NodeId node,
                               const FileAttributes& attributes) {
   // The kernel looks a name up a second time if the first reply differs from its cached entry.
@@ -30,11 +35,17 @@ NodeId PathWalk::FinishLookup(uint32_t thread_id, const PathReference& name, Nod
     const bool may_need_alias = attributes.type != FileType::kDirectory || name.base == last_name_.base;
     preceding_node_ = may_need_alias ? last_node_ : 0;
   }
+  // No permission check separates the lookups of a rename's source and destination.
+  if (std::exchange(has_permission_check_, false)) preceding_node_ = 0;
   if (retried_create_name_ && IsSameName(name, *retried_create_name_)) retried_create_name_.reset();
   last_name_ = name;
   last_attributes_ = attributes;
   last_node_ = node == preceding_node_ && MayBeRenaming(thread_id) ? node ^ kRenameAliasBit : node;
   return last_node_;
+}
+
+bool PathWalk::HasAlias(const PathReference& name) const {
+  return (last_node_ & kRenameAliasBit) != 0 && IsSameName(name, last_name_);
 }
 
 std::optional<FileAttributes> PathWalk::FindLookupAttributes(NodeId node) const {
@@ -47,6 +58,16 @@ FileId PathWalk::TakeMovedDirectory() {
     found_directory_ = {};
   }
   return std::exchange(moved_directory_, {});
+}
+
+bool PathWalk::MayBeRepeatedRename(const PathReference& name) const {
+  return relocated_directory_ != FileId{} && name.base != relocated_directory_ &&
+         (found_directory_.second == relocated_directory_ || preceding_directory_ == relocated_directory_);
+}
+
+void PathWalk::RecordFoundDirectory(const PathReference& name, FileId directory) {
+  if (!IsSameName(name, found_directory_.first)) preceding_directory_ = found_directory_.second;
+  found_directory_ = {name, directory};
 }
 
 std::optional<FileId> PathWalk::FindDirectory(const PathReference& name) const {

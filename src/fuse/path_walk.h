@@ -22,7 +22,7 @@ class PathWalk {
   void BeginLookup();
   void BeginReadLink() { --request_count_; }
   // For a request that may be a permission check within a walk.
-  void RecordPermissionCheck() { request_count_ -= request_count_ != 0 ? 1 : 0; }
+  void RecordPermissionCheck();
 
   // The kernel reads security.capability before each truncation that a program asks for.
   void RecordCapabilityCheck() { is_capability_check_ = true; }
@@ -43,16 +43,11 @@ class PathWalk {
   }
   FileId TakeMovedDirectory();
   bool is_moved_directory_detached() const { return is_moved_directory_detached_; }
-  // Whether the last lookup has again found a directory whose entry the kernel had failed to move, and `name`
-  // is not in it. In a rename, `name` is then the destination, and the kernel will not repeat the call again.
-  bool FollowsRelocatedDirectory(const PathReference& name) const {
-    return relocated_directory_ != FileId{} && found_directory_.second == relocated_directory_ &&
-           name.base != relocated_directory_;
-  }
+  // Whether the lookup of `name` or the preceding one has again found a directory whose entry the kernel had
+  // failed to move, and `name` is not in it. The kernel will not repeat such a rename again.
+  bool MayBeRepeatedRename(const PathReference& name) const;
   // `directory` is zero if the lookup of `name` has found no directory.
-  void RecordFoundDirectory(const PathReference& name, FileId directory) {
-    found_directory_ = {name, directory};
-  }
+  void RecordFoundDirectory(const PathReference& name, FileId directory);
   // Returns that `directory` if the last lookup was of `name`.
   std::optional<FileId> FindDirectory(const PathReference& name) const;
 
@@ -60,6 +55,8 @@ class PathWalk {
   // kernel reports success for a rename between two names of one node, and sends no request.
   NodeId FinishLookup(uint32_t thread_id, const PathReference& name, NodeId node,
                       const FileAttributes& attributes);
+  // Whether the last lookup that has found an inode was of `name`, and has returned an alias.
+  bool HasAlias(const PathReference& name) const;
   // Returns the attributes of `node` if the current request directly follows its lookup.
   std::optional<FileAttributes> FindLookupAttributes(NodeId node) const;
 
@@ -88,9 +85,10 @@ class PathWalk {
     return symlink_.first == symlink ? &symlink_.second : nullptr;
   }
 
- private:
+  // The next lookup gets no alias.
   void Reset();
 
+ private:
   uint64_t request_count_ = 0;  // Since the last lookup.
   uint64_t lookup_count_ = 0;
   bool is_retry_ = false;
@@ -101,6 +99,8 @@ class PathWalk {
   bool is_moved_directory_detached_ = false;
   FileId relocated_directory_;
   std::pair<PathReference, FileId> found_directory_;
+  FileId preceding_directory_;         // Under the name that was looked up before that of `found_directory_`.
+  bool has_permission_check_ = false;  // Since the last FinishLookup.
   std::optional<std::pair<uint64_t, FileAttributes>> created_;  // With `request_count_` at the create.
   std::optional<PathReference> retried_create_name_;            // Until a lookup finds it.
   PathReference last_name_;

@@ -409,3 +409,35 @@ def test_open_succeeds_beside_creation_of_another_type(mounts: list[Path], creat
             time.sleep(index % 10 / 10_000)
             os.close(os.open(mounts[0] / str(index), os.O_RDWR | os.O_CREAT))
             creation.result()
+
+
+@pytest.mark.parametrize("is_parent_cached", [False, True])
+def test_grandparent_follows_move_into_renamed_directory(mounts: list[Path], is_parent_cached: bool) -> None:
+    """With `is_parent_cached`, the thread sends no request between its lookups of `old` and `new`."""
+    for name in ("old", "job", "archive"):
+        (mounts[0] / name).mkdir()
+    with (
+        open_descriptor(mounts[1]) as parent,
+        open_descriptor(mounts[1] / "old"),
+        open_descriptor(mounts[1] / "job") as job,
+        ThreadPoolExecutor(1) as executor,
+    ):
+        os.close(os.open("old", os.O_PATH, dir_fd=parent))
+        os.rename(mounts[0] / "old", mounts[0] / "new")
+        if is_parent_cached:
+            time.sleep(1.5)  # The mount may lease the changed directory again.
+            executor.submit(lambda: [os.stat(".", dir_fd=parent) for _ in range(10)]).result()
+        os.rename("job", "new/job", src_dir_fd=parent, dst_dir_fd=parent)
+        os.rename(mounts[0] / "new", mounts[0] / "archive/new")
+        assert os.stat("../..", dir_fd=job).st_ino == (mounts[0] / "archive").stat().st_ino
+
+
+def test_racing_moves_of_directory_give_no_estale(mounts: list[Path]) -> None:
+    def move_directory(root: Path) -> set[str]:
+        moves = [(root / f"{index % 3}/job", root / f"{(index + 1) % 3}/job") for index in range(900)]
+        return {get_outcome(os.rename, *move) for move in moves}
+
+    for name in ("0/job", "1", "2"):
+        (mounts[0] / name).mkdir(parents=True)
+    with ThreadPoolExecutor(len(mounts)) as executor:
+        assert set().union(*executor.map(move_directory, mounts)) - {"ENOENT"} == {"success"}
