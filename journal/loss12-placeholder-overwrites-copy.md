@@ -34,5 +34,13 @@
   placeholder fills only the gaps. A backfill also no longer asks for the version of a lost page, which gave such an extent another version on the next copy.
 - **Tests.** `RetriedWriteTest.SurvivesALostPage` and `SurvivesALostPageAfterARestartOfTheReplacement`.
 - **Cost.** Two new records and a manifest field in disk format 3, and a field in `ReplicateRequest`. A replacement logs one more record, and one before each overwritten retry.
-- **Remaining.** A stale object, or a replacement with an old copy of the group, is treated as before: `RetriedWriteTest.KnownIssueOverwrittenRetryStaysUnreadableAfterALostPage`.
-  That test also checks that the overwritten write is not returned. A copy that may be an old image is still replaced.
+
+## Overwritten retries, and a replacement with an old copy
+
+- **Cause.** Each older extent of such a replacement counted as a write that the former member might lack, so only an equal digest restored its range.
+- **Fix.** The disk with the lost page sends its committed versions, and the former member restores the ranges whose extents are below them. Before an overwritten retry, the
+  primary copies its aligned 1 MiB to the replacement (`CheckWholeWindow`), so the retry changes nothing there and the object does not become stale.
+- **Tests.** `RetriedWriteTest.FormerMemberRestoresTheWriteThatOverwroteIt`, `OverwriteDuringTheFailoverSurvivesALostPage` and `FormerMemberRestoresALostPageIfTheReplacementHasAnOldCopy`.
+- **Cost.** A field in `ListExtentsReply`. An overwritten retry waits for that copy and one more attempt.
+- **Remaining.** A write in doubt on a replacement with an old copy or after a merge of holders, and any segment whose first replacement is offline too:
+  `KnownIssueWriteOnAFailedReplacementStaysUnreadableAfterALostPage`. No single disk then has all writes, and the map forgets the past memberships once two copies are synced.

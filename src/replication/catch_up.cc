@@ -29,14 +29,26 @@ std::vector<Extent> ClipExtents(std::vector<Extent> extents, uint64_t end) {
   return extents;
 }
 
+// Returns true if the write with `version`, and each earlier one that it overlaps, committed up to `epoch` or
+// never.
+bool IsSettledByEpoch(Version version, Epoch epoch, const std::vector<Version>& committed_bounds) {
+  if (IsLostPageVersion(version)) return IsEpochBounded(version);
+  if (committed_bounds.empty()) return false;
+  return version.epoch < std::min(epoch, committed_bounds.front().epoch) ||
+         std::ranges::any_of(committed_bounds,
+                             [&](Version bound) { return bound.epoch == version.epoch && version < bound; });
+}
+
 // Returns the lost pieces for the range of `page`, under `version`. An older extent of `local` may be a write
 // that was retried in a later epoch, so its range must not be restored from a member of the earlier one.
-std::vector<Extent> SplitLostPage(Extent page, Version version, const std::vector<Extent>& local) {
+std::vector<Extent> SplitLostPage(Extent page, Version version, const std::vector<Extent>& local,
+                                  const std::vector<Version>& committed_bounds) {
   const Version unmarked{version.epoch, page.version.sequence};
   page.version = version;
   std::vector<Extent> pieces;
   for (const Extent& extent : ClipExtents(local, page.end())) {
-    if (extent.version.epoch <= version.epoch && !IsEpochBounded(extent.version))
+    if (extent.version.epoch <= version.epoch &&
+        !IsSettledByEpoch(extent.version, version.epoch, committed_bounds))
       pieces.push_back({extent.offset, extent.length, version});
   }
   const std::vector<Extent> remainder = FindNewerExtents({page}, pieces);
@@ -290,7 +302,7 @@ class CatchUp {
         const std::vector<Extent> kept =
             ClipExtents(FindLatestExtents(*plan, lost_version->epoch), page.end());
         source->extents = source->lost_extents =
-            SubtractExtents(SplitLostPage(page, *lost_version, local), kept);
+            SubtractExtents(SplitLostPage(page, *lost_version, local, source->committed_bounds), kept);
         source->extents.insert(source->extents.end(), kept.begin(), kept.end());
         std::ranges::sort(source->extents, {}, &Extent::offset);
       }
@@ -469,6 +481,14 @@ class CatchUp {
 
   void DropObject(ObjectId object, Callback<void> done) {
     result_.needs_another_pass = true;
+    // The primary may still send a retry that only a dropped extent would hide.
+    if (GetStore().GetEmptyJoinEpoch(object) != Epoch{}) {
+      return AppendRecord(StaleObjectRecord{object},
+                          [this, object, done = std::move(done)](Result<void> appended) mutable {
+                            if (!appended) return done(std::move(appended));
+                            DropObject(object, std::move(done));
+                          });
+    }
     GetHistory().RecordRemoval(object);
     AppendRecord(DropObjectRecord{object},
                  [this, object, done = std::move(done)](Result<void> dropped) mutable {

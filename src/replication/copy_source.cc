@@ -69,7 +69,10 @@ void ListExtentPage(DiskContext& disk, const ListExtentsRequest& request, Callba
       lost.push_back({request.offset, summary.data_end - request.offset,
                       MakeLostPageVersion(request.target.epoch, summary.digest)});
     }
-    done(ListExtentsReply{summary.generation, lost, lost, kMaxFileSize, /*is_page_lost=*/true});
+    ListExtentsReply reply{summary.generation, lost, lost, kMaxFileSize, /*is_page_lost=*/true};
+    for (const auto& [epoch, sequence] : disk.first_uncommitted_sequences[request.object.group])
+      reply.committed_bounds.push_back({epoch, sequence});
+    done(std::move(reply));
   };
   PlanRange(disk, request.object, request.offset, kMaxFileSize - request.offset, std::move(reply_with_plan),
             kMaxPageExtentCount);

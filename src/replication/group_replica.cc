@@ -89,6 +89,7 @@ void GroupReplica::Start() {
         // After a restart without that record, any write may be one that was in progress at the failover.
         if (sequences.empty()) sequences[Epoch{}] = 0;
         copier_ = std::make_shared<UncommittedCopier>(group_, sequences);
+        pipeline_->SetCopier(copier_);
         RecordCommittedVersions();
       }
       on_active_();

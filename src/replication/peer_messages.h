@@ -28,7 +28,8 @@ struct ReplicateRequest {
   uint64_t committed_below = 0;  // See LeaseEntry.
   RequestTag tag;
   WriteRecord record;
-  // For pieces of earlier epochs: the primary has no later write of an earlier epoch in their ranges.
+  // For pieces of earlier epochs: the primary has no later write of an earlier epoch in their ranges, except
+  // those that it has already sent.
   bool is_latest = false;
 };
 
@@ -87,6 +88,8 @@ struct ListExtentsReply {
   bool is_page_lost = false;         // The index page is unreadable, so all of the object is listed as lost.
   // No backfill has removed extents of the object since the disk was synced or first joined the group.
   bool has_received_writes = false;
+  // With `is_page_lost`, sorted; see CommittedVersionsRecord. If it is empty, any write may be in doubt.
+  std::vector<Version> committed_bounds;
 };
 
 // Lists one page of an object's extents. A disk that has left the group answers from its old copy.

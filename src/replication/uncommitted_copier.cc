@@ -1,6 +1,7 @@
 #include "replication/uncommitted_copier.h"
 
 #include <algorithm>
+#include <functional>
 #include <set>
 
 #include "replication/copy_source.h"
@@ -43,52 +44,64 @@ Result<void> UncommittedCopier::CheckDataEnd(const ObjectId& object, uint64_t da
 }
 
 Result<void> UncommittedCopier::CheckWindow(const ObjectId& object, uint64_t offset) {
-  const Window window{object, AlignDown(offset, kMaxStripeUnit)};
-  const auto [entry, is_new] = is_window_copied_.try_emplace(window, false);
-  if (entry->second) return {};
+  FAIRFS_RETURN_IF_ERROR(CheckCopy({object, AlignDown(offset, kMaxStripeUnit)}));
+  return {};
+}
+
+Result<bool> UncommittedCopier::CheckWholeWindow(const ObjectId& object, uint64_t offset) {
+  if (!HasOneFullCopy()) return false;
+  return CheckCopy({object, AlignDown(offset, kMaxStripeUnit), /*is_whole=*/true});
+}
+
+Result<bool> UncommittedCopier::CheckCopy(const Window& window) {
+  const auto [entry, is_new] = copy_states_.try_emplace(window, CopyState::kInProgress);
+  if (entry->second != CopyState::kInProgress) return entry->second == CopyState::kComplete;
   if (is_new) {
-    CopyWindow(window, [self = shared_from_this(), window](const Result<void>& copied) {
+    CopyWindow(window, [self = shared_from_this(), window](const Result<CopyState>& state) {
       // A full or damaged member is like none.
-      if (copied || copied.error().code == ErrorCode::kNoSpace ||
-          copied.error().code == ErrorCode::kCorrupt) {
-        self->is_window_copied_[window] = true;
+      if (state || state.error().code == ErrorCode::kNoSpace || state.error().code == ErrorCode::kCorrupt) {
+        self->copy_states_[window] = state.value_or(CopyState::kPartial);
       } else {
-        self->is_window_copied_.erase(window);
+        self->copy_states_.erase(window);
       }
     });
   }
-  return MakeError(ErrorCode::kUnavailable, "offset {} of file {} is being copied to a second disk", offset,
-                   object.file);
+  return MakeError(ErrorCode::kUnavailable, "offset {} of file {} is being copied to a second disk",
+                   window.offset, window.object.file);
 }
 
-Coroutine UncommittedCopier::CopyWindow(Window window, Callback<void> done) {
-  const uint64_t end = window.second + kMaxStripeUnit;
-  for (uint64_t offset = window.second; offset < end;) {
+Coroutine UncommittedCopier::CopyWindow(Window window, Callback<CopyState> done) {
+  const uint64_t end = window.offset + kMaxStripeUnit;
+  CopyState state = CopyState::kComplete;
+  for (uint64_t offset = window.offset; offset < end;) {
     const Result<ReadPlan> plan = co_await AwaitCallback<ReadPlan>([&](auto resume) {
-      PlanRange(group_->disk, window.first, offset, end - offset, std::move(resume), kMaxBatchExtentCount);
+      PlanRange(group_->disk, window.object, offset, end - offset, std::move(resume), kMaxBatchExtentCount);
     });
     if (!plan) co_return done(ForwardError(plan));
-    FetchRequest request{group_->MakeTarget(group_->disk.disk), kUrgentJob, window.first};
+    FetchRequest request{group_->MakeTarget(group_->disk.disk), kUrgentJob, window.object};
     for (const PlannedExtent& planned : plan->extents) {
-      if (MayLackCopy(planned)) request.ranges.push_back({planned.extent.offset, planned.extent.end()});
+      if (window.is_whole ? planned.extent.version.epoch < group_->info.epoch : MayLackCopy(planned))
+        request.ranges.push_back({planned.extent.offset, planned.extent.end()});
     }
     offset += plan->length;
     if (request.ranges.empty()) continue;
     const Result<uint64_t> copied_end = co_await AwaitCallback<uint64_t>(
-        [&](auto resume) { CopyRanges(std::move(request), std::move(resume)); });
+        [&](auto resume) { CopyRanges(std::move(request), window.is_whole, state, std::move(resume)); });
     if (!copied_end) co_return done(ForwardError(copied_end));
     offset = std::min(offset, *copied_end);
   }
-  done({});
+  done(state);
 }
 
-// Returns the offset from which the ranges did not fit in one record.
-Coroutine UncommittedCopier::CopyRanges(FetchRequest request, Callback<uint64_t> done) {
+// Returns the offset from which the ranges did not fit in one record. Sets `state` if a piece is lost.
+Coroutine UncommittedCopier::CopyRanges(FetchRequest request, bool includes_holes, CopyState& state,
+                                        Callback<uint64_t> done) {
   Result<WithPayload<FetchReply>> stored = co_await AwaitCallback<WithPayload<FetchReply>>(
       [&](auto resume) { ReadPieces(group_->disk, request, std::move(resume)); });
   if (!stored) co_return done(ForwardError(stored));
   WriteRecord record{.object = request.object, .pieces = std::move(stored->body.pieces)};
-  std::erase_if(record.pieces, [](const Piece& piece) { return piece.checksums.empty(); });
+  if (std::erase_if(record.pieces, std::mem_fn(&Piece::is_lost)) != 0) state = CopyState::kPartial;
+  if (!includes_holes) std::erase_if(record.pieces, [](const Piece& piece) { return piece.extent.is_hole; });
   // With its request, a retry of the write takes effect only once on that member too.
   std::set<Version> versions;
   for (const Piece& piece : record.pieces) versions.insert(piece.extent.version);

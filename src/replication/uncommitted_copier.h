@@ -23,18 +23,33 @@ class UncommittedCopier : public std::enable_shared_from_this<UncommittedCopier>
   Result<void> CheckPlan(const ReadPlan& plan);
   Result<void> CheckDataEnd(const ObjectId& object, uint64_t data_end);
 
+  // For the retry of a write at `offset` that a later write of an earlier epoch has overwritten. Returns
+  // kUnavailable, and starts the copy, until the other members have the window's extents of earlier epochs.
+  // Returns false if they cannot get all of them.
+  Result<bool> CheckWholeWindow(const ObjectId& object, uint64_t offset);
+
  private:
-  using Window = std::pair<ObjectId, uint64_t>;  // With its offset.
+  enum class CopyState : uint8_t { kInProgress, kPartial, kComplete };
+
+  struct Window {
+    ObjectId object;
+    uint64_t offset = 0;
+    bool is_whole = false;  // Includes the holes and the committed writes of earlier epochs.
+
+    friend auto operator<=>(const Window&, const Window&) = default;
+  };
 
   bool HasOneFullCopy() const;
   bool MayLackCopy(const PlannedExtent& planned) const;
   Result<void> CheckWindow(const ObjectId& object, uint64_t offset);
-  Coroutine CopyWindow(Window window, Callback<void> done);
-  Coroutine CopyRanges(FetchRequest request, Callback<uint64_t> done);
+  // Returns true if no extent was damaged or refused.
+  Result<bool> CheckCopy(const Window& window);
+  Coroutine CopyWindow(Window window, Callback<CopyState> done);
+  Coroutine CopyRanges(FetchRequest request, bool includes_holes, CopyState& state, Callback<uint64_t> done);
 
   const std::shared_ptr<GroupContext> group_;
   const std::map<Epoch, uint64_t> first_sequences_;
-  std::map<Window, bool> is_window_copied_;  // False while the copy is in progress.
+  std::map<Window, CopyState> copy_states_;
 };
 
 }  // namespace fairfs

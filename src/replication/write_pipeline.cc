@@ -150,6 +150,14 @@ void WritePipeline::Write(WriteRequest request, Buffer payload, Callback<WriteRe
                           "an index page of file {} was lost during the write at offset {}", object.file,
                           request.offset));
   }
+  // Otherwise a replacement would have data that is not the latest, and could keep none of the object's if
+  // this disk lost the page.
+  Result<bool> is_window_copied = false;
+  if (copier_ && status.version && status.version->epoch < group_->info.epoch &&
+      !IsLatestOfEarlierEpochs(object, {request.offset, payload.size(), *status.version})) {
+    is_window_copied = copier_->CheckWholeWindow(object, request.offset);
+    if (!is_window_copied) return done(ForwardError(is_window_copied));
+  }
   const uint64_t remainder_bytes = status.version ? 0 : ComputeNewRemainder(request, payload.size());
   if (const uint64_t budget_bytes = ComputeReservedSize(payload) + remainder_bytes;
       !status.version && !space_->HasBudget(budget_bytes)) {
@@ -176,7 +184,7 @@ void WritePipeline::Write(WriteRequest request, Buffer payload, Callback<WriteRe
   record.pieces.push_back({{request.offset, payload.size(), version}, std::move(request.checksums)});
   sequence_by_request_[RequestKey(request.id.client, request.id.sequence)] = next_sequence_;
   defragmenter_.RecordWrite(object, record.pieces.front().extent);
-  StartWrite(request.tag, std::move(record), std::move(payload), std::move(done));
+  StartWrite(request.tag, std::move(record), std::move(payload), std::move(done), *is_window_copied);
 }
 
 void WritePipeline::ReserveVersion(const ObjectId& object, ByteRange range, Callback<Version> done) {
@@ -393,7 +401,7 @@ void WritePipeline::WriteWhenReserved(WriteRequest request, Buffer payload, uint
 }
 
 void WritePipeline::StartWrite(const RequestTag& tag, WriteRecord record, Buffer payload,
-                               Callback<WriteReply> done) {
+                               Callback<WriteReply> done, bool is_window_copied) {
   const uint64_t sequence = next_sequence_;
   next_sequence_ += ComputeSequenceStep(payload.size());
   const uint64_t committed_data_end = GetCommittedDataEnd(record.object);
@@ -405,7 +413,8 @@ void WritePipeline::StartWrite(const RequestTag& tag, WriteRecord record, Buffer
   const bool is_seal = record.pieces.empty();
   if (!is_seal) write.range = {record.pieces.front().extent.offset, record.pieces.front().extent.end()};
   if (!is_seal && record.pieces.front().extent.version.epoch < group_->info.epoch)
-    write.is_latest = IsLatestOfEarlierEpochs(record.object, record.pieces.front().extent);
+    write.is_latest =
+        is_window_copied || IsLatestOfEarlierEpochs(record.object, record.pieces.front().extent);
   // A truncation follows all of the object's writes, because it recomputes the end of its data.
   const ByteRange conflict_range = busy.is_fencing && !is_seal ? ByteRange{0, kMaxFileSize} : write.range;
   for (const uint64_t predecessor : busy.FindOverlappingWrites(conflict_range)) {

@@ -13,6 +13,7 @@
 #include "replication/defragmenter.h"
 #include "replication/group_context.h"
 #include "replication/space_budget.h"
+#include "replication/uncommitted_copier.h"
 
 namespace fairfs {
 
@@ -21,6 +22,9 @@ namespace fairfs {
 class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
  public:
   explicit WritePipeline(std::shared_ptr<GroupContext> group) : group_(std::move(group)) {}
+
+  // Call before the first write if this disk is the only synced member.
+  void SetCopier(std::shared_ptr<UncommittedCopier> copier) { copier_ = std::move(copier); }
 
   void Write(WriteRequest request, Buffer payload, Callback<WriteReply> done);
   void Truncate(const TruncateObjectRequest& request, Callback<EmptyReply> done);
@@ -108,13 +112,16 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
   void WriteWhenReserved(WriteRequest request, Buffer payload, uint64_t budget_bytes,
                          Callback<WriteReply> done);
   void StartTruncation(const TruncateObjectRequest& request, Version version, Callback<EmptyReply> done);
-  void StartWrite(const RequestTag& tag, WriteRecord record, Buffer payload, Callback<WriteReply> done);
+  // `is_window_copied` is the result of UncommittedCopier::CheckWholeWindow.
+  void StartWrite(const RequestTag& tag, WriteRecord record, Buffer payload, Callback<WriteReply> done,
+                  bool is_window_copied = false);
   void WriteCopy(uint64_t sequence, DiskId member, uint32_t attempt);
   void HandleCopyResult(uint64_t sequence, DiskId member, uint32_t attempt, bool is_durable);
   // Commits `sequence` and returns the successors that are ready to commit as a result.
   std::vector<uint64_t> CommitWrite(uint64_t sequence);
 
   const std::shared_ptr<GroupContext> group_;
+  std::shared_ptr<UncommittedCopier> copier_;
   uint64_t next_sequence_ = 1;
   std::map<uint64_t, PendingWrite> writes_;
   absl::flat_hash_map<RequestKey, uint64_t> sequence_by_request_;

@@ -497,8 +497,7 @@ class RetriedWriteTest : public RepairTest {
     return Submit(0, MakeWrite(2 * kLength));
   }
 
-  // The former member returns `outage` after the backfill has met the lost page.
-  void LosePage(Duration outage, uint64_t extent_count) {
+  void RestartWithLostPage(uint64_t extent_count) {
     for (int restart = 0; restart < 2; ++restart) {
       RunFor(2s);
       primary_->Kill();
@@ -506,6 +505,11 @@ class RetriedWriteTest : public RepairTest {
       primary_->Start();
     }
     RunFor(2s);
+  }
+
+  // The former member returns `outage` after the backfill has met the lost page.
+  void LosePage(Duration outage, uint64_t extent_count) {
+    RestartWithLostPage(extent_count);
     if (outage == 0s) secondary_->Start();
     RunFor(2s);
     HealNetwork();
@@ -552,9 +556,8 @@ TEST_F(RetriedWriteTest, SurvivesALostPageAfterARestartOfTheReplacement) {
   ExpectIntactReplicas();
 }
 
-// The replacement has only the first write, and must not keep it instead of the second. LOSS12, expected to
-// fail: the former member cannot prove that it has the latest data of that range.
-TEST_F(RetriedWriteTest, KnownIssueOverwrittenRetryStaysUnreadableAfterALostPage) {
+// The replacement has only the first write, and must not keep it instead of the second.
+TEST_F(RetriedWriteTest, FormerMemberRestoresTheWriteThatOverwroteIt) {
   StartCluster();
   EmptyCaches();
   ExpectData(0, first_write_);
@@ -572,6 +575,64 @@ TEST_F(RetriedWriteTest, KnownIssueOverwrittenRetryStaysUnreadableAfterALostPage
   ExpectSuccess(retried_write);
   Run(1, MakeWrite(4 * kLength));  // The former member no longer has the digest of the page.
   LosePage(60s, /*extent_count=*/3);
+  ExpectRange(2 * kLength, kLength, write);
+  ExpectIntactReplicas();
+}
+
+// The former member has neither write.
+TEST_F(RetriedWriteTest, OverwriteDuringTheFailoverSurvivesALostPage) {
+  for (const bool is_overwrite_retried : {true, false}) {
+    SCOPED_TRACE(fmt::format("is_overwrite_retried = {}", is_overwrite_retried));
+    const OperationId retried_write = StartWriteDuringFailover();
+    RunFor(50ms);
+    const OperationId overwrite = Submit(1, MakeWrite(2 * kLength));
+    RunFor(50ms);
+    if (!is_overwrite_retried) GetClient(1).Kill();
+    ExpectSuccess(retried_write);
+    if (is_overwrite_retried) ExpectSuccess(overwrite);
+    GetClient(1).Start();
+    LosePage(60s, /*extent_count=*/2);
+    ExpectRange(2 * kLength, kLength, overwrite);
+    ExpectIntactReplicas();
+    TearDown();
+  }
+}
+
+TEST_F(RetriedWriteTest, FormerMemberRestoresALostPageIfTheReplacementHasAnOldCopy) {
+  StartCluster({.storage_host_count = 3});
+  EmptyCaches();
+  RunFor(1s);
+  StorageHost& replacement = *secondary_;
+  replacement.Kill();
+  RunFor(30s);
+  ASSERT_EQ(cluster_->GetStatus().value().map.groups.at(0).CountSyncedMembers(), 2);
+  secondary_ = &GetMemberHost(cluster_->GetStatus().value().map, 1);
+  first_write_ = Run(0, MakeWrite()).id;
+  RunFor(1s);
+  secondary_->Kill();
+  DropMessages(ListExtentsRequest::kType, /*is_reply=*/false, *primary_);
+  RunFor(3s);
+  replacement.Start();
+  // The former member no longer has the digest of the page.
+  const OperationId write = Run(1, MakeWrite(2 * kLength)).id;
+  LosePage(60s, /*extent_count=*/2);
+  ExpectRange(2 * kLength, kLength, write);
+  ExpectIntactReplicas();
+}
+
+// LOSS12, expected to fail. Only the first replacement has the write, and it cannot prove that it is the
+// latest.
+TEST_F(RetriedWriteTest, KnownIssueWriteOnAFailedReplacementStaysUnreadableAfterALostPage) {
+  const OperationId write = StartWriteDuringFailover();
+  ExpectSuccess(write);
+  StorageHost& replacement = GetMemberHost(cluster_->GetStatus().value().map, 1);
+  replacement.Kill();
+  RestartWithLostPage(/*extent_count=*/2);
+  HealNetwork();
+  RunFor(60s);
+  secondary_->Start();
+  replacement.Start();
+  RunFor(10s);
   const bool is_readable = ExpectRangeOrError(2 * kLength, kLength, write);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable), "is_readable");
   cluster_.reset();
