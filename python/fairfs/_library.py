@@ -15,6 +15,7 @@ from fairfs.records import Attributes, Layout
 
 Path = str | os.PathLike[str]
 Item = TypeVar("Item")
+_ANY_CONTIGUOUS = 0x98  # PyBUF_ANY_CONTIGUOUS: in C or Fortran order.
 NO_TIMEOUT = 2**63 - 1
 _LIBC = ctypes.CDLL(None)
 _Mutex = c_uint64 * 8  # Holds a pthread_mutex_t, for which zeros are PTHREAD_MUTEX_INITIALIZER.
@@ -253,7 +254,7 @@ class _BufferView(ctypes.Structure):
 def get_address(view: memoryview) -> int:
     """Return the address of contiguous memory, valid while `view` is. ctypes refuses read-only views."""
     buffer = _BufferView()
-    ctypes.pythonapi.PyObject_GetBuffer(ctypes.py_object(view), ctypes.byref(buffer), 0)
+    ctypes.pythonapi.PyObject_GetBuffer(ctypes.py_object(view), ctypes.byref(buffer), _ANY_CONTIGUOUS)
     address = buffer.address or 0
     ctypes.pythonapi.PyBuffer_Release(ctypes.byref(buffer))
     return address

@@ -25,6 +25,7 @@ from fairfs.file import File
 from fairfs.records import Attributes
 
 _MISSING_ERRORS = (FileNotFoundError, NotADirectoryError)
+_PATH_ERROR_NUMBERS = (errno.ENOENT, errno.ENOTDIR, errno.ELOOP, errno.EACCES, errno.ENAMETOOLONG)
 _TYPE_NAMES = {stat.S_IFREG: "file", stat.S_IFDIR: "directory", stat.S_IFLNK: "link"}
 _MAX_CONCURRENT_FILE_COUNT = 32
 _BUFFER_SIZE = 1 << 20
@@ -303,6 +304,38 @@ class FairfsFileSystem(AbstractFileSystem):
         for source, destination in callback.wrap(list(zip(sources, destinations, strict=True))):
             self.put_file(source, destination, **options)
 
+    def get_file(self, rpath: str, lpath: Any, *arguments: Any, **options: Any) -> None:
+        if isinstance(lpath, (str, bytes, os.PathLike)):
+            self._check_distinct_files(lpath, rpath)
+        super().get_file(rpath, lpath, *arguments, **options)
+
+    def put_file(self, lpath: Any, rpath: str, *arguments: Any, **options: Any) -> None:
+        with contextlib.suppress(*_MISSING_ERRORS):
+            self._check_distinct_files(lpath, rpath)
+        super().put_file(lpath, rpath, *arguments, **options)
+
+    def _check_distinct_files(self, local_path: Any, path: str) -> None:
+        """Raise an error if `local_path` is the file `path` in a mount: fsspec would truncate it first."""
+        if not os.path.isfile(local_path):
+            return
+        path = self._strip_protocol(path)
+        attributes, status = self.client.stat(path), os.stat(local_path)
+        # Another file system may have that inode number. The change time may advance between the calls.
+        if status.st_ino == attributes.inode and (
+            attributes.change_time_ns <= status.st_ctime_ns <= self.client.stat(path).change_time_ns
+        ):
+            raise shutil.SameFileError(errno.EINVAL, "the source and destination are one file", path)
+
+    def _is_symlink_to(self, path: str, target: str) -> bool:
+        try:
+            target_inode = self.client.stat(target, follow_symlink=False).inode
+            is_symlink = stat.S_ISLNK(self.client.stat(path, follow_symlink=False).mode)
+            return is_symlink and self.client.stat(path).inode == target_inode
+        except OSError as error:
+            if error.errno not in _PATH_ERROR_NUMBERS:
+                raise
+            return False
+
     def _is_real_directory(self, path: str) -> bool:
         return stat.S_ISDIR(self.client.stat(path, follow_symlink=False).mode)
 
@@ -350,6 +383,8 @@ class FairfsFileSystem(AbstractFileSystem):
 
     def _move_entry(self, source: str, destination: str, source_inodes: tuple[int, ...] = ()) -> None:
         """Rename, or merge a directory into an existing one, as fsspec's `copy` does."""
+        if self._is_symlink_to(source, destination):
+            raise shutil.SameFileError(errno.EINVAL, "the source is a symlink to the destination", source)
         try:
             return self.client.rename(source, destination)
         except OSError as error:

@@ -144,12 +144,31 @@ CommandAction MakeCopyAction(std::shared_ptr<CopyArguments> arguments,
   };
 }
 
+// The rename would replace the file with a symlink to itself.
+Result<void> CheckNotSymlinkTo(Client& client, const std::string& source, const std::string& destination) {
+  // An error of a path is left to the rename, which also moves a dangling symlink.
+  const auto ignore_path_error = [](const Result<FileAttributes>& failure) -> Result<void> {
+    if (ClassifyError(failure.error().code) == ErrorClass::kPermanent) return {};
+    return ForwardError(failure);
+  };
+  const Result<FileAttributes> replaced = client.Stat(destination, /*follow_symlink=*/false);
+  if (!replaced) return ignore_path_error(replaced);
+  const Result<FileAttributes> moved = client.Stat(source, /*follow_symlink=*/false);
+  if (!moved) return ignore_path_error(moved);
+  if (moved->type != FileType::kSymlink) return {};
+  const Result<FileAttributes> target = client.Stat(source);
+  if (!target) return ignore_path_error(target);
+  if (target->inode != replaced->inode) return {};
+  return MakeError(ErrorCode::kInvalidArgument, "the source is a symlink to the destination");
+}
+
 Result<void> MovePath(Client& client, const CopyArguments& arguments) {
   FAIRFS_RETURN_IF_ERROR(CheckNotEmpty(arguments));
   const std::string destination = IsDirectory(client, arguments.destination)
                                       ? JoinPath(arguments.destination, GetBaseName(arguments.source))
                                       : arguments.destination;
-  const Result<void> renamed = client.Rename(arguments.source, destination);
+  Result<void> renamed = CheckNotSymlinkTo(client, arguments.source, destination);
+  if (renamed) renamed = client.Rename(arguments.source, destination);
   if (renamed) return {};
   return MakeError(renamed.error().code, "cannot move {} to {}: {}", arguments.source, destination,
                    renamed.error().message);

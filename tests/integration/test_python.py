@@ -387,3 +387,39 @@ def test_fsspec_mv_stays_in_its_destination(filesystem, directory):
     filesystem.pipe({f"{directory}/{name}": b"" for name in ("run/out/a", "run/b", "b")})
     filesystem.mv([f"{directory}/run/out/a", f"{directory}/run/out/../b"], f"{directory}/new/")
     assert filesystem.find(directory) == [f"{directory}/{name}" for name in ("b", "new/b", "new/out/a")]
+
+
+def test_mv_of_symlink_onto_its_target_is_refused(cluster, client, filesystem, directory):
+    filesystem.pipe(f"{directory}/data/file", b"data")
+    client.make_directory(f"{directory}/links")
+    client.make_symlink("../data/file", f"{directory}/links/file")
+    for source in ("links/file", "links"):
+        with pytest.raises(shutil.SameFileError):
+            filesystem.mv(f"{directory}/{source}", f"{directory}/data")
+    result = cluster.run("mv", f"{directory}/links/file", f"{directory}/data", check=False)
+    assert result.returncode == 1 and "symlink to the destination" in result.stderr
+    assert filesystem.cat(f"{directory}/links/file") == b"data"
+
+
+@pytest.mark.parametrize("is_upload", [True, False])
+def test_fsspec_transfer_of_mounted_file_onto_itself_is_refused(filesystem, mounts, is_upload):
+    def transfer_file(source_name, destination_name):
+        if is_upload:
+            return filesystem.put(str(mounts[0] / source_name), f"/{mounts[0].name}/{destination_name}")
+        filesystem.get(f"/{mounts[0].name}/{source_name}", str(mounts[0] / destination_name))
+
+    (mounts[0] / "file").write_text("data")
+    (mounts[0] / "other").touch()
+    with pytest.raises(shutil.SameFileError):
+        transfer_file("file", "file")
+    transfer_file("file", "other")
+    assert (mounts[0] / "other").read_text() == "data"
+
+
+def test_fortran_ordered_array_is_transferred_in_memory_order(client, directory):
+    expected = numpy.asfortranarray(numpy.arange(6).reshape(2, 3))
+    actual = numpy.zeros_like(expected)
+    with client.open(f"{directory}/array", "w+") as file:
+        file.write_at(0, expected)
+        assert file.read_into_at(0, actual) == expected.nbytes and (actual == expected).all()
+        assert file.read() == expected.tobytes("F")
