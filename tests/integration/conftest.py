@@ -48,6 +48,11 @@ def wait_until(condition: Callable[[], object], timeout_s: float = 60) -> None:
         time.sleep(0.05)
 
 
+def wait_until_repeatable(attempt: Callable[[], bool]) -> None:
+    """Wait for three consecutive successes of an `attempt` that the expiry of a lease can make fail."""
+    wait_until(lambda: all(attempt() for _ in range(3)))
+
+
 def find_free_port(host: str) -> int:
     """Return a free port below the ephemeral range, where no outgoing connection can take it."""
     for port in range(20_000, 32_768):

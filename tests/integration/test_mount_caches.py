@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from conftest import Cluster, wait_until
+from conftest import Cluster, wait_until, wait_until_repeatable
 from mount_support import run_shell
 
 NOBODY = 65534
@@ -149,7 +149,7 @@ def test_files_that_are_read_in_order_are_read_ahead(mounts: list[Path]) -> None
         assert [(directory / name).read_text() for name in ["40", "41"]] == ["new", "42"]
         return counts["read"] < 20
 
-    wait_until(read_with_few_misses)
+    wait_until_repeatable(read_with_few_misses)
 
 
 def test_create_takes_two_metadata_requests(mounts: list[Path]) -> None:
@@ -162,7 +162,7 @@ def test_create_takes_two_metadata_requests(mounts: list[Path]) -> None:
                 os.close(os.open(directory / str(index), os.O_CREAT | os.O_WRONLY))
         return counts["metadata"] < 250
 
-    wait_until(create_with_few_requests)
+    wait_until_repeatable(create_with_few_requests)
 
 
 def test_own_and_other_changes_of_directory_are_seen(mounts: list[Path]) -> None:

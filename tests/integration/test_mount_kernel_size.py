@@ -15,7 +15,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import pytest
-from conftest import REPOSITORY, Cluster, wait_until
+from conftest import REPOSITORY, Cluster, wait_until, wait_until_repeatable
 from mount_support import pause_processes, start_python
 from test_mount_caches import count_requests
 
@@ -198,7 +198,7 @@ def test_parallel_writers_on_two_mounts_send_no_notices_until_they_pause(mounts:
 
     with open(mounts[0] / "f", "w+b", 0) as first, open(mounts[1] / "f", "r+b", 0) as second:
         with ThreadPoolExecutor() as pool:
-            wait_until(is_batch_free_of_notices)
+            wait_until_repeatable(is_batch_free_of_notices)
         wait_until(lambda: get_cached_size(first.fileno()) == get_cached_size(second.fileno()) == 2)
 
 

@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 import pytest
-from conftest import wait_until
+from conftest import wait_until_repeatable
 from mount_support import mount_cluster, start_python
 from test_mount_caches import count_requests
 from test_mount_coherence import pause_processes
@@ -99,7 +99,7 @@ def test_strided_reads_are_fetched_ahead_and_never_stale(mounts, was_written_her
                 assert os.pread(reader.fileno(), 5000, offset) == data[offset : offset + 5000]
         return counts["read"] < len(offsets) / 4
 
-    wait_until(read_with_few_misses)
+    wait_until_repeatable(read_with_few_misses)
     (mounts[0] / "g").write_bytes(data)
     with open(mounts[1] / "g", "rb", 0) as reader:
         for offset in offsets[:100]:
