@@ -21,7 +21,12 @@ code. The first two scripts also require the warning.
 server now repeats the lookup in the background, at a request 5 s after the handshake and then at doubling intervals of up to 10 minutes, and adds the groups that it finds.
 The test is `test_connection_regains_groups_after_outage`. The further lookups were not measured.
 
-**Still open.** Until then the user gets `EACCES`, because the result of `getgrouplist` is the same as for a user without those groups
-(`test_outage_of_group_database_denies_no_access`, expected to fail).
+**Requests during that outage** still got `EACCES`. If a group that the request names and the connection lacks would permit it, the leader now gives a retryable error,
+and `GroupVerifier` repeats the lookup. It trusts `getgrouplist` only if `getgrgid_r` gives no error for those groups before and after it. Other denials do not wait.
+The tests are in `test_group_outage.py`. The cost is one retry for a user who has left the group, and a wait until the timeout while the lookup of the group fails.
+
+**Still open.** glibc can hide the outage. `internal_getgrouplist` (grp/initgroups.c) returns only a count, and `getgrgid_r` (nss/getXXbyYY_r.c) returns the status of the last
+service that it has asked. After an unavailable service, a later one's `NSS_STATUS_NOTFOUND` is the same answer as for a group that does not exist
+(`test_outage_of_earlier_service_denies_no_access`, expected to fail). Until the lookup succeeds, a `chmod` also drops the set-gid bit for such a group, and its quota is not listed.
 
 **Failed attempts.** None.

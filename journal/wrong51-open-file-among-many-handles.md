@@ -2,6 +2,7 @@
 
 - **Found by** a model tester. The file belonged to another user, and its directory had been removed or made private.
 - **Cause.** The leader looked for the open handle only among the client's oldest 4,096, and a mount caches up to 32,768 handles of closed files.
-- **Fix, in part.** It now also searches the newest 65,536. An index of handles by file would be exact, but changes the stored format, and was not tried.
-- **Tests.** `OpenFileStaysReachable`, and the expected failure `KnownIssueHandleBeyondTheScanLimitIsIgnored`.
-- **Cost.** A request for an unreachable inode that some client has open can read 69,632 records.
+- **Fix.** The table `kFileHandle` indexes the handles of a client without the cluster key by file, from its 4,097th request on. A scan of the oldest 4,096 and
+  the newest 65,536 still finds the earlier ones, and those that a leader of an earlier release has opened.
+- **Tests.** `OpenFileStaysReachable`, `HandleBeyondTheScanLimitIsFound` and `ClosedIndexedHandleGivesNoAccess`.
+- **Cost.** One more record for each such open, and a new table and field in metadata format 4. A request for an unreachable inode that another client has open can read 69,632 records.

@@ -11,11 +11,13 @@ namespace fairfs {
 namespace {
 
 Result<void> ChangeOwner(Operation& operation, Inode& inode, uint32_t uid, uint32_t gid) {
-  const Credentials& credentials = operation.credentials();
+  const CallerCredentials& credentials = operation.credentials();
   FileAttributes& attributes = inode.attributes;
   FAIRFS_RETURN_IF_ERROR(CheckOwner(credentials, inode));
   if (credentials.uid != 0 &&
       (uid != attributes.uid || (gid != attributes.gid && !IsGroupMember(credentials, gid)))) {
+    if (uid == attributes.uid && std::ranges::count(credentials.unverified_groups, gid) != 0)
+      return MakeUnverifiedGroupError(credentials.uid);
     return MakeError(ErrorCode::kNotPermitted, "uid {} cannot give inode {} to {}:{}", credentials.uid,
                      attributes.inode, uid, gid);
   }
@@ -28,7 +30,7 @@ Result<void> ChangeOwner(Operation& operation, Inode& inode, uint32_t uid, uint3
 }
 
 Result<void> ChangeMode(Operation& operation, Inode& inode, uint32_t mode) {
-  const Credentials& credentials = operation.credentials();
+  const CallerCredentials& credentials = operation.credentials();
   const FileAttributes& attributes = inode.attributes;
   if (attributes.type == FileType::kSymlink) {
     return MakeError(ErrorCode::kUnsupported, "the mode of symlink inode {} is fixed", attributes.inode);
@@ -126,7 +128,7 @@ void ClearSetIdBits(const Credentials& credentials, Inode& inode) {
 }
 
 Result<EmptyReply> Execute(Operation& operation, const RecordAccessRequest& request) {
-  const Credentials& credentials = operation.credentials();
+  const CallerCredentials& credentials = operation.credentials();
   const Result<HandleRecord> handle = LoadHandle(operation, request.file, request.handle);
   Result<Inode> inode =
       handle ? LoadInode(operation.transaction, request.file) : LoadReachableInode(operation, request.file);

@@ -291,7 +291,10 @@ Result<OpenReply> Execute(Operation& operation, const OpenRequest& request) {
   if (request.is_writable) ++inode->writer_count;
   StoreInode(transaction, *inode);
   const RequestId& id = operation.context.id;
-  const HandleRecord handle{inode->GetId(), request.is_readable, request.is_writable};
+  HandleRecord handle{inode->GetId(), request.is_readable, request.is_writable};
+  handle.is_indexed = !operation.peer.is_server && id.sequence > kMaxUnindexedHandle;
+  if (handle.is_indexed)
+    transaction.Put(MakeKey(Table::kFileHandle, id.client, handle.file, id.sequence), id.sequence);
   transaction.Put(MakeKey(Table::kHandle, id.client, id.sequence), handle);
 
   inode->is_truncating = false;  // The reply describes the state after the truncation.

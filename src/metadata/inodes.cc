@@ -151,6 +151,8 @@ std::optional<std::string> LoadWriteBehindSetting(Transaction& transaction, cons
 }
 
 void ReleaseHandle(Transaction& transaction, std::string key, const HandleRecord& handle, Inode& inode) {
+  if (handle.is_indexed)
+    transaction.Erase(MakeKey(Table::kFileHandle, GetKeyInteger(key, 0), handle.file, GetKeyInteger(key, 1)));
   transaction.Erase(std::move(key));
   --inode.handle_count;
   if (handle.is_writable) --inode.writer_count;

@@ -23,7 +23,8 @@ constexpr size_t kMaxFindDeletedFileCount = 16384;
 
 // Refuses a uid or gid that `peer` has not proved, and drops such supplementary groups: a process keeps
 // those of its login after the user has left them.
-Result<void> RestrictCredentials(const Peer& peer, Credentials& credentials) {
+Result<void> RestrictCredentials(const Peer& peer, const GroupVerifier& verifier,
+                                 CallerCredentials& credentials) {
   if (credentials.groups.size() > kMaxSupplementaryGroupCount) {
     return MakeError(ErrorCode::kLimitExceeded, "group count {} exceeds {}", credentials.groups.size(),
                      kMaxSupplementaryGroupCount);
@@ -36,10 +37,12 @@ Result<void> RestrictCredentials(const Peer& peer, Credentials& credentials) {
     return MakeError(ErrorCode::kNotPermitted, "uid {} cannot act as uid {}, gid {} without the cluster key",
                      peer.uid, credentials.uid, credentials.gid);
   }
+  std::ranges::copy_if(credentials.groups, std::back_inserter(credentials.unverified_groups), is_foreign);
   std::erase_if(credentials.groups, is_foreign);
-  std::ranges::sort(credentials.groups);
   credentials.omitted_groups = peer.groups;
   credentials.omitted_groups.push_back(peer.gid);
+  verifier.ApplyRecentLookup(credentials);
+  std::ranges::sort(credentials.groups);
   std::erase_if(credentials.omitted_groups, [&](uint32_t gid) {
     return gid == credentials.gid || std::ranges::binary_search(credentials.groups, gid);
   });
@@ -189,7 +192,9 @@ Result<void> Leader::Admit(ClientRequest& request) {
     return MakeError(ErrorCode::kProtocolError, "the context of request type {} is malformed",
                      request.message.type);
   }
-  FAIRFS_RETURN_IF_ERROR(RestrictCredentials(request.peer, context.credentials));
+  request.credentials = {std::move(context.credentials)};
+  FAIRFS_RETURN_IF_ERROR(RestrictCredentials(request.peer, group_verifier_, request.credentials));
+  context.credentials = request.credentials;
   FAIRFS_RETURN_IF_ERROR(sessions_.Renew(context.id.client, request.peer));
   if (trimmer_.IsLogFull() && FindRoute(request.message.type)->is_mutation) {
     return MakeError(ErrorCode::kUnavailable,
@@ -246,8 +251,8 @@ void Leader::ExecuteRequests() {
 void Leader::ExecuteRequest(std::unique_ptr<ClientRequest> request) {
   const Route& route = *FindRoute(request->message.type);
   Transaction transaction(state_, /*may_block=*/request->prefetch_count >= kMaxPrefetchesPerRequest);
-  Operation operation{transaction, request->peer, request->context,        cluster_,
-                      mover_,      auditor_,      options_.sign_capability};
+  Operation operation{transaction, request->peer, request->context,         cluster_,
+                      mover_,      auditor_,      options_.sign_capability, request->credentials};
   operation.may_wait = executor_.GetTime() - request->arrival_time < kMaxBlockedTime;
   leases_.BeginRequest(request->message.type, request->context.id);
   Result<std::string> body = route.is_mutation ? ExecuteMutation(operation, route, request->message)
@@ -258,6 +263,8 @@ void Leader::ExecuteRequest(std::unique_ptr<ClientRequest> request) {
       return PrefetchAndRetry(std::move(request), transaction.missing_keys());
     return request->done(MakeError(ErrorCode::kOutcomeUnknown, "the metadata store is damaged"));
   }
+  if (!body && body.error().code == ErrorCode::kUnavailable)
+    group_verifier_.StartLookup(operation.credentials());
   if (!body && !route.is_mutation) transaction.DiscardWrites();
   queue_.Charge(request->job, transaction.access_count(), transaction.Submit());
   const std::shared_ptr<NoticeBarrier> barrier = leases_.EndRequest();

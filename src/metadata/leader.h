@@ -3,6 +3,7 @@
 
 #include "metadata/cluster_state.h"
 #include "metadata/file_lease_table.h"
+#include "metadata/group_verifier.h"
 #include "metadata/job_activity.h"
 #include "metadata/job_registry.h"
 #include "metadata/log_trimmer.h"
@@ -70,6 +71,7 @@ class Leader {
   SpeculativeState state_;
   ClusterState cluster_;
   JobRegistry jobs_;
+  GroupVerifier group_verifier_{executor_, options_.look_up_groups};
   JobActivityTable job_activity_{executor_};
   StorageContact storage_contact_{state_, cluster_.committed_map()};
   SessionTable sessions_;

@@ -12,6 +12,10 @@ namespace fairfs {
 // Fills in the signature of a capability.
 using CapabilitySigner = std::function<void(Capability&)>;
 
+// Runs VerifyGroups (security/munge.h) in the background.
+using GroupLookup = std::function<void(uint32_t uid, const std::vector<uint32_t>& claimed_groups,
+                                       Callback<std::vector<uint32_t>>)>;
+
 struct MetadataOptions {
   std::vector<Address> addresses;  // Of all metadata servers.
   size_t index = 0;                // This server's position in `addresses`.
@@ -23,6 +27,7 @@ struct MetadataOptions {
   bool are_peers_authenticated = false;
   // Optional. Runs once if the server stops because its store is damaged or belongs to another log.
   std::function<void(const Error&)> on_failure;
+  GroupLookup look_up_groups;  // Optional.
 };
 
 }  // namespace fairfs

@@ -5,7 +5,9 @@
 #include "metadata/metadata_service.h"
 #include "metadata/rocksdb_store.h"
 #include "metadata/threaded_transport.h"
+#include "metadata/worker_pool.h"
 #include "rpc/stop_signals.h"
+#include "security/munge.h"
 #include "security/process_identity.h"
 
 namespace fairfs {
@@ -13,6 +15,7 @@ namespace {
 
 constexpr size_t kCacheBytes = 128 * kMiB;
 constexpr uint32_t kMaxConnectionCount = 500'000;
+constexpr size_t kGroupLookupThreadCount = 4;
 
 }  // namespace
 
@@ -42,6 +45,7 @@ Result<void> RunMetadataServer(const ClusterConfig& config, uint32_t index) {
       CreateEtcdLog(*loop, config.ListEtcdAddresses(), config.name, identity->key, witness->get());
   const std::unique_ptr<Transport> transport = CreateThreadedTransport(*loop, identity->transport_options);
 
+  WorkerPool group_workers(*loop, kGroupLookupThreadCount);
   Result<void> outcome;
   MetadataService service(
       *loop, *transport, *log, **store,
@@ -56,6 +60,12 @@ Result<void> RunMetadataServer(const ClusterConfig& config, uint32_t index) {
            [&](const Error& error) {
              outcome = tl::unexpected(error);
              loop->Stop();
+           },
+       .look_up_groups =
+           [&](uint32_t uid, const std::vector<uint32_t>& claimed_groups,
+               Callback<std::vector<uint32_t>> done) {
+             group_workers.Run<std::vector<uint32_t>>(
+                 [uid, claimed_groups] { return VerifyGroups(uid, claimed_groups); }, std::move(done));
            }});
   FAIRFS_RETURN_IF_ERROR(service.Start());
   loop->Run();

@@ -25,19 +25,20 @@ Result<ResolvedPath> ResolveEntry(Operation& operation, const PathReference& ref
   return path;
 }
 
-Result<void> CheckEntryWritable(const Credentials& credentials, const ResolvedPath& path) {
+Result<void> CheckEntryWritable(const CallerCredentials& credentials, const ResolvedPath& path) {
   return CheckEntryWritable(credentials, path.directory, path.inode ? &*path.inode : nullptr);
 }
 
 // Applies the rule of Linux's `fs.protected_hardlinks`: a link outlives the owner's attempts to remove the
 // file.
-Result<void> CheckLinkable(const Credentials& credentials, const Inode& inode) {
+Result<void> CheckLinkable(const CallerCredentials& credentials, const Inode& inode) {
   const FileAttributes& attributes = inode.attributes;
   const bool is_set_id = (attributes.mode & S_ISUID) != 0 || (~attributes.mode & (S_ISGID | S_IXGRP)) == 0;
   if (CheckOwner(credentials, inode) || (attributes.type == FileType::kRegular && !is_set_id &&
                                          IsAccessGranted(credentials, inode, R_OK | W_OK))) {
     return {};
   }
+  FAIRFS_RETURN_IF_ERROR(CheckGroupsVerified(credentials, inode, R_OK | W_OK));
   return MakeError(ErrorCode::kNotPermitted,
                    "uid {} may link inode {} of uid {} only if it is a readable and writable regular file "
                    "without set-id bits",
@@ -292,6 +293,7 @@ Result<ListReply> ListDirectory(Operation& operation, const ListRequest& request
   }
   if (needs_read_permission) FAIRFS_RETURN_IF_ERROR(CheckAccess(operation.credentials(), *directory, R_OK));
   const bool may_search = CheckAccess(operation.credentials(), *directory, X_OK).has_value();
+  if (!may_search) FAIRFS_RETURN_IF_ERROR(CheckGroupsVerified(operation.credentials(), *directory, X_OK));
 
   Transaction& transaction = operation.transaction;
   const EntryPage page =

@@ -269,10 +269,18 @@ class ManyHandlesTest : public NamespaceTest {
 
 TEST_F(ManyHandlesTest, OpenFileStaysReachable) { EXPECT_TRUE(IsOpenFileReachable(4100, 4100)); }
 
-// WRONG51, expected to fail.
-TEST_F(ManyHandlesTest, KnownIssueHandleBeyondTheScanLimitIsIgnored) {
-  const bool is_reachable = IsOpenFileReachable(4096, 65536);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_reachable), "is_reachable");
+TEST_F(ManyHandlesTest, HandleBeyondTheScanLimitIsFound) { EXPECT_TRUE(IsOpenFileReachable(4096, 65536)); }
+
+TEST_F(ManyHandlesTest, ClosedIndexedHandleGivesNoAccess) {
+  ASSERT_TRUE(IsOpenFileReachable(4100, 0));
+  const FileId file{alice.Stat("home/closed")->inode};
+  ASSERT_OK(alice.Call(OpenRequest{.path = {file}}));
+  ASSERT_OK(alice.Call(SetAttributesRequest{.path = {.path = "home"}, .mode = 0755}));
+  const HandleId handle = bob.Call(OpenRequest{.path = {file}})->handle;
+  ASSERT_OK(alice.Call(SetAttributesRequest{.path = {.path = "home"}, .mode = 0700}));
+  EXPECT_OK(bob.Call(StatRequest{.path = {file}}));
+  ASSERT_OK(bob.Call(CloseRequest{.file = file, .handle = handle}));
+  EXPECT_ERROR(bob.Call(StatRequest{.path = {file}}), ErrorCode::kPermissionDenied);
 }
 
 TEST_F(NamespaceTest, ExecutePermissionGivesUserNoReadCapability) {

@@ -1,6 +1,7 @@
 // The environment of one execution of a client request.
 #pragma once
 
+#include "metadata/caller_credentials.h"
 #include "metadata/inodes.h"
 #include "metadata/metadata_options.h"
 
@@ -20,6 +21,7 @@ struct Operation {
   SegmentMover& mover;
   RestoreAuditor& auditor;
   const CapabilitySigner& sign_capability;
+  const CallerCredentials& caller;
 
   // Set with a failure: the request is executed again once this file's truncation or move is complete.
   std::optional<FileId> blocking_file;
@@ -29,7 +31,7 @@ struct Operation {
   std::optional<BufferGrantRecord> blocking_grant;
   bool may_wait = true;  // False once `blocking_file` would no longer delay the request.
 
-  const Credentials& credentials() const { return context.credentials; }
+  const CallerCredentials& credentials() const { return caller; }
 
   Result<void> WaitForTruncation(const Inode& inode) {
     if (!inode.is_truncating) return {};

@@ -55,29 +55,49 @@ Result<void> LookUpComponent(Operation& operation, Inode current, std::string_vi
   return {};
 }
 
-bool AreAncestorsSearchable(Operation& operation, FileId ancestor) {
+// Fails as CheckGroupsVerified does.
+Result<bool> AreAncestorsSearchable(Operation& operation, FileId ancestor) {
   for (int depth = 0; depth < kMaxDirectoryDepth; ++depth) {
     const Result<Inode> directory = LoadInode(operation.transaction, ancestor);
-    if (!directory || !CheckAccess(operation.credentials(), *directory, X_OK)) return false;
+    if (!directory) return false;
+    if (!IsAccessGranted(operation.credentials(), *directory, X_OK)) {
+      FAIRFS_RETURN_IF_ERROR(CheckGroupsVerified(operation.credentials(), *directory, X_OK));
+      return false;
+    }
     if (ancestor == kRootDirectory) return true;
     ancestor = directory->parent;
   }
   return false;
 }
 
-bool HasReachableName(Operation& operation, const Inode& inode) {
-  if (AreAncestorsSearchable(operation, inode.parent)) return true;
+Result<bool> HasReachableName(Operation& operation, const Inode& inode) {
+  Result<bool> is_reachable = AreAncestorsSearchable(operation, inode.parent);
+  if (is_reachable.value_or(false)) return true;
   const size_t max_access_count = operation.transaction.access_count() + size_t{2} * kMaxDirectoryDepth;
   for (const FileId directory :
        ListOtherLinkDirectories(operation.transaction, inode, kMaxScannedLinkDirectoryCount)) {
-    if (AreAncestorsSearchable(operation, directory)) return true;
+    Result<bool> is_searchable = AreAncestorsSearchable(operation, directory);
+    if (is_searchable.value_or(false)) return true;
+    if (!is_searchable) is_reachable = std::move(is_searchable);
     if (operation.transaction.access_count() > max_access_count) break;
   }
-  return false;
+  return is_reachable;
 }
 
-// Searches the client's newest kMaxScannedHandleCount handles, and one page of its oldest.
+// A leader of an earlier release closes a handle and leaves its index entry.
+bool HasIndexedHandle(Operation& operation, FileId file) {
+  const ClientId client = operation.context.id.client;
+  const auto rows = operation.transaction.Scan<HandleId>(
+      MakePrefixRange(MakeKey(Table::kFileHandle, client, file)), 1, ScanOrder::kDescending);
+  return !rows.empty() &&
+         operation.transaction.Get<HandleRecord>(MakeKey(Table::kHandle, client, rows[0].record));
+}
+
+// The index omits a client's first handles, and those that an earlier release has opened. So this also
+// searches the client's newest kMaxScannedHandleCount handles, and one page of its oldest.
 bool HasOpenHandle(Operation& operation, FileId file) {
+  static_assert(kHandlePageSize >= kMaxUnindexedHandle);
+  if (HasIndexedHandle(operation, file)) return true;
   KeyRange range = MakePrefixRange(MakeKey(Table::kHandle, operation.context.id.client));
   const auto is_of_file = [&](const auto& row) { return row.record.file == file; };
   for (size_t scanned_count = 0; scanned_count < kMaxScannedHandleCount; scanned_count += kHandlePageSize) {
@@ -97,8 +117,23 @@ void TouchDirectory(Transaction& transaction, Inode& directory) {
 
 }  // namespace
 
-Result<void> CheckAccess(const Credentials& credentials, const Inode& inode, uint32_t mask) {
+tl::unexpected<Error> MakeUnverifiedGroupError(uint32_t uid) {
+  return MakeError(ErrorCode::kUnavailable,
+                   "the leader's group database has not yet confirmed a group of uid {}", uid);
+}
+
+Result<void> CheckGroupsVerified(const CallerCredentials& credentials, const Inode& inode, uint32_t mask) {
+  if (credentials.unverified_groups.empty()) return {};
+  Credentials claimed = credentials;
+  claimed.groups.insert(claimed.groups.end(), credentials.unverified_groups.begin(),
+                        credentials.unverified_groups.end());
+  if (IsAccessGranted(claimed, inode, mask)) return MakeUnverifiedGroupError(credentials.uid);
+  return {};
+}
+
+Result<void> CheckAccess(const CallerCredentials& credentials, const Inode& inode, uint32_t mask) {
   if (IsAccessGranted(credentials, inode, mask)) return {};
+  FAIRFS_RETURN_IF_ERROR(CheckGroupsVerified(credentials, inode, mask));
   const FileAttributes& attributes = inode.attributes;
   return MakeError(ErrorCode::kPermissionDenied,
                    "permission denied for uid {} (inode {}, owner {}:{}, mode {:04o})", credentials.uid,
@@ -117,10 +152,12 @@ bool MaySetGroupId(const Credentials& credentials, uint32_t gid) {
 Result<Inode> LoadReachableInode(Operation& operation, FileId id) {
   Result<Inode> inode = LoadInode(operation.transaction, id);
   if (!inode || operation.peer.is_server || id == kRootDirectory ||
-      CheckOwner(operation.credentials(), *inode) || HasReachableName(operation, *inode) ||
-      (inode->handle_count != 0 && HasOpenHandle(operation, id))) {
+      CheckOwner(operation.credentials(), *inode)) {
     return inode;
   }
+  const Result<bool> has_name = HasReachableName(operation, *inode);
+  if (has_name.value_or(false) || (inode->handle_count != 0 && HasOpenHandle(operation, id))) return inode;
+  FAIRFS_RETURN_IF_ERROR(has_name);
   return MakeError(ErrorCode::kPermissionDenied, "uid {} may not search a directory above inode {}",
                    operation.credentials().uid, id);
 }
@@ -178,10 +215,12 @@ Result<ResolvedPath> ResolvePath(Operation& operation, const PathReference& refe
         return MakeError(ErrorCode::kNameTooLong, "the path and its symlinks have over {} components",
                          kMaxComponentCount);
       }
-      if (name == ".." && resolved.inode->IsDirectory() && !std::exchange(may_ascend, true) &&
-          !AreAncestorsSearchable(operation, resolved.inode->parent)) {
-        return MakeError(ErrorCode::kPermissionDenied, "uid {} may not search a directory above inode {}",
-                         operation.credentials().uid, resolved.inode->GetId());
+      if (name == ".." && resolved.inode->IsDirectory() && !std::exchange(may_ascend, true)) {
+        const Result<bool> is_searchable = AreAncestorsSearchable(operation, resolved.inode->parent);
+        FAIRFS_RETURN_IF_ERROR(is_searchable);
+        if (!*is_searchable)
+          return MakeError(ErrorCode::kPermissionDenied, "uid {} may not search a directory above inode {}",
+                           operation.credentials().uid, resolved.inode->GetId());
       }
       FAIRFS_RETURN_IF_ERROR(LookUpComponent(operation, std::move(*resolved.inode), name, resolved));
       if (resolved.inode && resolved.inode->attributes.type == FileType::kSymlink &&
@@ -213,7 +252,8 @@ void TouchSymlink(Transaction& transaction, Inode& symlink) {
   StoreInode(transaction, symlink);
 }
 
-Result<void> CheckEntryWritable(const Credentials& credentials, const Inode& directory, const Inode* child) {
+Result<void> CheckEntryWritable(const CallerCredentials& credentials, const Inode& directory,
+                                const Inode* child) {
   FAIRFS_RETURN_IF_ERROR(CheckAccess(credentials, directory, W_OK | X_OK));
   const FileAttributes& attributes = directory.attributes;
   if (child == nullptr || (attributes.mode & S_ISVTX) == 0 || credentials.uid == attributes.uid) return {};
@@ -249,7 +289,7 @@ void RemoveEntry(Transaction& transaction, Inode& directory, std::string_view na
 }
 
 Result<Inode> CreateChild(Operation& operation, ResolvedPath& path, Inode inode, uint32_t umask) {
-  const Credentials& credentials = operation.credentials();
+  const CallerCredentials& credentials = operation.credentials();
   FileAttributes& attributes = inode.attributes;
   if (path.has_trailing_slash && !inode.IsDirectory()) {
     return MakeError(ErrorCode::kNotFound, "directory '{}' does not exist", path.name);

@@ -8,7 +8,11 @@
 namespace fairfs {
 
 // `mask` is a combination of R_OK, W_OK and X_OK. Returns kPermissionDenied.
-Result<void> CheckAccess(const Credentials& credentials, const Inode& inode, uint32_t mask);
+Result<void> CheckAccess(const CallerCredentials& credentials, const Inode& inode, uint32_t mask);
+// For an access that is not granted. Fails with kUnavailable if `unverified_groups` would grant it. The
+// leader then looks them up, and the client repeats its request.
+Result<void> CheckGroupsVerified(const CallerCredentials& credentials, const Inode& inode, uint32_t mask);
+tl::unexpected<Error> MakeUnverifiedGroupError(uint32_t uid);
 // Returns kNotPermitted unless the caller is root or the owner.
 Result<void> CheckOwner(const Credentials& credentials, const Inode& inode);
 // Returns whether the caller may give a file of the group `gid` the set-group-id bit.
@@ -51,7 +55,8 @@ Result<void> ValidatePath(std::string_view path);
 void TouchSymlink(Transaction& transaction, Inode& symlink);
 
 // Returns an error unless the caller may add, remove or replace an entry of `directory` for `child`, if any.
-Result<void> CheckEntryWritable(const Credentials& credentials, const Inode& directory, const Inode* child);
+Result<void> CheckEntryWritable(const CallerCredentials& credentials, const Inode& directory,
+                                const Inode* child);
 
 struct EntryPage {
   std::vector<Row<FileId>> rows;

@@ -8,6 +8,7 @@
 #include <deque>
 #include <memory>
 
+#include "metadata/caller_credentials.h"
 #include "protocol/metadata_context.h"
 #include "scheduler/job_weights.h"
 
@@ -17,6 +18,7 @@ struct ClientRequest {
   Peer peer;
   Message message;
   RequestContext context;
+  CallerCredentials credentials;
   JobId job;
   TimePoint arrival_time;
   bool has_left_queue = false;

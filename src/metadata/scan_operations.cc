@@ -74,6 +74,12 @@ class PageScanner {
       FAIRFS_RETURN_IF_ERROR(
           VisitEntries(parameters_.ranges[index].directory, pages[index], reply_.ranges[index]));
     }
+    // The client repeats the request once the leader has looked up the caller's groups.
+    for (const ScannedRange& range : reply_.ranges) {
+      for (const auto& failure : range.failures) {
+        if (failure.error.code == ErrorCode::kUnavailable) return tl::unexpected(failure.error);
+      }
+    }
     reply_.unassigned_move_count = LoadCounters(transaction_).unassigned_move_count;
     return std::move(reply_);
   }

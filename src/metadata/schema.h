@@ -19,6 +19,7 @@ enum class Table : char {
   kCounters = 'c',        // Counters
   kDeletion = 'd',        // file: DeletionRecord
   kEntry = 'e',           // directory, cookie, name: FileId
+  kFileHandle = 'f',      // client, file, handle: HandleId, if HandleRecord::is_indexed
   kFileGroups = 'g',      // file: sorted vector<GroupId> of all segments after 0 that were ever allocated
   kHandle = 'h',          // client, handle: HandleRecord
   kInode = 'i',           // file: Inode
@@ -43,7 +44,8 @@ inline Table GetTable(std::string_view key) { return static_cast<Table>(key[0]);
 constexpr bool IsScanned(Table table) {
   return table == Table::kEntry || table == Table::kHandle || table == Table::kLockHolder ||
          table == Table::kQuota || table == Table::kGroupQuota || table == Table::kProjectQuota ||
-         table == Table::kSegment || table == Table::kExtendedAttribute || table == Table::kOtherLinks;
+         table == Table::kSegment || table == Table::kExtendedAttribute || table == Table::kOtherLinks ||
+         table == Table::kFileHandle;
 }
 
 // Whether the leader acts on the table's writes when they commit.
@@ -217,7 +219,11 @@ struct HandleRecord {
   bool is_readable = false;
   bool is_writable = false;
   bool is_buffering = false;  // It counts in Inode::buffer_grant.
+  bool is_indexed = false;    // In Table::kFileHandle. Only a client without the cluster key needs that.
 };
+
+// The handles up to this id are found by one scan, so they are not indexed.
+inline constexpr uint64_t kMaxUnindexedHandle = 4096;
 
 // See ReserveAppendRequest. Exists only while `client` has the file's kAppend lock.
 struct AppendRecord {

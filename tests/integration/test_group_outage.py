@@ -2,6 +2,7 @@
 import os
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 from conftest import BINARY, REPOSITORY
@@ -11,21 +12,25 @@ pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="acts as another uid")
 PROGRAM = """
 import os, sys
 from pathlib import Path
-from site_support import ALICE_UID, Site, call_as, get_outcome, wait_until
+from site_support import ALICE_UID, Site, call_as, get_outcome
 
-GID = 61500
+GID, FORMER_GID, UNRESOLVED_GID = 61500, 61501, 61502
 
 def list_during_and_after_outage():
     import fairfs
     client = fairfs.Client(timeout_s=60)
-    print(get_outcome(client.list_directory, "/group"))
+    client.stat("/")
+    print(get_outcome(fairfs.Client(timeout_s=3).list_directory, "/group"))
     print(f"ocean:x:{GID}:alice", file=group_file, flush=True)
-    wait_until(lambda: get_outcome(client.list_directory, "/group") == {}, timeout_s=60)
     return client.list_directory("/group")
+
+def list_directory(path):
+    import fairfs
+    return fairfs.Client(timeout_s=60).list_directory(path)
 
 passwd_path, group_path = Path(sys.argv[1], "passwd"), Path(sys.argv[1], "group")
 passwd_path.write_text(f"root:x:0:0::/:/bin/sh\\nalice:x:{ALICE_UID}:{ALICE_UID}::/:/bin/sh\\n")
-group_path.write_text("root:x:0:\\n")
+group_path.write_text(f"root:x:0:\\nformer:x:{FORMER_GID}:\\n")
 os.utime(group_path, (1, 1))  # nss_wrapper reloads a file if its modification time differs in seconds.
 os.environ.update(
     LD_PRELOAD="libnss_wrapper.so", NSS_WRAPPER_PASSWD=str(passwd_path), NSS_WRAPPER_GROUP=str(group_path)
@@ -34,26 +39,70 @@ with Site() as site, open(group_path, "a") as group_file:
     path = site.mount() / "group"
     path.mkdir(0o770)
     os.chown(path, 0, GID)
-    print(call_as(ALICE_UID, list_during_and_after_outage, groups=[GID]))
+    print(call_as(ALICE_UID, list_during_and_after_outage, groups=[GID]), flush=True)
+    os.chown(path, 0, FORMER_GID)
+    for gid in (FORMER_GID, UNRESOLVED_GID):
+        print(call_as(ALICE_UID, list_directory, "/group", groups=[gid]), flush=True)
 """
 
 
-@pytest.fixture(scope="module")
-def listing_outcomes(tmp_path_factory: pytest.TempPathFactory) -> list[str]:
-    """The listing or errno of the group's empty directory, during the outage and after it."""
+HIDDEN_OUTAGE_PROGRAM = """
+import os, subprocess, sys
+from pathlib import Path
+from site_support import ALICE_UID, Site, call_as
+from user_mount_support import enter_mount_namespace
+
+GID = 61502
+
+def list_directory():
+    import fairfs
+    return fairfs.Client(timeout_s=10).list_directory("/group")
+
+enter_mount_namespace()
+config_path = Path(sys.argv[1], "nsswitch.conf")
+config_path.write_text("passwd: files\\nhosts: files\\ngroup: unavailable_service files\\n")
+subprocess.run(["mount", "--bind", config_path, "/etc/nsswitch.conf"], check=True)
+with Site() as site:
+    path = site.mount() / "group"
+    path.mkdir(0o770)
+    os.chown(path, 0, GID)
+    print(call_as(ALICE_UID, list_directory, groups=[GID]))
+"""
+
+
+def run_program(source: str, directory: Path) -> list[str]:
     environment = os.environ | {
         "FAIRFS_BUILD": str(BINARY.parents[1]),
         "FAIRFS_SOURCE": str(REPOSITORY),
         "PYTHONPATH": str(REPOSITORY / "tests/finds/scripts/permissions"),
     }
-    command = [sys.executable, "-B", "-c", PROGRAM, tmp_path_factory.mktemp("database")]
+    (directory / "program.py").write_text(source)
+    command = [sys.executable, "-B", directory / "program.py", directory]
     return subprocess.check_output(command, env=environment, text=True, timeout=300).splitlines()
+
+
+@pytest.fixture(scope="module")
+def listing_outcomes(tmp_path_factory: pytest.TempPathFactory) -> list[str]:
+    """The listing or errno of the group's empty directory: during the outage, after it, for non-members."""
+    return run_program(PROGRAM, tmp_path_factory.mktemp("database"))
 
 
 def test_connection_regains_groups_after_outage(listing_outcomes: list[str]) -> None:
     assert listing_outcomes[1] == "{}"
 
 
-@pytest.mark.xfail(strict=True, reason="WRONG29: getgrouplist reports no failure")
 def test_outage_of_group_database_denies_no_access(listing_outcomes: list[str]) -> None:
-    assert listing_outcomes[0] != "EACCES"
+    assert listing_outcomes[0] in ("EAGAIN", "ETIMEDOUT")
+
+
+def test_former_group_is_denied(listing_outcomes: list[str]) -> None:
+    assert listing_outcomes[2] == "EACCES"
+
+
+def test_unresolved_group_delays_no_unrelated_denial(listing_outcomes: list[str]) -> None:
+    assert listing_outcomes[3] == "EACCES"
+
+
+@pytest.mark.xfail(strict=True, reason="WRONG29: glibc reports only the status of the last service")
+def test_outage_of_earlier_service_denies_no_access(tmp_path: Path) -> None:
+    assert run_program(HIDDEN_OUTAGE_PROGRAM, tmp_path) != ["EACCES"]
