@@ -1,4 +1,4 @@
-# LOSS50: a refused io_uring append left part of its record (open)
+# LOSS50: a refused io_uring append left part of its record
 
 - **Found by** a model tester, in the unreleased fix of [LOSS42](loss42-ring-entry-of-another-write.md). A ring whose queue had wrapped around appended 200 KiB while another
   mount appended 4 KiB. The ring got `EIO`, and the file had the start of its record, the other record, zeros, and the end of its record.
@@ -9,4 +9,12 @@
   The `manual` scripts of this bug in `tests/finds/bugs.txt` show those cases.
 - **Also without an append.** A third tester showed that a write with an explicit offset at that end fails in the same way (`test_positional_ring_write_gives_eio.py`).
 - **Why LOSS42's fix stays.** That bug overwrote acknowledged appends. This one fails the call, and loses no acknowledged byte.
-- **Tests.** `test_refused_ring_write_of_several_stripe_units_writes_nothing` and the tester's script, which are expected to fail.
+- **Fix.** `PossibleAppendCall` in `locking.cc` takes the append lock, checks that the range is empty, writes the first real stripe unit conditionally, and then the others.
+  So a refusal precedes every write. While the lock is held, a later unit replaces a concurrent positional write, unless the queues suggest an append. The wait for the lock ends after 1 s,
+  with the same exception. Also, an entry with the request's range and data now proves an overwrite in a wrapped queue, or for a registered file, so most positional writes avoid all this.
+- **Not a read.** The check has its own transfer, because a read of a hole waits for the writes in flight, which include this one.
+- **Tests.** `test_ring_write_with_unknown_flags_writes_all_or_nothing` and `test_refused_ring_write_of_several_stripe_units_writes_nothing` failed before. The `LockingTest`s
+  named `PossibleAppend` cover the lock. Three mounts with untraceable appenders stored 225 of 225 records; before, each run had a torn one among its first 14.
+- **Cost.** Two metadata changes and one more round trip for such a write of several units, and the metadata changes for any such write of a shared file. For an untraceable sequential writer
+  on a heavily loaded machine, 1 MiB took 11 ms in place of 9, and 4 MiB 42 ms in place of 16 (one run). If its node dies, appenders wait for its session.
+- **Limit.** After a fault that keeps the lock from it for 1 s, or that ends its session, all units stay conditional. The write can then fail in part, as any write of several units can.

@@ -14,6 +14,11 @@
 - **Cost.** A request that starts in the recorded range reads the thread's system call from `/proc`, and one of io_uring also its memory map and queues. Not measured.
   A second call with offset -1 is also refused after an `lseek` back, and on a later kernel without the defect. A call with an explicit offset could be refused only if its entry is invisible
   (overwritten before the queue wraps, or in a queue without a mapping) and two entries with offset -1 name the same file and position.
-- **Open.** After a queue has wrapped around, the request's own entry may be gone, so a refusal could hit an explicit offset. That loss remains, and likewise for registered files,
-  untraceable callers, ambiguous entries, a new ring for each call, and Linux 6 without `O_DIRECT` if it is affected. The first call succeeds, so a following `write`, `read` or
+- **Narrowed again.** The handle also records whether io_uring has polled before a transfer of that range. One entry with offset -1 then suffices, also in a wrapped or new queue:
+  if it is not the request's own, it is a later call that overlaps the range. An entry of a registered file counts until a queue wraps around. Entries of other files no longer
+  prevent the refusal. `test_second_ring_call_at_file_position_advances_or_fails_in_any_queue` failed before.
+- **Why the position cannot be corrected.** `kiocb_done` in io_uring/rw.c stores `ki_pos` after the last reply and then posts the completion, so even an `lseek` by the mount
+  would be overwritten, or race with the program's next call.
+- **Open.** The loss remains for a reused entry, a registered file in a wrapped queue,
+  untraceable callers, ambiguous entries, and Linux 6 without `O_DIRECT` if it is affected. The first call succeeds, so a following `write`, `read` or
   `lseek` with `SEEK_CUR` uses the old position.

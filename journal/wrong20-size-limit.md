@@ -15,6 +15,8 @@
 - **Fix.** The mount finds the write among the control blocks of the `io_submit` or in the submission queues, by its inode, its range and, with io_uring, its first 64 KiB.
 - **Tests.** The two named `overwrites_what_another_mount_has_just_appended` in `test_mount_asynchronous_io.py`.
 - **Cost.** Such a write at the end of a file first reads the caller's memory map on another thread. Not measured.
+- **Narrowed.** An entry with the request's range and data also proves an overwrite in a wrapped queue, or for a registered file. If it is not the request's own, it is a later write of
+  the same bytes to the same range. `test_write_from_wrapped_queue_overwrites_what_another_mount_has_just_appended` failed before.
 - **Still open:** a request without `O_DIRECT` whose entry is [ambiguous](loss42-ring-entry-of-another-write.md) (an expected failure), and a caller that the mount may not trace. `fuse_write_flags` does not pass
   `IOCB_APPEND` on, and the kernel then has the only copy of the flags.
 

@@ -19,8 +19,10 @@ the kernel shortens the repeated call.
 
 The mount also serves the copy beside descriptors that cannot make a page dirty (the `EINTR` case of `test_first_copy_within_a_file_accepts_length_past_the_end`).
 
-**Still open.** That `EINTR` beside another descriptor for reading and writing, whose stores the kernel would discard after the copy, and while the size
-becomes exact. Also `EINVAL` if the ranges overlap at the full length, an expected failure of that test. The kernel checks this against its own size before any request,
+In the remaining cases the kernel now copies, and the mount ends that thread's writes where the source had ended (`CopyLimit`), so the call returns the right count.
+`test_copy_within_a_file_beside_a_mappable_descriptor_ends_at_the_end_of_its_source` failed before.
+
+**Still open.** That `EINTR` for an untraceable caller, whose later `write` the mount could not tell from the copy's. Also `EINVAL` if the ranges overlap at the full length, an expected failure of that test. `generic_copy_file_checks` in fs/read_write.c checks this against the kernel's size before any request,
 so only an exact size at all times could fix it, which a mount without the lease cannot know.
 
 **Failed attempts.** The first fix covered only a single descriptor.

@@ -21,3 +21,13 @@
 - **Not checked.** Short writes. The file position has [the same cause](loss53-io-uring-file-position.md).
 - **Also open,** found by a model tester in the second fix. The `SQPOLL` thread counts as a worker, so with `O_NONBLOCK` a read that follows a short one gets `EINTR`.
   A kernel whose poll an earlier release has refused sends none after a `remount`, and the bytes repeat. That script needs `FAIRFS_OLD_BUILD`, and is skipped without it.
+
+## The third fix
+
+- **Outside the PID namespace,** the poll for `POLLIN` gets no events. io_uring then gives up its nonblocking attempts, and `__io_read` in io_uring/rw.c never continues a blocking read.
+  That costs a series of polls for each such read (not measured). With `O_NONBLOCK` the kernel omits that poll, so that case stays open.
+- **`SQPOLL`.** Its thread, named `iou-sqp-`, no longer counts as a worker.
+- **After a truncation,** a request is served if it equals the `read` or `pread` in which its thread waits, and no recent short read lacked exactly its length. A request of 1,016 KiB or more
+  can continue a longer call, so it still gets `EINTR`, as do vectored and untraceable ones.
+- **Tests.** The scripts `ring_read_from_outer_pid_namespace_repeats_bytes`, `polled_ring_batch_gives_false_eintr` and `read_after_truncated_ring_read_gives_false_eintr` failed before.
+- **Still open after a `remount` from 0.2.0.** `fuse_file_poll` in fs/fuse/file.c sets the connection's `no_poll` after one `ENOSYS`, and no message clears it. Unmount instead.

@@ -47,6 +47,14 @@ struct WriteCondition {
   LockFilter is_fencing_lock;
 };
 
+// A write at what was just the end of the file, which may have been meant as an append.
+struct PossibleAppend {
+  WriteExtent extent;
+  // It then fails unless the file still ends at its offset, and waits for the append lock without a timeout.
+  bool is_probable = false;
+  bool is_file_shared = true;  // Another client may have the file open for writing.
+};
+
 // An open regular file. Buffers must stay valid until the callback runs, and are not touched afterwards.
 // The owner must call Close; operations keep the handle alive.
 class FileHandle {
@@ -96,6 +104,10 @@ class FileHandle {
   // written.
   virtual void AppendWithPrefix(std::span<const char> data, const CallOptions& options,
                                 std::shared_ptr<ByteRange> prefix, Callback<uint64_t> done) = 0;
+  // Fails with kAlreadyExists, having written nothing, if the range has data. Otherwise acts as an unbuffered
+  // Write, inside whose range no append starts.
+  virtual void WritePossibleAppend(const PossibleAppend& write, const CallOptions& options,
+                                   Callback<void> done) = 0;
 
   // For the write-back of a cache: completes once the data is durable, without waiting for the caches of
   // other clients, which may be waiting for this one. WaitForAnnouncement or Sync completes the write.

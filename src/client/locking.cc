@@ -17,6 +17,9 @@ constexpr uint32_t kMaxAppendBackoffStep = 3;
 // doubles with each occurrence, so that a job with a low limit still makes progress.
 constexpr Duration kFirstAppendLockTimeout = 5s;
 
+// A write that is probably no append must not wait for a leader, or for the session of a dead appender.
+constexpr Duration kOptionalAppendLockTimeout = 1s;
+
 // Exceeds the number of locks that a file can have.
 constexpr size_t kMaxDrainedHolderCount = 16384;
 
@@ -227,6 +230,13 @@ bool IsUnknownRequestError(const Error& error) {
          error.message.find("unknown message type") != std::string::npos;
 }
 
+void StartQueuedAppend(SharedFile& file) {
+  file.is_appending = !file.append_queue.empty();
+  if (!file.is_appending) return;
+  file.context.executor.Post(std::move(file.append_queue.front()));
+  file.append_queue.pop_front();
+}
+
 // The appends of one client take turns locally, so they can share one lock owner.
 class Append : public std::enable_shared_from_this<Append> {
  public:
@@ -427,12 +437,7 @@ class Append : public std::enable_shared_from_this<Append> {
   }
 
   void StartNextAppend() {
-    SharedFile& file = *access_.file;
-    file.is_appending = !file.append_queue.empty();
-    if (file.is_appending) {
-      context_.executor.Post(std::move(file.append_queue.front()));
-      file.append_queue.pop_front();
-    }
+    StartQueuedAppend(*access_.file);
     on_idle_();
   }
 
@@ -451,6 +456,166 @@ class Append : public std::enable_shared_from_this<Append> {
   Task after_yield_;
   Callback<uint64_t> done_;
   Task on_idle_;
+};
+
+// One call of StartPossibleAppend. The head, which is the first stripe unit, decides a conflict with an
+// append at the same offset. The append lock keeps others from starting at the end of the head.
+class PossibleAppendCall : public std::enable_shared_from_this<PossibleAppendCall> {
+ public:
+  PossibleAppendCall(HandleAccess access, const PossibleAppend& write, Deadline deadline, Callback<void> done,
+                     Task on_idle)
+      : access_(std::move(access)),
+        context_(access_.file->context),
+        write_(write),
+        deadline_(std::move(deadline)),
+        done_(std::move(done)),
+        on_idle_(std::move(on_idle)) {}
+
+  void Start() {
+    if (!write_.is_probable &&
+        ((!write_.is_file_shared && !MayHaveTail()) || context_.leases.IsLeaderUnreachable()))
+      return WriteData({});
+    ++pending_step_count_;
+    const Deadline deadline = MakePreparationDeadline();
+    Callback<void> resume = context_.deadlines.Guard<void>(
+        deadline, false, "waiting for the append lock",
+        [self = shared_from_this()](const Result<void>& locked) { self->HandleLockResult(locked); });
+    Task acquire = [this, self = shared_from_this(), deadline, resume = std::move(resume)]() mutable {
+      if (has_lock_wait_ended_) return EndTurn();
+      has_turn_ = true;
+      SetFileLock(access_, {LockKind::kAppend, LockMode::kExclusive}, /*wait=*/true, deadline,
+                  std::move(resume));
+    };
+    SharedFile& file = *access_.file;
+    std::exchange(file.is_appending, true) ? file.append_queue.push_back(std::move(acquire)) : acquire();
+  }
+
+ private:
+  bool MayHaveTail() const {
+    const LayoutCache& layouts = *access_.file->layouts;
+    const StripeMap* map = layouts.FindLayout(GetSegmentIndex(write_.extent.offset, layouts.segment_size()));
+    const uint64_t unit = map == nullptr ? kMinStripeUnit : map->layout().stripe_unit;
+    return write_.extent.offset % unit + write_.extent.data.size() > unit;
+  }
+
+  Deadline MakePreparationDeadline() const {
+    if (write_.is_probable || (has_lock_wait_ended_ && has_turn_)) return deadline_;
+    return {std::min(deadline_.time, context_.executor.GetTime() + kOptionalAppendLockTimeout),
+            deadline_.cancellation};
+  }
+
+  void HandleLockResult(const Result<void>& locked) {
+    has_lock_wait_ended_ = true;
+    loss_count_ = access_.handle->loss_count();
+    if (!locked) {
+      ReleaseLock();
+      if (write_.is_probable || deadline_.HasPassed(context_.executor.GetTime()))
+        return HandleFailedPreparation(locked.error());
+    } else if (!MayHaveTail()) {
+      yield_timer_ = context_.executor.ScheduleAfter(kFirstAppendLockTimeout,
+                                                     [self = shared_from_this()] { self->ReleaseLock(); });
+    }
+    write_.is_probable || (write_.is_file_shared && MayHaveTail()) ? QueryEnd() : WriteAtOffset();
+  }
+
+  void HandleFailedPreparation(const Error& error) {
+    if (deadline_.HasPassed(context_.executor.GetTime()))
+      return Finish(deadline_.MakeExpiryError(is_head_written_, error.message));
+    if (is_head_written_)
+      return Finish(MakeError(ErrorCode::kOutcomeUnknown, "partly written: {}", error.message));
+    write_.is_probable ? Finish(tl::unexpected(error)) : WriteData({});
+  }
+
+  void QueryEnd() {
+    access_.file->sizes->Query(
+        *access_.handle, MakePreparationDeadline(),
+        [this, self = shared_from_this()](Result<SizeSnapshot> snapshot) {
+          if (!snapshot) return HandleFailedPreparation(snapshot.error());
+          access_.file->layouts->ObserveGeneration(snapshot->generation);
+          const uint64_t size = snapshot->attributes.size;
+          const uint64_t offset = write_.extent.offset;
+          if (!write_.is_probable) return size > offset ? VerifyEmptyRange(size - offset) : WriteAtOffset();
+          is_head_written_ &= size > offset;
+          if (size != offset && !is_head_written_)
+            return Finish(
+                MakeError(ErrorCode::kAlreadyExists, "the file ends at {}, not at offset {}", size, offset));
+          WriteData({.part = AppendPart{snapshot->generation, /*is_repeated=*/is_head_written_},
+                     .is_head_written = is_head_written_});
+        });
+  }
+
+  // The head's condition alone would miss the data that follows a hole.
+  void VerifyEmptyRange(uint64_t max_length) {
+    const WriteExtent& extent = write_.extent;
+    StartEmptinessCheck(
+        access_, {extent.offset, extent.data.first(std::min<uint64_t>(max_length, extent.data.size()))},
+        MakePreparationDeadline(), [this, self = shared_from_this()](Result<void> checked) {
+          if (checked) return WriteAtOffset();
+          if (checked.error().code != ErrorCode::kAlreadyExists)
+            return HandleFailedPreparation(checked.error());
+          Finish(std::move(checked));
+        });
+  }
+
+  // While the lock is held, data that the tail meets is that of a concurrent write with an explicit offset.
+  void WriteAtOffset() {
+    WriteData({.may_replace_tail = [this] {
+      return has_turn_ && access_.handle->IsConfirmed() && access_.handle->loss_count() == loss_count_;
+    }});
+  }
+
+  void WriteData(HeadFirstWrite settings) {
+    const auto attempt = std::make_shared<HeadFirstWrite>(std::move(settings));
+    may_be_writing_ = true;
+    StartHeadFirstWrite(
+        access_, write_.extent, attempt, deadline_,
+        [this, self = shared_from_this(), attempt](Result<void> written) {
+          is_head_written_ = attempt->is_head_written;
+          if (!written && attempt->part && written.error().code == ErrorCode::kStaleGeneration)
+            return QueryEnd();
+          Finish(std::move(written));
+        });
+  }
+
+  void Finish(Result<void> result) {
+    if (yield_timer_) context_.executor.CancelTimer(*yield_timer_);
+    may_be_writing_ &= !result && result.error().code != ErrorCode::kAlreadyExists;
+    ReleaseLock();
+    std::exchange(done_, nullptr)(std::move(result));
+    EndStep();
+  }
+
+  void ReleaseLock() {
+    if (!std::exchange(has_turn_, false)) return;
+    const auto unlock = std::make_shared<LockCall>(
+        access_, FileLock{LockKind::kAppend, LockMode::kUnlocked}, /*wait=*/false, Deadline(),
+        [self = shared_from_this()](const Result<void>&) { self->EndTurn(); });
+    unlock->set_has_append_ended(!may_be_writing_);
+    unlock->EnqueueAttempt();
+  }
+
+  void EndTurn() {
+    StartQueuedAppend(*access_.file);
+    EndStep();
+  }
+
+  void EndStep() {
+    if (--pending_step_count_ == 0) std::exchange(on_idle_, nullptr)();
+  }
+
+  const HandleAccess access_;
+  ClientContext& context_;
+  const PossibleAppend write_;
+  const Deadline deadline_;
+  Callback<void> done_;
+  Task on_idle_;
+  uint32_t pending_step_count_ = 1;  // The write, and its turn in SharedFile::append_queue.
+  bool has_turn_ = false;            // It has requested the lock, and has yet to release it.
+  bool has_lock_wait_ended_ = false;
+  bool may_be_writing_ = false;
+  bool is_head_written_ = false;  // By an attempt that a truncation has ended.
+  uint64_t loss_count_ = 0;       // Of the handle, at the grant of the lock.
+  std::optional<TimerId> yield_timer_;
 };
 
 }  // namespace
@@ -536,6 +701,13 @@ void StartAppend(HandleAccess access, std::span<const char> data, std::shared_pt
   std::make_shared<Append>(std::move(access), data, std::move(prefix), std::move(deadline), std::move(done),
                            std::move(on_idle))
       ->Enqueue();
+}
+
+void StartPossibleAppend(HandleAccess access, const PossibleAppend& write, Deadline deadline,
+                         Callback<void> done, Task on_idle) {
+  std::make_shared<PossibleAppendCall>(std::move(access), write, std::move(deadline), std::move(done),
+                                       std::move(on_idle))
+      ->Start();
 }
 
 }  // namespace fairfs

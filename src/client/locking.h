@@ -27,4 +27,8 @@ void RecoverFileLocks(const HandleAccess& access, LockKind kind, uint64_t owner)
 void StartAppend(HandleAccess access, std::span<const char> data, std::shared_ptr<ByteRange> prefix,
                  Deadline deadline, Callback<uint64_t> done, Task on_idle);
 
+// See FileHandle::WritePossibleAppend. `on_idle` runs after `done`, once the append lock has been released.
+void StartPossibleAppend(HandleAccess access, const PossibleAppend& write, Deadline deadline,
+                         Callback<void> done, Task on_idle);
+
 }  // namespace fairfs

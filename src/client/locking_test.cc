@@ -19,13 +19,25 @@ class LockingTest : public ClientTest {
     drop_message = [](const Envelope& envelope) { return envelope.destination == "first"; };
   }
 
-  // Starts an append by the first client, whose writes are lost after `write_count` have been sent.
-  void StartStalledAppend(FileHandle& file, std::string_view data, size_t write_count) {
+  // The first client's writes are lost after `write_count` have been sent.
+  void StallWrites(size_t write_count) {
     drop_message = [this, write_count](const Envelope& envelope) mutable {
       if (envelope.type != WriteRequest::kType || envelope.source != "first") return false;
       is_stalled |= write_count-- == 0;
       return is_stalled;
     };
+  }
+
+  void StartStalledPossibleAppend(FileHandle& file, const PossibleAppend& write, size_t write_count) {
+    StallWrites(write_count);
+    file.WritePossibleAppend(write, {}, [this, write](const Result<void>& written) {
+      stalled_offset = written ? Result<uint64_t>(write.extent.offset) : ForwardError(written);
+    });
+    executor.RunFor(1s);
+  }
+
+  void StartStalledAppend(FileHandle& file, std::string_view data, size_t write_count) {
+    StallWrites(write_count);
     file.Append(data, {}, [this](Result<uint64_t> offset) { stalled_offset = std::move(offset); });
     executor.RunFor(1s);
   }
@@ -193,6 +205,66 @@ TEST_F(LockingTest, AppendSucceedsUnderALeaderWithoutReservations) {
   EXPECT_EQ(Append(*appender, record).value_or(1), 0);
   EXPECT_EQ(Append(*appender, record).value_or(1), record.size());
   EXPECT_TRUE(Read(*appender, 0, kMiB) == record + record);
+}
+
+TEST_F(LockingTest, AppendDoesNotStartInsideAPossibleAppend) {
+  const auto writer = Open(first);
+  const auto other = Open(second);
+  ASSERT_OK(Write(*other, kMiB - 11, "x"));
+  const std::string record = GenerateBytes(100);
+  StartStalledPossibleAppend(*writer, {.extent = {kMiB - 10, record}}, /*write_count=*/1);
+  EXPECT_ERROR(Append(*other, "early", {.timeout = 1s}), ErrorCode::kDeadlineExceeded);
+  ASSERT_OK(FinishStalledAppend());
+  ASSERT_OK(Append(*other, "next"));
+  EXPECT_TRUE(Read(*other, kMiB - 10, kMiB) == record + "next");
+}
+
+TEST_F(LockingTest, PossibleAppendCompletesOverAConcurrentWrite) {
+  const auto writer = Open(first);
+  const auto other = Open(second);
+  ASSERT_OK(Write(*other, kMiB - 11, "x"));
+  const std::string record = GenerateBytes(100);
+  StartStalledPossibleAppend(*writer, {.extent = {kMiB - 10, record}}, /*write_count=*/1);
+  ASSERT_OK(Write(*other, kMiB + 5, "other"));
+  ASSERT_OK(FinishStalledAppend());
+  EXPECT_TRUE(Read(*other, kMiB - 10, kMiB) == record);
+}
+
+TEST_F(LockingTest, PossibleAppendThatLosesItsLockDoesNotOverwriteLaterAppend) {
+  const auto writer = Open(first);
+  const auto other = Open(second);
+  ASSERT_OK(Write(*other, kMiB - 11, "x"));
+  const std::string record = GenerateBytes(100);
+  StartStalledPossibleAppend(*writer, {.extent = {kMiB - 10, record}}, /*write_count=*/1);
+  isolated_hosts = {"first"};
+  const Result<uint64_t> offset = Append(*other, "next");
+  ASSERT_OK(offset);
+  EXPECT_ERROR(FinishStalledAppend(), ErrorCode::kOutcomeUnknown);
+  EXPECT_EQ(Read(*other, *offset, 4), "next");
+}
+
+TEST_F(LockingTest, ProbableAppendWritesNothingAfterATruncation) {
+  const auto writer = Open(first);
+  const auto other = Open(second);
+  ASSERT_OK(Write(*other, 0, "old"));
+  StartStalledPossibleAppend(*writer, {.extent = {3, std::string_view("record")}, .is_probable = true},
+                             /*write_count=*/0);
+  ASSERT_OK(Truncate(*other, 0));
+  EXPECT_ERROR(FinishStalledAppend(), ErrorCode::kAlreadyExists);
+  EXPECT_EQ(Read(*other, 0, 100), "");
+}
+
+TEST_F(LockingTest, PossibleAppendDoesNotWaitForALeader) {
+  const auto writer = Open(first);
+  ASSERT_OK(Write(*writer, 5 * kMiB - 11, "x"));
+  const std::string record = GenerateBytes(100);
+  isolated_hosts = {"metadata"};
+  ASSERT_OK(Wait<void>([&](auto done) {
+    writer->WritePossibleAppend({.extent = {5 * kMiB - 10, record}}, {.timeout = 10s}, std::move(done));
+  }));
+  isolated_hosts = {};
+  ASSERT_OK(Append(*Open(second), "next", {.timeout = 15s}));
+  EXPECT_TRUE(Read(*writer, 5 * kMiB - 10, kMiB) == record + "next");
 }
 
 TEST_F(LockingTest, AppendStartsAgainAfterATruncation) {

@@ -190,6 +190,24 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
                      });
   }
 
+  void WritePossibleAppend(const PossibleAppend& write, const CallOptions& options,
+                           Callback<void> done) override {
+    const uint64_t offset = write.extent.offset;
+    const uint64_t length = write.extent.data.size();
+    Result<void> checked = CheckWriteAccess();
+    if (checked) checked = CheckWriteRange(*access_.file, offset, length);
+    if (!checked) return context_.PostResult(std::move(done), checked);
+    RunPreparedWrite(
+        offset + length, options, std::move(done), [this, write](const Deadline& deadline, auto tracked) {
+          // A Close must wait for the release of the append lock.
+          const uint64_t sequence = operations_.Allocate();
+          StartPossibleAppend(access_, write, deadline,
+                              TrackWrite(/*is_write_back=*/false, deadline, std::move(tracked)),
+                              [self = shared_from_this(), sequence] { self->EndOperation(sequence); });
+        });
+    PrefetchLayouts(offset, write_pattern_.RecordAccess(offset, length), length);
+  }
+
   void Stat(const CallOptions& options, Callback<FileAttributes> done) override {
     if (const Result<void> checked = CheckAccess(); !checked) {
       return context_.PostResult(std::move(done), ForwardError(checked));

@@ -32,8 +32,9 @@ struct Piece {
   WriteIdentity write;
   GroupId written_group;
   uint64_t written_generation = 0;
-  bool is_stored = false;  // In `written_group`, whose reply had WriteReply::may_have_moved.
-  Version version_limit;   // In `written_group`, for a write with a condition.
+  bool is_stored = false;      // In `written_group`, whose reply had WriteReply::may_have_moved.
+  Version version_limit;       // In `written_group`, for a write with a condition.
+  bool replaces_tail = false;  // It has met data, and HeadFirstWrite::may_replace_tail applies.
 
   uint64_t GetEnd() const { return offset + length; }
 };
@@ -80,6 +81,7 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
   // Returns true if `piece` is no longer needed.
   virtual bool SkipPiece(const Piece& piece) = 0;
   virtual void Finish() = 0;
+  virtual uint32_t GetMaxActiveCount() const { return kWindowPieceCount; }
 
   void EndPiece(const Piece& piece) {
     --active_count_;
@@ -187,7 +189,7 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
   }
 
   void StartPieces() {
-    while (!waiting_.empty() && active_bytes_ < kWindowBytes && active_count_ < kWindowPieceCount) {
+    while (!waiting_.empty() && active_bytes_ < kWindowBytes && active_count_ < GetMaxActiveCount()) {
       if (SkipPiece(waiting_.back())) {
         waiting_.pop_back();
       } else {
@@ -390,6 +392,34 @@ class ReadTransfer final : public Transfer {
   absl::InlinedVector<ExtentResult, 1> results_;
 };
 
+class EmptinessCheck final : public Transfer {
+ public:
+  EmptinessCheck(HandleAccess access, Deadline deadline, Callback<void> done)
+      : Transfer(std::move(access), /*is_write=*/false, std::move(deadline)), done_(std::move(done)) {}
+
+ private:
+  void SendPiece(Piece piece, StorageRequest request) override {
+    context().storage.Submit(std::move(request), [this, self = shared_from_this(), piece](
+                                                     const StorageRequest& sent, Result<StorageReply> reply) {
+      if (!reply) return HandleStorageError(piece, sent.target, std::move(reply.error()));
+      if (reply->hole_end >= reply->valid_length &&
+          reply->payload.view().substr(0, reply->valid_length).find_first_not_of('\0') ==
+              std::string_view::npos)
+        return EndPiece(piece);
+      FailPiece(piece,
+                {ErrorCode::kAlreadyExists, fmt::format("the range at offset {} has data", piece.offset)});
+    });
+  }
+
+  void HandleHole(Piece piece) override { EndPiece(piece); }
+  bool SkipPiece(const Piece&) override { return error().has_value(); }
+  void Finish() override {
+    done_(error() ? Result<void>(tl::unexpected(std::move(*error()))) : Result<void>());
+  }
+
+  Callback<void> done_;
+};
+
 // A primary that knows a write never refuses it with these errors. kNoSpace does not fence a delayed attempt,
 // but the end of that attempt's epoch does.
 bool RefutesAllAttempts(ErrorCode code, const WriteIdentity& write) {
@@ -401,11 +431,13 @@ class WriteTransfer final : public Transfer {
  public:
   WriteTransfer(HandleAccess access, uint64_t lowest_offset, Deadline deadline,
                 std::optional<WriteCondition> condition, Callback<void> done,
-                std::optional<AppendPart> part = std::nullopt)
+                std::optional<AppendPart> part = std::nullopt,
+                std::shared_ptr<HeadFirstWrite> head_first = nullptr)
       : Transfer(std::move(access), /*is_write=*/true, std::move(deadline), part && part->is_reserved),
         lowest_offset_(lowest_offset),
         condition_(std::move(condition)),
         append_part_(part),
+        head_first_(std::move(head_first)),
         fencing_holders_(ListFencingHolders()),
         is_under_lock_((!condition_ || condition_->may_replace_any_data) &&
                        (this->access().handle->HasLocks() || !fencing_holders_.empty())),
@@ -418,6 +450,10 @@ class WriteTransfer final : public Transfer {
     std::shared_ptr<HandleState> handle;
     uint64_t lock_loss_count = 0;  // At the start of the write.
   };
+
+  uint32_t GetMaxActiveCount() const override {
+    return head_first_ && !head_first_->is_head_written ? 1 : kWindowPieceCount;
+  }
 
   std::vector<FencingHolder> ListFencingHolders() const {
     std::vector<FencingHolder> holders;
@@ -461,6 +497,7 @@ class WriteTransfer final : public Transfer {
         !IsSealedInLayout(request.target.object.segment, piece.written_group)) {
       context().storage.EndWrite(std::exchange(piece.write, {}));
       has_taken_effect_ = true;
+      if (head_first_) head_first_->is_head_written = true;
       return context().executor.Post([this, self = shared_from_this(), piece] { EndPiece(piece); });
     }
     if (append_part_ && piece.generation != append_part_->generation) {
@@ -474,7 +511,7 @@ class WriteTransfer final : public Transfer {
         (piece.known_size_generation != piece.generation || piece.GetEnd() > piece.known_size)) {
       return ClipToSize(piece);
     }
-    if ((ReplacesCachedData() || is_under_lock_) &&
+    if ((ReplacesCachedData() || is_under_lock_ || piece.replaces_tail) &&
         (piece.write.sequence == 0 || request.target.object.group != piece.written_group))
       return QueryVersionLimit(piece, std::move(request));
     SendWrite(piece, std::move(request));
@@ -508,7 +545,9 @@ class WriteTransfer final : public Transfer {
           if (!reply) return HandleStorageError(piece, sent.target, std::move(reply.error()));
           if (!MayUseHandle()) return RetryWhenConfirmed(piece);
           if (!CheckFencingLocks(piece)) return;
-          if (!is_under_lock_ && !condition_->is_cache_current())
+          if (piece.replaces_tail && !head_first_->may_replace_tail())
+            return FailPiece(piece, {ErrorCode::kAlreadyExists, "the append lock has been lost"});
+          if (!is_under_lock_ && !piece.replaces_tail && !condition_->is_cache_current())
             return FailPiece(piece, {ErrorCode::kAlreadyExists, "the cached data is out of date"});
           piece.version_limit = reply->next_version;
           SendWrite(piece, std::move(request));
@@ -559,7 +598,11 @@ class WriteTransfer final : public Transfer {
     if (!reply && reply.error().code == ErrorCode::kAlreadyExists && append_part_ &&
         append_part_->is_repeated)
       return EndPiece(piece);
-    if (!reply && reply.error().code == ErrorCode::kAlreadyExists && is_under_lock_) {
+    const bool is_replaceable_tail =
+        head_first_ && head_first_->is_head_written && head_first_->may_replace_tail;
+    if (!reply && reply.error().code == ErrorCode::kAlreadyExists &&
+        (is_under_lock_ || is_replaceable_tail)) {
+      piece.replaces_tail = is_replaceable_tail;
       const Duration delay = ComputeBackoff(context().executor, piece.retry_count++);
       context().executor.ScheduleAfter(delay,
                                        [this, self = shared_from_this(), piece] { RetryPiece(piece); });
@@ -568,6 +611,7 @@ class WriteTransfer final : public Transfer {
     if (!reply) return HandleStorageError(piece, sent.target, std::move(reply.error()));
     access().handle->RecordWrite(piece.generation, reply->data_end);
     has_taken_effect_ = true;
+    if (head_first_) head_first_->is_head_written = true;
     RecordReply();
     EndPiece(piece);
   }
@@ -600,6 +644,7 @@ class WriteTransfer final : public Transfer {
   const uint64_t lowest_offset_;
   const std::optional<WriteCondition> condition_;
   const std::optional<AppendPart> append_part_;
+  const std::shared_ptr<HeadFirstWrite> head_first_;  // May be null.
   const std::vector<FencingHolder> fencing_holders_;
   // However long such a write is delayed, it must not replace the data of the lock's next holder.
   const bool is_under_lock_;
@@ -630,6 +675,20 @@ void StartAppendingWrite(HandleAccess access, const WriteExtent& extent, const A
                          Callback<void> done) {
   std::make_shared<WriteTransfer>(std::move(access), extent.offset, Deadline{}, WriteCondition(),
                                   std::move(done), part)
+      ->Start(std::span(&extent, 1));
+}
+
+void StartEmptinessCheck(HandleAccess access, const WriteExtent& extent, Deadline deadline,
+                         Callback<void> done) {
+  std::make_shared<EmptinessCheck>(std::move(access), std::move(deadline), std::move(done))
+      ->Start(std::span(&extent, 1));
+}
+
+void StartHeadFirstWrite(HandleAccess access, const WriteExtent& extent,
+                         std::shared_ptr<HeadFirstWrite> write, Deadline deadline, Callback<void> done) {
+  const std::optional<AppendPart> part = write->part;
+  std::make_shared<WriteTransfer>(std::move(access), extent.offset, std::move(deadline), WriteCondition(),
+                                  std::move(done), part, std::move(write))
       ->Start(std::span(&extent, 1));
 }
 

@@ -27,4 +27,21 @@ struct AppendPart {
 void StartAppendingWrite(HandleAccess access, const WriteExtent& extent, const AppendPart& part,
                          Callback<void> done);
 
+// Fails with kAlreadyExists if the range of `extent` has data. Zeros that precede a hole in their stripe unit
+// can count as none. Unlike a read, this waits for no write in flight.
+void StartEmptinessCheck(HandleAccess access, const WriteExtent& extent, Deadline deadline,
+                         Callback<void> done);
+
+struct HeadFirstWrite {
+  std::optional<AppendPart> part;
+  // Returns whether a stripe unit after the first may now replace data. May be null.
+  std::function<bool()> may_replace_tail;
+  bool is_head_written = false;  // Set by the write.
+};
+
+// Writes the first stripe unit of `extent`, and then the others. Fails with kAlreadyExists, having written
+// nothing, if the first has data in that range.
+void StartHeadFirstWrite(HandleAccess access, const WriteExtent& extent,
+                         std::shared_ptr<HeadFirstWrite> write, Deadline deadline, Callback<void> done);
+
 }  // namespace fairfs

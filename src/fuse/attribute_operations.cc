@@ -328,10 +328,12 @@ void SetAttributes(fuse_req_t raw_request, fuse_ino_t node, struct stat* values,
   if (info != nullptr && IsKernelTruncation(request, file, values->st_size))
     return request.ReplyError(ECANCELED);
   const std::shared_ptr<MountHandle> handle = FindTruncatingHandle(request, file, info);
-  if (handle) return Truncate(request, file, *values, fields, handle);
-  CheckRemoteExecution(request, file, [request, file, values = *values, fields] {
-    Truncate(request, file, values, fields, /*handle=*/nullptr);
-  });
+  const auto truncate = [file, values = *values, fields, handle](const KernelRequest& self) {
+    if (handle) return Truncate(self, file, values, fields, handle);
+    CheckRemoteExecution(self, file, [=] { Truncate(self, file, values, fields, /*handle=*/nullptr); });
+  };
+  WaitForOwnClosedLocks(request, file, SelectLocksOfThread(request.GetThreadId()),
+                        request.MakeContinuation<void>(truncate));
 }
 
 void GetUsage(fuse_req_t request, fuse_ino_t node) {

@@ -267,6 +267,7 @@ void ServeDirectRead(const KernelRequest& request, MountHandle& handle, const Sh
   Callback<Buffer> reply =
       request.MakeContinuation<Buffer>([&handle, read](const KernelRequest& self, const Buffer& data) {
         handle.read_range.RecordTransfer(read.offset, data.size());
+        handle.short_reads.RecordReply(read, data.size());
         self.mount().files.FindKernelFile(handle.id)->PrepareReadReply(
             read.thread_id, read.offset, data,
             [self, &handle, read, data] { ReplyDirectRead(self, handle, read, data); });
@@ -286,11 +287,16 @@ void ServeDirectRead(const KernelRequest& request, MountHandle& handle, const Sh
 
 void StartDirectRead(const KernelRequest& request, MountHandle& handle, const ShortReadTracker::Read& read,
                      const fuse_file_info& info) {
+  const TransferSample sample{handle.id.value, info.flags, read.offset, read.size};
+  handle.read_range.RecordRequest();
   // Unlike a count of 0, this is no false end of file if `read` is a new call.
-  if (handle.short_reads.RecordRead(read, IsRingWorker)) return request.ReplyError(EINTR);
+  if (handle.short_reads.RecordRead(read.thread_id, sample)) return request.ReplyError(EINTR);
   VerifyRingPosition(
-      request, handle.read_range, {handle.id.value, info.flags, read.offset, read.size},
-      [=, &handle] { ServeDirectRead(request, handle, read, info); },
+      request, handle.read_range, sample,
+      [=, &handle] {
+        WaitForClosedLostLocks(request, handle,
+                               [=, &handle] { ServeDirectRead(request, handle, read, info); });
+      },
       [read, &handle] { handle.short_reads.RecordRefusal(read); });
 }
 
@@ -307,10 +313,16 @@ void Read(fuse_req_t raw_request, fuse_ino_t, size_t size, off_t offset, fuse_fi
 // A regular file is always ready. The mount answers polls only because they identify io_uring's retries.
 void Poll(fuse_req_t raw_request, fuse_ino_t, fuse_file_info* info, fuse_pollhandle* poll_handle) {
   MountHandle& handle = static_cast<MountState*>(fuse_req_userdata(raw_request))->files.GetHandle(info->fh);
-  const bool needs_wake_up = handle.short_reads.RecordPoll(fuse_req_ctx(raw_request)->pid, info->poll_events);
-  if (needs_wake_up && poll_handle != nullptr) fuse_lowlevel_notify_poll(poll_handle);
+  // poll, select and epoll add POLLHUP, or POLLWRBAND in a select for writing.
+  if ((info->poll_events & (POLLHUP | POLLWRBAND)) == 0) {
+    if ((info->poll_events & POLLIN) != 0) handle.read_range.RecordRingPoll();
+    if ((info->poll_events & POLLOUT) != 0) handle.written_range.RecordRingPoll();
+  }
+  const PollAnswer answer = handle.short_reads.RecordPoll(fuse_req_ctx(raw_request)->pid, info->poll_events);
+  if (answer == PollAnswer::kWakeUp && poll_handle != nullptr) fuse_lowlevel_notify_poll(poll_handle);
   if (poll_handle != nullptr) fuse_pollhandle_destroy(poll_handle);
-  fuse_reply_poll(raw_request, POLLIN | POLLOUT | POLLRDNORM | POLLWRNORM);
+  fuse_reply_poll(raw_request,
+                  answer == PollAnswer::kNotReady ? 0 : POLLIN | POLLOUT | POLLRDNORM | POLLWRNORM);
 }
 
 // Whether one store to a mapping may have made two of the sorted `changes`.
@@ -333,7 +345,12 @@ class WriteBack : public std::enable_shared_from_this<WriteBack> {
         changes_(kernel_->BeginWriteBack(offset_, data_.view())),
         are_pages_current_(kernel_->WatchPages(offset_, data_.size())) {}
 
-  void Start() { VerifyMappingLocks(&WriteBack::SelectChanges); }
+  void Start() {
+    WaitForOwnClosedLocks(request_, handle_->id, SelectLocksOfMappings(request_.mount(), handle_->id),
+                          request_.MakeContinuation<void>([self = shared_from_this()](const KernelRequest&) {
+                            self->VerifyMappingLocks(&WriteBack::SelectChanges);
+                          }));
+  }
 
  private:
   void VerifyMappingLocks(void (WriteBack::*send)()) {
@@ -448,7 +465,8 @@ struct KernelWrite {
 enum class WritePosition : uint8_t {
   kOffset,
   kEnd,
-  kUnknown,  // Either. They are the same unless another client has just written there.
+  kUnknown,      // Either. They are the same unless another client has just written there.
+  kProbablyEnd,  // The same, but the write also fails if another client has changed the size in any way.
 };
 
 void StartWrite(const KernelWrite& write, KernelFile& kernel, WritePosition position) {
@@ -492,18 +510,23 @@ void StartWrite(const KernelWrite& write, KernelFile& kernel, WritePosition posi
   auto finish = [end_write, offset = offset](const Result<void>& written) {
     end_write(written ? Result<uint64_t>(offset) : ForwardError(written));
   };
-  if (position == WritePosition::kOffset && (!handle->has_write_behind || (open_flags & O_DSYNC) == 0)) {
+  const WriteExtent extent{offset, data.view()};
+  if (position != WritePosition::kOffset) {
+    return handle->file->WritePossibleAppend({.extent = extent,
+                                              .is_probable = position == WritePosition::kProbablyEnd,
+                                              .is_file_shared = kernel.IsShared() || !kernel.IsExact()},
+                                             request.options(), finish);
+  }
+  if (!handle->has_write_behind || (open_flags & O_DSYNC) == 0) {
     return ApplyWriterSettings(request, handle, [write, finish] {
       write.handle->file->Write(write.offset, write.data.view(), write.request.options(), finish);
     });
   }
-  const WriteExtent extent{offset, data.view()};
-  handle->file->WriteBack(
-      {&extent, 1}, position == WritePosition::kUnknown ? std::optional(WriteCondition()) : std::nullopt,
-      request.options(), [write, finish](Result<void> written) {
-        if (!written) return finish(written);
-        write.handle->file->WaitForAnnouncement(write.request.options(), finish);
-      });
+  handle->file->WriteBack({&extent, 1}, /*condition=*/std::nullopt, request.options(),
+                          [write, finish](Result<void> written) {
+                            if (!written) return finish(written);
+                            write.handle->file->WaitForAnnouncement(write.request.options(), finish);
+                          });
 }
 
 // The kernel would set the file position near the unbounded size, and no reply can change that. So the call
@@ -555,7 +578,8 @@ void StartWriteOfCall(const KernelWrite& write, const std::optional<WriteCall>& 
   if (!write.is_at_end || is_buffered) return StartWrite(write, *kernel, WritePosition::kOffset);
   InspectWrite(write, [write, kernel](const WriteMatches& matches) {
     if (matches.has_longer_append || matches.has_append == matches.has_overwrite)
-      return StartWrite(write, *kernel, WritePosition::kUnknown);
+      return StartWrite(write, *kernel,
+                        matches.is_probably_append ? WritePosition::kProbablyEnd : WritePosition::kUnknown);
     StartWrite(write, *kernel, matches.has_append ? WritePosition::kEnd : WritePosition::kOffset);
   });
 }
@@ -590,16 +614,35 @@ void ResolveWritePosition(const KernelWrite& write, uint32_t attempt_number) {
   });
 }
 
+void EraseCopyLimit(MountHandle& handle, uint32_t thread_id) {
+  std::erase_if(handle.copy_limits, [&](const CopyLimit& limit) { return limit.thread_id == thread_id; });
+}
+
+// Returns how many of the `size` bytes at `offset` the thread may write.
+size_t ApplyCopyLimit(MountHandle& handle, uint32_t thread_id, uint64_t offset, size_t size) {
+  const auto limit = std::ranges::find(handle.copy_limits, thread_id, &CopyLimit::thread_id);
+  if (limit == handle.copy_limits.end() || offset + size <= limit->end_offset) return size;
+  const bool is_copy = offset <= limit->end_offset && MayBeCopying(thread_id);
+  if (is_copy && offset < limit->end_offset) return limit->end_offset - offset;
+  EraseCopyLimit(handle, thread_id);
+  return is_copy ? 0 : size;
+}
+
 void Write(fuse_req_t raw_request, fuse_ino_t, const char* bytes, size_t size, off_t offset,
            fuse_file_info* info) {
   const KernelRequest request(raw_request);
   const std::shared_ptr<MountHandle> handle = request.GetHandle(info).shared_from_this();
+  if (info->writepage == 0 && size != 0) {
+    size = ApplyCopyLimit(*handle, request.GetThreadId(), offset, size);
+    if (size == 0) return request.ReplyError(EINTR);  // The copy returns the count that it has.
+  }
   const Buffer data = request.mount().channel.RetainBytes({bytes, size});
   if (info->writepage != 0) return std::make_shared<WriteBack>(request, handle, offset, data)->Start();
   request.DelayCancellation(kWriteCancellationDelay);
   const KernelWrite write{
       request,     handle, static_cast<uint64_t>(offset),
       info->flags, data,   request.mount().files.FindKernelFile(handle->id)->IsKernelEnd(offset)};
+  handle->written_range.RecordRequest();
   VerifyRingPosition(request, handle->written_range,
                      {handle->id.value, info->flags, write.offset, size, /*is_write=*/true},
                      [write, owner = info->lock_owner] {
@@ -625,6 +668,7 @@ class RangeCopy : public std::enable_shared_from_this<RangeCopy> {
         length_(length) {}
 
   void Start() {
+    EraseCopyLimit(*destination_.handle, request_.GetThreadId());
     const bool may_extend_source =
         source_.handle->id == destination_.handle->id && destination_.offset > source_.offset;
     const auto is_unaffected = [this](const std::shared_ptr<MountHandle>& handle) {
@@ -638,14 +682,19 @@ class RangeCopy : public std::enable_shared_from_this<RangeCopy> {
   }
 
  private:
-  // Unless an exact size has shortened `length_`, the kernel's own copy would read what it has added. So the
-  // call fails once the size is exact, and the kernel shortens its repetition.
+  // Unless an exact size has shortened `length_`, the kernel's own copy would read what it has added. So its
+  // writes get a limit. If they cannot be identified, the call fails, and the kernel shortens its repetition.
   void RefuseCopyWithinFile() {
     kernel_->WaitUntilExact(request_.GetThreadId(), request_.options(), [this, self = shared_from_this()] {
       if (request_.options().cancellation->IsCancelled()) return request_.ReplyError(EINTR);
       if (source_.offset + length_ <= kernel_->size()) return request_.ReplyError(EOPNOTSUPP);
       if (!kernel_->IsExact() || kernel_->IsSizeUnapplied()) return request_.ReplyError(EIO);
-      request_.ReplyError(source_.offset < kernel_->size() ? EINTR : EOPNOTSUPP);
+      if (source_.offset < kernel_->size()) {
+        if (!MayTraceThread(request_.GetThreadId())) return request_.ReplyError(EINTR);
+        destination_.handle->copy_limits.push_back(
+            {request_.GetThreadId(), destination_.offset + (kernel_->size() - source_.offset)});
+      }
+      request_.ReplyError(EOPNOTSUPP);
     });
   }
 

@@ -54,6 +54,7 @@ struct MountHandle : std::enable_shared_from_this<MountHandle> {
   ShortReadTracker short_reads;
   TransferredRange read_range;
   TransferredRange written_range;
+  std::vector<CopyLimit> copy_limits;
   bool has_tried_to_cache = false;  // An attempt to get the lease for read-ahead is running or has failed.
   bool is_dirty = false;            // Written since the last Sync began.
   uint32_t running_sync_count = 0;

@@ -125,6 +125,9 @@ absl::AnyInvocable<void(Task)> BeginLockRelease(MountState& mount, const MountHa
 // The kernel releases a closed descriptor's locks in the background. If a lock of `handle` may be lost, this
 // waits for such releases, so that the lock does not fail a call that follows the close.
 void WaitForClosedLostLocks(const KernelRequest& request, const MountHandle& handle, Task done);
+// The same, but only for the releases of the locks that `is_owned` selects and that may be lost.
+void WaitForOwnClosedLocks(const KernelRequest& request, FileId file, const LockFilter& is_owned,
+                           Callback<void> done);
 // The loss of a lock also fails the calls of its process through other descriptors. These select locks for
 // FileHandle::VerifyOwnerLocks. The first selects the locks that the process has set.
 LockFilter SelectLocksOfProcess(uint32_t process_id);

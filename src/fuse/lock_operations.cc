@@ -196,6 +196,22 @@ void EndLockRelease(MountState& mount, FileId file, LockRelease& release) {
   for (Task& waiter : waiters) waiter();
 }
 
+LockRelease* FindReleaseOfUnconfirmedLock(const MountFile& state, const LockFilter& is_owned) {
+  for (const std::shared_ptr<LockRelease>& release : state.lock_releases) {
+    if (release->is_complete) continue;
+    const LockFilter is_closed = [&](const FileLock& lock) {
+      const auto has_same_owner = [&](const FileLock& unlock) {
+        return unlock.kind == lock.kind && unlock.owner == lock.owner;
+      };
+      return std::ranges::any_of(release->unlocks, has_same_owner) && is_owned(lock);
+    };
+    for (const std::shared_ptr<MountHandle>& holder : state.kernel->handles()) {
+      if (!holder->file->AreLocksCurrent() && holder->file->HasLock(is_closed)) return release.get();
+    }
+  }
+  return nullptr;
+}
+
 // The process id is 0 for any process in another pid namespace.
 bool IsLockOfProcess(const FileLock& lock, uint32_t process_id) {
   return lock.pid == process_id && (lock.kind == LockKind::kRange || process_id != 0);
@@ -258,6 +274,20 @@ absl::AnyInvocable<void(Task)> BeginLockRelease(MountState& mount, const MountHa
 
 void WaitForClosedLostLocks(const KernelRequest& request, const MountHandle& handle, Task done) {
   handle.file->AreLocksCurrent() ? done() : WaitForClosedLocks(request, handle, std::move(done));
+}
+
+void WaitForOwnClosedLocks(const KernelRequest& request, FileId file, const LockFilter& is_owned,
+                           Callback<void> done) {
+  const MountFile* state = request.mount().files.Find(file);
+  LockRelease* release = state == nullptr ? nullptr : FindReleaseOfUnconfirmedLock(*state, is_owned);
+  if (release == nullptr) return done({});
+  Callback<void> resume = request.mount().deadlines.Guard<void>(
+      {.cancellation = request.options().cancellation}, false,
+      "waiting for the unlock of a closed descriptor",
+      [request, file, is_owned, done = std::move(done)](const Result<void>& waited) mutable {
+        waited ? WaitForOwnClosedLocks(request, file, is_owned, std::move(done)) : done(waited);
+      });
+  release->owner_waiters.emplace_back([resume = std::move(resume)]() mutable { resume({}); });
 }
 
 LockFilter SelectLocksOfProcess(uint32_t process_id) {
@@ -331,9 +361,12 @@ void RecordSharedPages(const MountHandle& reader, const std::set<uint32_t>& unma
 
 void VerifyOwnerLocks(const KernelRequest& request, const MountHandle& handle, LockFilter is_owned,
                       Task done) {
-  handle.file->VerifyOwnerLocks(
-      std::move(is_owned), /*adopts_locks=*/true, request.options(),
-      request.MakeContinuation<void>([done = std::move(done)](const KernelRequest&) mutable { done(); }));
+  auto verify = [file = handle.file, is_owned, done = std::move(done)](const KernelRequest& self) mutable {
+    file->VerifyOwnerLocks(
+        std::move(is_owned), /*adopts_locks=*/true, self.options(),
+        self.MakeContinuation<void>([done = std::move(done)](const KernelRequest&) mutable { done(); }));
+  };
+  WaitForOwnClosedLocks(request, handle.id, is_owned, request.MakeContinuation<void>(std::move(verify)));
 }
 
 void WaitForLockReleases(MountState& mount, FileId file, Task done) {

@@ -264,6 +264,19 @@ std::vector<BufferPart> FindBufferParts(uint32_t thread_id, const Transfer& tran
   return parts;
 }
 
+struct DescriptorState {
+  uint64_t inode = 0;  // Zero if it is closed or unreadable.
+  uint64_t position = 0;
+};
+
+DescriptorState ReadDescriptorState(uint32_t thread_id, int descriptor) {
+  const std::string text = ReadProcessFile(std::to_string(thread_id), fmt::format("fdinfo/{}", descriptor));
+  DescriptorState state;
+  GetField(text, "\nino:") >> state.inode;
+  GetField(text, "pos:") >> state.position;
+  return state;
+}
+
 struct SharedMapping {
   uint64_t begin = 0;
   uint64_t end = 0;
@@ -327,6 +340,26 @@ bool HaveSameKind(const std::vector<Transfer>& writes, const WriteSample& sample
       (is_append ? has_append : has_overwrite) = true;
   }
   return !(has_append && has_overwrite);
+}
+
+// Compares `sample` with ring entries that may lack its own, or may belong to another registered file.
+void AddUncertainMatches(uint32_t thread_id, const std::vector<Transfer>& writes, bool is_complete,
+                         const WriteSample& sample, WriteMatches& matches) {
+  bool has_append = false;
+  bool has_overwrite = false;
+  const bool have_same_kind = HaveSameKind(writes, sample);
+  for (Transfer write : writes) {
+    const bool is_append = IsAppend(sample.open_flags, write.flags);
+    if (is_append && has_append) continue;
+    if (is_append) write.offset = sample.offset;
+    const std::vector<BufferPart> parts =
+        FindBufferParts(thread_id, write, sample.inode, sample.offset, sample.length);
+    if (parts.empty() || !StartsWith(thread_id, parts, sample.prefix)) continue;
+    (is_append ? has_append : has_overwrite) = true;
+    // If the request's own entry has been reused, `write` is a later one that puts the same bytes there.
+    matches.has_overwrite |= !is_append && have_same_kind && (write.descriptor || is_complete);
+  }
+  matches.is_probably_append = has_append && !has_overwrite;
 }
 
 }  // namespace
@@ -397,11 +430,12 @@ WriteMatches FindWriteMatches(uint32_t thread_id, const WriteSample& sample) {
     }
   };
   // Another write of the same data also matches, so the request's own entry must be among them.
-  if (std::vector<Transfer> writes = ListRingTransfers(queues, /*is_write=*/true);
-      queues.is_complete && HaveSameKind(writes, sample))
-    add_matches(std::move(writes));
+  const std::vector<Transfer> ring_writes = ListRingTransfers(queues, /*is_write=*/true);
+  if (queues.is_complete && HaveSameKind(ring_writes, sample)) add_matches(ring_writes);
   if (const Result<SystemCall> call = WaitForSystemCall(thread_id))
     add_matches(ListCallTransfers(thread_id, *call, /*is_write=*/true));
+  if (!matches.has_append && !matches.has_overwrite)
+    AddUncertainMatches(thread_id, ring_writes, queues.is_complete, sample, matches);
   return matches;
 }
 
@@ -515,41 +549,63 @@ bool IsRingWorker(uint32_t thread_id) {
   return (ReadStatField(thread_id, kFlagsField) & kWorkerFlag) != 0;
 }
 
+bool IsBlockingRingWorker(uint32_t thread_id) {
+  return IsRingWorker(thread_id) &&
+         !ReadProcessFile(std::to_string(thread_id), "comm").starts_with("iou-sqp-");
+}
+
 bool MayBeInRingCall(uint32_t thread_id) {
   const Result<SystemCall> call = ReadSystemCall(thread_id);
   if (call) return call->number == SYS_io_uring_enter;
   return call.error().code == ErrorCode::kWouldBlock || IsRingWorker(thread_id);
 }
 
-bool IsRepeatedRingPosition(uint32_t thread_id, const TransferSample& sample) {
+bool IsRepeatedRingPosition(uint32_t thread_id, const TransferSample& sample, bool follows_ring_transfer) {
   const Result<SystemCall> call = WaitForSystemCall(thread_id);
   if (call ? call->number != SYS_io_uring_enter : !IsRingWorker(thread_id)) return false;
+  std::map<int, DescriptorState> descriptors;
+  const auto get_state = [&](int descriptor) {
+    const auto [entry, is_new] = descriptors.try_emplace(descriptor);
+    if (is_new) entry->second = ReadDescriptorState(thread_id, descriptor);
+    return entry->second;
+  };
+  const auto is_other_file = [&](int descriptor) { return get_state(descriptor).inode != sample.inode; };
   // ListRingTransfers omits these, although they can have an explicit offset.
-  const auto may_be_unlisted_transfer = [](const io_uring_sqe& entry) {
+  const auto may_be_unlisted_transfer = [&](const io_uring_sqe& entry) {
     constexpr int kFirstUnknownOpcode = 49;  // IORING_OP_READ_MULTISHOT. IORING_OP_WRITEV_FIXED is later.
-    return entry.opcode == IORING_OP_SPLICE || entry.opcode >= kFirstUnknownOpcode ||
-           (entry.flags & IOSQE_BUFFER_SELECT) != 0;
+    return entry.opcode == IORING_OP_SPLICE ||
+           ((entry.opcode >= kFirstUnknownOpcode ||
+             (!sample.is_write && (entry.flags & IOSQE_BUFFER_SELECT) != 0)) &&
+            ((entry.flags & IOSQE_FIXED_FILE) != 0 || !is_other_file(entry.fd)));
   };
   const SubmissionQueues queues = ReadSubmissionQueues(thread_id);
-  if (!queues.is_complete || std::ranges::any_of(queues.entries, may_be_unlisted_transfer)) return false;
-  std::map<int, size_t> entry_counts;  // Of those with offset -1, by descriptor.
+  if ((!queues.is_complete && !follows_ring_transfer) ||
+      std::ranges::any_of(queues.entries, may_be_unlisted_transfer))
+    return false;
+  // If the request's own entry has been reused, these are later calls that overlap its range.
+  size_t position_entry_count = 0;
   for (const Transfer& transfer : ListRingTransfers(queues, sample.is_write)) {
+    if (transfer.descriptor && is_other_file(*transfer.descriptor)) continue;
     if (sample.is_write && IsAppend(sample.open_flags, transfer.flags)) return false;
-    // A descriptor and iovecs can have changed since the submission, and so exclude no entry.
+    // Iovecs can have changed since the submission, and so exclude no entry.
     if (transfer.offset && *transfer.offset <= sample.offset &&
         (transfer.is_vectored || sample.offset - *transfer.offset + sample.length <= transfer.count))
       return false;
-    if (!transfer.offset && transfer.descriptor) ++entry_counts[*transfer.descriptor];
+    // A registered file is unknown, but a complete queue has the request's own entry.
+    if (!transfer.offset && (transfer.descriptor ? get_state(*transfer.descriptor).position == sample.offset
+                                                 : queues.is_complete && follows_ring_transfer))
+      ++position_entry_count;
   }
-  return std::ranges::any_of(entry_counts, [&](const std::pair<const int, size_t>& entry) {
-    if (entry.second < 2) return false;
-    const std::string descriptor =
-        ReadProcessFile(std::to_string(thread_id), fmt::format("fdinfo/{}", entry.first));
-    uint64_t inode = 0;
-    uint64_t position = 0;
-    return GetField(descriptor, "\nino:") >> inode && GetField(descriptor, "pos:") >> position &&
-           inode == sample.inode && position == sample.offset;
-  });
+  return position_entry_count >= (follows_ring_transfer ? 1 : 2);
+}
+
+bool IsInReadCall(uint32_t thread_id, const TransferSample& sample) {
+  const Result<SystemCall> call = ReadSystemCall(thread_id);
+  if (!call || (call->number != SYS_read && call->number != SYS_pread64)) return false;
+  const Transfer read = ListCallTransfers(thread_id, *call, /*is_write=*/false).front();
+  const DescriptorState state = ReadDescriptorState(thread_id, read.descriptor.value_or(-1));
+  return state.inode == sample.inode && read.offset.value_or(state.position) == sample.offset &&
+         read.count == sample.length;
 }
 
 Result<bool> IsInSpliceCall(uint32_t thread_id) {
@@ -573,6 +629,11 @@ Result<std::optional<int64_t>> ReadLockOffsetFromEnd(uint32_t thread_id) {
     return MakeError(ErrorCode::kUnsupported, "the struct flock of thread {} is unreadable", thread_id);
   }
   return lock.l_whence == SEEK_END ? std::optional(offset) : std::nullopt;
+}
+
+bool MayBeCopying(uint32_t thread_id) {
+  const Result<SystemCall> call = ReadSystemCall(thread_id);
+  return !call || call->number == SYS_copy_file_range;
 }
 
 bool MayBeRenaming(uint32_t thread_id) {

@@ -63,6 +63,8 @@ struct WriteMatches {
   bool has_overwrite = false;  // A write at an explicit offset, also past the end.
   bool has_append = false;
   bool has_longer_append = false;  // Its data is not compared.
+  // Only appends match, although the queues cannot show that one of them is the request's own entry.
+  bool is_probably_append = false;
 };
 
 // Compares `sample` with the thread's system call, and with its process's io_uring submission queues if those
@@ -82,8 +84,12 @@ bool IsInSubmitCall(uint32_t thread_id);
 Result<bool> IsInPageFault(uint32_t thread_id);
 // Returns whether the thread is known to wait in sendfile, splice or copy_file_range. Fails likewise.
 Result<bool> IsInSpliceCall(uint32_t thread_id);
+// Returns false if the thread is known to wait in a call other than copy_file_range.
+bool MayBeCopying(uint32_t thread_id);
 // Returns whether io_uring has started the thread. This needs no permission to trace it.
 bool IsRingWorker(uint32_t thread_id);
+// The same, but false for the thread of IORING_SETUP_SQPOLL.
+bool IsBlockingRingWorker(uint32_t thread_id);
 // Returns false if the thread is known to wait in a call that does not rename.
 bool MayBeRenaming(uint32_t thread_id);
 // Returns whether the thread is known to wait in a call that renames.
@@ -111,9 +117,12 @@ struct TransferSample {
 
 // Returns whether the thread belongs to io_uring, waits in io_uring_enter, or is running.
 bool MayBeInRingCall(uint32_t thread_id);
-// Returns whether `sample` is known to start an io_uring call with offset -1 that does not append, and the
-// process has another such entry for that descriptor. Waits for the memory map of the process.
-bool IsRepeatedRingPosition(uint32_t thread_id, const TransferSample& sample);
+// Returns whether `sample` is known to start an io_uring call with offset -1 that does not append, and is not
+// the first. `follows_ring_transfer` says that io_uring has just transferred that range. Waits for the memory
+// map of the process.
+bool IsRepeatedRingPosition(uint32_t thread_id, const TransferSample& sample, bool follows_ring_transfer);
+// Returns whether the thread is known to wait in a read or pread with exactly the range of `sample`.
+bool IsInReadCall(uint32_t thread_id, const TransferSample& sample);
 
 // A part of a read's data whose destination is a shared mapping.
 struct MappedRange {

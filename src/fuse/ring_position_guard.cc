@@ -46,7 +46,9 @@ void VerifyRingPosition(const KernelRequest& request, const TransferredRange& pr
         on_refusal();
         request.ReplyError(EOPNOTSUPP);
       },
-      [is_repeated, thread_id, sample] { *is_repeated = IsRepeatedRingPosition(thread_id, sample); });
+      [is_repeated, thread_id, sample, follows_ring_transfer = previous_range.has_ring_transfer()] {
+        *is_repeated = IsRepeatedRingPosition(thread_id, sample, follows_ring_transfer);
+      });
 }
 
 }  // namespace fairfs

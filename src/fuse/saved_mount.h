@@ -24,6 +24,12 @@ struct SavedRingRetry {
   RingRetryState state = RingRetryState::kArmed;
 };
 
+// The kernel's own copy within a file, in that thread, reaches the old end of its source at `end_offset`.
+struct CopyLimit {
+  uint32_t thread_id = 0;
+  uint64_t end_offset = 0;  // Of the destination.
+};
+
 // A MountHandle.
 struct SavedDescriptor {
   static constexpr size_t kRequiredFieldCount = 8;
@@ -42,6 +48,7 @@ struct SavedDescriptor {
   bool has_saved_locks = false;  // Release 0.2.0 saves only their owners.
   bool may_share_pages = false;
   std::vector<SavedRingRetry> ring_retries;
+  std::vector<CopyLimit> copy_limits;
 };
 
 struct SavedFile {

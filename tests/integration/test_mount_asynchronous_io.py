@@ -21,7 +21,7 @@ sys.path.insert(0, str(REPOSITORY / "tests/audit"))
 from read_paths import _IO_GETEVENTS, READ_PATHS, _call_kernel, call_aio  # noqa: E402
 
 SYS_IO_URING_SETUP, SYS_IO_URING_ENTER, IORING_OFF_SQES = 425, 426, 0x10000000
-IORING_OP_POLL_ADD, IORING_OP_READ, IORING_OP_WRITE = 6, 22, 23
+IORING_OP_POLL_ADD, IORING_OP_READ, IORING_OP_WRITE, IORING_OP_FTRUNCATE = 6, 22, 23, 55
 IOSQE_FIXED_FILE, IOSQE_IO_LINK, IOSQE_ASYNC = 1, 4, 16
 SYS_IO_URING_REGISTER, IORING_REGISTER_FILES, IORING_OP_NOP = 427, 2, 0
 ENTRY_COUNT, ENTRY_SIZE, ADDRESS_OFFSET = 4, 64, 16
@@ -190,11 +190,48 @@ def test_ring_overwrites_what_another_mount_has_just_appended(
     assert (mounts[1] / "f").read_bytes() == b"oooonnaa"
 
 
-@pytest.mark.xfail(reason="LOSS50: each stripe unit is a conditional write of its own", strict=False)
+def add_delayed_write(ring: Ring, event_descriptor: int, *arguments) -> None:
+    """Submit a write that starts once `event_descriptor` is readable."""
+    ring.add_request(
+        IORING_OP_POLL_ADD, event_descriptor, entry_flags=IOSQE_IO_LINK, call_flags=select.POLLIN
+    )
+    ring.add_request(IORING_OP_WRITE, *arguments)
+    ring.submit_requests()
+
+
+@pytest.mark.parametrize("hole_length", [0, 2 << 20])
+def test_ring_write_with_unknown_flags_writes_all_or_nothing(
+    mounts: list[Path], shared_descriptors: list[int], ring: Ring, event_descriptor: int, hole_length: int
+) -> None:
+    fcntl.fcntl(shared_descriptors[0], fcntl.F_SETFL, 0)
+    data = bytearray(b"n" * (4 << 20))
+    add_delayed_write(ring, event_descriptor, shared_descriptors[0], data, 4, IOSQE_ASYNC)
+    ring.erase_entries()
+    os.pwrite(shared_descriptors[1], b"aaaa", 4 + hole_length)
+    os.eventfd_write(event_descriptor, 1)
+    result, contents = ring.complete_requests(), (mounts[1] / "f").read_bytes()
+    outcome = (result, contents.count(b"n"), contents.count(b"a"))
+    assert outcome in [(-errno.EAGAIN, 0, 4), (len(data), len(data), 0)]
+
+
+def test_write_from_wrapped_queue_overwrites_what_another_mount_has_just_appended(
+    mounts: list[Path], shared_descriptors: list[int], ring: Ring
+) -> None:
+    fcntl.fcntl(shared_descriptors[0], fcntl.F_SETFL, 0)
+    data = bytearray(b"nn")
+    for _ in range(ENTRY_COUNT - 1):
+        ring.add_request(IORING_OP_NOP, -1)
+    ring.complete_requests()
+    os.pwrite(shared_descriptors[1], b"aaaa", 4)
+    ring.add_request(IORING_OP_WRITE, shared_descriptors[0], data, 4)
+    assert ring.complete_requests() == 2
+    assert (mounts[1] / "f").read_bytes() == b"oooonnaa"
+
+
 def test_refused_ring_write_of_several_stripe_units_writes_nothing(
     mounts: list[Path], shared_descriptors: list[int], ring: Ring
 ) -> None:
-    """The mount cannot read the flags for a registered file. io_uring repeats after EAGAIN, but not EIO."""
+    """io_uring repeats a write with O_DIRECT after EAGAIN, but not after EIO."""
     data, offset = bytearray(b"n" * (512 << 10)), (1 << 20) + 10
     os.ftruncate(shared_descriptors[0], offset)
     ring.register_files(shared_descriptors[0])
@@ -390,6 +427,45 @@ def test_ring_call_at_file_position_advances_or_fails(
     actual = b"".join(buffers[:success_count]) if is_read else (mounts[1] / "f").read_bytes()
     has_expected_data = actual == b"".join(expected[:success_count])
     assert has_expected_data, (results, actual[:9])
+
+
+@pytest.mark.parametrize("opcode", [IORING_OP_READ, IORING_OP_WRITE], ids=["read", "write"])
+@pytest.mark.parametrize("queue_state", ["wrapped", "registered", "new"])
+def test_second_ring_call_at_file_position_advances_or_fails_in_any_queue(
+    mounts: list[Path], ring: Ring, opcode: int, queue_state: str
+) -> None:
+    is_read = opcode == IORING_OP_READ
+    (mounts[0] / "f").write_bytes(b"aabb" if is_read else b"")
+    buffers = [bytearray(2 if is_read else part) for part in (b"aa", b"bb")]
+    results = []
+    with open(mounts[0] / "f", "r+b", 0) as file:
+        ring.register_files(file.fileno())
+        descriptor, entry_flags = (0, IOSQE_FIXED_FILE) if queue_state == "registered" else (file.fileno(), 0)
+        for _ in range(ENTRY_COUNT - len(buffers) if queue_state == "wrapped" else 0):
+            ring.add_request(IORING_OP_NOP, -1)
+        for buffer in buffers:
+            with contextlib.ExitStack() as stack:
+                call_ring = Ring(stack) if queue_state == "new" else ring
+                call_ring.add_request(opcode, descriptor, buffer, POSITION_OFFSET, entry_flags)
+                results.append(call_ring.complete_requests())
+    actual = b"".join(buffers).rstrip(b"\0") if is_read else (mounts[1] / "f").read_bytes()
+    assert (results, actual) in [([2, 2], b"aabb"), ([2, -errno.EOPNOTSUPP], b"aa")]
+
+
+@pytest.mark.parametrize("size", [0, 4, 6, 8])
+def test_ring_truncation_succeeds_at_present_and_earlier_sizes(
+    mounts: list[Path], shared_descriptors: list[int], ring: Ring, size: int
+) -> None:
+    """The mount must not take it for the kernel's truncation after a failed write."""
+    with open(os.memfd_create("probe"), "wb") as local_file:
+        ring.add_request(IORING_OP_FTRUNCATE, local_file.fileno())
+        if ring.complete_requests() == -errno.EINVAL:
+            pytest.skip("IORING_OP_FTRUNCATE needs Linux 6.9")
+    os.pwrite(shared_descriptors[1], b"aaaa", 4)
+    for _ in range(2):
+        ring.add_request(IORING_OP_FTRUNCATE, shared_descriptors[0], offset=size)
+        assert ring.complete_requests() == 0
+    assert (mounts[1] / "f").read_bytes() == b"ooooaaaa"[:size]
 
 
 def test_refused_ring_write_at_file_position_keeps_append_of_other_mount(

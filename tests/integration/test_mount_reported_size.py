@@ -118,3 +118,20 @@ def test_first_copy_within_a_file_accepts_length_past_the_end(paths, remote_writ
         count = ctypes.CDLL(None, use_errno=True).copy_file_range(
             file.fileno(), offsets[0], file.fileno(), offsets[1], ctypes.c_size_t(4000), 0)
         assert count == 1000, os.strerror(ctypes.get_errno())
+
+
+@pytest.mark.parametrize("size", [1000, 128 << 10, 200_000])
+def test_copy_within_a_file_beside_a_mappable_descriptor_ends_at_the_end_of_its_source(
+    paths, remote_writer, size
+):
+    data, length = os.urandom(size), 1 << 20
+    remote_writer.write(data)
+    with open(paths[0], "r+b", 0) as file, open(paths[0], "r+b", 0):
+        offsets = [ctypes.c_int64(offset) for offset in (0, length)]
+        count = ctypes.CDLL(None, use_errno=True).copy_file_range(
+            file.fileno(), ctypes.byref(offsets[0]), file.fileno(), ctypes.byref(offsets[1]),
+            ctypes.c_size_t(length), 0)
+        assert count == size, os.strerror(ctypes.get_errno())
+        assert [offset.value for offset in offsets] == [size, length + size]
+        assert os.pwrite(file.fileno(), b"++", length + size) == 2
+    assert paths[1].read_bytes() == data.ljust(length, b"\0") + data + b"++"

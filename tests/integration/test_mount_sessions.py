@@ -60,6 +60,11 @@ def lock_open_file_description(descriptor, operation):
 
 
 DESCRIPTION_LOCK_CALLS = {"ofd": lock_open_file_description, "flock": fcntl.flock}
+CALLS_AFTER_CLOSE = {
+    "pwrite": lambda descriptor: os.pwrite(descriptor, b"\0", 3),
+    "ftruncate": lambda descriptor: os.ftruncate(descriptor, 4),
+    "fallocate": lambda descriptor: os.posix_fallocate(descriptor, 0, 4),
+}
 
 
 @pytest.fixture(scope="module")
@@ -73,6 +78,7 @@ def descriptors_after_lock_loss(cluster):
         descriptors = {}
         lock_calls = dict.fromkeys(("written", "changed", "stored", "shared", "unattributed"), fcntl.lockf)
         lock_calls["mapped"] = fcntl.flock
+        lock_calls.update({f"closed_{name}": fcntl.flock for name in CALLS_AFTER_CLOSE})
         lock_calls.update(mapped_twice=fcntl.lockf, preloaded=fcntl.lockf, **DESCRIPTION_LOCK_CALLS)
         for name, lock_file in lock_calls.items():
             (other / name).write_bytes(b"old")
@@ -125,6 +131,17 @@ def test_lost_flock_fails_stores_through_mapping_of_second_descriptor(descriptor
         mapping[:1] = b"N"
         mapping.flush()
     assert os.pread(second, 3, 0) == b"New"
+
+
+@pytest.mark.parametrize("call_name", CALLS_AFTER_CLOSE)
+def test_call_succeeds_directly_after_close_of_lost_flock(descriptors_after_lock_loss, call_name):
+    locked, second = descriptors_after_lock_loss[f"closed_{call_name}"]
+    with pytest.raises(OSError, match="Input/output error"):
+        os.pwrite(second, b"bad", 0)
+    with open(os.devnull) as replacement:
+        os.dup2(replacement.fileno(), locked)  # Closes the file, and leaves a descriptor for the fixture.
+        CALLS_AFTER_CLOSE[call_name](second)
+    assert os.pread(second, 5, 0) == b"new\0"
 
 
 def get_path(descriptor):
