@@ -81,7 +81,7 @@ class ConfigReader {
     for (const TomlTable& disk : table.GetTableList("disks", kMaxDisksPerServer)) {
       server.disks.push_back(ReadDisk(disk));
     }
-    if (server.disks.empty()) table.Reject("disks", "expected at least one disk");
+    if (server.disks.empty()) table.Reject("disks", "expected at least one disk, also for a drained server");
     server.shard_count = GetDefaultShardCount(server.disks.size());
     table.ReadInteger("shard_count", server.shard_count, 1, static_cast<int64_t>(server.disks.size()));
     if (server.port + server.shard_count > UINT16_MAX + 1) {

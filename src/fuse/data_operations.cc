@@ -431,6 +431,7 @@ class WriteBack : public std::enable_shared_from_this<WriteBack> {
     if (!written) return request_.ReplyError(ConvertToErrno(written.error().code));
     kernel_->original_pages().RecordWriteBack(offset_, data_.view());
     RecordWrite(request_.mount(), handle_);
+    if (MountFile* file = request_.mount().files.Find(handle_->id)) file->last_write_back_handle = handle_;
     // Two mounts that invalidate dirty pages for each other would wait forever for their announcements.
     const auto reply = std::make_shared<Task>(
         [request = request_, size = data_.size()] { fuse_reply_write(request.get(), size); });

@@ -24,6 +24,7 @@ fuse_open_out BuildOpenReply(const MountHandle& handle) {
 void CloseHandle(MountState& mount, const MountHandle& handle) {
   MountFile& state = *mount.files.Find(handle.id);
   if (state.last_writer.lock().get() == &handle) state.last_writer.reset();
+  if (state.last_write_back_handle.lock().get() == &handle) state.last_write_back_handle.reset();
   mount.files.RemoveHandle(handle);
 }
 
@@ -251,6 +252,25 @@ void SyncHandle(const std::shared_ptr<MountHandle>& handle, const CallOptions& o
   SyncForOtherCaller(handle, options, std::move(finish));
 }
 
+// Like SyncHandle, but first reports the modification time of the write-backs. The kernel sends them through
+// the handle of the latest mapping, whichever process has made the stores.
+void SyncWithWriteBacks(MountState& mount, const std::shared_ptr<MountHandle>& handle,
+                        const CallOptions& options, absl::AnyInvocable<void(int)> done) {
+  const std::shared_ptr<MountHandle> writer = mount.files.Find(handle->id)->last_write_back_handle.lock();
+  if (!writer || writer == handle || (!writer->is_dirty && writer->running_sync_count == 0))
+    return SyncHandle(handle, options, std::move(done));
+  SyncForOtherCaller(writer, options, [handle, options, done = std::move(done)]() mutable {
+    SyncHandle(handle, options, std::move(done));
+  });
+}
+
+// A descriptor that is not writable cannot have made any stores.
+void SyncClosedHandle(MountState& mount, const std::shared_ptr<MountHandle>& handle,
+                      absl::AnyInvocable<void(int)> done) {
+  if (!handle->is_writable) return SyncHandle(handle, {kNoTimeout}, std::move(done));
+  SyncWithWriteBacks(mount, handle, {kNoTimeout}, std::move(done));
+}
+
 // Returns FileView::zero_truncation_count, or nothing after a failure.
 void QueryZeroTruncationCount(MountState& mount, FileId file, const CallOptions& options,
                               absl::AnyInvocable<void(std::optional<uint64_t>)> done) {
@@ -296,17 +316,18 @@ void Flush(fuse_req_t raw_request, fuse_ino_t, fuse_file_info* info) {
   const auto pending = std::make_shared<std::optional<KernelRequest>>(raw_request);
   MountState& mount = (*pending)->mount();
   const std::shared_ptr<MountHandle> handle = (*pending)->GetHandle(info).shared_from_this();
-  SyncHandle(handle, {kNoTimeout},
-             [&mount, pending, handle,
-              release_locks = BeginLockRelease(mount, *handle, info->lock_owner)](int error_number) mutable {
-               if (!handle->is_writable) error_number = 0;
-               release_locks([&mount, pending, handle, error_number] {
-                 RecordFailureTruncationCount(mount, handle, [pending, error_number] {
-                   if (*pending) (*pending)->ReplyError(error_number);
-                   pending->reset();
-                 });
-               });
-             });
+  SyncClosedHandle(
+      mount, handle,
+      [&mount, pending, handle,
+       release_locks = BeginLockRelease(mount, *handle, info->lock_owner)](int error_number) mutable {
+        if (!handle->is_writable) error_number = 0;
+        release_locks([&mount, pending, handle, error_number] {
+          RecordFailureTruncationCount(mount, handle, [pending, error_number] {
+            if (*pending) (*pending)->ReplyError(error_number);
+            pending->reset();
+          });
+        });
+      });
   if (*pending) ReplyIfExiting(pending, handle);
 }
 
@@ -317,12 +338,13 @@ void Release(fuse_req_t request, fuse_ino_t, fuse_file_info* info) {
   fuse_reply_err(request, 0);
   handle->is_released = true;
   handle->is_dirty = handle->has_write_behind;
-  SyncHandle(handle, {kNoTimeout},
-             [&mount, handle, release_locks = BeginLockRelease(mount, *handle, std::nullopt)](int) mutable {
-               release_locks([&mount, handle] {
-                 WaitForLockReleases(mount, handle->id, [&mount, handle] { CloseHandle(mount, *handle); });
-               });
-             });
+  SyncClosedHandle(
+      mount, handle,
+      [&mount, handle, release_locks = BeginLockRelease(mount, *handle, std::nullopt)](int) mutable {
+        release_locks([&mount, handle] {
+          WaitForLockReleases(mount, handle->id, [&mount, handle] { CloseHandle(mount, *handle); });
+        });
+      });
 }
 
 void ReplySynced(const KernelRequest& request, const std::shared_ptr<MountHandle>& handle, int error_number) {
@@ -338,7 +360,7 @@ void ReplySynced(const KernelRequest& request, const std::shared_ptr<MountHandle
 }
 
 void SyncAndReply(const KernelRequest& request, const std::shared_ptr<MountHandle>& handle) {
-  SyncHandle(handle, request.options(), [request, handle](int error_number) {
+  SyncWithWriteBacks(request.mount(), handle, request.options(), [request, handle](int error_number) {
     if (error_number == EINTR) return request.ReplyError(EINTR);
     if (error_number != 0 || !request.mount().files.HasUnreportedError(handle->id))
       return ReplySynced(request, handle, error_number);

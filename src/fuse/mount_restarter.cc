@@ -92,6 +92,11 @@ bool MountRestarter::HandleRequest(std::string_view request) {
 
 void MountRestarter::WaitUntilIdle(TimePoint deadline) {
   if (is_cancelled_) return;
+  // The agent's setattr may be held, or may wait for the inode lock of any held request.
+  if (mount_.files.IsApplyingPermissions()) {
+    mount_.channel.OpenGate();
+    mount_.channel.CloseGate();
+  }
   mount_.channel.ProcessHeldRequests();
   // These own handles that the kernel does not know.
   mount_.read_cache.Clear();

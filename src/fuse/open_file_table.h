@@ -49,6 +49,7 @@ struct MountFile {
   std::map<std::pair<LockKind, uint64_t>, const MountHandle*> lock_owners;
   std::deque<std::shared_ptr<LockRelease>> lock_releases;  // In progress, in the order of their starts.
   std::weak_ptr<MountHandle> last_writer;
+  std::weak_ptr<MountHandle> last_write_back_handle;
   std::shared_ptr<KernelPermissions> permissions;  // Null after a restart, until the first reply.
 };
 

@@ -2,6 +2,7 @@
 #include "metadata/cluster_state.h"
 #include "metadata/job_registry.h"
 #include "metadata/operations.h"
+#include "scheduler/job_weights.h"
 
 namespace fairfs {
 namespace {
@@ -45,7 +46,8 @@ Result<JobSettings> Execute(Operation& operation, const SetJobRequest& request) 
   Transaction& transaction = operation.transaction;
   std::string key = MakeKey(Table::kJob, request.name);
   const std::optional<JobRecord> existing = transaction.Get<JobRecord>(key);
-  JobRecord job = existing.value_or(JobRecord{.settings = {.name = request.name}});
+  JobRecord job = existing.value_or(
+      JobRecord{.settings = {.name = request.name, .weight = GetDefaultWeight(MakeJobId(request.name))}});
   JobSettings& settings = job.settings;
   settings.weight = request.weight.value_or(settings.weight);
   settings.reservation_bytes_per_s =

@@ -330,7 +330,9 @@ Result<EmptyReply> Execute(Operation& operation, const CloseRequest& request) {
           std::max(inode->attributes.size, std::min(report.data_end, GetMaxSize(*inode)));
       SetChargedBytes(transaction, *inode, std::max(inode->charged_bytes, inode->attributes.size));
     }
-    if (report.modification_time && *report.modification_time > inode->report_floor) {
+    // A `report_floor` in the future came from a wrong clock, so it does not order the write.
+    if (report.modification_time &&
+        (*report.modification_time > inode->report_floor || inode->report_floor > transaction.time())) {
       MarkModified(operation, *inode, std::min(*report.modification_time, transaction.time()));
     }
     inode->has_lost_writer |= report.has_unknown_outcome;

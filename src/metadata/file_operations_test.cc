@@ -138,6 +138,28 @@ TEST_F(FileTest, MountListsAnOpenDirectoryWithoutReadPermission) {
   EXPECT_ERROR(user.Call(LeasedListRequest{.directory = directory}), ErrorCode::kPermissionDenied);
 }
 
+// Returns whether a write after a backward step of the leader's clock changes the modification time.
+bool IsWriteAfterClockStepRecorded(TestCluster& cluster, TestClient& client, Duration report_delay) {
+  const OpenReply open = client.OpenForWriting("a").value();
+  cluster.executor.StepWallClock(5s);
+  EXPECT_OK(client.Close(client.OpenForWriting("a").value(),
+                         {.modification_time = cluster.executor.GetWallTime()}));
+  const FileTime old_time = client.Stat("a")->modification_time;
+  cluster.executor.StepWallClock(-5s);
+  const WallTime write_time = cluster.executor.GetWallTime();
+  cluster.executor.RunFor(report_delay);
+  EXPECT_OK(client.Close(open, {.modification_time = write_time}));
+  return client.Stat("a")->modification_time != old_time;
+}
+
+TEST_F(FileTest, WriteAfterAClockStepChangesTheModificationTime) {
+  EXPECT_TRUE(IsWriteAfterClockStepRecorded(cluster, client, 1s));
+}
+
+TEST_F(FileTest, KnownIssueLateReportOfAWriteAfterAClockStepIsIgnored) {
+  EXPECT_FALSE(IsWriteAfterClockStepRecorded(cluster, client, 6s));
+}
+
 TEST_F(FileTest, ExplicitModificationTimeOutlivesEarlierWrites) {
   const OpenReply open = client.OpenForWriting("a").value();
   const WallTime write_time = cluster.executor.GetWallTime();

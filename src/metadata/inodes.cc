@@ -118,8 +118,13 @@ void DropLink(Transaction& transaction, Inode& inode, FileId directory) {
   if (inode.IsDirectory() || attributes.link_count == 1) {
     attributes.link_count = 0;  // The inode itself stays charged until it is deleted.
   } else {
-    std::ignore =
-        ChangeChargedInode(transaction, inode, QuotaLimits::kIgnore, [&] { --attributes.link_count; });
+    // Links that are older than a project can lie on both sides of its boundary.
+    const Result<Inode> former_parent = LoadInode(transaction, directory);
+    const Result<Inode> parent = LoadInode(transaction, inode.parent);
+    std::ignore = ChangeChargedInode(transaction, inode, QuotaLimits::kIgnore, [&] {
+      --attributes.link_count;
+      if (former_parent && parent && former_parent->project == inode.project) inode.project = parent->project;
+    });
   }
   attributes.change_time = transaction.time();
   StoreOrDeleteInode(transaction, inode);

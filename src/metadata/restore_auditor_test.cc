@@ -51,6 +51,22 @@ TEST_F(RestoreAuditorTest, AuditWaitsForTheUpgradeOfAStorageServer) {
   EXPECT_EQ(CountLostRanges().value(), 1);
 }
 
+TEST_F(RestoreAuditorTest, ModificationAgeMatchesOnlyAfterTheAudit) {
+  const auto count_matches = [this] {
+    const PreviewScanRequest request{.parameters = {.top = kRootDirectory,
+                                                    .ranges = {{kRootDirectory}},
+                                                    .filter = {.min_modification_age = 5s}}};
+    return client.Call(request).value().ranges.at(0).matches.size();
+  };
+  cluster.storage->data_end_reply = DataEndReply();
+  RestoreInode();
+  EXPECT_EQ(count_matches(), 0);
+  cluster.storage->data_end_reply = {.has_audit_fields = true};
+  ASSERT_OK(CountLostRanges());
+  cluster.executor.RunFor(6s);
+  EXPECT_EQ(count_matches(), 1);
+}
+
 // A leader of release 0.2.0 preserves Inode::is_unwritten when it applies a write report.
 TEST_F(RestoreAuditorTest, BackupDigestOverridesIsUnwritten) {
   inode.is_unwritten = true;

@@ -23,6 +23,8 @@ bool Matches(const EntryFilter& filter, const Inode& inode, WallTime now) {
       MayBeOpen(inode)
           ? now
           : std::max({attributes.access_time, attributes.modification_time, attributes.change_time});
+  // Only the audit of a restored file reveals the writes after the backup.
+  if (filter.min_modification_age && inode.NeedsAudit()) return false;
   if (filter.HasSizeCondition() && (attributes.type != FileType::kRegular ||
                                     (inode.IsSizeExact() && !filter.MatchesSize(attributes.size)))) {
     return false;

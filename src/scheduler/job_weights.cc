@@ -22,6 +22,11 @@ bool IsSystemJob(JobId job) {
   return std::ranges::any_of(kSystemWeights, [job](const auto& entry) { return entry.first == job; });
 }
 
+double GetDefaultWeight(JobId job) {
+  const auto* entry = std::ranges::find(kSystemWeights, job, &std::pair<JobId, double>::first);
+  return entry == std::end(kSystemWeights) ? 1 : entry->second;
+}
+
 void JobWeights::SetTable(const JobTable& table) {
   jobs_.clear();
   accounts_.clear();

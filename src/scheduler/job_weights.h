@@ -11,6 +11,8 @@
 namespace fairfs {
 
 bool IsSystemJob(JobId job);
+// Returns the weight of `job` if it has no settings.
+double GetDefaultWeight(JobId job);
 // Returns true for the system jobs whose requests may wait for any time: repair, cleaning and scrubbing.
 inline bool IsBackgroundJob(JobId job) { return job == kRepairJob || job == kCleanJob || job == kScrubJob; }
 

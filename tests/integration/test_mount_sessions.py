@@ -10,7 +10,7 @@ import sys
 
 import pytest
 
-from conftest import list_processes
+from conftest import list_processes, wait_until
 from mount_support import mount_cluster, pause_processes, start_python
 
 
@@ -255,3 +255,24 @@ def test_fsync_reports_modification_time_of_stores_beside_lock_holder(cluster, t
         mapping[:] = b"new"
         mapping.flush()
         assert other_path.stat().st_mtime > 1
+
+
+@pytest.mark.parametrize("call", ["close", "fsync_of_new_descriptor", "last_munmap"])
+def test_modification_time_of_stores_is_reported_beside_later_mapping(cluster, tmp_path, call):
+    with contextlib.ExitStack() as stack:
+        path, other_path = (
+            stack.enter_context(mount_cluster(cluster, tmp_path / name)) / tmp_path.name for name in "ab"
+        )
+        path.write_bytes(b"old")
+        os.utime(path, (1, 1))
+        file = stack.enter_context(open(path, "r+b", 0))
+        with mmap.mmap(file.fileno(), 3) as mapping:
+            stack.enter_context(mmap.mmap(stack.enter_context(open(path, "r+b", 0)).fileno(), 3))
+            if call == "last_munmap":
+                file.close()
+            mapping[:] = b"new"
+        if call == "fsync_of_new_descriptor":
+            os.fsync(stack.enter_context(open(path, "rb", 0)).fileno())
+        else:
+            file.close()
+        wait_until(lambda: other_path.stat().st_mtime > 1, timeout_s=10 if call == "last_munmap" else 0)
