@@ -11,7 +11,7 @@ import stat
 from collections import Counter
 from collections.abc import Callable, Iterator
 from pathlib import PurePosixPath
-from typing import Any
+from typing import Any, NamedTuple
 
 from fsspec import AbstractFileSystem
 from fsspec.callbacks import Callback
@@ -99,9 +99,15 @@ def _expand_patterns(
     return sorted(paths)
 
 
-def _check_moves(moves: list[tuple[str, str]]) -> None:
+class _Move(NamedTuple):
+    source: str
+    destination: str
+    depth: int = 0  # The number of components of `destination` below the path that the caller has named.
+
+
+def _check_moves(moves: list[_Move]) -> None:
     """Raise an error if one move could replace a file that another one moves."""
-    paths = [[PurePosixPath(posixpath.normpath(path)) for path in move] for move in moves]
+    paths = [[PurePosixPath(posixpath.normpath(path)) for path in move[:2]] for move in moves]
     sources = {source for source, _ in paths}
     source_counts = Counter(ancestor for source in sources for ancestor in source.parents)
     destination_counts = Counter(destination for _, destination in paths)
@@ -351,16 +357,32 @@ class FairfsFileSystem(AbstractFileSystem):
         """Move by atomic renames only. fsspec's default copies, and then removes whatever the source has."""
         moves = self._plan_moves(path1, path2)
         _check_moves(moves)
-        for source, destination in moves:
-            if self.auto_mkdir:
-                self.client.make_directories(self._parent(destination))
-            self._move_entry(source, destination)
+        for move in moves:
+            self._prepare_parents(move)
+            self._move_entry(move.source, move.destination, follows_symlink=move.depth == 0)
 
-    def _plan_moves(self, path1: Any, path2: Any) -> list[tuple[str, str]]:
+    def _prepare_parents(self, move: _Move) -> None:
+        """Below the named destination, refuse a symlink and copy the permissions of a missing directory."""
+        parents = PurePosixPath(move.destination).parents
+        source_parents = PurePosixPath(posixpath.normpath(move.source)).parents
+        if self.auto_mkdir and parents:
+            self.client.make_directories(str(parents[max(move.depth - 1, 0)]))
+        for index in reversed(range(move.depth - 1)):
+            parent = str(parents[index])
+            if self.auto_mkdir and not self.lexists(parent):
+                with contextlib.suppress(FileExistsError):
+                    self._create_directory_like(str(source_parents[index]), parent)
+                    # The source's ancestor may be read-only.
+                    permissions = stat.S_IMODE(self.client.stat(parent).mode) | stat.S_IRWXU
+                    self.client.set_attributes(parent, permissions=permissions)
+            if not self._is_real_directory(parent):
+                raise NotADirectoryError(errno.ENOTDIR, os.strerror(errno.ENOTDIR), parent)
+
+    def _plan_moves(self, path1: Any, path2: Any) -> list[_Move]:
         """Return the path and the new path of each entry."""
         sources = self._find_move_sources(path1)
         if isinstance(path2, (list, tuple)):
-            return list(zip(sources, self._strip_protocol(list(path2)), strict=True))
+            return [_Move(*paths) for paths in zip(sources, self._strip_protocol(list(path2)), strict=True)]
         destination = self._strip_protocol(path2)
         if len(sources) == 1:
             is_into_directory = os.fspath(path2).endswith("/")
@@ -369,19 +391,25 @@ class FairfsFileSystem(AbstractFileSystem):
             else:
                 is_into_directory |= self.isdir(destination)
             if not is_into_directory:
-                return [(sources[0], destination)]
+                return [_Move(sources[0], destination)]
         paths = set(map(PurePosixPath, sources))
         top_paths = sorted(str(path) for path in paths if paths.isdisjoint(path.parents))
         # `relpath` normalizes its arguments, and would lead out of `destination` if `parent` had not been.
         parent = posixpath.commonpath([posixpath.dirname(posixpath.normpath(path)) for path in top_paths])
-        return [(path, posixpath.join(destination, posixpath.relpath(path, parent))) for path in top_paths]
+        relative_paths = {path: posixpath.relpath(path, parent) for path in top_paths}
+        return [
+            _Move(path, posixpath.join(destination, relative_path), len(PurePosixPath(relative_path).parts))
+            for path, relative_path in relative_paths.items()
+        ]
 
     def _find_move_sources(self, path: Any) -> list[str]:
         if isinstance(path, (list, tuple)):
             return [source for item in path for source in self._find_move_sources(item)]
         return _expand_patterns(self, path)
 
-    def _move_entry(self, source: str, destination: str, source_inodes: tuple[int, ...] = ()) -> None:
+    def _move_entry(
+        self, source: str, destination: str, follows_symlink: bool, source_inodes: tuple[int, ...] = ()
+    ) -> None:
         """Rename, or merge a directory into an existing one, as fsspec's `copy` does."""
         if self._is_symlink_to(source, destination):
             raise shutil.SameFileError(errno.EINVAL, "the source is a symlink to the destination", source)
@@ -395,11 +423,14 @@ class FairfsFileSystem(AbstractFileSystem):
                 raise
         if not self.isdir(destination):
             self._create_directory_like(source, destination)
+        if not follows_symlink and not self._is_real_directory(destination):
+            raise NotADirectoryError(errno.ENOTDIR, os.strerror(errno.ENOTDIR), destination)
         if self.client.stat(destination).inode in source_inodes:
             raise OSError(errno.EINVAL, "the destination is the source directory", source, None, destination)
         source_inodes += (self.client.stat(source).inode,)
         for name in self.client.list_directory(source):
-            self._move_entry(posixpath.join(source, name), posixpath.join(destination, name), source_inodes)
+            paths = posixpath.join(source, name), posixpath.join(destination, name)
+            self._move_entry(*paths, follows_symlink=False, source_inodes=source_inodes)
         self.client.remove_directory(source)
 
     def _create_directory_like(self, source: str, destination: str) -> None:

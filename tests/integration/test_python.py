@@ -423,3 +423,41 @@ def test_fortran_ordered_array_is_transferred_in_memory_order(client, directory)
         file.write_at(0, expected)
         assert file.read_into_at(0, actual) == expected.nbytes and (actual == expected).all()
         assert file.read() == expected.tobytes("F")
+
+
+@pytest.mark.parametrize("names", [("old", "new"), ("old/data", "new/"), ("old/*/file", "new")])
+def test_fsspec_mv_follows_no_symlink_below_its_destination(client, filesystem, directory, names):
+    filesystem.pipe({f"{directory}/{name}/file": name.encode() for name in ("old/data", "old/x", "private")})
+    client.make_directory(f"{directory}/new")
+    client.make_symlink("../private", f"{directory}/new/data")
+    with pytest.raises(NotADirectoryError):
+        filesystem.mv(*[f"{directory}/{name}" for name in names])
+    assert filesystem.cat(f"{directory}/private/file") == b"private"
+    filesystem.mv(f"{directory}/old/data", f"{directory}/new/data")
+    assert filesystem.cat(f"{directory}/private/file") == b"old/data"
+
+
+@pytest.mark.xfail(strict=True, reason="SEC9: each rename of a merge resolves its whole path again")
+def test_fsspec_mv_follows_no_symlink_that_appears_during_it(client, filesystem, directory, monkeypatch):
+    def replace_destination_and_list(path):
+        client.rename(f"{directory}/new/data", f"{directory}/replaced")
+        client.make_symlink("../private", f"{directory}/new/data")
+        return client.list_directory(path)
+
+    def list_directory(path):
+        return (replace_destination_and_list if path.endswith("/data") else client.list_directory)(path)
+
+    for name in ("old/data", "new/data", "private"):
+        filesystem.pipe(f"{directory}/{name}/file", name.encode())
+    monkeypatch.setattr(filesystem.client, "list_directory", list_directory)
+    filesystem.mv(f"{directory}/old", f"{directory}/new")
+    assert filesystem.cat(f"{directory}/private/file") == b"private"
+
+
+def test_fsspec_mv_of_pattern_keeps_permissions_of_directories(client, filesystem, directory):
+    filesystem.pipe({f"{directory}/runs/{name}/out/a.nc": b"" for name in ("private", "public")})
+    client.set_attributes(f"{directory}/runs/private", permissions=0o710)
+    filesystem.mv(f"{directory}/runs/*/out/*.nc", f"{directory}/archive/")
+    names = ["", "private", "private/out", "public"]
+    modes = [stat.S_IMODE(client.stat(f"{directory}/archive/{name}").mode) for name in names]
+    assert modes == [0o755, 0o710, 0o755, 0o755]

@@ -75,6 +75,12 @@ class Cluster:
         time.sleep(0.2)
         return mount_point
 
+    def connect_client(self):
+        os.environ["FAIRFS_LIBRARY"] = str(Path(os.environ["FAIRFS_BUILD"]) / "lib" / "libfairfs.so")
+        sys.path.insert(0, str(Path(os.environ["FAIRFS_SOURCE"]) / "python"))
+        import fairfs
+        return fairfs.Client(self.environment["FAIRFS_CONFIG"])
+
     def list_daemon_pids(self, kind):
         """`kind` is "storage", "metadata" or "etcd"."""
         paths = sorted((self.cluster_directory / "run").glob(f"{kind}*.pid"))

@@ -1,0 +1,9 @@
+# SEC9: root's fsspec `mv` followed a user's symlink below the destination
+
+- **Found by** a model tester. A merge of a user's directory replaced another user's file in a directory of mode 0700.
+- **Cause.** After `ENOTDIR`, `mv` merged if the destination resolved to a directory. The intermediate directories of a pattern were resolved likewise.
+- **Fix.** Only the destination that the caller names may be a symlink. One below it gives `NotADirectoryError`.
+- **Tests.** `test_fsspec_mv_follows_no_symlink_below_its_destination`, and the tester's `mount/fsspec_mv_follows_destination_symlink`.
+- **Cost.** One or two more metadata requests for each such directory. A merge into a tree that has such a symlink on purpose now fails there.
+- **Still open.** Each rename resolves its whole path, so a symlink that replaces a directory after the check is followed
+  (`test_fsspec_mv_follows_no_symlink_that_appears_during_it`, expected to fail). The C interface has no call relative to a directory's inode. Adding those was not tried.
