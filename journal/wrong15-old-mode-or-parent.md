@@ -25,9 +25,11 @@ A mount that may not trace the caller cannot read its system call, so there a `s
 Beside another rename on the node, a `getattr` that has waited 20 s gives `ESTALE` in place of the old `..`, and the kernel repeats a path's walk once
 (`test_parent_follows_move_during_another_rename[30]`). `..` is still old after 1 s for a caller that may be renaming, or if the listing of the new parent or a directory's lock
 takes that long. The wait has a timeout because the caller may hold a lock that the agent needs. The mode is old if a running write holds the inode's lock for over 1 s.
-The mode is not refreshed in this way on a read-only mount, for a directory, or after a `chmod` during the file's first open. A user's own
-mount finds the new path only if the user may search its ancestors ([WRONG55](wrong55-old-parent-below-unreadable-directory.md);
-`test_former_parent_is_unreachable_after_move_into_private_directory`, expected to fail).
+The mode is not refreshed in this way on a read-only mount, for a directory, or after a `chmod` during the file's first open.
+
+**A move below a private directory.** A user's own mount cannot look up that path, so `..` stayed the former parent. The agent now moves the entry into a directory that exists only in
+the kernel and gives other callers `EACCES`. Until the path is searchable again, `getcwd` shows placeholder names, and each use of the directory repeats the relocation. The tests are
+`test_former_parent_is_unreachable_after_move_into_private_directory` and `test_parent_follows_mode_of_private_directory`.
 
 **Follow-up.** A model tester found that `ls -l` of many moved directories listed their parent once for each. The
 recorded name is now tried first.

@@ -15,9 +15,12 @@ A second tester found that each new thread's first write could wait for that tim
 process and program name, and not again for the process that opened the file. The timeout is 1 s. An `exec` that keeps the name still goes unnoticed: the
 files of `/proc` that identify an `exec` wait for it, and it may wait for the mount.
 
-**Remaining.** For a redirection, an exported `FAIRFS_JOB` or a nonzero `FAIRFS_WRITE_BEHIND` still has no effect, because the job and the
+**Redirected output.** If the first write of a descriptor comes from another program of the opener's user, the mount reads that program's job in the background and renews the
+capability with it (`test_redirected_output_is_charged_to_exported_job`). A Slurm job is kept. That costs one read of `/proc` for each open for writing, and one for its first write.
+
+**Remaining.** An exported `FAIRFS_JOB` has no effect on redirected input or on the writes before that renewal, and a nonzero `FAIRFS_WRITE_BEHIND` has none at all, because the job and the
 buffer grant come with the open. The mount cannot see a shell's variables then: `environ_read` (fs/proc/base.c) copies only `mm->env_start` to
-`mm->env_end`, the block that the `exec` wrote, and a shell keeps later variables on its heap. Changing a handle's job at its first write was not tried.
+`mm->env_end`, the block that the `exec` wrote, and a shell keeps later variables on its heap.
 `test_exported_job_applies_to_redirection` is expected to fail.
 
 **Tests.** `tests/integration/test_mount_isolation.py`.

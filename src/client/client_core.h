@@ -66,6 +66,8 @@ class FileHandle {
   virtual bool IsCreated() const = 0;
   // The job that its requests are charged to.
   virtual JobId GetJob() const = 0;
+  // Takes effect once the leader has renewed the capability. Another user's job gives the caller's own.
+  virtual void ChangeJob(std::string job) = 0;
   // See DirectoryGrant.
   virtual const std::optional<FileAttributes>& GetDirectoryAttributes() const = 0;
   // Returns the size in the file's kWriteBehindAttribute, which applies only if the caller then sets it.

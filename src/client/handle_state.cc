@@ -72,6 +72,12 @@ void HandleState::RenewCapability(const Deadline& deadline, Callback<void> done)
                  });
 }
 
+void HandleState::ChangeJob(std::string job) {
+  if (is_closed_ || job == open_request_.context.job) return;
+  open_request_.context.job = std::move(job);
+  RenewCapability({}, [](const Result<void>&) {});
+}
+
 void HandleState::Maintain() {
   if ((may_be_lost_ || context_.executor.GetTime() >= renewal_time_) && renewal_waiters_.empty())
     RenewCapability({}, [](Result<void>) {});

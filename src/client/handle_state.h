@@ -54,6 +54,8 @@ class HandleState : public std::enable_shared_from_this<HandleState> {
   // Renews the capability in the background once half of its lifetime has passed, or to find out whether
   // the handle has survived an expiry of the session.
   void Maintain();
+  // See FileHandle::ChangeJob.
+  void ChangeJob(std::string job);
 
   // Whether the leader may have released the handle. It then serves no read or write until it is confirmed.
   bool MayBeLost() const { return may_be_lost_; }

@@ -38,6 +38,7 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
   const FileAttributes& GetAttributes() const override { return attributes_; }
   bool IsCreated() const override { return is_created_; }
   JobId GetJob() const override { return access_.handle->capability().job; }
+  void ChangeJob(std::string job) override { access_.handle->ChangeJob(std::move(job)); }
   const std::optional<FileAttributes>& GetDirectoryAttributes() const override {
     return directory_attributes_;
   }

@@ -133,6 +133,10 @@ void ReplyDirectoryAttributes(const KernelRequest& request, NodeId node, bool is
 // The kernel passes a handle only for lseek.
 void GetAttributes(fuse_req_t raw_request, fuse_ino_t node, fuse_file_info* info) {
   const KernelRequest request(raw_request);
+  if (node == kUnreachableDirectory.value) {
+    if (!IsFromAgent(request)) return request.ReplyError(EACCES);
+    return SendAttributes(request, BuildUnreachableDirectoryAttributes());
+  }
   // The agent probes through a descriptor if no path leads to the mount.
   if (const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(FileId{node});
       kernel && kernel->HasRunningProbe() && IsFromAgent(request))

@@ -640,6 +640,7 @@ void Write(fuse_req_t raw_request, fuse_ino_t, const char* bytes, size_t size, o
   const Buffer data = request.mount().channel.RetainBytes({bytes, size});
   if (info->writepage != 0) return std::make_shared<WriteBack>(request, handle, offset, data)->Start();
   request.DelayCancellation(kWriteCancellationDelay);
+  AdoptWriterJob(request, handle);
   const KernelWrite write{
       request,     handle, static_cast<uint64_t>(offset),
       info->flags, data,   request.mount().files.FindKernelFile(handle->id)->IsKernelEnd(offset)};
@@ -757,6 +758,7 @@ void CopyRange(fuse_req_t raw_request, fuse_ino_t, off_t source_offset, fuse_fil
   const KernelRequest request(raw_request);
   request.DelayCancellation(kWriteCancellationDelay);
   const std::shared_ptr<MountHandle> writer = request.GetHandle(destination).shared_from_this();
+  AdoptWriterJob(request, writer);
   const auto copy = std::make_shared<RangeCopy>(
       request, RangeCopy::Position{request.GetHandle(source).shared_from_this(), uint64_t(source_offset)},
       RangeCopy::Position{writer, uint64_t(destination_offset)}, std::min<uint64_t>(length, kMaxCopyLength));

@@ -1,5 +1,8 @@
 #include "fuse/directory_tracker.h"
 
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include <charconv>
 
 namespace fairfs {
@@ -22,6 +25,15 @@ std::string PrependName(const std::string& name, const std::string& path) {
 bool IsTracked(FileType type) { return type != FileType::kRegular && type != FileType::kSymlink; }
 
 }  // namespace
+
+FileAttributes BuildUnreachableDirectoryAttributes() {
+  return {.inode = kUnreachableDirectory.value,
+          .type = FileType::kDirectory,
+          .mode = S_IXUSR,
+          .link_count = 2,
+          .uid = geteuid(),
+          .gid = getegid()};
+}
 
 FileId DirectoryTracker::RecordName(const PathReference& name, FileId directory) {
   const Name key{name.base, name.path};
@@ -58,6 +70,10 @@ FileId DirectoryTracker::ParsePlaceholderName(std::string_view name) const {
 
 void DirectoryTracker::LookUpPlaceholder(FileId parent, FileId directory, const CallOptions& options,
                                          Callback<FileAttributes> done) {
+  if (parent == kRootDirectory && directory == kUnreachableDirectory)
+    return done(BuildUnreachableDirectoryAttributes());
+  if (parent == kUnreachableDirectory)
+    return metadata_.LookUp({BuildDaemonContext, options}, directory, "", std::move(done));
   client_.CallMetadata(StatRequest{BuildDaemonContext(), {directory, ".."}}, options,
                        [this, parent, directory, options,
                         done = std::move(done)](const Result<FileAttributes>& found) mutable {
@@ -80,7 +96,8 @@ void DirectoryTracker::RecordEntryReply(const FileAttributes& attributes) {
   KernelInode& inode = inodes_[FileId{attributes.inode}];
   ++inode.reference_count;
   inode.attributes = attributes;
-  inode.verified_change_time = attributes.change_time;
+  // A change of an ancestor can make the directory reachable again.
+  if (inode.last_parent != kUnreachableDirectory) inode.verified_change_time = attributes.change_time;
 }
 
 void DirectoryTracker::RecordAttributes(const FileAttributes& attributes) {
@@ -220,11 +237,29 @@ void DirectoryTracker::AttemptRelocation(FileId directory, TimePoint deadline, i
                                          Task done) {
   FindParent(
       directory, "",
-      [this, directory, deadline, attempt_number, done = std::move(done)](bool is_path_outdated) mutable {
-        if (!is_path_outdated || attempt_number >= kMaxRelocationAttemptCount ||
+      [this, directory, deadline, attempt_number, done = std::move(done)](AttemptResult result) mutable {
+        if (result == AttemptResult::kDenied)
+          return DetachFromFormerParent(directory, deadline, std::move(done));
+        if (result != AttemptResult::kPathOutdated || attempt_number >= kMaxRelocationAttemptCount ||
             executor_.GetTime() >= deadline)
           return done();
         AttemptRelocation(directory, deadline, attempt_number + 1, std::move(done));
+      });
+}
+
+// Unlike a ListRequest, this request needs no read permission if the user owns the directory.
+void DirectoryTracker::DetachFromFormerParent(FileId directory, TimePoint deadline, Task done) {
+  client_.CallMetadata(
+      LeasedListRequest{.context = BuildDaemonContext(), .directory = directory, .max_entry_count = 1},
+      {kRelocationTimeout},
+      [this, directory, deadline, done = std::move(done)](const Result<LeasedListReply>& reply) mutable {
+        const auto inode = inodes_.find(directory);
+        if (!reply || inode == inodes_.end() || inode->second.last_parent == FileId{} ||
+            inode->second.last_parent == reply->page.parent)
+          return done();
+        LookUpPath(
+            fmt::format("{0}{1}/{0}{2}", placeholder_prefix_, kUnreachableDirectory.value, directory.value),
+            deadline, [done = std::move(done)](AttemptResult) mutable { done(); });
       });
 }
 
@@ -268,7 +303,8 @@ void DirectoryTracker::LookUpPath(const std::string& path, TimePoint deadline, A
                 if (result == -ESTALE) ++blocked_lookup_count_;
                 if (result != -ESTALE || executor_.GetTime() >= deadline) {
                   is_lookup_blocked_ = result == -ESTALE;
-                  done(/*is_path_outdated=*/result == -ENOENT);
+                  if (result == -EACCES) return done(AttemptResult::kDenied);
+                  done(result == -ENOENT ? AttemptResult::kPathOutdated : AttemptResult::kFinished);
                   is_lookup_blocked_ = false;
                   return;
                 }
@@ -280,22 +316,24 @@ void DirectoryTracker::LookUpPath(const std::string& path, TimePoint deadline, A
 }
 
 void DirectoryTracker::FindParent(FileId directory, std::string path, AttemptCallback done) {
-  if (path.size() > kMaxPathLength) return done(/*is_path_outdated=*/false);
+  if (path.size() > kMaxPathLength) return done(AttemptResult::kFinished);
   if (directory == kRootDirectory)
     return LookUpPath(path, executor_.GetTime() + kRelocationTimeout, std::move(done));
   client_.CallMetadata(
       BuildListRequest(directory, 0, 1), {kRelocationTimeout},
       [this, directory, path = std::move(path), done = std::move(done)](Result<ListReply> page) mutable {
         if (page) return FindKnownName(directory, page->parent, std::move(path), std::move(done));
-        if (page.error().code != ErrorCode::kPermissionDenied) return done(/*is_path_outdated=*/false);
+        if (page.error().code != ErrorCode::kPermissionDenied) return done(AttemptResult::kFinished);
         // Unlike a listing, this needs only search permission.
-        client_.CallMetadata(StatRequest{BuildDaemonContext(), {directory, ".."}}, {kRelocationTimeout},
-                             [this, directory, path = std::move(path),
-                              done = std::move(done)](const Result<FileAttributes>& parent) mutable {
-                               parent ? FindKnownName(directory, FileId{parent->inode}, std::move(path),
-                                                      std::move(done))
-                                      : done(/*is_path_outdated=*/false);
-                             });
+        client_.CallMetadata(
+            StatRequest{BuildDaemonContext(), {directory, ".."}}, {kRelocationTimeout},
+            [this, directory, path = std::move(path),
+             done = std::move(done)](const Result<FileAttributes>& parent) mutable {
+              if (parent)
+                return FindKnownName(directory, FileId{parent->inode}, std::move(path), std::move(done));
+              done(parent.error().code == ErrorCode::kPermissionDenied ? AttemptResult::kDenied
+                                                                       : AttemptResult::kFinished);
+            });
       });
 }
 
@@ -325,12 +363,12 @@ void DirectoryTracker::FindName(FileId directory, FileId parent, uint64_t cookie
                             PrependName(fmt::format("{}{}", placeholder_prefix_, directory.value), path),
                             std::move(done));
         }
-        if (!page) return done(/*is_path_outdated=*/false);
+        if (!page) return done(AttemptResult::kFinished);
         for (const DirectoryEntry& entry : page->entries) {
           if (entry.attributes.inode == directory.value)
             return FindParent(parent, PrependName(entry.name, path), std::move(done));
         }
-        if (page->is_last_page) return done(/*is_path_outdated=*/true);
+        if (page->is_last_page) return done(AttemptResult::kPathOutdated);
         FindName(directory, parent, page->entries.back().cookie, std::move(path), std::move(done));
       });
 }

@@ -16,6 +16,12 @@
 
 namespace fairfs {
 
+// The kernel's parent of a directory that has moved below one that the mount's user may not search. It exists
+// only in the kernel, and refuses all callers but the agent.
+inline constexpr FileId kUnreachableDirectory{(uint64_t{1} << 62) + 1};
+
+FileAttributes BuildUnreachableDirectoryAttributes();
+
 class DirectoryTracker {
  public:
   static constexpr Duration kRenameTimeout = 20s;  // Of RelocateAfterRenames.
@@ -88,8 +94,12 @@ class DirectoryTracker {
     uint64_t move_count = 0;       // Of the moves that other callers than the agent have found.
   };
 
-  // `is_path_outdated` is true if a name on the directory's path has disappeared during the attempt.
-  using AttemptCallback = absl::AnyInvocable<void(bool is_path_outdated)>;
+  enum class AttemptResult {
+    kFinished,
+    kPathOutdated,  // A name on the directory's path has disappeared during the attempt.
+    kDenied,        // The mount's user may not search an ancestor.
+  };
+  using AttemptCallback = absl::AnyInvocable<void(AttemptResult)>;
 
   void EraseName(FileId directory);
   bool IsLocationVerified(FileId directory, FileTime change_time) const;
@@ -97,6 +107,8 @@ class DirectoryTracker {
   std::function<void()> AddTimeout(Duration timeout, Task done);
   void RepeatRelocation(FileId directory, const CallOptions& options, TimePoint deadline, Task done);
   void AttemptRelocation(FileId directory, TimePoint deadline, int attempt_number, Task done);
+  // Moves the entry to kUnreachableDirectory, unless it is in the directory's present parent.
+  void DetachFromFormerParent(FileId directory, TimePoint deadline, Task done);
   void LookUpPath(const std::string& path, TimePoint deadline, AttemptCallback done);
   // `path` leads from `directory` to the one that has moved.
   void FindParent(FileId directory, std::string path, AttemptCallback done);

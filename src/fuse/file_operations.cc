@@ -95,21 +95,25 @@ void OpenHandle(const KernelRequest& request, OpenRequest open, int flags, const
   open.buffers_by_default =
       MayBufferWrites(flags) && process_setting.value_or(request.mount().write_behind_bytes) != 0;
   open.obeys_write_behind_attribute = MayBufferWrites(flags) && !process_setting;
-  auto finish = [flags, process_setting, on_success](const KernelRequest& self,
-                                                     std::shared_ptr<FileHandle> file) {
+  auto finish = [flags, process_setting, on_success, is_slurm_job = settings.job.starts_with("slurm.")](
+                    const KernelRequest& self, std::shared_ptr<FileHandle> file) {
     const uint64_t write_behind_bytes = ChooseWriteBehindBytes(self.mount(), *file, flags, process_setting);
     file->SetWriteBehindBytes(write_behind_bytes);
     const std::shared_ptr<MountHandle> handle =
         BuildHandle(self, self.mount().read_cache.CloseWithLastOwner(std::move(file)), flags);
+    if (handle->is_writable && !is_slurm_job) handle->opener_program = IdentifyProgram(self.GetThreadId());
     handle->has_write_behind = write_behind_bytes != 0;
     if (handle->has_write_behind)
       handle->inspected_writers.insert(IdentifyProgram(ReadProcessStatus(self.GetThreadId()).process_id));
     on_success(self, handle);
   };
+  const bool is_opening_writer = open.is_writable && !open.create;
+  if (is_opening_writer) request.mount().opening_writers.insert(open.path.base);
   // If another client has made a symlink or special file of that name, the kernel must repeat its lookup.
-  auto handle_reply = [request, is_create = open.create, name = open.path,
+  auto handle_reply = [request, is_opening_writer, is_create = open.create, name = open.path,
                        resume = request.MakeContinuation<std::shared_ptr<FileHandle>>(std::move(finish))](
                           Result<std::shared_ptr<FileHandle>> file) mutable {
+    if (is_opening_writer) request.mount().opening_writers.extract(name.base);
     if (!file && is_create &&
         (file.error().code == ErrorCode::kSymlinkLoop || file.error().code == ErrorCode::kInvalidArgument) &&
         request.walk().BeginCreateRetry(name)) {
@@ -122,11 +126,42 @@ void OpenHandle(const KernelRequest& request, OpenRequest open, int flags, const
                               std::move(handle_reply));
 }
 
+// Replies ETXTBSY for a conflict. After any other failure, as from a leader of an earlier release, the
+// caller's own request decides. `opened_handle` may be null, and is closed after a refusal.
+void SendExecutionCheck(const KernelRequest& request, FileId file, bool is_for_execution, Task done,
+                        std::shared_ptr<MountHandle> opened_handle = nullptr) {
+  request.mount().client.CallMetadata(
+      CheckExecutionRequest{request.BuildContext(), file, is_for_execution}, request.options(),
+      [request, handle = std::move(opened_handle),
+       done = std::move(done)](const Result<EmptyReply>& reply) mutable {
+        const bool is_cancelled = request.options().cancellation->IsCancelled();
+        if (!is_cancelled && (reply || reply.error().code != ErrorCode::kWouldBlock)) return done();
+        if (handle) CloseHandle(request.mount(), *handle);
+        request.ReplyError(is_cancelled ? EINTR : ETXTBSY);
+      });
+}
+
+// The check before an open misses another client's overlapping open. So it is repeated once this mount
+// reports `handle` to that client's check, and at least one of the two finds the conflict.
+void RepeatExecutionCheck(const KernelRequest& request, const std::shared_ptr<MountHandle>& handle,
+                          Task done) {
+  const std::shared_ptr<CachedInode> inode =
+      handle->is_executing ? request.mount().metadata.Find(handle->id) : nullptr;
+  const bool may_conflict =
+      handle->is_executing
+          ? !inode || inode->lease.writer_count != 0
+          : handle->is_writable && (handle->file->GetAttributes().mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0;
+  if (!may_conflict) return done();
+  SendExecutionCheck(request, handle->id, handle->is_executing, std::move(done), handle);
+}
+
 void ReplyOpened(const KernelRequest& request, const std::shared_ptr<MountHandle>& handle,
                  const FileAttributes& attributes, uint64_t grant_number) {
   request.mount().files.AddHandle(
-      handle, attributes, grant_number, request.walk().TakeReportedSize(handle->id.value),
-      [request, handle] { SendOpenReply(request, *handle, BuildOpenReply(*handle)); });
+      handle, attributes, grant_number, request.walk().TakeReportedSize(handle->id.value), [request, handle] {
+        RepeatExecutionCheck(request, handle,
+                             [request, handle] { SendOpenReply(request, *handle, BuildOpenReply(*handle)); });
+      });
 }
 
 void OpenExisting(const KernelRequest& request, FileId file, int flags, const ProcessSettings& settings) {
@@ -159,17 +194,6 @@ void InspectCaller(const KernelRequest& request, OnSuccess on_success) {
                                     [request, is_cancelled, on_success](const ProcessSettings& settings) {
                                       is_cancelled() ? request.ReplyError(EINTR) : on_success(settings);
                                     });
-}
-
-// Replies ETXTBSY for a conflict. After any other failure, as from a leader of an earlier release, the
-// caller's own request decides.
-void SendExecutionCheck(const KernelRequest& request, FileId file, bool is_for_execution, Task done) {
-  request.mount().client.CallMetadata(
-      CheckExecutionRequest{request.BuildContext(), file, is_for_execution}, request.options(),
-      [request, done = std::move(done)](const Result<EmptyReply>& reply) mutable {
-        if (request.options().cancellation->IsCancelled()) return request.ReplyError(EINTR);
-        !reply&& reply.error().code == ErrorCode::kWouldBlock ? request.ReplyError(ETXTBSY) : done();
-      });
 }
 
 // Replies ETXTBSY if another client has the file open for writing, and otherwise runs `done`.
@@ -412,6 +436,20 @@ void ApplyWriterSettings(const KernelRequest& request, const std::shared_ptr<Mou
           handle->file->SetWriteBehindBytes(0);
         done();
       });
+}
+
+// The write does not wait for this, because the environment can be unreadable until the write has ended.
+void AdoptWriterJob(const KernelRequest& request, const std::shared_ptr<MountHandle>& handle) {
+  const std::string opener_program = std::exchange(handle->opener_program, {});
+  if (opener_program.empty() || fuse_req_ctx(request.get())->uid != handle->opener.second ||
+      IdentifyProgram(request.GetThreadId()) == opener_program)
+    return;
+  request.mount().inspector.Inspect(request.GetThreadId(), /*should_give_up=*/nullptr,
+                                    [weak_handle = std::weak_ptr(handle)](const ProcessSettings& settings) {
+                                      const std::shared_ptr<MountHandle> writer = weak_handle.lock();
+                                      if (writer && !writer->is_released && !settings.job.empty())
+                                        writer->file->ChangeJob(settings.job);
+                                    });
 }
 
 // A close returns once the kernel has queued its FUSE_RELEASE.

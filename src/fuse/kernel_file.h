@@ -30,6 +30,7 @@ struct MountHandle : std::enable_shared_from_this<MountHandle> {
   FileId id;
   std::pair<uint32_t, uint32_t> opener;  // Its thread id and uid.
   uint32_t opener_process_id = 0;        // If it is writable.
+  std::string opener_program;            // From IdentifyProgram, while the first write may change the job.
   std::shared_ptr<FileHandle> file;
   std::weak_ptr<KernelFile> kernel;
   bool is_readable = false;

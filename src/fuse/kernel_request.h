@@ -31,6 +31,7 @@ struct MountState {
   PathWalkTable walks{loop};
   DeadlineMonitor deadlines{loop};
   uint64_t kernel_request_count = 0;
+  std::multiset<FileId> opening_writers;  // The files whose opens for writing wait for the leader.
   KernelChannel channel{loop, agent};
 };
 
@@ -102,6 +103,9 @@ void SyncForOtherCaller(const std::shared_ptr<MountHandle>& handle, const CallOp
 // Runs `done` once the file's size and modification time include the earlier writes through this mount.
 void SyncLastWriter(const KernelRequest& request, FileId file, Task done);
 
+// If the first writer of `handle` is another program than its opener, as after a shell's redirection, this
+// charges the later requests to that program's job.
+void AdoptWriterJob(const KernelRequest& request, const std::shared_ptr<MountHandle>& handle);
 // Turns the write-behind of `handle` off if the writing process has done so, and then runs `done`.
 void ApplyWriterSettings(const KernelRequest& request, const std::shared_ptr<MountHandle>& handle, Task done);
 

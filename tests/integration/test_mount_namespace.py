@@ -364,7 +364,6 @@ def test_program_that_another_mount_is_writing_cannot_start(mounts: list[Path]) 
         subprocess.run([mounts[1] / "true"], check=True)
 
 
-@pytest.mark.xfail(strict=False, reason="OTHER8: the check for ETXTBSY and the open are separate requests")
 def test_start_and_open_for_writing_exclude_each_other(mounts: list[Path]) -> None:
     shutil.copy("/bin/cat", mounts[0] / "cat")
     source = """
@@ -441,3 +440,21 @@ def test_racing_moves_of_directory_give_no_estale(mounts: list[Path]) -> None:
         (mounts[0] / name).mkdir(parents=True)
     with ThreadPoolExecutor(len(mounts)) as executor:
         assert set().union(*executor.map(move_directory, mounts)) - {"ENOENT"} == {"success"}
+
+
+@pytest.mark.skipif(os.geteuid() != 0 or not os.path.exists("/proc/self/stack"), reason="reads kernel stacks")
+@pytest.mark.xfail(strict=False, reason="WRONG15: the agent's lookup waits over 1 s for the new parent")
+def test_parent_follows_move_into_locked_directory(
+    cluster: Cluster, mounts: list[Path], tmp_path: Path
+) -> None:
+    for name in ("running/job", "done/marker"):
+        (mounts[0] / name).mkdir(parents=True)
+    with open_descriptor(mounts[1] / "running/job") as descriptor:
+        with lock_kernel_inode(cluster, mounts[1] / "done", tmp_path / "mount"):
+            creator = start_python("os.mkdir('done/new')", cwd=mounts[1])
+            wait_for_kernel_function(creator, "filename_create")
+            os.rename(mounts[0] / "running/job", mounts[0] / "done/job")
+            caller = start_python(f"os.stat('../marker', dir_fd={descriptor})", pass_fds=[descriptor])
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                caller.wait(timeout=10)
+        assert (creator.wait(), caller.wait()) == (0, 0)

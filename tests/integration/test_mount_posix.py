@@ -1,12 +1,14 @@
 """POSIX behaviour on one mount and across two."""
 import errno
 import fcntl
+import json
 import mmap
 import os
 import shutil
 import signal
 import stat
 import subprocess
+import sys
 import time
 
 import pytest
@@ -304,6 +306,22 @@ def test_write_behind_is_visible_locally_at_once_and_remotely_after_close(mounts
         == 0
     )
     assert (mounts[1] / "f").read_bytes() == b"".join(bytes([index]) * 50000 for index in range(200)) + b"end"
+
+
+def test_redirected_output_is_charged_to_exported_job(cluster, mounts):
+    """Only the disks that have served a job report its weight."""
+
+    def is_job_served():
+        jobs = json.loads(cluster.run("top", "--json", "--interval", 1).stdout)["jobs"]
+        return any(job["name"] == "exported" and job["weight"] for job in jobs)
+
+    program = "import os, time\nwhile os.write(1, bytes(4096)): time.sleep(0.02)"
+    script = 'export FAIRFS_JOB=exported; exec "$0" -I -c "$1" > "$2"'
+    with subprocess.Popen(["bash", "-c", script, sys.executable, program, mounts[0] / "output"]) as writer:
+        try:
+            wait_until(is_job_served, timeout_s=40)
+        finally:
+            writer.kill()
 
 
 def test_job_comes_from_environment(cluster, mounts):

@@ -124,7 +124,6 @@ def test_working_directory_has_a_path_after_move_into_unreadable_directory(tmp_p
     assert run_as_mount_owner(body, tmp_path, setup) == "inbox/submitted"
 
 
-@pytest.mark.xfail(strict=True, reason="WRONG15: the agent may not search the new parent")
 def test_former_parent_is_unreachable_after_move_into_private_directory(tmp_path: Path) -> None:
     setup = """
         import subprocess
@@ -139,6 +138,31 @@ def test_former_parent_is_unreachable_after_move_into_private_directory(tmp_path
             os.sched_yield()
         return os.access("../opened", os.F_OK, dir_fd=descriptor)"""
     assert run_as_mount_owner(body, tmp_path, setup) == "False"
+
+
+@pytest.mark.parametrize("is_moved", [True, False])
+def test_parent_follows_mode_of_private_directory(tmp_path: Path, is_moved: bool) -> None:
+    """Without `is_moved`, the working directory is in `private` from the start, and must keep its path."""
+    setup = f"""
+        import subprocess
+        (home / "private/marker").mkdir(parents=True)
+        make_home(home if {is_moved} else home / "private", "job", ALICE_UID)
+        script = ("until [ -e opened ]; do sleep 0.1; done; chmod 700 private; mv job private; touch moved;"
+                  "until [ -e denied ]; do sleep 0.1; done; chmod 755 private; touch granted")
+        subprocess.Popen(["timeout", "60", "sh", "-c", script], cwd=home, stdout=subprocess.DEVNULL)"""
+    body = f"""
+        from site_support import get_outcome, wait_until
+        os.chdir(own_home / ("job" if {is_moved} else "private/job"))
+        (own_home / "opened").touch()
+        wait_until((own_home / "moved").exists)
+        os.mkdir("output")
+        outcomes = [os.listdir(), get_outcome(os.mkdir, "../result"), get_outcome(os.stat, "../..")]
+        outcomes.append({is_moved} or os.getcwd() == str(own_home / "private/job"))
+        (own_home / "denied").touch()
+        wait_until((own_home / "granted").exists)
+        return outcomes + [os.path.exists("../marker"), os.path.relpath(os.getcwd(), own_home)]"""
+    expected = [["output"], "EACCES", "EACCES", True, True, "private/job"]
+    assert run_as_mount_owner(body, tmp_path, setup) == str(expected)
 
 
 def test_appenders_lock_the_same_range_from_the_end(tmp_path: Path) -> None:
