@@ -26,3 +26,10 @@ A further commit round would tell the secondary which writes were acknowledged, 
 
 **The simulator's fault with two hosts** no longer skips the loss if the replicas differ. In that case, and in half of the others, writes stay in progress during the failover, and reads
 and size queries are dropped until the loss instead. 2,000 seeds pass. Only a read of such a write before the loss remains excluded, which is this bug.
+
+**Second failed attempt.** Only a surviving primary refused such reads, since it knows which writes it has not acknowledged. But after one crash of the secondary, the acknowledged
+data below the interrupted overwrite was unreadable until that server returned: the first read of the expected failure got no reply. That needs one fault and this bug needs two, so it was undone.
+
+**No fix keeps the other promises.** Consider what each of the two members would answer if the other stopped now. Before a write both answer the old data, and after its acknowledgement both
+answer the new. Each step changes only one member, so in some state they answer differently, whatever the order of the steps and whatever old data they keep. If the one with the old answer then stops,
+and the other is read and destroyed, the write vanishes. Only a wait, which the promise that reads continue excludes, or a third copy of the data avoids that.
