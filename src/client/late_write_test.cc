@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "client/test_fixture.h"
 
 namespace fairfs {
@@ -203,10 +201,48 @@ TEST_F(LateWriteTest, NoticesContinueAfterTheLeadersClockStepsForward) {
   ExpectEndOfNotices();
 }
 
-// WRONG22, expected to fail. The server's clock has been behind the writer's and the leader's from its start.
-TEST_F(LateWriteTest, KnownIssueClockStepAdmitsALateWrite) {
-  const bool is_written = DeliverWriteAfterPause(/*clock_lead=*/3min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_written), "is_written");
+// The servers' clocks have been behind the writer's and the leader's from their start.
+TEST_F(LateWriteTest, LateWriteIsRefusedIfTheServersClockIsBehind) {
+  for (StorageServer& server : servers) {
+    server.transport.interceptor = [](const Address&, const Message& request, Callback<Message>& done) {
+      if (request.type != HeartbeatRequest::kType) return false;
+      done = [done = std::move(done)](Result<Message> reply) mutable {
+        HeartbeatReply body = Decode<HeartbeatReply>(reply.value().body).value();
+        body.leader_time = body.leader_time.value() + 3min;
+        reply->body = Encode(body);
+        done(std::move(reply));
+      };
+      return false;
+    };
+  }
+  EXPECT_FALSE(DeliverWriteAfterPause(/*clock_lead=*/3min));
+}
+
+// The writer's map shows restarts, after which the servers' clocks and the leader's are behind its estimate.
+TEST_F(LateWriteTest, LateWriteIsRefusedIfTheServerRestartedWithAnEarlierClock) {
+  std::vector<DiskInfo> disks = Call(second, GetClusterStatusRequest()).value().map.disks;
+  for (DiskInfo& disk : disks) ++disk.incarnation;
+  const auto hold_write = std::exchange(
+      first.transport.interceptor, [disks](const Address&, const Message& request, Callback<Message>& done) {
+        if (request.type != GetClusterMapRequest::kType) return false;
+        done = [disks, done = std::move(done)](Result<Message> reply) mutable {
+          ClusterMapUpdate body = Decode<ClusterMapUpdate>(reply.value().body).value();
+          body.disks = disks;
+          reply->body = Encode(body);
+          done(std::move(reply));
+        };
+        return false;
+      });
+  // This file has a new group, so the client fetches the map.
+  const OpenRequest request{.path = {.path = "other"},
+                            .is_writable = true,
+                            .create = true,
+                            .policy = LayoutPolicy{.servers = {ServerId{0}, ServerId{1}}}};
+  const auto other_file =
+      Wait<std::shared_ptr<FileHandle>>([&](auto done) { first.core.Open(request, 0, {}, std::move(done)); });
+  ASSERT_OK(Write(*other_file.value(), 0, "a"));
+  first.transport.interceptor = hold_write;
+  EXPECT_FALSE(DeliverWriteAfterPause(/*clock_lead=*/3min));
 }
 
 TEST_F(LateWriteTest, WriterWithAWrongClockAdoptsThatOfTheServer) {

@@ -20,6 +20,9 @@ constexpr Duration kMaxRetryDelay = 2s;
 constexpr Duration kChannelLifetime = 10s;
 constexpr uint64_t kInitialWindowBytes = 16 * kMiB;
 constexpr uint32_t kMaxCorruptionCount = 4;
+// The servers of a first map that follows the leader's time this soon have had heartbeat replies from that
+// leader.
+constexpr Duration kMaxFirstMapDelay = 2s;
 
 // Returns true if the identical request may succeed later. After kIoError the disk goes offline, and the
 // group continues without it.
@@ -199,6 +202,7 @@ void StorageClient::RecordLeaderTime(WallTime leader_time) {
   const WallTime local_origin = ReadClockOrigin(executor_);
   const WallTime leader_origin = leader_time - executor_.GetTime().time_since_epoch();
   default_clock_origin_ = local_origin > leader_origin + kMaxWriteClockLead ? leader_origin : local_origin;
+  leader_time_receive_time_ = executor_.GetTime();
 }
 
 void StorageClient::SendWrite(const Address& address, const PendingRequest& pending, Attempt attempt,
@@ -221,12 +225,13 @@ void StorageClient::SendWrite(const Address& address, const PendingRequest& pend
       kAttemptTimeout * (1 << write_timeout_exponent_),
       kAttemptTimeout + 1s * static_cast<int64_t>(write_bytes_in_flight_ / kMinWriteBytesPerSecond));
   SendRequest(transport_, address, Lane::kData, message, request.payload, timeout,
-              [this, attempt, next_hop = pending.next_hop](Result<WithPayload<WriteReply>> reply) {
+              [this, attempt, next_hop = pending.next_hop,
+               incarnation = incarnations_[attempt.disk.value]](Result<WithPayload<WriteReply>> reply) {
                 write_bytes_in_flight_ -= attempt.length;
                 if (reply || !prober_.HasFailedProbe(GetAddress(next_hop)))
                   AdaptWriteTimeout(executor_.GetTime() - attempt.send_time);
                 if (!reply) return HandleAttemptResult(attempt, ForwardError(reply));
-                if (reply->body.server_time)
+                if (reply->body.server_time && incarnation == incarnations_[attempt.disk.value])
                   clock_origins_[attempt.disk] =
                       *reply->body.server_time - executor_.GetTime().time_since_epoch();
                 if (reply->body.receipt.is_admitted)
@@ -396,7 +401,22 @@ void StorageClient::CompleteRequest(PendingRequest& pending, Result<StorageReply
   pending.done(pending.request, std::move(result));
 }
 
+// A server that has started since an estimate was made may have an earlier clock. It refuses a write whose
+// send time is in 1970, and its reply gives the clock.
+void StorageClient::InvalidateClockOrigins() {
+  const TimePoint now = executor_.GetTime();
+  const bool is_default_valid =
+      incarnations_.empty() && now - leader_time_receive_time_.value_or(now) <= kMaxFirstMapDelay;
+  incarnations_.resize(map_cache_.map().disks.size());
+  for (const DiskInfo& disk : map_cache_.map().disks) {
+    if (std::exchange(incarnations_[disk.id.value], disk.incarnation) != disk.incarnation &&
+        !is_default_valid)
+      clock_origins_[disk.id] = WallTime() - now.time_since_epoch();
+  }
+}
+
 void StorageClient::HandleMapChange() {
+  InvalidateClockOrigins();
   const TimePoint now = executor_.GetTime();
   for (const auto& [id, pending] : requests_) {
     const ObjectTarget& target = pending->request.target;

@@ -169,6 +169,7 @@ class StorageClient {
   void ScheduleRetry(PendingRequest& pending);
   static bool HasExpired(const PendingRequest& pending, TimePoint now);
   void CompleteRequest(PendingRequest& pending, Result<StorageReply> result);
+  void InvalidateClockOrigins();
   void HandleMapChange();
   void ScheduleCheck();
   void CheckRequests();
@@ -193,6 +194,8 @@ class StorageClient {
   // So no step of this host's wall clock changes the send time of a write.
   absl::flat_hash_map<DiskId, WallTime> clock_origins_;
   WallTime default_clock_origin_ = ReadClockOrigin(executor_);  // For the other disks.
+  std::optional<TimePoint> leader_time_receive_time_;
+  std::vector<uint64_t> incarnations_;  // By disk id, as of the last change of the map.
   uint64_t write_bytes_in_flight_ = 0;
   uint32_t write_timeout_exponent_ = 0;
   TimePoint slow_write_time_;  // When an attempt last took a quarter of the timeout, or that was lowered.

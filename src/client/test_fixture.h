@@ -69,10 +69,10 @@ class ClientTest : public testing::Test {
     StorageServer(ClientTest& test, uint32_t index, const std::string& host)
         : transport(test.network.CreateTransport(test.executor, host)),
           device(test.executor, test.disk_sizes[index]),
-          shard(test.executor, *transport, {ServerId{index}, host, host + ":1", {kMetadataAddress}},
+          shard(test.executor, transport, {ServerId{index}, host, host + ":1", {kMetadataAddress}},
                 {{0, &device}}) {}
 
-    std::unique_ptr<Transport> transport;
+    InterceptingTransport transport;
     MemoryDevice device;
     StorageShard shard;
   };

@@ -129,6 +129,7 @@ void MetadataService::RegisterHandlers() {
         // Without a lease there may be another leader, which the sender must look for.
         if (!IsLeader()) return done(MakeNotLeaderError());
         reply.metadata_addresses = options_.addresses;
+        reply.leader_time = executor_.GetWallTime();
         // While all metadata servers read the log, two witnesses remain after any one rollback.
         if (!std::ranges::all_of(poller_.servers(), IsWitnessing))
           reply.log_mark = replica_.GetStatus().witnessed;

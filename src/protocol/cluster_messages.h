@@ -84,6 +84,8 @@ struct HeartbeatReply {
   SuspensionList suspensions;
   std::vector<Address> metadata_addresses;  // See LeaderClient.
   LogMark log_mark;  // For the disks to store. Empty while all metadata servers read the log.
+  // The lower bound of the clock by which the shard measures the age of a write.
+  std::optional<WallTime> leader_time;
 };
 
 // Sent by each storage shard every kHeartbeatInterval. Also registers its disks.

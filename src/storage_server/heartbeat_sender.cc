@@ -36,6 +36,10 @@ void HeartbeatSender::SendHeartbeat() {
                  if (!reply) return;
                  RecordSuspensions(send_time, std::move(reply->suspensions));
                  reply_time_ = executor_.GetTime();
+                 if (reply->leader_time) {
+                   leader_clock_origin_ =
+                       std::max(leader_clock_origin_, *reply->leader_time - reply_time_.time_since_epoch());
+                 }
                  ApplyUpdate(reply->map_update);
                  if (reply->log_mark.index != 0) listener_.HandleLogMark(reply->log_mark);
                  if (reply->job_table && reply->job_table->version > job_table_version_) {

@@ -36,6 +36,9 @@ class HeartbeatSender {
   // False until a leader has answered. An empty `map` means nothing before that.
   bool has_map() const { return has_map_; }
 
+  // The latest result of ReadClockOrigin that the wall clock of any leader has implied.
+  WallTime leader_clock_origin() const { return leader_clock_origin_; }
+
   LeaderSilence GetLeaderSilence() const { return {executor_.GetTime() - reply_time_, map_.version}; }
   WriterStamp GetWriterStamp(ClientId client) const;
 
@@ -56,6 +59,7 @@ class HeartbeatSender {
   HeartbeatRequest identity_;
   ClusterMap map_;
   TimePoint reply_time_ = executor_.GetTime();
+  WallTime leader_clock_origin_ = WallTime::min();
   uint64_t job_table_version_ = 0;
   std::vector<Task> refresh_tasks_;
   bool is_refreshing_ = false;

@@ -202,7 +202,9 @@ void StorageShard::RouteToReplica(Handler handler, bool may_refresh, Request req
 void StorageShard::RegisterClientHandlers() {
   RegisterGroupHandler<WriteRequest>(
       [this](ServedDisk& disk, GroupReplica& replica, WriteRequest request, Buffer payload, auto done) {
-        write_clock_origin_ = std::max(write_clock_origin_, ReadClockOrigin(executor_));
+        // A client that has not learned this clock may use the leader's.
+        write_clock_origin_ =
+            std::max({write_clock_origin_, ReadClockOrigin(executor_), heartbeats_.leader_clock_origin()});
         if (const WallTime now = write_clock_origin_ + executor_.GetTime().time_since_epoch();
             request.send_time &&
             (*request.send_time < now - kMaxWriteAge || *request.send_time > now + kMaxWriteClockLead)) {
