@@ -11,5 +11,7 @@
 - **Overwrites on one full disk.** An overwrite cannot move to another group. The primary now reports the full member, the controller moves the whole group to an allowed
   disk with space, and the write waits. If no move starts, `ENOSPC` comes after 2 s. Test: `MoveTest.OverwritesMoveTheirGroupOffAFullDisk`.
   A move that no longer fits on any disk is cancelled, so the wait ends: `MembershipControllerTest.MoveOffAFullDiskIsCancelledIfNoDiskHasSpace`.
-- **Remaining.** A group that no disk can take whole, a segment with 128 KiB of moves, and a file whose `servers` were widened after its data was placed: its group keeps
-  the old list. `MoveTest.KnownIssueOverwriteOnFullServersGetsNoSpace` shows the last, and is expected to fail.
+- **A group that cannot move.** The controller now moves other groups off that disk, one at a time, and the overwrite waits while one is leaving.
+  Test: `MoveTest.OverwritesOfAnImmovableGroupMoveAnotherOffTheFullDisk`. It costs those copies.
+- **Remaining.** A disk none of whose groups fits on an allowed disk, and a segment with 128 KiB of moves. A group keeps its list when a file's `servers` are widened, because other files
+  share it, and moving it would break their constraint. `MoveTest.KnownIssueOverwriteOnFullServersGetsNoSpace` shows that, and is expected to fail.

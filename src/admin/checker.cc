@@ -1,6 +1,7 @@
 #include "admin/checker.h"
 
 #include <map>
+#include <set>
 #include <thread>
 
 #include "admin/group_contents.h"
@@ -14,6 +15,8 @@ constexpr Duration kSettleTime = 3s;
 constexpr Duration kScrubTimeout = 10min;
 constexpr int kMaxListFailureCount = 10;
 constexpr Duration kDiskRetryTimeout = 30s;  // Longer than the restart of a server.
+constexpr Duration kPageRepairTimeout = 30s;
+constexpr int kMaxRecheckCount = 3;
 // Bounds on one disk's objects in one round. Together, small objects are read in order of address.
 constexpr size_t kMaxScrubBatchCount = 128;
 constexpr uint64_t kScrubBatchBytes = 32 * kMiB;
@@ -22,7 +25,7 @@ struct CopyState {
   uint64_t digest = 0;
   uint64_t generation = 0;
   uint64_t data_bytes = 0;
-  bool is_damaged = false;
+  ObjectDamage damage = ObjectDamage::kNone;
 
   bool operator==(const CopyState& other) const {
     return digest == other.digest && generation == other.generation;
@@ -36,7 +39,12 @@ struct ScrubbedObject {
   ObjectId id;
   uint64_t data_bytes = 0;  // Not verified yet.
   uint64_t offset = 0;
-  bool is_damaged = false;
+};
+
+// An object with a copy that is damaged, or that was replaced before its scrub.
+struct UnverifiedObject {
+  Epoch epoch;  // Of the first scrub that found damage, or 0.
+  std::set<DiskId> damaged_disks;
 };
 
 class Checker {
@@ -60,7 +68,7 @@ class Checker {
         for (const auto& [disk, state] : copies) {
           if (verifies_data) {
             objects_by_disk[disk].push_back({object, state.data_bytes});
-          } else if (state.is_damaged) {
+          } else if (state.damage != ObjectDamage::kNone) {
             AddProblem(object, disk, "damaged");
           }
         }
@@ -69,6 +77,13 @@ class Checker {
     if (!differences.empty()) std::this_thread::sleep_for(kSettleTime);
     for (const auto& [group, earlier] : differences) ConfirmDifferences(group, earlier);
     ScrubObjects(objects_by_disk);
+    for (int count = 0; count < kMaxRecheckCount && !unverified_objects_.empty(); ++count) {
+      if (!RecheckObjects()) break;
+    }
+    for (const auto& [object, unverified] : unverified_objects_) {
+      for (const DiskId disk : unverified.damaged_disks)
+        AddProblem(object, disk, "damaged, and not repaired");
+    }
     return report_;
   }
 
@@ -107,7 +122,7 @@ class Checker {
       }
       for (const ObjectSummary& summary : *objects)
         copies[summary.object][member.disk] = {summary.digest, summary.generation, summary.data_bytes,
-                                               summary.damage != ObjectDamage::kNone};
+                                               summary.damage};
     }
     return copies;
   }
@@ -132,6 +147,49 @@ class Checker {
       report_.problems.push_back(fmt::format("the copies of segment {} of inode {} in group {} differ",
                                              object.segment, object.file, group.id));
     }
+  }
+
+  // Returns the group's copies once it has two full ones without a lost page. After `deadline`, a page may be
+  // lost, and the result is empty unless it has two full copies.
+  std::optional<Copies> WaitForPageRepair(GroupId id, TimePoint deadline) {
+    const auto has_lost_page = [](const auto& entry) {
+      return std::ranges::any_of(
+          entry.second, [](const auto& copy) { return copy.second.damage == ObjectDamage::kLostPage; });
+    };
+    for (;; RefreshMap()) {
+      const bool is_last_attempt = std::chrono::steady_clock::now() >= deadline;
+      if (const GroupInfo& group = map_.groups[id.value]; GetGroupState(map_, group) <= GroupState::kMoving) {
+        Result<Copies> copies = ListCopiesInEpoch(group);
+        if (copies && (is_last_attempt || std::ranges::none_of(*copies, has_lost_page)))
+          return std::move(*copies);
+      }
+      if (is_last_attempt) return std::nullopt;
+    }
+  }
+
+  // A backfill in a later epoch repairs a lost page, but also copies damage to a new member. So an object's
+  // result is replaced only by a scrub of all its current copies. Returns false if there was nothing to
+  // scrub.
+  bool RecheckObjects() {
+    RefreshMap();
+    const TimePoint deadline = std::chrono::steady_clock::now() + kPageRepairTimeout;
+    std::map<GroupId, std::vector<ObjectId>> objects_by_group;
+    for (const auto& [object, unverified] : unverified_objects_)
+      objects_by_group[object.group].push_back(object);
+    std::map<DiskId, std::vector<ScrubbedObject>> objects_by_disk;
+    for (const auto& [group, objects] : objects_by_group) {
+      std::optional<Copies> copies = WaitForPageRepair(group, deadline);
+      if (!copies) continue;
+      for (const ObjectId& object : objects) {
+        if (unverified_objects_.at(object).epoch == map_.groups[group.value].epoch) continue;
+        unverified_objects_.erase(object);
+        for (const auto& [disk, state] : (*copies)[object])
+          objects_by_disk[disk].push_back({object, state.data_bytes});
+      }
+    }
+    if (objects_by_disk.empty()) return false;
+    ScrubObjects(objects_by_disk);
+    return true;
   }
 
   // Each round reads a batch of objects on every disk.
@@ -162,7 +220,8 @@ class Checker {
       if (std::ranges::any_of(replies, [](const Result<ScrubReply>& reply) { return !reply; })) RefreshMap();
       for (size_t index = 0; index < calls.size(); ++index) {
         const DiskId disk = calls[index].second.disk;
-        if (RecordScrub(batch[index], disk, replies[index])) objects_by_disk[disk].push_back(batch[index]);
+        if (RecordScrub(batch[index], disk, calls[index].second.epoch, replies[index]))
+          objects_by_disk[disk].push_back(batch[index]);
       }
     }
   }
@@ -174,12 +233,15 @@ class Checker {
   }
 
   // Returns true if part of `object` remains to be verified.
-  bool RecordScrub(ScrubbedObject& object, DiskId disk, const Result<ScrubReply>& reply) {
+  bool RecordScrub(ScrubbedObject& object, DiskId disk, Epoch epoch, const Result<ScrubReply>& reply) {
     if (!reply) {
-      // Groups change their epochs during a long check, and a copy that has been replaced no longer matters.
+      // Groups change their epochs during a long check, and RecheckObjects covers a copy's replacement.
       const GroupInfo& group = map_.groups[object.id.group.value];
       const bool is_member = group.FindMember(disk) != nullptr;
-      if (!is_member && GetGroupState(map_, group) <= GroupState::kMoving) return false;
+      if (!is_member && GetGroupState(map_, group) <= GroupState::kMoving) {
+        unverified_objects_.try_emplace(object.id);
+        return false;
+      }
       // A scrub may be repeated, so an unknown outcome is retried too.
       const TimePoint now = std::chrono::steady_clock::now();
       const TimePoint first_failure_time = first_failure_times_.try_emplace(disk, now).first->second;
@@ -192,8 +254,9 @@ class Checker {
     first_failure_times_.erase(disk);
     report_.verified_bytes += reply->verified_bytes;
     report_.repaired_count += reply->repaired_count;
-    if (reply->unrepaired_count != 0 && !std::exchange(object.is_damaged, true)) {
-      AddProblem(object.id, disk, "damaged, and not repaired");
+    if (reply->unrepaired_count != 0) {
+      unverified_objects_.try_emplace(object.id, UnverifiedObject{epoch})
+          .first->second.damaged_disks.insert(disk);
     }
     object.data_bytes -= std::min(object.data_bytes, reply->verified_bytes);
     object.offset = reply->end;
@@ -208,6 +271,7 @@ class Checker {
   AdminClient& client_;
   ClusterMap map_;
   CheckReport report_;
+  std::map<ObjectId, UnverifiedObject> unverified_objects_;
   std::map<DiskId, TimePoint> first_failure_times_;  // Since the disk's last successful scrub.
   Result<void> refusal_;  // A caller that may not list objects learns nothing about them.
 };

@@ -217,6 +217,21 @@ TEST_F(MoveTest, OverwritesMoveTheirGroupOffAFullDisk) {
   EXPECT_TRUE(Read(*file, 0, data.size()) == data);
 }
 
+TEST_F(MoveTest, OverwritesOfAnImmovableGroupMoveAnotherOffTheFullDisk) {
+  std::string data = GenerateBytes(4 * kMiB);
+  const auto file = CreateOnSmallServers(data);
+  const std::string other_data = GenerateBytes(64 * kMiB);
+  const auto other_file = Create("other", {});
+  ASSERT_OK(Write(*other_file, 0, other_data));
+  FillSmallServers();
+  for (uint64_t offset = 0; offset < data.size(); offset += 512) {
+    ASSERT_OK(Write(*file, offset, "new"));
+    data.replace(offset, 3, "new");
+  }
+  EXPECT_TRUE(Read(*file, 0, data.size()) == data);
+  EXPECT_TRUE(Read(*other_file, 0, other_data.size()) == other_data);
+}
+
 TEST_F(MoveTest, UnregisteredServersInALayoutCreateNoGroups) {
   for (uint32_t index = 0; index < 100; ++index) {
     const auto file =

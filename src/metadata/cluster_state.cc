@@ -284,6 +284,11 @@ Result<std::vector<StripeTarget>> ClusterState::SelectGroups(const std::vector<W
         [&](GroupId id) { return controller_.monitor().GetStoredGroup(primary, id).byte_count; });
     if (group == new_group) {
       if (is_pinned && !group_selector_.MayCreatePinnedGroup()) {
+        targets =
+            group_selector_.SelectExistingGroups(map_, servers, pairs.size(), byte_count, [&](DiskId disk) {
+              return disk.value < disk_statuses_.size() && disk_statuses_[disk.value].IsFull();
+            });
+        if (!targets.empty()) return targets;
         return MakeError(ErrorCode::kLimitExceeded,
                          "the cluster map is at its limit of groups for layouts that name servers, and disks "
                          "{} and {} need another",

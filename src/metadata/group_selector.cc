@@ -82,6 +82,30 @@ std::vector<ServerId> GroupSelector::ChooseAllowedServers(std::span<const Server
 
 bool GroupSelector::MayCreatePinnedGroup() const { return pinned_bytes_ < kMaxPinnedBytes; }
 
+std::vector<StripeTarget> GroupSelector::SelectExistingGroups(const ClusterMap& map,
+                                                              std::span<const ServerId> servers,
+                                                              size_t max_count, uint64_t byte_count,
+                                                              absl::FunctionRef<bool(DiskId)> is_disk_full) {
+  const auto is_usable = [&](const GroupMember& member) {
+    const DiskInfo& disk = map.disks[member.disk.value];
+    return disk.IsPlaceable() && std::ranges::binary_search(servers, disk.server) && !is_disk_full(disk.id);
+  };
+  std::vector<StripeTarget> targets;
+  for (const GroupInfo& group : map.groups) {
+    if (!group.allowed_servers.empty() && !group.is_sealed && IsMovable(map, group) &&
+        std::ranges::all_of(group.members, is_usable) &&
+        std::ranges::includes(servers, group.allowed_servers)) {
+      targets.push_back({group.id});
+    }
+  }
+  std::ranges::stable_sort(targets, {},
+                           [&](const StripeTarget& target) { return expected_bytes_[target.group.value]; });
+  targets.resize(std::min(targets.size(), max_count));
+  for (const StripeTarget& target : targets)
+    expected_bytes_[target.group.value] += byte_count / targets.size();
+  return targets;
+}
+
 GroupId GroupSelector::SelectGroup(const Allocation& allocation,
                                    absl::FunctionRef<uint64_t(GroupId)> get_stored_bytes) {
   const auto& [first, second, is_pinned, byte_count, new_group, allowed_servers] = allocation;

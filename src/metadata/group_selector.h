@@ -39,6 +39,11 @@ class GroupSelector {
                                              const DiskInfo& second) const;
   // False if pinned groups take so much of the cluster map that it might no longer fit in a message.
   bool MayCreatePinnedGroup() const;
+  // Returns up to `max_count` existing groups, the smallest first, that are on `servers` and allow no others.
+  // `servers` is sorted. Records `byte_count` for them together.
+  std::vector<StripeTarget> SelectExistingGroups(const ClusterMap& map, std::span<const ServerId> servers,
+                                                 size_t max_count, uint64_t byte_count,
+                                                 absl::FunctionRef<bool(DiskId)> is_disk_full);
   // Records `allocation` and returns its group. The caller creates the group if that is `new_group`.
   GroupId SelectGroup(const Allocation& allocation, absl::FunctionRef<uint64_t(GroupId)> get_stored_bytes);
 

@@ -102,6 +102,29 @@ TEST_F(GroupSelectorTest, PinnedGroupsShareListsAndThenStopBeforeTheMapOverflows
   EXPECT_FALSE(selector_.MayCreatePinnedGroup());
 }
 
+TEST_F(GroupSelectorTest, ExistingGroupsServeAListThatIncludesTheirServers) {
+  map_.disks[1].server = ServerId{1};
+  const std::vector servers{ServerId{0}, ServerId{1}, ServerId{2}};
+  for (const std::vector<ServerId>& allowed_servers : std::vector<std::vector<ServerId>>{
+           {}, {ServerId{0}, ServerId{1}, ServerId{3}}, {ServerId{0}, ServerId{1}}, servers}) {
+    const GroupId id{static_cast<uint32_t>(map_.groups.size())};
+    map_.groups.emplace_back(map_.BuildGroup(id, DiskId{0}, DiskId{1})).allowed_servers = allowed_servers;
+  }
+  selector_.IndexGroups(map_);
+  const auto select_groups = [&](size_t max_count, bool is_full) {
+    std::vector<uint32_t> ids;
+    for (const StripeTarget& target :
+         selector_.SelectExistingGroups(map_, servers, max_count, kGiB, [&](DiskId) { return is_full; }))
+      ids.push_back(target.group.value);
+    return ids;
+  };
+  EXPECT_EQ(select_groups(1, /*is_full=*/false), std::vector<uint32_t>{2});
+  EXPECT_EQ(select_groups(4, /*is_full=*/false), (std::vector<uint32_t>{3, 2}));
+  EXPECT_TRUE(select_groups(4, /*is_full=*/true).empty());
+  map_.disks[1].mode = DiskMode::kDraining;
+  EXPECT_TRUE(select_groups(4, /*is_full=*/false).empty());
+}
+
 // HANG42, expected to fail.
 TEST_F(GroupSelectorTest, KnownIssueEmptyPinnedGroupsBlockNewOnes) {
   for (uint32_t index = 0; index < 2100; ++index) {

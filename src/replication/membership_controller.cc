@@ -47,6 +47,7 @@ bool ContainsEpoch(const std::vector<GroupEpoch>& entries, const GroupInfo& grou
 // | A member is outside the allowed servers                 | The group moves to one that has space        |
 // | A former member is back later, with its old copy        | The group moves back to it                   |
 // | A member has no space for an overwrite                  | The group moves to a disk that has space     |
+// | The same, and no disk can take the group                | Another group leaves that member's disk      |
 // | Two members that can stay are synced                    | Any others are removed                       |
 class MapPlanner {
  public:
@@ -70,6 +71,7 @@ class MapPlanner {
       std::optional<GroupInfo> changed = is_settled ? PlanSettledGroup(group) : PlanGroup(group);
       if (changed) update.groups.push_back(std::move(*changed));
     }
+    if (update.groups.empty() && !full_disks_.empty()) update.groups = PlanEvictions();
     if (is_map_settled) settled_version = map_.version;
     for (const DiskId id : changed_disks_) update.disks.push_back(disks_[id.value]);
     return update;
@@ -222,12 +224,18 @@ class MapPlanner {
     return next;
   }
 
-  // Returns a member that has no space for an overwrite, or that is outside the group's allowed servers.
-  std::optional<DiskId> FindUnsuitableMember(const GroupInfo& group) const {
+  // Returns a member that has no space for an overwrite.
+  std::optional<DiskId> FindFullMember(const GroupInfo& group) const {
     if (const DiskReport* report = monitor_.FindReport(GetDisk(group.members.front()))) {
       const auto full = std::ranges::find(report->full_members, group.id, &FullMember::group);
       if (full != report->full_members.end() && group.FindMember(full->disk) != nullptr) return full->disk;
     }
+    return std::nullopt;
+  }
+
+  // Returns a member that is full, or that is outside the group's allowed servers.
+  std::optional<DiskId> FindUnsuitableMember(const GroupInfo& group) const {
+    if (const std::optional<DiskId> full = FindFullMember(group)) return full;
     for (const GroupMember& member : group.members) {
       if (!group.IsServerAllowed(GetDisk(member).server)) return member.disk;
     }
@@ -249,13 +257,43 @@ class MapPlanner {
     const GroupInfo effective = UnpinIfDrained(group);
     const std::optional<DiskId> leaving = FindUnsuitableMember(effective);
     if (!leaving) return std::nullopt;
+    std::optional<GroupInfo> next = PlanMoveFromDisk(group, *leaving);
+    if (!next && leaving == FindFullMember(group)) full_disks_.insert(*leaving);
+    return next;
+  }
+
+  std::optional<GroupInfo> PlanMoveFromDisk(const GroupInfo& group, DiskId leaving) {
     std::vector<GroupMember> kept = group.members;
     std::erase_if(kept, [&](const GroupMember& member) { return member.disk == leaving; });
-    const std::optional<DiskId> target = GetPlacement().ChooseAllowedTarget(effective, kept);
+    const std::optional<DiskId> target = GetPlacement().ChooseAllowedTarget(UnpinIfDrained(group), kept);
     if (!target) return std::nullopt;
     GroupInfo next = group;
-    StartMove(next, *leaving, disks_[target->value]);
+    StartMove(next, leaving, disks_[target->value]);
     return next;
+  }
+
+  // Moves a group off each of `full_disks_`, unless one is already leaving it.
+  std::vector<GroupInfo> PlanEvictions() {
+    for (const GroupInfo& group : map_.groups) {
+      for (const GroupMember& member : group.members) {
+        if (member.is_leaving && !group.is_merging) full_disks_.erase(member.disk);
+      }
+    }
+    const uint64_t max_bytes = GetPlacement().GetMaxCopyBytes();
+    std::vector<GroupInfo> moves;
+    for (const GroupInfo& group : map_.groups) {
+      for (const GroupMember& member : group.members) {
+        if (!full_disks_.contains(member.disk) || !IsSettled(group)) continue;
+        const uint64_t byte_count = monitor_.GetStoredGroup(GetDisk(member), group.id).byte_count;
+        if (byte_count == 0 || byte_count > max_bytes) continue;
+        if (std::optional<GroupInfo> next = PlanMoveFromDisk(group, member.disk)) {
+          moves.push_back(std::move(*next));
+          full_disks_.erase(member.disk);
+          break;
+        }
+      }
+    }
+    return moves;
   }
 
   std::optional<GroupInfo> PlanGroup(GroupInfo group) {
@@ -509,6 +547,7 @@ class MapPlanner {
   std::optional<RepairPlacement> placement_;  // Built on demand, once `disks_` is final.
   std::set<DiskId> changed_disks_;
   std::set<DiskId> incomplete_disks_;
+  std::set<DiskId> full_disks_;  // They refuse the overwrites of a group that cannot move.
 };
 
 }  // namespace

@@ -109,6 +109,15 @@ bool RepairPlacement::ReserveCopy(const GroupInfo& group, DiskId disk) {
   return true;
 }
 
+uint64_t RepairPlacement::GetMaxCopyBytes() const {
+  int64_t max_bytes = 0;
+  for (const DiskId id : candidates_) {
+    const auto headroom_bytes = static_cast<int64_t>(kHeadroomFraction * disks_[id.value].capacity_bytes);
+    max_bytes = std::max(max_bytes, states_[id.value].spare_bytes - headroom_bytes);
+  }
+  return max_bytes;
+}
+
 bool RepairPlacement::MayMemberReturn(const GroupInfo& group) const {
   return std::ranges::any_of(ListFormerCopies(group), [&](const GroupMember& member) {
     const DiskInfo& disk = disks_[member.disk.value];

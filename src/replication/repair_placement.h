@@ -26,6 +26,8 @@ class RepairPlacement {
   // Returns false, and counts nothing, if `disk` lacks the space for the part of the group that it lacks.
   bool ReserveCopy(const GroupInfo& group, DiskId disk);
 
+  // Returns the size of the largest group that leaves some disk its headroom.
+  uint64_t GetMaxCopyBytes() const;
   // True if `disk` lacks the space for the copies that it is making.
   bool IsOverfilled(DiskId disk) const { return states_[disk.value].spare_bytes < 0; }
   // True if a disk that had a full copy is down for a reason that a restart ends.

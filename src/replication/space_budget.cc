@@ -11,14 +11,22 @@ constexpr uint64_t kUnknownSize = UINT64_MAX;
 constexpr Duration kMoveStartTimeout = 2s;
 constexpr Duration kMaxRefusalInterval = 1min;
 
-// An overwrite cannot move to another group, so its group must move. Reports `member` as full, and returns
-// true if the write should wait for that.
+bool HasLeavingGroup(const ClusterMap& map, DiskId disk) {
+  return std::ranges::any_of(map.groups, [&](const GroupInfo& group) {
+    const GroupMember* member = group.members.size() > 2 ? group.FindMember(disk) : nullptr;
+    return member != nullptr && member->is_leaving && !group.is_merging;
+  });
+}
+
+// An overwrite cannot move to another group, so a group must leave the disk. Reports `member` as full, and
+// returns true if the write should wait for that.
 bool RequestGroupMove(GroupContext& group, DiskId member) {
   if (std::ranges::any_of(group.info.members, &GroupMember::is_leaving)) return true;
   const TimePoint now = group.disk.executor.GetTime();
   std::optional<OverwriteRefusals>& refusals = group.overwrite_refusals;
   const bool is_continued = refusals && now - refusals->last_time < kMaxRefusalInterval;
-  refusals = OverwriteRefusals{member, is_continued ? refusals->first_time : now, now};
+  const bool restarts_timeout = !is_continued || HasLeavingGroup(group.disk.map, member);
+  refusals = OverwriteRefusals{member, restarts_timeout ? now : refusals->first_time, now};
   return now - refusals->first_time < kMoveStartTimeout;
 }
 
