@@ -269,13 +269,28 @@ void TruncateUnderOwnerLocks(const KernelRequest& request, FileId file, std::sha
   lock_handle ? lock_handle->file->VerifyLocks(request.options(), std::move(truncate)) : truncate({});
 }
 
+// All threads outside the mount's PID namespace share one PathWalk, so their checks are counted by file.
+void RecordCapabilityCheck(const KernelRequest& request, FileId file) {
+  if (request.GetThreadId() != 0) return request.walk().RecordCapabilityCheck();
+  if (MountFile* state = request.mount().files.Find(file)) ++state->capability_check_count;
+}
+
+bool TakeCapabilityCheck(const KernelRequest& request, FileId file) {
+  if (request.GetThreadId() != 0) return request.walk().FollowsCapabilityCheck();
+  MountFile* state = request.mount().files.Find(file);
+  if (state == nullptr || state->capability_check_count == 0) return false;
+  --state->capability_check_count;
+  return true;
+}
+
 // After a failed asynchronous write past its size, the kernel truncates the file to that size, and ignores
 // the result. That would remove what other clients have just appended. The request equals that of an
 // ftruncate, but no check for file capabilities precedes it.
-bool IsKernelTruncation(const KernelRequest& request, FileId file, uint64_t size) {
+bool IsKernelTruncation(const KernelRequest& request, FileId file, uint64_t size,
+                        bool follows_capability_check) {
   if (!request.mount().files.FindKernelFile(file)->MayBeKernelSize(size)) return false;
-  return request.walk().FollowsCapabilityCheck() ? IsInSubmitCall(request.GetThreadId())
-                                                 : !IsInTruncateCall(request.GetThreadId());
+  return follows_capability_check ? IsInSubmitCall(request.GetThreadId())
+                                  : !IsInTruncateCall(request.GetThreadId());
 }
 
 // `handle` may be null.
@@ -307,6 +322,7 @@ void SetAttributes(fuse_req_t raw_request, fuse_ino_t node, struct stat* values,
                    fuse_file_info* info) {
   const KernelRequest request(raw_request);
   const FileId file = GetFileId(node);
+  const bool follows_capability_check = TakeCapabilityCheck(request, file);
   // The agent's kRefreshPermissions. The kernel adds a mode to it if the file has a set-id bit.
   if ((fields & ~FUSE_SET_ATTR_MODE) == 0 && request.mount().files.IsApplyingPermissions() &&
       IsFromAgent(request)) {
@@ -329,7 +345,7 @@ void SetAttributes(fuse_req_t raw_request, fuse_ino_t node, struct stat* values,
   }
   // The kernel would truncate only the alias. It repeats the lookup, which then returns the file itself.
   if (node != file.value) return request.ReplyError(ESTALE);
-  if (info != nullptr && IsKernelTruncation(request, file, values->st_size))
+  if (info != nullptr && IsKernelTruncation(request, file, values->st_size, follows_capability_check))
     return request.ReplyError(ECANCELED);
   const std::shared_ptr<MountHandle> handle = FindTruncatingHandle(request, file, info);
   const auto truncate = [file, values = *values, fields, handle](const KernelRequest& self) {
@@ -377,7 +393,7 @@ void GetExtendedAttribute(fuse_req_t raw_request, fuse_ino_t node, const char* n
                     mount.client.GetMetadataCallCount(), mount.read_cache.miss_count()),
         size);
   }
-  if (std::string_view(name) == "security.capability") request.walk().RecordCapabilityCheck();
+  if (std::string_view(name) == "security.capability") RecordCapabilityCheck(request, GetFileId(node));
   // The kernel and ls ask for security labels all the time.
   if (!std::string_view(name).starts_with("user.") && !IsAclAttribute(name))
     return request.ReplyError(EOPNOTSUPP);

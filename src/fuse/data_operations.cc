@@ -644,6 +644,10 @@ void Write(fuse_req_t raw_request, fuse_ino_t, const char* bytes, size_t size, o
   const KernelWrite write{
       request,     handle, static_cast<uint64_t>(offset),
       info->flags, data,   request.mount().files.FindKernelFile(handle->id)->IsKernelEnd(offset)};
+  // An earlier check must not admit the kernel's truncation if this write fails.
+  if (request.GetThreadId() == 0 &&
+      request.mount().files.FindKernelFile(handle->id)->MayExtend(write.offset + size))
+    request.mount().files.Find(handle->id)->capability_check_count = 0;
   handle->written_range.RecordRequest();
   VerifyRingPosition(request, handle->written_range,
                      {handle->id.value, info->flags, write.offset, size, /*is_write=*/true},

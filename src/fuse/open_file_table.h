@@ -50,6 +50,8 @@ struct MountFile {
   std::deque<std::shared_ptr<LockRelease>> lock_releases;  // In progress, in the order of their starts.
   std::weak_ptr<MountHandle> last_writer;
   std::weak_ptr<MountHandle> last_write_back_handle;
+  // The reads of security.capability with thread id 0 that no setattr or write has followed yet.
+  uint32_t capability_check_count = 0;
   std::shared_ptr<KernelPermissions> permissions;  // Null after a restart, until the first reply.
 };
 
