@@ -17,4 +17,5 @@
   named `PossibleAppend` cover the lock. Three mounts with untraceable appenders stored 225 of 225 records; before, each run had a torn one among its first 14.
 - **Cost.** Two metadata changes and one more round trip for such a write of several units, and the metadata changes for any such write of a shared file. For an untraceable sequential writer
   on a heavily loaded machine, 1 MiB took 11 ms in place of 9, and 4 MiB 42 ms in place of 16 (one run). If its node dies, appenders wait for its session.
-- **Limit.** After a fault that keeps the lock from it for 1 s, or that ends its session, all units stay conditional. The write can then fail in part, as any write of several units can.
+- **Open.** If the write gets no lock in 1 s, or its session ends, all units stay conditional. It then overwrites nothing, but can fail in part
+  (`KnownIssuePossibleAppendOfAnExpiredSessionIsTorn`). The failed attempt shows the cost of a longer wait, and a reservation would extend the file of a dead positional writer.

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "client/test_fixture.h"
 
 namespace fairfs {
@@ -241,6 +243,19 @@ TEST_F(LockingTest, PossibleAppendThatLosesItsLockDoesNotOverwriteLaterAppend) {
   ASSERT_OK(offset);
   EXPECT_ERROR(FinishStalledAppend(), ErrorCode::kOutcomeUnknown);
   EXPECT_EQ(Read(*other, *offset, 4), "next");
+}
+
+// LOSS50, expected to fail.
+TEST_F(LockingTest, KnownIssuePossibleAppendOfAnExpiredSessionIsTorn) {
+  const auto writer = Open(first);
+  const auto other = Open(second);
+  ASSERT_OK(Write(*other, kMiB - 11, "x"));
+  const std::string record = GenerateBytes(100);
+  StartStalledPossibleAppend(*writer, {.extent = {kMiB - 10, record}}, /*write_count=*/1);
+  isolated_hosts = {"first"};
+  ASSERT_OK(Append(*other, "next"));
+  const bool is_complete = FinishStalledAppend().has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_complete), "is_complete");
 }
 
 TEST_F(LockingTest, ProbableAppendWritesNothingAfterATruncation) {
