@@ -166,6 +166,7 @@ Result<ClusterConfig> ReadClusterConfig(const Result<TomlTable>& root, const std
   ReadBaselineKeys(root->GetTable("baseline"), config.scheduler);
   config.security = ReadSecurityConfig(root->GetTable("security"))
                         .ResolvePaths(std::filesystem::absolute(path).parent_path());
+  config.security.cluster_name = config.name;
   FAIRFS_RETURN_IF_ERROR(root->Finish());
   return config;
 }

@@ -91,6 +91,7 @@ struct SchedulerConfig {
 struct SecurityConfig {
   std::string key_file;      // Empty if security is disabled.
   std::string munge_socket;  // Empty: MUNGE's default.
+  std::string cluster_name;  // A copy of ClusterConfig::name.
 
   bool is_enabled() const { return !key_file.empty(); }
   // Returns a copy whose relative paths start at `directory`.

@@ -35,6 +35,9 @@ class LeaderClient {
                 });
   }
 
+  // Includes those that it has learned.
+  const std::vector<Address>& addresses() const { return addresses_; }
+
  private:
   void SendMessage(Message request, Access access, Duration timeout, Callback<Message> done);
   void SendThroughRelay(size_t relay_index, Message request, Duration timeout, Callback<Message> done);

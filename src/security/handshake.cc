@@ -39,9 +39,9 @@ class ClientHandshake final : public Handshake {
  public:
   ClientHandshake(std::shared_ptr<const Identity> identity, const Address& server_address)
       : identity_(std::move(identity)),
-        transcript_{
-            identity_->server_key, server_address,
-            Encode(ClientHello{identity_->key.has_value(), geteuid(), getegid(), GenerateRandomBytes()})} {}
+        transcript_{identity_->server_key, server_address,
+                    Encode(ClientHello{identity_->key.has_value(), geteuid(), getegid(),
+                                       GenerateRandomBytes(), identity_->options.cluster_name})} {}
 
   bool MayBlock() const override { return step_count_ == 1 && !identity_->key; }
   bool IsComplete() const override { return step_count_ == 3; }
@@ -105,6 +105,13 @@ class ServerHandshake final : public Handshake {
   Result<std::string> AnswerHello(const ClusterKey& key, std::string_view input) {
     const Result<ClientHello> hello = DecodeMessage<ClientHello>(input);
     if (!hello) return ForwardError(hello);
+    // Retryable: another cluster with the same key may use a former address of the client's servers.
+    if (!hello->cluster_name.empty() && hello->cluster_name != identity_->options.cluster_name) {
+      return MakeError(
+          ErrorCode::kUnavailable,
+          "server {} belongs to cluster '{}', which is not the `name` in the client's cluster file",
+          transcript_.server_address, identity_->options.cluster_name);
+    }
     hello_ = *hello;
     transcript_.hello = input;
     const std::string text = transcript_.EncodeFor(HandshakeRole::kServer);

@@ -10,6 +10,7 @@ struct AuthenticationOptions {
   std::string munge_socket;  // Empty: MUNGE's default.
   // Fills Peer::groups of MUNGE clients from the user database. Only metadata servers need them.
   bool looks_up_groups = false;
+  std::string cluster_name;  // A server refuses a client that has another.
 };
 
 // For daemons, administrators and root's mounts. As a server, it also admits MUNGE clients.

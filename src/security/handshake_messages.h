@@ -12,11 +12,14 @@ namespace fairfs {
 using HandshakeNonce = std::array<uint8_t, 32>;
 
 struct ClientHello {
+  static constexpr size_t kRequiredFieldCount = 4;
+
   bool has_cluster_key = false;
   // Believed only with the cluster key. Otherwise the MUNGE credential gives them.
   uint32_t uid = 0;
   uint32_t gid = 0;
   HandshakeNonce nonce{};
+  std::string cluster_name;  // Empty in release 0.2.0.
 };
 
 struct ServerChallenge {

@@ -67,6 +67,15 @@ class HandshakeTest : public testing::Test {
   std::vector<Peer> peers_;
 };
 
+TEST_F(HandshakeTest, ClientOfAnotherClusterWithTheSameKeyIsRefused) {
+  StartServer(CreateKeyAuthenticator(key_, {.cluster_name = "first"}));
+  EXPECT_ERROR(Call(CreateKeyAuthenticator(key_, {.cluster_name = "second"}), *loop_),
+               ErrorCode::kUnavailable);
+  EXPECT_TRUE(peers_.empty());
+  EXPECT_OK(Call(CreateKeyAuthenticator(key_, {.cluster_name = "first"}), *loop_));
+  EXPECT_OK(Call(key_holder_, *loop_));
+}
+
 TEST_F(HandshakeTest, KeyHolderNeedsNoMunge) {
   StartServer(key_holder_);
   ASSERT_OK(Call(key_holder_, *loop_));

@@ -15,7 +15,8 @@ Result<ServerIdentity> LoadServerIdentity(const SecurityConfig& config, ServerKi
                      key.error().message);
   }
   if (!key) return ForwardError(key);
-  const AuthenticationOptions options{config.munge_socket, /*looks_up_groups=*/kind == ServerKind::kMetadata};
+  const AuthenticationOptions options{config.munge_socket, /*looks_up_groups=*/kind == ServerKind::kMetadata,
+                                      config.cluster_name};
   const TransportOptions transport_options{.authenticator = CreateKeyAuthenticator(*key, options)};
   return ServerIdentity{*key, transport_options, CapabilityKey(*key)};
 }
@@ -27,9 +28,11 @@ Result<TransportOptions> LoadClientTransportOptions(const SecurityConfig& config
     return ForwardError(key);
   }
   const Result<PublicKey> server_key = LoadPublicKey(config.key_file);
+  const AuthenticationOptions options{.munge_socket = config.munge_socket,
+                                      .cluster_name = config.cluster_name};
   if (key) {
     if (!server_key || *server_key == key->public_key())
-      return TransportOptions{CreateKeyAuthenticator(*key)};
+      return TransportOptions{CreateKeyAuthenticator(*key, options)};
     return MakeError(ErrorCode::kPermissionDenied, "key file {0} does not match {0}{1}", config.key_file,
                      kPublicKeySuffix);
   }
@@ -39,7 +42,7 @@ Result<TransportOptions> LoadClientTransportOptions(const SecurityConfig& config
     return MakeError(ErrorCode::kPermissionDenied, "cannot authenticate: {}; {}", key.error().message,
                      credential.error().message);
   }
-  return TransportOptions{CreateUserAuthenticator(*server_key, {config.munge_socket})};
+  return TransportOptions{CreateUserAuthenticator(*server_key, options)};
 }
 
 }  // namespace fairfs

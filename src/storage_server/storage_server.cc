@@ -23,8 +23,13 @@ constexpr size_t kMaxReservePerShard = 128 * kMiB;  // In addition to the read c
 // Runs the shards on their threads, and the signal and failure handling on the calling thread.
 class StorageServer {
  public:
-  StorageServer(const ClusterConfig& config, ServerId id, ServerIdentity identity)
-      : config_(config), id_(id), identity_(std::move(identity)), server_(config.storage_servers[id.value]) {}
+  StorageServer(const ClusterConfig& config, ServerId id, ServerIdentity identity,
+                std::vector<Address> metadata_addresses)
+      : config_(config),
+        id_(id),
+        identity_(std::move(identity)),
+        metadata_addresses_(std::move(metadata_addresses)),
+        server_(config.storage_servers[id.value]) {}
 
   Result<void> Run() {
     FAIRFS_RETURN_IF_ERROR(StopOnTerminationSignal(*main_loop_));
@@ -42,22 +47,24 @@ class StorageServer {
     return {};
   }
 
-  bool is_metadata_replaced() const { return is_metadata_replaced_; }
+  // The metadata addresses for the next start. Empty unless the metadata has been replaced.
+  const std::vector<Address>& restart_addresses() const { return restart_addresses_; }
 
  private:
   void RunShard(EventLoop& loop, uint32_t index) {
     pthread_setname_np(pthread_self(), fmt::format("shard-{}", index).c_str());
     std::vector<std::unique_ptr<BlockDevice>> devices;
     const std::unique_ptr<Transport> transport = loop.CreateTransport(identity_.transport_options);
-    StorageShard shard(loop, *transport,
-                       {.server = id_,
-                        .failure_domain = server_.GetFailureDomain(),
-                        .address = server_.GetShardAddress(index),
-                        .metadata_addresses = config_.ListMetadataAddresses(),
-                        .disk = BuildDiskOptions(config_.scheduler),
-                        .capability_key = identity_.capability_key,
-                        .on_replaced_metadata = [this] { HandleReplacedMetadata(); }},
-                       {});
+    StorageShard shard(
+        loop, *transport,
+        {.server = id_,
+         .failure_domain = server_.GetFailureDomain(),
+         .address = server_.GetShardAddress(index),
+         .metadata_addresses = metadata_addresses_,
+         .disk = BuildDiskOptions(config_.scheduler),
+         .capability_key = identity_.capability_key,
+         .on_replaced_metadata = std::bind_front(&StorageServer::HandleReplacedMetadata, this)},
+        {});
     if (const Result<void> started = shard.Start(); !started) {
       main_loop_->PostFromAnyThread([this, error = started.error()] { StopWithError(error); });
       return;
@@ -102,9 +109,9 @@ class StorageServer {
   }
 
   // Thread-safe.
-  void HandleReplacedMetadata() {
-    main_loop_->PostFromAnyThread([this] {
-      is_metadata_replaced_ = true;
+  void HandleReplacedMetadata(const std::vector<Address>& metadata_addresses) {
+    main_loop_->PostFromAnyThread([this, metadata_addresses] {
+      restart_addresses_ = metadata_addresses;
       main_loop_->Stop();
     });
   }
@@ -117,10 +124,11 @@ class StorageServer {
   const ClusterConfig& config_;
   const ServerId id_;
   const ServerIdentity identity_;
+  const std::vector<Address> metadata_addresses_;
   const StorageServerConfig& server_;
   const std::unique_ptr<EventLoop> main_loop_ = EventLoop::Create();
   size_t failed_disk_count_ = 0;
-  bool is_metadata_replaced_ = false;
+  std::vector<Address> restart_addresses_;
   std::optional<Error> failure_;
 };
 
@@ -137,10 +145,12 @@ Result<void> RunStorageServer(const ClusterConfig& config, ServerId server) {
   Buffer::ReserveMemory(
       entry.shard_count * kInitialReservePerShard,
       entry.shard_count * kMaxReservePerShard + entry.disks.size() * DiskEngineOptions().cache_bytes);
+  std::vector<Address> metadata_addresses = config.ListMetadataAddresses();
   while (true) {
-    StorageServer instance(config, server, *identity);
+    StorageServer instance(config, server, *identity, metadata_addresses);
     FAIRFS_RETURN_IF_ERROR(instance.Run());
-    if (!instance.is_metadata_replaced()) return {};
+    metadata_addresses = instance.restart_addresses();
+    if (metadata_addresses.empty()) return {};
     spdlog::warn("the metadata has been restored or replaced, so storage server {} starts again", server);
   }
 }

@@ -131,7 +131,7 @@ void StorageShard::HandleLogMark(LogMark mark) {
 void StorageShard::HandleReplacedMetadata() {
   for (const auto& disk : disks_)
     disk->GoOffline({ErrorCode::kEpochMismatch, "the metadata has been restored or replaced"});
-  if (options_.on_replaced_metadata) options_.on_replaced_metadata();
+  if (options_.on_replaced_metadata) options_.on_replaced_metadata(leader_.addresses());
 }
 
 Result<ServedDisk*> StorageShard::FindDisk(DiskId id) const {

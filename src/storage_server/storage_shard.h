@@ -24,7 +24,7 @@ struct ShardOptions {
   CapabilityKey capability_key;
   // Runs once the metadata has been restored or replaced. The disks stay offline until a new shard opens
   // them.
-  std::function<void()> on_replaced_metadata;
+  std::function<void(const std::vector<Address>& metadata_addresses)> on_replaced_metadata;
 };
 
 // Routes requests to the replicas on its disks. Performs I/O only through its arguments.
