@@ -11,3 +11,5 @@
 - **Still open.** If a page of a mapping is dropped during each repetition, the mount cannot tell whether it was the buffer, and a success could lose the data.
   That case of the first test is an expected failure. The read also fails after 64 MiB of such pages, or 5 s.
 - **Option not built.** Checking only that the pages are still mapped: an `mmap` could drop a clean page between that check and the reply.
+- **Why no reply is right in the open case.** `fuse_read_args_fill` in fs/fuse/file.c sends the handle, offset, size and flags, and no address. `__io_prep_rw` in io_uring/rw.c copies the address
+  into the kernel at the submission, so a reused entry leaves no other copy. A success would lose the data if the dropped page was the buffer, and an error is false if it was not.

@@ -25,3 +25,6 @@ of less than the whole file gives `ENOLCK`. The test is `test_appenders_lock_the
 **Open.** A negative offset beyond the old size gives `EINVAL`, and takes no lock. `flock64_to_posix_lock` in fs/locks.c sets `fl_start` to `i_size_read`, adds
 `l_start`, and returns `-EINVAL` for a negative sum, before any operation of the file system. Only a current size on every appending node avoids that, which makes each append
 wait for all other appenders.
+
+**Failed attempt, undone.** With a current size for every appender, the expected failure passed. But that size becomes unbounded when the lease expires, so plain `O_APPEND` writes
+under `RLIMIT_FSIZE` then got [a false `EFBIG`](wrong20-size-limit.md) at a failover: 59 and 1 in two runs, and none without the change. Its `SIGXFSZ` is worse than this `EINVAL`.
