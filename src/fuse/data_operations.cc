@@ -649,13 +649,15 @@ void Write(fuse_req_t raw_request, fuse_ino_t, const char* bytes, size_t size, o
       request.mount().files.FindKernelFile(handle->id)->MayExtend(write.offset + size))
     request.mount().files.Find(handle->id)->capability_check_count = 0;
   handle->written_range.RecordRequest();
-  VerifyRingPosition(request, handle->written_range,
-                     {handle->id.value, info->flags, write.offset, size, /*is_write=*/true},
-                     [write, owner = info->lock_owner] {
-                       VerifyOwnerLocks(write.request, *write.handle,
-                                        SelectLocksOfThread(write.request.GetThreadId(), owner),
-                                        [write] { ResolveWritePosition(write, /*attempt_number=*/1); });
-                     });
+  VerifyRingPosition(
+      request, handle->written_range, {handle->id.value, info->flags, write.offset, size, /*is_write=*/true},
+      [write, owner = info->lock_owner] {
+        VerifyOwnerLocks(
+            write.request, *write.handle, SelectLocksOfThread(write.request.GetThreadId(), owner), [write] {
+              ClearSetIdBitsForWriter(write.request, write.handle,
+                                      [write] { ResolveWritePosition(write, /*attempt_number=*/1); });
+            });
+      });
 }
 
 // The kernel's own copy makes one durable write of 64 KiB at a time.
@@ -767,7 +769,9 @@ void CopyRange(fuse_req_t raw_request, fuse_ino_t, off_t source_offset, fuse_fil
       request, RangeCopy::Position{request.GetHandle(source).shared_from_this(), uint64_t(source_offset)},
       RangeCopy::Position{writer, uint64_t(destination_offset)}, std::min<uint64_t>(length, kMaxCopyLength));
   VerifyOwnerLocks(request, *writer, SelectLocksOfThread(request.GetThreadId()), [request, writer, copy] {
-    ApplyWriterSettings(request, writer, [copy] { copy->Start(); });
+    ClearSetIdBitsForWriter(request, writer, [request, writer, copy] {
+      ApplyWriterSettings(request, writer, [copy] { copy->Start(); });
+    });
   });
 }
 

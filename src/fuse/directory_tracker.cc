@@ -235,6 +235,7 @@ void DirectoryTracker::Relocate(FileId directory, Task done) {
 
 void DirectoryTracker::AttemptRelocation(FileId directory, TimePoint deadline, int attempt_number,
                                          Task done) {
+  ++path_search_count_;
   FindParent(
       directory, "",
       [this, directory, deadline, attempt_number, done = std::move(done)](AttemptResult result) mutable {
@@ -287,7 +288,8 @@ void DirectoryTracker::RepeatRelocation(FileId directory, const CallOptions& opt
   Relocate(directory, [this, directory, options, deadline, start_time = executor_.GetTime(),
                        blocked_count = blocked_lookup_count_, done = std::move(done)]() mutable {
     const TimePoint now = executor_.GetTime();
-    const bool may_be_blocked = blocked_count != blocked_lookup_count_ || waiting_lookup_count_ != 0;
+    const bool may_be_blocked = blocked_count != blocked_lookup_count_ || waiting_lookup_count_ != 0 ||
+                                (path_search_count_ != 0 && IsMovePending(directory));
     if (now - start_time < kRelocationTimeout || !may_be_blocked || now >= deadline ||
         options.cancellation->IsCancelled()) {
       return done();
@@ -315,25 +317,41 @@ void DirectoryTracker::LookUpPath(const std::string& path, TimePoint deadline, A
               });
 }
 
+void DirectoryTracker::EndPathSearch(AttemptResult result, AttemptCallback done) {
+  --path_search_count_;
+  done(result);
+}
+
+void DirectoryTracker::FailPathSearch(const Error& error, AttemptCallback done) {
+  is_lookup_blocked_ = ClassifyError(error.code) != ErrorClass::kPermanent;
+  if (is_lookup_blocked_) ++blocked_lookup_count_;
+  EndPathSearch(
+      error.code == ErrorCode::kPermissionDenied ? AttemptResult::kDenied : AttemptResult::kFinished,
+      std::move(done));
+  is_lookup_blocked_ = false;
+}
+
 void DirectoryTracker::FindParent(FileId directory, std::string path, AttemptCallback done) {
-  if (path.size() > kMaxPathLength) return done(AttemptResult::kFinished);
-  if (directory == kRootDirectory)
+  if (path.size() > kMaxPathLength) return EndPathSearch(AttemptResult::kFinished, std::move(done));
+  if (directory == kRootDirectory) {
+    --path_search_count_;
     return LookUpPath(path, executor_.GetTime() + kRelocationTimeout, std::move(done));
+  }
   client_.CallMetadata(
       BuildListRequest(directory, 0, 1), {kRelocationTimeout},
       [this, directory, path = std::move(path), done = std::move(done)](Result<ListReply> page) mutable {
         if (page) return FindKnownName(directory, page->parent, std::move(path), std::move(done));
-        if (page.error().code != ErrorCode::kPermissionDenied) return done(AttemptResult::kFinished);
+        if (page.error().code != ErrorCode::kPermissionDenied)
+          return FailPathSearch(page.error(), std::move(done));
         // Unlike a listing, this needs only search permission.
-        client_.CallMetadata(
-            StatRequest{BuildDaemonContext(), {directory, ".."}}, {kRelocationTimeout},
-            [this, directory, path = std::move(path),
-             done = std::move(done)](const Result<FileAttributes>& parent) mutable {
-              if (parent)
-                return FindKnownName(directory, FileId{parent->inode}, std::move(path), std::move(done));
-              done(parent.error().code == ErrorCode::kPermissionDenied ? AttemptResult::kDenied
-                                                                       : AttemptResult::kFinished);
-            });
+        client_.CallMetadata(StatRequest{BuildDaemonContext(), {directory, ".."}}, {kRelocationTimeout},
+                             [this, directory, path = std::move(path),
+                              done = std::move(done)](const Result<FileAttributes>& parent) mutable {
+                               if (parent)
+                                 return FindKnownName(directory, FileId{parent->inode}, std::move(path),
+                                                      std::move(done));
+                               FailPathSearch(parent.error(), std::move(done));
+                             });
       });
 }
 
@@ -363,12 +381,12 @@ void DirectoryTracker::FindName(FileId directory, FileId parent, uint64_t cookie
                             PrependName(fmt::format("{}{}", placeholder_prefix_, directory.value), path),
                             std::move(done));
         }
-        if (!page) return done(AttemptResult::kFinished);
+        if (!page) return FailPathSearch(page.error(), std::move(done));
         for (const DirectoryEntry& entry : page->entries) {
           if (entry.attributes.inode == directory.value)
             return FindParent(parent, PrependName(entry.name, path), std::move(done));
         }
-        if (page->is_last_page) return done(AttemptResult::kPathOutdated);
+        if (page->is_last_page) return EndPathSearch(AttemptResult::kPathOutdated, std::move(done));
         FindName(directory, parent, page->entries.back().cookie, std::move(path), std::move(done));
       });
 }

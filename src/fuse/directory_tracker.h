@@ -112,6 +112,9 @@ class DirectoryTracker {
   void LookUpPath(const std::string& path, TimePoint deadline, AttemptCallback done);
   // `path` leads from `directory` to the one that has moved.
   void FindParent(FileId directory, std::string path, AttemptCallback done);
+  // Ends an attempt that has found no path. After a timeout, the move stays pending.
+  void FailPathSearch(const Error& error, AttemptCallback done);
+  void EndPathSearch(AttemptResult result, AttemptCallback done);
   void FindKnownName(FileId directory, FileId parent, std::string path, AttemptCallback done);
   void FindName(FileId directory, FileId parent, uint64_t cookie, std::string path, AttemptCallback done);
 
@@ -124,10 +127,11 @@ class DirectoryTracker {
   std::map<Name, FileId> directories_;
   std::map<FileId, Name> names_;
   uint64_t alias_count_ = 0;
-  bool is_lookup_blocked_ = false;  // Set during the completion of a LookUpPath that has ended with ESTALE.
+  bool is_lookup_blocked_ = false;  // Set while an attempt completes after ESTALE or a timeout.
   // Of the agent's lookups that have failed because a rename was running, and the timeouts of
   // RelocateInLookup.
   uint64_t blocked_lookup_count_ = 0;
+  size_t path_search_count_ = 0;     // Of the attempts that wait for the leader.
   size_t waiting_lookup_count_ = 0;  // In RelocateInLookup.
 };
 

@@ -452,6 +452,19 @@ void AdoptWriterJob(const KernelRequest& request, const std::shared_ptr<MountHan
                                     });
 }
 
+void ClearSetIdBitsForWriter(const KernelRequest& request, const std::shared_ptr<MountHandle>& handle,
+                             Task done) {
+  if (handle->opener.second != 0 || fuse_req_ctx(request.get())->uid == 0 ||
+      handle->has_cleared_set_id_bits || (handle->file->GetAttributes().mode & (S_ISUID | S_ISGID)) == 0)
+    return done();
+  request.CallMetadata(
+      RecordAccessRequest{.file = handle->id, .handle = handle->file->Save().id, .is_write = true},
+      [handle, done = std::move(done)](const KernelRequest&, const EmptyReply&) mutable {
+        handle->has_cleared_set_id_bits = true;
+        done();
+      });
+}
+
 // A close returns once the kernel has queued its FUSE_RELEASE.
 void HandleCloseNotice(MountState& mount, const LeaseNotice& notice, NoticeCallback done) {
   mount.channel.WaitForQueuedRequests([&mount, notice, done = std::move(done)]() mutable {

@@ -37,6 +37,7 @@ struct MountHandle : std::enable_shared_from_this<MountHandle> {
   bool is_writable = false;
   bool is_appending = false;
   bool is_executing = false;
+  bool has_cleared_set_id_bits = false;  // See ClearSetIdBitsForWriter.
   bool may_lock_untraced =
       false;  // The mount cannot read l_whence from its opener, so the size must be current.
   bool has_write_behind = false;

@@ -106,6 +106,10 @@ void SyncLastWriter(const KernelRequest& request, FileId file, Task done);
 // If the first writer of `handle` is another program than its opener, as after a shell's redirection, this
 // charges the later requests to that program's job.
 void AdoptWriterJob(const KernelRequest& request, const std::shared_ptr<MountHandle>& handle);
+// A handle that root has opened keeps the set-id bits, so this clears them before another user's write. Runs
+// `done` unless it has replied with an error.
+void ClearSetIdBitsForWriter(const KernelRequest& request, const std::shared_ptr<MountHandle>& handle,
+                             Task done);
 // Turns the write-behind of `handle` off if the writing process has done so, and then runs `done`.
 void ApplyWriterSettings(const KernelRequest& request, const std::shared_ptr<MountHandle>& handle, Task done);
 

@@ -1,12 +1,15 @@
 // Lookups, directories and links.
 #include <linux/fs.h>
 
+#include <atomic>
+
 #include "fuse/kernel_request.h"
 
 namespace fairfs {
 namespace {
 
 constexpr size_t kMinDirectoryEntrySize = 32;
+constexpr Duration kPathInspectionTimeout = 1s;
 
 // The attributes get no timeout, because a notice cannot invalidate them before the kernel has made the
 // inode. So no caller sees the size, and the kernel's size matters only while the file is open.
@@ -140,6 +143,31 @@ class Lookup : public std::enable_shared_from_this<Lookup> {
   void SendReply() {
     const NodeId alias_bits =
         RecordDirectory(FileId{attributes_.type == FileType::kDirectory ? attributes_.inode : 0});
+    if (alias_bits == 0 && request_.mount().directories.IsMovePending(FileId{attributes_.inode}) &&
+        !IsThreadOfProcess(request_.GetThreadId(), request_.mount().agent.process_id()))
+      return ReplyToPossibleCreation();
+    ReplyWithAlias(alias_bits);
+  }
+
+  // The kernel does not repeat a creation if it fails to move the entry of the last component. An alias needs
+  // no move, and gives EEXIST.
+  void ReplyToPossibleCreation() {
+    MountState& mount = request_.mount();
+    const uint32_t thread_id = request_.GetThreadId();
+    const auto is_last = std::make_shared<std::atomic<bool>>(false);
+    mount.inspector.Inspect(
+        thread_id,
+        [&mount, deadline = mount.loop.GetTime() + kPathInspectionTimeout] {
+          return mount.loop.GetTime() >= deadline;
+        },
+        [&mount, self = shared_from_this(), is_last](const ProcessSettings&) {
+          self->ReplyWithAlias(
+              *is_last ? kRenameAliasBit | mount.directories.AllocateAliasNumber() << kAliasNumberShift : 0);
+        },
+        [thread_id, name = name_.path, is_last] { *is_last = IsCreatingName(thread_id, name); });
+  }
+
+  void ReplyWithAlias(NodeId alias_bits) {
     const uint32_t thread_id = request_.GetThreadId();
     const NodeId node =
         request_.walk().FinishLookup(thread_id, name_, attributes_.inode | alias_bits, attributes_);

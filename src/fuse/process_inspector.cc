@@ -12,6 +12,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <climits>
 #include <csignal>
 #include <fstream>
 #include <map>
@@ -64,6 +65,17 @@ bool IsRename(const SystemCall& call) {
   if (call.number == SYS_rename) return true;
 #endif
   return call.number == SYS_renameat || call.number == SYS_renameat2;
+}
+
+std::optional<uint64_t> FindCreatedPathAddress(const SystemCall& call) {
+#ifdef SYS_mkdir
+  if (call.number == SYS_mkdir || call.number == SYS_mknod) return call.arguments[0];
+  if (call.number == SYS_symlink || call.number == SYS_link) return call.arguments[1];
+#endif
+  if (call.number == SYS_mkdirat || call.number == SYS_mknodat) return call.arguments[1];
+  if (call.number == SYS_symlinkat) return call.arguments[2];
+  if (call.number == SYS_linkat) return call.arguments[3];
+  return std::nullopt;
 }
 
 char ReadThreadState(uint32_t thread_id) {
@@ -655,6 +667,19 @@ bool IsInEntryCreatingCall(uint32_t thread_id) {
 #endif
   return IsRename(*call) || call->number == SYS_mkdirat || call->number == SYS_mknodat ||
          call->number == SYS_symlinkat || call->number == SYS_linkat;
+}
+
+bool IsCreatingName(uint32_t thread_id, std::string_view name) {
+  const Result<SystemCall> call = WaitForSystemCall(thread_id);
+  const std::optional<uint64_t> address = call ? FindCreatedPathAddress(*call) : std::nullopt;
+  if (!address) return false;
+  const std::vector<char> bytes = ReadProcessArray<char>(thread_id, *address, PATH_MAX);
+  const auto end = std::ranges::find(bytes, '\0');
+  if (end == bytes.end()) return false;
+  const std::string path = "/" + std::string(bytes.begin(), end) + "/";
+  const size_t index = path.find(fmt::format("/{}/", name));
+  return index != std::string::npos &&
+         path.find_first_not_of('/', index + name.size() + 1) == std::string::npos;
 }
 
 Result<bool> IsInInodeLockingCall(uint32_t thread_id) {

@@ -458,3 +458,19 @@ def test_parent_follows_move_into_locked_directory(
             with contextlib.suppress(subprocess.TimeoutExpired):
                 caller.wait(timeout=10)
         assert (creator.wait(), caller.wait()) == (0, 0)
+
+
+@pytest.mark.skipif(os.geteuid() != 0 or not os.path.exists("/proc/self/stack"), reason="reads kernel stacks")
+@pytest.mark.parametrize("create", [os.mkdir, os.mkfifo, lambda path: os.symlink("target", path)])
+def test_creation_at_moved_directory_gives_eexist_during_another_rename(
+    cluster: Cluster, mounts: list[Path], tmp_path: Path, create
+) -> None:
+    for name in ("running/job", "done", "source/entry", "locked"):
+        (mounts[0] / name).mkdir(parents=True)
+    with open_descriptor(mounts[1] / "running/job"):
+        with lock_kernel_inode(cluster, mounts[1] / "locked", tmp_path / "mount"):
+            renamer = start_python("os.rename('source/entry', 'locked/entry')", cwd=mounts[1])
+            wait_for_kernel_function(renamer, "lock_rename", "lock_two_directories")
+            os.rename(mounts[0] / "running/job", mounts[0] / "done/job")
+            outcome = get_outcome(create, mounts[1] / "done/job")
+        assert (renamer.wait(), outcome) == (0, "EEXIST")

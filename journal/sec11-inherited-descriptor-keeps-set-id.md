@@ -1,0 +1,8 @@
+# SEC11: a user's write through a descriptor from root kept the set-uid bit
+
+- **Found by** a model tester, who compared the mount with a local file system.
+- **Cause.** A handle decided by its opener's uid whether a write must clear the set-id bits.
+- **Fix.** If root has opened a file that has such a bit, the mount has the leader clear it before another user's first `write` or `copy_file_range` through that descriptor.
+  A bit that is set after the open is not covered, and `ftruncate` and `fallocate` were not examined.
+- **Test.** The tester's `mount/inherited_descriptor_keeps_set_id`.
+- **Cost.** One metadata request for that write.

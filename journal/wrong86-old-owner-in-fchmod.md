@@ -1,0 +1,6 @@
+# WRONG86: the new owner's `fchmod` gives `EPERM` after another node's `chown` (open)
+
+- **Found by** a model tester. `fchmod` and `futimens` of an open file failed 10 s after the `chown`.
+- **Cause** (read, not traced). The kernel's `setattr_prepare` compares the cached uid, and sends no request first. The mount applies a new owner only in a `getattr`.
+- **Test.** `mount/owner_is_refused_after_remote_chown`, which is expected to fail.
+- **Not tried.** The mount would have to keep an inode lease for every open file, and apply the new owner before it acknowledges the notice. A notice does not carry the owner.

@@ -1,0 +1,75 @@
+"""The first use of a directory that another node has moved once gives ESTALE beside an unrelated rename.
+
+A second thread renames its own file between two other directories. No fault is injected, except that
+--outage pauses all metadata servers for 4 s. With --control that thread renames within one directory.
+"""
+import collections
+import errno
+import os
+import signal
+import sys
+import threading
+import time
+
+from namespace_cluster import enter_private_namespaces
+from tmpfs_cluster import TmpfsCluster
+
+CALLS = {
+    "stat": (os.stat, 0),
+    "listdir": (os.listdir, 0),
+    "open": (lambda path: os.close(os.open(path, os.O_RDONLY)), 0),
+    "create": (lambda path: (path / "output").write_text("data"), 0),
+    "mkdir": (os.mkdir, errno.EEXIST),
+    "mkdir inside": (lambda path: (path / "output").mkdir(), 0),
+    "rmdir": (os.rmdir, 0),
+}
+
+
+def rename_unrelated_file(root, stop_event):
+    paths = [root / "x/first", root / ("x/second" if "--control" in sys.argv else "y/second")]
+    paths[0].touch()
+    while not stop_event.wait(0.002):
+        os.rename(*paths)
+        paths.reverse()
+
+
+def main():
+    enter_private_namespaces()
+    failures, totals, stop_event = collections.Counter(), collections.Counter(), threading.Event()
+    with TmpfsCluster(3, 2) as cluster:
+        local, remote = cluster.add_mount("c0"), cluster.add_mount("c1")
+        for name in ("x", "y", "running", "done"):
+            (local / name).mkdir()
+        thread = threading.Thread(target=rename_unrelated_file, args=[local, stop_event], daemon=True)
+        thread.start()
+        deadline = time.monotonic() + 30
+        while time.monotonic() < deadline:
+            for method, (function, expected) in CALLS.items():
+                for case in ("new name", "replaced name"):
+                    name = str(sum(totals.values()))
+                    (local / "running" / name).mkdir()
+                    if case == "replaced name":
+                        (local / "done" / name).mkdir()
+                    os.rename(remote / "running" / name, remote / "done" / name)
+                    if "--outage" in sys.argv:
+                        time.sleep(1.2)
+                        os.listdir(local / "done")
+                    for node in cluster.metadata_nodes if "--outage" in sys.argv else []:
+                        cluster.signal_process(node, signal.SIGSTOP)
+                        threading.Timer(4, cluster.signal_process, [node, signal.SIGCONT]).start()
+                    time.sleep(0.03)
+                    totals[method, case] += 1
+                    try:
+                        function(local / "done" / name)
+                    except OSError as error:
+                        if error.errno != expected:
+                            failures[method, case, errno.errorcode[error.errno]] += 1
+        stop_event.set()
+        thread.join(30)
+    print("expected: every call succeeds, except that mkdir gives EEXIST")
+    print(f"got: {dict(failures)} in {max(totals.values())} calls of each kind")
+    return int(bool(failures))
+
+
+if __name__ == "__main__":
+    sys.exit(main())
