@@ -79,6 +79,28 @@ TEST_F(MoveTest, FirstSegmentMovesAndIsTruncatedAndDeleted) {
   EXPECT_EQ(SumDataBytes(id), 0);
 }
 
+TEST_F(MoveTest, OtherMetadataCannotSealTruncateOrDelete) {
+  const auto file = Create("file", {});
+  ASSERT_OK(Write(*file, 0, "data"));
+  const FileId id{file->GetAttributes().inode};
+  const ClusterMap map = Call(first, GetClusterStatusRequest()).value().map;
+  const GroupInfo& group = map.groups.at(0);
+  const DiskInfo& primary = map.disks.at(group.members.front().disk.value);
+  const auto call_primary = [&]<typename Request>(const Request& request) {
+    return Wait<typename Request::Reply>(
+        [&](auto done) { SendRequest(first.transport, primary.address, request, 5s, std::move(done)); });
+  };
+  const ObjectTarget target{
+      .object = {group.id, id}, .disk = primary.id, .epoch = group.epoch, .generation = 100};
+  const uint64_t own_id = map.GetIdentity().id;
+  for (const FileSystemIdentity sender : {FileSystemIdentity{own_id, 1}, FileSystemIdentity{own_id + 1, 0}}) {
+    EXPECT_ERROR(call_primary(SealObjectRequest{target, /*max_gap=*/0, sender}), ErrorCode::kUnavailable);
+    EXPECT_ERROR(call_primary(TruncateObjectRequest{target, /*size=*/0, sender}), ErrorCode::kUnavailable);
+    EXPECT_ERROR(call_primary(DeleteFilesRequest{primary.id, {id}, sender}), ErrorCode::kUnavailable);
+  }
+  EXPECT_EQ(SumDataBytes(id), 2 * 4);
+}
+
 TEST_F(MoveTest, HolesBetweenWrittenUnitsLeaveFullServers) {
   const auto file = Create("file", {.stripe_unit = kMinStripeUnit, .servers = {ServerId{0}, ServerId{1}}});
   const std::string data = GenerateBytes(8 * kMiB);

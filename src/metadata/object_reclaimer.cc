@@ -117,7 +117,8 @@ void ObjectReclaimer::TruncateObject(const ObjectId& object, const TruncationRec
                  .epoch = group->epoch,
                  .generation = record.generation,
                  .capability = {.file = object.file, .job = kUrgentJob, .is_writable = true}},
-      .size = record.size};
+      .size = record.size,
+      .file_system = map_.GetIdentity()};
   const Address& relay_address = map_.disks[group->members.back().disk.value].address;
   // The primary's heartbeats do not prove that it accepts connections from this host.
   auto relay = [this, request, relay_address,
@@ -267,8 +268,8 @@ void ObjectReclaimer::StartDeletionRound() {
       continue;
     }
     ++round->request_count;
-    SendRequest(transport_, disk.address, DeleteFilesRequest{disk_id, files}, kDeletionTimeout,
-                lifetime_.Guard([this, round, files = files](Result<EmptyReply> reply) {
+    SendRequest(transport_, disk.address, DeleteFilesRequest{disk_id, files, map_.GetIdentity()},
+                kDeletionTimeout, lifetime_.Guard([this, round, files = files](Result<EmptyReply> reply) {
                   if (!reply) round->failed_files.insert(files.begin(), files.end());
                   if (--round->request_count == 0) FinishDeletionRound(*round);
                 }));

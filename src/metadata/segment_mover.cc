@@ -322,7 +322,8 @@ void SegmentMover::SealObjects(SegmentKey key, uint32_t stripe_unit) {
                                                .epoch = group.epoch,
                                                .generation = move.generation,
                                                .stripe_unit = stripe_unit},
-                                    .max_gap = move.max_gap};
+                                    .max_gap = move.max_gap,
+                                    .file_system = map.GetIdentity()};
     SendRequest(transport_, primary.address, request, kSealTimeout,
                 lifetime_.Guard([this, key, id, &move](const Result<SealObjectReply>& reply) {
                   if (reply) {

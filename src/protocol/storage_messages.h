@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "protocol/capability.h"
+#include "protocol/cluster_map.h"
 #include "protocol/layout.h"
 #include "protocol/scheduling_messages.h"
 #include "protocol/writer_stamp.h"
@@ -132,12 +133,14 @@ struct DataEndRequest {
 // Removes the object's bytes from `size` on and raises its generation to `target.generation`. Creates the
 // object if necessary. Idempotent. Sent to the primary.
 struct TruncateObjectRequest {
+  static constexpr size_t kRequiredFieldCount = 2;
   static constexpr MessageType kType = 103;
   static constexpr Access kAccess = Access::kServerOnly;
   using Reply = EmptyReply;
 
   ObjectTarget target;
   uint64_t size = 0;
+  FileSystemIdentity file_system;  // See DeleteFilesRequest.
 };
 
 inline constexpr size_t kMaxHeldRangeCount = 4096;
@@ -156,7 +159,8 @@ struct SealObjectRequest {
   using Reply = SealObjectReply;
 
   ObjectTarget target;
-  uint64_t max_gap = 0;  // Shorter gaps between held units are reported as held.
+  uint64_t max_gap = 0;            // Shorter gaps between held units are reported as held.
+  FileSystemIdentity file_system;  // See DeleteFilesRequest.
 };
 
 struct GrowingObject {
@@ -182,12 +186,15 @@ struct ListGrowingObjectsRequest {
 
 // Durably deletes every object of `files` on one disk. Idempotent. Sent to each member of their groups.
 struct DeleteFilesRequest {
+  static constexpr size_t kRequiredFieldCount = 2;
   static constexpr MessageType kType = 104;
   static constexpr Access kAccess = Access::kServerOnly;
   using Reply = EmptyReply;
 
   DiskId disk;
   std::vector<FileId> files;
+  // Of the sender's map; zero from release 0.2.0. A shard with another refuses the request.
+  FileSystemIdentity file_system;
 };
 
 // Damage that a store knows of without reading the object's data. Stored on disk.

@@ -182,7 +182,7 @@ class CatchUp {
   // The source may have lost a deletion with its last commit or to an old image. Nothing waits for the reply,
   // because the source's periodic scan for orphans covers a failure.
   void ReportDeletedFiles(const std::vector<ObjectSummary>& source_objects) {
-    DeleteFilesRequest request{source_};
+    DeleteFilesRequest request{.disk = source_, .file_system = group_->disk.map.GetIdentity()};
     for (const ObjectSummary& source : source_objects) {
       const FileId file = source.object.file;
       if (GetStore().IsFileDeleted(file) && (request.files.empty() || request.files.back() != file))

@@ -45,6 +45,9 @@ const GroupInfo* ChooseGroup(const ClusterMap& map, const std::vector<uint64_t>&
         (!has_drained_list[group->id.value] && !group->IsServerAllowed(destination.disk->server))) {
       continue;
     }
+    // A group from before metadata format 4 does not record which other servers its files allow.
+    if (group->is_pinned && group->allowed_servers.empty() && destination.disk->server != source.disk->server)
+      continue;
     const DiskId partner = group->members[group->members[0].disk == source.disk->id ? 1 : 0].disk;
     const double bytes = group_bytes[group->id.value];
     // A small disk must not end fuller than the source was.

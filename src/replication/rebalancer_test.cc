@@ -56,6 +56,24 @@ TEST(RebalancerTest, IgnoresAListOfServersOnlyWhileItIsDrained) {
   }
 }
 
+TEST(RebalancerTest, PinnedGroupWithoutAListStaysOnItsServers) {
+  ClusterMap map;
+  for (uint32_t index = 0; index < 3; ++index) {
+    map.disks.push_back({.id = DiskId{index},
+                         .server = ServerId{index},
+                         .failure_domain = std::to_string(index),
+                         .capacity_bytes = kGiB,
+                         .is_up = true});
+  }
+  for (uint32_t index = 0; index < 8; ++index)
+    map.groups.emplace_back(map.BuildGroup(GroupId{index}, DiskId{0}, DiskId{1})).is_pinned = true;
+  const std::vector<uint64_t> group_bytes(8, 64 * kMiB);
+  EXPECT_TRUE(PlanMoves(map, group_bytes, /*tolerance=*/0.05).empty());
+  map.disks[2].server = ServerId{1};
+  map.disks[2].failure_domain = "1";
+  EXPECT_EQ(PlanMoves(map, group_bytes, /*tolerance=*/0.05).size(), 1);
+}
+
 TEST(RebalancerTest, MovesNoGroupThatOverfillsASmallDisk) {
   ClusterMap map;
   for (uint32_t index = 0; index < 3; ++index) {

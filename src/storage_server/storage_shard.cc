@@ -59,6 +59,16 @@ Result<void> CheckNotStalled(ServedDisk& disk, const GroupReplica& replica) {
                    replica.context()->disk.disk, ConvertToSeconds(stall_time));
 }
 
+// Metadata servers from before a restore, or of another file system, may still know this shard's address.
+Result<void> CheckSenderIdentity(const ClusterMap& map, const FileSystemIdentity& sender) {
+  const FileSystemIdentity own = map.GetIdentity();
+  // Release 0.2.0 sends no identity, and cannot open metadata that has a restore stamp.
+  if (sender.id == 0 ? own.restore_stamp == 0 : sender == own) return {};
+  return MakeError(ErrorCode::kUnavailable,
+                   "the sender has file system {:x} with restore_stamp {}, and this shard {:x} with {}",
+                   sender.id, sender.restore_stamp, own.id, own.restore_stamp);
+}
+
 // Forwards a request whose capability has been checked.
 template <typename Request>
 void RelayToMember(Transport& transport, const ClusterMap& map, const Request& request, Buffer payload,
@@ -179,6 +189,13 @@ void StorageShard::RouteToReplica(Handler handler, bool may_refresh, Request req
                             "generation {} of file {} precedes a restore of the metadata",
                             request.target.generation, request.target.object.file));
     }
+  }
+  if constexpr (std::is_same_v<Request, TruncateObjectRequest> ||
+                std::is_same_v<Request, SealObjectRequest>) {
+    // A relay of release 0.2.0 drops the identity. A restore also changes every epoch.
+    if (const Result<void> checked = CheckSenderIdentity(map(), request.file_system);
+        !checked && request.file_system.id != 0)
+      return done(ForwardError(checked));
   }
   if constexpr (std::is_same_v<Request, FenceRequest>) {
     if ((*disk)->replicas()->HasLeftGroup(target.group, target.epoch)) return done(WithPayload<EmptyReply>{});
@@ -346,6 +363,8 @@ void StorageShard::RegisterDiskHandlers() {
       [this](const Peer&, DeleteFilesRequest request, Callback<EmptyReply> done) {
         const Result<ServedDisk*> disk = FindDisk(request.disk);
         if (!disk) return done(ForwardError(disk));
+        if (const Result<void> checked = CheckSenderIdentity(map(), request.file_system); !checked)
+          return done(ForwardError(checked));
         // As kUrgentJob, a series of deletions would shrink every other share and stop reads from preempting.
         (*disk)->engine()->SubmitWrite({.job = kCleanJob, .ordering_key = executor_.GetWallTime()},
                                        /*is_replica=*/false, DeleteFilesRecord{std::move(request.files)},

@@ -561,6 +561,7 @@ TEST_F(RetriedWriteTest, FormerMemberRestoresTheWriteThatOverwroteIt) {
   StartCluster();
   EmptyCaches();
   ExpectData(0, first_write_);
+  first_write_ = Run(0, MakeWrite()).id;  // The client learns the clock of the restarted primary.
   DropMessages(WriteRequest::kType, /*is_reply=*/true, GetClient(0));
   const OperationId retried_write = Submit(0, MakeWrite(2 * kLength));
   RunFor(100ms);
