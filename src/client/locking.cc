@@ -375,12 +375,18 @@ class Append : public std::enable_shared_from_this<Append> {
     const LayoutCache& layouts = *access_.file->layouts;
     const StripeMap* map = layouts.FindLayout(GetSegmentIndex(begin, layouts.segment_size()));
     const uint64_t unit = map == nullptr ? kMinStripeUnit : map->layout().stripe_unit;
-    const uint64_t length = std::min(end - begin, unit - begin % unit);
+    may_tail_unit_be_stored_ = false;
+    WriteTailUnit(part, begin, std::min(end - begin, unit - begin % unit), end);
+  }
+
+  void WriteTailUnit(AppendPart part, uint64_t begin, uint64_t length, uint64_t end) {
+    part.is_repeated = may_tail_unit_be_stored_;
+    part.may_be_stored = &may_tail_unit_be_stored_;
     StartAppendingWrite(access_, {begin, std::span(data_).subspan(begin - offset_, length)}, part,
                         [this, self = shared_from_this(), part, begin, length, end](Result<void> written) {
                           if (written) return WriteTail(part, begin + length, end);
                           const ErrorCode code = written.error().code;
-                          if (code == ErrorCode::kStaleGeneration) return HandleTruncation();
+                          if (code == ErrorCode::kStaleGeneration) return HandleTruncation(begin, length);
                           if (code == ErrorCode::kNoSpace || code == ErrorCode::kQuotaExceeded)
                             return FailWithPrefix({offset_, begin}, std::move(written.error()));
                           FailAfterHead(std::move(written.error()));
@@ -394,11 +400,12 @@ class Append : public std::enable_shared_from_this<Append> {
     ReleaseLock(tl::unexpected(std::move(error)));
   }
 
-  // If the truncation has removed the head, the append starts again. Otherwise it precedes the truncation.
-  void HandleTruncation() {
+  // If the truncation has removed the head, the append starts again. Otherwise it precedes the truncation,
+  // and repeats the failed write with the same `length`, so that all or none of that range is stored already.
+  void HandleTruncation(uint64_t begin, uint64_t length) {
     context_.metadata.Call(
         ReserveAppendRequest{access_.handle->caller(), access_.handle->file()}, {},
-        [this, self = shared_from_this()](Result<AppendReservation> reservation) {
+        [this, self = shared_from_this(), begin, length](Result<AppendReservation> reservation) {
           if (!reservation && IsUnknownRequestError(reservation.error()))
             return FailAfterHead({ErrorCode::kOutcomeUnknown, "the file was truncated during the append"});
           if (!reservation) return FailAfterHead(std::move(reservation.error()));
@@ -407,8 +414,10 @@ class Append : public std::enable_shared_from_this<Append> {
                 {ErrorCode::kOutcomeUnknown, "the session expired and the file was truncated"});
           if (reservation->end <= offset_) return AcquireLock();
           access_.file->layouts->ObserveGeneration(reservation->generation);
-          WriteTail({reservation->generation, /*is_repeated=*/true, /*is_reserved=*/true},
-                    offset_ + GetHeadLength(), std::min<uint64_t>(reservation->end, offset_ + data_.size()));
+          const uint64_t end = std::min<uint64_t>(reservation->end, offset_ + data_.size());
+          if (end <= begin) return ReleaseLock(offset_);
+          WriteTailUnit({.generation = reservation->generation, .is_reserved = true}, begin,
+                        std::min(length, end - begin), end);
         });
   }
 
@@ -449,6 +458,7 @@ class Append : public std::enable_shared_from_this<Append> {
   const uint64_t lock_loss_count_ = access_.handle->lock_loss_count();
   uint64_t offset_ = 0;
   bool has_begun_writing_ = false;
+  bool may_tail_unit_be_stored_ = false;
   bool has_ended_ = false;
   std::optional<uint64_t> background_sequence_;  // From WriteLease::BeginWrite.
   Duration lock_timeout_ = kFirstAppendLockTimeout;

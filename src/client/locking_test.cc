@@ -314,6 +314,28 @@ TEST_F(LockingTest, AppendPrecedesATruncationThatKeepsItsHead) {
   EXPECT_TRUE(Read(*other, kMiB - 10, 200) == record.substr(0, 30));
 }
 
+TEST_F(LockingTest, AppendKeepsItsTailAfterAnExtendingTruncation) {
+  const auto appender = Open(first);
+  ASSERT_OK(Call(first, SetLayoutPolicyRequest{.path = {.path = "file"}, .policy = {.stripe_unit = kMiB}}));
+  const auto other = Open(second);
+  ASSERT_OK(Write(*other, kMiB - 11, "x"));
+  const std::string record = GenerateBytes(200'000);
+  StartStalledAppend(*appender, record, /*write_count=*/2);
+  ASSERT_OK(Truncate(*other, 2 * kMiB));
+  EXPECT_EQ(FinishStalledAppend().value_or(1), kMiB - 10);
+  EXPECT_TRUE(Read(*other, kMiB - 10, record.size()) == record);
+}
+
+TEST_F(LockingTest, AppendFailsIfAnotherClientWritesIntoItsTailAfterATruncation) {
+  const auto appender = Open(first);
+  const auto other = Open(second);
+  ASSERT_OK(Write(*other, kMiB - 11, "x"));
+  StartStalledAppend(*appender, GenerateBytes(100), /*write_count=*/1);
+  ASSERT_OK(Truncate(*other, 2 * kMiB));
+  ASSERT_OK(Write(*other, kMiB + 5, "y"));
+  EXPECT_ERROR(FinishStalledAppend(), ErrorCode::kOutcomeUnknown);
+}
+
 TEST_F(LockingTest, PartlyWrittenAppendKeepsItsRangeAfterItsSessionExpires) {
   const auto appender = Open(first);
   const auto other = Open(second);

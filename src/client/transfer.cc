@@ -501,6 +501,8 @@ class WriteTransfer final : public Transfer {
       return context().executor.Post([this, self = shared_from_this(), piece] { EndPiece(piece); });
     }
     if (append_part_ && piece.generation != append_part_->generation) {
+      if (append_part_->may_be_stored != nullptr && piece.write.sequence != 0)
+        *append_part_->may_be_stored = true;
       return context().executor.Post([this, self = shared_from_this(), piece] {
         FailPiece(piece, {ErrorCode::kStaleGeneration, "the file was truncated during an append"});
       });

@@ -20,6 +20,8 @@ struct AppendPart {
   bool is_repeated = false;  // Stripe units that hold data are skipped, because an earlier call wrote them.
   // Its range is reserved and it replaces nothing, so it is written even if the handle has lost a lock.
   bool is_reserved = false;
+  // May be null. Set if kStaleGeneration ends an attempt that may have taken effect.
+  bool* may_be_stored = nullptr;
 };
 
 // Never overwrites data. Fails with kAlreadyExists if that left all of `extent` unwritten, and with
