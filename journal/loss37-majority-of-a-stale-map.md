@@ -25,8 +25,12 @@ have all been removed. Tests: `NewLeaderKeepsTheLockIfServersRegisteredDuringThe
 That costs a record and one more commit for each change of the set. If most servers fail for good at once, sessions expire again only after those have been
 drained and the leader has changed; adding servers no longer suffices. The leader logs a warning that says so.
 
-**Still open.** If every partitioned server is removed but keeps running, and the leader changes, the client still relies on them
-(`KnownIssueClientReliesOnRemovedServersThatStillRun`, expected to fail). The leader cannot tell them from servers that are lost for good, after which no session
-would ever expire.
+**Removed servers that keep running.** A leader cannot tell them from servers that are lost for good, so it expired the session of a client that relied on them.
+A client now relies on the silence for 60 s only, unless the silent servers include all members of some group. No drain can remove all of those without reaching them.
+And the leader keeps such a set for 52 s of its term, so that no session expires within 72 s.
+Tests: `ClientDoesNotRelyOnRemovedServersThatStillRun` and `LockedWriteNeedsNoLeaderInALongOutage`, in virtual time.
 
-**Failed attempts.** None.
+After 60 s without a leader, a client that reaches no whole group, or one only through a relay, now waits. `disk accept-loss` can still remove a running server, on the operator's word that it is lost.
+The leader that attaches a restore likewise does not wait for drained servers that it has never heard, which would bring back [HANG44](hang44-no-expiry-after-restore.md).
+
+**Failed attempts.** Requiring a whole group from the start of an outage failed five tests, among them `RestartedStorageServerDoesNotHideAnOutage`.

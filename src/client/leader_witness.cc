@@ -1,5 +1,6 @@
 #include "client/leader_witness.h"
 
+#include <algorithm>
 #include <map>
 #include <set>
 #include <string>
@@ -19,6 +20,16 @@ constexpr size_t kMinOtherDomainCount = 2;
 constexpr Duration kMinSilence = 4 * kHeartbeatInterval;
 constexpr Duration kQuestionTimeout = 400ms;
 constexpr Duration kAnswerLifetime = 1s;
+
+// Whether some group has all its members on `servers`. No leader can move that group without them, so they
+// cannot all have been drained, after which a leader would take them for stopped.
+bool HoldWholeGroup(const ClusterMap& map, const std::set<ServerId>& servers) {
+  const auto is_included = [&](const GroupMember& member) {
+    return servers.contains(map.disks[member.disk.value].server);
+  };
+  return std::ranges::any_of(
+      map.groups, [&](const GroupInfo& group) { return std::ranges::all_of(group.members, is_included); });
+}
 
 }  // namespace
 
@@ -56,29 +67,31 @@ void LeaderWitness::AskWitnesses() {
   const auto silences = std::make_shared<std::vector<Duration>>();
   const size_t min_domain_count = domains.size() > 1 ? 2 : 1;
   const auto answering_domains = std::make_shared<std::set<std::string>>();
+  const auto answering_servers = std::make_shared<std::set<ServerId>>();
   const auto witness_disks = std::make_shared<std::vector<DiskInfo>>();
   for (auto& [server, disk] : witnesses) witness_disks->push_back(std::move(disk));
   const uint64_t map_version = map_cache_.map().version;
   const auto is_map_stale = std::make_shared<bool>(false);
   RunConcurrentLoop(
       witnesses.size(), witnesses.size(),
-      [this, witness_disks, silences, answering_domains, map_version, is_map_stale](size_t index,
-                                                                                    Callback<void> done) {
+      [this, witness_disks, silences, answering_domains, answering_servers, map_version, is_map_stale](
+          size_t index, Callback<void> done) {
         const DiskInfo& disk = (*witness_disks)[index];
-        SendRequest(
-            transport_, disk.address, GetLeaderSilenceRequest(), kQuestionTimeout,
-            [this, silences, answering_domains, map_version, is_map_stale, address = disk.address,
-             domain = disk.failure_domain, done = std::move(done)](Result<LeaderSilence> reply) mutable {
-              if (reply) {
-                silences->push_back(reply->duration);
-                answering_domains->insert(domain);
-                if (reply->map_version > map_version) *is_map_stale = true;
-                if (reply->map_version > map_cache_.map().version) map_cache_.PollShard(address);
-              }
-              done({});
-            });
+        SendRequest(transport_, disk.address, GetLeaderSilenceRequest(), kQuestionTimeout,
+                    [this, silences, answering_domains, answering_servers, map_version, is_map_stale,
+                     address = disk.address, server = disk.server, domain = disk.failure_domain,
+                     done = std::move(done)](Result<LeaderSilence> reply) mutable {
+                      if (reply) {
+                        silences->push_back(reply->duration);
+                        answering_domains->insert(domain);
+                        answering_servers->insert(server);
+                        if (reply->map_version > map_version) *is_map_stale = true;
+                        if (reply->map_version > map_cache_.map().version) map_cache_.PollShard(address);
+                      }
+                      done({});
+                    });
       },
-      [this, silences, answering_domains, quorum_size, min_domain_count, is_map_stale,
+      [this, silences, answering_domains, answering_servers, quorum_size, min_domain_count, is_map_stale,
        send_time = executor_.GetTime()](const Result<void>&) {
         is_asking_ = false;
         answer_time_ = send_time;
@@ -88,6 +101,9 @@ void LeaderWitness::AskWitnesses() {
             silences->size() >= quorum_size && answering_domains->size() >= min_domain_count;
         // A majority of a stale map can be a minority of the cluster.
         silence_ = has_quorum && !*is_map_stale ? std::ranges::min(*silences) : 0s;
+        if (silence_ + kAnswerLifetime > kMaxDrainableSilence &&
+            !HoldWholeGroup(map_cache_.map(), *answering_servers))
+          silence_ = 0s;
       });
 }
 

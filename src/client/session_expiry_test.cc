@@ -502,13 +502,24 @@ TEST_F(RemovedServersTest, SessionExpiresAfterTheRemovalOfServersThatStoppedBefo
   EXPECT_OK(SetLock(*file, kExclusiveLock));
 }
 
-// LOSS37, expected to fail. The leader must take the removed servers for stopped, or no session would expire.
-TEST_F(RemovedServersTest, KnownIssueClientReliesOnRemovedServersThatStillRun) {
+// The leader must take the removed servers for stopped, or no session would expire.
+TEST_F(RemovedServersTest, ClientDoesNotRelyOnRemovedServersThatStillRun) {
   RemoveServersAndStartNewTerm(/*removed_count=*/4);
+  const TimePoint deadline = executor.GetTime() + 2 * kSessionTimeout;
+  while (!SetLock(*file, kExclusiveLock)) {
+    ASSERT_LT(executor.GetTime(), deadline);
+    executor.RunFor(100ms);
+  }
+  EXPECT_FALSE(Wait<void>([&](auto done) { holder->VerifyLocks({.timeout = 10s}, std::move(done)); }));
+}
+
+TEST_F(SessionExpiryTest, LockedWriteNeedsNoLeaderInALongOutage) {
+  const auto file = Open(first);
   ASSERT_OK(SetLock(*file, kExclusiveLock));
-  const Result<void> verified =
-      Wait<void>([&](auto done) { holder->VerifyLocks({.timeout = 10s}, std::move(done)); });
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(verified), "verified");
+  ASSERT_OK(Write(*file, 0, "old"));
+  isolated_hosts = {"metadata"};
+  executor.RunFor(5min);
+  EXPECT_OK(Write(*file, 0, "new", {.timeout = 1s}));
 }
 
 TEST_F(SessionExpiryTest, WriteIsNotRetriedAfterItsLockIsLost) {

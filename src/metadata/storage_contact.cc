@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "protocol/lease_messages.h"
+#include "replication/attachment.h"
 
 namespace fairfs {
 namespace {
@@ -16,6 +17,8 @@ namespace {
 constexpr Duration kMaxSilence = 1200ms;
 constexpr Duration kCheckInterval = 100ms;
 static_assert(kMaxSilence + kCheckInterval <= kMaxIsolationDelay);
+// A session then expires after kMaxDrainableSilence at the earliest, if clock rates differ by 20%.
+constexpr Duration kRemovedServerTimeout = kMaxDrainableSilence * 6 / 5 - kSessionTimeout;
 
 }  // namespace
 
@@ -30,7 +33,11 @@ MembershipRecord BuildMembership(const ClusterMap& map) {
 }
 
 StorageContact::StorageContact(SpeculativeState& state, const ClusterMap& map)
-    : state_(state), executor_(state.executor()), map_(map), membership_(BuildMembership(map)) {
+    : state_(state),
+      executor_(state.executor()),
+      map_(map),
+      follows_restore_(std::ranges::any_of(map.groups, IsDetached)),
+      membership_(BuildMembership(map)) {
   for (auto& [key, record] :
        Transaction(state_).Scan<MembershipRecord>(MakePrefixRange(MakeKey(Table::kPastMembership)))) {
     past_memberships_[GetKeyInteger(key, 0)] = {std::move(record), /*is_from_earlier_term=*/true};
@@ -73,9 +80,13 @@ void StorageContact::CheckPastMemberships() {
     PastMembership& past = entry->second;
     const std::optional<TimePoint> silence_start = FindSilenceStart(past.record, end_version);
     const auto is_awaited = [&](const MemberServer& member) {
-      return MayHaveOlderMap(member.server, end_version) &&
-             (std::ranges::binary_search(membership_.servers, member.server, {}, &MemberServer::server) ||
-              (!past.is_from_earlier_term && contact_times_.contains(member.server)));
+      if (!MayHaveOlderMap(member.server, end_version)) return false;
+      if (std::ranges::binary_search(membership_.servers, member.server, {}, &MemberServer::server))
+        return true;
+      const auto contact = contact_times_.find(member.server);
+      if (contact == contact_times_.end())
+        return !follows_restore_ && executor_.GetTime() - start_time_ < kRemovedServerTimeout;
+      return !past.is_from_earlier_term || executor_.GetTime() - contact->second < kRemovedServerTimeout;
     };
     // Servers that are lost for good never report a later map, so their removal and a change of the leader
     // must end the wait, in either order.

@@ -49,6 +49,7 @@ class StorageContact {
   Executor& executor_;
   const ClusterMap& map_;
   const TimePoint start_time_ = executor_.GetTime();
+  const bool follows_restore_;  // The term began before the attachment, so no earlier session is left.
   std::map<ServerId, TimePoint> contact_times_;  // When each server last got a reply, as far as is known.
   std::map<ServerId, uint64_t> reported_map_versions_;
   MembershipRecord membership_;

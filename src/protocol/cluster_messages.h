@@ -131,6 +131,9 @@ struct FindDeletedFilesRequest {
   std::vector<ObjectId> restored_objects;
 };
 
+// For this long, a client relies on the silence of servers that a leader could drain without them.
+inline constexpr Duration kMaxDrainableSilence = 60s;
+
 struct LeaderSilence {
   static constexpr size_t kRequiredFieldCount = 1;
 
