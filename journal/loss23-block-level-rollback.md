@@ -17,9 +17,15 @@ Waiting for all three hosts was rejected, because a power loss with a dead host 
 **Second fix.** The disks became witnesses only 2 s after a metadata server had stopped, and never if it answered polls without reading the log. They now do after the first failed poll,
 and whenever a server is not current. Tests: `DisksWitnessTheLogAfterTheFirstFailedPoll`, `DisksWitnessTheLogWhileAServerCannotReadIt`.
 
-**What remains.** A rollback that undoes only the last second before the failure; `test_disks_reveal_a_rollback_of_the_last_second` is expected to fail. The servers that remain then hold no trace
-of those changes, so no rule at the start can help. Each change would have to wait for a flush on a third host, and with a metadata server down, on enough storage servers that any
-three include one. That was not built: a few slow or dead storage servers would stop all metadata changes.
+**Third fix.** A rollback of the last second left no trace on the servers that remained. While a metadata server is no witness, the reply to each change now waits until
+disks on three storage servers have flushed the log's position. A server that fails or takes 0.5 s is skipped for 10 s, so dead storage servers stop no change.
+Tests: `ChangeWaitsForDisksOnlyWhileAServerIsDown`, `StalledDiskDelaysOnlyOneChange`, `test_disks_reveal_a_rollback_of_the_last_second`.
+
+In that state each change, opens included, takes one or two more disk flushes, and a stream of changes keeps those three disks flushing. Not measured. `StoreLogMarkRequest` is new.
+
+**What remains.** The leader notices the first host's failure at its next poll, up to 0.75 s later. A change in that interval has two witnesses until the disks' next flush
+(`KnownIssueChangeBeforeTheFirstFailedPollHasNoThirdWitness`, expected to fail). Covering it would make every change wait for a third host.
+The start does not wait for those three storage servers in particular, so one of them must be up within its 10 s.
 
 Also rejected, on paper: waiting for the third host whenever the two that remain include one that was down. It covers this case, but a power loss with a stale and a dead host would then need an operator,
 which `test_power_loss_with_a_stale_and_a_dead_host_needs_no_operator` forbids.

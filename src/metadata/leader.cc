@@ -113,7 +113,8 @@ Leader::Leader(Executor& executor, Transport& transport, KeyValueStore& store, L
       poller_(poller),
       trimmer_(trimmer),
       auditor_(state_, transport, cluster_, trimmer, reclaimer_,
-               [this](FileId file) { ResumeBlockedRequests(file); }) {
+               [this](FileId file) { ResumeBlockedRequests(file); }),
+      disk_witness_(executor, transport, replica, poller, cluster_.committed_map()) {
   Transaction transaction(state_);
   CreateRootIfMissing(transaction);
   SkipIssuedFileIds(transaction, executor);
@@ -284,6 +285,7 @@ void Leader::ExecuteRequest(std::unique_ptr<ClientRequest> request) {
       FileLeaseTable::IsNamespaceRequest(request->message.type)) {
     DelayReply(leases_.holders().previous_term_barrier(), request->done);
   }
+  if (route.is_mutation) disk_witness_.DelayReply(request->done);
   if (state_.IsConfirmed(transaction.required_batch())) return request->done(std::move(reply));
   state_.WaitUntilConfirmed(
       transaction.required_batch(),
@@ -369,6 +371,7 @@ void Leader::FailRequests() {
   }
   state_.FailWaiters();
   leases_.FailRequests({ErrorCode::kOutcomeUnknown, "the metadata leader changed during the request"});
+  disk_witness_.FailWaiters();
 }
 
 }  // namespace fairfs

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "metadata/cluster_state.h"
+#include "metadata/disk_witness.h"
 #include "metadata/file_lease_table.h"
 #include "metadata/group_verifier.h"
 #include "metadata/job_activity.h"
@@ -83,6 +84,7 @@ class Leader {
   const ReplicaPoller& poller_;
   const LogTrimmer& trimmer_;
   RestoreAuditor auditor_;
+  DiskWitness disk_witness_;
 
   RequestQueue queue_;
   bool is_execution_scheduled_ = false;

@@ -15,10 +15,6 @@ std::vector<Address> ListPeers(const MetadataOptions& options) {
   return peers;
 }
 
-bool IsWitnessing(const ReplicaPoller::Server& server) {
-  return server.has_answered_last_poll && server.status.state == ReplicaState::kCurrent;
-}
-
 }  // namespace
 
 MetadataService::MetadataService(Executor& executor, Transport& transport, ConsensusLog& log,
@@ -131,8 +127,7 @@ void MetadataService::RegisterHandlers() {
         reply.metadata_addresses = options_.addresses;
         reply.leader_time = executor_.GetWallTime();
         // While all metadata servers read the log, two witnesses remain after any one rollback.
-        if (!std::ranges::all_of(poller_.servers(), IsWitnessing))
-          reply.log_mark = replica_.GetStatus().witnessed;
+        if (!poller_.AreAllWitnessing()) reply.log_mark = replica_.GetStatus().witnessed;
         done(std::move(reply));
       });
   dispatcher_.Register<PollLeasesRequest>([this](const Peer& peer, const PollLeasesRequest& request,

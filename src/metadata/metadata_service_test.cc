@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "metadata/test_cluster.h"
 
 namespace fairfs {
@@ -51,6 +53,39 @@ TEST_F(MetadataServiceTest, DisksWitnessTheLogWhileAServerCannotReadIt) {
   cluster.servers[(leader + 1) % 3]->log.options().loss_probability = 1;
   cluster.executor.RunFor(10s);
   EXPECT_NE(client.CallServer(cluster.addresses[leader], HeartbeatRequest())->log_mark.index, 0);
+}
+
+TEST_F(MetadataServiceTest, ChangeWaitsForDisksOnlyWhileAServerIsDown) {
+  const size_t leader = cluster.WaitForLeader();
+  cluster.executor.RunFor(3s);
+  cluster.storage->mark_flush_time = 20ms;
+  MakeFiles("first", 1);
+  EXPECT_TRUE(cluster.storage->stored_marks.empty());
+  cluster.Kill((leader + 1) % 3);
+  cluster.executor.RunFor(800ms);
+  const uint64_t old_index = cluster.log_state.head.index;
+  MakeFiles("second", 1);
+  EXPECT_EQ(cluster.storage->stored_marks.size(), 3);
+  for (const auto& [disk, mark] : cluster.storage->stored_marks) EXPECT_GT(mark.index, old_index);
+}
+
+TEST_F(MetadataServiceTest, StalledDiskDelaysOnlyOneChange) {
+  cluster.Kill((cluster.WaitForLeader() + 1) % 3);
+  cluster.executor.RunFor(3s);
+  cluster.storage->mark_flush_time = 4s;
+  const TimePoint start_time = cluster.executor.GetTime();
+  MakeFiles("file", 20);
+  EXPECT_LT(cluster.executor.GetTime() - start_time, 3s);
+  cluster.executor.RunFor(5s);
+}
+
+// LOSS23, expected to fail.
+TEST_F(MetadataServiceTest, KnownIssueChangeBeforeTheFirstFailedPollHasNoThirdWitness) {
+  const size_t leader = cluster.WaitForLeader();
+  cluster.executor.RunFor(3s);
+  cluster.Kill((leader + 1) % 3);
+  MakeFiles("file", 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(cluster.storage->stored_marks.empty()), "stored_marks");
 }
 
 TEST_F(MetadataServiceTest, FullRestartReplaysTheLog) {

@@ -63,6 +63,12 @@ bool ReplicaPoller::IsUp(const Server& server) const {
   return server.reply_time && executor_.GetTime() - *server.reply_time < kDownTimeout;
 }
 
+bool ReplicaPoller::AreAllWitnessing() const {
+  return std::ranges::all_of(servers_, [](const Server& server) {
+    return server.has_answered_last_poll && server.status.state == ReplicaState::kCurrent;
+  });
+}
+
 bool ReplicaPoller::IsFirstServerUp() const {
   return std::ranges::none_of(std::span(servers_).first(own_index_), [this](const Server& server) {
     return IsUp(server) && server.status.state != ReplicaState::kNoLog;

@@ -25,6 +25,8 @@ class ReplicaPoller {
 
   const std::vector<Server>& servers() const { return servers_; }
   bool IsUp(const Server& server) const;
+  // Returns whether every server has answered the last poll and reads the log.
+  bool AreAllWitnessing() const;
   // Returns whether no server with a lower index is up and reads the log.
   bool IsFirstServerUp() const;
   // The result names this server as the leader.

@@ -34,6 +34,13 @@ class FakeStorage {
           if (!data_end_reply) return done(MakeError(ErrorCode::kUnavailable, "data_end_reply is not set"));
           done(*data_end_reply);
         });
+    dispatcher_.Register<StoreLogMarkRequest>(
+        [this, &executor](const Peer&, const StoreLogMarkRequest& request, Callback<EmptyReply> done) {
+          executor.ScheduleAfter(mark_flush_time, [this, request, done = std::move(done)]() mutable {
+            stored_marks[request.disk] = request.mark;
+            done(EmptyReply());
+          });
+        });
     address_ = dispatcher_.Listen(transport, address).value();
     executor.SchedulePeriodically(kHeartbeatInterval, [this, &executor, server_count] {
       for (uint32_t index = 0; index < server_count; ++index) SendHeartbeat(executor, index);
@@ -44,6 +51,8 @@ class FakeStorage {
   std::optional<DataEndReply> data_end_reply;  // For every object.
   std::vector<TruncateObjectRequest> truncations;
   std::set<std::pair<FileId, DiskId>> deletions;
+  Duration mark_flush_time{};
+  std::map<DiskId, LogMark> stored_marks;
   ClusterMap map;
   JobTable job_table;
   Duration max_heartbeat_time{};

@@ -105,6 +105,16 @@ struct HeartbeatRequest {
   Duration leader_silence{};  // See GetLeaderSilenceRequest.
 };
 
+// Answered once `disk` has flushed `mark`. See metadata/disk_witness.h.
+struct StoreLogMarkRequest {
+  static constexpr MessageType kType = 125;
+  static constexpr Access kAccess = Access::kServerOnly;
+  using Reply = EmptyReply;
+
+  DiskId disk;
+  LogMark mark;
+};
+
 // Storage shards answer this too, from their copy.
 struct GetClusterMapRequest {
   static constexpr MessageType kType = 401;

@@ -68,9 +68,17 @@ void ServedDisk::StoreLogMark(LogMark mark) {
   const WitnessLogRecord stored = store_->GetWitnessedLog();
   if (mark.log_id == stored.log_id && mark.index <= stored.index) return;
   next_mark_time_ = TimePoint::max();
+  FlushLogMark(mark, [this, next_time = now + kMarkInterval](const Result<EmptyReply>&) {
+    next_mark_time_ = next_time;
+  });
+}
+
+void ServedDisk::FlushLogMark(LogMark mark, Callback<EmptyReply> done) {
+  if (replicas() == nullptr)
+    return done(MakeError(ErrorCode::kUnavailable, "slot {} is offline", disk_.slot));
   engine_->SubmitWrite({.job = kUrgentJob}, /*is_replica=*/false, WitnessLogRecord{mark.log_id, mark.index},
-                       Buffer(), [this, next_time = now + kMarkInterval](const Result<ServiceReceipt>&) {
-                         next_mark_time_ = next_time;
+                       Buffer(), [done = std::move(done)](const Result<ServiceReceipt>& receipt) mutable {
+                         receipt ? done(EmptyReply()) : done(ForwardError(receipt));
                        });
 }
 

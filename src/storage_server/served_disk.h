@@ -36,6 +36,8 @@ class ServedDisk {
   void HandleMapChange();
   // Writes a WitnessLogRecord, unless the last one is recent.
   void StoreLogMark(LogMark mark);
+  // Writes one in any case.
+  void FlushLogMark(LogMark mark, Callback<EmptyReply> done);
   // Returns std::nullopt until the store is open. Takes the disk offline if it has failed.
   std::optional<DiskReport> BuildReport();
   // Fails if the store is open and does not belong to the map's file system. It is then neither served nor

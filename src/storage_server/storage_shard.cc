@@ -338,6 +338,11 @@ void StorageShard::RegisterDiskHandlers() {
       return done(MakeError(ErrorCode::kUnavailable, "no leader has answered since the start"));
     done(heartbeats_.GetLeaderSilence());
   });
+  dispatcher_.Register<StoreLogMarkRequest>(
+      [this](const Peer&, const StoreLogMarkRequest& request, Callback<EmptyReply> done) {
+        const Result<ServedDisk*> disk = FindDisk(request.disk);
+        disk ? (*disk)->FlushLogMark(request.mark, std::move(done)) : done(ForwardError(disk));
+      });
   dispatcher_.Register<GetShardStatisticsRequest>(
       [this](const Peer&, auto, auto done) { done(BuildStatistics()); });
   dispatcher_.Register<AdmitCopyRequest>(

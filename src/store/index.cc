@@ -157,7 +157,8 @@ Result<void> Index::ApplyRecord(const Record& record, std::span<const DiskRange>
   } else if (const auto* join = std::get_if<JoinFileSystemRecord>(&record)) {
     JoinFileSystem(*join);
   } else if (const auto* witness = std::get_if<WitnessLogRecord>(&record)) {
-    witnessed_log_ = *witness;
+    if (witness->log_id != witnessed_log_.log_id || witness->index > witnessed_log_.index)
+      witnessed_log_ = *witness;
   } else if (const auto* committed = std::get_if<CommittedVersionsRecord>(&record)) {
     committed_bounds_[committed->group] = committed->bounds;
   } else if (const auto* empty = std::get_if<EmptyJoinRecord>(&record)) {

@@ -577,7 +577,6 @@ def test_disks_reveal_the_rollback_of_a_whole_host(start_cluster: StartCluster, 
     assert get_file(cluster, "new") == data
 
 
-@pytest.mark.xfail(reason="LOSS23: a change is acknowledged before a disk has stored its log position")
 def test_disks_reveal_a_rollback_of_the_last_second(start_cluster: StartCluster, tmp_path: Path) -> None:
     cluster = start_cluster("--servers", 2)
     roll_back_member(cluster, tmp_path, is_whole_host=True)
@@ -585,6 +584,7 @@ def test_disks_reveal_a_rollback_of_the_last_second(start_cluster: StartCluster,
         path.touch()
     options = ["--etcd=1", "--etcd=2", "--metadata=1", "--metadata=2", "--server=0", "--server=1"]
     cluster.control("restart", *options, "--no-wait")
-    for _ in range(3):  # Each attempt takes 15 s while the cluster waits.
-        listing = cluster.run("ls", "/", check=False)
-        assert listing.returncode != 0 or "new" in listing.stdout.split()
+    wait_until(lambda: "etcd member 1 waits: its log ends at entry" in list_problems(cluster))
+    assert cluster.run("ls", "/", check=False).returncode != 0
+    cluster.control("up")
+    assert "new" in cluster.run("ls", "/").stdout.split()
