@@ -25,5 +25,7 @@ The same test checks the refusal. With a host that is off, the restore thus need
 so the original script now writes a token, as the manual does. And a launcher records its tokens beside its directory and refuses to repeat one.
 Tests: `test_replaced_member_behind_a_firewall_does_not_undo_a_restore_without_a_token`, `test_repeated_token_is_refused`. A bootstrap that has failed needs a new token too.
 
-**What remains.** Reinstalled hosts have no such record, so they accept the old token. That case of the second test is expected to fail. It needs a departure from the manual's procedure.
-Members cannot derive a fresh cluster id by themselves, because they must agree on it before any of them runs.
+**Reinstalled hosts** have no such record, so they accept the old token, and members cannot agree on a fresh cluster id before they run. The old member won by its Raft term.
+A bootstrap with a token now runs etcd until it has a log, and raises the term there to the wall time in milliseconds, above any term of an earlier cluster.
+Test: `test_replaced_member_does_not_undo_a_restore_that_repeats_its_token`. It replaces an expected failure that asked for a refusal.
+It costs one more start of etcd, and needs a right clock, as the restore does.

@@ -267,7 +267,24 @@ class EtcdLauncher {
     // The token determines the cluster id, and etcd refuses every message from another cluster.
     if (!token_suffix_.empty())
       command.push_back(fmt::format("--initial-cluster-token={}-{}", config_.name, token_suffix_));
+    if (!token_suffix_.empty() && !report_.has_log) FAIRFS_RETURN_IF_ERROR(CreateLogWithCurrentTerm(command));
     return ExecuteEtcd(command);
+  }
+
+  // A reinstalled host accepts a repeated token. A Raft term from the clock exceeds those of the earlier
+  // cluster, so a member of that cluster can neither lead this one nor win its election.
+  Result<void> CreateLogWithCurrentTerm(const std::vector<std::string>& command) const {
+    const Result<Process> process = Process::StartChild(command);
+    if (!process) return ForwardError(process);
+    bool has_log = false;
+    while (!has_log && !process->WaitForExit(kPollInterval))
+      has_log = ReadEtcdWal(member_.directory, config_.name).value_or(EtcdWalSummary()).has_committed_entry;
+    process->SendSignal(SIGKILL);
+    while (!process->WaitForExit(1s)) continue;
+    if (!has_log)
+      return MakeError(ErrorCode::kIoError, "etcd has exited without a log in {}", member_.directory);
+    return RaiseEtcdTerm(member_.directory, config_.name,
+                         std::chrono::system_clock::now().time_since_epoch() / 1ms);
   }
 
   Result<void> StartAlone() {

@@ -92,6 +92,7 @@ Result<WalFile> ParseFile(std::istream& input, std::string_view cluster_name) {
     }
   }
   if (summary.member_id == 0) return MakeError(ErrorCode::kCorrupt, "the file names no member");
+  summary.has_committed_entry = file.state.commit() != 0;
   for (const auto& [raft_index, head] : heads) {
     if (head.index > summary.position.index) summary.position = head;
   }
@@ -103,6 +104,33 @@ std::string EncodeFrame(const WalRecord& record) {
   const uint64_t padding_size = -bytes.size() % 8;
   const uint64_t header = bytes.size() | (padding_size == 0 ? 0 : (0x80 | padding_size) << 56);
   return Encode(header) + bytes + std::string(padding_size, 0);
+}
+
+// Appends a Raft state to the log if `update` changes WalFile::state and returns true.
+template <typename Update>
+Result<void> UpdateRaftState(const std::string& directory, std::string_view cluster_name, Update update) {
+  const std::vector<std::string> paths = ListEtcdWalFiles(directory);
+  if (paths.empty()) return MakeError(ErrorCode::kNotFound, "{} holds no log", directory);
+  const std::string& path = paths.back();
+  Result<std::string> contents = ReadSmallFile(path, kMaxFileSize);
+  if (!contents) return ForwardError(contents);
+  std::istringstream input(*contents);
+  Result<WalFile> file = ParseFile(input, cluster_name);
+  if (!file) return MakeError(ErrorCode::kCorrupt, "{}: {}", path, file.error().message);
+  // A file is named SEQUENCE-INDEX.wal, where INDEX follows the last entry of the earlier files.
+  const std::string stem = std::filesystem::path(path).stem();
+  if (uint64_t first_index = 0; file->last_raft_index == 0 &&
+                                absl::SimpleHexAtoi(stem.substr(stem.find('-') + 1), &first_index) &&
+                                first_index != 0) {
+    file->last_raft_index = first_index - 1;
+  }
+  if (!update(*file)) return {};
+  WalRecord record;
+  record.set_type(WalRecord::STATE);
+  record.set_data(file->state.SerializeAsString());
+  record.set_crc(ComputeChecksum(record.data(), file->checksum));
+  contents->resize(file->intact_size);
+  return ReplaceFile(path, *contents + EncodeFrame(record));
 }
 
 }  // namespace
@@ -137,29 +165,20 @@ Result<EtcdWalSummary> ReadEtcdWal(const std::string& directory, std::string_vie
 }
 
 Result<void> CommitEtcdWal(const std::string& directory, std::string_view cluster_name) {
-  const std::vector<std::string> paths = ListEtcdWalFiles(directory);
-  if (paths.empty()) return MakeError(ErrorCode::kNotFound, "{} holds no log", directory);
-  const std::string& path = paths.back();
-  Result<std::string> contents = ReadSmallFile(path, kMaxFileSize);
-  if (!contents) return ForwardError(contents);
-  std::istringstream input(*contents);
-  Result<WalFile> file = ParseFile(input, cluster_name);
-  if (!file) return MakeError(ErrorCode::kCorrupt, "{}: {}", path, file.error().message);
-  // A file is named SEQUENCE-INDEX.wal, where INDEX follows the last entry of the earlier files.
-  const std::string stem = std::filesystem::path(path).stem();
-  if (uint64_t first_index = 0; file->last_raft_index == 0 &&
-                                absl::SimpleHexAtoi(stem.substr(stem.find('-') + 1), &first_index) &&
-                                first_index != 0) {
-    file->last_raft_index = first_index - 1;
-  }
-  if (file->state.commit() >= file->last_raft_index) return {};
-  file->state.set_commit(file->last_raft_index);
-  WalRecord record;
-  record.set_type(WalRecord::STATE);
-  record.set_data(file->state.SerializeAsString());
-  record.set_crc(ComputeChecksum(record.data(), file->checksum));
-  contents->resize(file->intact_size);
-  return ReplaceFile(path, *contents + EncodeFrame(record));
+  return UpdateRaftState(directory, cluster_name, [](WalFile& file) {
+    if (file.state.commit() >= file.last_raft_index) return false;
+    file.state.set_commit(file.last_raft_index);
+    return true;
+  });
+}
+
+Result<void> RaiseEtcdTerm(const std::string& directory, std::string_view cluster_name, uint64_t term) {
+  return UpdateRaftState(directory, cluster_name, [term](WalFile& file) {
+    if (file.state.term() >= term) return false;
+    file.state.set_term(term);
+    file.state.set_vote(0);
+    return true;
+  });
 }
 
 }  // namespace fairfs

@@ -12,6 +12,7 @@ namespace fairfs {
 struct EtcdWalSummary {
   uint64_t member_id = 0;
   LogMark position;  // The latest head that an entry appends, whether or not it is committed.
+  bool has_committed_entry = false;
 };
 
 // Summarizes one file of the log. Like etcd, ignores a torn tail. Returns kCorrupt for other damage.
@@ -27,5 +28,8 @@ Result<EtcdWalSummary> ReadEtcdWal(const std::string& directory, std::string_vie
 // option drops the entries above the recorded commit index, although the member's database may hold their
 // effects. Members that join later replay the log, so their databases would differ from it forever.
 Result<void> CommitEtcdWal(const std::string& directory, std::string_view cluster_name);
+
+// Raises the Raft term of the stopped member in `directory` to at least `term`.
+Result<void> RaiseEtcdTerm(const std::string& directory, std::string_view cluster_name, uint64_t term);
 
 }  // namespace fairfs

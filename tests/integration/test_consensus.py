@@ -488,21 +488,31 @@ def test_replaced_member_behind_a_firewall_does_not_undo_a_restore_without_a_tok
         wait_until(lambda: cluster.run(*command, check=False).returncode == 0)
 
 
-REINSTALLED = pytest.param(
-    True, marks=pytest.mark.xfail(reason="LOSS19: a reinstalled host has no record of its earlier tokens")
-)
+def test_replaced_member_does_not_undo_a_restore_that_repeats_its_token(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    cluster = start_cluster("--servers", 2)
+    command = ("metadata", "restore", tmp_path / "backup")
+    cluster.run("metadata", "backup", tmp_path / "backup")
+    control_daemons(cluster, "kill", etcd=[0])
+    bootstrap_last_members(cluster, token="first\n")
+    wait_until(lambda: cluster.run(*command, check=False).returncode == 0)
+    cluster.control("restart", "--metadata=all", "--server=0", "--server=1", "--no-wait")
+    wait_until(lambda: cluster.run("metadata", "attach", check=False).returncode == 0)
+    with pause_member_through_restore(cluster, tmp_path / "backup", is_replaced=True):
+        for index in (1, 2):  # As after a reinstallation.
+            (cluster.directory / f"etcd-{index}.tokens").unlink()
+        bootstrap_last_members(cluster, token="first\n")
+        wait_until(lambda: cluster.run(*command, check=False).returncode == 0)
 
 
-@pytest.mark.parametrize("is_reinstalled", [False, REINSTALLED])
-def test_repeated_token_is_refused(start_cluster: StartCluster, tmp_path: Path, is_reinstalled: bool) -> None:
+def test_repeated_token_is_refused(start_cluster: StartCluster, tmp_path: Path) -> None:
     cluster = start_cluster("--servers", 2)
     cluster.run("metadata", "backup", tmp_path / "backup")
     command = ("metadata", "restore", tmp_path / "backup")
     control_daemons(cluster, "kill", etcd=[0])
     bootstrap_last_members(cluster, token="first\n")
     wait_until(lambda: cluster.run(*command, check=False).returncode == 0)
-    for path in cluster.directory.glob("etcd-*.tokens") if is_reinstalled else ():
-        path.unlink()
     bootstrap_last_members(cluster, token="first\n")
     wait_until(lambda: not any(cluster.directory.glob("etcd-*.bootstrap")))
     assert cluster.run(*command, check=False).returncode != 0
