@@ -38,7 +38,11 @@ Tests: `test_deleted_file_gives_eio_after_a_write_between_restores_of_two_backup
 It costs about 60 bytes in the backup for each object, one scan for each step of an audit, and one erasure through the log for each object after a restore. Not measured.
 Objects that `metadata attach --force` has given up now give `EIO` too, as do the true holes of their files.
 
-**What remains.** Both cases, where no digests exist; the first test is expected to fail there. Nothing then tells an absent object from a hole, and `EIO` for all of them would make every sparse file unreadable.
+**Fifth fix.** Without digests, an object's generation still shows a restore since the backup, because a restore raises it by 2^20 for each second. The audit's mark has such a generation,
+as has a truncation that replaced it, so such a file now counts as deleted. The first test now passes without digests. True holes of a file that was only truncated or moved between the restores give `EIO` too.
+
+**What remains.** The interrupted deletion, where no digests exist; the second test is expected to fail there. Nothing then tells an absent object from a hole, and `EIO` for all of them would make every sparse file unreadable.
+Not tried: tombstones that last until their deletion is complete, and that follow a drain.
 
 **Two regressions of the first fix,** both found by a model tester.
 

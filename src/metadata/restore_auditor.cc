@@ -15,6 +15,8 @@ constexpr Duration kQueryTimeout = 2s;
 constexpr Duration kRetryDelay = 200ms;
 constexpr size_t kMaxLostRangeCount = 64;
 constexpr size_t kErasuresPerStep = 1024;
+// A restore raises a generation by 2^20 for each second since the last one, and a truncation or move by one.
+constexpr uint64_t kMinRestoreGenerationGap = 1 << 19;
 
 using BackupObjects = std::map<std::pair<uint64_t, uint64_t>, BackupObjectRecord>;  // By segment and group.
 
@@ -194,6 +196,9 @@ void RestoreAuditor::RecordObject(const Inode& inode, const SegmentLayout& layou
   // The backup's unfinished truncation may have removed all of its data, or a deletion the remainder.
   const bool was_truncated = inode.has_restored_truncation && backup.data_end > inode.attributes.size;
   audit.has_deleted_object |= reply.data_end < backup.data_end && !is_lost && !was_truncated;
+  // The mark of a deletion from the restore of an older backup, or a truncation that may have replaced it.
+  audit.has_deleted_object |=
+      !inode.backup_id && is_lost && reply.generation >= restores.back().begin + kMinRestoreGenerationGap;
   audit.backup_digest += backup.digest;
   if (is_lost || (was_truncated && reply.data_end == 0))
     audit.lost_ranges.push_back(GetSegmentRange(layout.index, inode.segment_size));

@@ -619,12 +619,7 @@ def test_deleted_file_gives_eio_after_a_write_between_two_restores(start_cluster
         expect_read_error(client, "/stored")
 
 
-WITHOUT_DIGESTS = pytest.param(
-    False, marks=pytest.mark.xfail(reason="LOSS22: without digests, an absent object may be a hole")
-)
-
-
-@pytest.mark.parametrize("has_digests", [True, WITHOUT_DIGESTS])
+@pytest.mark.parametrize("has_digests", [True, False])
 def test_deleted_file_gives_eio_after_a_write_between_restores_of_two_backups(
     start_cluster, tmp_path, has_digests
 ):
@@ -650,7 +645,13 @@ def test_deleted_file_gives_eio_after_a_write_between_restores_of_two_backups(
         assert failure.value.errno == errno.EIO
 
 
-def test_partly_deleted_file_gives_eio_without_a_tombstone(start_cluster, tmp_path):
+WITHOUT_DIGESTS = pytest.param(
+    False, marks=pytest.mark.xfail(reason="LOSS22: without digests, an absent object may be a hole")
+)
+
+
+@pytest.mark.parametrize("has_digests", [True, WITHOUT_DIGESTS])
+def test_partly_deleted_file_gives_eio_without_a_tombstone(start_cluster, tmp_path, has_digests):
     cluster = start_cluster("--servers", 6, "--disk-size", "128MiB", *ONE_METADATA_HOST)
     with fairfs.Client(cluster.config_path) as client:
         cluster.run("layout", "set", "/", "--servers", "0,1")
@@ -659,7 +660,10 @@ def test_partly_deleted_file_gives_eio_without_a_tombstone(start_cluster, tmp_pa
         cluster.run("layout", "set", "/stored", "--servers", "2,3")
         with client.open("/stored", "r+") as file:
             file.write_at(MIB, os.urandom(4 * MIB))
-    cluster.run("metadata", "backup", tmp_path / "backup")
+    if has_digests:
+        cluster.run("metadata", "backup", tmp_path / "backup")
+    else:
+        back_up_without_digests(cluster, tmp_path / "backup")
     cluster.control("kill", "--server", 2, "--server", 3)
     for index in (2, 3):
         subprocess.run(["cp", get_disk_path(cluster, index), tmp_path / f"disk-{index}"], check=True)
