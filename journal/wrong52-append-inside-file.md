@@ -16,8 +16,13 @@ the next query has found no lower floor.
 **Cost.** By the code, not measured. In a file with an appender, a read of such a hole takes a round, and so waits for any writer that is paused, dead or cut off
 from storage. A hole below a writer's prefix can take one more size query. `Inode` and `FileView` have a new field.
 
-**Still open.** No round waits for a client whose session has expired, and that client repeats its write when it returns
-(`KnownIssueAppendOfAnExpiredSessionLandsInAHole`, expected to fail). Only the repetition tells it whether an earlier attempt took effect.
-A size query does not wait, so it can show the new size before an append that ends past it.
+**An expired session.** No round waits for such a client, which repeated its write when it returned. Each attempt now has the rest of the session as its maximum age.
+After the expiry the client *withdraws* the write: the primary acknowledges it if an attempt has taken effect, and otherwise refuses all attempts, and the append starts again at the new end.
+Tests: `AppendOfAnExpiredSessionMovesToTheNewEnd` and `HeldAppendTest`, in virtual time.
+
+`WriteRequest` has two more fields. An append that takes over about 12 s to reach its server is sent again. The age is as exact as the client's estimate of the server's clock.
+
+**Still open.** A size query does not wait, so it can show the new size before an append that ends past it (`KnownIssueSizeQueryShowsAnAllocationInsideADelayedAppend`, expected to fail).
+An append that has reserved its range still completes it after an expiry, because it may have written a part.
 
 **Rejected.** A new generation for `fallocate` would drop the other writers' size reports, and would not cover a write past the end.

@@ -99,6 +99,11 @@ bool HandleState::IsConfirmed() const {
   return !may_be_lost_ && (!HasConfirmationEnded() || context_.leases.HasNoLeaderSince(confirmed_until_));
 }
 
+Duration HandleState::GetRemainingSessionTime() const {
+  // After an outage, the leader begins the whole timeout again.
+  return HasConfirmationEnded() ? kSessionTimeout / 2 : confirmed_until_ - context_.executor.GetTime();
+}
+
 void HandleState::Confirm(uint64_t generation, const Deadline& deadline, Callback<void> done) {
   if (IsConfirmed() && IsConfirmedIn(generation)) return done({});
   const TimePoint now = context_.executor.GetTime();

@@ -65,6 +65,8 @@ class HandleState : public std::enable_shared_from_this<HandleState> {
   bool HasConfirmationEnded() const { return context_.executor.GetTime() >= confirmed_until_; }
   // Whether the leader has the handle now, and with it the file and the locks.
   bool IsConfirmed() const;
+  // Requires IsConfirmed. Returns a lower bound of the time until the session expires.
+  Duration GetRemainingSessionTime() const;
   // No write is sent while the leader may have given up on it.
   bool MayWrite(bool ignores_lost_locks) const {
     return (ignores_lost_locks || !has_lost_lock_) && IsConfirmed();

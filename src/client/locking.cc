@@ -278,6 +278,7 @@ class Append : public std::enable_shared_from_this<Append> {
   }
 
   void QueryEnd() {
+    loss_count_ = access_.handle->loss_count();
     const Deadline deadline{std::min(deadline_.time, context_.executor.GetTime() + lock_timeout_),
                             deadline_.cancellation};
     access_.file->sizes->Query(*access_.handle, deadline,
@@ -355,7 +356,8 @@ class Append : public std::enable_shared_from_this<Append> {
     const TimerId timer = context_.executor.ScheduleAfter(lock_timeout_, [self = shared_from_this()] {
       if (self->GetHeadLength() == self->data_.size()) self->YieldLock();
     });
-    const AppendPart part{.generation = generation, .is_reserved = GetHeadLength() < data_.size()};
+    AppendPart part{.generation = generation, .is_reserved = GetHeadLength() < data_.size()};
+    if (!part.is_reserved) part.loss_count = loss_count_;
     StartAppendingWrite(access_, {offset_, std::span(data_).first(GetHeadLength())}, part,
                         [this, self = shared_from_this(), part, timer](Result<void> written) {
                           context_.executor.CancelTimer(timer);
@@ -456,6 +458,7 @@ class Append : public std::enable_shared_from_this<Append> {
   const std::shared_ptr<ByteRange> prefix_;
   const Deadline deadline_;
   const uint64_t lock_loss_count_ = access_.handle->lock_loss_count();
+  uint64_t loss_count_ = 0;  // Of the handle, at the grant of the append lock.
   uint64_t offset_ = 0;
   bool has_begun_writing_ = false;
   bool may_tail_unit_be_stored_ = false;

@@ -180,16 +180,87 @@ TEST_F(DelayedAppendTest, KnownIssueHoleNeedsARoundAfterAnAppendHasYieldedItsLoc
   second.transport.interceptor = nullptr;
 }
 
-// WRONG52, expected to fail.
-TEST_F(DelayedAppendTest, KnownIssueAppendOfAnExpiredSessionLandsInAHole) {
+TEST_F(DelayedAppendTest, AppendOfAnExpiredSessionMovesToTheNewEnd) {
   StartDelayedAppend();
   isolated_hosts.insert("first");
   ExtendFile();
-  const std::string first_data = Read(*reader, 0, record.size());
+  const std::string zeros(kRecordSize, '\0');
+  ASSERT_EQ(Read(*reader, 0, data.size()), zeros);
   FillGapAfter(0s);
   executor.RunFor(10s);
-  const std::string second_data = Read(*reader, 0, record.size());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(first_data, second_data), "second_data");
+  EXPECT_EQ(Read(*reader, 0, data.size()), zeros + record);
+}
+
+// The network holds the first attempt of an append at offset zero, and `first` is cut off.
+class HeldAppendTest : public DelayedAppendTest {
+ protected:
+  void SetUp() override {
+    DelayedAppendTest::SetUp();
+    first.transport.interceptor = [this](const Address& address, const Message& request, Callback<Message>&) {
+      if (request.type != WriteRequest::kType || !held_address.empty()) return false;
+      held_address = address;
+      held_request = request;
+      isolated_hosts.insert("first");
+      return false;
+    };
+    writer->Append(record, {kNoTimeout}, [this](const Result<uint64_t>& result) { offset = result.value(); });
+    ASSERT_TRUE(executor.RunUntil([this] { return !held_address.empty(); }));
+  }
+
+  void DeliverHeldAttempt() {
+    second.transport.Call(held_address, Lane::kData, held_request, 1s, [](const Result<Message>&) {});
+    executor.RunFor(1s);
+  }
+
+  void FinishAppend() {
+    isolated_hosts.clear();
+    ASSERT_TRUE(executor.RunUntil([this] { return offset.has_value(); }));
+  }
+
+  const std::string zeros = std::string(kRecordSize, '\0');
+  Address held_address;
+  Message held_request;
+  std::optional<uint64_t> offset;
+};
+
+TEST_F(HeldAppendTest, AttemptThatOutlastsItsSessionIsRefused) {
+  ExtendFile();
+  ASSERT_EQ(Read(*reader, 0, data.size()), zeros);
+  DeliverHeldAttempt();
+  EXPECT_EQ(Read(*reader, 0, data.size()), zeros);
+  FinishAppend();
+  EXPECT_EQ(offset, kRecordSize);
+}
+
+TEST_F(HeldAppendTest, AttemptThatFollowsItsWithdrawalIsRefusedAtAnyAge) {
+  ExtendFile();
+  executor.RunFor(2 * kSessionTimeout);
+  FinishAppend();
+  WriteRequest request = Decode<WriteRequest>(held_request.body).value();
+  request.max_age.reset();
+  held_request.body = Encode(request);
+  DeliverHeldAttempt();
+  EXPECT_EQ(Read(*reader, 0, data.size()), zeros + record);
+}
+
+TEST_F(HeldAppendTest, AttemptThatPrecededTheExpiryIsNotRepeated) {
+  DeliverHeldAttempt();
+  executor.RunFor(2 * kSessionTimeout);
+  FinishAppend();
+  EXPECT_EQ(offset, 0);
+  EXPECT_EQ(Read(*reader, 0, data.size()), record);
+}
+
+// WRONG52, expected to fail.
+TEST_F(DelayedAppendTest, KnownIssueSizeQueryShowsAnAllocationInsideADelayedAppend) {
+  StartDelayedAppend();
+  ASSERT_OK(
+      Wait<FileAttributes>([&](auto done) { reader->Truncate(1, /*grow_only=*/true, {}, std::move(done)); }));
+  FillGapAfter(2s);
+  const uint64_t first_size = GetSize(second);
+  executor.RunFor(10s);
+  const bool is_linearizable = first_size != 1 || GetSize(second) == 1 + record.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_linearizable), "is_linearizable");
 }
 
 TEST_F(SettledSizeTest, ReaderWaitsWhileManyClientsHaveWritableHandles) {

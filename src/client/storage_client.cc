@@ -212,14 +212,18 @@ void StorageClient::SendWrite(const Address& address, const PendingRequest& pend
   const auto known_origin = clock_origins_.find(attempt.disk);
   const WallTime clock_origin =
       known_origin == clock_origins_.end() ? default_clock_origin_ : known_origin->second;
-  const WriteRequest message{request.target,
-                             request.tag,
-                             id,
-                             request.offset,
-                             pending.checksums,
-                             request.version_limit,
-                             request.settled_prefix,
-                             clock_origin + send_time.time_since_epoch()};
+  WriteRequest message{request.target,
+                       request.tag,
+                       id,
+                       request.offset,
+                       pending.checksums,
+                       request.version_limit,
+                       request.settled_prefix,
+                       clock_origin + send_time.time_since_epoch()};
+  if (request.get_max_age) {
+    message.max_age = request.get_max_age();
+    message.is_withdrawn = !message.max_age;
+  }
   write_bytes_in_flight_ += attempt.length;
   const Duration timeout = std::min<Duration>(
       kAttemptTimeout * (1 << write_timeout_exponent_),

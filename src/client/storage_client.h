@@ -58,6 +58,8 @@ struct StorageRequest {
   Deadline deadline;
   RequestSource* source = nullptr;  // Must outlive the request. Null for kDataEnd.
   bool ignores_lost_locks = false;  // The argument of `source->may_write`.
+  // If set, returns WriteRequest::max_age for each attempt, or nothing to withdraw the write.
+  std::function<std::optional<Duration>()> get_max_age;
 };
 
 struct StorageReply {

@@ -568,6 +568,12 @@ class WriteTransfer final : public Transfer {
                   {ErrorCode::kOutcomeUnknown, "the file was truncated while a write was being retried"});
       });
     }
+    if (append_part_ && append_part_->loss_count && !piece.is_stored) {
+      request.get_max_age = [handle = access().handle, loss_count = *append_part_->loss_count] {
+        return handle->loss_count() == loss_count ? std::optional(handle->GetRemainingSessionTime())
+                                                  : std::nullopt;
+      };
+    }
     piece.is_stored &= request.target.object.group == piece.written_group;
     piece.written_group = request.target.object.group;
     piece.written_generation = piece.generation;

@@ -22,6 +22,9 @@ struct AppendPart {
   bool is_reserved = false;
   // May be null. Set if kStaleGeneration ends an attempt that may have taken effect.
   bool* may_be_stored = nullptr;
+  // HandleState::loss_count when the offset was chosen. If set, the write takes effect only in that session,
+  // because readers do not wait for it any longer, and otherwise fails with kAlreadyExists.
+  std::optional<uint64_t> loss_count;
 };
 
 // Never overwrites data. Fails with kAlreadyExists if that left all of `extent` unwritten, and with

@@ -75,6 +75,9 @@ struct WriteRequest {
   SettledPrefix settled_prefix;
   // Of this attempt, on the client's estimate of the wall clock of the server of `target.disk`.
   std::optional<WallTime> send_time;
+  std::optional<Duration> max_age;  // Lowers kMaxWriteAge for this attempt.
+  // Unless an earlier attempt has taken effect, this one and all others fail with kAlreadyExists.
+  bool is_withdrawn = false;
 };
 
 struct ReadReply {

@@ -135,6 +135,7 @@ void WritePipeline::Write(WriteRequest request, Buffer payload, Callback<WriteRe
   Result<void> checked = CheckGeneration(request.target);
   if (!checked && checked.error().code == ErrorCode::kStaleGeneration && status.version) checked = {};
   if (checked) checked = CheckRedundancy();
+  if (checked && !status.version) checked = CheckWithdrawal(request);
   if (!checked) return done(ForwardError(checked));
   if (!IsPageResident(object)) {
     return LoadPageAndRepeat<WriteReply>(object, std::move(done),
@@ -227,6 +228,23 @@ bool WritePipeline::MayHoldData(const ObjectId& object, ByteRange range, Version
     range.begin += plan->length;
   }
   return false;
+}
+
+Result<void> WritePipeline::CheckWithdrawal(const WriteRequest& request) {
+  constexpr size_t kMaxWithdrawalCount = 4096;
+  const RequestKey key(request.id.client, request.id.sequence);
+  if (request.is_withdrawn) {
+    const TimePoint now = group_->disk.executor.GetTime();
+    std::erase_if(withdrawal_times_,
+                  [now](const auto& entry) { return now - entry.second > 2 * kMaxWriteAge; });
+    if (withdrawal_times_.size() >= kMaxWithdrawalCount) {
+      return MakeError(ErrorCode::kUnavailable, "group {} has {} withdrawn writes", group_->info.id,
+                       kMaxWithdrawalCount);
+    }
+    withdrawal_times_[key] = now;
+  }
+  if (!withdrawal_times_.contains(key)) return {};
+  return MakeError(ErrorCode::kAlreadyExists, "client has withdrawn request {}", request.id.sequence);
 }
 
 void WritePipeline::WriteIfUnchanged(WriteRequest request, Buffer payload, Callback<WriteReply> done) {

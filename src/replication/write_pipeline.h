@@ -92,6 +92,8 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
 
   // Ignores data below `min_version`. Also true if the object's index page is not resident.
   bool MayHoldData(const ObjectId& object, ByteRange range, Version min_version = {}) const;
+  // For a write that has not taken effect. See WriteRequest::is_withdrawn.
+  Result<void> CheckWithdrawal(const WriteRequest& request);
   void WriteIfUnchanged(WriteRequest request, Buffer payload, Callback<WriteReply> done);
   // A change starts only while the object's index page is in memory. If the page is lost, the other members
   // then keep the digest by which they can restore it, and no attempt is recorded that a retry would repeat.
@@ -125,6 +127,7 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
   uint64_t next_sequence_ = 1;
   std::map<uint64_t, PendingWrite> writes_;
   absl::flat_hash_map<RequestKey, uint64_t> sequence_by_request_;
+  std::map<RequestKey, TimePoint> withdrawal_times_;  // The end of the epoch fences their attempts too.
   std::map<ObjectId, BusyObject> busy_objects_;
   const std::shared_ptr<SpaceBudget> space_ = std::make_shared<SpaceBudget>(group_);
   Defragmenter defragmenter_{group_, *this};

@@ -224,7 +224,9 @@ void StorageShard::RegisterClientHandlers() {
             std::max({write_clock_origin_, ReadClockOrigin(executor_), heartbeats_.leader_clock_origin()});
         if (const WallTime now = write_clock_origin_ + executor_.GetTime().time_since_epoch();
             request.send_time &&
-            (*request.send_time < now - kMaxWriteAge || *request.send_time > now + kMaxWriteClockLead)) {
+            (*request.send_time <
+                 now - std::clamp<Duration>(request.max_age.value_or(kMaxWriteAge), 0s, kMaxWriteAge) ||
+             *request.send_time > now + kMaxWriteClockLead)) {
           return done(WithPayload<WriteReply>{{.receipt = {.is_admitted = false}, .server_time = now}});
         }
         done = [this, client = request.id.client,
