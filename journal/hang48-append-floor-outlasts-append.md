@@ -13,7 +13,10 @@ while its write is in flight, and a session's expiry releases it too. The next a
 
 **Cost.** Each append stores the inode twice more, in the transactions of its lock and unlock; not measured. `Inode` and `SetLockRequest` have a new field.
 
-**Still open.** After an append that yielded its lock, failed after sending a write, or came from a client of an earlier release, the floor stays until the file has no writer
-(`KnownIssueHoleNeedsARoundAfterAnAppendHasYieldedItsLock`, expected to fail). The leader would have to record each such append.
+**Second fix.** The inode now lists up to 64 clients with an unfinished append, and the floor ends with the last of those, also if it had yielded its lock.
+Test: `HoleNeedsNoRoundOnceAnAppendThatYieldedItsLockHasEnded`. `Inode` has one more field.
+
+**Still open.** After an append that failed after sending a write, whose client died, or that came from a client of an earlier release, the floor stays until the file has no writer
+(`KnownIssueHoleNeedsARoundAfterAnAppenderHasDied`, expected to fail). Such a client may return and complete a reserved range.
 
 **Rejected.** Raising the floor at a truncation: that fences only the segments from the new size on, so an append in an earlier segment can still land.

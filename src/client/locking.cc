@@ -222,7 +222,7 @@ class LockCall : public std::enable_shared_from_this<LockCall> {
   Callback<void> done_;
   std::shared_ptr<LockQueue> queue_;  // Set during an attempt.
   uint32_t conflict_count_ = 0;
-  bool has_append_ended_ = false;  // See SetLockRequest.
+  std::optional<bool> has_append_ended_;  // See SetLockRequest.
 };
 
 bool IsUnknownRequestError(const Error& error) {

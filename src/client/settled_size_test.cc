@@ -168,15 +168,27 @@ TEST_F(DelayedAppendTest, ReaderWaitsForAppendThatHasYieldedItsLockToAnEndedOne)
 }
 
 // HANG48, expected to fail.
-TEST_F(DelayedAppendTest, KnownIssueHoleNeedsARoundAfterAnAppendHasYieldedItsLock) {
+TEST_F(DelayedAppendTest, KnownIssueHoleNeedsARoundAfterAnAppenderHasDied) {
+  StartDelayedAppend();
+  isolated_hosts.insert("first");
+  ExtendFile();
+  executor.RunFor(5min);
+  RefuseCalls(second, DrainWritesRequest::kType, ErrorCode::kUnavailable);
+  const bool has_read = TryRead(*reader, 100, 1, {.timeout = 1s}).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_read), "has_read");
+  second.transport.interceptor = nullptr;
+  FillGapAfter(0s);
+  executor.RunFor(10s);
+}
+
+TEST_F(DelayedAppendTest, HoleNeedsNoRoundOnceAnAppendThatYieldedItsLockHasEnded) {
   StartDelayedAppend();
   ExtendFile();
   CompleteAppend(*reader);
   FillGapAfter(0s);
   executor.RunFor(5s);
   RefuseCalls(second, DrainWritesRequest::kType, ErrorCode::kUnavailable);
-  const bool has_read = TryRead(*reader, 100, 1, {.timeout = 1s}).has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_read), "has_read");
+  EXPECT_EQ(TryRead(*reader, 100, 1, {.timeout = 1s}).value_or(""), std::string(1, '\0'));
   second.transport.interceptor = nullptr;
 }
 

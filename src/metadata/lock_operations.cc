@@ -7,6 +7,7 @@ namespace fairfs {
 namespace {
 
 constexpr size_t kMaxLocksPerFile = 8192;
+constexpr size_t kMaxAppendingClientCount = 64;
 
 using LockList = std::vector<HeldLock>;
 
@@ -86,22 +87,25 @@ uint64_t RemoveAppendReservation(Transaction& transaction, ClientId client, File
   return record->end;
 }
 
-Result<void> RecordAppendFloor(Transaction& transaction, FileId file, bool is_lock_held) {
+Result<void> RecordAppendFloor(Transaction& transaction, FileId file, ClientId client) {
   Result<Inode> inode = LoadInode(transaction, file);
   if (!inode) return ForwardError(inode);
-  if (!inode->append_floor) {
-    inode->append_floor = inode->attributes.size;
-  } else if (is_lock_held || std::exchange(inode->has_unlocked_append, true)) {
-    return {};
-  }
+  std::vector<ClientId>& clients = inode->appending_clients;
+  if (inode->has_unlocked_append || std::ranges::count(clients, client) != 0) return {};
+  inode->has_unlocked_append =
+      clients.size() == kMaxAppendingClientCount || (inode->append_floor && clients.empty());
+  if (!inode->append_floor) inode->append_floor = inode->attributes.size;
+  clients.push_back(client);
   StoreInode(transaction, *inode);
   return {};
 }
 
-void RecordAppendEnd(Transaction& transaction, FileId file) {
+// Without `has_ended`, the append has failed and may still take effect.
+void RecordAppendOutcome(Transaction& transaction, FileId file, ClientId client, bool has_ended) {
   Result<Inode> inode = LoadInode(transaction, file);
-  if (!inode || inode->has_unlocked_append) return;
-  inode->ClearAppendFloor();
+  if (!inode || inode->has_unlocked_append || std::erase(inode->appending_clients, client) == 0) return;
+  inode->has_unlocked_append = !has_ended;
+  if (has_ended && inode->appending_clients.empty()) inode->ClearAppendFloor();
   StoreInode(transaction, *inode);
 }
 
@@ -136,9 +140,9 @@ Result<EmptyReply> Execute(Operation& operation, const SetLockRequest& request) 
   if (request.lock.kind == LockKind::kAppend) {
     const bool is_lock_held = HoldsAppendLock(old_locks, requested.client);
     if (request.lock.mode == LockMode::kExclusive) {
-      FAIRFS_RETURN_IF_ERROR(RecordAppendFloor(operation.transaction, request.file, is_lock_held));
-    } else if (is_lock_held && request.has_append_ended.value_or(false)) {
-      RecordAppendEnd(operation.transaction, request.file);
+      FAIRFS_RETURN_IF_ERROR(RecordAppendFloor(operation.transaction, request.file, requested.client));
+    } else if (request.has_append_ended) {
+      RecordAppendOutcome(operation.transaction, request.file, requested.client, *request.has_append_ended);
     }
     if (is_lock_held) RemoveAppendReservation(operation.transaction, requested.client, request.file);
   }

@@ -127,10 +127,13 @@ struct Inode {
   std::optional<uint64_t> append_floor;
   // Present with `is_unwritten`. A leader of release 0.2.0 preserves both, but changes what this covers.
   std::optional<uint32_t> unwritten_checksum;
-  // An append may have outlasted its lock, so the end of a later append does not clear `append_floor`.
+  // An append outside `appending_clients` may still land, so no later append clears `append_floor`.
   bool has_unlocked_append = false;
+  // Those that have had the append lock and have not reported the end of that append.
+  std::vector<ClientId> appending_clients;
 
   void ClearAppendFloor() {
+    appending_clients.clear();
     append_floor.reset();
     has_unlocked_append = false;
   }

@@ -248,6 +248,7 @@ struct SetLockRequest {
   HandleId handle = 0;  // Not needed to unlock.
   FileLock lock;
   // With the release of a kAppend lock: the append is durable or has sent no write. See Inode::append_floor.
+  // Absent if the append goes on without the lock.
   std::optional<bool> has_append_ended;
 };
 
