@@ -12,4 +12,4 @@ Found by a model tester.
 
 **Cost.** One small file.
 
-**What remains** (read, not run). If the first member restarts in that interval too, it does not list the members, and the operator must repeat `accept-loss`.
+A restart of the first member in that interval is [HANG53](hang53-first-member-restarts-during-a-join.md).

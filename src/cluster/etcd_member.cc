@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <filesystem>
 #include <functional>
 #include <set>
 #include <thread>
@@ -271,18 +272,26 @@ class EtcdLauncher {
     return ExecuteEtcd(command);
   }
 
-  // A reinstalled host accepts a repeated token. A Raft term from the clock exceeds those of the earlier
-  // cluster, so a member of that cluster can neither lead this one nor win its election.
-  Result<void> CreateLogWithCurrentTerm(const std::vector<std::string>& command) const {
+  // Runs etcd with `command` only until it has created its log.
+  Result<void> CreateLog(const std::vector<std::string>& command, bool needs_committed_entry) const {
     const Result<Process> process = Process::StartChild(command);
     if (!process) return ForwardError(process);
     bool has_log = false;
-    while (!has_log && !process->WaitForExit(kPollInterval))
-      has_log = ReadEtcdWal(member_.directory, config_.name).value_or(EtcdWalSummary()).has_committed_entry;
+    for (bool has_exited = false; !has_log && !has_exited;) {
+      has_exited = process->WaitForExit(kPollInterval);
+      const Result<EtcdWalSummary> wal = ReadEtcdWal(member_.directory, config_.name);
+      has_log = wal && (wal->has_committed_entry || !needs_committed_entry);
+    }
     process->SendSignal(SIGKILL);
     while (!process->WaitForExit(1s)) continue;
-    if (!has_log)
-      return MakeError(ErrorCode::kIoError, "etcd has exited without a log in {}", member_.directory);
+    if (has_log) return {};
+    return MakeError(ErrorCode::kIoError, "etcd has exited without a log in {}", member_.directory);
+  }
+
+  // A reinstalled host accepts a repeated token. A Raft term from the clock exceeds those of the earlier
+  // cluster, so a member of that cluster can neither lead this one nor win its election.
+  Result<void> CreateLogWithCurrentTerm(const std::vector<std::string>& command) const {
+    FAIRFS_RETURN_IF_ERROR(CreateLog(command, /*needs_committed_entry=*/true));
     return RaiseEtcdTerm(member_.directory, config_.name,
                          std::chrono::system_clock::now().time_since_epoch() / 1ms);
   }
@@ -400,7 +409,8 @@ class EtcdLauncher {
   Result<void> CompleteAddition() {
     if (addition_endpoint_.empty() || !IsListening(addition_endpoint_)) return {};
     Result<std::vector<ListedEtcdMember>> members = programs_.ListMembers(addition_endpoint_);
-    if (!members || members->size() != 2) return {};
+    if (!members) return JoinSilentPeer();
+    if (members->size() != 2) return {};
     const ListedEtcdMember own = programs_.DescribeMember(report_.index);
     const auto added = std::ranges::find(*members, own.peer_url, &ListedEtcdMember::peer_url);
     if (added == members->end() || !added->name.empty()) return {};
@@ -409,6 +419,26 @@ class EtcdLauncher {
         RetireEtcdLog(member_.directory));  // A killed etcd may have left an incomplete one.
     spdlog::info("etcd member {} rejoins with a new id and an empty directory", report_.index);
     return ExecuteEtcd(programs_.BuildInitialCommand("existing", *members));
+  }
+
+  // A peer that has restarted since the addition answers no client until this member has started. Its peer
+  // port still lists the members, and etcd creates no log unless they are exactly these two.
+  Result<void> JoinSilentPeer() {
+    const auto peer =
+        std::ranges::find(config_.etcd_members, addition_endpoint_, &EtcdMemberConfig::client_address);
+    if (peer == config_.etcd_members.end()) return {};
+    const std::vector<std::string> command = programs_.BuildInitialCommand(
+        "existing", {programs_.DescribeMember(peer - config_.etcd_members.begin()),
+                     programs_.DescribeMember(report_.index)});
+    FAIRFS_RETURN_IF_ERROR(RetireEtcdLog(member_.directory));
+    if (CreateLog(command, /*needs_committed_entry=*/false)) {
+      spdlog::info("etcd member {} rejoins with a new id and an empty directory", report_.index);
+      return ExecuteEtcd(command);
+    }
+    std::error_code error;
+    std::filesystem::remove_all(member_.directory + "/member",
+                                error);  // It must not replace the retired log.
+    return {};
   }
 
   Result<void> ExecuteEtcd(const std::vector<std::string>& command) {

@@ -272,6 +272,31 @@ def test_second_member_joins_although_the_reply_to_its_addition_is_lost(
     wait_until(lambda: cluster.run("mkdir", "-p", "/later", check=False).returncode == 0)
 
 
+def test_second_member_joins_although_the_first_restarts_after_the_addition(
+    start_cluster: StartCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    cluster = start_cluster("--servers", 2)
+    time.sleep(6)  # The metadata servers flush their directories every 5 s.
+    cluster.control("down")
+    control_daemons(cluster, "restart", etcd=[0], metadata=[0], server=[0, 1])
+    wait_until(lambda: ACCEPT_COMMAND in list_problems(cluster))
+    cluster.run("metadata", "accept-loss")
+    data = put_file(cluster, "file")
+    marker = tmp_path / "added"
+    command = f'{shutil.which("etcdctl")} "$@" || exit\ncase "$*" in *"member add"*) kill -KILL $PPID'
+    (tmp_path / "etcdctl").write_text(f"#!/bin/sh\n{command}; touch {marker}; esac\n")
+    (tmp_path / "etcdctl").chmod(0o755)
+    monkeypatch.setenv("PATH", f"{tmp_path}{os.pathsep}{os.environ['PATH']}")
+    cluster.control("restart", "--etcd=1", "--no-wait")
+    wait_until(marker.exists)
+    (tmp_path / "etcdctl").unlink()
+    cluster.control("restart", "--etcd=0", "--etcd=1", "--metadata=all", "--no-wait")
+    cluster.control("restart", "--etcd=2", "--no-wait")
+    wait_until(lambda: cluster.run("mkdir", "-p", "/later", check=False).returncode == 0)
+    cluster.run("status", "--wait", 120)
+    assert get_file(cluster, "file") == data
+
+
 def test_restart_keeps_the_log_and_survives_the_loss_of_another_member(
     start_cluster: StartCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
