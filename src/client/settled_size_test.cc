@@ -358,6 +358,20 @@ TEST_F(SettledSizeTest, SyncDoesNotSettleTheGapOfALaterWrite) {
   EXPECT_EQ(ReadRecords(*late_reader), data);
 }
 
+TEST_F(SettledSizeTest, ReportOfAnotherClientsOverwriteDoesNotSettleAGap) {
+  ASSERT_OK(Write(*writer, 0, "x"));
+  DelayWrites([](uint64_t offset) { return offset == 1; });
+  StartWrite(1);
+  ASSERT_OK(Write(*writer, kRecordSize + 1, std::string_view(data).substr(kRecordSize + 1)));
+  TestClient third(*this, "third");
+  const auto overwriter = Open(third);
+  ASSERT_OK(Write(*overwriter, 0, "x"));
+  ASSERT_OK(Sync(*overwriter));
+  ASSERT_OK(Close(*overwriter));
+  FillGapAfter(1s);
+  EXPECT_EQ(ReadRecords(*reader), data);
+}
+
 TEST_F(SettledSizeTest, WriterThatAlwaysHasSlowWritesInFlightDoesNotStarveReader) {
   // One write starts each second and takes 3 s. The write at offset 0 stays in flight for the first 10 s, so
   // that no prefix is settled, and the later ones descend.

@@ -594,6 +594,8 @@ class WriteTransfer final : public Transfer {
 
   void HandleReply(Piece piece, const StorageRequest& sent, Result<StorageReply> reply) {
     piece.write = sent.write;
+    // Readers take a reported size as settled, and the object's end may be that of another write in flight.
+    if (reply) reply->data_end = std::min(reply->data_end, piece.GetEnd());
     if (reply && reply->may_have_moved) {
       // The write keeps its identity, so it takes effect only once if its unit has stayed.
       piece.write.may_have_taken_effect = piece.is_stored = true;
