@@ -82,7 +82,7 @@ TEST_F(MetadataServiceTest, StalledDiskDelaysOnlyOneChange) {
 // LOSS23, expected to fail.
 TEST_F(MetadataServiceTest, KnownIssueChangeBeforeTheFirstFailedPollHasNoThirdWitness) {
   const size_t leader = cluster.WaitForLeader();
-  cluster.executor.RunFor(3s);
+  cluster.executor.RunFor(3100ms);  // Ends between two polls.
   cluster.Kill((leader + 1) % 3);
   MakeFiles("file", 1);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(cluster.storage->stored_marks.empty()), "stored_marks");
