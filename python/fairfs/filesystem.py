@@ -2,6 +2,7 @@
 import contextlib
 import datetime
 import errno
+import fnmatch
 import glob
 import os
 import posixpath
@@ -29,6 +30,8 @@ _PATH_ERROR_NUMBERS = (errno.ENOENT, errno.ENOTDIR, errno.ELOOP, errno.EACCES, e
 _TYPE_NAMES = {stat.S_IFREG: "file", stat.S_IFDIR: "directory", stat.S_IFLNK: "link"}
 _MAX_CONCURRENT_FILE_COUNT = 32
 _BUFFER_SIZE = 1 << 20
+_PATTERN_TOKEN = re.compile(r"\[(?:![^/]|[^!/])[^\]/]*\]|\*\*/?|.", re.DOTALL)
+_WILDCARD_EXPRESSIONS = {"**/": "(?:.*/)?", "**": ".*", "*": "[^/]*", "/": "/"}
 
 
 class ReadError(RuntimeError):
@@ -66,6 +69,20 @@ def _has_pattern_characters(path: Any) -> bool:
     return any(glob.has_magic(os.fspath(item)) for item in _list_paths(path))
 
 
+def _glob_with_negation(find_matches: Callable[[str], Any], pattern: str) -> Any:
+    """`find_matches` is fsspec's `glob`, which in 2022.11 takes `[!g]` for the characters `!` and `g`."""
+    tokens = _PATTERN_TOKEN.findall(re.sub("/+", "/", pattern))
+    if not any(token.startswith("[!") for token in tokens):
+        return find_matches(pattern)
+    matches = find_matches("".join("?" if token.startswith("[!") else token for token in tokens))
+    expression = "".join(
+        _WILDCARD_EXPRESSIONS.get(token) or "(?!/)" + re.sub(r"\\[Zz]$", "", fnmatch.translate(token))
+        for token in tokens
+    )
+    paths = [path for path in matches if re.fullmatch(expression, path, re.DOTALL)]
+    return {path: matches[path] for path in paths} if isinstance(matches, dict) else paths
+
+
 def _match_pattern(filesystem: AbstractFileSystem, path: str) -> list[str]:
     """The longest prefix of `path` that exists is literal. The rest is a pattern if it has a `*` or `?`."""
     has_entry = os.path.lexists if isinstance(filesystem, LocalFileSystem) else filesystem.lexists
@@ -78,9 +95,8 @@ def _match_pattern(filesystem: AbstractFileSystem, path: str) -> list[str]:
     if not re.search("[*?]", suffix):
         return [path]
     # fsspec's patterns have no escape character.
-    return [
-        match for match in filesystem.glob(re.sub(r"[*\[]", "?", prefix) + suffix) if match.startswith(prefix)
-    ]
+    matches = _glob_with_negation(filesystem.glob, re.sub(r"[*\[]", "?", prefix) + suffix)
+    return [match for match in matches if match.startswith(prefix)]
 
 
 def _expand_patterns(
@@ -253,6 +269,14 @@ class FairfsFileSystem(AbstractFileSystem):
                 missing_count += 1
                 if not recursive or missing_count == len(paths):
                     raise
+
+    def glob(self, path: str, *arguments: Any, **options: Any) -> Any:
+        def find_matches(pattern: str) -> Any:
+            return AbstractFileSystem.glob(self, pattern, *arguments, **options)
+
+        if "[!" not in os.fspath(path):
+            return find_matches(path)
+        return _glob_with_negation(find_matches, self._strip_protocol(path))
 
     def expand_path(
         self, path: Any, recursive: bool = False, maxdepth: int | None = None, **options: Any

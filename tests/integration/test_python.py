@@ -256,6 +256,22 @@ def test_installed_package_registers_protocol(cluster, directory, tmp_path):
     assert (tmp_path / "f").read_bytes() == b"x"
 
 
+@pytest.mark.parametrize("pattern, expected_names", [
+    ("[!g]*.nc", ["!.nc", "a.nc", "h.nc"]),
+    ("[!g-h!]*", ["a.nc"]),
+    ("[a!]*.nc", ["!.nc", "a.nc"]),
+    ("g*/[!]g].n?", ["group/a.nc"]),
+])
+def test_fsspec_patterns_negate_character_classes(filesystem, directory, pattern, expected_names):
+    paths = {f"{directory}/{name}.nc" for name in ("!", "a", "g", "h", "group/a", "group/g")}
+    filesystem.pipe(dict.fromkeys(paths, b"data"))
+    expected_paths = [f"{directory}/{name}" for name in expected_names]
+    matches = filesystem.glob(f"{directory}/{pattern}", detail=True)
+    filesystem.rm(f"{directory}/{pattern}")
+    assert set(filesystem.find(directory)) == paths.difference(expected_paths)
+    assert list(matches) == expected_paths
+
+
 def test_fsspec_mv_renames_lists_patterns_and_directories(filesystem, directory):
     def list_files():
         return {path[len(directory) + 1 :]: filesystem.cat(path) for path in filesystem.find(directory)}
