@@ -11,6 +11,7 @@ constexpr uint64_t kFragmentSize = 4096;
 constexpr uint64_t kAdvertisedFileCapacity = uint64_t{1} << 40;  // There is no inode table to fill.
 constexpr uint32_t kMaxSeekAttemptCount = 3;
 constexpr Duration kCallerPollInterval = 1ms;
+constexpr Duration kLinkCheckDelay = 100ms;
 
 void SendAttributes(const KernelRequest& request, const FileAttributes& attributes, Duration timeout = 0s) {
   request.mount().directories.RecordAttributes(attributes);
@@ -42,15 +43,35 @@ void LoadAttributes(const KernelRequest& request, FileId file, Callback<FileAttr
       });
 }
 
+// A link checks the file's permissions under the lock of the new parent. If that is the root, an agent that
+// could not pin its probe directory may need the lock. The caller sees no size, so it is answered as a lookup
+// is.
+void ScheduleLinkCheck(const KernelRequest& request, const std::shared_ptr<KernelFile>& kernel,
+                       const FileAttributes& attributes, const std::shared_ptr<bool>& is_answered) {
+  request.mount().loop.ScheduleAfter(kLinkCheckDelay, [=, weak_kernel = std::weak_ptr(kernel)] {
+    const std::shared_ptr<KernelFile> file = weak_kernel.lock();
+    if (*is_answered || !file) return;
+    const Result<bool> is_link = IsInLinkCall(request.GetThreadId());
+    if (!is_link && is_link.error().code == ErrorCode::kWouldBlock)
+      return ScheduleLinkCheck(request, file, attributes, is_answered);
+    if (!is_link || !*is_link) return;
+    *is_answered = true;
+    SendAttributes(request, file->AdjustAttributes(request.GetThreadId(), attributes));
+  });
+}
+
 void ReplyOpenFileAttributes(const KernelRequest& request, const std::shared_ptr<KernelFile>& kernel,
                              bool is_seek, const FileAttributes& attributes, uint32_t attempt_number) {
+  const auto is_answered = std::make_shared<bool>(false);
   kernel->PrepareAttributeReply(request.GetThreadId(), request.options(), attributes.size, is_seek, [=] {
+    if (std::exchange(*is_answered, true)) return;
     if (!is_seek || !kernel->IsExact() || !kernel->IsSizeUnapplied())
       return SendAttributes(request, attributes);
     // lseek would return the unbounded size. The failed probe may have begun without the caller's descriptor.
     if (attempt_number == kMaxSeekAttemptCount) return request.ReplyError(EIO);
     ReplyOpenFileAttributes(request, kernel, is_seek, attributes, attempt_number + 1);
   });
+  if (!*is_answered && !is_seek) ScheduleLinkCheck(request, kernel, attributes, is_answered);
 }
 
 void ReplyAttributes(const KernelRequest& request, NodeId node, bool is_seek,

@@ -17,7 +17,8 @@
 namespace fairfs {
 
 Result<void> KernelAgent::Start(int device, dev_t device_number, std::string mount_directory,
-                                std::function<bool()> has_open_files, Task on_ready) {
+                                std::string probe_directory, std::function<bool()> has_open_files,
+                                Task on_ready) {
   device_ = device;
   device_number_ = device_number;
   has_open_files_ = std::move(has_open_files);
@@ -48,7 +49,7 @@ Result<void> KernelAgent::Start(int device, dev_t device_number, std::string mou
   if (error_number != 0) return MakeSystemError(error_number, "starting fairfs mount-agent");
   process_id_ = process_id;
   loop_.WatchDescriptor(socket_.get(), [this] { ReceiveReplies(); });
-  Send({.kind = AgentCommand::Kind::kSetMount, .node = device_number},
+  Send({.kind = AgentCommand::Kind::kSetMount, .node = device_number, .path = std::move(probe_directory)},
        [on_ready = std::move(on_ready)](int64_t) mutable { on_ready(); });
   return {};
 }

@@ -38,7 +38,7 @@ struct AgentCommand {
     kStat,        // Looks `path` up below the mount point, and returns the kernel's size or an error.
                   // Those with the same nonzero `node` may share one lookup. If that fails, a stat of a
                   // descriptor of `node` in one of `thread_ids` replaces it.
-    kSetMount,    // The mount has the device number `node`.
+    kSetMount,    // The mount has the device number `node`. Looks up the probe directory `path`, if any.
     kReleaseMount,        // Answers kUnmountReport: the kernel has no open file, so the connection may end.
     kInvalidateEntry,     // Drops the kernel's entry `path` of the directory `node`.
     kRefreshPermissions,  // Makes the kernel send a setattr for `path`, which the daemon does not execute.
@@ -83,9 +83,9 @@ class KernelAgent {
   explicit KernelAgent(EventLoop& loop) : loop_(loop) {}
 
   // Runs `fairfs mount-agent`. `device` is the mount's descriptor. Stops `loop` if the agent exits.
-  // `on_ready` runs once the agent has found the mount.
+  // `on_ready` runs once the agent has found the mount and looked up `probe_directory`, which may be empty.
   Result<void> Start(int device, dev_t device_number, std::string mount_directory,
-                     std::function<bool()> has_open_files, Task on_ready);
+                     std::string probe_directory, std::function<bool()> has_open_files, Task on_ready);
   dev_t device_number() const { return device_number_; }
   int device() const { return device_; }
   uint32_t process_id() const { return process_id_; }

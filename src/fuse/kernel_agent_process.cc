@@ -92,6 +92,7 @@ class AgentProcess {
     std::string directory;  // Used without `clone`.
     dev_t device_number = 0;
     std::vector<uint32_t> opener_ids;  // Processes, the latest first. Used without `clone` and `directory`.
+    mutable FileDescriptor probe_directory;  // Only PinProbeDirectory accesses it, once.
   };
 
   struct Range {
@@ -162,6 +163,15 @@ class AgentProcess {
     // The mount table raises no POLLPRI for the rename of a parent directory.
     const std::string directory = FindMountPoint(root.device_number).value_or(root.directory);
     return directory == root.directory ? result : call(AT_FDCWD, directory + "/" + path);
+  }
+
+  // A lookup of an uncached name needs the root's lock, whose holder may be waiting for a probe. A descriptor
+  // keeps the dentry cached, but without `clone` it would make an unmount fail with EBUSY.
+  static int64_t PinProbeDirectory(const MountRoot& root, const std::string& path) {
+    if (path.empty()) return 0;
+    if (!root.clone) return CallInMount(root, path, ReadKernelSize);
+    root.probe_directory = FileDescriptor(openat(root.clone.get(), path.c_str(), O_PATH | O_CLOEXEC));
+    return root.probe_directory ? 0 : -errno;
   }
 
   static int64_t ReadKernelSize(int directory, const std::string& name) {
@@ -295,7 +305,9 @@ class AgentProcess {
       case AgentCommand::Kind::kSetMount:
         device_number_ = command.node;
         LocateMount(/*should_clone=*/true);
-        return expiry_tasks_.Push(/*key=*/0, [] { return 0; }, MakeReplier(command));
+        return lookups_.Push(/*key=*/0,
+                             [root = root_, path = command.path] { return PinProbeDirectory(*root, path); },
+                             MakeReplier(command));
       case AgentCommand::Kind::kReleaseMount:
         // A read of the table that overlaps a change may have missed the mount.
         LocateMount(/*should_clone=*/false);

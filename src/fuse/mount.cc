@@ -239,9 +239,12 @@ Result<void> RunMount(MountOptions options, std::unique_ptr<SavedMount> saved, T
     return std::ranges::any_of(state.files.ListHandles(),
                                [](const auto& handle) { return !handle->is_released; });
   };
-  if (Result<void> started =
-          state.agent.Start(fuse_session_fd(session), device_number, options.directory, has_open_files,
-                            [&] { client.GetLeaseClient().WaitForRegistration(std::move(on_ready)); });
+  std::string probe_directory = state.files.probe_directory();
+  // A remount does not wait for the agent, whose lookup would keep a user's own mount busy.
+  if (is_resumed) probe_directory = geteuid() == 0 ? saved->probe_directory : "";
+  if (Result<void> started = state.agent.Start(
+          fuse_session_fd(session), device_number, options.directory, std::move(probe_directory),
+          has_open_files, [&] { client.GetLeaseClient().WaitForRegistration(std::move(on_ready)); });
       !started) {
     UnmountSession(session, options.directory, device_number, is_resumed);
     return started;

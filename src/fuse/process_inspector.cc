@@ -697,6 +697,15 @@ Result<bool> IsInInodeLockingCall(uint32_t thread_id) {
   return std::ranges::count(kLockingCalls, call->number) != 0;
 }
 
+Result<bool> IsInLinkCall(uint32_t thread_id) {
+  const Result<SystemCall> call = ReadSystemCall(thread_id);
+  if (!call) return ForwardError(call);
+#ifdef SYS_link
+  if (call->number == SYS_link) return true;
+#endif
+  return call->number == SYS_linkat;
+}
+
 bool IsThreadOfProcess(uint32_t thread_id, uint32_t process_id) {
   return tgkill(static_cast<pid_t>(process_id), static_cast<pid_t>(thread_id), /*signal=*/0) == 0;
 }

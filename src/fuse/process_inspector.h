@@ -102,6 +102,8 @@ bool IsCreatingName(uint32_t thread_id, std::string_view name);
 // Returns whether the thread waits in a call that checks a file's permissions, if at all, under the lock of
 // its inode. Fails as ReadWriteCall does.
 Result<bool> IsInInodeLockingCall(uint32_t thread_id);
+// Returns whether the thread waits in link or linkat. Fails as ReadWriteCall does.
+Result<bool> IsInLinkCall(uint32_t thread_id);
 // Needs no file descriptor. The caller must be permitted to signal `process_id`.
 bool IsThreadOfProcess(uint32_t thread_id, uint32_t process_id);
 

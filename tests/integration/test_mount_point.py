@@ -6,11 +6,12 @@ import socket
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 from conftest import BINARY, REPOSITORY, Cluster, list_processes, wait_until
-from mount_support import mount_cluster
+from mount_support import mount_cluster, pause_processes
 
 sys.path.insert(0, str(REPOSITORY / "tests/audit"))
 from read_paths import READ_PATHS  # noqa: E402
@@ -42,6 +43,54 @@ def test_mount_all_skips_mounted_entry(cluster: Cluster, tmp_path: Path) -> None
         assert b"already mounted" in output
     finally:
         cluster.run("umount", root)
+
+
+@pytest.mark.parametrize("options", ["relatime", "nodiratime", "lazytime", "noatime,norelatime,nouser"])
+def test_mount_helper_accepts_generic_options(cluster: Cluster, tmp_path: Path, options: str) -> None:
+    subprocess.run(
+        [REPOSITORY / "packaging/mount.fairfs", cluster.config_path, tmp_path, "-o", f"{options},ro"],
+        env={**os.environ, "PATH": f"{BINARY.parent}:{os.environ['PATH']}"},
+        check=True,
+    )
+    try:
+        assert os.statvfs(tmp_path).f_flag & os.ST_RDONLY
+    finally:
+        cluster.run("umount", tmp_path)
+
+
+def find_agent_pid(root: Path) -> int:
+    (daemon_pid,) = list_processes(root)
+    return int(subprocess.check_output(["pgrep", "--parent", str(daemon_pid), "--newest"]))
+
+
+def test_link_into_root_overlaps_first_size_probe(
+    cluster: Cluster, mount_roots: list[Path], tmp_path: Path
+) -> None:
+    with ThreadPoolExecutor() as pool, mount_cluster(cluster, tmp_path / "mount") as root:
+        with open(root / "linked", "w+b", 0) as file:
+            with pause_processes(find_agent_pid(root)):
+                truncation = pool.submit(os.truncate, mount_roots[0] / "linked", MIB)
+                time.sleep(0.3)
+                link = pool.submit(os.link, root / "linked", root / "link")
+                time.sleep(0.3)
+            link.result(timeout=20)
+            truncation.result(timeout=20)
+            assert len(READ_PATHS["sendfile"](file.fileno(), 0, 2 * MIB)) == MIB
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root's agent can clone the mount")
+def test_agent_pins_probe_directory_across_remount(cluster: Cluster, tmp_path: Path) -> None:
+    def list_pinned_paths() -> list[str]:
+        descriptors = Path(f"/proc/{find_agent_pid(root)}/fd").iterdir()
+        with contextlib.suppress(FileNotFoundError):  # A starting agent closes descriptors.
+            return [path for path in map(os.readlink, descriptors) if "/.fairfs-" in path]
+        return []
+
+    with mount_cluster(cluster, tmp_path / "mount") as root:
+        expected_paths = list_pinned_paths()
+        assert len(expected_paths) == 1
+        cluster.run("remount", root)
+        wait_until(lambda: list_pinned_paths() == expected_paths)
 
 
 @pytest.mark.parametrize("change", ["move", "cover", "detach"])

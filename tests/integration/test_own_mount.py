@@ -58,6 +58,25 @@ def test_open_file_grows_after_rename_of_parent_of_mount_point(tmp_path: Path) -
     assert run_as_mount_owner(body, tmp_path) == str(2 << 20)
 
 
+def test_link_does_not_wait_for_agent(tmp_path: Path) -> None:
+    body = """
+        import signal, subprocess, time
+        from user_mount_support import find_mount_processes
+        _, agent_pid = find_mount_processes(own_home.parent)
+        with open(own_home / "f", "w+b", 0) as file:
+            os.kill(agent_pid, signal.SIGSTOP)
+            try:
+                truncation = subprocess.Popen(["truncate", "--size=4096", shared_home / "f"])
+                time.sleep(0.3)
+                subprocess.Popen(["link", own_home / "f", own_home / "link"]).wait(20)
+            finally:
+                os.kill(agent_pid, signal.SIGCONT)
+            truncation.wait()
+            size = os.sendfile(os.memfd_create("output"), file.fileno(), 0, 8192)
+            return os.fstat(file.fileno()).st_nlink, size"""
+    assert run_as_mount_owner(body, tmp_path).strip("[]()") == "2, 4096"
+
+
 def test_open_directory_is_listed_after_chmod(tmp_path: Path) -> None:
     body = """
         (own_home / "entry").touch()
