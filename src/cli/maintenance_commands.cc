@@ -19,6 +19,8 @@ namespace fairfs {
 namespace {
 
 constexpr Duration kPollInterval = 500ms;
+constexpr Duration kConnectTimeout = 15s;          // For a command's first request to the leader.
+constexpr Duration kRequestTimeout = 5min;         // For the later ones.
 constexpr uint64_t kCapacityPerHeadroomByte = 50;  // A drain leaves 2% of each disk to the applications.
 
 struct MaintenanceArguments {
@@ -55,20 +57,47 @@ Result<void> CheckFileSystem(AdminClient& client, const MaintenanceArguments& ar
 template <typename Condition>
 Result<ClusterMap> WaitForMap(AdminClient& client, Condition condition) {
   while (true) {
-    Result<ClusterStatus> status = client.CallLeader(GetClusterStatusRequest{});
+    Result<ClusterStatus> status = client.CallLeader(GetClusterStatusRequest{}, kRequestTimeout);
     FAIRFS_RETURN_IF_ERROR(status);
     if (condition(*status)) return std::move(status->map);
     std::this_thread::sleep_for(kPollInterval);
   }
 }
 
+// Returns the bytes of data in group `id`, as one of its synced members lists them. Updates `map` after each
+// failure, because a failover changes the members and the epoch.
+Result<uint64_t> CountGroupBytes(AdminClient& client, ClusterMap& map, GroupId id) {
+  constexpr Duration kTimeout = 15s;
+  auto deadline = std::chrono::steady_clock::now() + kTimeout;
+  for (size_t attempt = 0; std::chrono::steady_clock::now() < deadline; ++attempt) {
+    const GroupInfo* group = map.FindGroup(id);
+    if (group == nullptr) break;
+    const GroupMember& member = group->members[attempt % group->members.size()];
+    if (member.is_synced && map.disks[member.disk.value].is_up) {
+      if (const auto objects = ListGroupObjects(client, map, *group, member.disk, /*max_failure_count=*/1)) {
+        uint64_t byte_count = 0;
+        for (const ObjectSummary& object : *objects) byte_count += object.data_bytes;
+        return byte_count;
+      }
+    }
+    std::this_thread::sleep_for(kPollInterval);
+    const auto call_time = std::chrono::steady_clock::now();
+    Result<ClusterStatus> status = client.CallLeader(GetClusterStatusRequest{}, kRequestTimeout);
+    FAIRFS_RETURN_IF_ERROR(status);
+    map = std::move(status->map);
+    deadline += std::chrono::steady_clock::now() - call_time;  // No group fails over without a leader.
+  }
+  return MakeError(ErrorCode::kUnavailable,
+                   "cannot check the space for group {}, because none of its full copies answers", id);
+}
+
 // Returns the data bytes of each group, indexed by group id.
-Result<std::vector<uint64_t>> MeasureGroups(AdminClient& client, const ClusterMap& map) {
+Result<std::vector<uint64_t>> MeasureGroups(AdminClient& client, ClusterMap map) {
   std::vector<uint64_t> group_bytes(map.groups.size());
-  for (const GroupInfo& group : map.groups) {
-    const auto objects = ListGroupObjects(client, map, group, group.members.front().disk);
-    FAIRFS_RETURN_IF_ERROR(objects);
-    for (const ObjectSummary& object : *objects) group_bytes[group.id.value] += object.data_bytes;
+  for (uint32_t index = 0; index < group_bytes.size(); ++index) {
+    const Result<uint64_t> byte_count = CountGroupBytes(client, map, GroupId{index});
+    FAIRFS_RETURN_IF_ERROR(byte_count);
+    group_bytes[index] = *byte_count;
   }
   return group_bytes;
 }
@@ -78,6 +107,7 @@ Result<void> Rebalance(AdminClient& client, const MaintenanceArguments& argument
     return MakeError(ErrorCode::kInvalidArgument, "--tolerance {} is not in (0, 100]",
                      arguments.tolerance_percent);
   }
+  FAIRFS_RETURN_IF_ERROR(client.CallLeader(GetClusterStatusRequest{}, kConnectTimeout));
   // Measured once: with sizes that follow the applications' writes, the moves might never end.
   std::vector<uint64_t> group_bytes;
   // With fixed sizes, a move is planned again only if the leader has cancelled or undone it.
@@ -90,26 +120,32 @@ Result<void> Rebalance(AdminClient& client, const MaintenanceArguments& argument
       });
     });
     FAIRFS_RETURN_IF_ERROR(map);
-    if (group_bytes.empty()) {
+    if (group_bytes.empty() && !map->groups.empty()) {
       Result<std::vector<uint64_t>> measured_bytes = MeasureGroups(client, *map);
       FAIRFS_RETURN_IF_ERROR(measured_bytes);
       group_bytes = std::move(*measured_bytes);
+      continue;  // The map may have changed meanwhile.
     }
     group_bytes.resize(map->groups.size());
     const std::vector<ChangeGroupRequest> moves =
         PlanMoves(*map, group_bytes, arguments.tolerance_percent / 100);
     if (moves.empty()) break;
     for (const ChangeGroupRequest& move : moves) {
-      if (++attempt_counts[{move.group, *move.replacement}] > kMaxAttemptCount) {
+      int& attempt_count = attempt_counts[{move.group, *move.replacement}];
+      if (attempt_count == kMaxAttemptCount) {
         return MakeError(
             ErrorCode::kNoSpace,
             "the move of group {} to disk {} was cancelled {} times, because that disk has filled up or "
             "failed; run the command again to plan with the current sizes",
             move.group, *move.replacement, kMaxAttemptCount);
       }
+      const Result<EmptyReply> started = client.CallLeader(move, kRequestTimeout);
+      // The group has a new epoch, as after a move by the leader's own rebalancer, so the plan is outdated.
+      if (!started && started.error().code == ErrorCode::kAlreadyExists) break;
+      FAIRFS_RETURN_IF_ERROR(started);
+      ++attempt_count;
       fmt::print("Moving {} of group {} from disk {} to disk {}\n", FormatSize(group_bytes[move.group.value]),
                  move.group, move.member, *move.replacement);
-      FAIRFS_RETURN_IF_ERROR(client.CallLeader(move));
     }
   }
   fmt::print("No further move makes the disks more even\n");
@@ -135,30 +171,6 @@ struct DrainedGroup {
   uint64_t byte_count = 0;
   std::set<std::string> kept_domains;  // Of its full copies that stay.
 };
-
-// Returns the bytes of data in group `id`, as one of its synced members lists them. Updates `map` after each
-// failure, because a failover changes the members and the epoch.
-Result<uint64_t> CountGroupBytes(AdminClient& client, ClusterMap& map, GroupId id) {
-  constexpr Duration kTimeout = 15s;
-  const auto deadline = std::chrono::steady_clock::now() + kTimeout;
-  for (size_t attempt = 0; std::chrono::steady_clock::now() < deadline; ++attempt) {
-    const GroupInfo* group = map.FindGroup(id);
-    if (group == nullptr) break;
-    const GroupMember& member = group->members[attempt % group->members.size()];
-    if (member.is_synced && map.disks[member.disk.value].is_up) {
-      if (const auto objects = ListGroupObjects(client, map, *group, member.disk, /*max_failure_count=*/1)) {
-        uint64_t byte_count = 0;
-        for (const ObjectSummary& object : *objects) byte_count += object.data_bytes;
-        return byte_count;
-      }
-    }
-    std::this_thread::sleep_for(kPollInterval);
-    if (Result<ClusterStatus> status = client.CallLeader(GetClusterStatusRequest{}))
-      map = std::move(status->map);
-  }
-  return MakeError(ErrorCode::kUnavailable,
-                   "cannot check the space for group {}, because none of its full copies answers", id);
-}
 
 // Returns the groups that must leave `drained` or a disk that is already draining, largest first.
 Result<std::vector<DrainedGroup>> ListDrainedGroups(AdminClient& client, const ClusterMap& map,
@@ -232,13 +244,14 @@ Result<void> CheckSpaceToDrain(AdminClient& client, const ClusterStatus& status,
 
 template <DiskMode Mode>
 Result<void> SetMode(AdminClient& client, const MaintenanceArguments& arguments) {
-  const Result<ClusterStatus> status = client.CallLeader(GetClusterStatusRequest{});
+  const Result<ClusterStatus> status = client.CallLeader(GetClusterStatusRequest{}, kConnectTimeout);
   FAIRFS_RETURN_IF_ERROR(status);
   const Result<std::vector<DiskId>> disks = SelectDisks(status->map, arguments);
   FAIRFS_RETURN_IF_ERROR(disks);
   if (Mode == DiskMode::kDraining) FAIRFS_RETURN_IF_ERROR(CheckSpaceToDrain(client, *status, *disks));
   for (const DiskId disk : *disks)
-    FAIRFS_RETURN_IF_ERROR(client.CallLeader(SetDiskModeRequest{.disk = disk, .mode = Mode}));
+    FAIRFS_RETURN_IF_ERROR(
+        client.CallLeader(SetDiskModeRequest{.disk = disk, .mode = Mode}, kRequestTimeout));
   const Result<ClusterMap> map = WaitForMap(client, [&](const ClusterStatus& current) {
     return std::ranges::none_of(*disks, [&](DiskId id) {
       const DiskInfo& disk = current.map.disks[id.value];
@@ -257,7 +270,7 @@ Result<void> SetMode(AdminClient& client, const MaintenanceArguments& arguments)
 }
 
 Result<void> AcceptLoss(AdminClient& client, const MaintenanceArguments& arguments) {
-  const Result<ClusterStatus> status = client.CallLeader(GetClusterStatusRequest{});
+  const Result<ClusterStatus> status = client.CallLeader(GetClusterStatusRequest{}, kConnectTimeout);
   FAIRFS_RETURN_IF_ERROR(status);
   const ClusterMap& map = status->map;
   const bool has_selection = arguments.disk || arguments.server;
@@ -273,8 +286,10 @@ Result<void> AcceptLoss(AdminClient& client, const MaintenanceArguments& argumen
     if (IsDetached(group) || !IsWaiting(map.disks, group) ||
         std::ranges::none_of(ListHolders(group), is_selected))
       continue;
-    const Result<EmptyReply> accepted = client.CallLeader(ChangeGroupRequest{
-        .group = group.id, .epoch = group.epoch, .lost_disks = ListOfflineHolders(map.disks, group)});
+    const Result<EmptyReply> accepted = client.CallLeader(
+        ChangeGroupRequest{
+            .group = group.id, .epoch = group.epoch, .lost_disks = ListOfflineHolders(map.disks, group)},
+        kRequestTimeout);
     if (accepted) {
       ++group_count;
     } else if (accepted.error().code != ErrorCode::kAlreadyExists) {

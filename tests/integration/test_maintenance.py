@@ -4,12 +4,14 @@ import json
 import os
 import shutil
 import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from conftest import find_free_port, wait_until
 from load_support import run_verified_load
-from mount_support import mount_cluster
+from mount_support import mount_cluster, pause_processes
 
 MIB = 1 << 20
 
@@ -87,6 +89,31 @@ def test_add_server_and_rebalance(start_cluster, tmp_path):
     wait_until(lambda: get_used_bytes(list_disks(cluster)[4]) > 50 * MIB)
     assert read_stored_file(cluster, tmp_path) == data
     cluster.run("fsck")
+
+
+def test_rebalance_continues_after_change_of_epoch(start_cluster, tmp_path):
+    cluster = start_cluster("--servers", 3, "--disk-size", "256MiB")
+    put_random_file(cluster, tmp_path, 20 * MIB)
+    # The command reads the cluster map before the failover, and waits for the paused server.
+    with pause_processes(cluster.get_pid("storage-0")):
+        assert "No further move" in cluster.run("rebalance").stdout
+
+
+def test_drain_and_rebalance_wait_for_leader(start_cluster, tmp_path):
+    cluster = start_cluster("--servers", 3, "--disk-size", "256MiB")
+    put_random_file(cluster, tmp_path, 60 * MIB)
+    cluster.run("job", "set", "system.repair", "--limit", "1MiB")
+    pids = [cluster.get_pid(f"metadata-{index}") for index in range(len(cluster.load_config()["metadata"]))]
+    with ThreadPoolExecutor() as pool:
+        drain = pool.submit(cluster.run, "disk", "drain", "--server", 0)
+        wait_until(lambda: any(disk["mode"] == "draining" for disk in list_disks(cluster)))
+        rebalance = pool.submit(cluster.run, "rebalance")
+        time.sleep(2)
+        with pause_processes(*pids):
+            time.sleep(9)
+        cluster.run("job", "remove", "system.repair")
+        assert "removed" in drain.result().stdout
+        assert "No further move" in rebalance.result().stdout
 
 
 def test_drain_and_remove_server(start_cluster, tmp_path):

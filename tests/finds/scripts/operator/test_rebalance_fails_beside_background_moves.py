@@ -1,0 +1,32 @@
+"""O7: `fairfs rebalance` exits with 1 if the leader's background rebalancer moves a group meanwhile.
+
+--control runs the command before the background rebalancer starts.
+"""
+import sys
+import time
+
+from cluster_support import create_cluster, wait_until
+
+
+def main():
+    with create_cluster(metadata_count=1) as cluster:
+        for _ in range(4):
+            cluster.add_server([64] * 8)
+        cluster.bootstrap()
+        for index in range(10):
+            cluster.put_files(f"files-{index}", 600, 65536)
+        for _ in range(4):
+            index = cluster.add_server([64] * 8)
+            cluster.write_config()
+            cluster.start("storage", index)
+        cluster.wait_until_healthy()
+        if "--control" not in sys.argv:
+            wait_until(lambda: "moving group" in cluster.read_log("metadata-0"), 90)
+            time.sleep(1.8)  # The background rebalancer plans every 2 s.
+        result = cluster.run("rebalance", "--tolerance", 1, check=False)
+        print(f"expected: exit status 0; got: {result.returncode} after "
+              f"{result.stdout.count('Moving')} moves {result.stderr.strip()}")
+        return result.returncode
+
+
+sys.exit(main())
