@@ -63,28 +63,34 @@ Coroutine Defragmenter::RunQueue() {
 }
 
 Coroutine Defragmenter::RewriteRuns(ObjectId object, ByteRange range, Callback<uint64_t> done) {
-  const Result<ReadPlan> loaded = co_await AwaitCallback<ReadPlan>([&](auto resume) {
+  Result<ReadPlan> loaded = co_await AwaitCallback<ReadPlan>([&](auto resume) {
     PlanRange(group_->disk, object, range.begin, range.end - range.begin, std::move(resume), kMinExtentCount);
   });
   if (!loaded || loaded->extents.size() < kMinExtentCount) co_return done(range.end);
+  loaded->pin.reset();
 
   const Result<Version> version = co_await AwaitCallback<Version>(
       [&](auto resume) { pipeline_.ReserveVersion(object, range, std::move(resume)); });
-  const std::optional<ReadPlan> plan =
+  std::optional<ReadPlan> plan =
       group_->disk.GetStore().PlanRead(object, range.begin, range.end - range.begin, kMaxBatchExtentCount);
   if (!version || !plan) co_return done(range.end);
   // A merge with a past member can add a write of an earlier epoch, and acknowledge its retry. A new version
   // for older data would hide that write.
   const GroupInfo& info = group_->info;
   const Epoch first_epoch = info.is_merging || !info.past_memberships.empty() ? info.epoch : Epoch{};
+  std::vector<std::pair<uint64_t, Buffer>> rewrites;  // The offset and the data of each run.
   for (const std::span<const PlannedExtent> run : FindRuns(plan->extents, first_epoch)) {
     const Result<std::vector<ExtentData>> parts = co_await AwaitCallback<std::vector<ExtentData>>(
         [&](auto resume) { ReadExtents(group_->disk, kCleanJob, object, run, std::move(resume)); });
     if (!parts || std::ranges::any_of(*parts, &ExtentData::is_damaged)) continue;
     std::vector<Buffer> buffers;
     for (const ExtentData& part : *parts) buffers.push_back(part.data);
+    rewrites.emplace_back(run.front().extent.offset, JoinBuffers(buffers));
+  }
+  plan->pin.reset();  // The writes may need the pinned zones.
+  for (std::pair<uint64_t, Buffer>& rewrite : rewrites) {
     const Result<WriteReply> written = co_await AwaitCallback<WriteReply>([&](auto resume) {
-      pipeline_.Rewrite(object, run.front().extent.offset, *version, JoinBuffers(buffers), std::move(resume));
+      pipeline_.Rewrite(object, rewrite.first, *version, std::move(rewrite.second), std::move(resume));
     });
     if (!written) co_return done(ForwardError(written));
   }

@@ -105,30 +105,25 @@ std::vector<std::span<const PlannedExtent>> SplitPlan(const ReadPlan& plan) {
   return batches;
 }
 
-// Adds the outcome to `totals`. If some damage remains, sets `repair_result` to the reason.
+// Adds the intact bytes of `batch` to `totals`, and appends the rest to `damaged`.
 Coroutine VerifyBatch(std::shared_ptr<GroupContext> group, JobId job, ObjectId object,
-                      std::span<const PlannedExtent> batch, ScrubReply& totals, Result<void>& repair_result,
+                      std::span<const PlannedExtent> batch, ScrubReply& totals, std::vector<Extent>& damaged,
                       Callback<void> done) {
   const Result<std::vector<ExtentData>> parts = co_await AwaitCallback<std::vector<ExtentData>>(
       [&](auto resume) { ReadExtents(group->disk, job, object, batch, std::move(resume)); });
   if (!parts) co_return done(ForwardError(parts));
-  std::vector<Extent> damaged;
   for (const ExtentData& part : *parts) {
     totals.verified_bytes += part.data.size();
     if (part.is_damaged()) damaged.push_back(part.extent);
   }
-  if (damaged.empty()) co_return done({});
-  Result<void> restored = co_await AwaitCallback<void>(
-      [&](auto resume) { RestoreFromPeers(group, object, std::move(damaged), std::move(resume)); });
-  ++(restored ? totals.repaired_count : totals.unrepaired_count);
-  if (!restored) repair_result = std::move(restored);
   done({});
 }
 
-// Verifies and repairs a bounded prefix of `range`.
+// Verifies and repairs a bounded prefix of `range`. If some damage remains, sets `repair_result` to the
+// reason.
 Coroutine VerifyPage(std::shared_ptr<GroupContext> group, JobId job, ObjectId object, ByteRange range,
                      Result<void>& repair_result, Callback<ScrubReply> done) {
-  const Result<ReadPlan> plan = co_await AwaitCallback<ReadPlan>([&](auto resume) {
+  Result<ReadPlan> plan = co_await AwaitCallback<ReadPlan>([&](auto resume) {
     PlanRange(group->disk, object, range.begin, range.end - range.begin, std::move(resume),
               kMaxPageExtentCount);
   });
@@ -138,11 +133,27 @@ Coroutine VerifyPage(std::shared_ptr<GroupContext> group, JobId job, ObjectId ob
   ScrubReply totals;
   totals.end =
       batch_count < batches.size() ? batches[batch_count].front().extent.offset : range.begin + plan->length;
+  std::vector<std::vector<Extent>> damaged_batches(batch_count);
   const auto verify_batch = [&](size_t index, Callback<void> verified) {
-    VerifyBatch(group, job, object, batches[index], totals, repair_result, std::move(verified));
+    VerifyBatch(group, job, object, batches[index], totals, damaged_batches[index], std::move(verified));
   };
-  const Result<void> result = co_await AwaitCallback<void>([&](auto resume) {
+  Result<void> result = co_await AwaitCallback<void>([&](auto resume) {
     RunConcurrentLoop(batch_count, kScrubConcurrency, verify_batch, std::move(resume));
+  });
+  plan->pin.reset();  // The writes of the repair may need the pinned zones.
+  if (!result) co_return done(ForwardError(result));
+  const auto restore_batch = [&](size_t index, Callback<void> finished) {
+    if (damaged_batches[index].empty()) return finished({});
+    RestoreFromPeers(
+        group, object, std::move(damaged_batches[index]),
+        [&totals, &repair_result, finished = std::move(finished)](Result<void> restored) mutable {
+          ++(restored ? totals.repaired_count : totals.unrepaired_count);
+          if (!restored) repair_result = std::move(restored);
+          finished({});
+        });
+  };
+  result = co_await AwaitCallback<void>([&](auto resume) {
+    RunConcurrentLoop(batch_count, kScrubConcurrency, restore_batch, std::move(resume));
   });
   if (!result) co_return done(ForwardError(result));
   done(totals);

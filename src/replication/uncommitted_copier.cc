@@ -74,10 +74,11 @@ Coroutine UncommittedCopier::CopyWindow(Window window, Callback<CopyState> done)
   const uint64_t end = window.offset + kMaxStripeUnit;
   CopyState state = CopyState::kComplete;
   for (uint64_t offset = window.offset; offset < end;) {
-    const Result<ReadPlan> plan = co_await AwaitCallback<ReadPlan>([&](auto resume) {
+    Result<ReadPlan> plan = co_await AwaitCallback<ReadPlan>([&](auto resume) {
       PlanRange(group_->disk, window.object, offset, end - offset, std::move(resume), kMaxBatchExtentCount);
     });
     if (!plan) co_return done(ForwardError(plan));
+    plan->pin.reset();  // ReadPieces pins what it reads.
     FetchRequest request{group_->MakeTarget(group_->disk.disk), kUrgentJob, window.object};
     for (const PlannedExtent& planned : plan->extents) {
       if (window.is_whole ? planned.extent.version.epoch < group_->info.epoch : MayLackCopy(planned))

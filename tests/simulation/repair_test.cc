@@ -211,6 +211,33 @@ TEST_F(RepairTest, DamageThatIsOverwrittenDuringTheScrubIsNotReported) {
   ExpectRange(0, 16 * kBlock, *overwrite);
 }
 
+TEST_F(RepairTest, RepairOnANearlyFullDiskDoesNotBlockOverwrites) {
+  constexpr uint64_t kUnit = 64 * kKiB;
+  StartCluster({.storage_host_count = 2, .disk = {.size = 16 * kMiB}});
+  // Each zone gets some of the first `block_count` blocks, so their plan pins all zones that have data.
+  const uint64_t block_count = primary_->reports().at(0).free_bytes * 9 / 10 / (kUnit + kBlock);
+  std::vector<DataRun> runs;
+  for (uint64_t index = 0; index < block_count; ++index) {
+    runs.push_back({index * kBlock, (index + 1) * kBlock, Run(0, MakeWrite(index * kBlock, kBlock)).id});
+    Run(0, MakeWrite(kMiB + index * kUnit, kUnit));
+  }
+  EmptyCaches();
+  CorruptData(*primary_, runs.front().source, 0);
+  // The overwrites use up the free zones before the good copy arrives.
+  const auto overwrites = std::make_shared<std::vector<OperationId>>();
+  cluster_->network().AddDeliveryFilter([=, this](const Envelope& envelope, Delivery& delivery) {
+    if (envelope.type != FetchRequest::kType || !overwrites->empty()) return;
+    for (uint64_t index = 0; index < block_count; ++index)
+      overwrites->push_back(Submit(0, MakeWrite(kMiB + index * kUnit, kUnit)));
+    delivery.delay = 4s;
+  });
+  ASSERT_OK(cluster_->ScrubObjects(cluster_->WaitUntilSettled().value().map));
+  ASSERT_EQ(overwrites->size(), block_count);
+  for (const OperationId overwrite : *overwrites) ExpectSuccess(overwrite, 1s);
+  EXPECT_EQ(Run(1, MakeRead(0, block_count * kBlock)).runs, runs);
+  ExpectIntactReplicas();
+}
+
 TEST_F(RepairTest, FormerMemberRestoresALostBlockBeforeItDeletesItsCopy) {
   StartCluster();
   const OperationId write = Run(0, MakeWrite()).id;
