@@ -196,12 +196,15 @@ void ReplyChangedAttributes(const KernelRequest& request, FileId file, bool is_t
       if (kernel && is_truncation) kernel->RecordFailedChange();
       return request.ReplyError(ConvertToErrno(attributes.error().code));
     }
-    if (!kernel) return SendAttributes(request, *attributes);
+    const auto send = [&](const FileAttributes& sent) {
+      if (sent.type == FileType::kRegular) request.mount().files.RecordSizeReply(file, request.GetThreadId());
+      SendAttributes(request, sent);
+    };
+    if (!kernel) return send(*attributes);
     request.mount().files.RecordPermissions(*attributes);
     // The agent's own change counts only when its call has returned.
     if (!IsFromAgent(request)) request.mount().files.Find(file)->permissions->is_applied = true;
-    kernel->RecordSizeAccess(request.GetThreadId());
-    SendAttributes(request, kernel->AdjustAttributes(request.GetThreadId(), *attributes));
+    send(kernel->AdjustAttributes(request.GetThreadId(), *attributes));
   };
   const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(file);
   kernel&& attributes ? kernel->WaitForProbes(std::move(reply)) : reply();

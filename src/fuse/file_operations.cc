@@ -223,9 +223,9 @@ void ReplyCreated(const KernelRequest& request, const std::shared_ptr<MountHandl
                   is_empty ? std::optional(uint64_t{0}) : std::nullopt, /*done=*/nullptr);
   KernelFile& kernel = *files.FindKernelFile(handle->id);
   if (is_empty) kernel.RecordTruncation(0);
-  kernel.RecordSizeAccess(request.GetThreadId());
   if (is_empty) request.walk().FinishCreate(attributes);
   attributes = kernel.AdjustAttributes(request.GetThreadId(), attributes);
+  files.RecordSizeReply(handle->id, request.GetThreadId());
 
   struct {
     fuse_entry_out entry;

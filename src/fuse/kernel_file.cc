@@ -165,6 +165,14 @@ void KernelFile::AddHandle(std::shared_ptr<MountHandle> handle, uint64_t grant_n
     leases_.Release({file_, LeaseKind::kContents, grant_number});
   }
   if (!is_writable || grant_number != 0 || !IsUnbounded()) lease_attempt_time_ = {};
+  // A reply from before this open may yet replace the unbounded size.
+  if (done && is_first && IsUnbounded() && !size_accesses_->IsEmpty()) {
+    is_busy_ = true;
+    WaitForSizeAccesses([this] {
+      if (IsUnbounded() && !handles_.empty()) MakeUnbounded();
+      context_.executor.Post([self = shared_from_this()] { self->FinishStep(); });
+    });
+  }
   if (done) step_waiters_.push_back(std::move(done));
   if (is_writable && CountWritableHandles() >= kMinCrowdSize && (!IsExact() || is_shared_ || size_ == 0))
     AllowParallelWrites();
@@ -397,7 +405,7 @@ void KernelFile::Advance() {
       needs_unbounded_size_ = needs_unbounded_size;
     }
     if (needs_refresh || !step_notices_.empty()) return Refresh();
-    if (needs_probe) return ConfirmSize([this] { FinishStep(); });
+    if (needs_probe) return WaitForSizeAccesses([this] { ConfirmSize([this] { FinishStep(); }); });
   } else if (NeedsLease() ? !leases_.IsLeaderUnreachable() : ShouldTryLease()) {
     return has_failed_size_query_ ? CheckSizeQuery() : AcquireLease();
   } else if (NeedsSize() && !IsUnbounded()) {

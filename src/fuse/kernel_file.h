@@ -80,6 +80,14 @@ struct KernelFileContext {
   TimePoint mapped_invalidation_time = TimePoint::min();
   uint32_t running_expiry_count = 0;  // The agent has yet to drop the pages and sizes of the ended leases.
   bool has_mapped_pages = false;      // A page of such a file has been read since the last expiry.
+  // The replies that set or read the kernel's size of each file. They can precede its first open.
+  absl::flat_hash_map<FileId, std::shared_ptr<ReplyTracker>> size_accesses;
+
+  std::shared_ptr<ReplyTracker> GetSizeAccesses(FileId file) {
+    std::shared_ptr<ReplyTracker>& replies = size_accesses[file];
+    if (!replies) replies = std::make_shared<ReplyTracker>(executor);
+    return replies;
+  }
 };
 
 class KernelFile : public std::enable_shared_from_this<KernelFile> {
@@ -443,7 +451,7 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   std::vector<NoticeCallback> step_notices_;
   std::vector<Task> current_step_waiters_;
 
-  const std::shared_ptr<ReplyTracker> size_accesses_ = std::make_shared<ReplyTracker>(context_.executor);
+  const std::shared_ptr<ReplyTracker> size_accesses_ = context_.GetSizeAccesses(file_);
   uint32_t running_probe_count_ = 0;
   uint64_t outdated_probe_id_ = 0;                // This probe and earlier ones confirm nothing.
   uint32_t seeking_thread_id_ = 0;                // Of the last lseek.

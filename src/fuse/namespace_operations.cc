@@ -13,12 +13,15 @@ constexpr Duration kPathInspectionTimeout = 1s;
 
 // The attributes get no timeout, because a notice cannot invalidate them before the kernel has made the
 // inode. So no caller sees the size, and the kernel's size matters only while the file is open.
+// `is_new_entry` is for a request that has created the name. The kernel never discards its size.
 void ReplyNode(const KernelRequest& request, NodeId node, const FileAttributes& attributes,
-               Duration entry_timeout = 0s) {
+               Duration entry_timeout = 0s, bool is_new_entry = false) {
   const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(FileId{node});
   fuse_entry_param entry =
       BuildEntry(node, kernel ? kernel->AdjustAttributes(request.GetThreadId(), attributes) : attributes);
   entry.entry_timeout = ConvertToSeconds(entry_timeout);
+  if (is_new_entry && attributes.type == FileType::kRegular)
+    request.mount().files.RecordSizeReply(FileId{node}, request.GetThreadId());
   request.mount().files.RecordPermissions(attributes);
   if (fuse_reply_entry(request.get(), &entry) == 0) request.mount().directories.RecordEntryReply(attributes);
 }
@@ -60,7 +63,7 @@ void MakeEntry(fuse_req_t raw_request, const PathReference& name, Request change
                        [name](const KernelRequest& self, const FileAttributes& attributes) {
                          if (attributes.type == FileType::kDirectory)
                            self.mount().directories.RecordName(name, FileId{attributes.inode});
-                         ReplyNode(self, attributes.inode, attributes);
+                         ReplyNode(self, attributes.inode, attributes, 0s, /*is_new_entry=*/true);
                        });
 }
 

@@ -42,6 +42,11 @@ OpenFileTable::OpenFileTable(Executor& executor, ClientCore& client, KernelAgent
   executor.SchedulePeriodically(1s, [this] {
     unbounded_files_[1] = std::exchange(unbounded_files_[0], {});
     cached_descendants_[1] = std::exchange(cached_descendants_[0], {});
+    absl::erase_if(context_.size_accesses,
+                   [oldest_time = context_.executor.GetTime() - kMaxReplyDelay](const auto& entry) {
+                     return entry.second->last_reply_time() < oldest_time &&
+                            entry.second->ForgetAppliedReplies() && entry.second.use_count() == 1;
+                   });
     std::erase_if(entry_replies_,
                   [oldest_time = context_.executor.GetTime() - kMaxReplyDelay - kMaxKernelLifetime](
                       const auto& entry) { return entry.second->last_reply_time() < oldest_time; });

@@ -66,6 +66,10 @@ class OpenFileTable final : public LeaseCache {
   // These return null if the file is not open.
   MountFile* Find(FileId file);
   std::shared_ptr<KernelFile> FindKernelFile(FileId file);
+  // Call directly before a reply whose size the kernel applies whenever the thread next runs.
+  void RecordSizeReply(FileId file, uint32_t thread_id) {
+    context_.GetSizeAccesses(file)->RecordReply(thread_id, /*is_unconditional=*/true);
+  }
   const std::string& probe_directory() const { return context_.probe_directory; }
 
   // For each reply to a direct read. The thread can have pinned its buffer at any time after its previous

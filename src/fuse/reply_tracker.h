@@ -20,18 +20,22 @@ class ReplyTracker : public std::enable_shared_from_this<ReplyTracker> {
   explicit ReplyTracker(Executor& executor, std::optional<uint64_t> written_inode = std::nullopt)
       : executor_(executor), written_inode_(written_inode) {}
 
-  // The reply must be sent in the same task.
-  void RecordReply(uint32_t thread_id);
+  // The reply must be sent in the same task. If the kernel applies it whatever has happened since the
+  // request, `is_unconditional` extends kMaxReplyDelay for as long as the thread gets no CPU time.
+  void RecordReply(uint32_t thread_id, bool is_unconditional = false);
   // The thread has sent another request, so it has applied the last reply.
   void RecordRequest(uint32_t thread_id) { replies_.erase(thread_id); }
   bool IsEmpty() const { return replies_.empty(); }
   TimePoint last_reply_time() const { return last_reply_time_; }
+  // Returns whether no remaining reply would delay WaitUntilApplied.
+  bool ForgetAppliedReplies();
   // Runs `done` once every recorded reply has been applied; at once if that is so now.
   void WaitUntilApplied(Task done);
 
  private:
   struct Reply {
     TimePoint time;
+    bool is_unconditional = false;
     std::optional<Duration> cpu_time;  // Of the thread, at the first check.
   };
 
