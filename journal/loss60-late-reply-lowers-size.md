@@ -5,4 +5,4 @@
 - **Fix.** The mount tracks the replies to `link`, `mknod`, `create` and `setattr` for each file, open or not. An open or a change of the size waits until their threads have run, now also beyond 1.5 s.
 - **Test.** The tester's `test_late_reply_discards_stores.py`, a race of 40 s, which stays an expected failure. No deterministic test was written.
 - **Cost.** Reads of /proc for each such file, and a starved caller delays opens of that file and other nodes' writes to it. Not measured.
-- **Still open.** One of the first five runs with the fix failed on an overloaded machine, and was not traced. A thread that is preempted while it applies its reply can count as finished.
+- **Still open.** After 1.5 s, a thread that is preempted while it applies its reply counts as finished. No run has shown that: eight lost nothing, and three ended in a deadlock of the first probe with the root's lock, which has since been fixed.
