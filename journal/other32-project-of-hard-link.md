@@ -4,4 +4,4 @@
 - **Cause.** `DropLink` kept `Inode::project`.
 - **Fix.** The removal of a name in the file's project charges the file to the project of a remaining name.
 - **Test.** `operator/empty_project_stays_charged_for_hard_link` in tests/finds.
-- **Cost.** The removal of one of several links reads two more inodes. A file with a further name inside can leave the project until `quota set` is repeated.
+- **Cost.** The removal of one of several links reads two more inodes.

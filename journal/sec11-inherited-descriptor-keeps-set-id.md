@@ -2,7 +2,7 @@
 
 - **Found by** a model tester, who compared the mount with a local file system.
 - **Cause.** A handle decided by its opener's uid whether a write must clear the set-id bits.
-- **Fix.** If root has opened a file that has such a bit, the mount has the leader clear it before another user's first `write` or `copy_file_range` through that descriptor.
-  A bit that is set after the open is not covered, and `ftruncate` and `fallocate` were not examined.
+- **Fix.** If root has opened a file that has such a bit, the mount has the leader clear it before another user's first `write`, `copy_file_range`, `ftruncate` or `fallocate` through that descriptor.
+- **Still open** for a bit that another node sets after the open, until this node reads the attributes (`--late-mode --other-node`, expected to fail). Stores into a mapping were not examined.
 - **Test.** The tester's `mount/inherited_descriptor_keeps_set_id`.
 - **Cost.** One metadata request for that write.

@@ -17,6 +17,7 @@ files of `/proc` that identify an `exec` wait for it, and it may wait for the mo
 
 **Redirected output.** If the first write of a descriptor comes from another program of the opener's user, the mount reads that program's job in the background and renews the
 capability with it (`test_redirected_output_is_charged_to_exported_job`). A Slurm job is kept. That costs one read of `/proc` for each open for writing, and one for its first write.
+If that job belongs to another user, the program's later metadata requests, such as an `fstat` of its output, give `EPERM`, as its opens do.
 
 **Remaining.** An exported `FAIRFS_JOB` has no effect on redirected input or on the writes before that renewal, and a nonzero `FAIRFS_WRITE_BEHIND` has none at all, because the job and the
 buffer grant come with the open. The mount cannot see a shell's variables then: `environ_read` (fs/proc/base.c) copies only `mm->env_start` to

@@ -29,6 +29,7 @@ _MISSING_ERRORS = (FileNotFoundError, NotADirectoryError)
 _PATH_ERROR_NUMBERS = (errno.ENOENT, errno.ENOTDIR, errno.ELOOP, errno.EACCES, errno.ENAMETOOLONG)
 _TYPE_NAMES = {stat.S_IFREG: "file", stat.S_IFDIR: "directory", stat.S_IFLNK: "link"}
 _MAX_CONCURRENT_FILE_COUNT = 32
+_MAX_SYMLINK_COUNT = 40
 _BUFFER_SIZE = 1 << 20
 _PATTERN_TOKEN = re.compile(r"\[(?:![^/]|[^!/])[^\]/]*\]|\*\*/?|.", re.DOTALL)
 _WILDCARD_EXPRESSIONS = {"**/": "(?:.*/)?", "**": ".*", "*": "[^/]*", "/": "/"}
@@ -46,6 +47,15 @@ def _convert_to_read_error(*unconverted_types: type[OSError]) -> Iterator[None]:
         if isinstance(error, (*_MISSING_ERRORS, *unconverted_types)):
             raise
         raise ReadError(str(error)) from error
+
+
+@contextlib.contextmanager
+def _suppress_path_errors() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        if error.errno not in _PATH_ERROR_NUMBERS:
+            raise
 
 
 def _describe_entry(path: str, attributes: Attributes) -> dict[str, Any]:
@@ -346,25 +356,46 @@ class FairfsFileSystem(AbstractFileSystem):
 
     def _check_distinct_files(self, local_path: Any, path: str) -> None:
         """Raise an error if `local_path` is the file `path` in a mount: fsspec would truncate it first."""
-        if not os.path.isfile(local_path):
-            return
         path = self._strip_protocol(path)
-        attributes, status = self.client.stat(path), os.stat(local_path)
-        # Another file system may have that inode number. The change time may advance between the calls.
-        if status.st_ino == attributes.inode and (
-            attributes.change_time_ns <= status.st_ctime_ns <= self.client.stat(path).change_time_ns
-        ):
+        if os.path.isfile(local_path) and self._is_mounted_at(local_path, path):
             raise shutil.SameFileError(errno.EINVAL, "the source and destination are one file", path)
 
+    def _is_mounted_at(self, local_path: Any, path: str) -> bool:
+        attributes, status = self.client.stat(path), os.stat(local_path)
+        # Another file system may have that inode number. The change time may advance between the calls.
+        return status.st_ino == attributes.inode and (
+            attributes.change_time_ns <= status.st_ctime_ns <= self.client.stat(path).change_time_ns
+        )
+
     def _is_symlink_to(self, path: str, target: str) -> bool:
-        try:
-            target_inode = self.client.stat(target, follow_symlink=False).inode
-            is_symlink = stat.S_ISLNK(self.client.stat(path, follow_symlink=False).mode)
-            return is_symlink and self.client.stat(path).inode == target_inode
-        except OSError as error:
-            if error.errno not in _PATH_ERROR_NUMBERS:
-                raise
-            return False
+        with _suppress_path_errors():
+            attributes = self.client.stat(target, follow_symlink=False)
+            if stat.S_ISLNK(attributes.mode) or not self._is_symlink(path):
+                return False
+            with _suppress_path_errors():
+                if self.client.stat(path).inode == attributes.inode:
+                    return True
+            local_path = self._expand_to_absolute_symlink(path)
+            return local_path is not None and self._is_mounted_at(local_path, target)
+        return False
+
+    def _expand_to_absolute_symlink(self, path: str) -> str | None:
+        """Return the local path at which the kernel continues after the first absolute symlink in `path`."""
+        parent, names, symlink_count = "/", path.split("/"), 0
+        while names and symlink_count < _MAX_SYMLINK_COUNT:
+            entry = posixpath.join(parent, names.pop(0))
+            if not self._is_symlink(entry):
+                parent = entry
+                continue
+            target = self.client.read_link(entry)
+            if target.startswith("/"):
+                return posixpath.join(target, *names)
+            names[:0] = target.split("/")
+            symlink_count += 1
+        return None
+
+    def _is_symlink(self, path: str) -> bool:
+        return stat.S_ISLNK(self.client.stat(path, follow_symlink=False).mode)
 
     def _is_real_directory(self, path: str) -> bool:
         return stat.S_ISDIR(self.client.stat(path, follow_symlink=False).mode)
@@ -446,6 +477,7 @@ class FairfsFileSystem(AbstractFileSystem):
             if not can_merge or not self._is_real_directory(source):
                 raise
         if not self.isdir(destination):
+            self.client.list_directory(source)  # An unreadable `source` would lose its user attributes.
             self._create_directory_like(source, destination)
         if not follows_symlink and not self._is_real_directory(destination):
             raise NotADirectoryError(errno.ENOTDIR, os.strerror(errno.ENOTDIR), destination)

@@ -144,10 +144,30 @@ CommandAction MakeCopyAction(std::shared_ptr<CopyArguments> arguments,
   };
 }
 
+// Returns the local path at which the kernel continues to resolve `path` after its first absolute symlink.
+Result<std::string> ExpandToAbsoluteSymlink(Client& client, std::string path) {
+  constexpr int kMaxSymlinkCount = 40;
+  int symlink_count = 0;
+  for (size_t begin = path.find_first_not_of('/');
+       begin != std::string::npos && symlink_count < kMaxSymlinkCount;) {
+    const size_t end = std::min(path.find('/', begin), path.size());
+    const Result<std::string> target = client.ReadLink(path.substr(0, end));
+    if (!target) {
+      if (target.error().code != ErrorCode::kInvalidArgument) return ForwardError(target);
+      begin = path.find_first_not_of('/', end);
+      continue;
+    }
+    if (target->starts_with('/')) return *target + path.substr(end);
+    path.replace(begin, end - begin, *target);
+    ++symlink_count;
+  }
+  return MakeError(ErrorCode::kNotFound, "{} has no absolute symlink", path);
+}
+
 // The rename would replace the file with a symlink to itself.
 Result<void> CheckNotSymlinkTo(Client& client, const std::string& source, const std::string& destination) {
   // An error of a path is left to the rename, which also moves a dangling symlink.
-  const auto ignore_path_error = [](const Result<FileAttributes>& failure) -> Result<void> {
+  const auto ignore_path_error = [](const auto& failure) -> Result<void> {
     if (ClassifyError(failure.error().code) == ErrorClass::kPermanent) return {};
     return ForwardError(failure);
   };
@@ -157,8 +177,19 @@ Result<void> CheckNotSymlinkTo(Client& client, const std::string& source, const 
   if (!moved) return ignore_path_error(moved);
   if (moved->type != FileType::kSymlink) return {};
   const Result<FileAttributes> target = client.Stat(source);
-  if (!target) return ignore_path_error(target);
-  if (target->inode != replaced->inode) return {};
+  if (!target) FAIRFS_RETURN_IF_ERROR(ignore_path_error(target));
+  if (!target || target->inode != replaced->inode) {
+    const Result<std::string> local_path = ExpandToAbsoluteSymlink(client, source);
+    if (!local_path) return ignore_path_error(local_path);
+    struct stat status {};
+    if (stat(local_path->c_str(), &status) != 0 || status.st_ino != replaced->inode) return {};
+    // Another file system may have that inode number. The change time may advance between the calls.
+    const Result<FileAttributes> current = client.Stat(destination, /*follow_symlink=*/false);
+    if (!current) return ignore_path_error(current);
+    const FileTime change_time(std::chrono::seconds(status.st_ctim.tv_sec) +
+                               std::chrono::nanoseconds(status.st_ctim.tv_nsec));
+    if (change_time < replaced->change_time || change_time > current->change_time) return {};
+  }
   return MakeError(ErrorCode::kInvalidArgument, "the source is a symlink to the destination");
 }
 

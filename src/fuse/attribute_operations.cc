@@ -373,7 +373,8 @@ void SetAttributes(fuse_req_t raw_request, fuse_ino_t node, struct stat* values,
     return request.ReplyError(ECANCELED);
   const std::shared_ptr<MountHandle> handle = FindTruncatingHandle(request, file, info);
   const auto truncate = [file, values = *values, fields, handle](const KernelRequest& self) {
-    if (handle) return Truncate(self, file, values, fields, handle);
+    if (handle)
+      return ClearSetIdBitsForWriter(self, handle, [=] { Truncate(self, file, values, fields, handle); });
     CheckRemoteExecution(self, file, [=] { Truncate(self, file, values, fields, /*handle=*/nullptr); });
   };
   WaitForOwnClosedLocks(request, file, SelectLocksOfThread(request.GetThreadId()),

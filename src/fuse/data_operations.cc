@@ -790,9 +790,10 @@ void Allocate(fuse_req_t raw_request, fuse_ino_t, int mode, off_t offset, off_t 
               fuse_file_info* info) {
   const KernelRequest request(raw_request);
   if (mode != 0) return request.ReplyError(EOPNOTSUPP);
-  const MountHandle& handle = request.GetHandle(info);
-  VerifyOwnerLocks(request, handle, SelectLocksOfThread(request.GetThreadId()),
-                   [request, &handle, end = offset + length] { ExtendFile(request, handle, end); });
+  const std::shared_ptr<MountHandle> handle = request.GetHandle(info).shared_from_this();
+  const auto extend = [request, handle, end = offset + length] { ExtendFile(request, *handle, end); };
+  VerifyOwnerLocks(request, *handle, SelectLocksOfThread(request.GetThreadId()),
+                   [request, handle, extend] { ClearSetIdBitsForWriter(request, handle, extend); });
 }
 
 }  // namespace

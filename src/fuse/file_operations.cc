@@ -454,9 +454,11 @@ void AdoptWriterJob(const KernelRequest& request, const std::shared_ptr<MountHan
 
 void ClearSetIdBitsForWriter(const KernelRequest& request, const std::shared_ptr<MountHandle>& handle,
                              Task done) {
-  if (handle->opener.second != 0 || fuse_req_ctx(request.get())->uid == 0 ||
-      handle->has_cleared_set_id_bits || (handle->file->GetAttributes().mode & (S_ISUID | S_ISGID)) == 0)
+  if (handle->opener.second != 0 || fuse_req_ctx(request.get())->uid == 0 || handle->has_cleared_set_id_bits)
     return done();
+  const std::optional<FileAttributes> latest = request.mount().files.FindKernelAttributes(handle->id);
+  const uint32_t mode = handle->file->GetAttributes().mode | (latest ? latest->mode : 0);
+  if ((mode & (S_ISUID | S_ISGID)) == 0) return done();
   request.CallMetadata(
       RecordAccessRequest{.file = handle->id, .handle = handle->file->Save().id, .is_write = true},
       [handle, done = std::move(done)](const KernelRequest&, const EmptyReply&) mutable {

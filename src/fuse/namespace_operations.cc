@@ -123,51 +123,59 @@ class Lookup : public std::enable_shared_from_this<Lookup> {
                 });
   }
 
-  // Returns the alias bits that the reply needs if the caller's own rename keeps the kernel from moving the
-  // entry of `directory`, and otherwise zero.
-  NodeId RecordDirectory(FileId directory) {
+  // Returns whether the kernel must move its entry of `directory` for a caller other than the agent.
+  bool RecordDirectory(FileId directory) {
     MountState& mount = request_.mount();
     request_.walk().RecordFoundDirectory(name_, directory);
     const bool is_agent_lookup =
         directory != FileId{} && IsThreadOfProcess(request_.GetThreadId(), mount.agent.process_id());
     const bool is_move_pending = mount.directories.DetectPendingMove(name_, directory, is_agent_lookup);
-    const FileId detached_directory = mount.directories.RecordName(name_, directory);
-    request_.walk().RecordMovedDirectory(detached_directory, /*is_detached=*/true);
-    if (detached_directory != FileId{} || !is_move_pending || is_agent_lookup) return 0;
-    // Each alias is new, because an earlier one may still have an entry in another parent.
-    if (request_.walk().MayBeRepeatedRename(name_) && IsInRenameCall(request_.GetThreadId()))
-      return kRenameAliasBit | mount.directories.AllocateAliasNumber() << kAliasNumberShift;
-    request_.walk().RecordMovedDirectory(directory, /*is_detached=*/false);
-    // A repeated walk then sends a getattr before it takes any lock, and that waits for the agent's lookup.
-    InvalidateAttributes(mount.agent.device(), name_.base.value);
-    return 0;
+    detached_directory_ = mount.directories.RecordName(name_, directory);
+    request_.walk().RecordMovedDirectory(detached_directory_, /*is_detached=*/true);
+    return is_move_pending && !is_agent_lookup;
   }
 
   void SendReply() {
-    const NodeId alias_bits =
-        RecordDirectory(FileId{attributes_.type == FileType::kDirectory ? attributes_.inode : 0});
-    if (alias_bits == 0 && request_.mount().directories.IsMovePending(FileId{attributes_.inode}) &&
-        !IsThreadOfProcess(request_.GetThreadId(), request_.mount().agent.process_id()))
-      return ReplyToPossibleCreation();
-    ReplyWithAlias(alias_bits);
+    if (RecordDirectory(FileId{attributes_.type == FileType::kDirectory ? attributes_.inode : 0}))
+      return InspectCall();
+    ReplyWithAlias(0);
   }
 
-  // The kernel does not repeat a creation if it fails to move the entry of the last component. An alias needs
-  // no move, and gives EEXIST.
-  void ReplyToPossibleCreation() {
+  // The kernel repeats no creation, and a rename only once, if it fails to move the entry of a last
+  // component. An alias needs no move.
+  void InspectCall() {
     MountState& mount = request_.mount();
     const uint32_t thread_id = request_.GetThreadId();
-    const auto is_last = std::make_shared<std::atomic<bool>>(false);
+    const auto needs_alias = std::make_shared<std::atomic<bool>>(false);
     mount.inspector.Inspect(
         thread_id,
         [&mount, deadline = mount.loop.GetTime() + kPathInspectionTimeout] {
           return mount.loop.GetTime() >= deadline;
         },
-        [&mount, self = shared_from_this(), is_last](const ProcessSettings&) {
-          self->ReplyWithAlias(
-              *is_last ? kRenameAliasBit | mount.directories.AllocateAliasNumber() << kAliasNumberShift : 0);
+        [self = shared_from_this(), needs_alias](const ProcessSettings&) {
+          self->ReplyMovedDirectory(*needs_alias);
         },
-        [thread_id, name = name_.path, is_last] { *is_last = IsCreatingName(thread_id, name); });
+        [thread_id, name = name_.path, needs_alias,
+         may_be_repeated = detached_directory_ == FileId{} && request_.walk().MayBeRepeatedRename(name_),
+         may_be_destination = request_.walk().FollowsRelocatedDirectory()] {
+          const NameOccurrences occurrences =
+              may_be_repeated ? FindNameInRenameCall(thread_id, name) : NameOccurrences();
+          *needs_alias = (occurrences.is_last && (!occurrences.is_ancestor || may_be_destination)) ||
+                         IsCreatingName(thread_id, name);
+        });
+  }
+
+  void ReplyMovedDirectory(bool needs_alias) {
+    MountState& mount = request_.mount();
+    // Each alias is new, because an earlier one may still have an entry in another parent.
+    if (needs_alias)
+      return ReplyWithAlias(kRenameAliasBit | mount.directories.AllocateAliasNumber() << kAliasNumberShift);
+    if (detached_directory_ == FileId{}) {
+      request_.walk().RecordMovedDirectory(FileId{attributes_.inode}, /*is_detached=*/false);
+      // A repeated walk then sends a getattr before it takes any lock, and that waits for the agent's lookup.
+      InvalidateAttributes(mount.agent.device(), name_.base.value);
+    }
+    ReplyWithAlias(0);
   }
 
   void ReplyWithAlias(NodeId alias_bits) {
@@ -185,6 +193,7 @@ class Lookup : public std::enable_shared_from_this<Lookup> {
   const KernelRequest request_;
   const PathReference name_;
   FileAttributes attributes_;
+  FileId detached_directory_;  // The directory that `name_` had before, or zero.
 };
 
 // The kernel keeps it, so that it never asks about its attributes.
@@ -214,7 +223,7 @@ void LookUp(fuse_req_t raw_request, fuse_ino_t parent, const char* name) {
   // The alias was not a final component. The kernel would attach entries to it, and no relocation moves an
   // alias, so their ancestors would stay old. The kernel repeats the walk.
   if (parent != GetFileId(parent).value) {
-    request.walk().Reset();
+    request.walk().RecordRefusedAlias(GetFileId(parent));
     fuse_reply_err(raw_request, ESTALE);
     return;
   }

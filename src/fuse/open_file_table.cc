@@ -175,8 +175,9 @@ Duration OpenFileTable::GrantEntryTimeout(uint32_t thread_id, const PathReferenc
 void OpenFileTable::RecordPermissions(const FileAttributes& attributes) {
   MountFile* state = Find(FileId{attributes.inode});
   const std::array<uint32_t, 3> values = {attributes.mode, attributes.uid, attributes.gid};
-  if (state != nullptr && (!state->permissions || state->permissions->values != values))
-    state->permissions = std::make_shared<KernelPermissions>(KernelPermissions{values});
+  if (state == nullptr || (state->permissions && state->permissions->values == values)) return;
+  state->permissions = std::make_shared<KernelPermissions>(KernelPermissions{values});
+  for (const auto& handle : state->kernel->handles()) handle->has_cleared_set_id_bits = false;
 }
 
 std::optional<FileAttributes> OpenFileTable::FindKernelAttributes(FileId file) {

@@ -62,6 +62,7 @@ FileId PathWalk::TakeMovedDirectory() {
 
 bool PathWalk::MayBeRepeatedRename(const PathReference& name) const {
   return relocated_directory_ != FileId{} && name.base != relocated_directory_ &&
+         found_directory_.second != refused_directory_ &&
          (found_directory_.second == relocated_directory_ || preceding_directory_ == relocated_directory_);
 }
 
@@ -110,6 +111,11 @@ bool PathWalk::BeginCreateRetry(const PathReference& name) {
 void PathWalk::PinFile(std::shared_ptr<FileHandle> file) {
   if (pinned_file_) pinned_file_->Close({kNoTimeout}, [](const Result<void>&) {});
   pinned_file_ = std::move(file);
+}
+
+void PathWalk::RecordRefusedAlias(FileId directory) {
+  Reset();
+  refused_directory_ = directory;
 }
 
 void PathWalk::Reset() {

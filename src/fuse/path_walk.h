@@ -46,6 +46,7 @@ class PathWalk {
   // Whether the lookup of `name` or the preceding one has again found a directory whose entry the kernel had
   // failed to move, and `name` is not in it. The kernel will not repeat such a rename again.
   bool MayBeRepeatedRename(const PathReference& name) const;
+  bool FollowsRelocatedDirectory() const { return preceding_directory_ == relocated_directory_; }
   // `directory` is zero if the lookup of `name` has found no directory.
   void RecordFoundDirectory(const PathReference& name, FileId directory);
   // Returns that `directory` if the last lookup was of `name`.
@@ -85,10 +86,12 @@ class PathWalk {
     return symlink_.first == symlink ? &symlink_.second : nullptr;
   }
 
-  // The next lookup gets no alias.
-  void Reset();
+  // An alias of `directory` was not a last component. The repeated walk gets none.
+  void RecordRefusedAlias(FileId directory);
 
  private:
+  void Reset();
+
   uint64_t request_count_ = 0;  // Since the last lookup.
   uint64_t lookup_count_ = 0;
   bool is_retry_ = false;
@@ -98,6 +101,7 @@ class PathWalk {
   FileId moved_directory_;
   bool is_moved_directory_detached_ = false;
   FileId relocated_directory_;
+  FileId refused_directory_;
   std::pair<PathReference, FileId> found_directory_;
   FileId preceding_directory_;         // Under the name that was looked up before that of `found_directory_`.
   bool has_permission_check_ = false;  // Since the last FinishLookup.

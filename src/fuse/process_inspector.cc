@@ -596,6 +596,7 @@ bool IsRepeatedRingPosition(uint32_t thread_id, const TransferSample& sample, bo
     return false;
   // If the request's own entry has been reused, these are later calls that overlap its range.
   size_t position_entry_count = 0;
+  bool has_explicit_transfer = false;  // It accounts for `follows_ring_transfer`.
   for (const Transfer& transfer : ListRingTransfers(queues, sample.is_write)) {
     if (transfer.descriptor && is_other_file(*transfer.descriptor)) continue;
     if (sample.is_write && IsAppend(sample.open_flags, transfer.flags)) return false;
@@ -603,12 +604,14 @@ bool IsRepeatedRingPosition(uint32_t thread_id, const TransferSample& sample, bo
     if (transfer.offset && *transfer.offset <= sample.offset &&
         (transfer.is_vectored || sample.offset - *transfer.offset + sample.length <= transfer.count))
       return false;
+    has_explicit_transfer |= transfer.offset && *transfer.offset <= sample.offset &&
+                             sample.offset - *transfer.offset < transfer.count;
     // A registered file is unknown, but a complete queue has the request's own entry.
     if (!transfer.offset && (transfer.descriptor ? get_state(*transfer.descriptor).position == sample.offset
                                                  : queues.is_complete && follows_ring_transfer))
       ++position_entry_count;
   }
-  return position_entry_count >= (follows_ring_transfer ? 1 : 2);
+  return position_entry_count >= (follows_ring_transfer && !has_explicit_transfer ? 1 : 2);
 }
 
 bool IsInReadCall(uint32_t thread_id, const TransferSample& sample) {
@@ -653,11 +656,6 @@ bool MayBeRenaming(uint32_t thread_id) {
   return !call || IsRename(*call);
 }
 
-bool IsInRenameCall(uint32_t thread_id) {
-  const Result<SystemCall> call = ReadSystemCall(thread_id);
-  return call && IsRename(*call);
-}
-
 bool IsInEntryCreatingCall(uint32_t thread_id) {
   const Result<SystemCall> call = ReadSystemCall(thread_id);
   if (!call) return false;
@@ -667,6 +665,25 @@ bool IsInEntryCreatingCall(uint32_t thread_id) {
 #endif
   return IsRename(*call) || call->number == SYS_mkdirat || call->number == SYS_mknodat ||
          call->number == SYS_symlinkat || call->number == SYS_linkat;
+}
+
+NameOccurrences FindNameInRenameCall(uint32_t thread_id, std::string_view name) {
+  const Result<SystemCall> call = WaitForSystemCall(thread_id);
+  if (!call || !IsRename(*call)) return {};
+  std::array addresses{call->arguments[1], call->arguments[3]};
+#ifdef SYS_rename
+  if (call->number == SYS_rename) addresses = {call->arguments[0], call->arguments[1]};
+#endif
+  const std::string component = fmt::format("/{}/", name);
+  NameOccurrences occurrences;
+  for (const uint64_t address : addresses) {
+    const std::vector<char> bytes = ReadProcessArray<char>(thread_id, address, PATH_MAX);
+    std::string path = "/" + std::string(bytes.begin(), std::ranges::find(bytes, '\0'));
+    while (path.ends_with('/')) path.pop_back();
+    occurrences.is_ancestor |= path.find(component) != std::string::npos;
+    occurrences.is_last |= (path + "/").ends_with(component);
+  }
+  return occurrences;
 }
 
 bool IsCreatingName(uint32_t thread_id, std::string_view name) {

@@ -92,8 +92,14 @@ bool IsRingWorker(uint32_t thread_id);
 bool IsBlockingRingWorker(uint32_t thread_id);
 // Returns false if the thread is known to wait in a call that does not rename.
 bool MayBeRenaming(uint32_t thread_id);
-// Returns whether the thread is known to wait in a call that renames.
-bool IsInRenameCall(uint32_t thread_id);
+
+struct NameOccurrences {
+  bool is_last = false;      // It is the last component of a path.
+  bool is_ancestor = false;  // It is an earlier component.
+};
+
+// Searches both paths of the rename in which the thread waits. Waits for the memory map of the process.
+NameOccurrences FindNameInRenameCall(uint32_t thread_id, std::string_view name);
 // Returns whether the thread is known to wait in a call that looks up a new name under its directory's lock.
 bool IsInEntryCreatingCall(uint32_t thread_id);
 // Returns whether the thread waits in mkdir, mknod, symlink or link, and `name` is the last component of the

@@ -53,6 +53,17 @@ bool RemoveOtherLink(Transaction& transaction, Inode& inode, FileId directory) {
   return true;
 }
 
+bool MayHaveOtherLinkInProject(Transaction& transaction, const Inode& inode) {
+  constexpr size_t kMaxDirectoryCount = 1024;
+  const std::vector<FileId> directories = ListOtherLinkDirectories(transaction, inode, kMaxDirectoryCount);
+  if (directories.size() == kMaxDirectoryCount) return true;
+  RequireInodes(transaction, directories);
+  return std::ranges::any_of(directories, [&](FileId id) {
+    const Result<Inode> directory = LoadInode(transaction, id);
+    return directory && directory->project == inode.project;
+  });
+}
+
 }  // namespace
 
 Counters LoadCounters(Transaction& transaction) {
@@ -121,9 +132,12 @@ void DropLink(Transaction& transaction, Inode& inode, FileId directory) {
     // Links that are older than a project can lie on both sides of its boundary.
     const Result<Inode> former_parent = LoadInode(transaction, directory);
     const Result<Inode> parent = LoadInode(transaction, inode.parent);
+    const bool leaves_project = former_parent && parent && former_parent->project == inode.project &&
+                                parent->project != inode.project &&
+                                !MayHaveOtherLinkInProject(transaction, inode);
     std::ignore = ChangeChargedInode(transaction, inode, QuotaLimits::kIgnore, [&] {
       --attributes.link_count;
-      if (former_parent && parent && former_parent->project == inode.project) inode.project = parent->project;
+      if (leaves_project) inode.project = parent->project;
     });
   }
   attributes.change_time = transaction.time();

@@ -477,3 +477,19 @@ def test_fsspec_mv_of_pattern_keeps_permissions_of_directories(client, filesyste
     names = ["", "private", "private/out", "public"]
     modes = [stat.S_IMODE(client.stat(f"{directory}/archive/{name}").mode) for name in names]
     assert modes == [0o755, 0o710, 0o755, 0o755]
+
+
+@pytest.mark.parametrize("target", ["{root}/data/file", "../absolute/file", "../chain"])
+def test_mv_of_symlink_through_mount_onto_its_target_is_refused(cluster, filesystem, mounts, target):
+    root, directory = mounts[0], f"/{mounts[0].name}"
+    filesystem.pipe({f"{directory}/{name}": b"data" for name in ("data/file", "links/a", "links/b")})
+    (root / "absolute").symlink_to(root / "data")
+    (root / "chain").symlink_to("absolute/file")
+    (root / "links/file").symlink_to(target.format(root=root))
+    with pytest.raises(shutil.SameFileError):
+        filesystem.mv(f"{directory}/links/file", f"{directory}/data")
+    result = cluster.run("mv", f"{directory}/links/file", f"{directory}/data", check=False)
+    assert result.returncode == 1 and "symlink to the destination" in result.stderr
+    filesystem.mv(f"{directory}/links/file", f"{directory}/links/a")
+    cluster.run("mv", f"{directory}/links/a", f"{directory}/links/b")
+    assert (root / "links/b").samefile(root / "data/file")

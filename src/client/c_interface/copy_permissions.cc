@@ -28,6 +28,8 @@ Result<void> CopyPermissions(Client& client, const std::string& source, const st
   if (!names) return ForwardError(names);
   const auto copy_attribute = [&](const std::string& name) -> Result<void> {
     const Result<std::string> value = client.GetExtendedAttribute(source, name, options);
+    // Unlike an ACL, a user attribute needs read permission.
+    if (!value && value.error().code == ErrorCode::kPermissionDenied && name.starts_with("user.")) return {};
     if (!value) return ForwardError(value);
     return client.SetExtendedAttribute(destination, name, *value, options);
   };
@@ -47,6 +49,7 @@ Result<void> CopyPermissions(Client& client, const std::string& source, const st
     // Whoever the source's group class restricts now belongs to the class of others.
     const uint32_t other_bits = std::ranges::count(*names, kAccessAclAttribute) != 0 ? 0 : mode >> 3;
     mode &= S_ISUID | S_ISVTX | S_IRWXU | (other_bits & S_IRWXO);
+    mode |= (mode & S_IRWXO) << 3;  // The destination's group had at least these permissions.
   }
   FAIRFS_RETURN_IF_ERROR(client.SetAttributes(destination, {.mode = mode}, options));
   FAIRFS_RETURN_IF_ERROR(TrySetAttributes(client, destination, {.uid = attributes->uid}, options));
