@@ -19,6 +19,7 @@ constexpr size_t kScrubConcurrency = 16;
 constexpr size_t kMaxBatchesPerScrub = 32;
 constexpr int kMaxScrubAttemptCount = 3;
 constexpr Duration kRecheckPollInterval = 10ms;
+constexpr Duration kOverwriteTimeout = 5s;
 
 // Rewrites what `source` has of `damaged`, and removes that from it. Returns true if `source` has other
 // versions, or none, for part of the remainder.
@@ -291,12 +292,26 @@ Coroutine ScrubObject(std::shared_ptr<GroupContext> group, ObjectId object, uint
   }
   // A page is a snapshot, so its damage may have been overwritten or deleted by the time of the repair.
   uint32_t repaired_count = 0;
-  for (int attempt = 1;; ++attempt) {
+  std::optional<TimePoint> first_failure_time;
+  for (int attempt = 1;;) {
     Result<void> repair_result;
     Result<ScrubReply> page = co_await AwaitCallback<ScrubReply>(
         [&](auto resume) { ScrubPage(group, object, offset, repair_result, std::move(resume)); });
     if (!page && page.error().code == ErrorCode::kCorrupt) page = ScrubReply{.unrepaired_count = 1};
     if (!page) co_return done(std::move(page));
+    if (!repair_result && repair_result.error().code == ErrorCode::kUnavailable && !group->is_retired) {
+      // The other copy may have an overwrite of the damage that is not durable on this disk yet.
+      Executor& executor = group->disk.executor;
+      if (!first_failure_time) first_failure_time = executor.GetTime();
+      const Duration elapsed = executor.GetTime() - *first_failure_time;
+      if (elapsed < kOverwriteTimeout) {
+        repaired_count += page->repaired_count;
+        const Duration delay = std::min(2 * elapsed + kRecheckPollInterval, kOverwriteTimeout - elapsed);
+        co_await AwaitTask([&](Task resume) { executor.ScheduleAfter(delay, std::move(resume)); });
+        if (group->is_retired) co_return done(group->MakeRetiredError());
+        continue;
+      }
+    }
     // A repair is read back, because a failing disk may accept writes that it cannot read.
     const bool has_repairs = page->repaired_count != 0;
     if (attempt == kMaxScrubAttemptCount) page->unrepaired_count += std::exchange(page->repaired_count, 0);
@@ -305,6 +320,7 @@ Coroutine ScrubObject(std::shared_ptr<GroupContext> group, ObjectId object, uint
         repair_result ? has_repairs : repair_result.error().code == ErrorCode::kUnavailable;
     if (!should_repeat || attempt == kMaxScrubAttemptCount || group->is_retired)
       co_return done(std::move(page));
+    ++attempt;
   }
 }
 

@@ -211,6 +211,22 @@ TEST_F(RepairTest, DamageThatIsOverwrittenDuringTheScrubIsNotReported) {
   ExpectRange(0, 16 * kBlock, *overwrite);
 }
 
+TEST_F(RepairTest, ScrubWaitsForAnOverwriteThatOnlyTheOtherCopyHas) {
+  StartCluster();
+  const OperationId write = Run(0, MakeWrite(0, 16 * kBlock)).id;
+  EmptyCaches();
+  CorruptData(*secondary_, write, 2 * kBlock);
+  const ClusterMap map = cluster_->WaitUntilSettled().value().map;
+  cluster_->network().AddDeliveryFilter([](const Envelope& envelope, Delivery& delivery) {
+    if (envelope.type == ReplicateRequest::kType && !envelope.is_reply) delivery.delay = 1s;
+  });
+  const OperationId overwrite = Submit(0, MakeWrite(0, 16 * kBlock));
+  RunFor(200ms);
+  EXPECT_OK(cluster_->ScrubObjects(map));
+  ExpectSuccess(overwrite);
+  ExpectIntactReplicas();
+}
+
 TEST_F(RepairTest, RepairOnANearlyFullDiskDoesNotBlockOverwrites) {
   constexpr uint64_t kUnit = 64 * kKiB;
   StartCluster({.storage_host_count = 2, .disk = {.size = 16 * kMiB}});
