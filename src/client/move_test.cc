@@ -254,6 +254,26 @@ TEST_F(MoveTest, OverwritesOfAnImmovableGroupMoveAnotherOffTheFullDisk) {
   EXPECT_TRUE(Read(*other_file, 0, other_data.size()) == other_data);
 }
 
+class RepeatedMoveTest : public MoveTest {
+ protected:
+  RepeatedMoveTest() { disk_sizes = {128 * kMiB, 128 * kMiB, 256 * kMiB, 256 * kMiB}; }
+};
+
+TEST_F(RepeatedMoveTest, OverwriteWaitsForAnotherMoveIfTheDiskFillsAgain) {
+  const std::string data = GenerateBytes(kMiB);
+  for (int index = 0; index < 30; ++index) {
+    ASSERT_OK(Write(*Create(fmt::format("other{}", index), {.stripe_unit = kMiB}), 0, data + data));
+    executor.RunFor(1s);
+  }
+  const auto file = Create("file", {.stripe_unit = kMiB, .servers = {ServerId{0}, ServerId{1}}});
+  for (uint64_t offset = 0; offset < 12 * kMiB; offset += kMiB) ASSERT_OK(Write(*file, offset, "header"));
+  FillSmallServers();
+  for (uint64_t offset = 0; offset < 12 * kMiB; offset += kMiB) {
+    ASSERT_OK(Write(*file, offset, data)) << "offset " << offset;
+    executor.RunFor(3s);
+  }
+}
+
 TEST_F(MoveTest, UnregisteredServersInALayoutCreateNoGroups) {
   for (uint32_t index = 0; index < 100; ++index) {
     const auto file =

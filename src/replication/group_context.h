@@ -60,11 +60,11 @@ struct DiskContext {
   }
 };
 
-// A series of overwrites for which `member` had no space.
+// A series of overwrites for which one member had no space.
 struct OverwriteRefusals {
-  DiskId member;
   TimePoint first_time;
   TimePoint last_time;
+  std::vector<GroupId> groups;  // Of the member's disk at `last_time`, in ascending order.
 };
 
 // Held by every operation of the epoch. Once `is_retired` is set, no operation starts further disk writes.
@@ -73,7 +73,7 @@ struct GroupContext {
   GroupInfo info;
   bool is_retired = false;
   uint32_t fetch_count = 0;  // Of the requests that this disk has sent; see FetchRequest::id.
-  std::optional<OverwriteRefusals> overwrite_refusals;
+  std::map<DiskId, OverwriteRefusals> overwrite_refusals;
 
   DiskId GetPrimary() const { return info.members.front().disk; }
   bool IsPrimary() const { return GetPrimary() == disk.disk; }

@@ -92,9 +92,12 @@ void ReplicaSet::FillReport(DiskReport& report) const {
     if (has_unreadable_page || (damaged != disk_.damaged_objects.end() && damaged->group == group)) {
       report.damaged_groups.push_back(group_epoch);
     }
-    if (const std::optional<OverwriteRefusals>& refusals = replica->context()->overwrite_refusals;
-        refusals && disk_.executor.GetTime() - refusals->last_time < kFullMemberReportTime) {
-      report.full_members.push_back({group, refusals->member});
+    const std::map<DiskId, OverwriteRefusals>& refusals = replica->context()->overwrite_refusals;
+    const auto latest =
+        std::ranges::max_element(refusals, {}, [](const auto& entry) { return entry.second.last_time; });
+    if (latest != refusals.end() &&
+        disk_.executor.GetTime() - latest->second.last_time < kFullMemberReportTime) {
+      report.full_members.push_back({group, latest->first});
     }
     if (replica->IsBackfilled() && (!has_unreadable_page || replica->context()->IsSynced()))
       report.backfilled_groups.push_back(group_epoch);

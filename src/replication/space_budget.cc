@@ -23,11 +23,20 @@ bool HasLeavingGroup(const ClusterMap& map, DiskId disk) {
 bool RequestGroupMove(GroupContext& group, DiskId member) {
   if (std::ranges::any_of(group.info.members, &GroupMember::is_leaving)) return true;
   const TimePoint now = group.disk.executor.GetTime();
-  std::optional<OverwriteRefusals>& refusals = group.overwrite_refusals;
-  const bool is_continued = refusals && now - refusals->last_time < kMaxRefusalInterval;
-  const bool restarts_timeout = !is_continued || HasLeavingGroup(group.disk.map, member);
-  refusals = OverwriteRefusals{member, restarts_timeout ? now : refusals->first_time, now};
-  return now - refusals->first_time < kMoveStartTimeout;
+  std::vector<GroupId> groups;
+  for (const GroupInfo& info : group.disk.map.groups) {
+    if (info.FindMember(member) != nullptr) groups.push_back(info.id);
+  }
+  const auto [entry, is_first] = group.overwrite_refusals.try_emplace(member);
+  OverwriteRefusals& refusals = entry->second;
+  // If a group has left since the last refusal, the leader needs time to start the next move.
+  if (is_first || now - refusals.last_time >= kMaxRefusalInterval ||
+      !std::ranges::includes(groups, refusals.groups) || HasLeavingGroup(group.disk.map, member)) {
+    refusals.first_time = now;
+  }
+  refusals.last_time = now;
+  refusals.groups = std::move(groups);
+  return now - refusals.first_time < kMoveStartTimeout;
 }
 
 }  // namespace
