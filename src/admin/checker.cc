@@ -83,6 +83,11 @@ class Checker {
     for (const auto& [object, unverified] : unverified_objects_) {
       for (const DiskId disk : unverified.damaged_disks)
         AddProblem(object, disk, "damaged, and not repaired");
+      if (unverified.damaged_disks.empty()) {
+        report_.problems.push_back(
+            fmt::format("segment {} of inode {} moved during the check, and a copy is not verified",
+                        object.segment, object.file));
+      }
     }
     return report_;
   }
