@@ -14,3 +14,6 @@ those disks in the first case. Delaying the reader's requests on its other disks
 **Failed attempt.** A job whose mean wait was under 0.8 s got a higher floor on a disk where its oldest request had waited over 0.8 s: an even spread of its share, plus 5% to 30% of its per-server share.
 The two tests fell from 7.8 and 14.6 s to at best 3.8 and 9.2 s. With 5%, the two tests of SHARE9 improved (a share of 0.69 for 0.45, a wait of 1.3 s for 16.7 s), and 12 of 48 mixes had
 a wait over 2 s instead of 15. But 4 had a job below 0.8 of its max-min share instead of 2, so the change was dropped.
+
+**Another failed attempt.** For a job with under 1.2 s of its share in flight, the deadline counted the wait in the client, and a request of 1.1 s was always admitted.
+The first test fell to 2.1 s, and the second stayed at 15 s. Of the 160 mixes in [SHARE8](share8-restart-reads.md), 12 had a job below 0.8 instead of 4, and 50 a wait over 2 s instead of 41.

@@ -9,4 +9,9 @@ Also, a congested `LogOrderReader` has one batch in flight for each disk, and do
 has fallen by 70%, gave 1.7 s for three seeds. But of 48 random mixes, 4 then had a job below 0.8 of its max-min share instead of 2, and 18 had a wait over 2 s instead of 15.
 So the change was dropped. We did not measure how much of that difference is noise, nor which part causes it. An earlier attempt gave 2.5 s, and lowered the share in 15 of 22 mixes.
 
+A further attempt reported each read's true wait, and forgave a job's debt for 1.5 s only if arriving jobs cut its use of the disk to under a third.
+The slowest read took 1.2 to 1.5 s for eight seeds. But seed 7 of `RandomMixTest` then had a share of 0.77, so it was dropped too.
+Of 160 mixes (`--first-seed 50001 --max-disks 8 --max-jobs 40 --disk-rate 32MiB --duration-s 12`), 5 had a job below 0.8 and 43 a wait over 2 s.
+The unchanged code has 4 and 41, and 3 and 41 with one constant changed by 0.1%. The client's changes alone do not affect those mixes, and leave 2 to 4 s.
+
 **Test.** `OpenBugTest.Share8RestartReadsWaitAfterTheShareFalls`, which is expected to fail.
