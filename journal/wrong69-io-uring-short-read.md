@@ -25,7 +25,9 @@
 ## The third fix
 
 - **Outside the PID namespace,** the poll for `POLLIN` gets no events. io_uring then gives up its nonblocking attempts, and `__io_read` in io_uring/rw.c never continues a blocking read.
-  That costs a series of polls for each such read (not measured). With `O_NONBLOCK` the kernel omits that poll, so that case stays open.
+  That costs a series of polls for each such read: a model tester measured 1.3 to 2.7 s for 300 cached reads on a busy machine, against 0.006 s before
+  ([HANG60](hang60-ring-reads-outside-namespace.md)). A poll has no offset or length, so the mount cannot limit this to reads that will be short.
+  With `O_NONBLOCK` the kernel omits that poll, so that case stays open.
 - **`SQPOLL`.** Its thread, named `iou-sqp-`, no longer counts as a worker.
 - **After a truncation,** a request is served if it equals the `read` or `pread` in which its thread waits, and no recent short read lacked exactly its length. A request of 1,016 KiB or more
   can continue a longer call, so it still gets `EINTR`, as do vectored and untraceable ones.

@@ -572,9 +572,9 @@ bool MayBeInRingCall(uint32_t thread_id) {
   return call.error().code == ErrorCode::kWouldBlock || IsRingWorker(thread_id);
 }
 
-bool IsRepeatedRingPosition(uint32_t thread_id, const TransferSample& sample, bool follows_ring_transfer) {
+RingCallKind ClassifyRingCall(uint32_t thread_id, const TransferSample& sample) {
   const Result<SystemCall> call = WaitForSystemCall(thread_id);
-  if (call ? call->number != SYS_io_uring_enter : !IsRingWorker(thread_id)) return false;
+  if (call ? call->number != SYS_io_uring_enter : !IsRingWorker(thread_id)) return RingCallKind::kOther;
   std::map<int, DescriptorState> descriptors;
   const auto get_state = [&](int descriptor) {
     const auto [entry, is_new] = descriptors.try_emplace(descriptor);
@@ -591,27 +591,26 @@ bool IsRepeatedRingPosition(uint32_t thread_id, const TransferSample& sample, bo
             ((entry.flags & IOSQE_FIXED_FILE) != 0 || !is_other_file(entry.fd)));
   };
   const SubmissionQueues queues = ReadSubmissionQueues(thread_id);
-  if ((!queues.is_complete && !follows_ring_transfer) ||
-      std::ranges::any_of(queues.entries, may_be_unlisted_transfer))
-    return false;
+  if (std::ranges::any_of(queues.entries, may_be_unlisted_transfer)) return RingCallKind::kOther;
   // If the request's own entry has been reused, these are later calls that overlap its range.
-  size_t position_entry_count = 0;
-  bool has_explicit_transfer = false;  // It accounts for `follows_ring_transfer`.
+  RingCallKind kind = RingCallKind::kOther;
+  std::map<int, size_t> entry_counts;  // Of those with offset -1, by descriptor.
   for (const Transfer& transfer : ListRingTransfers(queues, sample.is_write)) {
     if (transfer.descriptor && is_other_file(*transfer.descriptor)) continue;
-    if (sample.is_write && IsAppend(sample.open_flags, transfer.flags)) return false;
+    if (sample.is_write && IsAppend(sample.open_flags, transfer.flags)) return RingCallKind::kOther;
     // Iovecs can have changed since the submission, and so exclude no entry.
     if (transfer.offset && *transfer.offset <= sample.offset &&
         (transfer.is_vectored || sample.offset - *transfer.offset + sample.length <= transfer.count))
-      return false;
-    has_explicit_transfer |= transfer.offset && *transfer.offset <= sample.offset &&
-                             sample.offset - *transfer.offset < transfer.count;
+      return RingCallKind::kOther;
     // A registered file is unknown, but a complete queue has the request's own entry.
-    if (!transfer.offset && (transfer.descriptor ? get_state(*transfer.descriptor).position == sample.offset
-                                                 : queues.is_complete && follows_ring_transfer))
-      ++position_entry_count;
+    if (transfer.offset || (transfer.descriptor ? get_state(*transfer.descriptor).position != sample.offset
+                                                : !queues.is_complete))
+      continue;
+    kind = std::max(kind, RingCallKind::kPosition);
+    if (queues.is_complete && transfer.descriptor && ++entry_counts[*transfer.descriptor] > 1)
+      kind = RingCallKind::kRepeatedPosition;
   }
-  return position_entry_count >= (follows_ring_transfer && !has_explicit_transfer ? 1 : 2);
+  return kind;
 }
 
 bool IsInReadCall(uint32_t thread_id, const TransferSample& sample) {

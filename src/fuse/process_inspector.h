@@ -128,10 +128,15 @@ struct TransferSample {
 
 // Returns whether the thread belongs to io_uring, waits in io_uring_enter, or is running.
 bool MayBeInRingCall(uint32_t thread_id);
-// Returns whether `sample` is known to start an io_uring call with offset -1 that does not append, and is not
-// the first. `follows_ring_transfer` says that io_uring has just transferred that range. Waits for the memory
-// map of the process.
-bool IsRepeatedRingPosition(uint32_t thread_id, const TransferSample& sample, bool follows_ring_transfer);
+
+enum class RingCallKind : uint8_t {
+  kOther,             // Or unknown.
+  kPosition,          // An io_uring call with offset -1 that does not append.
+  kRepeatedPosition,  // The same, and queues that have not wrapped have two such entries for its descriptor.
+};
+
+// Returns the kind of call that `sample` starts. Waits for the memory map of the process.
+RingCallKind ClassifyRingCall(uint32_t thread_id, const TransferSample& sample);
 // Returns whether the thread is known to wait in a read or pread with exactly the range of `sample`.
 bool IsInReadCall(uint32_t thread_id, const TransferSample& sample);
 

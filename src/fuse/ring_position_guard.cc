@@ -26,10 +26,11 @@ bool IsPositionKnownNotToAdvance(int open_flags) {
 
 }  // namespace
 
-void VerifyRingPosition(const KernelRequest& request, const TransferredRange& previous_range,
+void VerifyRingPosition(const KernelRequest& request, TransferredRange& previous_range,
                         const TransferSample& sample, Task done, Task on_refusal) {
   const uint32_t thread_id = request.GetThreadId();
-  if (!previous_range.ContainsOffset(sample.offset) ||
+  const bool is_overlapping = previous_range.ContainsOffset(sample.offset);
+  if ((!is_overlapping && !previous_range.is_first_ring_request()) ||
       (sample.is_write && (sample.open_flags & O_APPEND) != 0) ||
       !IsPositionKnownNotToAdvance(sample.open_flags) || !MayBeInRingCall(thread_id))
     return done();
@@ -37,18 +38,21 @@ void VerifyRingPosition(const KernelRequest& request, const TransferredRange& pr
   const auto has_timed_out = [&loop, end_time = loop.GetTime() + kInspectionTimeout] {
     return loop.GetTime() >= end_time;
   };
-  const auto is_repeated = std::make_shared<std::atomic<bool>>(false);
+  const auto kind = std::make_shared<std::atomic<RingCallKind>>(RingCallKind::kOther);
   request.mount().inspector.Inspect(
       thread_id, has_timed_out,
-      [request, is_repeated, done = std::move(done),
+      [request, kind, &previous_range, is_overlapping, offset = sample.offset,
+       follows_position_call = previous_range.has_position_transfer(), done = std::move(done),
        on_refusal = std::move(on_refusal)](const ProcessSettings&) mutable {
-        if (!*is_repeated) return done();
+        if (*kind == RingCallKind::kOther) return done();
+        if (!is_overlapping || (!follows_position_call && *kind != RingCallKind::kRepeatedPosition)) {
+          previous_range.RecordPositionCall(offset);
+          return done();
+        }
         on_refusal();
         request.ReplyError(EOPNOTSUPP);
       },
-      [is_repeated, thread_id, sample, follows_ring_transfer = previous_range.has_ring_transfer()] {
-        *is_repeated = IsRepeatedRingPosition(thread_id, sample, follows_ring_transfer);
-      });
+      [kind, thread_id, sample] { *kind = ClassifyRingCall(thread_id, sample); });
 }
 
 }  // namespace fairfs

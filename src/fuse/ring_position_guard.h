@@ -5,6 +5,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <utility>
 
 #include "fuse/process_inspector.h"
@@ -18,29 +19,38 @@ class TransferredRange {
  public:
   // io_uring polls a file before it reads or writes it.
   void RecordRingPoll() { has_ring_poll_ = true; }
-  void RecordRequest() { is_request_from_ring_ = std::exchange(has_ring_poll_, false); }
+  void RecordRequest() {
+    is_first_ring_request_ = has_ring_poll_ && !has_ring_request_;
+    has_ring_request_ |= std::exchange(has_ring_poll_, false);
+    position_call_offset_.reset();
+  }
+  // The latest request, at `offset`, starts an io_uring call with offset -1.
+  void RecordPositionCall(uint64_t offset) { position_call_offset_ = offset; }
   void RecordTransfer(uint64_t offset, uint64_t count) {
     if (count == 0) return;
-    if (offset != end_) has_ring_transfer_ = false;
-    has_ring_transfer_ |= is_request_from_ring_;
+    if (offset != end_) has_position_transfer_ = false;
+    has_position_transfer_ |= position_call_offset_ == offset;
     if (offset != end_) begin_ = offset;
     end_ = offset + count;
   }
   bool ContainsOffset(uint64_t offset) const { return offset >= begin_ && offset < end_; }
-  bool has_ring_transfer() const { return has_ring_transfer_; }
+  bool is_first_ring_request() const { return is_first_ring_request_; }
+  bool has_position_transfer() const { return has_position_transfer_; }
 
  private:
   uint64_t begin_ = 0;
   uint64_t end_ = 0;
   bool has_ring_poll_ = false;  // Since the last request.
-  bool is_request_from_ring_ = false;
-  bool has_ring_transfer_ = false;
+  bool has_ring_request_ = false;
+  bool is_first_ring_request_ = false;
+  bool has_position_transfer_ = false;
+  std::optional<uint64_t> position_call_offset_;
 };
 
-// Replies EOPNOTSUPP if `sample` starts in `previous_range` and IsRepeatedRingPosition holds. Otherwise runs
-// `done`, possibly at once. `on_refusal` precedes that reply.
+// Replies EOPNOTSUPP if `sample` starts in `previous_range` and is a repeated call with offset -1. Otherwise
+// runs `done`, possibly at once. `on_refusal` precedes that reply. `previous_range` must outlive `request`.
 void VerifyRingPosition(
-    const KernelRequest& request, const TransferredRange& previous_range, const TransferSample& sample,
-    Task done, Task on_refusal = [] {});
+    const KernelRequest& request, TransferredRange& previous_range, const TransferSample& sample, Task done,
+    Task on_refusal = [] {});
 
 }  // namespace fairfs

@@ -452,6 +452,20 @@ def test_second_ring_call_at_file_position_advances_or_fails_in_any_queue(
     assert (results, actual) in [([2, 2], b"aabb"), ([2, -errno.EOPNOTSUPP], b"aa")]
 
 
+@pytest.mark.parametrize("opcode", [IORING_OP_READ, IORING_OP_WRITE], ids=["read", "write"])
+def test_first_ring_call_at_file_position_succeeds_after_reused_entry_with_explicit_offset(
+    shared_descriptors: list[int], ring: Ring, opcode: int
+) -> None:
+    results, buffer = [], bytearray(2)
+    os.lseek(shared_descriptors[0], 0, os.SEEK_SET)
+    for offset in (0, POSITION_OFFSET, POSITION_OFFSET):
+        ring.add_request(opcode, shared_descriptors[0], buffer, offset)
+        results.append(ring.complete_requests())
+        ring.erase_entries()
+    position = os.lseek(shared_descriptors[0], 0, os.SEEK_CUR)
+    assert (results, position) in [([2, 2, 2], 4), ([2, 2, -errno.EOPNOTSUPP], 0)]
+
+
 @pytest.mark.parametrize("size", [0, 4, 6, 8])
 def test_ring_truncation_succeeds_at_present_and_earlier_sizes(
     mounts: list[Path], shared_descriptors: list[int], ring: Ring, size: int

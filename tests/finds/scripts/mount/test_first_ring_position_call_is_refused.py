@@ -2,6 +2,7 @@
 
 A program checks a file's magic number with an explicit offset, and then reads the file in one call.
 --control checks the magic number with pread. --reused-entry overwrites the first calls' entries.
+--reused-descriptor first reads another file with offset -1 and the same descriptor number.
 """
 import ctypes
 import os
@@ -12,9 +13,12 @@ from ring_calls import Ring, build_library
 
 with Cluster() as cluster:
     mount = cluster.start_mount("a")
-    ring = Ring(build_library(cluster.directory), is_wrapped=False)
+    ring = Ring(build_library(cluster.directory), is_wrapped="--wrapped" in sys.argv)
     (mount / "input").write_bytes(b"x" * 4096)
     magic, buffer = ctypes.create_string_buffer(4), ctypes.create_string_buffer(4096)
+    if "--reused-descriptor" in sys.argv:
+        with open("/dev/zero", "rb", 0) as zeros:
+            ring.read_into(zeros.fileno(), magic, -1)
     with open(mount / "input", "rb", 0) as reader, open(mount / "output", "wb", 0) as writer:
         if IS_CONTROL:
             os.pread(reader.fileno(), 4, 0)
