@@ -17,7 +17,7 @@ and repeats the request or fails with `kWouldBlock` (`test_library_cannot_write_
 
 **Cost.** One more request for such an open, and a notice to each of those mounts if the file has a reader. The same for an `exec`, unless the cached inode has no writer. Not measured.
 
-**Overlapping calls.** The check preceded the open, so an `exec` and an open for writing could both succeed. A mount now repeats it after the open, and counts its opens
-for writing that still wait for the leader. Both calls can fail (`test_start_and_open_for_writing_exclude_each_other`). That costs one more request.
+**Overlapping calls.** The check preceded the open, so an `exec` and an open for writing could both succeed. A mount now repeats it after the open.
+Both calls can fail (`test_start_and_open_for_writing_exclude_each_other`). That costs one more request.
 
 **Limits.** A client without a lease is not asked, as for about a second after an election. The library and a truncation by path check only beforehand.

@@ -16,5 +16,7 @@ the working directory was still below its old parent.
 
 **Still open.** A removed regular file that only a bind mount or `O_PATH` refers to gives `ESTALE` (`test_bind_mounted_file_survives_its_removal`, expected to fail).
 FUSE has no request for either: `do_dentry_open` returns before `f_op->open` for `O_PATH`, and a bind mount only takes a reference to the entry. The mount would
-have to hold a handle for every file in the kernel's cache, which would keep removed files' space without limit. That was not tried.
+have to hold a handle for every file in the kernel's cache, which would keep removed files' space without limit.
+An attempt opened a handle in each lookup and closed it at the kernel's forget. That test then passed. It was undone, because each first lookup became a metadata change,
+and another node's removal frees no space until this kernel forgets the file.
 A FIFO that was removed before a `remount` also gives `ESTALE`, because the attributes are not saved.

@@ -7,3 +7,4 @@
   and the relocation is repeated for up to 20 s.
 - **Tests.** `test_creation_at_moved_directory_gives_eexist_during_another_rename`. Only the tester's `history/moved_directory_gives_estale_beside_rename --outage` covers the pause.
 - **Cost.** A lookup of a directory with a pending move reads the caller's system call and environment.
+- **Still open** for an untraceable caller (that script with `--untraceable`, expected to fail).

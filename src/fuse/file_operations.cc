@@ -107,13 +107,10 @@ void OpenHandle(const KernelRequest& request, OpenRequest open, int flags, const
       handle->inspected_writers.insert(IdentifyProgram(ReadProcessStatus(self.GetThreadId()).process_id));
     on_success(self, handle);
   };
-  const bool is_opening_writer = open.is_writable && !open.create;
-  if (is_opening_writer) request.mount().opening_writers.insert(open.path.base);
   // If another client has made a symlink or special file of that name, the kernel must repeat its lookup.
-  auto handle_reply = [request, is_opening_writer, is_create = open.create, name = open.path,
+  auto handle_reply = [request, is_create = open.create, name = open.path,
                        resume = request.MakeContinuation<std::shared_ptr<FileHandle>>(std::move(finish))](
                           Result<std::shared_ptr<FileHandle>> file) mutable {
-    if (is_opening_writer) request.mount().opening_writers.extract(name.base);
     if (!file && is_create &&
         (file.error().code == ErrorCode::kSymlinkLoop || file.error().code == ErrorCode::kInvalidArgument) &&
         request.walk().BeginCreateRetry(name)) {

@@ -31,7 +31,6 @@ struct MountState {
   PathWalkTable walks{loop};
   DeadlineMonitor deadlines{loop};
   uint64_t kernel_request_count = 0;
-  std::multiset<FileId> opening_writers;  // The files whose opens for writing wait for the leader.
   KernelChannel channel{loop, agent};
 };
 

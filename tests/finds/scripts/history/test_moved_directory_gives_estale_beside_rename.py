@@ -2,8 +2,10 @@
 
 A second thread renames its own file between two other directories. No fault is injected, except that
 --outage pauses all metadata servers for 4 s. With --control that thread renames within one directory.
+With --untraceable the mounts may not trace the caller.
 """
 import collections
+import ctypes
 import errno
 import os
 import signal
@@ -14,6 +16,7 @@ import time
 from namespace_cluster import enter_private_namespaces
 from tmpfs_cluster import TmpfsCluster
 
+PR_SET_DUMPABLE, PR_CAPBSET_DROP, CAP_SYS_PTRACE = 4, 24, 19
 CALLS = {
     "stat": (os.stat, 0),
     "listdir": (os.listdir, 0),
@@ -35,6 +38,9 @@ def rename_unrelated_file(root, stop_event):
 
 def main():
     enter_private_namespaces()
+    if "--untraceable" in sys.argv:
+        ctypes.CDLL(None).prctl(PR_CAPBSET_DROP, CAP_SYS_PTRACE, 0, 0, 0)
+        ctypes.CDLL(None).prctl(PR_SET_DUMPABLE, 0, 0, 0, 0)
     failures, totals, stop_event = collections.Counter(), collections.Counter(), threading.Event()
     with TmpfsCluster(3, 2) as cluster:
         local, remote = cluster.add_mount("c0"), cluster.add_mount("c1")
