@@ -1,4 +1,4 @@
-# HANG29: truncations beside dirty pages waited for a lease expiry
+# HANG29: truncations beside dirty pages wait for a lease expiry (open)
 
 Found by a model tester.
 
@@ -6,11 +6,13 @@ Found by a model tester.
 on a loaded machine. Release 0.2.0 stalls too.
 
 **Cause.** Each truncation waits for the other mount to drop its pages, while that mount's kernel holds back
-the write-back during its own truncation (`fuse_set_nowrite` in `fuse_do_setattr`).
+the write-back during its own truncation.
 
-**Fix.** Once a notice has waited 0.3 s during one local truncation, the mount gives up that file's lease as in an expiry:
-the agent locks the dirty pages, drops the others and makes the size unbounded. The mount's other leases stay.
+**Fix.** None.
 
-**Test.** `test_truncations_beside_dirty_pages_do_not_wait_for_a_lease_expiry`.
+**Test.** `test_truncations_beside_dirty_pages_do_not_wait_for_a_lease_expiry`, which is expected to fail.
 
-**Cost.** Such a truncation still takes 0.6 s, in half of which the agent starts no other command.
+**Cost.** None.
+
+**Undone attempt.** In ba70e09, a mount gave up the file's lease once a notice had waited 0.3 s for its truncation. The test passed, at 0.6 s for each truncation.
+That commit was undone whole for the regressions under [LOSS47](loss47-store-after-read.md) and [WRONG63](wrong63-sigbus-in-growing-file.md); this part may be sound.

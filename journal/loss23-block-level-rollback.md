@@ -21,7 +21,8 @@ and whenever a server is not current. Tests: `DisksWitnessTheLogAfterTheFirstFai
 disks on three storage servers have flushed the log's position. A server that fails or takes 0.5 s is skipped for 10 s, so dead storage servers stop no change.
 Tests: `ChangeWaitsForDisksOnlyWhileAServerIsDown`, `StalledDiskDelaysOnlyOneChange`, `test_disks_reveal_a_rollback_of_the_last_second`.
 
-In that state each change, opens included, takes one or two more disk flushes, and a stream of changes keeps those three disks flushing. Not measured. `StoreLogMarkRequest` is new.
+In that state each change, opens included, takes one or two more disk flushes, and a stream of changes keeps those three disks flushing.
+Beside a writer on modelled hard disks, a model tester measured 0.14 of the usual rate for `mkdir` and for opens, and 0.25 for appends, on a loaded machine. `StoreLogMarkRequest` is new.
 
 **What remains.** The leader notices the first host's failure at its next poll, up to 0.75 s later. A change in that interval has two witnesses until the disks' next flush
 (`KnownIssueChangeBeforeTheFirstFailedPollHasNoThirdWitness`, expected to fail). Covering it would make every change wait for a third host.

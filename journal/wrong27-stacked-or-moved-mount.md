@@ -13,9 +13,8 @@ unmounts only itself.
 A file can still be opened in a lazily unmounted mount after the agent has dropped its copy. The agent then reaches the mount through the working directory or a directory
 descriptor of one of the last 64 processes that opened a file, in `/proc`. It keeps no reference, so the mount still ends with its last user.
 
-The lookup still failed, and `sendfile` gave `EIO`, if those processes had no directory left in that mount and the file's openers
-[no descriptor](wrong57-seek-end-after-lazy-unmount.md). A read of the last page now waits up to 0.5 s for a probe through its own caller's descriptor
-(`test_file_grows_after_its_opener_has_left_the_unmounted_mount`). That needs the permission to trace the caller.
+**Remaining.** The lookup fails, and `sendfile` gives `EIO`, if those processes have no directory left in that mount and the file's openers
+[no descriptor](wrong57-seek-end-after-lazy-unmount.md) (`test_file_grows_after_its_opener_has_left_the_unmounted_mount`, expected to fail). The same holds for a covered mount of a user other than root.
 
 A second tester showed the same cause with a relative mount point whose path was later removed (WRONG38), and with a user's `umount --force`, which only
 detached the mount and failed no call (OTHER13). A mount that its agent can no longer reach after an unmount now ends.
@@ -31,3 +30,5 @@ A third tester found three faults in this fix:
 **Tests.** `tests/integration/test_mount_point.py` and `test_own_mount.py`. The `remount` test runs only if `FAIRFS_PREVIOUS_BUILD` names a build of that release.
 
 **Cost.** `df` shows the cluster file for a mount from `fstab`. Each agent reads the mount table when that changes; not measured.
+
+**Undone attempt.** In ba70e09, a read of the last page waited for a probe through its caller's descriptor, and that test passed. The commit was undone whole for the regressions under [LOSS47](loss47-store-after-read.md); this part may be sound.

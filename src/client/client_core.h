@@ -116,15 +116,6 @@ class FileHandle {
   virtual void WriteBack(std::span<const WriteExtent> extents, std::optional<WriteCondition> condition,
                          const CallOptions& options, Callback<void> done) = 0;
   virtual void WaitForAnnouncement(const CallOptions& options, Callback<void> done) = 0;
-  // The caller has given pages to a writable mapping.
-  virtual void RecordMappedPages() = 0;
-  // As Read, but leaves the call of DropRemotePages to the caller. That is needed if GetUnannouncedReadCount
-  // changes during the read.
-  virtual void ReadPages(uint64_t offset, std::span<char> data, const CallOptions& options,
-                         Callback<size_t> done) = 0;
-  virtual uint64_t GetUnannouncedReadCount() const = 0;
-  // Sends a DropPagesRequest. `done` also runs if that fails, and may run before the call returns.
-  virtual void DropRemotePages(ByteRange range, bool is_for_read, Task done) = 0;
   // The grant number of the kContents lease that came with the open, or zero. Valid in the open's callback.
   virtual uint64_t GetContentsGrantNumber() const = 0;
   // See AcquireLeaseRequest for `is_optional`.

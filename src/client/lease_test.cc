@@ -164,54 +164,6 @@ TEST_F(LeaseTest, KnownIssueKeyHolderThatNeverAcknowledgesDelaysInodeChangesAgai
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(second_delay, 1s), "second_delay");
 }
 
-TEST_F(LeaseTest, ReadOfRunningWriteWaitsOnlyForHoldersWithWritableHandles) {
-  const auto writer = Open(first);
-  ASSERT_OK(Write(*writer, 0, "0"));
-  for (const bool is_writable : {false, true}) {
-    const auto holder = is_writable ? Open(second) : OpenForReading(second);
-    ASSERT_TRUE(AcquireContentsLease(*holder));
-    cache.is_acknowledging = false;
-    const std::string_view expected = is_writable ? "2" : "1";
-    writer->Write(0, expected, {}, [](const Result<void>& written) { EXPECT_OK(written); });
-    executor.RunFor(500ms);
-    std::string data(16, ' ');  // The reads go to both copies.
-    size_t read_count = 0;
-    for (char& byte : data)
-      writer->Read(0, {&byte, 1}, {}, [&](const Result<size_t>& length) { read_count += length.value(); });
-    executor.RunFor(500ms);
-    EXPECT_EQ(read_count, is_writable ? 0 : data.size());
-    cache.is_acknowledging = true;
-    for (NoticeCallback& done : std::exchange(cache.held_callbacks, {})) done(false);
-    executor.RunFor(100ms);
-    EXPECT_EQ(read_count, data.size());
-    EXPECT_EQ(data, std::string(data.size(), expected[0]));
-    ASSERT_OK(Close(*holder));
-  }
-}
-
-TEST_F(LeaseTest, KnownIssueReadOfWriteThatPrecedesTheLeaseDoesNotWaitForHolder) {
-  const auto writer = Open(first);
-  ASSERT_OK(Write(*writer, 0, "0"));
-  executor.RunFor(15s);
-  first.transport.interceptor = [&](const Address&, const Message& request, Callback<Message>& done) {
-    if (request.type != WriteRequest::kType) return false;
-    executor.Post(
-        [done = std::move(done)]() mutable { done(MakeError(ErrorCode::kUnavailable, "delayed")); });
-    return true;
-  };
-  writer->Write(0, std::string_view("1"), {}, [](const Result<void>&) {});
-  const auto holder = Open(second);
-  ASSERT_TRUE(AcquireContentsLease(*holder));
-  cache.is_acknowledging = false;
-  first.transport.interceptor = nullptr;
-  executor.RunFor(1s);
-  const TimePoint start_time = executor.GetTime();
-  ASSERT_EQ(TryRead(*writer, 0, 1).value(), "1");
-  const Duration read_delay = executor.GetTime() - start_time;
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(read_delay, 1s), "read_delay");
-  executor.RunFor(5s);
-}
-
 TEST_F(LeaseTest, ConflictThatIsReportedBeforeTheCommitFailsTheExecutionCheck) {
   const FileId id{Call(first, SetAttributesRequest{.path = {.path = "file"}, .mode = 0755}).value().inode};
   const auto writer = Open(second);

@@ -31,9 +31,6 @@ class MetadataClient {
   const Credentials& last_credentials() const { return last_credentials_; }
   // When a leader last answered a request.
   TimePoint reply_time() const { return reply_time_; }
-  // Whether no leader has answered since the `send_time` of a request that has timed out.
-  bool IsLeaderSilent() const { return reply_time_ < unanswered_send_time_; }
-  void RecordTimeout(TimePoint send_time) { unanswered_send_time_ = send_time; }
   Deadline MakeDeadline(const CallOptions& options) const;
 
   // Sets `request.context.id`. A mutation takes effect at most once, however often it is sent.
@@ -116,7 +113,6 @@ class MetadataClient {
   const ClientId client_id_;
   Credentials last_credentials_;
   TimePoint reply_time_ = TimePoint::min();
-  TimePoint unanswered_send_time_ = TimePoint::min();
   SequenceWindow sequences_;
   uint64_t last_call_id_ = 0;
   absl::btree_map<uint64_t, std::unique_ptr<PendingCall>> calls_;

@@ -1,7 +1,5 @@
 #include "client/open_file.h"
 
-#include <absl/container/inlined_vector.h>
-
 #include "client/access_pattern.h"
 #include "client/access_recorder.h"
 #include "client/locking.h"
@@ -16,9 +14,6 @@ constexpr size_t kMinParallelHandleCount = 8;
 constexpr uint64_t kMaxLayoutPrefetchDistance = 32 * kMiB;
 
 constexpr size_t kMaxExtentCount = 1 << 20;
-
-// A leader answers within kLeaseExpiryTime, and reads must continue without one.
-constexpr Duration kPageDropTimeout = kLeaseExpiryTime + 300ms;
 
 class OpenFile final : public FileHandle, public std::enable_shared_from_this<OpenFile> {
  public:
@@ -64,40 +59,27 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
 
   void Read(uint64_t offset, std::span<char> data, const CallOptions& options,
             Callback<size_t> done) override {
-    ReadRange(offset, data, /*drops_pages=*/true, options, BeginRead(options, std::move(done)));
-  }
-
-  void ReadPages(uint64_t offset, std::span<char> data, const CallOptions& options,
-                 Callback<size_t> done) override {
-    ReadRange(offset, data, /*drops_pages=*/false, options, BeginRead(options, std::move(done)));
-  }
-
-  template <typename T>
-  Callback<T> BeginRead(const CallOptions& options, Callback<T> done) {
     if (CheckAccess(access_.handle->is_readable())) RecordRead();
-    return VerifyLocksAfter(/*is_write=*/false, MakeDeadline(options), std::move(done));
+    Prefetch(offset, data, options,
+             VerifyLocksAfter(/*is_write=*/false, MakeDeadline(options), std::move(done)));
   }
 
   void Prefetch(uint64_t offset, std::span<char> data, const CallOptions& options,
                 Callback<size_t> done) override {
-    ReadRange(offset, data, /*drops_pages=*/false, options, std::move(done));
-  }
-
-  void ReadRange(uint64_t offset, std::span<char> data, bool drops_pages, const CallOptions& options,
-                 Callback<size_t> done) {
     const ReadExtent extent{offset, data};
-    ReadExtents({&extent, 1}, drops_pages, options,
-                [done = std::move(done)](Result<std::vector<size_t>> lengths) mutable {
-                  done(lengths ? Result<size_t>(lengths->front()) : ForwardError(lengths));
-                });
+    ReadExtents({&extent, 1}, options, [done = std::move(done)](Result<std::vector<size_t>> lengths) mutable {
+      done(lengths ? Result<size_t>(lengths->front()) : ForwardError(lengths));
+    });
   }
 
   void ReadList(std::span<const ReadExtent> extents, const CallOptions& options,
                 Callback<std::vector<size_t>> done) override {
-    ReadExtents(extents, /*drops_pages=*/true, options, BeginRead(options, std::move(done)));
+    if (CheckAccess(access_.handle->is_readable())) RecordRead();
+    ReadExtents(extents, options,
+                VerifyLocksAfter(/*is_write=*/false, MakeDeadline(options), std::move(done)));
   }
 
-  void ReadExtents(std::span<const ReadExtent> extents, bool drops_pages, const CallOptions& options,
+  void ReadExtents(std::span<const ReadExtent> extents, const CallOptions& options,
                    Callback<std::vector<size_t>> done) {
     const Result<void> checked = CheckAccess(access_.handle->is_readable(), "reading", extents.size());
     if (!checked) return context_.PostResult(std::move(done), ForwardError(checked));
@@ -106,17 +88,16 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
       return extent.data.size() <= max_size - std::min(extent.offset, max_size);
     };
     if (access_.file->write_behind.IsEmpty() && std::ranges::all_of(extents, is_in_range)) {
-      return SubmitRead(extents, drops_pages, MakeDeadline(options), TrackOperation(std::move(done)));
+      return SubmitRead(extents, MakeDeadline(options), TrackOperation(std::move(done)));
     }
     std::vector<ReadExtent> clipped(extents.begin(), extents.end());
     for (ReadExtent& extent : clipped) {
       if (!is_in_range(extent)) extent.data = extent.data.first(max_size - std::min(extent.offset, max_size));
     }
-    RunAfterBufferedWrites(
-        options, std::move(done),
-        [this, drops_pages, clipped = std::move(clipped)](const Deadline& deadline, auto tracked) {
-          SubmitRead(clipped, drops_pages, deadline, std::move(tracked));
-        });
+    RunAfterBufferedWrites(options, std::move(done),
+                           [this, clipped = std::move(clipped)](const Deadline& deadline, auto tracked) {
+                             SubmitRead(clipped, deadline, std::move(tracked));
+                           });
   }
 
   void Write(uint64_t offset, std::span<const char> data, const CallOptions& options,
@@ -139,23 +120,6 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
     access_.file->write_lease->WaitForAnnouncement(
         MakeDeadline(options), [&context = context_, done = std::move(done)](Result<void> announced) mutable {
           context.PostResult(std::move(done), std::move(announced));
-        });
-  }
-
-  void RecordMappedPages() override { access_.file->write_lease->RecordMappedPages(); }
-  uint64_t GetUnannouncedReadCount() const override { return access_.file->unannounced_read_count; }
-
-  void DropRemotePages(ByteRange range, bool is_for_read, Task done) override {
-    if (range.begin >= range.end || access_.file->write_lease->IsHeld() || context_.metadata.IsLeaderSilent())
-      return done();
-    const TimePoint send_time = context_.executor.GetTime();
-    access_.handle->CallWithHandle(
-        DropPagesRequest{.file = access_.handle->file(), .range = range, .is_for_read = is_for_read},
-        {send_time + kPageDropTimeout},
-        [&context = context_, send_time, done = std::move(done)](const Result<EmptyReply>& reply) mutable {
-          if (!reply && reply.error().code == ErrorCode::kDeadlineExceeded)
-            context.metadata.RecordTimeout(send_time);
-          done();
         });
   }
 
@@ -544,32 +508,8 @@ class OpenFile final : public FileHandle, public std::enable_shared_from_this<Op
         });
   }
 
-  // A store that follows the read must not go to an older page: a write-back omits the bytes that equal it.
-  Callback<std::vector<size_t>> DropRemotePagesAfter(std::span<const ReadExtent> extents,
-                                                     const Deadline& deadline,
-                                                     Callback<std::vector<size_t>> done) {
-    return [this, deadline, read_count = GetUnannouncedReadCount(),
-            copy = absl::InlinedVector<ReadExtent, 1>(extents.begin(), extents.end()),
-            done = std::move(done)](Result<std::vector<size_t>> lengths) mutable {
-      if (!lengths || read_count == GetUnannouncedReadCount()) return done(std::move(lengths));
-      ByteRange range{UINT64_MAX, 0};
-      for (size_t index = 0; index < copy.size(); ++index) {
-        if ((*lengths)[index] == 0) continue;
-        range = {std::min(range.begin, copy[index].offset),
-                 std::max(range.end, copy[index].offset + (*lengths)[index])};
-      }
-      DropRemotePages(
-          range, /*is_for_read=*/true,
-          [lengths = std::move(lengths),
-           done = context_.deadlines.Guard(deadline, false, "waiting for other clients to drop their pages",
-                                           std::move(done))]() mutable { done(std::move(lengths)); });
-    };
-  }
-
-  // `done` must be from TrackOperation.
-  void SubmitRead(std::span<const ReadExtent> extents, bool drops_pages, Deadline deadline,
+  void SubmitRead(std::span<const ReadExtent> extents, Deadline deadline,
                   Callback<std::vector<size_t>> done) {
-    if (drops_pages) done = DropRemotePagesAfter(extents, deadline, std::move(done));
     const ReadExtent last = extents.empty() ? ReadExtent{} : extents.back();
     const uint64_t stride = read_pattern_.RecordAccess(last.offset, last.data.size());
     const bool is_streaming = stride != 0 || last.data.size() >= kMinStripeUnit;

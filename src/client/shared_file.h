@@ -39,7 +39,6 @@ struct SharedFile {
   std::deque<Task> append_queue;                           // Starts each waiting append.
   std::map<std::pair<LockKind, uint64_t>, std::weak_ptr<LockQueue>> lock_queues;  // By kind and owner.
   uint64_t lock_change_count = 0;
-  uint64_t unannounced_read_count = 0;  // Of the replies with ReadReply::is_unannounced.
   bool is_appending = false;
   uint32_t handle_count = 0;
 };

@@ -191,8 +191,7 @@ void StorageClient::SendRead(const Address& address, const PendingRequest& pendi
                 }
                 StorageReply data{.valid_length = reply->body.valid_length,
                                   .hole_end = reply->body.hole_end,
-                                  .payload = std::move(reply->payload),
-                                  .is_unannounced = reply->body.is_unannounced};
+                                  .payload = std::move(reply->payload)};
                 HandleAttemptResult(attempt, AttemptReply{reply->body.receipt, std::move(data),
                                                           reply->body.checksum, reply->body.is_redirected});
               });
@@ -225,7 +224,6 @@ void StorageClient::SendWrite(const Address& address, const PendingRequest& pend
     message.max_age = request.get_max_age();
     message.is_withdrawn = !message.max_age;
   }
-  message.is_unannounced = request.is_unannounced;
   write_bytes_in_flight_ += attempt.length;
   const Duration timeout = std::min<Duration>(
       kAttemptTimeout * (1 << write_timeout_exponent_),

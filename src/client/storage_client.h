@@ -60,7 +60,6 @@ struct StorageRequest {
   bool ignores_lost_locks = false;  // The argument of `source->may_write`.
   // If set, returns WriteRequest::max_age for each attempt, or nothing to withdraw the write.
   std::function<std::optional<Duration>()> get_max_age;
-  bool is_unannounced = false;  // See WriteRequest.
 };
 
 struct StorageReply {
@@ -72,7 +71,6 @@ struct StorageReply {
   Version next_version;
   SettledPrefix settled_prefix;
   bool may_have_moved = false;  // See WriteReply.
-  bool is_unannounced = false;  // See ReadReply.
 };
 
 using StorageCallback = absl::AnyInvocable<void(const StorageRequest&, Result<StorageReply>)>;

@@ -286,7 +286,6 @@ class ReadTransfer final : public Transfer {
                                                      const StorageRequest& sent, Result<StorageReply> reply) {
       if (!reply) return HandleStorageError(piece, sent.target, std::move(reply.error()));
       RecordReply();
-      if (reply->is_unannounced) ++access().file->unannounced_read_count;
       HandleData(piece, std::move(*reply));
     });
   }
@@ -581,7 +580,6 @@ class WriteTransfer final : public Transfer {
     request.kind = RequestKind::kWrite;
     request.write = piece.write;
     request.ignores_lost_locks = append_part_ && append_part_->is_reserved;
-    request.is_unannounced = access().file->write_lease->MayHaveMappedPages();
     request.settled_prefix = {piece.generation, access().file->settled_size->GetLowestWriteOffset()};
     if ((condition_ && !condition_->may_replace_any_data) || is_under_lock_)
       request.version_limit = piece.version_limit;

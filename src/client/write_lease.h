@@ -18,10 +18,6 @@ class WriteLease : public std::enable_shared_from_this<WriteLease> {
   void RemoveHandle(const HandleState& handle);
   size_t GetHandleCount() const { return handles_.size(); }
   void Revoke() { generation_ = 0; }
-  bool IsHeld() const { return context_.leases.IsWriteLeaseValid(generation_); }
-  void RecordMappedPages() { has_mapped_pages_ = true; }
-  // Whether any mount, this client included, may have pages that a write outdates.
-  bool MayHaveMappedPages() const { return generation_ == 0 || has_mapped_pages_; }
   // For a new epoch or handle id: lists this writer at the leader, and announces what it wrote after that had
   // given up on it.
   void Reclaim();
@@ -43,6 +39,7 @@ class WriteLease : public std::enable_shared_from_this<WriteLease> {
 
  private:
   void RecordGrant(const LeaseTicket& ticket, const LeaseGrant& grant);
+  bool IsHeld() const { return context_.leases.IsWriteLeaseValid(generation_); }
   // Uses the last handle but `refusal_count`.
   void Announce(size_t refusal_count = 0);
   void FailAnnouncementWaiters(const Error& error);
@@ -54,7 +51,6 @@ class WriteLease : public std::enable_shared_from_this<WriteLease> {
   uint64_t generation_ = 0;  // The LeaseClient's write generation at the grant, or zero.
   LeaseEpoch grant_epoch_ = 0;
   uint64_t grant_number_ = 0;
-  bool has_mapped_pages_ = false;
 
   SequenceWindow writes_;
   std::deque<std::pair<uint64_t, Task>> write_waiters_;  // Each waits for the writes below its sequence.

@@ -432,9 +432,13 @@ class WriteBack : public std::enable_shared_from_this<WriteBack> {
     kernel_->original_pages().RecordWriteBack(offset_, data_.view());
     RecordWrite(request_.mount(), handle_);
     if (MountFile* file = request_.mount().files.Find(handle_->id)) file->last_write_back_handle = handle_;
-    kernel_->AnnounceWriteBack(
-        handle_->file, {offset_, offset_ + data_.size()},
+    // Two mounts that invalidate dirty pages for each other would wait forever for their announcements.
+    const auto reply = std::make_shared<Task>(
         [request = request_, size = data_.size()] { fuse_reply_write(request.get(), size); });
+    handle_->file->WaitForAnnouncement({kNoTimeout}, [reply](const Result<void>&) {
+      if (*reply) std::exchange(*reply, nullptr)();
+    });
+    kernel_->WaitForInvalidation(reply);
   }
 
   const KernelRequest request_;

@@ -33,8 +33,7 @@ struct AgentCommand {
     kWatch,       // An expiry covers `node`, whose pages lie in the first `length` bytes.
     kUnwatch,     // Ends kWatch.
     kRenew,       // The leases expire at `expiry_time`.
-    kExpire,      // Drops the pages of all watched nodes, and makes their sizes unbounded. A nonzero `node`
-                  // selects one of them. Returns -EBUSY if a page may still be readable.
+    kExpire,      // Drops the pages of all watched nodes, and makes their sizes unbounded.
     kInvalidate,  // Drops the pages of `node` in `length` bytes from `offset`; all of them if `length` is 0.
     kStat,        // Looks `path` up below the mount point, and returns the kernel's size or an error.
                   // Those with the same nonzero `node` may share one lookup. If that fails, a stat of a

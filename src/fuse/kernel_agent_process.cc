@@ -258,11 +258,8 @@ class AgentProcess {
         expiry_time_ = command.expiry_time + kExpiryDelay;
         return;
       case AgentCommand::Kind::kExpire:
-        return expiry_tasks_.Push(/*key=*/0,
-                                  [is_complete = Expire(/*is_daemon_silent=*/false, command.node)] {
-                                    return is_complete ? 0 : -EBUSY;
-                                  },
-                                  MakeReplier(command));
+        Expire();
+        return expiry_tasks_.Push(/*key=*/0, [] { return 0; }, MakeReplier(command));
       case AgentCommand::Kind::kInvalidate:
         return invalidations_.Push(/*key=*/0, MakeInvalidation(command.node, command.offset, command.length),
                                    MakeReplier(command));
@@ -358,28 +355,19 @@ class AgentProcess {
   }
 
   // With `is_daemon_silent`, it goes on after kMaxExpiryTime until the daemon returns.
-  // Returns whether each unfinished invalidation has only one page. `selected_node` 0 selects all nodes.
-  bool Expire(bool is_daemon_silent = false, NodeId selected_node = 0) {
-    if (selected_node == 0) expiry_time_ = TimePoint::max();
-    const auto is_selected = [selected_node](NodeId node) {
-      return selected_node == 0 || node == selected_node;
-    };
+  void Expire(bool is_daemon_silent = false) {
+    expiry_time_ = TimePoint::max();
     const TimePoint end_time = clock_->GetTime() + kMaxExpiryTime;
     std::vector<Range> ranges;
     for (const auto& [node, page_end] : page_ends_) {
-      if (page_end != 0 && is_selected(node) &&
+      if (page_end != 0 &&
           (thread_count_ >= kMaxThreadCount || !StartInvalidation({node, 0, page_end}, ranges)))
         expiry_tasks_.Push(node, MakeInvalidation(node, 0, 0), [](int64_t) {});
     }
     while (!ranges.empty() && clock_->GetTime() < end_time) SplitRanges(ranges, end_time);
-    for (const auto& [node, page_end] : page_ends_) {
-      if (is_selected(node)) SetUnboundedSize(kAgentDeviceDescriptor, node);
-    }
+    for (const auto& [node, page_end] : page_ends_) SetUnboundedSize(kAgentDeviceDescriptor, node);
     while (is_daemon_silent && !HasCommand() && SplitRanges(ranges, clock_->GetTime() + kMaxExpiryTime))
       continue;
-    return std::ranges::all_of(ranges, [](const Range& range) {
-      return *range.is_done || range.length <= static_cast<uint64_t>(getpagesize());
-    });
   }
 
   void StartRefusingThread() {

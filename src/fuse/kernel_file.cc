@@ -24,7 +24,6 @@ constexpr Duration kExtendingWriteTimeout = 500ms;
 constexpr Duration kGrowthHoldTime = 2ms;
 constexpr Duration kMaxHoldTime = 200ms;
 constexpr uint32_t kMaxHeldProbeCount = 50;
-constexpr uint32_t kMaxRaiseBackoffExponent = 7;
 constexpr size_t kMaxDescriptorThreadCount = 16;
 constexpr size_t kMaxWriteBackRecordCount = 1024;
 // How long a page is kept that was read without a lease, while no metadata server answered.
@@ -35,12 +34,6 @@ constexpr Duration kLeaseAttemptInterval = 1s;
 constexpr uint32_t kMaxLeaseBackoffExponent = 3;
 // Writers wait for the refresh, and the leader ends all of this mount's leases after kFileLeaseDuration.
 constexpr Duration kOptionalRefreshTimeout = 1500ms;
-constexpr Duration kNoticeCheckInterval = 150ms;
-constexpr Duration kPageNoticeTimeout = 200ms;
-constexpr Duration kPageNoticeCheckInterval = 20ms;
-constexpr Duration kBlockingReplyTimeout = 1s;
-constexpr uint32_t kMaxRefetchCount = 3;
-constexpr ByteRange kAllPages{0, UINT64_MAX};
 
 }  // namespace
 
@@ -223,7 +216,6 @@ void KernelFile::EndLease() {
 void KernelFile::MakeUnbounded(bool is_applied_by_agent) {
   if (state_ == State::kExact) RetireSize(size_);
   outgrown_sizes_.clear();
-  raised_size_.reset();
   if (std::exchange(state_, State::kUnbounded) != State::kUnbounded) {
     size_change_time_ = context_.executor.GetTime();
     last_exact_size_ = size_;
@@ -259,7 +251,6 @@ void KernelFile::WaitUntilExact(uint32_t thread_id, const CallOptions& options, 
 }
 
 void KernelFile::HandleNotice(bool is_crowded, NoticeCallback done) {
-  done = WatchNotice(std::move(done));
   is_shared_ = true;
   is_crowded_ = is_crowded;
   ++remote_change_count_;
@@ -274,106 +265,11 @@ void KernelFile::HandleNotice(bool is_crowded, NoticeCallback done) {
   Advance();
 }
 
-void KernelFile::HandlePageNotice(ByteRange range, bool is_for_read, NoticeCallback done) {
-  done = WatchNotice(std::move(done));
-  if (grant_number_ == 0 || (is_for_read && !FindMappableHandle())) return done(/*is_retained=*/true);
-  // A write-back discards the stores past the kernel's size. A change of that size may wait for any page.
-  const bool needs_size = is_for_read && (!IsExact() || range.end > size_ || is_size_unconfirmed_);
-  const uint64_t page_size = getpagesize();
-  const ByteRange pages{AlignDown(range.begin, page_size), AlignDown(range.end - 1, page_size) + page_size};
-  const auto notice = std::make_shared<PageNotice>(
-      PageNotice{needs_size ? kAllPages : pages, is_for_read, context_.executor.GetTime(), std::move(done)});
-  page_notices_.push_back(notice);
-  SchedulePageNoticeCheck(notice, /*was_truncating=*/false);
-  Task drop_pages = [this, self = shared_from_this(), pages, notice] {
-    if (IsExact() && MayHavePages())
-      return SendInvalidation(pages.begin, pages.end - pages.begin,
-                              [this, notice](bool) { AcknowledgePageNotice(notice); });
-    // These wait for a new lease's size. The limit keeps continuous notices from starving them.
-    for (const auto& read : page_reads_) {
-      if (read->data && !read->is_outdated && read->offset < pages.end &&
-          pages.begin < read->offset + read->length)
-        read->is_outdated = ++read->notice_count <= kMaxRefetchCount;
-    }
-    AcknowledgePageNotice(notice);
-  };
-  ContinueDelayedReplies();
-  needs_size ? WaitForKernelSize(range.end, context_.executor.GetTime() + kExtendingWriteTimeout,
-                                 std::move(drop_pages))
-             : drop_pages();
-}
-
-void KernelFile::SchedulePageNoticeCheck(const std::shared_ptr<PageNotice>& notice, bool was_truncating) {
-  context_.executor.ScheduleAfter(
-      kPageNoticeCheckInterval, [this, self = shared_from_this(), notice, was_truncating] {
-        if (!notice->done) return;
-        // The invalidation keeps a dirty page locked until the truncation ends, which waits for the sender.
-        if (was_truncating && IsTruncating()) return AcknowledgePageNotice(notice);
-        // During an fsync, the kernel sends a write-back only after the replies to those of all other pages.
-        if (context_.executor.GetTime() - notice->start_time >= kPageNoticeTimeout) {
-          notice->range = kAllPages;
-          ContinueDelayedReplies();
-        }
-        SchedulePageNoticeCheck(notice, IsTruncating());
-      });
-}
-
-void KernelFile::AcknowledgePageNotice(const std::shared_ptr<PageNotice>& notice) {
-  NoticeCallback done = std::exchange(notice->done, nullptr);
-  page_notices_.remove(notice);
-  // After an expiry, the leader must wait until the agent has dropped the pages.
-  if (done && leases_.IsValid()) done(/*is_retained=*/true);
-}
-
-NoticeCallback KernelFile::WatchNotice(NoticeCallback done) {
-  if (!FindMappableHandle() && !expiry_waiters_) return done;
-  const auto pending = std::make_shared<NoticeCallback>(std::move(done));
-  ScheduleNoticeCheck(pending, std::nullopt);
-  return [self = shared_from_this(), pending](bool is_retained) {
-    if (!self->expiry_waiters_) return std::exchange(*pending, nullptr)(is_retained);
-    self->expiry_waiters_->emplace_back([done = std::exchange(*pending, nullptr)]() mutable { done(false); });
-  };
-}
-
-// The kernel sends no write-back during a truncation, so an invalidation of a dirty page waits for that.
-void KernelFile::ScheduleNoticeCheck(std::weak_ptr<NoticeCallback> pending,
-                                     std::optional<uint64_t> truncation_count) {
-  context_.executor.ScheduleAfter(kNoticeCheckInterval, [this, pending = std::move(pending),
-                                                         truncation_count] {
-    // The owner of `pending` also owns this object.
-    if (const auto done = pending.lock(); !done || !*done || !HasLease()) return;
-    if (!IsTruncating() || !has_pages_) return ScheduleNoticeCheck(pending, std::nullopt);
-    truncation_count == truncation_count_ ? ExpireLease() : ScheduleNoticeCheck(pending, truncation_count_);
-  });
-}
-
-void KernelFile::ExpireLease() {
-  expiry_waiters_.emplace();
-  ++context_.running_expiry_count;
-  ++context_.mapped_invalidation_count;
-  is_shared_ = true;
-  const auto finish = [this, self = shared_from_this(), grant_number = grant_number_,
-                       epoch = leases_.CreateTicket().epoch] {
-    --context_.running_expiry_count;
-    --context_.mapped_invalidation_count;
-    context_.mapped_invalidation_time = context_.executor.GetTime();
-    if (epoch == leases_.CreateTicket().epoch) leases_.Release({file_, LeaseKind::kContents, grant_number});
-    std::optional<std::vector<Task>> waiters = std::exchange(expiry_waiters_, std::nullopt);
-    for (Task& waiter : *waiters) waiter();
-  };
-  HandleExpiry([this, finish] {
-    context_.agent.Send({.kind = AgentCommand::Kind::kExpire, .node = file_.value},
-                        [this, finish](int64_t status) {
-                          context_.executor.ScheduleAfter(status == 0 ? 0s : kFileLeaseDuration, finish);
-                        });
-  });
-}
-
 void KernelFile::HandleExpiry(Task done) {
   had_no_other_writer_ = grant_number_ != 0 && !is_shared_;
   lease_attempt_time_ = {};
   EndLease();
-  for (const auto& reply : std::list(delayed_replies_)) SendDelayedReply(reply);
+  RunInvalidationWaiters();
   WaitForSizeAccesses([this, done = std::move(done)]() mutable {
     if (watched_page_end_) {
       MakeUnbounded(/*is_applied_by_agent=*/true);
@@ -486,7 +382,6 @@ void KernelFile::CheckSizeQuery() {
 }
 
 void KernelFile::AcquireLease() {
-  if (expiry_waiters_) return expiry_waiters_->push_back([this] { AcquireLease(); });
   is_acquiring_ = true;
   is_handle_lost_ = false;
   is_shared_ = is_crowded_ = false;
@@ -608,11 +503,6 @@ void KernelFile::ChangeSize(const QueriedSize& query, Task done) {
     const State old_state = std::exchange(state_, State::kExact);
     if (old_state == State::kExact && size_ != old_size) RetireSize(old_size);
     if (old_state != State::kUnbounded && size_ > old_size) outgrown_sizes_.try_emplace(old_size, false);
-    // Unlike a probe, a raise zeroes nothing once the read that it waits for has ended.
-    if (old_state == State::kExact && size_ > old_size && page_read_count_ != 0 && !IsTruncating()) {
-      raised_size_ = size_;
-      SendSizeRaise();
-    }
     // A short read can have lowered the kernel's size, so even a smaller `size_` may raise it.
     if (old_state != State::kUnbounded)
       LimitHold(size_ > old_size && overtaken_replies_.empty() ? kGrowthHoldTime : kMaxHoldTime);
@@ -652,12 +542,10 @@ void KernelFile::LimitHold(Duration timeout) {
 // The next probe then confirms the size, and ends the hold. A page that came earlier would take stores past
 // the kernel's size, which a write-back discards.
 void KernelFile::SendSizeRaise() {
-  ++running_raise_count_;
   ++running_probe_count_;
   probe_time_ = context_.executor.GetTime();
   context_.agent.Send({.kind = AgentCommand::Kind::kRaiseSize, .node = file_.value, .length = size_},
                       [this, self = shared_from_this(), size = size_](int64_t) {
-                        --running_raise_count_;
                         if (--running_probe_count_ == 0) lowest_probed_size_ = kUnboundedSize;
                         if (size <= size_) return;
                         needs_refresh_ = needs_probe_ = true;
@@ -747,16 +635,13 @@ void KernelFile::SendProbe(const std::shared_ptr<SizeProbe>& probe) {
   const uint64_t id = ++context_.probe_count;
   ++running_probe_count_;
   probe_time_ = context_.executor.GetTime();
-  if (!delayed_replies_.empty())
-    context_.executor.Post([self = shared_from_this()] { self->ContinueDelayedReplies(); });
   const auto send_next = [self = shared_from_this(), probe, number] {
     if (!probe->done || probe->count != number) return;
     self->state_ == State::kExact ? self->SendProbe(probe) : std::exchange(probe->done, nullptr)(true);
   };
   // Probes that have returned must not delay the one that follows a blocked probe.
-  const uint32_t max_exponent = raised_size_ == size_ ? kMaxRaiseBackoffExponent : running_probe_count_ - 1;
-  context_.executor.ScheduleAfter(kFirstProbeTimeout * (1 << std::min({number - 1, max_exponent, 12U})),
-                                  send_next);
+  context_.executor.ScheduleAfter(
+      kFirstProbeTimeout * (1 << std::min({number - 1, running_probe_count_ - 1, 12U})), send_next);
   context_.agent.Send(
       {.kind = AgentCommand::Kind::kStat,
        .node = file_.value,
@@ -768,23 +653,18 @@ void KernelFile::SendProbe(const std::shared_ptr<SizeProbe>& probe) {
         if (id <= outdated_probe_id_) return send_next();
         const bool is_applied =
             state_ != State::kExact || handles_.empty() || static_cast<uint64_t>(kernel_size) == size_;
-        if (static_cast<uint64_t>(kernel_size) > size_) raised_size_.reset();
         if (!is_applied && !IsTruncating()) {
-          if (raised_size_ == size_ && probe->count < kMaxHeldProbeCount)
-            return running_raise_count_ == 0 ? SendSizeRaise() : void();
-          raised_size_.reset();
           // A truncation can wait for a held read after its reply, while the kernel still ignores sizes.
           if (probe->count >= kMaxHeldProbeCount && held_offset_ && !next_size_ && !is_acquiring_) EndHold();
           if (kernel_size >= 0 && probe->count < kMaxProbeCount) return send_next();
           spdlog::warn("the kernel's size of inode {} is {} in place of {}", file_, kernel_size, size_);
         }
-        has_probe_error_ = kernel_size < 0;
         std::exchange(probe->done, nullptr)(is_applied);
       });
 }
 
 std::vector<uint32_t> KernelFile::ListDescriptorThreads() const {
-  std::vector<uint32_t> thread_ids = {seeking_thread_id_, reading_thread_id_};
+  std::vector<uint32_t> thread_ids = {seeking_thread_id_};
   if (!page_reads_.empty()) thread_ids.push_back(page_reads_.back()->thread_id);
   for (auto handle = handles_.rbegin();
        handle != handles_.rend() && thread_ids.size() < kMaxDescriptorThreadCount; ++handle)
@@ -808,12 +688,7 @@ void KernelFile::WaitForSizeAccesses(Task done) {
 FileAttributes KernelFile::AdjustAttributes(uint32_t thread_id, FileAttributes attributes) {
   if (running_probe_count_ != 0) {
     RecordSizeAccess(thread_id);  // Its reply may do the work of a probe.
-    // Without the lease, a lookup that applies a size could wait for a page read that gets no reply.
-    if (state_ == State::kExact && (raised_size_ == size_ || !HasLease())) {
-      InvalidateAttributes(context_.agent.device(), file_.value);
-    } else if (state_ == State::kExact) {
-      lowest_probed_size_ = std::min(lowest_probed_size_, size_);
-    }
+    if (state_ == State::kExact) lowest_probed_size_ = std::min(lowest_probed_size_, size_);
   }
   attributes_ = attributes;
   if (state_ != State::kUnchecked) attributes.size = IsUnbounded() ? kUnboundedSize : size_;
@@ -1040,8 +915,6 @@ void KernelFile::ReadPages(MountHandle& handle, uint32_t thread_id, uint64_t off
   size_raises_->RecordRequest(thread_id);
   use_time_ = context_.executor.GetTime();
   handle.has_read_pages = true;
-  reading_thread_id_ = thread_id;
-  if (FindMappableHandle()) handle.file->RecordMappedPages();
   original_pages_.RecordDrop(offset, length, original_pages_.version());
   if (offset + length > page_end_) {
     page_end_ = offset + length;
@@ -1101,21 +974,20 @@ void KernelFile::FetchPages(const std::shared_ptr<PageRead>& read) {
   // A splice keeps the last page while it waits for the next one, so the size must not grow during that wait.
   if (read->offset >= read->limit) return ContinuePageRead(read);
   read->is_fetching = true;
-  Callback<Buffer> finish = [this, self = shared_from_this(), read,
-                             read_count = read->handle.file->GetUnannouncedReadCount()](Result<Buffer> data) {
-    const auto resume = [this, self, read, data] {
-      read->is_fetching = false;
-      data ? ContinuePageRead(read) : FinishPageRead(read, data);
-      if (on_held_reads_fetched_) context_.executor.Post([self] { self->ContinuePageReads(); });
-    };
-    if (!data) return resume();
-    read->data = *data;
-    read->CompareReturnedBytes();
-    read_count == read->handle.file->GetUnannouncedReadCount() ? resume() : DelayPageReply(read, resume);
-  };
   context_.read_cache.Read(*read->handle.file, read->offset,
                            std::min<uint64_t>(read->length, read->limit - read->offset), nullptr,
-                           read->options, std::move(finish));
+                           read->options, [this, self = shared_from_this(), read](Result<Buffer> data) {
+                             read->is_fetching = false;
+                             if (data) {
+                               read->data = std::move(*data);
+                               read->CompareReturnedBytes();
+                               ContinuePageRead(read);
+                             } else {
+                               FinishPageRead(read, std::move(data));
+                             }
+                             if (on_held_reads_fetched_)
+                               context_.executor.Post([self] { self->ContinuePageReads(); });
+                           });
 }
 
 void KernelFile::AnswerLeasedPageRead(const std::shared_ptr<PageRead>& read) {
@@ -1129,13 +1001,6 @@ void KernelFile::AnswerLeasedPageRead(const std::shared_ptr<PageRead>& read) {
     if (!IsInvalidating() && running_probe_count_ == 0) return read->data.reset();
   }
   if (length < read->length && is_size_unapplied_) {
-    // If no path leads to the mount, the next probe can use the reader's descriptor.
-    if (has_probe_error_ && !read->has_probe_ended && TryDelayPageRead(read)) {
-      if (std::exchange(read->has_requested_probe, true)) return;
-      needs_probe_ = true;
-      step_waiters_.emplace_back([read] { read->has_probe_ended = true; });
-      return context_.executor.Post([self = shared_from_this()] { self->Advance(); });
-    }
     needs_refresh_ = true;
     context_.executor.Post([self = shared_from_this()] { self->Advance(); });
     // A splice would return the zeros past `size_`. A mapping shows those anyway, and an error is a SIGBUS.
@@ -1370,62 +1235,16 @@ bool KernelFile::MayHaveDroppedPages(TimePoint time, ByteRange range) const {
   });
 }
 
-void KernelFile::AnnounceWriteBack(const std::shared_ptr<FileHandle>& file, ByteRange range,
-                                   Task send_reply) {
-  const auto reply = std::make_shared<DelayedReply>(
-      DelayedReply{file, range, range.end, /*is_read=*/false, std::move(send_reply)});
-  delayed_replies_.push_back(reply);
-  file->WaitForAnnouncement({kNoTimeout}, [self = shared_from_this(), reply](const Result<void>&) {
-    self->SendDelayedReply(reply);
-  });
-  ContinueDelayedReply(reply);
+void KernelFile::WaitForInvalidation(std::weak_ptr<Task> done) {
+  std::erase_if(invalidation_waiters_, [](const auto& waiter) { return waiter.expired(); });
+  invalidation_waiters_.push_back(std::move(done));
+  if (IsInvalidating()) RunInvalidationWaiters();
 }
 
-void KernelFile::DelayPageReply(const std::shared_ptr<PageRead>& read, Task done) {
-  const auto reply =
-      std::make_shared<DelayedReply>(DelayedReply{read->handle.file,
-                                                  {read->offset, read->offset + read->data->size()},
-                                                  read->offset + read->length,
-                                                  /*is_read=*/true,
-                                                  std::move(done)});
-  delayed_replies_.push_back(reply);
-  ContinueDelayedReply(reply);
-}
-
-void KernelFile::ContinueDelayedReplies() {
-  for (const auto& reply : std::list(delayed_replies_)) ContinueDelayedReply(reply);
-}
-
-void KernelFile::ContinueDelayedReply(const std::shared_ptr<DelayedReply>& reply) {
-  // The sender of such a notice may delay a reply for the same page. A read yields to a write-back.
-  const auto may_form_cycle = [&](const auto& notice) {
-    return (reply->is_read || !notice->is_for_read) && notice->range.begin < reply->locked_end &&
-           reply->range.begin < notice->range.end;
-  };
-  if (std::ranges::any_of(page_notices_, may_form_cycle)) return SendDelayedReply(reply);
-  // An announcement needs all pages of the other mounts, which may be waiting for this one's invalidation or
-  // probe. Either can wait for the write-back.
-  if (!reply->file || (!reply->is_read && !IsInvalidating() && running_probe_count_ == 0)) return;
-  LimitReplyDelay(reply);
-  std::exchange(reply->file, nullptr)
-      ->DropRemotePages(reply->range, reply->is_read,
-                        [self = shared_from_this(), reply] { self->SendDelayedReply(reply); });
-}
-
-// A paused or cut-off mount must not make the leases of this one expire too.
-void KernelFile::LimitReplyDelay(const std::shared_ptr<DelayedReply>& reply) {
-  context_.executor.ScheduleAfter(kBlockingReplyTimeout, [this, self = shared_from_this(), reply] {
-    if (!reply->send) return;
-    is_busy_ || IsInvalidating() || running_probe_count_ != 0 ? SendDelayedReply(reply)
-                                                              : LimitReplyDelay(reply);
-  });
-}
-
-void KernelFile::SendDelayedReply(const std::shared_ptr<DelayedReply>& reply) {
-  if (!reply->send) return;
-  delayed_replies_.erase(std::ranges::find(delayed_replies_, reply));
-  reply->file = nullptr;
-  std::exchange(reply->send, nullptr)();
+void KernelFile::RunInvalidationWaiters() {
+  for (const std::weak_ptr<Task>& waiter : std::exchange(invalidation_waiters_, {})) {
+    if (const std::shared_ptr<Task> done = waiter.lock(); done && *done) std::exchange(*done, nullptr)();
+  }
 }
 
 void KernelFile::InvalidatePages(Task done) {
@@ -1466,8 +1285,7 @@ void KernelFile::BypassPages(uint64_t offset, uint64_t length, absl::AnyInvocabl
 
 void KernelFile::SendInvalidation(uint64_t offset, uint64_t length, absl::AnyInvocable<void(bool)> done) {
   const auto pending = *invalidations_.insert(std::make_shared<decltype(done)>(std::move(done))).first;
-  if (!delayed_replies_.empty())
-    context_.executor.Post([self = shared_from_this()] { self->ContinueDelayedReplies(); });
+  RunInvalidationWaiters();
   if (HasWaitingPageRead())
     context_.executor.Post([self = shared_from_this()] { self->ContinuePageReads(); });
   const bool may_be_mapped = FindMappableHandle() != nullptr;

@@ -218,8 +218,8 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   // Returns null if the range's pages may lack an acknowledged write, and otherwise a function that returns
   // whether the file has had no change since, other than write-backs.
   std::function<bool()> WatchPages(uint64_t offset, size_t length);
-  // Runs `send_reply` for a durable write-back once the other mounts have dropped their pages of `range`.
-  void AnnounceWriteBack(const std::shared_ptr<FileHandle>& file, ByteRange range, Task send_reply);
+  // Runs `done` at the next invalidation of pages, which may wait for the caller's write-back.
+  void WaitForInvalidation(std::weak_ptr<Task> done);
   // Drops the kernel's pages and their originals. `done` is optional.
   void InvalidatePages(Task done);
   // Returns a handle through which the file may have a writable mapping, or null.
@@ -231,8 +231,6 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   bool IsInvalidating() const { return !invalidations_.empty(); }
 
   void HandleNotice(bool is_crowded, NoticeCallback done);
-  // For a notice from a DropPagesRequest. It is no step, because a step may wait for its sender.
-  void HandlePageNotice(ByteRange range, bool is_for_read, NoticeCallback done);
   // The agent's expiry must follow `done`.
   void HandleExpiry(Task done);
 
@@ -262,24 +260,6 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
     uint64_t page_version = 0;  // Of `original_pages_` at that time; zero if it is unknown.
   };
 
-  // A reply to a page read or a write-back that waits for other mounts. An invalidation of its pages waits
-  // for it in turn.
-  struct DelayedReply {
-    std::shared_ptr<FileHandle>
-        file;  // Null once DropRemotePages has been called, or the reply has been sent.
-    ByteRange range;
-    uint64_t locked_end = 0;  // Of the request, whose data may end earlier.
-    bool is_read = false;
-    Task send;  // Null once it has run.
-  };
-
-  struct PageNotice {
-    ByteRange range;  // Whole pages.
-    bool is_for_read = false;
-    TimePoint start_time;
-    NoticeCallback done;  // Null once it has run.
-  };
-
   // The kernel keeps its pages locked until the reply.
   struct PageRead {
     MountHandle& handle;
@@ -296,9 +276,6 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
     uint64_t limit = 0;
     bool is_outdated = false;
     std::optional<TimePoint> delay_start_time;
-    uint32_t notice_count = 0;  // Of the page notices that have outdated a fetch.
-    bool has_requested_probe = false;
-    bool has_probe_ended = false;
     // What direct reads have returned for its range during that fetch. Empty, or one element for each byte.
     std::vector<std::optional<char>> returned_bytes;
 
@@ -392,23 +369,11 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   void FinishPageRead(const std::shared_ptr<PageRead>& read, Result<Buffer> data);
   void EndHold();
 
-  void SchedulePageNoticeCheck(const std::shared_ptr<PageNotice>& notice, bool was_truncating);
-  void AcknowledgePageNotice(const std::shared_ptr<PageNotice>& notice);
-  void LimitReplyDelay(const std::shared_ptr<DelayedReply>& reply);
-  void DelayPageReply(const std::shared_ptr<PageRead>& read, Task done);
-  void ContinueDelayedReplies();
-  void ContinueDelayedReply(const std::shared_ptr<DelayedReply>& reply);
-  void SendDelayedReply(const std::shared_ptr<DelayedReply>& reply);
+  void RunInvalidationWaiters();
   // `length` 0 means all pages. `done` also runs if the lease ends first, because the invalidation may then
   // wait for a page read that waits for the next lease. Its argument is false in that case.
   void SendInvalidation(uint64_t offset, uint64_t length, absl::AnyInvocable<void(bool)> done);
   void EndLease();
-  // Returns `done` for a notice that may wait for a local truncation, which may wait for the notice's sender.
-  NoticeCallback WatchNotice(NoticeCallback done);
-  // `truncation_count` is that of the previous check, if a truncation was running then.
-  void ScheduleNoticeCheck(std::weak_ptr<NoticeCallback> pending, std::optional<uint64_t> truncation_count);
-  // Does for this file what the expiry of all leases would do later.
-  void ExpireLease();
 
   KernelFileContext& context_;
   LeaseClient& leases_;
@@ -431,7 +396,6 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   bool is_acquiring_ = false;
   bool has_failed_size_query_ = false;  // The last one.
   bool is_copying_ = false;
-  std::optional<std::vector<Task>> expiry_waiters_;  // Present during ExpireLease.
   bool is_refreshing_ = false;
   bool needs_refresh_ = false;
   bool needs_probe_ = false;
@@ -455,15 +419,10 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   uint32_t running_probe_count_ = 0;
   uint64_t outdated_probe_id_ = 0;                // This probe and earlier ones confirm nothing.
   uint32_t seeking_thread_id_ = 0;                // Of the last lseek.
-  uint32_t reading_thread_id_ = 0;                // Of the last page read.
-  bool has_probe_error_ = false;                  // The last probe has not found the file.
   TimePoint probe_time_;                          // Of the last one.
   uint64_t lowest_probed_size_ = kUnboundedSize;  // That a running probe may have applied.
-  // While this equals `size_`, SendSizeRaise sets the kernel's size, and the probes only read it.
-  std::optional<uint64_t> raised_size_;
-  uint32_t running_raise_count_ = 0;
-  TimePoint size_change_time_;    // Between an exact and an unbounded size.
-  uint64_t last_exact_size_ = 0;  // Before the unbounded one, or before the running step.
+  TimePoint size_change_time_;                    // Between an exact and an unbounded size.
+  uint64_t last_exact_size_ = 0;                  // Before the unbounded one, or before the running step.
   // Earlier sizes, with which the kernel may yet send an append.
   std::map<uint64_t, TimePoint> replaced_sizes_;  // The value is the time of the last replacement.
   std::multiset<uint64_t> write_ends_;            // Of the writes in flight.
@@ -500,9 +459,8 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   std::map<uint64_t, bool> outgrown_sizes_;
   std::set<std::shared_ptr<absl::AnyInvocable<void(bool)>>> invalidations_;
   bool is_invalidation_scheduled_ = false;
-  std::list<std::shared_ptr<DelayedReply>> delayed_replies_;
-  std::list<std::shared_ptr<PageNotice>> page_notices_;  // The unacknowledged ones.
-  std::list<WriteBackRecord> write_backs_;               // The first also covers the discarded ones.
+  std::vector<std::weak_ptr<Task>> invalidation_waiters_;
+  std::list<WriteBackRecord> write_backs_;  // The first also covers the discarded ones.
   OriginalPages original_pages_;
   uint64_t unleased_page_version_ = 0;  // The last version of `original_pages_` before the present lease.
 };

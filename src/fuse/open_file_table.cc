@@ -276,8 +276,6 @@ void OpenFileTable::HandleNotice(const LeaseNotice& notice, NoticeCallback done)
   if (notice.kind == NoticeKind::kContentsChanged) {
     context_.read_cache.Erase(notice.file);
     const std::shared_ptr<KernelFile> kernel = FindKernelFile(notice.file);
-    if (kernel && notice.page_range)
-      return kernel->HandlePageNotice(*notice.page_range, notice.is_for_read, std::move(done));
     return kernel ? kernel->HandleNotice(notice.is_crowded, std::move(done)) : done(false);
   }
   metadata_.Erase(notice.file);

@@ -34,7 +34,6 @@ struct MountReadCache::PendingRead {
   CallOptions options;
   std::vector<std::shared_ptr<Chunk>> chunks;
   Callback<Buffer> done;  // Null once it has been invoked.
-  bool is_for_pages = false;
 };
 
 std::shared_ptr<FileHandle> MountReadCache::CloseWithLastOwner(std::shared_ptr<FileHandle> file) const {
@@ -45,13 +44,12 @@ std::shared_ptr<FileHandle> MountReadCache::CloseWithLastOwner(std::shared_ptr<F
 }
 
 void ReadUncached(FileHandle& file, uint64_t offset, size_t length, const CallOptions& options,
-                  Callback<Buffer> done, bool is_for_pages) {
+                  Callback<Buffer> done) {
   const Buffer data = Buffer::Allocate(length);
-  const auto read = is_for_pages ? &FileHandle::ReadPages : &FileHandle::Read;
-  (file.*read)(offset, {data.data(), length}, options,
-               [data, done = std::move(done)](Result<size_t> count) mutable {
-                 count ? done(data.Slice(0, *count)) : done(ForwardError(count));
-               });
+  file.Read(offset, {data.data(), length}, options,
+            [data, done = std::move(done)](Result<size_t> count) mutable {
+              count ? done(data.Slice(0, *count)) : done(ForwardError(count));
+            });
 }
 
 MountReadCache::MountReadCache(Executor& executor, LeaseClient& leases)
@@ -256,7 +254,7 @@ void MountReadCache::ContinueRead(const std::shared_ptr<PendingRead>& read) {
   // The file has changed meanwhile, or a block outside the requested range is damaged.
   if (Find(FileId{read->file.GetAttributes().inode}) != read->cached || read->chunks.empty() ||
       std::ranges::any_of(read->chunks, [](const auto& chunk) { return chunk->data.empty(); })) {
-    return ReadUncached(read->file, begin, read->length, read->options, std::move(done), read->is_for_pages);
+    return ReadUncached(read->file, begin, read->length, read->options, std::move(done));
   }
   if (const Chunk& first = *read->chunks.front(); read->chunks.size() == 1)
     return done(first.data.Slice(begin - first.range.begin, end - begin));
@@ -299,7 +297,7 @@ void MountReadCache::Read(FileHandle& file, uint64_t offset, size_t length, Read
   const std::shared_ptr<CachedFile> cached = Find(FileId{file.GetAttributes().inode});
   if (!cached) {
     ++miss_count_;
-    return ReadUncached(file, offset, length, options, std::move(done), /*is_for_pages=*/sequence == nullptr);
+    return ReadUncached(file, offset, length, options, std::move(done));
   }
   file.RecordRead();
   cached->has_been_read = true;
@@ -327,8 +325,8 @@ void MountReadCache::Read(FileHandle& file, uint64_t offset, size_t length, Read
   if (std::ranges::any_of(
           chunks, [&](const auto& chunk) { return chunk->is_pending && chunk->job != file.GetJob(); }))
     return ReadUncached(file, offset, length, options, std::move(done));
-  const auto read = std::make_shared<PendingRead>(PendingRead{
-      file, cached, range, length, options, std::move(chunks), std::move(done), sequence == nullptr});
+  const auto read = std::make_shared<PendingRead>(
+      PendingRead{file, cached, range, length, options, std::move(chunks), std::move(done)});
   ContinueRead(read);
   if (read->done && options.cancellation) PollCancellation(read);
 }

@@ -134,6 +134,6 @@ class MountReadCache {
 
 // Reads from the storage servers. The result is shorter than `length` only at the end of the file.
 void ReadUncached(FileHandle& file, uint64_t offset, size_t length, const CallOptions& options,
-                  Callback<Buffer> done, bool is_for_pages = false);
+                  Callback<Buffer> done);
 
 }  // namespace fairfs

@@ -205,32 +205,6 @@ Result<DrainWritesReply> FileLeaseTable::Execute(Operation& operation, const Dra
   return DrainWritesReply();
 }
 
-Result<EmptyReply> FileLeaseTable::Execute(Operation& operation, const DropPagesRequest& request) {
-  const Result<HandleRecord> handle = LoadHandle(operation, request.file, request.handle);
-  if (!handle) return ForwardError(handle);
-  if (request.range.begin >= request.range.end || request.range.end > kMaxFileSize ||
-      (!request.is_for_read && !handle->is_writable)) {
-    return MakeError(ErrorCode::kInvalidArgument, "handle {} cannot drop the pages from offset {} to {}",
-                     request.handle, request.range.begin, request.range.end);
-  }
-  if (operation.transaction.IsAborted()) return EmptyReply();
-  if (holders_.previous_term_barrier()->IsPending()) WaitForBarrier(*holders_.previous_term_barrier());
-  const auto file = files_.find(request.file);
-  if (file == files_.end()) return EmptyReply();
-  for (const auto& [holder, lease] : file->second[LeaseKind::kContents]) {
-    if (holder->client == operation.context.id.client ||
-        (request.is_for_read && writers_.CountHandles(request.file, holder->client) == 0)) {
-      continue;
-    }
-    const uint64_t sequence = holders_.SendNotice(*holder, request.file, NoticeKind::kContentsChanged);
-    LeaseNotice& notice = holder->notices.at(sequence).notice;
-    notice.page_range = request.range;
-    notice.is_for_read = request.is_for_read;
-    WaitForNotice(*holder, sequence);
-  }
-  return EmptyReply();
-}
-
 Result<TestLockReply> FileLeaseTable::Execute(Operation& operation, const TestLockRequest& request) {
   const Result<std::optional<HeldLock>> found = FindLockConflict(operation, request);
   if (!found) return ForwardError(found);
@@ -539,13 +513,9 @@ void FileLeaseTable::HandleRead(std::string_view key) {
     return;
   const auto entry = revocation_barriers_.find(FileId{GetKeyInteger(key, 0)});
   if (entry == revocation_barriers_.end() || !entry->second->IsPending()) return;
-  WaitForBarrier(*entry->second);
-}
-
-void FileLeaseTable::WaitForBarrier(NoticeBarrier& other) {
   if (!request_barrier_) request_barrier_ = std::make_shared<NoticeBarrier>();
   request_barrier_->AddNotice();
-  other.Wait([barrier = request_barrier_](Result<void> revoked) {
+  entry->second->Wait([barrier = request_barrier_](Result<void> revoked) {
     revoked ? barrier->CompleteNotice() : barrier->Fail(revoked.error());
   });
 }

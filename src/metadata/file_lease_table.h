@@ -40,7 +40,6 @@ class FileLeaseTable final : private LeaseHolders::Observer {
   Result<RemoveReply> Execute(Operation& operation, const RemoveRequest& request);
   Result<LeaseGrant> Execute(Operation& operation, const AcquireLeaseRequest& request);
   Result<DrainWritesReply> Execute(Operation& operation, const DrainWritesRequest& request);
-  Result<EmptyReply> Execute(Operation& operation, const DropPagesRequest& request);
   Result<TestLockReply> Execute(Operation& operation, const TestLockRequest& request);
   Result<EmptyReply> Execute(Operation& operation, const CheckExecutionRequest& request);
   Result<LookUpReply> Execute(Operation& operation, const LookUpRequest& request);
@@ -89,7 +88,6 @@ class FileLeaseTable final : private LeaseHolders::Observer {
   bool NotifyOthers(FileId id, LeaseKind kind);
   void Notify(LeaseHolder& holder, FileId id, LeaseKind kind, Lease& lease);
   void WaitForNotice(LeaseHolder& holder, uint64_t sequence);
-  void WaitForBarrier(NoticeBarrier& other);
 
   LeaseHolder* FindHolder(Operation& operation, LeaseEpoch epoch);
   Lease* FindLease(LeaseHolder& holder, FileId id, LeaseKind kind);

@@ -39,7 +39,7 @@ const Leader::Route* Leader::FindRoute(MessageType type) {
                   GetClusterStatusRequest, SetDiskModeRequest, ChangeGroupRequest, AttachGroupsRequest,
                   AdoptDiskRequest, SetQuotaRequest, ListQuotasRequest, RemoveQuotaRequest,
                   GetPathUsageRequest, RecordAccessRequest, FindDataRangesRequest, PreviewScanRequest,
-                  ApplyScanRequest, JobActivityRequest, ListLocksRequest, DropPagesRequest>();
+                  ApplyScanRequest, JobActivityRequest, ListLocksRequest>();
   const auto route = routes.find(type);
   return route == routes.end() ? nullptr : &route->second;
 }

@@ -75,9 +75,6 @@ struct LeaseNotice {
   bool is_crowded = false;  // See kMinCrowdSize.
   DrainPurpose purpose = DrainPurpose::kWrites;
   std::optional<FileLock> lock;  // With kClosedLocks: only the unlocks of its owner count.
-  // With kContentsChanged, from a DropPagesRequest: only these pages must go, and the lease stays.
-  std::optional<ByteRange> page_range;
-  bool is_for_read = false;
 };
 
 struct NoticeAcknowledgement {
@@ -155,20 +152,6 @@ struct DrainWritesRequest {
   FileId file;
   uint64_t ticket = 0;
   std::optional<Capability> capability;  // Of an open handle. Replaces the search permission.
-};
-
-// Answered once the other holders of kContents have dropped their pages of `range`, which has a durable write
-// whose announcement may be incomplete.
-struct DropPagesRequest {
-  static constexpr size_t kRequiredFieldCount = 5;
-  FAIRFS_METADATA_REQUEST(577, EmptyReply, false);
-
-  RequestContext context;
-  FileId file;
-  HandleId handle = 0;
-  ByteRange range;
-  // The sender has read the write, and not made it. Only the holders that have a writable handle count.
-  bool is_for_read = false;
 };
 
 // Returns kWouldBlock if another mount that has a lease on the file is executing it.

@@ -78,8 +78,6 @@ struct WriteRequest {
   std::optional<Duration> max_age;  // Lowers kMaxWriteAge for this attempt.
   // Unless an earlier attempt has taken effect, this one and all others fail with kAlreadyExists.
   bool is_withdrawn = false;
-  // A mount may keep older pages of the range until the write is acknowledged. See DropPagesRequest.
-  bool is_unannounced = false;
 };
 
 struct ReadReply {
@@ -92,8 +90,7 @@ struct ReadReply {
   uint32_t checksum = 0;  // ComputeChecksum of the payload.
   // The other synced member streams this stripe unit, or this disk is slow. The rest of the reply is empty.
   bool is_redirected = false;
-  uint32_t hole_end = 0;        // In the payload: the end of the last hole within `valid_length`, or 0.
-  bool is_unannounced = false;  // The range may have had a recent write with WriteRequest::is_unannounced.
+  uint32_t hole_end = 0;  // In the payload: the end of the last hole within `valid_length`, or 0.
 };
 
 // Reads a range inside one stripe unit. Sent to any synced member; a secondary may return kUsePrimary.

@@ -14,7 +14,6 @@
 #include "replication/settled_prefix_table.h"
 #include "replication/space_ledger.h"
 #include "replication/streaming_replica.h"
-#include "replication/unannounced_write_table.h"
 
 namespace fairfs {
 
@@ -33,7 +32,6 @@ struct DiskContext {
   GrowthTracker growth;
   ReplicaRunClock run_clock;
   SettledPrefixTable settled_prefixes;
-  UnannouncedWriteTable unannounced_writes;
   // Peers that have not answered a large request. Until these times their lease requests are large too, so a
   // path that drops only large packets counts as a broken link.
   std::map<DiskId, TimePoint> padding_end_times;
@@ -49,9 +47,6 @@ struct DiskContext {
            copy_histories[object.group].CanRestore(GetStore().FindObject(object), version,
                                                    GetStore().FindCompleteEpoch(object).value_or(Epoch{}),
                                                    map.disks[disk.value].has_lost_records);
-  }
-  bool HasUnannouncedWrite(FileId file, ByteRange range) {
-    return unannounced_writes.HasOverlap(file, range, executor.GetTime());
   }
   void RecordUnansweredRequest(DiskId peer) { padding_end_times[peer] = executor.GetTime() + 1min; }
   uint64_t GetFreeBytes() const { return space.AdjustUsage(GetStore().GetUsage()).free_bytes; }

@@ -46,20 +46,6 @@ void RecordMergeEnd(const GroupContext& group) {
     group.disk.copy_histories[group.info.id].RecordSynced(group.info.epoch);
 }
 
-// Records `range` now and at the end of its write, which may wait for longer than the table keeps it.
-template <typename Reply>
-void RecordUnannouncedWrite(const std::shared_ptr<GroupContext>& group, FileId file, ByteRange range,
-                            Callback<Reply>& done) {
-  const auto record = [=] {
-    group->disk.unannounced_writes.Record(file, range, group->disk.executor.GetTime());
-  };
-  record();
-  done = [record, reply = std::move(done)](Result<Reply> written) mutable {
-    if (written) record();
-    reply(std::move(written));
-  };
-}
-
 }  // namespace
 
 GroupReplica::GroupReplica(DiskContext& disk, const GroupInfo& info, LeaseTable& leases, Task on_active)
@@ -221,10 +207,6 @@ void GroupReplica::Write(WriteRequest request, Buffer payload, Callback<WriteRep
   if (checked) checked = VerifyPayload({{{request.offset, payload.size()}, request.checksums}}, payload);
   if (!checked) return done(ForwardError(checked));
   group_->disk.settled_prefixes.Record(request.target.object.file, request.settled_prefix);
-  if (request.is_unannounced) {
-    RecordUnannouncedWrite(group_, request.target.object.file,
-                           {request.offset, request.offset + payload.size()}, done);
-  }
   if (group_->info.uncertain_epoch != Epoch{}) {
     const RequestStatus status = group_->disk.GetStore().FindRequest(group_->info.id, request.id);
     if (status.version && status.version->epoch <= group_->info.uncertain_epoch) {
@@ -384,17 +366,15 @@ void GroupReplica::ServePlan(const ReadRequest& request, ReadPlan plan, bool is_
   }
   const uint64_t valid_end = std::clamp(*data_end, request.offset, end);
   const uint64_t hole_end = FindLastHoleEnd(plan, valid_end);
-  const bool is_unannounced = group_->disk.HasUnannouncedWrite(plan.object.file, {request.offset, valid_end});
   ReadInBatches(
       group_->disk.storage, request.tag, std::move(plan), request.streaming_unit,
-      [self = shared_from_this(), request, is_repaired, valid_end, hole_end, is_unannounced,
+      [self = shared_from_this(), request, is_repaired, valid_end, hole_end,
        done = std::move(done)](Result<ServedRead> read) mutable {
         if (read) {
           const ReadReply reply{.receipt = read->receipt,
                                 .valid_length = static_cast<uint32_t>(valid_end - request.offset),
                                 .checksum = ComputeChecksum(read->data.view()),
-                                .hole_end = static_cast<uint32_t>(hole_end - request.offset),
-                                .is_unannounced = is_unannounced};
+                                .hole_end = static_cast<uint32_t>(hole_end - request.offset)};
           return done(WithPayload<ReadReply>{reply, std::move(read->data)});
         }
         if (read.error().code == ErrorCode::kCorrupt && !is_repaired)
@@ -436,11 +416,6 @@ void GroupReplica::Replicate(ReplicateRequest request, Buffer payload, Callback<
                                               payload.size());
   }
   const ObjectId object = request.record.object;
-  if (request.is_unannounced && !request.record.pieces.empty()) {
-    RecordUnannouncedWrite(
-        group_, object.file,
-        {request.record.pieces.front().extent.offset, request.record.pieces.back().extent.end()}, done);
-  }
   // A record whose page cannot be read would delay every later record of the disk, and the next epoch's
   // fence.
   PlanRange(group_->disk, object, /*offset=*/0, /*length=*/0,

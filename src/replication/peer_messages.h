@@ -31,7 +31,6 @@ struct ReplicateRequest {
   // For pieces of earlier epochs: the primary has no later write of an earlier epoch in their ranges, except
   // those that it has already sent.
   bool is_latest = false;
-  bool is_unannounced = false;  // See WriteRequest.
 };
 
 // Answered once the disk has left all earlier epochs of the group and their writes have completed. Unlike

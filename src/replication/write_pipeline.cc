@@ -474,8 +474,7 @@ void WritePipeline::WriteCopy(uint64_t sequence, DiskId member, uint32_t attempt
   }
   SendRequest(group_->disk.transport, group_->GetAddress(member), Lane::kData,
               ReplicateRequest{group_->MakeTarget(member), GetCommittedBelow(), write.tag, write.record,
-                               write.is_latest,
-                               group_->disk.HasUnannouncedWrite(write.record.object.file, {0, kMaxFileSize})},
+                               write.is_latest},
               write.payload, kReplicateTimeout * (attempt + 1),
               [self = shared_from_this(), sequence, member, attempt](Result<WithPayload<EmptyReply>> reply) {
                 if (self->group_->is_retired) return;

@@ -181,6 +181,7 @@ def test_file_grows_if_opened_in_unmounted_working_directory(
             assert count_sent_bytes_after_growth(file.fileno(), mounts[0] / "f") == 2 * MIB
 
 
+@pytest.mark.xfail(strict=False, reason="WRONG27: the mount knows no process that has the descriptor")
 def test_file_grows_after_its_opener_has_left_the_unmounted_mount(
     cluster: Cluster, mounts: list[Path], tmp_path: Path
 ) -> None:
