@@ -7,6 +7,8 @@ namespace fairfs {
 namespace {
 
 constexpr FileLock kExclusiveLock{.mode = LockMode::kExclusive};
+// Longer than a new leader waits for servers that it has never heard.
+constexpr Duration kLongPartition = 2 * kMaxDrainableSilence;
 
 class SessionExpiryTest : public ClientTest {
  protected:
@@ -436,6 +438,8 @@ TEST_F(StaleMapTest, NewLeaderKeepsTheLockIfServersRegisteredDuringThePartition)
   executor.RunFor(2 * kSessionTimeout);
   EXPECT_OK(VerifyLocks());
   EXPECT_ERROR(SetLock(*other, kExclusiveLock), ErrorCode::kWouldBlock);
+  executor.RunFor(kLongPartition);
+  EXPECT_ERROR(SetLock(*other, kExclusiveLock), ErrorCode::kWouldBlock);
   drop_message = nullptr;
   ExpireFirstSession();
   EXPECT_OK(SetLock(*other, kExclusiveLock));
@@ -482,12 +486,13 @@ class RemovedServersTest : public StaleMapTest {
 
 TEST_F(RemovedServersTest, NewLeaderKeepsTheLockWhileAPartitionedServerIsInTheMap) {
   RemoveServersAndStartNewTerm(/*removed_count=*/3);
+  executor.RunFor(kLongPartition);
   EXPECT_ERROR(SetLock(*file, kExclusiveLock), ErrorCode::kWouldBlock);
 }
 
 TEST_F(RemovedServersTest, LeaderKeepsTheLockAfterTheRemovalOfServersThatItHasHeard) {
   RemoveServers(/*removed_count=*/4);
-  executor.RunFor(2 * kSessionTimeout);
+  executor.RunFor(kLongPartition);
   EXPECT_ERROR(SetLock(*file, kExclusiveLock), ErrorCode::kWouldBlock);
 }
 
@@ -495,7 +500,7 @@ TEST_F(RemovedServersTest, SessionExpiresAfterTheRemovalOfServersThatStoppedBefo
   isolated_hosts = {"second", "storage3", "storage4", "storage5", "storage6"};
   StartNewTerm();
   RemoveServers(/*removed_count=*/3);
-  executor.RunFor(2 * kSessionTimeout);
+  executor.RunFor(kLongPartition);
   EXPECT_ERROR(SetLock(*file, kExclusiveLock), ErrorCode::kWouldBlock);
   ASSERT_OK(Call(first, SetDiskModeRequest{.disk = DiskId{6}, .mode = DiskMode::kRemoved}));
   executor.RunFor(2 * kSessionTimeout);

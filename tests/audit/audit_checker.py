@@ -194,7 +194,7 @@ def apply_name_call(inodes, call):
     if (inode is None) != ((operation == "create") != ("error" in call)):
         return None
     if "error" in call or operation == "lookup":
-        return inodes if call.get("inode", inode) == inode or inode < 0 else None
+        return inodes if call.get("inode", inode) == inode else None
     changed = list(inodes)
     changed[call["name"]] = call["inode"] if operation == "create" else None
     if operation == "rename":
@@ -203,10 +203,22 @@ def apply_name_call(inodes, call):
 
 
 def check_names(calls):
-    """Check linearizability by tracking every state that is possible at the end of each call."""
+    """Each inode that only lookups have shown must belong to one create whose inode is unknown (negative)."""
     created = [call["inode"] for call in calls if call["operation"] == "create" and "error" not in call]
     if len(set(created)) != len(created):
         yield "an inode number was used twice"
+    unmatched = {call["inode"] for call in calls if "inode" in call} - set(created)
+    violations = [f"no create explains the inodes {sorted(unmatched)}"]
+    for matched in itertools.permutations([inode for inode in created if inode < 0], len(unmatched)):
+        updates = {inode: {"inode": unknown} for inode, unknown in zip(unmatched, matched)}
+        violations = list(check_name_order([call | updates.get(call.get("inode"), {}) for call in calls]))
+        if not violations:
+            break
+    yield from violations
+
+
+def check_name_order(calls):
+    """Check linearizability by tracking every state that is possible at the end of each call."""
     events = sorted(
         (call[field], field == "end", index) for index, call in enumerate(calls) for field in ("start", "end")
     )
@@ -225,13 +237,23 @@ def check_names(calls):
                     unexplored.append(state)
         running.remove(index)
         states = {(inodes, applied - {index}) for inodes, applied in states if index in applied}
-        # ESTALE is right only if the open file has lost its name, and its session can have expired.
-        if (call := calls[index]).get("is_stale"):
-            may_have_expired = call["end"] - call["start"] >= _MIN_EXPIRY_WAIT_S
-            states = {state for state in states if may_have_expired and call["inode"] not in state[0]}
+        if calls[index].get("is_stale"):  # ESTALE is right only if the open file has lost its name.
+            states = {state for state in states if calls[index]["inode"] not in state[0]}
         if not states:
             yield f"no order of the calls explains {calls[index]}"
             return
+
+
+def check_stale_calls(faults, calls):
+    """ESTALE is right only after a call has waited through a fault that expires its session."""
+    for call in filter(lambda call: call.get("is_stale"), calls):
+        overlaps_s = [
+            min(call["end"], fault["end"]) - max(call["start"], fault["start"])
+            for fault in faults
+            if fault["operation"] == "expire_sessions:mount" and call["interface"] != "library"
+        ]
+        if max(overlaps_s, default=0) < _MIN_EXPIRY_WAIT_S:
+            yield f"ESTALE without a session expiry: {call}"
 
 
 def check_locks(calls):
@@ -290,4 +312,5 @@ def find_violations(record):
         groups[call["workload"]].append(call)
     for workload, check in _CHECKS.items():
         violations += [f"{workload}: {message}" for message in check(groups[workload])]
+    violations += check_stale_calls(groups["fault"], groups["names"])
     return violations + list(check_faults(groups["fault"], groups["overwrite"]))

@@ -88,12 +88,13 @@ def _read_with_copy_file_range(descriptor: int, offset: int, length: int) -> byt
     path = Path(os.readlink(f"/proc/self/fd/{descriptor}")).with_name(
         f"copy-{threading.get_native_id()}"
     )
+    copy = path.open("w+b", 0)
     try:
-        with path.open("w+b", 0) as copy:
+        with copy:
             count = os.copy_file_range(descriptor, copy.fileno(), length, offset)
             return os.pread(copy.fileno(), count, 0)
     finally:
-        path.unlink(missing_ok=True)  # After the close, because a session expiry deletes an unlinked file.
+        path.unlink()  # After the close, because a session expiry deletes an unlinked file.
 
 
 def call_aio(

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from audit_checker import check_names, find_violations
+from audit_checker import find_violations
 from audit_data import BLOCK_SIZE, generate_bytes, summarize_bytes
 
 
@@ -192,10 +192,31 @@ def test_checker_rejects_a_forged_record(name):
     assert find_violations([call | {"workload": workload} for call in [*prefix, valid_call | forged_fields]])
 
 
+STALE_CREATE = [
+    make_call("expire_sessions:mount", 0, 29, workload="fault"),
+    make_call("create", 0, 24, name=0, inode=-1, is_stale=True, interface="mount-a"),
+    make_call("create", 1, name=1, inode=7),
+    make_call("lookup", 2, name=0, inode=8),
+    make_call("lookup", 3, name=0, inode=8),
+    make_call("unlink", 4, name=0),
+]
+
+
 @pytest.mark.parametrize(
-    "end, is_removed, is_valid", [(24, True, True), (24, False, False), (3, True, False)]
+    "indexes, forged_fields",
+    [
+        ([0], {"operation": "pause_mount:mount"}),
+        ([0], {"start": 20}),
+        ([1], {"end": 5}),
+        ([1], {"interface": "library"}),
+        ([3, 4], {"inode": 7}),
+        ([4], {"inode": 9}),
+        ([5], {"operation": "lookup", "inode": 8}),
+    ],
 )
-def test_stale_create_needs_a_removal_and_an_expiry(end, is_removed, is_valid):
-    calls = [make_call("create", 0, end, name=0, destination=1, inode=-1, is_stale=True)]
-    calls.append(make_call("unlink" if is_removed else "lookup", 1, 2, name=0, destination=1))
-    assert (list(check_names(calls)) == []) == is_valid
+def test_stale_create_needs_a_removal_and_an_expiry(indexes, forged_fields):
+    calls = [{"workload": "names"} | call for call in STALE_CREATE]
+    assert find_violations(calls) == []
+    for index in indexes:
+        calls[index] |= forged_fields
+    assert find_violations(calls)

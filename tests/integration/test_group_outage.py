@@ -12,7 +12,7 @@ pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="acts as another uid")
 PROGRAM = """
 import os, sys
 from pathlib import Path
-from site_support import ALICE_UID, Site, call_as, get_outcome
+from site_support import ALICE_UID, Site, call_as, get_outcome, wait_until
 
 GID, FORMER_GID, UNRESOLVED_GID = 61500, 61501, 61502
 
@@ -20,9 +20,12 @@ def list_during_and_after_outage():
     import fairfs
     client = fairfs.Client(timeout_s=60)
     client.stat("/")
-    print(get_outcome(fairfs.Client(timeout_s=3).list_directory, "/group"))
+    refused_client = fairfs.Client(timeout_s=3)
+    print(get_outcome(refused_client.list_directory, "/group"))
     print(f"ocean:x:{GID}:alice", file=group_file, flush=True)
-    return client.list_directory("/group")
+    listing = client.list_directory("/group")
+    wait_until(lambda: get_outcome(refused_client.list_directory, "/group") == {}, timeout_s=60)
+    return listing
 
 def list_directory(path):
     import fairfs
