@@ -12,7 +12,7 @@
 
 ## Copies with another digest
 
-- **Found by** the fixer and a model tester. The primary applied an append that the secondary could not, and crashed; or a member restarted during a mutual repair.
+- **Found by** a model developer and a model tester. The primary applied an append that the secondary could not, and crashed; or a member restarted during a mutual repair.
 - **Cause.** The proof that a copy was complete needed an equal digest, or state in memory.
 - **Fix.** Each committed write is on every member of its epoch. So a backfill merges the object from all holders that are up (`MergeHolders`), and the placeholder covers only
   the memberships without an intact copy. A former member restores it if its complete epoch is that epoch, and it has never opened an old image. The store remembers
