@@ -8,7 +8,11 @@
 namespace fairfs {
 
 uint64_t Session::AddHandle(std::shared_ptr<HandleState> handle) {
-  if (handles_.empty()) contact_time_ = executor_.GetTime();
+  if (handles_.empty()) {
+    const TimePoint now = executor_.GetTime();
+    if (expiry_count_ != 0 && now - contact_time_ >= kMaxRetryAge) may_count_have_restarted_ = true;
+    contact_time_ = now;
+  }
   handles_.emplace(++last_key_, std::move(handle));
   ScheduleKeepAlive();
   return last_key_;
@@ -55,8 +59,10 @@ void Session::SendKeepAlive() {
                        std::exchange(expiry_count_, reply->expiry_count) != reply->expiry_count;
                    if (has_expired) spdlog::warn("the fairfs session expired and lost its locks");
                    // The leader forgets `expiry_count` after twice kMaxRetryAge.
+                   const bool is_count_ambiguous = std::exchange(may_count_have_restarted_, false);
                    const bool may_have_expired =
-                       executor_.GetTime() - std::exchange(contact_time_, send_time) >= kMaxRetryAge;
+                       executor_.GetTime() - std::exchange(contact_time_, send_time) >= kMaxRetryAge ||
+                       is_count_ambiguous;
                    for (const auto& [key, handle] : handles_) {
                      // A restored leader counts no expiry of a session that began after the backup.
                      if (has_expired || may_have_expired || !handle->IsConfirmedIn(reply->restore_stamp))

@@ -39,6 +39,8 @@ class Session {
   uint64_t last_key_ = 0;
   std::map<uint64_t, std::shared_ptr<HandleState>> handles_;
   uint32_t expiry_count_ = 0;
+  // The leader may have forgotten the session while it had no handle, so an equal count proves nothing.
+  bool may_count_have_restarted_ = false;
   TimePoint contact_time_;  // When the last answered keep-alive was sent, or the first handle was added.
   Duration interval_ = kKeepAliveInterval;
   bool is_keep_alive_pending_ = false;

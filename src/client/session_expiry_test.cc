@@ -527,6 +527,24 @@ TEST_F(SessionExpiryTest, LockedWriteNeedsNoLeaderInALongOutage) {
   EXPECT_OK(Write(*file, 0, "new", {.timeout = 1s}));
 }
 
+// The leader forgets the idle session, so both expiries give an `expiry_count` of 1.
+TEST_F(SessionExpiryTest, LostLockIsFoundAfterTheLeaderHasForgottenAnEarlierExpiry) {
+  const auto other = Open(second);
+  const auto earlier = OpenAs(first, 0, {});
+  ExpireFirstSession();
+  drop_message = nullptr;
+  executor.RunFor(kSessionTimeout);
+  ASSERT_OK(Close(*earlier));
+  executor.RunFor(2 * kMaxRetryAge + 2min);
+  const auto file = OpenAs(first, 0, {});
+  ASSERT_OK(SetLock(*file, {.mode = LockMode::kShared}));
+  ExpireFirstSession();
+  ASSERT_OK(SetLock(*other, kExclusiveLock));
+  drop_message = nullptr;
+  executor.RunFor(kSessionTimeout);
+  EXPECT_ERROR(Wait<void>([&](auto done) { file->VerifyLocks({}, std::move(done)); }), ErrorCode::kIoError);
+}
+
 TEST_F(SessionExpiryTest, WriteIsNotRetriedAfterItsLockIsLost) {
   const auto file = Open(first);
   const auto other = Open(second);
