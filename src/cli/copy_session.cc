@@ -78,10 +78,8 @@ CopySession::CopySession(Client& client)
   }
 }
 
-CopySession::~CopySession() {
-  RestoreSignalActions();
-  interruption_token = nullptr;
-}
+// The handlers stay: a signal must not change the exit status of a copy that is complete.
+CopySession::~CopySession() { interruption_token = nullptr; }
 
 void CopySession::RestoreSignalActions() {
   for (const int signal_number : handled_signals_) std::signal(signal_number, SIG_DFL);

@@ -197,12 +197,13 @@ class Uploader {
     if (length < 0) return MakeSystemError(errno, "cannot read the symlink " + local.text);
     target.resize(length);
     const PathReference temporary = MakeTemporaryPath(remote);
-    return Publish(
-        temporary, remote,
-        Send(MakeNodeRequest{{}, temporary, FileType::kSymlink, ACCESSPERMS, target}, session_.options()));
+    const Result<FileAttributes> symlink = runtime_.CallMetadata(
+        MakeNodeRequest{{}, temporary, FileType::kSymlink, ACCESSPERMS, target}, session_.options());
+    return Publish(temporary, remote,
+                   symlink ? Result<FileId>(FileId{symlink->inode}) : ForwardError(symlink));
   }
 
-  Result<void> WriteFile(const LocalSource& source, const PathReference& remote, uint32_t mode) {
+  Result<FileId> WriteFile(const LocalSource& source, const PathReference& remote, uint32_t mode) {
     const int input = source.descriptor.get();
     const struct stat& status = source.status;
     const bool is_regular = S_ISREG(status.st_mode);
@@ -222,7 +223,7 @@ class Uploader {
                               : CopyStream(input, status, source.path, **file);
     if (!copied) {
       std::ignore = (*file)->Close(kCleanupOptions);
-      return copied;
+      return ForwardError(copied);
     }
     if (is_regular && (status.st_mode & (S_ISUID | S_ISGID)) != 0) {
       const Result<FileAttributes> copy =
@@ -230,7 +231,8 @@ class Uploader {
       if (!copy) return ForwardError(copy);
       mode |= source.GetKeptSetIdBits(*copy);
     }
-    return mode == initial_mode ? Result<void>() : SetMode(inode, mode);
+    if (mode != initial_mode) FAIRFS_RETURN_IF_ERROR(SetMode(inode, mode));
+    return inode.base;
   }
 
   Result<void> CopyLargeFile(int input, uint64_t size, const std::string& local, const PathReference& inode,
@@ -284,14 +286,21 @@ class Uploader {
   }
 
   // Renames `temporary` to `remote` if it has been written, and otherwise removes it.
-  Result<void> Publish(const PathReference& temporary, const RemotePath& remote, Result<void> written) {
-    if (written) written = Send(RenameRequest{{}, temporary, remote.reference}, session_.options());
-    if (written) {
-      session_.CountFile();
-    } else {
-      std::ignore = Send(RemoveRequest{.path = temporary}, kCleanupOptions);
+  Result<void> Publish(const PathReference& temporary, const RemotePath& remote,
+                       const Result<FileId>& written) {
+    Result<void> renamed = written ? Send(RenameRequest{{}, temporary, remote.reference}, session_.options())
+                                   : ForwardError(written);
+    if (!renamed) {
+      // Once `temporary` is gone, an abandoned rename has either taken effect or never will.
+      const Result<void> removed = Send(RemoveRequest{.path = temporary}, kCleanupOptions);
+      if (written && !removed && removed.error().code == ErrorCode::kNotFound) {
+        const Result<FileAttributes> current =
+            runtime_.CallMetadata(StatRequest{.path = remote.reference}, kCleanupOptions);
+        if (current && FileId{current->inode} == *written) renamed = {};
+      }
     }
-    return AddPathToError(remote.text, std::move(written));
+    if (renamed) session_.CountFile();
+    return AddPathToError(remote.text, std::move(renamed));
   }
 
   CopySession session_;

@@ -2,11 +2,15 @@
 import os
 import signal
 import subprocess
+import sys
 import time
 
 import pytest
-from conftest import BINARY, wait_until
+from conftest import BINARY, REPOSITORY, wait_until
 from mount_support import pause_processes
+
+sys.path.insert(0, str(REPOSITORY / "tests/audit"))
+from read_paths import find_mount_process  # noqa: E402
 
 
 @pytest.mark.parametrize("command", [["rm", "-r"], ["purge", "--quiet", "--max-size", "1MiB"]], ids=str)
@@ -55,3 +59,23 @@ def test_one_signal_ends_a_put_that_waits_for_its_input(cluster):
         process.send_signal(signal.SIGTERM)
         assert process.wait(timeout=30) == 1
     assert cluster.run("ls", "/waiting").stdout == ""
+
+
+def test_exit_status_of_an_interrupted_put_tells_whether_it_replaced_the_file(cluster, mounts):
+    path = f"/{mounts[0].name}/file"
+    (mounts[0] / "file").write_text("old")
+    with subprocess.Popen(
+        [BINARY, "put", "/dev/stdin", path], env=cluster.environment, stdin=subprocess.PIPE
+    ) as process:
+        wait_until(lambda: ".part" in cluster.run("ls", f"/{mounts[0].name}").stdout)
+        time.sleep(1.5)  # The leader grants no lease on an inode that has just changed.
+        (mounts[0] / "file").stat()
+        # The reply to the rename waits for the paused mount's lease.
+        with pause_processes(find_mount_process(mounts[0].parent)):
+            process.stdin.write(b"new")
+            process.stdin.close()
+            time.sleep(1)
+            process.send_signal(signal.SIGTERM)
+            exit_status = process.wait(timeout=60)
+    assert (exit_status, cluster.run("get", path, "-").stdout) in [(0, "new"), (1, "old")]
+    assert os.listdir(mounts[0]) == ["file"]
