@@ -124,7 +124,11 @@ Result<void> WaitForAudit(Operation& operation, const Inode& inode) {
 Result<void> SetSize(Operation& operation, Inode& inode, uint64_t size, uint64_t known_size = 0) {
   Transaction& transaction = operation.transaction;
   if (size != 0) FAIRFS_RETURN_IF_ERROR(WaitForAudit(operation, inode));
-  if (inode.NeedsAudit()) inode.needs_audit = false;
+  if (inode.NeedsAudit()) {
+    // A restored truncation cannot be shared, because it keeps the data that was written after the backup.
+    FAIRFS_RETURN_IF_ERROR(operation.WaitForTruncation(inode));
+    inode.needs_audit = false;
+  }
   inode.ClearBackupFields();
   inode.ClipLostRanges(size);
   if (inode.append_floor) inode.append_floor = std::min(*inode.append_floor, size);

@@ -67,6 +67,26 @@ TEST_F(RestoreAuditorTest, ModificationAgeMatchesOnlyAfterTheAudit) {
   EXPECT_EQ(count_matches(), 1);
 }
 
+// The restored truncation keeps its generation, so it does not remove what was written after the backup.
+TEST_F(RestoreAuditorTest, TruncationDoesNotShareARestoredOne) {
+  const auto send_truncation = [this](const TruncateRequest& request) {
+    return client.CallServer(cluster.addresses[cluster.WaitForLeader()], request);
+  };
+  cluster.storage->is_refusing = true;
+  ASSERT_FALSE(send_truncation(client.Prepare(TruncateRequest{.path = {.path = "f"}})).has_value());
+  cluster.executor.RunFor(20s);
+  inode = Decode<Inode>(cluster.images[0].at(key)).value();
+  ASSERT_TRUE(inode.is_truncating);
+  RestoreInode();
+
+  const TruncateRequest request = client.Prepare(TruncateRequest{.path = {.path = "f"}});
+  ASSERT_FALSE(send_truncation(request).has_value());
+  cluster.storage->is_refusing = false;
+  ASSERT_OK(send_truncation(request));
+  ASSERT_FALSE(cluster.storage->truncations.empty());
+  EXPECT_GT(cluster.storage->truncations.back().target.generation, inode.generation);
+}
+
 // A leader of release 0.2.0 preserves Inode::is_unwritten when it applies a write report.
 TEST_F(RestoreAuditorTest, BackupDigestOverridesIsUnwritten) {
   inode.is_unwritten = true;

@@ -6,7 +6,13 @@ import subprocess
 import time
 
 
-def restore_backup(cluster, backup_path, *attach_arguments, keeps_storage=False, stopped_servers=()):
+def restore_backup(cluster, backup_path, *attach_arguments, **options):
+    load_backup(cluster, backup_path, **options)
+    cluster.run("metadata", "attach", *attach_arguments)
+
+
+def load_backup(cluster, backup_path, keeps_storage=False, stopped_servers=()):
+    """The steps before `metadata attach`."""
     for index in range(len(cluster.etcd_hosts)):
         cluster.stop("metadata", index, signal.SIGKILL)
     for index in range(len(cluster.etcd_hosts)):
@@ -25,7 +31,6 @@ def restore_backup(cluster, backup_path, *attach_arguments, keeps_storage=False,
     for index in servers:
         if index not in stopped_servers:
             cluster.start("storage", index)
-    cluster.run("metadata", "attach", *attach_arguments)
 
 
 @contextlib.contextmanager
