@@ -101,6 +101,22 @@ TEST_F(MoveTest, OtherMetadataCannotSealTruncateOrDelete) {
   EXPECT_EQ(SumDataBytes(id), 2 * 4);
 }
 
+TEST_F(MoveTest, OtherMetadataCannotReplaceTheLogMark) {
+  const ClusterMap map = Call(first, GetClusterStatusRequest()).value().map;
+  const DiskInfo& disk = map.disks.front();
+  const auto store_mark = [&](uint64_t log_id, FileSystemIdentity sender) {
+    const StoreLogMarkRequest request{disk.id, {log_id, /*index=*/1}, sender};
+    return Wait<EmptyReply>(
+        [&](auto done) { SendRequest(first.transport, disk.address, request, 5s, std::move(done)); });
+  };
+  const FileSystemIdentity own = map.GetIdentity();
+  EXPECT_OK(store_mark(/*log_id=*/1, own));
+  EXPECT_ERROR(store_mark(/*log_id=*/2, {own.id, own.restore_stamp + 1}), ErrorCode::kUnavailable);
+  EXPECT_ERROR(store_mark(/*log_id=*/3, {own.id + 1, own.restore_stamp}), ErrorCode::kUnavailable);
+  const Store& store = servers[disk.server.value].shard.disks().front()->engine()->GetStore();
+  EXPECT_EQ(store.GetWitnessedLog().log_id, 1);
+}
+
 TEST_F(MoveTest, HolesBetweenWrittenUnitsLeaveFullServers) {
   const auto file = Create("file", {.stripe_unit = kMinStripeUnit, .servers = {ServerId{0}, ServerId{1}}});
   const std::string data = GenerateBytes(8 * kMiB);

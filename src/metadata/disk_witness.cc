@@ -42,7 +42,8 @@ void DiskWitness::StartRound() {
   }
   auto store_mark = [this, disks, mark = replica_.GetStatus().witnessed](size_t index, Callback<void> done) {
     const DiskInfo& disk = disks[index];
-    SendRequest(transport_, disk.address, StoreLogMarkRequest{disk.id, mark}, kFlushTimeout,
+    SendRequest(transport_, disk.address, StoreLogMarkRequest{disk.id, mark, map_.GetIdentity()},
+                kFlushTimeout,
                 lifetime_.Guard([this, server = disk.server,
                                  done = std::move(done)](const Result<EmptyReply>& reply) mutable {
                   if (!reply) retry_times_[server] = executor_.GetTime() + kRetryDelay;

@@ -37,7 +37,7 @@ class FakeStorage {
     dispatcher_.Register<StoreLogMarkRequest>(
         [this, &executor](const Peer&, const StoreLogMarkRequest& request, Callback<EmptyReply> done) {
           executor.ScheduleAfter(mark_flush_time, [this, request, done = std::move(done)]() mutable {
-            stored_marks[request.disk] = request.mark;
+            if (request.file_system == map.GetIdentity()) stored_marks[request.disk] = request.mark;
             done(EmptyReply());
           });
         });

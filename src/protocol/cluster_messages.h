@@ -113,6 +113,7 @@ struct StoreLogMarkRequest {
 
   DiskId disk;
   LogMark mark;
+  FileSystemIdentity file_system;  // Of the sender's map. A shard with another refuses the request.
 };
 
 // Storage shards answer this too, from their copy.

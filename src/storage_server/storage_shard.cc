@@ -343,7 +343,10 @@ void StorageShard::RegisterDiskHandlers() {
   dispatcher_.Register<StoreLogMarkRequest>(
       [this](const Peer&, const StoreLogMarkRequest& request, Callback<EmptyReply> done) {
         const Result<ServedDisk*> disk = FindDisk(request.disk);
-        disk ? (*disk)->FlushLogMark(request.mark, std::move(done)) : done(ForwardError(disk));
+        if (!disk) return done(ForwardError(disk));
+        if (const Result<void> checked = CheckSenderIdentity(map(), request.file_system); !checked)
+          return done(ForwardError(checked));
+        (*disk)->FlushLogMark(request.mark, std::move(done));
       });
   dispatcher_.Register<GetShardStatisticsRequest>(
       [this](const Peer&, auto, auto done) { done(BuildStatistics()); });
