@@ -9,4 +9,5 @@
 - **Tests.** `test_fsck_reports_a_repairable_page_as_not_repaired.py`, and the script above.
 - **Cost.** With damage in a degraded group, `fsck` takes 30 s longer. A repair that needs over 30 s is still reported as a remaining problem.
 - **A gap in that fix,** from a model tester's lead. If both copies moved before their scrub, and the group then stayed degraded for 30 s, `fsck` exited with 0 without
-  reading them. It now reports each moved object with a copy that it has not verified, also after three further moves. Test: `test_fsck_omits_moved_file_that_goes_offline.py`.
+  reading them. It now reports each moved object with a copy that it has not verified, also after three further moves. Tests: `CheckerTest.ObjectThatMovesBeforeEachScrubIsReported`
+  and `test_fsck_omits_moved_file_that_goes_offline.py`.

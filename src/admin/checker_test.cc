@@ -1,0 +1,82 @@
+#include "admin/checker.h"
+
+#include <thread>
+
+#include "common/test_support.h"
+#include "protocol/storage_messages.h"
+#include "replication/peer_messages.h"
+
+namespace fairfs {
+namespace {
+
+// One address serves as the leader and as every shard. The only group moves at the first scrub.
+class CheckerTest : public testing::Test {
+ protected:
+  static constexpr uint32_t kDiskCount = 4;
+  static constexpr uint64_t kObjectSize = 100;
+  static constexpr ObjectId kObject{GroupId{0}, FileId{7}};
+
+  CheckerTest() {
+    dispatcher_.Register<GetClusterStatusRequest>(
+        [this](const Peer&, const auto&, auto done) { done(ClusterStatus{.map = map_}); });
+    dispatcher_.Register<ListObjectsRequest>([](const Peer&, const ListObjectsRequest& request, auto done) {
+      ListObjectsReply reply;
+      if (request.first <= kObject) reply.objects.push_back({.object = kObject, .data_bytes = kObjectSize});
+      done(std::move(reply));
+    });
+    dispatcher_.Register<ScrubRequest>(
+        [this](const Peer&, const ScrubRequest& request, auto done) { done(HandleScrub(request)); });
+    address_ = dispatcher_.Listen(*transport_, "127.0.0.1:0").value();
+    for (uint32_t index = 0; index < kDiskCount; ++index) {
+      map_.disks.push_back(
+          {.id = DiskId{index}, .failure_domain = std::to_string(index), .address = address_, .is_up = true});
+    }
+    map_.groups.push_back(map_.BuildGroup(kObject.group, DiskId{0}, DiskId{1}));
+  }
+
+  // Moves the group to the other two disks instead, `remaining_move_count_` times.
+  Result<ScrubReply> HandleScrub(const ScrubRequest& request) {
+    GroupInfo& group = map_.groups.front();
+    if (request.epoch == group.epoch && remaining_move_count_ != 0) {
+      --remaining_move_count_;
+      ++group.epoch.value;
+      for (GroupMember& member : group.members) member.disk.value = (member.disk.value + 2) % kDiskCount;
+    }
+    if (request.epoch != group.epoch) return MakeError(ErrorCode::kEpochMismatch, "the group has moved");
+    return ScrubReply{.verified_bytes = kObjectSize, .end = kMaxFileSize};
+  }
+
+  CheckReport RunCheck(int move_count) {
+    remaining_move_count_ = move_count;
+    const std::jthread server([this] { loop_->Run(); });
+    AdminClient client({.metadata_servers = {{.address = address_}}}, {});
+    const Result<CheckReport> report = CheckCluster(client, /*verifies_data=*/true);
+    loop_->PostFromAnyThread([this] { loop_->Stop(); });
+    EXPECT_OK(report);
+    return report.value_or(CheckReport());
+  }
+
+  const std::unique_ptr<EventLoop> loop_ = EventLoop::Create();
+  Dispatcher dispatcher_;
+  const std::unique_ptr<Transport> transport_ = loop_->CreateTransport({});
+  Address address_;
+  ClusterMap map_;
+  int remaining_move_count_ = 0;
+};
+
+TEST_F(CheckerTest, MovedObjectIsVerifiedOnItsNewDisks) {
+  const CheckReport report = RunCheck(/*move_count=*/1);
+  EXPECT_EQ(report.verified_bytes, 2 * kObjectSize);
+  EXPECT_EQ(report.problems, std::vector<std::string>());
+}
+
+TEST_F(CheckerTest, ObjectThatMovesBeforeEachScrubIsReported) {
+  const CheckReport report = RunCheck(/*move_count=*/100);
+  EXPECT_EQ(report.verified_bytes, 0);
+  const std::vector<std::string> expected_problems{
+      "segment 0 of inode 7 moved during the check, and a copy is not verified"};
+  EXPECT_EQ(report.problems, expected_problems);
+}
+
+}  // namespace
+}  // namespace fairfs
