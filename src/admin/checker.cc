@@ -10,6 +10,7 @@
 namespace fairfs {
 namespace {
 
+constexpr Duration kConnectTimeout = 15s;  // For the first request to the leader.
 // Longer than a write may be durable on one member only.
 constexpr Duration kSettleTime = 3s;
 constexpr Duration kScrubTimeout = 10min;
@@ -284,7 +285,7 @@ class Checker {
 }  // namespace
 
 Result<CheckReport> CheckCluster(AdminClient& client, bool verifies_data) {
-  Result<ClusterStatus> status = client.CallLeader(GetClusterStatusRequest{});
+  Result<ClusterStatus> status = client.CallLeader(GetClusterStatusRequest{}, kConnectTimeout);
   FAIRFS_RETURN_IF_ERROR(status);
   return Checker(client, std::move(status->map)).Run(verifies_data);
 }

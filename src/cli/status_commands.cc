@@ -67,7 +67,8 @@ Result<void> ShowStatus(AdminClient& client, const StatusArguments& arguments) {
 }
 
 Result<void> ShowSpace(AdminClient& client, const StatusArguments& arguments) {
-  const Result<ClusterStatus> status = client.CallLeader(GetClusterStatusRequest{});
+  constexpr Duration kConnectTimeout = 15s;
+  const Result<ClusterStatus> status = client.CallLeader(GetClusterStatusRequest{}, kConnectTimeout);
   FAIRFS_RETURN_IF_ERROR(status);
   const Json health = DescribeHealth(client.config(), status, {});
   if (arguments.is_json) {

@@ -30,7 +30,7 @@ namespace {
 
 constexpr std::string_view kMagicPrefix = "fairfs metadata backup ";
 constexpr size_t kMaxFrameSize = 2 * kMaxMessageBodySize;
-constexpr int kAttemptCount = 50;
+constexpr int kAttemptCount = 76;  // The delays between them add up to 15 s.
 constexpr Duration kRetryDelay = 200ms;
 constexpr Duration kGroupRetryTimeout = 5s;  // Longer than a failover.
 

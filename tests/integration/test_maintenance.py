@@ -116,6 +116,21 @@ def test_drain_and_rebalance_wait_for_leader(start_cluster, tmp_path):
         assert "No further move" in rebalance.result().stdout
 
 
+def test_commands_wait_15_s_for_a_leader(start_cluster, tmp_path):
+    cluster = start_cluster("--servers", 2, "--metadata-servers", 1, "--etcd-members", 1)
+    cluster.control("down")
+
+    def measure_failure_time_s(command):
+        start_time = time.monotonic()
+        assert cluster.run(*command, check=False).returncode == 1
+        return time.monotonic() - start_time
+
+    commands = [("fsck",), ("df",), ("metadata", "backup", tmp_path / "backup")]
+    with ThreadPoolExecutor() as pool:
+        failure_times_s = list(pool.map(measure_failure_time_s, commands))
+    assert min(failure_times_s) >= 15, failure_times_s
+
+
 def test_drain_and_remove_server(start_cluster, tmp_path):
     cluster = start_cluster("--servers", 3, "--disks-per-server", 2, "--disk-size", "512MiB")
     data = put_random_file(cluster, tmp_path, 100 * MIB)
