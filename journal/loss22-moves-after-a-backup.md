@@ -41,8 +41,14 @@ Objects that `metadata attach --force` has given up now give `EIO` too, as do th
 **Fifth fix.** Without digests, an object's generation still shows a restore since the backup, because a restore raises it by 2^20 for each second. The audit's mark has such a generation,
 as has a truncation that replaced it, so such a file now counts as deleted. The first test now passes without digests. True holes of a file that was only truncated or moved between the restores give `EIO` too.
 
-**What remains.** The interrupted deletion, where no digests exist; the second test is expected to fail there. Nothing then tells an absent object from a hole, and `EIO` for all of them would make every sparse file unreadable.
-Not tried: tombstones that last until their deletion is complete, and that follow a drain.
+**Sixth fix.** A leader repeats an unfinished deletion every 2 s on all current members, which renews its tombstones. But they expired after an hour without a leader, which is the usual state before a restore.
+No tombstone now expires while its disk has no leader or is down, nor in the 10 minutes after that or after a restart.
+Tests: `DeletionTest.TombstoneStaysWithoutALeader` and `StoreTest.RetainedTombstoneSurvivesTheCheckpointOfARestart`; `DeletionTest.TombstoneStaysUntilItsDeletionIsComplete` guards the renewal and the expiry.
+Each retained tombstone takes 17 bytes of the index.
+
+**What remains.** The interrupted deletion, where no digests exist and the tombstones are gone for another reason. The groups may move after the leader's last attempt and before the audit, because catch-up copies no tombstones;
+the second test of the fourth fix is expected to fail there. Or the deletion was each disk's scan for orphans after the restore of an older backup, which no leader repeats.
+Nothing then tells an absent object from a hole, and `EIO` for all of them would make every sparse file unreadable.
 
 **Two regressions of the first fix,** both found by a model tester.
 

@@ -106,6 +106,16 @@ void ServedDisk::HandleMapChange() {
   }
 }
 
+// After a restore without digests, only a tombstone shows that a deletion has reached some of a file's disks.
+void ServedDisk::RetainTombstonesIfIsolated(Duration leader_silence) {
+  constexpr Duration kMaxLeaderSilence = 10s;  // Longer than an election.
+  if (!store_) return;
+  if (leader_silence > kMaxLeaderSilence || replicas() == nullptr ||
+      !map_.disks[replicas_->context().disk.value].is_up) {
+    store_->RetainTombstones();
+  }
+}
+
 std::optional<DiskReport> ServedDisk::BuildReport() {
   if (!store_) return std::nullopt;
   CheckHealth();

@@ -38,6 +38,8 @@ class ServedDisk {
   void StoreLogMark(LogMark mark);
   // Writes one in any case.
   void FlushLogMark(LogMark mark, Callback<EmptyReply> done);
+  // Calls Store::RetainTombstones unless a leader can renew those of unfinished deletions.
+  void RetainTombstonesIfIsolated(Duration leader_silence);
   // Returns std::nullopt until the store is open. Takes the disk offline if it has failed.
   std::optional<DiskReport> BuildReport();
   // Fails if the store is open and does not belong to the map's file system. It is then neither served nor

@@ -119,6 +119,7 @@ Result<void> StorageShard::Start() {
 std::vector<DiskReport> StorageShard::BuildDiskReports() {
   std::vector<DiskReport> reports;
   for (const auto& disk : disks_) {
+    disk->RetainTombstonesIfIsolated(heartbeats_.GetLeaderSilence().duration);
     std::optional<DiskReport> report = disk->BuildReport();
     if (!report) continue;
     // An earlier release would register a foreign disk. Metadata from before a restore must learn of it.

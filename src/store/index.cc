@@ -5,6 +5,8 @@ namespace {
 
 constexpr Duration kRetentionTime = 2 * kMaxRetryAge;
 static_assert(kRetentionTime >= 1h, "DeleteFilesRecord promises an hour");
+// Long enough for a new leader to repeat its unfinished deletions, which renews their tombstones.
+constexpr Duration kTombstoneExpiryDelay = 10min;
 constexpr Duration kMaxUptime = 24h * 365 * 200;
 constexpr uint64_t kEncodedTombstoneSize = 17;
 constexpr size_t kMaxRemovalCount = 256;      // For each group. Bounds the manifest.
@@ -219,6 +221,8 @@ uint64_t Index::GetUndeletionStamp(FileId file) const {
   return std::max<uint64_t>((Duration::max() - row->second).count(), 1);  // Earlier builds stored no stamp.
 }
 
+void Index::RetainTombstones() { retention_end_ = GetUptime() + kTombstoneExpiryDelay; }
+
 std::vector<GroupId> Index::ListGroups() const {
   absl::btree_set<GroupId> groups;
   CollectGroups(objects_.directory().rows(), groups);
@@ -282,8 +286,9 @@ TableChunk Index::TakeChanges(Manifest& manifest) {
   objects_.directory().AdvancePass(pass.object_cursor, pass.step_count, is_last_step,
                                    [](const DirectoryEntry&) { return false; });
   requests_.AdvancePass(pass.client_cursor, pass.step_count, is_last_step, expiry_time);
-  tombstones_.AdvancePass(pass.tombstone_cursor, pass.step_count, is_last_step,
-                          [&](Duration deletion_time) { return deletion_time < expiry_time; });
+  tombstones_.AdvancePass(pass.tombstone_cursor, pass.step_count, is_last_step, [&](Duration deletion_time) {
+    return deletion_time < expiry_time && manifest.uptime >= retention_end_;
+  });
   return {objects_.directory().TakeChanges(), requests_.table().TakeChanges(), tombstones_.TakeChanges()};
 }
 
@@ -298,6 +303,7 @@ Result<void> Index::FinishRestore(const Manifest& manifest) {
     return MakeError(ErrorCode::kCorrupt, "invalid uptime {} ns in the manifest", manifest.uptime.count());
   }
   uptime_origin_ = context_.executor.GetTime() - manifest.uptime;
+  RetainTombstones();
   has_lost_records_ = manifest.has_lost_records;
   record_sequence_ = manifest.record_sequence;
   file_system_ = manifest.file_system;

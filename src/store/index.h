@@ -82,6 +82,7 @@ class Index {
   const RequestTable& requests() const { return requests_; }
   bool IsFileDeleted(FileId file) const;
   uint64_t GetUndeletionStamp(FileId file) const;
+  void RetainTombstones();
   JoinFileSystemRecord file_system() const { return file_system_; }
   WitnessLogRecord witnessed_log() const { return witnessed_log_; }
   std::vector<GroupId> ListGroups() const;
@@ -130,6 +131,7 @@ class Index {
   bool has_lost_records_ = false;
   uint64_t record_sequence_ = 0;  // Of the last frame with a Record.
   TimePoint uptime_origin_;
+  Duration retention_end_{};  // The uptime until which no tombstone expires.
 
   std::deque<PendingFrame> pending_frames_;
   LogCursor applied_cursor_;

@@ -14,6 +14,7 @@ class LogStore final : public Store {
   void Start(StoreScheduler& scheduler) override;
 
   void SetSpareTime(bool has_spare_time) override { space_manager_.SetSpareTime(has_spare_time); }
+  void RetainTombstones() override { index_.RetainTombstones(); }
   uint64_t GetUuid() const override { return checkpointer_.superblock().uuid; }
   JoinFileSystemRecord GetFileSystem() const override { return index_.file_system(); }
   WitnessLogRecord GetWitnessedLog() const override { return index_.witnessed_log(); }

@@ -105,6 +105,8 @@ class Store {
 
   // While the disk has spare time, the store cleans ahead of need.
   virtual void SetSpareTime(bool has_spare_time) = 0;
+  // No tombstone expires in the next 10 minutes. Open has the same effect.
+  virtual void RetainTombstones() = 0;
 
   virtual uint64_t GetUuid() const = 0;
   // Returns the last such record, or zeros.

@@ -305,6 +305,21 @@ TEST_F(StoreTest, RequestsAndTombstonesPersistAndThenExpire) {
   EXPECT_FALSE(store->IsFileDeleted(FileId{1}));
 }
 
+TEST_F(StoreTest, RetainedTombstoneSurvivesTheCheckpointOfARestart) {
+  ASSERT_OK(Open());
+  ASSERT_OK(Append(DeleteFilesRecord{{FileId{1}}}));
+  executor.RunFor(2h);
+  store->RetainTombstones();
+  WriteFile(2, 100);
+  executor.RunFor(2s);  // An idle store writes a checkpoint.
+  ASSERT_OK(Open());
+  EXPECT_TRUE(store->IsFileDeleted(FileId{1}));
+  executor.RunFor(11min);
+  WriteFile(2, 100);
+  executor.RunFor(2s);
+  EXPECT_FALSE(store->IsFileDeleted(FileId{1}));
+}
+
 TEST_F(StoreTest, IncrementalCheckpointsKeepEveryRow) {
   options = {.checkpoint_interval_bytes = kMiB};
   ASSERT_OK(Open());
