@@ -1,4 +1,5 @@
 """The declarations of fairfs.h, and calls that raise OSError and that signals can interrupt."""
+import contextlib
 import ctypes
 import functools
 import operator
@@ -7,7 +8,6 @@ import queue
 import sys
 import threading
 from collections.abc import Callable, Iterable
-from concurrent.futures import ThreadPoolExecutor
 from ctypes import POINTER, c_char_p, c_int, c_int64, c_size_t, c_uint32, c_uint64, c_void_p
 from typing import Any, TypeVar
 
@@ -220,13 +220,36 @@ def run_interruptibly(function: Callable[[], Item]) -> Item:
 def map_concurrently(function: Callable[[Item], Any], items: Iterable[Item], thread_count: int) -> list[Any]:
     """Return the result of `function` for each item. A signal cancels all of its calls."""
     items = list(items)
-    if len(items) <= 1:
+    if len(items) <= 1 or sys.is_finalizing():
         return list(map(function, items))
 
+    pending_items = enumerate(items)
+    results: list[Any] = [None] * len(items)
+    errors: dict[int, BaseException] = {}
+
+    def run_items(options: CallOptions | None) -> None:
+        _thread_state.options = options
+        for index, item in pending_items:
+            try:
+                results[index] = function(item)
+            except BaseException as error:
+                errors[index] = error
+            if errors:
+                return
+
     def map_items() -> list[Any]:
-        initialize = functools.partial(setattr, _thread_state, "options", _thread_state.options)
-        with ThreadPoolExecutor(thread_count, initializer=initialize) as pool:
-            return list(pool.map(function, items))
+        threads = []  # A ThreadPoolExecutor would refuse tasks once the main thread has ended.
+        with contextlib.suppress(RuntimeError):  # From Python 3.12 on, no thread starts in an exit handler.
+            for _ in range(min(thread_count, len(results)) - 1):
+                thread = threading.Thread(target=run_items, args=[_thread_state.options])
+                thread.start()
+                threads.append(thread)
+        run_items(_thread_state.options)
+        for thread in threads:
+            thread.join()
+        if errors:
+            raise errors.pop(min(errors))
+        return results
 
     return run_interruptibly(map_items)
 

@@ -9,6 +9,7 @@
 #include <map>
 #include <random>
 
+#include "client/threaded_client.h"
 #include "common/buffer.h"
 #include "common/parse.h"
 
@@ -39,6 +40,26 @@ std::optional<std::string> ChooseDestination(const CopyArguments& arguments, boo
 
 uint32_t GetKeptSetIdBits(const FileAttributes& source, const FileAttributes& copy) {
   return source.mode & ((source.uid == copy.uid ? S_ISUID : 0) | (source.gid == copy.gid ? S_ISGID : 0));
+}
+
+Result<bool> IsSameFile(Client& client, const LocalPath& local, const PathReference& remote,
+                        bool follows_remote_symlink, const CallOptions& options) {
+  const StatRequest request{.path = remote, .follow_symlink = follows_remote_symlink};
+  const auto ignore_path_error = [](const auto& failure) -> Result<bool> {
+    if (ClassifyError(failure.error().code) == ErrorClass::kPermanent) return false;
+    return ForwardError(failure);
+  };
+  const Result<FileAttributes> before = GetRuntime(client).CallMetadata(request, options);
+  if (!before) return ignore_path_error(before);
+  struct stat status {};
+  if (fstatat(local.directory, local.name.c_str(), &status, 0) != 0 || status.st_ino != before->inode)
+    return false;
+  // Another file system may have that inode number. The change time may advance between the calls.
+  const Result<FileAttributes> after = GetRuntime(client).CallMetadata(request, options);
+  if (!after) return ignore_path_error(after);
+  const FileTime change_time(std::chrono::seconds(status.st_ctim.tv_sec) +
+                             std::chrono::nanoseconds(status.st_ctim.tv_nsec));
+  return before->change_time <= change_time && change_time <= after->change_time;
 }
 
 std::optional<int> FindNamedDescriptor(const std::string& path) {

@@ -181,14 +181,10 @@ Result<void> CheckNotSymlinkTo(Client& client, const std::string& source, const 
   if (!target || target->inode != replaced->inode) {
     const Result<std::string> local_path = ExpandToAbsoluteSymlink(client, source);
     if (!local_path) return ignore_path_error(local_path);
-    struct stat status {};
-    if (stat(local_path->c_str(), &status) != 0 || status.st_ino != replaced->inode) return {};
-    // Another file system may have that inode number. The change time may advance between the calls.
-    const Result<FileAttributes> current = client.Stat(destination, /*follow_symlink=*/false);
-    if (!current) return ignore_path_error(current);
-    const FileTime change_time(std::chrono::seconds(status.st_ctim.tv_sec) +
-                               std::chrono::nanoseconds(status.st_ctim.tv_nsec));
-    if (change_time < replaced->change_time || change_time > current->change_time) return {};
+    const Result<bool> is_same = IsSameFile(client, {.name = *local_path}, {.path = destination},
+                                            /*follows_remote_symlink=*/false, {});
+    if (!is_same) return ForwardError(is_same);
+    if (!*is_same) return {};
   }
   return MakeError(ErrorCode::kInvalidArgument, "the source is a symlink to the destination");
 }

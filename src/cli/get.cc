@@ -113,8 +113,8 @@ class Downloader {
       return {};
     }
     const LocalPath temporary{local.directory, session_.MakeTemporaryPath(local.name), local.text};
-    Result<void> copied =
-        attributes.type == FileType::kSymlink ? GetSymlink(remote, temporary) : GetFile(remote, temporary);
+    Result<void> copied = attributes.type == FileType::kSymlink ? GetSymlink(remote, temporary, local)
+                                                                : GetFile(remote, temporary);
     if (copied) {
       copied = CheckSystemCall(
           renameat(local.directory, temporary.name.c_str(), local.directory, local.name.c_str()), "replace",
@@ -131,6 +131,13 @@ class Downloader {
   Result<void> GetDirectory(const std::string& remote, const FileAttributes& attributes,
                             const LocalPath& local) {
     const FileId id{attributes.inode};
+    if (root_ && attributes.inode == root_inode_) {
+      const Result<bool> is_same = IsSameFile(client_, {root_->descriptor.get(), "."}, {id},
+                                              /*follows_remote_symlink=*/false, session_.options());
+      if (!is_same) return ForwardError(is_same);
+      if (*is_same)
+        return MakeError(ErrorCode::kInvalidArgument, "{}: cannot copy a directory into itself", remote);
+    }
     Result<std::vector<DirectoryEntry>> entries =
         AddPathToError(remote, ListDirectory(client_, {id}, session_.options()));
     if (!entries) return ForwardError(entries);
@@ -146,6 +153,13 @@ class Downloader {
       const int error_number = is_created || errno == EMFILE ? errno : creation_error;
       return MakeSystemError(error_number, "cannot create the directory " + local.text);
     }
+    if (!root_) {
+      struct stat status {};
+      FAIRFS_RETURN_IF_ERROR(
+          CheckSystemCall(fstat(directory->descriptor.get(), &status), "inspect", local.text));
+      root_ = directory;
+      root_inode_ = status.st_ino;
+    }
     directory->pending_count += entries->size();
     for (DirectoryEntry& entry : *entries) {
       session_.tasks().Add([this, id, remote, directory, entry = std::move(entry)]() -> Result<void> {
@@ -158,12 +172,25 @@ class Downloader {
     return directory->CompleteEntry();
   }
 
-  Result<void> GetSymlink(const RemotePath& remote, const LocalPath& temporary) {
+  Result<void> GetSymlink(const RemotePath& remote, const LocalPath& temporary, const LocalPath& local) {
     const Result<ReadLinkReply> reply =
         GetRuntime(client_).CallMetadata(ReadLinkRequest{.path = remote.reference}, session_.options());
     if (!reply) return ForwardError(reply);
-    return CheckSystemCall(symlinkat(reply->target.c_str(), temporary.directory, temporary.name.c_str()),
-                           "create", temporary.text);
+    FAIRFS_RETURN_IF_ERROR(CheckSystemCall(
+        symlinkat(reply->target.c_str(), temporary.directory, temporary.name.c_str()), "create", local.text));
+    struct stat replaced {};
+    if (fstatat(local.directory, local.name.c_str(), &replaced, AT_SYMLINK_NOFOLLOW) != 0 ||
+        S_ISLNK(replaced.st_mode))
+      return {};
+    struct stat target {};
+    if (fstatat(temporary.directory, temporary.name.c_str(), &target, 0) != 0 ||
+        target.st_dev != replaced.st_dev || target.st_ino != replaced.st_ino) {
+      const Result<bool> is_same =
+          IsSameFile(client_, local, remote.reference, /*follows_remote_symlink=*/true, session_.options());
+      if (!is_same) return ForwardError(is_same);
+      if (!*is_same) return {};
+    }
+    return MakeError(ErrorCode::kInvalidArgument, "the source is a symlink to the destination");
   }
 
   Result<void> GetFile(const RemotePath& remote, const LocalPath& temporary) {
@@ -209,6 +236,9 @@ class Downloader {
 
   CopySession session_;
   Client& client_;
+  // Of the copy. They are set before a second task exists.
+  std::shared_ptr<LocalDirectory> root_;
+  uint64_t root_inode_ = 0;
 };
 
 }  // namespace

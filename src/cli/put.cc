@@ -122,6 +122,15 @@ class Uploader {
     return {remote.reference.base, session_.MakeTemporaryPath(remote.reference.path)};
   }
 
+  Result<void> CheckDistinct(const LocalPath& local, const RemotePath& remote, std::string_view problem) {
+    const Result<bool> is_same = AddPathToError(
+        remote.text,
+        IsSameFile(client_, local, remote.reference, /*follows_remote_symlink=*/false, session_.options()));
+    if (!is_same) return ForwardError(is_same);
+    if (*is_same) return MakeError(ErrorCode::kInvalidArgument, "{}: {}", remote.text, problem);
+    return {};
+  }
+
   Result<void> PutSource(const std::shared_ptr<LocalSource>& source, const RemotePath& remote) {
     if (S_ISDIR(source->status.st_mode)) return PutDirectory(source, remote);
     const PathReference temporary = MakeTemporaryPath(remote);
@@ -140,8 +149,13 @@ class Uploader {
   }
 
   Result<void> PutDirectory(const std::shared_ptr<LocalSource>& source, const RemotePath& remote) {
+    if (root_ && source->status.st_ino == root_->reference.base.value) {
+      FAIRFS_RETURN_IF_ERROR(
+          CheckDistinct({source->descriptor.get(), "."}, *root_, "cannot copy a directory into itself"));
+    }
     const Result<FileId> id = AddPathToError(remote.text, MakeDirectory(*source, remote));
     if (!id) return ForwardError(id);
+    if (!root_) root_ = RemotePath{{*id}, remote.text};
     const Result<std::vector<std::string>> names = ListLocalNames(*source);
     if (!names) return ForwardError(names);
     for (const std::string& name : *names) {
@@ -192,6 +206,7 @@ class Uploader {
   }
 
   Result<void> PutSymlink(const LocalPath& local, const RemotePath& remote) {
+    FAIRFS_RETURN_IF_ERROR(CheckDistinct(local, remote, "the source is a symlink to the destination"));
     std::string target(kMaxPathLength + 1, '\0');
     const ssize_t length = readlinkat(local.directory, local.name.c_str(), target.data(), target.size());
     if (length < 0) return MakeSystemError(errno, "cannot read the symlink " + local.text);
@@ -306,6 +321,7 @@ class Uploader {
   CopySession session_;
   Client& client_;
   ClientRuntime& runtime_;
+  std::optional<RemotePath> root_;  // Of the copy. It is set before a second task exists.
   std::mutex mutex_;
   // Of the new directories that deny their owner access or have set-id bits. Parents come first.
   std::vector<std::pair<RemotePath, uint32_t>> final_modes_;

@@ -493,3 +493,14 @@ def test_mv_of_symlink_through_mount_onto_its_target_is_refused(cluster, filesys
     filesystem.mv(f"{directory}/links/file", f"{directory}/links/a")
     cluster.run("mv", f"{directory}/links/a", f"{directory}/links/b")
     assert (root / "links/b").samefile(root / "data/file")
+
+
+def test_get_of_relative_symlink_onto_its_target_is_refused(cluster, mounts):
+    root = mounts[0]
+    (root / "links").mkdir()
+    (root / "file").write_text("data")
+    (root / "links/file").symlink_to("../file")
+    result = cluster.run("get", "-r", f"/{root.name}/links/.", root, check=False)
+    assert result.returncode == 1 and "symlink to the destination" in result.stderr
+    assert (root / "file").read_text() == "data"
+    assert sorted(os.listdir(root)) == ["file", "links"]

@@ -1,0 +1,22 @@
+"""`put -r` and `get -r` of a directory into itself, through a mount, copy their own output without end.
+
+With --control, the destination is outside the source.
+"""
+import subprocess
+
+from mount_cluster import FAIRFS, IS_CONTROL, Cluster, exit_with_verdict
+
+with Cluster() as cluster:
+    mount = cluster.start_mount("mount")
+    copy_counts = []
+    for command in ("put", "get"):
+        source = f"/{command}/run"
+        destination = f"/{command}/backup" if IS_CONTROL else f"{source}/backup"
+        for path in (source, destination):
+            (mount / path[1:]).mkdir(parents=True)
+        paths = [f"{mount}{source}", destination] if command == "put" else [source, f"{mount}{destination}"]
+        result = subprocess.run(["timeout", "10", FAIRFS, command, "-r", *paths], env=cluster.environment,
+                                capture_output=True)
+        copy_counts.append(cluster.run_command("find", f"/{command}").stdout.count("/run\n") - 1)
+        print(f"{command} -r: expected at most 1 copy, got {copy_counts[-1]}; status {result.returncode}")
+exit_with_verdict(max(copy_counts) > 1)

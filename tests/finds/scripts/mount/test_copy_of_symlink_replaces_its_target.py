@@ -1,0 +1,38 @@
+"""`put -r` and `get -r` replace a file with a symlink to that file. `cp -a` refuses the same copy.
+
+With --control, the symlink has another name than its target.
+"""
+import subprocess
+
+from mount_cluster import IS_CONTROL, Cluster, exit_with_verdict
+
+LINK_NAME = "link.nc" if IS_CONTROL else "input.nc"
+
+
+def check_copy(label, source, destination, copy):
+    """Returns whether `copy` loses a file of `destination` to which `source` has a symlink."""
+    source.mkdir()
+    destination.mkdir()
+    (destination / "input.nc").write_text("only copy")
+    (source / LINK_NAME).symlink_to(destination / "input.nc")
+    (source / "output.nc").write_text("result")
+    status = copy(source, destination).returncode
+    try:
+        found = (destination / "input.nc").read_text()
+    except OSError as error:
+        found = error.strerror
+    print(f"{label}: exit status {status}; input.nc: expected 'only copy', got {found!r}")
+    return found != "only copy"
+
+
+with Cluster() as cluster:
+    mount, local = cluster.start_mount("mount"), cluster.directory
+    assert not check_copy("cp -a", local / "job0", mount / "run0",
+                          lambda source, target: subprocess.run(["cp", "-a", f"{source}/.", target]))
+    losses = [
+        check_copy("put -r", local / "job1", mount / "run1",
+                   lambda source, _: cluster.run_command("put", "-r", f"{source}/.", "/run1", check=False)),
+        check_copy("get -r", mount / "job2", local / "run2",
+                   lambda _, target: cluster.run_command("get", "-r", "/job2/.", target, check=False)),
+    ]
+exit_with_verdict(any(losses))
