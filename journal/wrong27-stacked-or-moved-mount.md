@@ -13,8 +13,12 @@ unmounts only itself.
 A file can still be opened in a lazily unmounted mount after the agent has dropped its copy. The agent then reaches the mount through the working directory or a directory
 descriptor of one of the last 64 processes that opened a file, in `/proc`. It keeps no reference, so the mount still ends with its last user.
 
-**Remaining.** The lookup fails, and `sendfile` gives `EIO`, if those processes have no directory left in that mount and the file's openers
-[no descriptor](wrong57-seek-end-after-lazy-unmount.md) (`test_file_grows_after_its_opener_has_left_the_unmounted_mount`, expected to fail). The same holds for a covered mount of a user other than root.
+The lookup still failed, and `sendfile` gave `EIO`, if those processes had no directory left in that mount and the file's openers
+[no descriptor](wrong57-seek-end-after-lazy-unmount.md), or in a user's covered mount. A read that would fail now first waits up to 0.5 s for a probe through its caller's descriptor
+(`test_file_grows_after_its_opener_has_left_the_unmounted_mount`). A page fault does not wait for it.
+
+**Remaining.** `proc_pid_get_link` (fs/proc/base.c) refuses the descriptors of a process that the agent may not trace, so such a caller still gets `EIO`
+(`test_untraceable_sendfile_succeeds_in_unmounted_mount`, expected to fail).
 
 A second tester showed the same cause with a relative mount point whose path was later removed (WRONG38), and with a user's `umount --force`, which only
 detached the mount and failed no call (OTHER13). A mount that its agent can no longer reach after an unmount now ends.
@@ -31,4 +35,4 @@ A third tester found three faults in this fix:
 
 **Cost.** `df` shows the cluster file for a mount from `fstab`. Each agent reads the mount table when that changes; not measured.
 
-**Undone attempt.** In ba70e09, a read of the last page waited for a probe through its caller's descriptor, and that test passed. The commit was undone whole for the regressions under [LOSS47](loss47-store-after-read.md); this part may be sound.
+**Undone attempt.** In ba70e09, a read of the last page waited for a probe through its caller's descriptor, and that test passed. The commit was undone whole for the regressions under [LOSS47](loss47-store-after-read.md), and this part was then restored alone.

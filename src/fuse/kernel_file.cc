@@ -659,12 +659,13 @@ void KernelFile::SendProbe(const std::shared_ptr<SizeProbe>& probe) {
           if (kernel_size >= 0 && probe->count < kMaxProbeCount) return send_next();
           spdlog::warn("the kernel's size of inode {} is {} in place of {}", file_, kernel_size, size_);
         }
+        has_probe_error_ = kernel_size < 0;
         std::exchange(probe->done, nullptr)(is_applied);
       });
 }
 
 std::vector<uint32_t> KernelFile::ListDescriptorThreads() const {
-  std::vector<uint32_t> thread_ids = {seeking_thread_id_};
+  std::vector<uint32_t> thread_ids = {seeking_thread_id_, reading_thread_id_};
   if (!page_reads_.empty()) thread_ids.push_back(page_reads_.back()->thread_id);
   for (auto handle = handles_.rbegin();
        handle != handles_.rend() && thread_ids.size() < kMaxDescriptorThreadCount; ++handle)
@@ -1001,10 +1002,11 @@ void KernelFile::AnswerLeasedPageRead(const std::shared_ptr<PageRead>& read) {
     if (!IsInvalidating() && running_probe_count_ == 0) return read->data.reset();
   }
   if (length < read->length && is_size_unapplied_) {
-    needs_refresh_ = true;
-    context_.executor.Post([self = shared_from_this()] { self->Advance(); });
     // A splice would return the zeros past `size_`. A mapping shows those anyway, and an error is a SIGBUS.
     const Result<bool> is_page_fault = IsInPageFault(read->thread_id);
+    if (!is_page_fault.value_or(false) && TryProbeThroughReader(read)) return;
+    needs_refresh_ = true;
+    context_.executor.Post([self = shared_from_this()] { self->Advance(); });
     if (!is_page_fault && TryDelayPageRead(read)) return;
     if (!is_page_fault || !*is_page_fault)
       return FinishPageRead(
@@ -1028,6 +1030,16 @@ void KernelFile::AnswerLeasedPageRead(const std::shared_ptr<PageRead>& read) {
                                           file_, lowest_probed_size_));
   }
   FinishPageRead(read, read->data->Slice(0, length));
+}
+
+bool KernelFile::TryProbeThroughReader(const std::shared_ptr<PageRead>& read) {
+  if (!has_probe_error_ || read->has_probe_ended || !TryDelayPageRead(read)) return false;
+  if (std::exchange(read->has_requested_probe, true)) return true;
+  reading_thread_id_ = read->thread_id;
+  needs_probe_ = true;
+  step_waiters_.emplace_back([read] { read->has_probe_ended = true; });
+  context_.executor.Post([self = shared_from_this()] { self->Advance(); });
+  return true;
 }
 
 bool KernelFile::TryDelayPageRead(const std::shared_ptr<PageRead>& read) {

@@ -276,6 +276,8 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
     uint64_t limit = 0;
     bool is_outdated = false;
     std::optional<TimePoint> delay_start_time;
+    bool has_requested_probe = false;
+    bool has_probe_ended = false;
     // What direct reads have returned for its range during that fetch. Empty, or one element for each byte.
     std::vector<std::optional<char>> returned_bytes;
 
@@ -364,6 +366,8 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   void ContinuePageRead(const std::shared_ptr<PageRead>& read);
   void FetchPages(const std::shared_ptr<PageRead>& read);
   void AnswerLeasedPageRead(const std::shared_ptr<PageRead>& read);
+  // If no path leads to the mount, this delays `read` until a probe has tried its caller's descriptor.
+  bool TryProbeThroughReader(const std::shared_ptr<PageRead>& read);
   // Continues `read` after a short delay. Returns false once it has been delayed for too long.
   bool TryDelayPageRead(const std::shared_ptr<PageRead>& read);
   void FinishPageRead(const std::shared_ptr<PageRead>& read, Result<Buffer> data);
@@ -419,6 +423,8 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   uint32_t running_probe_count_ = 0;
   uint64_t outdated_probe_id_ = 0;                // This probe and earlier ones confirm nothing.
   uint32_t seeking_thread_id_ = 0;                // Of the last lseek.
+  uint32_t reading_thread_id_ = 0;                // Of the last TryProbeThroughReader.
+  bool has_probe_error_ = false;                  // The last probe has not found the file.
   TimePoint probe_time_;                          // Of the last one.
   uint64_t lowest_probed_size_ = kUnboundedSize;  // That a running probe may have applied.
   TimePoint size_change_time_;                    // Between an exact and an unbounded size.

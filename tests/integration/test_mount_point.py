@@ -181,21 +181,36 @@ def test_file_grows_if_opened_in_unmounted_working_directory(
             assert count_sent_bytes_after_growth(file.fileno(), mounts[0] / "f") == 2 * MIB
 
 
-@pytest.mark.xfail(strict=False, reason="WRONG27: the mount knows no process that has the descriptor")
-def test_file_grows_after_its_opener_has_left_the_unmounted_mount(
-    cluster: Cluster, mounts: list[Path], tmp_path: Path
-) -> None:
+def count_sent_bytes_after_opener_has_left(root: Path, mounts: list[Path]) -> int:
     source = "import socket; socket.send_fds(socket.socket(fileno=1), [b'f'], [(f := open('f')).fileno()])"
     (mounts[0] / "f").write_bytes(b"a" * MIB)
     receiver, sender = socket.socketpair()
-    with receiver, sender, mount_cluster(cluster, tmp_path / "mount") as root:
+    with receiver, sender:
         with contextlib.chdir(root / mounts[0].name):
             subprocess.run(["umount", "--lazy", root], check=True, cwd="/")
             time.sleep(0.5)  # The agent reads the mount table.
             subprocess.run([sys.executable, "-c", source], stdout=sender, check=True)
         with open(socket.recv_fds(receiver, 1, 1)[1][0], "rb", 0) as file:
             (mounts[0] / "f").write_bytes(b"a" * 1000)
-            assert len(READ_PATHS["sendfile"](file.fileno(), 0, MIB)) == 1000
+            return len(READ_PATHS["sendfile"](file.fileno(), 0, MIB))
+
+
+def test_file_grows_after_its_opener_has_left_the_unmounted_mount(
+    cluster: Cluster, mounts: list[Path], tmp_path: Path
+) -> None:
+    with mount_cluster(cluster, tmp_path / "mount") as root:
+        assert count_sent_bytes_after_opener_has_left(root, mounts) == 1000
+
+
+@pytest.mark.xfail(strict=False, reason="WRONG27: the agent may not open the caller's descriptor")
+def test_untraceable_sendfile_succeeds_in_unmounted_mount(
+    cluster: Cluster, mounts: list[Path], tmp_path: Path
+) -> None:
+    root = tmp_path / "mount"
+    root.mkdir()
+    command = ["setpriv", "--bounding-set", "-sys_ptrace", BINARY, "mount", root]
+    subprocess.run(command, env=cluster.environment, check=True)
+    assert count_sent_bytes_after_opener_has_left(root, mounts) == 1000
 
 
 @pytest.mark.parametrize("open_flags", [os.O_WRONLY | os.O_APPEND, os.O_RDONLY])
