@@ -114,6 +114,10 @@ void ReplyWithAppliedPermissions(const KernelRequest& request, NodeId node,
   const auto reply = std::make_shared<Task>(
       [request, node, attributes] { ReplyAttributes(request, node, /*is_seek=*/false, attributes); });
   request.mount().files.RecordPermissions(attributes);
+  // With a link count of zero, the kernel would fail a link after this permission check.
+  if (MountFile* state = request.mount().files.Find(FileId{attributes.inode});
+      state != nullptr && attributes.link_count != 0 && std::exchange(state->may_have_zero_link_count, false))
+    state->permissions = std::make_shared<KernelPermissions>(KernelPermissions{state->permissions->values});
   request.mount().files.ApplyPermissions(FileId{node}, [reply] {
     if (*reply) std::exchange(*reply, nullptr)();
   });

@@ -282,6 +282,11 @@ void MakeSpecialNode(fuse_req_t request, fuse_ino_t parent, const char* name, mo
            "", device_number);
 }
 
+// The kernel decrements the link count of `node` after the reply.
+void RecordRemovedLink(MountState& mount, NodeId node) {
+  if (MountFile* state = mount.files.Find(FileId{node})) state->may_have_zero_link_count = true;
+}
+
 void Remove(fuse_req_t raw_request, const PathReference& name, bool is_directory) {
   const KernelRequest request(raw_request);
   const DirectoryChange change = request.mount().files.BeginDirectoryChange(name.base);
@@ -291,7 +296,9 @@ void Remove(fuse_req_t raw_request, const PathReference& name, bool is_directory
                     .is_directory = is_directory,
                     .directory_grant = change.grant,
                     .expected_directory = is_directory ? FindKernelDirectory(request, name) : FileId{}},
-      [change, name](const KernelRequest& self, const RemoveReply& reply) {
+      [change, name, node = request.walk().FindLookupNode(name)](const KernelRequest& self,
+                                                                 const RemoveReply& reply) {
+        RecordRemovedLink(self.mount(), node);
         self.mount().metadata.FinishChange(change, name.path, FileId{}, reply.directory);
         self.ReplyError(0);
       });
@@ -312,8 +319,10 @@ void Rename(fuse_req_t raw_request, fuse_ino_t parent, const char* name, fuse_in
   // The kernel marks the replaced directory as removed, which does no harm to an alias.
   if (rename.mode == RenameMode::kReplace && !request.walk().HasAlias(rename.destination))
     rename.expected_directory = FindKernelDirectory(request, rename.destination);
+  const NodeId replaced_node = request.walk().FindLookupNode(rename.destination);
   // The kernel moves its own entries.
-  ChangeEntry(request, rename, [rename](const KernelRequest& self, const EmptyReply&) {
+  ChangeEntry(request, rename, [rename, replaced_node](const KernelRequest& self, const EmptyReply&) {
+    if (rename.mode == RenameMode::kReplace) RecordRemovedLink(self.mount(), replaced_node);
     DirectoryTracker& directories = self.mount().directories;
     const FileId moved = directories.RecordName(rename.source, {});
     const FileId replaced = directories.RecordName(rename.destination, moved);

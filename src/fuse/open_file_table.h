@@ -53,6 +53,8 @@ struct MountFile {
   // The reads of security.capability with thread id 0 that no setattr or write has followed yet.
   uint32_t capability_check_count = 0;
   std::shared_ptr<KernelPermissions> permissions;  // Null after a restart, until the first reply.
+  // The kernel has decremented its link count, which may have been out of date.
+  bool may_have_zero_link_count = false;
 };
 
 // Returns the failure of a buffered write of `handle`, unless an fsync has reported it.

@@ -52,6 +52,10 @@ std::optional<FileAttributes> PathWalk::FindLookupAttributes(NodeId node) const 
   return request_count_ == 1 && node == last_node_ ? std::optional(last_attributes_) : std::nullopt;
 }
 
+NodeId PathWalk::FindLookupNode(const PathReference& name) const {
+  return IsSameName(name, last_name_) ? last_node_ : 0;
+}
+
 FileId PathWalk::TakeMovedDirectory() {
   if (moved_directory_ != FileId{} && !is_moved_directory_detached_) {
     relocated_directory_ = moved_directory_;

@@ -70,6 +70,9 @@ class PathWalk {
     return node == last_node_ ? &last_name_ : nullptr;
   }
 
+  // Returns the node of the last lookup that has found an inode if that was of `name`, and otherwise zero.
+  NodeId FindLookupNode(const PathReference& name) const;
+
   // Returns the errno for a request whose inode has been deleted. ESTALE makes the kernel repeat the walk
   // once.
   int HandleStaleInode();

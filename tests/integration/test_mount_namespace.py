@@ -474,3 +474,32 @@ def test_creation_at_moved_directory_gives_eexist_during_another_rename(
             os.rename(mounts[0] / "running/job", mounts[0] / "done/job")
             outcome = get_outcome(create, mounts[1] / "done/job")
         assert (renamer.wait(), outcome) == (0, "EEXIST")
+
+
+@pytest.mark.parametrize("is_replaced", [False, True], ids=["unlink", "rename"])
+def test_written_file_can_be_linked_after_removal_of_remote_link(
+    mounts: list[Path], is_replaced: bool
+) -> None:
+    """Each write makes the kernel discard the replies that it overlaps. A failing one is the fastest."""
+    source = """
+        import contextlib
+        descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT)
+        print(flush=True)
+        while True:
+            with contextlib.suppress(OSError):
+                os.pwrite(descriptor, b"x", 1 << 61)"""
+    local, remote = mounts
+    with start_python(source, local / "f", stdout=subprocess.PIPE) as writer:
+        try:
+            writer.stdout.readline()
+            for _ in range(100):
+                os.link(remote / "f", remote / "second")
+                if is_replaced:
+                    (local / "new").touch()
+                    (local / "new").rename(local / "second")
+                (local / "second").unlink()
+                os.link(local / "f", local / "third")
+                (local / "third").unlink()
+        finally:
+            writer.kill()
+    assert (local / "f").stat().st_nlink == 1
