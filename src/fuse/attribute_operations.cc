@@ -12,6 +12,7 @@ constexpr uint64_t kAdvertisedFileCapacity = uint64_t{1} << 40;  // There is no 
 constexpr uint32_t kMaxSeekAttemptCount = 3;
 constexpr Duration kCallerPollInterval = 1ms;
 constexpr Duration kLinkCheckDelay = 100ms;
+constexpr Duration kPossibleLinkTimeout = 5s;
 
 void SendAttributes(const KernelRequest& request, const FileAttributes& attributes, Duration timeout = 0s) {
   request.mount().directories.RecordAttributes(attributes);
@@ -43,6 +44,17 @@ void LoadAttributes(const KernelRequest& request, FileId file, Callback<FileAttr
       });
 }
 
+// For a caller whose system call is unreadable. It may see the size, so it gets the real one, which the
+// kernel discards.
+void SchedulePossibleLinkReply(const KernelRequest& request, const FileAttributes& attributes,
+                               const std::shared_ptr<bool>& is_answered) {
+  request.mount().loop.ScheduleAfter(kPossibleLinkTimeout, [=] {
+    if (std::exchange(*is_answered, true)) return;
+    InvalidateAttributes(request.mount().agent.device(), attributes.inode);
+    SendAttributes(request, attributes);
+  });
+}
+
 // A link checks the file's permissions under the lock of the new parent. If that is the root, an agent that
 // could not pin its probe directory may need the lock. The caller sees no size, so it is answered as a lookup
 // is.
@@ -54,6 +66,8 @@ void ScheduleLinkCheck(const KernelRequest& request, const std::shared_ptr<Kerne
     const Result<bool> is_link = IsInLinkCall(request.GetThreadId());
     if (!is_link && is_link.error().code == ErrorCode::kWouldBlock)
       return ScheduleLinkCheck(request, file, attributes, is_answered);
+    if (!is_link && request.walk().FollowsLinkLookups(attributes.inode))
+      return SchedulePossibleLinkReply(request, attributes, is_answered);
     if (!is_link || !*is_link) return;
     *is_answered = true;
     SendAttributes(request, file->AdjustAttributes(request.GetThreadId(), attributes));

@@ -52,6 +52,10 @@ std::optional<FileAttributes> PathWalk::FindLookupAttributes(NodeId node) const 
   return request_count_ == 1 && node == last_node_ ? std::optional(last_attributes_) : std::nullopt;
 }
 
+bool PathWalk::FollowsLinkLookups(NodeId node) const {
+  return request_count_ == 1 && node == last_node_ && !IsSameName(found_directory_.first, last_name_);
+}
+
 NodeId PathWalk::FindLookupNode(const PathReference& name) const {
   return IsSameName(name, last_name_) ? last_node_ : 0;
 }

@@ -61,6 +61,9 @@ class PathWalk {
   // Returns the attributes of `node` if the current request directly follows its lookup.
   std::optional<FileAttributes> FindLookupAttributes(NodeId node) const;
 
+  // Whether the current request directly follows the lookups of `node` and of a missing name, as in a link.
+  bool FollowsLinkLookups(NodeId node) const;
+
   // Returns false if the last lookup has found `node` without an execute permission.
   bool MayBeExecutable(NodeId node) const {
     return node != last_node_ || (last_attributes_.mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0;

@@ -58,9 +58,11 @@ def test_open_file_grows_after_rename_of_parent_of_mount_point(tmp_path: Path) -
     assert run_as_mount_owner(body, tmp_path) == str(2 << 20)
 
 
-def test_link_does_not_wait_for_agent(tmp_path: Path) -> None:
-    body = """
-        import signal, subprocess, time
+@pytest.mark.parametrize("is_traceable", [True, False])
+def test_link_does_not_wait_for_agent(tmp_path: Path, is_traceable: bool) -> None:
+    body = f"""
+        import signal, subprocess, sys, time
+        source = "import ctypes, os; ctypes.CDLL(None).prctl(4, {is_traceable}); os.link('f', 'link')"
         from user_mount_support import find_mount_processes
         _, agent_pid = find_mount_processes(own_home.parent)
         with open(own_home / "f", "w+b", 0) as file:
@@ -68,7 +70,7 @@ def test_link_does_not_wait_for_agent(tmp_path: Path) -> None:
             try:
                 truncation = subprocess.Popen(["truncate", "--size=4096", shared_home / "f"])
                 time.sleep(0.3)
-                subprocess.Popen(["link", own_home / "f", own_home / "link"]).wait(20)
+                subprocess.Popen([sys.executable, "-Ic", source], cwd=own_home).wait(20)
             finally:
                 os.kill(agent_pid, signal.SIGCONT)
             truncation.wait()
