@@ -32,6 +32,8 @@ bool ReplyTracker::ForgetAppliedReplies() {
     std::optional<Duration> cpu_time;
     const bool is_recent = executor_.GetTime() - reply.time <= kMaxReplyDelay;
     if (is_recent || reply.is_unconditional) cpu_time = ReadCpuTimeIfRunnable(entry->first);
+    // A kernel without CONFIG_SCHED_INFO reports no CPU time, so only kMaxReplyDelay can end the wait.
+    if (!is_recent && cpu_time == 0s) cpu_time.reset();
     if (is_recent && !cpu_time && written_inode_ && IsWaitingUninterruptibly(entry->first) &&
         MayBeWriting(entry->first, *written_inode_)) {
       ++waiting_count;

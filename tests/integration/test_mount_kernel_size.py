@@ -15,7 +15,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import pytest
-from conftest import REPOSITORY, Cluster, wait_until, wait_until_repeatable
+from conftest import BINARY, REPOSITORY, Cluster, wait_until, wait_until_repeatable
 from mount_support import pause_processes, start_python
 from test_mount_caches import count_requests
 
@@ -217,3 +217,30 @@ def test_size_is_real_again_after_lease_has_expired(mounts: list[Path]) -> None:
         with pause_processes(find_mount_process(mounts[0].parent)):
             (mounts[1] / "f").write_bytes(b"newer")
         wait_until(lambda: get_cached_size(file.fileno()) == 5)
+
+
+def test_open_follows_chmod_of_busy_process_without_scheduler_statistics(
+    cluster: Cluster, mounts: list[Path], tmp_path: Path
+) -> None:
+    """In its own mount namespace, the process has an empty schedstat, as without CONFIG_SCHED_INFO."""
+    source = """if True:
+        import os, signal, subprocess, sys
+        program, root, path = sys.argv[1:]
+        subprocess.run(["mount", "--bind", os.devnull, f"/proc/{os.getpid()}/schedstat"], check=True)
+        subprocess.run([program, "mount", root], check=True)
+        try:
+            command = ["timeout", "-sKILL", "20", "sh", "-c", 'read line; exec cat "$0"', path]
+            reader = subprocess.Popen(command, stdin=subprocess.PIPE)
+            signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGCHLD])
+            os.chmod(path, 0o600)
+            reader.stdin.close()
+            while not signal.sigpending():  # Unlike waitpid, this keeps the thread runnable.
+                pass
+        finally:
+            subprocess.run([program, "umount", "--force", root])
+        sys.exit(reader.wait())"""
+    (mounts[0] / "f").write_bytes(b"data")
+    root = tmp_path / "mount"
+    root.mkdir()
+    command = ["unshare", "--mount", sys.executable, "-c", source, BINARY, root, root / mounts[0].name / "f"]
+    assert subprocess.run(command, env=cluster.environment, timeout=120).returncode == 0
