@@ -13,7 +13,8 @@
   So a refusal precedes every write. While the lock is held, a later unit replaces a concurrent positional write, unless the queues suggest an append. The wait for the lock ends after 1 s,
   with the same exception. Also, an entry with the request's range and data now proves an overwrite in a wrapped queue, or for a registered file, so most positional writes avoid all this.
 - **Not a read.** The check has its own transfer, because a read of a hole waits for the writes in flight, which include this one.
-- **Tests.** `test_ring_write_with_unknown_flags_writes_all_or_nothing` and `test_refused_ring_write_of_several_stripe_units_writes_nothing` failed before. The `LockingTest`s
+- **Tests.** `test_ring_write_with_unknown_flags_writes_all_or_nothing` and `test_ring_write_of_several_stripe_units_overwrites_append_to_registered_file` failed before.
+  `test_refused_ring_write_of_several_stripe_units_writes_nothing` asserts the refusal. The `LockingTest`s
   named `PossibleAppend` cover the lock. Three mounts with untraceable appenders stored 225 of 225 records; before, each run had a torn one among its first 14.
 - **Cost.** Two metadata changes and one more round trip for such a write of several units, and the metadata changes for any such write of a shared file. For an untraceable sequential writer
   on a heavily loaded machine, 1 MiB took 11 ms in place of 9, and 4 MiB 42 ms in place of 16 (one run). If its node dies, appenders wait for its session.

@@ -15,6 +15,7 @@ from pathlib import Path
 
 import pytest
 from conftest import REPOSITORY, Cluster
+from mount_support import pause_processes
 from test_mount_data_races import map_locally, pause_storage
 
 sys.path.insert(0, str(REPOSITORY / "tests/audit"))
@@ -228,10 +229,56 @@ def test_write_from_wrapped_queue_overwrites_what_another_mount_has_just_appende
     assert (mounts[1] / "f").read_bytes() == b"oooonnaa"
 
 
+@pytest.mark.usefixtures("ring")
+@pytest.mark.parametrize("other_offset", [(1 << 20) - 10, 1 << 20])
 def test_refused_ring_write_of_several_stripe_units_writes_nothing(
+    mounts: list[Path], other_offset: int
+) -> None:
+    """A write that starts over 1.5 s after the other mount's is not refused, so that round is repeated."""
+    data, offset = bytearray(b"n" * (512 << 10)), (1 << 20) - 10
+    for index in range(10):
+        with contextlib.ExitStack() as stack:
+            paths, ring = [root / str(index) for root in mounts], Ring(stack)
+            paths[0].write_bytes(bytes(offset))
+            files = [stack.enter_context(open(path, "r+b", 0)) for path in paths]
+            event_descriptor = stack.enter_context(open(os.eventfd(0), "rb", 0)).fileno()
+            assert files[0].seek(0, os.SEEK_END) == offset
+            add_delayed_write(ring, event_descriptor, files[0].fileno(), data, offset, IOSQE_ASYNC)
+            ring.erase_entries()
+            os.pwrite(files[1].fileno(), b"aaaa", other_offset)
+            os.eventfd_write(event_descriptor, 1)
+            if (result := ring.complete_requests()) != len(data):
+                break
+            assert paths[1].read_bytes() == bytes(offset) + data
+    assert result == -errno.EAGAIN
+    assert paths[1].read_bytes() == bytes(other_offset) + b"aaaa"
+
+
+@pytest.mark.parametrize("round_index", range(5))
+def test_append_from_wrapped_queue_does_not_undo_truncation(
+    cluster: Cluster, mounts: list[Path], shared_descriptors: list[int], ring: Ring, round_index: int
+) -> None:
+    """The append takes its offset while the truncation waits for the leader."""
+    fcntl.fcntl(shared_descriptors[0], fcntl.F_SETFL, 0)
+    data = bytearray(b"nn")
+    for _ in range(ENTRY_COUNT - 1):
+        ring.add_request(IORING_OP_NOP, -1)
+    ring.complete_requests()
+    ring.add_request(IORING_OP_WRITE, shared_descriptors[0], data, 0, 0, os.RWF_APPEND)
+    with ThreadPoolExecutor(1) as pool:
+        with pause_processes(*(cluster.get_pid(f"metadata-{index}") for index in range(3))):
+            truncation = pool.submit(os.ftruncate, shared_descriptors[1], 0)
+            time.sleep(0.1)
+            append = ring.thread.submit(ring.wait_for_result)
+            time.sleep(0.1)
+        truncation.result(60)
+    outcome = (append.result(60), (mounts[1] / "f").read_bytes())
+    assert outcome in [(-errno.EAGAIN, b""), (2, b""), (2, b"nn")]
+
+
+def test_ring_write_of_several_stripe_units_overwrites_append_to_registered_file(
     mounts: list[Path], shared_descriptors: list[int], ring: Ring
 ) -> None:
-    """io_uring repeats a write with O_DIRECT after EAGAIN, but not after EIO."""
     data, offset = bytearray(b"n" * (512 << 10)), (1 << 20) + 10
     os.ftruncate(shared_descriptors[0], offset)
     ring.register_files(shared_descriptors[0])
