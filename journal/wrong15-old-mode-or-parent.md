@@ -41,7 +41,8 @@ recorded name is now tried first.
 | `ESTALE` for a rename of one moved directory onto another | The kernel's only repetition was spent on the source | The destination then gets an alias node id, so the kernel has no entry to move | `test_rename_of_two_moved_directories` |
 | A rename or `mkdir` on a name that another node had vacated took 1 s | The lookup waited for the agent, which waited for the caller's lock | Such a call waits for 50 ms, and the agent finishes after it | `test_reuse_of_vacated_name_does_not_wait_for_timeout` |
 
-The last three need permission to trace the caller.
+The last three need permission to trace the caller (`test_untraceable_rename_of_two_moved_directories`, expected to fail).
+Random sequences of 80 calls on two mounts had that `ESTALE` in 2 of 68 runs without the permission, and no failure with it.
 
 A model tester found that `..` of `job` took 1 s and was old after another node's `mv current job/previous; mkdir current; mv job current/`. The agent's lookup of
 `current/job` waited for the relocation of the replaced `current`, whose path needs the same entries. The agent's lookups now start that relocation and do not wait for it

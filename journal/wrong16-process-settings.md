@@ -22,7 +22,7 @@ If that job belongs to another user, the program's later metadata requests, such
 **Remaining.** An exported `FAIRFS_JOB` has no effect on redirected input or on the writes before that renewal, and a nonzero `FAIRFS_WRITE_BEHIND` has none at all, because the job and the
 buffer grant come with the open. The mount cannot see a shell's variables then: `environ_read` (fs/proc/base.c) copies only `mm->env_start` to
 `mm->env_end`, the block that the `exec` wrote, and a shell keeps later variables on its heap.
-`test_exported_job_applies_to_redirection` is expected to fail.
+`test_exported_job_applies_to_redirection` and `test_exported_variable_enables_write_behind_for_redirection` are expected to fail.
 
 **Tests.** `tests/integration/test_mount_isolation.py`.
 

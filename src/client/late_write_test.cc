@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "client/test_fixture.h"
 
 namespace fairfs {
@@ -243,6 +245,21 @@ TEST_F(LateWriteTest, LateWriteIsRefusedIfTheServerRestartedWithAnEarlierClock) 
   ASSERT_OK(Write(*other_file.value(), 0, "a"));
   first.transport.interceptor = hold_write;
   EXPECT_FALSE(DeliverWriteAfterPause(/*clock_lead=*/3min));
+}
+
+// A client of 0.2.0 sends no time, and must keep working during an upgrade.
+TEST_F(LateWriteTest, KnownIssueLateWriteWithoutSendTimeIsAdmitted) {
+  writer->Write(0, std::string_view("late"), {kNoTimeout}, [](const Result<void>&) {});
+  isolated_hosts.insert("first");
+  executor.RunFor(3min);
+  WriteRequest write = Decode<WriteRequest>(held_request.second.body).value();
+  write.send_time.reset();
+  held_request.second.body = Encode(write);
+  ASSERT_OK(Wait<Message>([&](auto done) {
+    second.transport.Call(held_request.first, Lane::kData, held_request.second, 1s, std::move(done));
+  }));
+  const bool is_refused = Read(*reader, 0, 10).empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
 }
 
 TEST_F(LateWriteTest, WriterWithAWrongClockAdoptsThatOfTheServer) {

@@ -71,6 +71,20 @@ def test_exported_variable_applies_to_redirection(
         assert writer.wait() == 0
 
 
+@pytest.mark.xfail(strict=True, reason="WRONG16: the buffer grant comes with the shell's open")
+def test_exported_variable_enables_write_behind_for_redirection(cluster: Cluster, mounts: list[Path]) -> None:
+    source = "import os; os.write(2, b'r'); os.read(0, 1); os.write(1, b'data'); os.write(2, b'w')"
+    script = 'export FAIRFS_WRITE_BEHIND=1MiB\n"$0" -c "$1" > "$2"\n'
+    command = ["bash", "-c", script, sys.executable, source, mounts[0] / "f"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stderr=subprocess.PIPE, bufsize=0) as writer:
+        writer.stderr.read(1)
+        with pause_storage(cluster):
+            writer.stdin.write(b"g")
+            is_buffered = bool(select.select([writer.stderr], [], [], 1)[0])
+        writer.wait()
+    assert is_buffered
+
+
 def test_blocked_memory_map_hides_no_settings_of_others(
     cluster: Cluster, mounts: list[Path]
 ) -> None:

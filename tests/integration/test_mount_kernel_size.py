@@ -211,6 +211,30 @@ def test_size_is_real_again_after_crowd_has_closed(mounts: list[Path], writer_in
         wait_until(lambda: get_cached_size(file.fileno()) == 4)
 
 
+def get_position_after_append(descriptor: int) -> int:
+    append_with_descriptor_flag(descriptor)
+    return os.lseek(descriptor, 0, os.SEEK_CUR)
+
+
+def append_without_retry(descriptor: int) -> int:
+    data = ctypes.create_string_buffer(1)
+    vector = (ctypes.c_size_t * 2)(ctypes.addressof(data), 1)
+    return int(ctypes.CDLL(None).pwritev2(descriptor, vector, 1, ctypes.c_long(-1), os.RWF_APPEND))
+
+
+@pytest.mark.xfail(reason="WRONG20: the kernel uses its unbounded size without a request", strict=False)
+@pytest.mark.parametrize(
+    "call, expected", [(get_size_from_fionread, 4), (get_position_after_append, 5), (append_without_retry, 1)]
+)
+def test_call_beside_crowd_uses_real_size(
+    mounts: list[Path], call: Callable[[int], int], expected: int
+) -> None:
+    with open(mounts[0] / "f", "w+b", 0) as file, contextlib.ExitStack() as stack:
+        writers = [stack.enter_context(open(mounts[0] / "f", "r+b", 0)) for _ in range(CROWD_SIZE)]
+        writers[0].write(b"data")
+        assert call(file.fileno()) == expected
+
+
 def test_size_is_real_again_after_lease_has_expired(mounts: list[Path]) -> None:
     (mounts[0] / "f").write_bytes(b"old")
     with open(mounts[0] / "f", "rb", 0) as file:

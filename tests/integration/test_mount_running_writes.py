@@ -52,6 +52,11 @@ def test_store_after_read_on_third_mount_is_kept(cluster, mounts):
         assert clear_flag_after_read([*mounts, root / mounts[0].name], reader_index=2) == b"\0"
 
 
+@pytest.mark.xfail(reason="LOSS47: the mapping's mount does not know of the read", strict=False)
+def test_store_after_read_on_writing_mount_is_kept(mounts):
+    assert clear_flag_after_read(mounts, reader_index=0) == b"\0"
+
+
 def test_kernel_has_size_that_read_has_shown(mounts):
     with map_file(mounts, 100) as (descriptors, _), ThreadPoolExecutor() as pool:
 

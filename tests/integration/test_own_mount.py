@@ -79,6 +79,20 @@ def test_link_does_not_wait_for_agent(tmp_path: Path, is_traceable: bool) -> Non
     assert run_as_mount_owner(body, tmp_path).strip("[]()") == "2, 4096"
 
 
+@pytest.mark.xfail(strict=False, reason="WRONG15: the mount cannot read the paths of the rename")
+def test_untraceable_rename_of_two_moved_directories(tmp_path: Path) -> None:
+    body = """
+        import ctypes
+        for name in ("old/source/entry", "old/target", "first", "second"):
+            (own_home / name).mkdir(parents=True)
+        os.rename(shared_home / "old/source", shared_home / "first/source")
+        os.rename(shared_home / "old/target", shared_home / "second/target")
+        ctypes.CDLL(None).prctl(4, 0, 0, 0, 0)  # PR_SET_DUMPABLE
+        os.rename(own_home / "first/source", own_home / "second/target")
+        return os.listdir(own_home / "second/target")"""
+    assert run_as_mount_owner(body, tmp_path) == "['entry']"
+
+
 def test_open_directory_is_listed_after_chmod(tmp_path: Path) -> None:
     body = """
         (own_home / "entry").touch()
