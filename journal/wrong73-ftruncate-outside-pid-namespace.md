@@ -3,8 +3,10 @@
 - **Found by** a model developer, who checked a lead about `IORING_OP_FTRUNCATE`. Four threads each truncated a file to its present size, and 55 of 200 calls failed.
 - **Cause.** The mount refuses the kernel's own truncation after a failed write. It tells that from a program's by the read of `security.capability`, which must be the thread's preceding request.
   All threads outside its PID namespace have id 0, so another thread's request could come between.
-- **Fix.** For thread id 0, the checks are counted by file. Each `setattr` consumes one, and a write that may extend the file discards them.
+- **Fix.** For thread id 0, the checks are counted by file. Each `setattr` consumes one, and a write that may extend the file discards them if it fails, or if the last is over 10 s old.
 - **Test.** `test_ftruncate_from_outer_pid_namespace_gives_ecanceled.py` failed before.
 - **Cost.** None.
-- **Limit.** Such a write of the same file between the check and its truncation could still cause the error. 40 truncations beside two appending threads did not show that.
+- **First fix.** Each such write discarded the checks on its arrival, and 27 of 40 truncations beside a writer still failed (`test_ftruncate_beside_write_gives_ecanceled.py`).
+- **Still open** if a write fails between the check and its truncation (that script with `--failing`, expected to fail), or if those are over 10 s apart. `fuse_do_truncate` (fs/fuse/file.c)
+  sends the same fields as `ftruncate`. Executing the request could remove another node's append, and a success without effect could omit a truncation.
 - **The lead.** `IORING_OP_FTRUNCATE` did not fail within the namespace: `test_ring_truncation_succeeds_at_present_and_earlier_sizes` also passed before.

@@ -314,7 +314,10 @@ void TruncateUnderOwnerLocks(const KernelRequest& request, FileId file, std::sha
 // All threads outside the mount's PID namespace share one PathWalk, so their checks are counted by file.
 void RecordCapabilityCheck(const KernelRequest& request, FileId file) {
   if (request.GetThreadId() != 0) return request.walk().RecordCapabilityCheck();
-  if (MountFile* state = request.mount().files.Find(file)) ++state->capability_check_count;
+  if (MountFile* state = request.mount().files.Find(file)) {
+    ++state->capability_check_count;
+    state->capability_check_time = request.mount().loop.GetTime();
+  }
 }
 
 bool TakeCapabilityCheck(const KernelRequest& request, FileId file) {

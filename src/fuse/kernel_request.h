@@ -56,7 +56,10 @@ class KernelRequest {
     return {[this] { return BuildContext(); }, options_};
   }
 
+  // The kernel may truncate `file` if this write fails, and no earlier capability check must admit that.
+  void RecordExtendedFile(FileId file) { extended_file_ = file; }
   void ReplyError(int error_number) const {
+    if (MountFile* state = mount_.files.Find(extended_file_)) state->capability_check_count = 0;
     fuse_reply_err(request_, error_number == ESTALE ? walk_->HandleStaleInode() : error_number);
   }
 
@@ -92,6 +95,7 @@ class KernelRequest {
   MountState& mount_;
   std::shared_ptr<PathWalk> walk_;
   CallOptions options_;
+  FileId extended_file_;
 };
 
 // Without timeouts.

@@ -1,0 +1,41 @@
+"""ftruncate to the present size gives ECANCELED outside the mount's PID namespace, beside writes of the file.
+
+With --failing the writes fail with EFBIG. With --control, the mount is in the threads' PID namespace.
+"""
+import collections
+import contextlib
+import os
+import subprocess
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+from mount_cluster import FAIRFS, IS_CONTROL, Cluster, exit_with_verdict, wait_until
+
+errors, stop_event = collections.Counter(), threading.Event()
+
+
+def write_until_stopped(descriptor):
+    while not stop_event.is_set():
+        with contextlib.suppress(OSError):
+            os.pwrite(descriptor, b"x", 1 << 61 if "--failing" in sys.argv else 99)
+
+
+with Cluster() as cluster:
+    mount_point = cluster.directory / "a"
+    mount_point.mkdir()
+    prefix = [] if IS_CONTROL else ["unshare", "--pid", "--fork", "--kill-child"]
+    cluster.mount_processes[mount_point] = subprocess.Popen(
+        [*prefix, FAIRFS, "mount", "--foreground", mount_point], env=cluster.environment
+    )
+    wait_until(lambda: os.path.ismount(mount_point), timeout=30)
+    with open(mount_point / "f", "wb", 0) as file, ThreadPoolExecutor(1) as executor:
+        executor.submit(write_until_stopped, file.fileno())
+        for _ in range(40):
+            try:
+                os.ftruncate(file.fileno(), 100)
+            except OSError as error:
+                errors[error.strerror] += 1
+        stop_event.set()
+print(f"expected no errors, got {dict(errors)}")
+exit_with_verdict(bool(errors))
