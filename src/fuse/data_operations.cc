@@ -293,11 +293,14 @@ void StartDirectRead(const KernelRequest& request, MountHandle& handle, const Sh
   handle.read_range.RecordRequest();
   // Unlike a count of 0, this is no false end of file if `read` is a new call.
   if (handle.short_reads.RecordRead(read.thread_id, sample)) return request.ReplyError(EINTR);
+  const auto serve = [&handle, read, info](const KernelRequest& self) {
+    WaitForClosedLostLocks(self, handle, [=, &handle] { ServeDirectRead(self, handle, read, info); });
+  };
   VerifyRingPosition(
       request, handle.read_range, sample,
       [=, &handle] {
-        WaitForClosedLostLocks(request, handle,
-                               [=, &handle] { ServeDirectRead(request, handle, read, info); });
+        WaitForOwnClosedLocks(request, handle.id, SelectLocksOfReader(read.thread_id, info.lock_owner),
+                              request.MakeContinuation<void>(serve));
       },
       [read, &handle] { handle.short_reads.RecordRefusal(read); });
 }
@@ -772,11 +775,15 @@ void CopyRange(fuse_req_t raw_request, fuse_ino_t, off_t source_offset, fuse_fil
   const auto copy = std::make_shared<RangeCopy>(
       request, RangeCopy::Position{request.GetHandle(source).shared_from_this(), uint64_t(source_offset)},
       RangeCopy::Position{writer, uint64_t(destination_offset)}, std::min<uint64_t>(length, kMaxCopyLength));
-  VerifyOwnerLocks(request, *writer, SelectLocksOfThread(request.GetThreadId()), [request, writer, copy] {
-    ClearSetIdBitsForWriter(request, writer, [request, writer, copy] {
-      ApplyWriterSettings(request, writer, [copy] { copy->Start(); });
+  const auto start = [writer, copy](const KernelRequest& self) {
+    VerifyOwnerLocks(self, *writer, SelectLocksOfThread(self.GetThreadId()), [self, writer, copy] {
+      ClearSetIdBitsForWriter(self, writer, [self, writer, copy] {
+        ApplyWriterSettings(self, writer, [copy] { copy->Start(); });
+      });
     });
-  });
+  };
+  WaitForOwnClosedLocks(request, request.GetHandle(source).id, SelectLocksOfThread(request.GetThreadId()),
+                        request.MakeContinuation<void>(start));
 }
 
 void ExtendFile(const KernelRequest& request, const MountHandle& handle, uint64_t end) {

@@ -79,6 +79,7 @@ def descriptors_after_lock_loss(cluster):
         lock_calls = dict.fromkeys(("written", "changed", "stored", "shared", "unattributed"), fcntl.lockf)
         lock_calls["mapped"] = fcntl.flock
         lock_calls.update({f"closed_{name}": fcntl.flock for name in CALLS_AFTER_CLOSE})
+        lock_calls.update(closed_pread=lock_open_file_description, closed_copy=lock_open_file_description)
         lock_calls.update(mapped_twice=fcntl.lockf, preloaded=fcntl.lockf, **DESCRIPTION_LOCK_CALLS)
         for name, lock_file in lock_calls.items():
             (other / name).write_bytes(b"old")
@@ -142,6 +143,18 @@ def test_call_succeeds_directly_after_close_of_lost_flock(descriptors_after_lock
         os.dup2(replacement.fileno(), locked)  # Closes the file, and leaves a descriptor for the fixture.
         CALLS_AFTER_CLOSE[call_name](second)
     assert os.pread(second, 5, 0) == b"new\0"
+
+
+@pytest.mark.parametrize("call_name", ["pread", "copy"])
+def test_read_succeeds_directly_after_close_of_lost_description_lock(descriptors_after_lock_loss, call_name):
+    locked, second = descriptors_after_lock_loss[f"closed_{call_name}"]
+    with pytest.raises(OSError, match="Input/output error"):
+        os.pread(second, 3, 0)
+    with open(os.devnull) as replacement, open(f"{get_path(second)}-copy", "w+b", 0) as copy:
+        os.dup2(replacement.fileno(), locked)
+        if call_name == "copy":
+            assert os.copy_file_range(second, copy.fileno(), 3, 0, 0) == 3
+        assert os.pread(copy.fileno() if call_name == "copy" else second, 3, 0) == b"new"
 
 
 def get_path(descriptor):
