@@ -53,17 +53,26 @@ int ConvertDirectoryError(const Error& error) {
   return error.code == ErrorCode::kStaleHandle ? ENOENT : ConvertToErrno(error.code);
 }
 
-// Sends a request that makes the entry `name`, and replies with its inode.
+// Each alias is new, because an earlier one may still have an entry in another parent.
+NodeId AllocateAliasBits(MountState& mount) {
+  return kRenameAliasBit | mount.directories.AllocateAliasNumber() << kAliasNumberShift;
+}
+
+// Sends a request that makes the entry `name`, and replies with its inode. A directory in an alias `parent`
+// gets an alias too.
 template <typename Request>
-void MakeEntry(fuse_req_t raw_request, const PathReference& name, Request change) {
+void MakeEntry(fuse_req_t raw_request, NodeId parent, const PathReference& name, Request change) {
   const KernelRequest request(raw_request);
   // If the name exists, the caller's next lookup must not find it cached as missing.
   request.mount().metadata.Erase(name.base);
   request.CallMetadata(std::move(change),
-                       [name](const KernelRequest& self, const FileAttributes& attributes) {
-                         if (attributes.type == FileType::kDirectory)
+                       [parent, name](const KernelRequest& self, const FileAttributes& attributes) {
+                         NodeId node = attributes.inode;
+                         if (attributes.type == FileType::kDirectory) {
                            self.mount().directories.RecordName(name, FileId{attributes.inode});
-                         ReplyNode(self, attributes.inode, attributes, 0s, /*is_new_entry=*/true);
+                           if (parent != name.base.value) node |= AllocateAliasBits(self.mount());
+                         }
+                         ReplyNode(self, node, attributes, 0s, /*is_new_entry=*/true);
                        });
 }
 
@@ -71,7 +80,8 @@ void MakeEntry(fuse_req_t raw_request, const PathReference& name, Request change
 // meanwhile.
 class Lookup : public std::enable_shared_from_this<Lookup> {
  public:
-  Lookup(KernelRequest request, PathReference name) : request_(std::move(request)), name_(std::move(name)) {}
+  Lookup(KernelRequest request, PathReference name, bool is_in_alias)
+      : request_(std::move(request)), name_(std::move(name)), is_in_alias_(is_in_alias) {}
 
   void FindInode() {
     MountState& mount = request_.mount();
@@ -136,9 +146,10 @@ class Lookup : public std::enable_shared_from_this<Lookup> {
   }
 
   void SendReply() {
-    if (RecordDirectory(FileId{attributes_.type == FileType::kDirectory ? attributes_.inode : 0}))
-      return InspectCall();
-    ReplyWithAlias(0);
+    const bool is_directory = attributes_.type == FileType::kDirectory;
+    const bool needs_move = RecordDirectory(FileId{is_directory ? attributes_.inode : 0});
+    if (is_directory && is_in_alias_) return ReplyWithAlias(AllocateAliasBits(request_.mount()));
+    needs_move ? InspectCall() : ReplyWithAlias(0);
   }
 
   // The kernel repeats no creation, and a rename only once, if it fails to move the entry of a last
@@ -147,29 +158,31 @@ class Lookup : public std::enable_shared_from_this<Lookup> {
     MountState& mount = request_.mount();
     const uint32_t thread_id = request_.GetThreadId();
     const auto needs_alias = std::make_shared<std::atomic<bool>>(false);
+    const auto is_created = std::make_shared<std::atomic<bool>>(false);
     mount.inspector.Inspect(
         thread_id,
         [&mount, deadline = mount.loop.GetTime() + kPathInspectionTimeout] {
           return mount.loop.GetTime() >= deadline;
         },
-        [self = shared_from_this(), needs_alias](const ProcessSettings&) {
-          self->ReplyMovedDirectory(*needs_alias);
+        [self = shared_from_this(), needs_alias, is_created](const ProcessSettings&) {
+          const bool has_created_name = *is_created;
+          self->request_.walk().RecordCreatedName(has_created_name ? self->name_.path : "");
+          self->ReplyMovedDirectory(*needs_alias || has_created_name);
         },
-        [thread_id, name = name_.path, needs_alias,
+        [thread_id, name = name_.path, needs_alias, is_created,
          may_be_repeated = detached_directory_ == FileId{} && request_.walk().MayBeRepeatedRename(name_),
-         may_be_destination = request_.walk().FollowsRelocatedDirectory()] {
+         may_be_destination = request_.walk().FollowsRelocatedDirectory(),
+         has_refused_alias = request_.walk().HasRefusedAlias()] {
           const NameOccurrences occurrences =
               may_be_repeated ? FindNameInRenameCall(thread_id, name) : NameOccurrences();
-          *needs_alias = (occurrences.is_last && (!occurrences.is_ancestor || may_be_destination)) ||
-                         IsCreatingName(thread_id, name);
+          *needs_alias = occurrences.is_last && (!occurrences.is_ancestor || may_be_destination);
+          *is_created = !has_refused_alias && IsCreatingName(thread_id, name);
         });
   }
 
   void ReplyMovedDirectory(bool needs_alias) {
     MountState& mount = request_.mount();
-    // Each alias is new, because an earlier one may still have an entry in another parent.
-    if (needs_alias)
-      return ReplyWithAlias(kRenameAliasBit | mount.directories.AllocateAliasNumber() << kAliasNumberShift);
+    if (needs_alias) return ReplyWithAlias(AllocateAliasBits(mount));
     if (detached_directory_ == FileId{}) {
       request_.walk().RecordMovedDirectory(FileId{attributes_.inode}, /*is_detached=*/false);
       // A repeated walk then sends a getattr before it takes any lock, and that waits for the agent's lookup.
@@ -192,6 +205,7 @@ class Lookup : public std::enable_shared_from_this<Lookup> {
 
   const KernelRequest request_;
   const PathReference name_;
+  const bool is_in_alias_;
   FileAttributes attributes_;
   FileId detached_directory_;  // The directory that `name_` had before, or zero.
 };
@@ -221,8 +235,10 @@ void LookUp(fuse_req_t raw_request, fuse_ino_t parent, const char* name) {
   if (parent == FUSE_ROOT_ID && name == request.mount().files.probe_directory())
     return ReplyProbeDirectory(request);
   // The alias was not a final component. The kernel would attach entries to it, and no relocation moves an
-  // alias, so their ancestors would stay old. The kernel repeats the walk.
-  if (parent != GetFileId(parent).value) {
+  // alias, so their ancestors would stay old. The kernel repeats the walk, except for the last lookup of a
+  // creation, which therefore continues in the alias.
+  const bool is_in_alias = parent != GetFileId(parent).value;
+  if (is_in_alias && name != request.walk().created_name()) {
     request.walk().RecordRefusedAlias(GetFileId(parent));
     fuse_reply_err(raw_request, ESTALE);
     return;
@@ -231,7 +247,7 @@ void LookUp(fuse_req_t raw_request, fuse_ino_t parent, const char* name) {
   const bool is_detached = request.walk().is_moved_directory_detached();
   request.walk().BeginLookup();
   const PathReference path{GetFileId(parent), name};
-  const auto lookup = std::make_shared<Lookup>(request, path);
+  const auto lookup = std::make_shared<Lookup>(request, path, is_in_alias);
   // The agent's lookup of `path` would wait for this one.
   if (moved_directory == FileId{} || moved_directory == request.mount().directories.FindDirectory(path))
     return lookup->FindInode();
@@ -264,7 +280,7 @@ void ReadLink(fuse_req_t raw_request, fuse_ino_t node) {
 void MakeNode(fuse_req_t request, fuse_ino_t parent, const char* name, FileType type, mode_t mode,
               const char* target = "", dev_t device_number = 0) {
   const PathReference path{GetFileId(parent), name};
-  MakeEntry(request, path,
+  MakeEntry(request, parent, path,
             MakeNodeRequest{.path = path,
                             .type = type,
                             .mode = mode & ALLPERMS,
@@ -380,7 +396,7 @@ void AddNamespaceOperations(fuse_lowlevel_ops& operations) {
   };
   operations.link = [](fuse_req_t request, fuse_ino_t node, fuse_ino_t parent, const char* name) {
     const PathReference path{GetFileId(parent), name};
-    MakeEntry(request, path, LinkRequest{.source = {GetFileId(node)}, .destination = path});
+    MakeEntry(request, parent, path, LinkRequest{.source = {GetFileId(node)}, .destination = path});
   };
   operations.readlink = ReadLink;
   operations.forget = [](fuse_req_t request, fuse_ino_t node, uint64_t reference_count) {

@@ -92,8 +92,12 @@ class PathWalk {
     return symlink_.first == symlink ? &symlink_.second : nullptr;
   }
 
+  // `name` is that of the last alias if the caller creates an entry of that name, and otherwise empty.
+  void RecordCreatedName(std::string name) { created_name_ = std::move(name); }
+  const std::string& created_name() const { return created_name_; }
   // An alias of `directory` was not a last component. The repeated walk gets none.
   void RecordRefusedAlias(FileId directory);
+  bool HasRefusedAlias() const { return refused_directory_ != FileId{}; }
 
  private:
   void Reset();
@@ -108,6 +112,7 @@ class PathWalk {
   bool is_moved_directory_detached_ = false;
   FileId relocated_directory_;
   FileId refused_directory_;
+  std::string created_name_;
   std::pair<PathReference, FileId> found_directory_;
   FileId preceding_directory_;         // Under the name that was looked up before that of `found_directory_`.
   bool has_permission_check_ = false;  // Since the last FinishLookup.

@@ -503,3 +503,35 @@ def test_written_file_can_be_linked_after_removal_of_remote_link(
         finally:
             writer.kill()
     assert (local / "f").stat().st_nlink == 1
+
+
+@pytest.mark.parametrize("inner_name", ["model", "inner"])
+@pytest.mark.parametrize(
+    "command",
+    [
+        "link model/main bin/model",
+        "link model/model/main bin/model",
+        "link current/main nested/model",
+        "link file current/model",
+        "mkdir current/model",
+        "mkdir nested/model",
+        "mkdir current/build/model",
+        "mkfifo current/model",
+    ],
+)
+def test_creation_passes_moved_directory_of_the_same_name(
+    mounts: list[Path], tmp_path: Path, command: str, inner_name: str
+) -> None:
+    """The result and the tree must equal those on a local file system."""
+    setup = """
+        mkdir -p bin old/{model/build,inner}
+        touch file old/{model,inner}/main
+        ln -s model current
+        ln -s model/model nested"""
+    outputs = []
+    for local, remote in (mounts, (tmp_path, tmp_path)):
+        run_shell(setup, local)
+        os.rename(remote / "old/model", remote / "model")
+        os.rename(remote / "old/inner", remote / "model" / inner_name)
+        outputs.append(run_shell(f"{command} 2>&1 || true; find . -printf '%p %y\\n' | sort", local))
+    assert outputs[0] == outputs[1]
