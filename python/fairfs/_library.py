@@ -277,7 +277,10 @@ class _BufferView(ctypes.Structure):
 def get_address(view: memoryview) -> int:
     """Return the address of contiguous memory, valid while `view` is. ctypes refuses read-only views."""
     buffer = _BufferView()
-    ctypes.pythonapi.PyObject_GetBuffer(ctypes.py_object(view), ctypes.byref(buffer), _ANY_CONTIGUOUS)
-    address = buffer.address or 0
-    ctypes.pythonapi.PyBuffer_Release(ctypes.byref(buffer))
-    return address
+    api, pointer = ctypes.pythonapi, ctypes.byref(buffer)
+    steps = [
+        functools.partial(api.PyObject_GetBuffer, ctypes.py_object(view), pointer, _ANY_CONTIGUOUS),
+        functools.partial(api.PyBuffer_Release, pointer),
+    ]
+    list(map(operator.call, steps))  # No bytecode runs between the steps, so no signal skips the release.
+    return buffer.address or 0

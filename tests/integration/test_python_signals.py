@@ -98,6 +98,28 @@ assert buffers == copies
     assert start_python(PRELUDE + source, env=cluster.environment).wait(timeout=120) == 0
 
 
+def test_interrupt_at_any_line_of_get_address_releases_the_buffer(cluster):
+    source = """
+from fairfs._library import get_address
+def interrupt(frame, event, argument):
+    global remaining_count
+    remaining_count -= 1
+    if remaining_count == 0:
+        raise KeyboardInterrupt
+    return interrupt
+for remaining_count in range(1, 30):
+    with memoryview(bytearray(8)) as view:
+        try:
+            sys.settrace(interrupt)
+            get_address(view)
+        except KeyboardInterrupt:
+            pass
+        sys.settrace(None)
+assert remaining_count > 0
+"""
+    assert start_python(PRELUDE + source, env=cluster.environment).wait(timeout=120) == 0
+
+
 def test_zarr_does_not_take_a_timeout_for_a_missing_chunk(start_cluster):
     cluster = start_cluster("--servers", 2)
     path = str(cluster.config_path)
