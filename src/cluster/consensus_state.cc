@@ -52,6 +52,27 @@ void DescribeEtcdMembers(const std::vector<Result<ConsensusStatus>>& statuses, s
   }
 }
 
+// Requires DescribeEtcdMembers.
+void InspectWaitingLogs(const std::vector<Result<ConsensusStatus>>& statuses, ConsensusState& state) {
+  LogMark applied;
+  for (const Result<ConsensusStatus>& status : statuses) {
+    if (status && status->replica.applied_index > applied.index)
+      applied = {status->replica.witnessed.log_id, status->replica.applied_index};
+  }
+  const bool has_quorum = std::ranges::count(state.etcd_failures, "") != 0;
+  for (const Result<ConsensusStatus>& status : statuses) {
+    if (!status) continue;
+    for (const EtcdMemberReport& report : status->waiting_members) {
+      state.has_waiting_log |= report.has_log;
+      // Its last entry may be uncommitted.
+      if (has_quorum && report.has_log && report.is_in_doubt && report.position.log_id == applied.log_id &&
+          report.position.index > applied.index + 1) {
+        state.member_ahead_of_quorum = report.index;
+      }
+    }
+  }
+}
+
 }  // namespace
 
 std::vector<std::string> ConsensusState::ListProblems() const {
@@ -77,6 +98,7 @@ ConsensusState ObserveConsensus(AdminClient& client) {
       client.CallMetadataServers(GetConsensusStatusRequest(), kStatusTimeout);
   ConsensusState state;
   DescribeEtcdMembers(statuses, client.config().etcd_members.size(), state);
+  InspectWaitingLogs(statuses, state);
   std::set<ReplicaState> replica_states;
   std::set<uint32_t> map_holders;
   for (size_t index = 0; index < statuses.size(); ++index) {
@@ -128,6 +150,16 @@ Result<void> RestartMetadataLog(AdminClient& client) {
                      "first restart storage servers {}, whose cluster map may be newer than the metadata",
                      fmt::join(state.map_holders, ", "));
   }
+  if (state.member_ahead_of_quorum) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "etcd member {0} has changes that the running members lack; to keep them, stop those "
+                     "members, move their directories away and start them again, or else stop member {0}; "
+                     "then repeat this command",
+                     *state.member_ahead_of_quorum);
+  }
+  const auto no_metadata_error =
+      MakeError(ErrorCode::kNotFound, "no metadata server that answers has any metadata; restore a backup");
+  if (!state.may_have_metadata && !state.has_waiting_log) return no_metadata_error;
   const AcceptMetadataLossRequest request{((state.witnessed_index >> kRestartIndexShift) + 1)
                                           << kRestartIndexShift};
   const TimePoint deadline = Clock::now() + kRestartTimeout;
@@ -141,8 +173,7 @@ Result<void> RestartMetadataLog(AdminClient& client) {
     const bool has_restarted = state.witnessed_index >= request.restart_index;
     if (!has_restarted && !state.may_have_metadata && std::ranges::count(state.etcd_failures, "") != 0 &&
         state.is_in_doubt)
-      return MakeError(ErrorCode::kNotFound,
-                       "no metadata server that answers has any metadata; restore a backup");
+      return no_metadata_error;
     if (Clock::now() > deadline && (!has_restarted || state.is_in_doubt)) {
       return MakeError(ErrorCode::kDeadlineExceeded, "the metadata log has not restarted in {} s: {}",
                        kRestartTimeout / 1s, fmt::join(state.ListProblems(), "; "));

@@ -1,6 +1,7 @@
 // What the metadata servers report about themselves and about etcd, with or without a leader.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -18,6 +19,9 @@ struct ConsensusState {
   // No leader can be elected until an absent daemon returns or RestartMetadataLog accepts a loss.
   bool is_in_doubt = false;
   bool may_have_metadata = false;  // A server that answers holds some state, or may replay it.
+  bool has_waiting_log = false;    // An etcd member that waits has a log.
+  // An etcd member that waits beside a quorum, with entries that no metadata server has applied.
+  std::optional<uint32_t> member_ahead_of_quorum;
   uint64_t witnessed_index = 0;
   std::vector<uint32_t> map_holders;  // As in ConsensusStatus.
   std::vector<std::string> releases;  // Of each metadata server; empty if it does not answer.

@@ -69,7 +69,9 @@ class StartPolicy {
               log_.has_majority};
     const bool is_any_running = std::ranges::any_of(members_, &EtcdMemberObservation::is_running);
     if (!IsMajority([](const EtcdMemberReport& report) { return report.has_log; })) {
-      if (observation_.is_loss_accepted && !is_any_running && FindBestMember() == own_index_)
+      // Without any metadata, an empty cluster would only exclude the log of a member that returns.
+      if (observation_.is_loss_accepted && !is_any_running && FindBestMember() == own_index_ &&
+          (own_.has_log || log_.id != 0))
         return {kStartAlone};
       return {kWaitInDoubt, own_.has_log ? "no majority of the members is up with a log"
                                          : "its directory has no usable log"};

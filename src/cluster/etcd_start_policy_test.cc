@@ -72,5 +72,9 @@ TEST(EtcdStartPolicyTest, AcceptedLossStartsTheBestLogThatIsPresent) {
   EXPECT_EQ(Decide({MakeEmpty(), MakeEmpty(), MakeEmpty()}, {50}, true), kStartAlone);
 }
 
+TEST(EtcdStartPolicyTest, EmptyMembersFormNoClusterWithoutAnyMetadata) {
+  EXPECT_EQ(Decide({MakeEmpty(), MakeEmpty(), {}}, {0, 0}, /*is_loss_accepted=*/true), kWaitInDoubt);
+}
+
 }  // namespace
 }  // namespace fairfs

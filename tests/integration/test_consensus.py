@@ -168,6 +168,64 @@ def test_accepted_loss_replaces_a_majority_of_empty_members(
     assert all(max(list_log_indexes(cluster, index)) >= 1 << 32 for index in range(3))
 
 
+def leave_file_only_in_first_etcd_log(cluster: Cluster, tmp_path: Path) -> bytes:
+    """Stop the cluster, and roll every other etcd and metadata directory back to before the file "new"."""
+    put_file(cluster, "old")
+    time.sleep(6)  # The metadata servers flush their directories every 5 s.
+    cluster.control("down")
+    names = ["etcd-1", "etcd-2", "metadata-0"]
+    for name in names:
+        synchronize_directory(cluster.directory / name, tmp_path / name)
+    # A single metadata server does not trim the log.
+    control_daemons(cluster, "restart", etcd=[0, 1, 2], metadata=[0], server=[0, 1])
+    data = put_file(cluster, "new")
+    list_log_indexes(cluster, member_index=0)  # A linearizable read waits until the member has every entry.
+    cluster.control("down")
+    for name in names:
+        synchronize_directory(tmp_path / name, cluster.directory / name)
+    return data
+
+
+def test_refused_acceptance_does_not_exclude_the_best_log(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    cluster = start_cluster("--servers", 2)
+    data = leave_file_only_in_first_etcd_log(cluster, tmp_path)
+    for name in ("etcd-1", "etcd-2", "metadata-1", "metadata-2"):
+        shutil.rmtree(cluster.directory / name)
+    control_daemons(cluster, "restart", etcd=[1, 2], metadata=[1, 2], server=[0, 1])
+    wait_until(lambda: "restore a backup" in list_problems(cluster))
+    assert "restore a backup" in cluster.run("metadata", "accept-loss", check=False).stderr
+
+    cluster.control("restart", "--etcd=0", "--metadata=0", "--no-wait")
+    wait_until(lambda: re.search(f"member 0 waits.*{ACCEPT_COMMAND}", list_problems(cluster), re.DOTALL))
+    cluster.run("metadata", "accept-loss")
+    assert get_file(cluster, "new") == data
+
+
+def test_loss_is_not_accepted_while_a_waiting_member_is_ahead_of_the_quorum(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    cluster = start_cluster("--servers", 2)
+    data = leave_file_only_in_first_etcd_log(cluster, tmp_path)
+    for index in (1, 2):
+        shutil.rmtree(cluster.directory / f"etcd-{index}")
+        (cluster.directory / f"etcd-{index}.bootstrap").touch()
+    control_daemons(cluster, "restart", etcd=[1, 2], metadata=[0, 1, 2], server=[0, 1])
+    wait_until(lambda: "etcd lacks entries" in list_problems(cluster))
+    cluster.control("restart", "--etcd=0", "--no-wait")
+    wait_until(lambda: "were rolled back" in list_problems(cluster))
+    assert "etcd member 0 has changes" in cluster.run("metadata", "accept-loss", check=False).stderr
+
+    control_daemons(cluster, "kill", etcd=[1, 2])
+    for index in (1, 2):
+        shutil.rmtree(cluster.directory / f"etcd-{index}")
+    cluster.control("restart", "--etcd=1", "--etcd=2", "--no-wait")
+    wait_until(lambda: re.search("member 0 waits: no majority.*\n.*waits.*\n.*waits", list_problems(cluster)))
+    cluster.run("metadata", "accept-loss")
+    assert get_file(cluster, "new") == data
+
+
 def test_old_metadata_directories_wait_for_the_only_current_one(
     start_cluster: StartCluster, tmp_path: Path
 ) -> None:
