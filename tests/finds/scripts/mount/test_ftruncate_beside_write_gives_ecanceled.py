@@ -31,7 +31,7 @@ with Cluster() as cluster:
     wait_until(lambda: os.path.ismount(mount_point), timeout=30)
     with open(mount_point / "f", "wb", 0) as file, ThreadPoolExecutor(1) as executor:
         executor.submit(write_until_stopped, file.fileno())
-        for _ in range(40):
+        for _ in range(1000 if "--failing" in sys.argv else 40):
             try:
                 os.ftruncate(file.fileno(), 100)
             except OSError as error:
