@@ -54,6 +54,11 @@ std::vector<SavedDirectoryName> DirectoryTracker::ListNames() const {
   return names;
 }
 
+std::string DirectoryTracker::GetRecordedName(FileId directory) const {
+  const auto name = names_.find(directory);
+  return name == names_.end() ? "" : name->second.second;
+}
+
 FileId DirectoryTracker::FindDirectory(const PathReference& name) const {
   const auto entry = directories_.find({name.base, name.path});
   return entry == directories_.end() ? FileId{} : entry->second;

@@ -33,6 +33,8 @@ class DirectoryTracker {
   // other directory that it had there, or zero.
   FileId RecordName(const PathReference& name, FileId directory);
   std::vector<SavedDirectoryName> ListNames() const;
+  // Returns the kernel's name of `directory` in its parent, or an empty string.
+  std::string GetRecordedName(FileId directory) const;
   // Returns the directory that the kernel has under `name`, or zero.
   FileId FindDirectory(const PathReference& name) const;
 

@@ -169,14 +169,15 @@ class Lookup : public std::enable_shared_from_this<Lookup> {
           self->request_.walk().RecordCreatedName(has_created_name ? self->name_.path : "");
           self->ReplyMovedDirectory(*needs_alias || has_created_name);
         },
-        [thread_id, name = name_.path, needs_alias, is_created,
+        [thread_id, name = name_.path, parent_name = mount.directories.GetRecordedName(name_.base),
+         needs_alias, is_created,
          may_be_repeated = detached_directory_ == FileId{} && request_.walk().MayBeRepeatedRename(name_),
          may_be_destination = request_.walk().FollowsRelocatedDirectory(),
          has_refused_alias = request_.walk().HasRefusedAlias()] {
           const NameOccurrences occurrences =
               may_be_repeated ? FindNameInRenameCall(thread_id, name) : NameOccurrences();
           *needs_alias = occurrences.is_last && (!occurrences.is_ancestor || may_be_destination);
-          *is_created = !has_refused_alias && IsCreatingName(thread_id, name);
+          *is_created = !has_refused_alias && IsCreatingName(thread_id, parent_name, name);
         });
   }
 

@@ -685,17 +685,19 @@ NameOccurrences FindNameInRenameCall(uint32_t thread_id, std::string_view name) 
   return occurrences;
 }
 
-bool IsCreatingName(uint32_t thread_id, std::string_view name) {
+bool IsCreatingName(uint32_t thread_id, std::string_view parent_name, std::string_view name) {
   const Result<SystemCall> call = WaitForSystemCall(thread_id);
   const std::optional<uint64_t> address = call ? FindCreatedPathAddress(*call) : std::nullopt;
   if (!address) return false;
   const std::vector<char> bytes = ReadProcessArray<char>(thread_id, *address, PATH_MAX);
   const auto end = std::ranges::find(bytes, '\0');
   if (end == bytes.end()) return false;
-  const std::string path = "/" + std::string(bytes.begin(), end) + "/";
+  std::string path = "/" + std::string(bytes.begin(), end) + "/";
+  const auto are_slashes = [](char first, char second) { return first == '/' && second == '/'; };
+  path.erase(std::unique(path.begin(), path.end(), are_slashes), path.end());
   const size_t index = path.find(fmt::format("/{}/", name));
-  return index != std::string::npos &&
-         path.find_first_not_of('/', index + name.size() + 1) == std::string::npos;
+  return index != std::string::npos && (index + name.size() + 2 == path.size() ||
+                                        path.ends_with(fmt::format("/{}/{}/", parent_name, name)));
 }
 
 Result<bool> IsInInodeLockingCall(uint32_t thread_id) {

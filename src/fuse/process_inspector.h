@@ -103,8 +103,9 @@ NameOccurrences FindNameInRenameCall(uint32_t thread_id, std::string_view name);
 // Returns whether the thread is known to wait in a call that looks up a new name under its directory's lock.
 bool IsInEntryCreatingCall(uint32_t thread_id);
 // Returns whether the thread waits in mkdir, mknod, symlink or link, and `name` is the last component of the
-// new path, and no other. Waits for the memory map of the process.
-bool IsCreatingName(uint32_t thread_id, std::string_view name);
+// new path. Waits for the memory map of the process.
+// If `name` is also an earlier component, the last one must follow `parent_name`.
+bool IsCreatingName(uint32_t thread_id, std::string_view parent_name, std::string_view name);
 // Returns whether the thread waits in a call that checks a file's permissions, if at all, under the lock of
 // its inode. Fails as ReadWriteCall does.
 Result<bool> IsInInodeLockingCall(uint32_t thread_id);

@@ -462,8 +462,9 @@ def test_parent_follows_move_into_locked_directory(
 
 @pytest.mark.skipif(os.geteuid() != 0 or not os.path.exists("/proc/self/stack"), reason="reads kernel stacks")
 @pytest.mark.parametrize("create", [os.mkdir, os.mkfifo, lambda path: os.symlink("target", path)])
+@pytest.mark.parametrize("new_path", ["done/job", "done/done"])
 def test_creation_at_moved_directory_gives_eexist_during_another_rename(
-    cluster: Cluster, mounts: list[Path], tmp_path: Path, create
+    cluster: Cluster, mounts: list[Path], tmp_path: Path, create, new_path: str
 ) -> None:
     for name in ("running/job", "done", "source/entry", "locked"):
         (mounts[0] / name).mkdir(parents=True)
@@ -471,8 +472,8 @@ def test_creation_at_moved_directory_gives_eexist_during_another_rename(
         with lock_kernel_inode(cluster, mounts[1] / "locked", tmp_path / "mount"):
             renamer = start_python("os.rename('source/entry', 'locked/entry')", cwd=mounts[1])
             wait_for_kernel_function(renamer, "lock_rename", "lock_two_directories")
-            os.rename(mounts[0] / "running/job", mounts[0] / "done/job")
-            outcome = get_outcome(create, mounts[1] / "done/job")
+            os.rename(mounts[0] / "running/job", mounts[0] / new_path)
+            outcome = get_outcome(create, mounts[1] / new_path)
         assert (renamer.wait(), outcome) == (0, "EEXIST")
 
 
