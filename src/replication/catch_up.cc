@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 #include <map>
+#include <set>
 
 #include "common/concurrent_loop.h"
 #include "replication/copy_source.h"
@@ -138,14 +139,66 @@ class CatchUp {
     }
   }
 
+  Coroutine ListHolderRequests(DiskId holder, Callback<void> done) {
+    for (RequestId after; !listed_holders_.contains(holder);) {
+      const Result<ListRequestsReply> reply = co_await AwaitCallback<ListRequestsReply>([&](auto resume) {
+        CallDisk(holder, ListRequestsRequest{group_->MakeTarget(holder), after}, std::move(resume));
+      });
+      if (!reply) co_return done(ForwardError(reply));
+      for (const RequestEntry& entry : reply->requests) {
+        if (entry.version.epoch < group_->info.epoch) holder_requests_[entry.version] = entry;
+        after = entry.id;
+      }
+      if (reply->requests.empty()) listed_holders_.insert(holder);
+    }
+    done({});
+  }
+
+  // An object whose page the source has lost keeps its uncommitted writes. Returns this disk's entries of
+  // those that the source does not know, because a retry must not apply them again.
+  Coroutine ListKeptRequests(Callback<std::vector<RequestEntry>> done) {
+    std::vector<RequestEntry> kept;
+    if (objects_with_lost_page_.empty()) co_return done(std::move(kept));
+    std::map<Version, RequestEntry> candidates;
+    for (const RequestEntry& entry : GetStore().ListRequests(group_->info.id)) {
+      if (entry.version.epoch < group_->info.epoch && !requests_.contains(entry.version))
+        candidates[entry.version] = entry;
+    }
+    for (const ObjectId& object : objects_with_lost_page_) {
+      for (uint64_t offset = 0; offset < kMaxFileSize && !candidates.empty();) {
+        Result<ReadPlan> plan = co_await AwaitCallback<ReadPlan>([&](auto resume) {
+          PlanRange(group_->disk, object, offset, kMaxFileSize - offset, std::move(resume),
+                    kMaxPageExtentCount);
+        });
+        if (!plan && plan.error().code == ErrorCode::kCorrupt) break;
+        if (!plan) co_return done(ForwardError(plan));
+        plan->pin.reset();
+        for (const PlannedExtent& planned : plan->extents) {
+          if (const auto node = candidates.extract(planned.extent.version)) kept.push_back(node.mapped());
+        }
+        offset += plan->length;
+        co_await YieldTo(group_->disk.executor);
+      }
+    }
+    done(std::move(kept));
+  }
+
   // Appends one record at a time, because the scheduler may reorder queued records.
   Coroutine ImportRequests(Callback<void> done) {
     // An entry of an uncommitted write would make a retry of that write reuse its obsolete version.
     Result<void> result;
     if (is_backfill_) {
-      result = co_await AwaitCallback<void>([&](auto resume) {
-        AppendRecord(RequestsRecord{group_->info.id, group_->info.epoch}, std::move(resume));
-      });
+      const Result<std::vector<RequestEntry>> kept = co_await AwaitCallback<std::vector<RequestEntry>>(
+          [&](auto resume) { ListKeptRequests(std::move(resume)); });
+      if (!kept) co_return done(ForwardError(kept));
+      // As far as they fit, the same record adds them again, so that a crash does not lose them.
+      RequestsRecord record{group_->info.id, group_->info.epoch};
+      for (const RequestEntry& entry : *kept) {
+        if (record.requests.size() < kMaxPageExtentCount) record.requests.push_back(entry);
+        requests_[entry.version] = entry;
+      }
+      result = co_await AwaitCallback<void>(
+          [&](auto resume) { AppendRecord(std::move(record), std::move(resume)); });
     }
     for (auto next = requests_.begin(); result && next != requests_.end();) {
       RequestsRecord record{group_->info.id};
@@ -253,6 +306,7 @@ class CatchUp {
       if (!source) co_return done(ForwardError(source));
       // The controller demotes a member with a lost page after the merge, and a backfill replaces the object.
       if (source->is_page_lost && !is_backfill_) co_return done({});
+      if (source->is_page_lost) objects_with_lost_page_.insert(object);
       if (source->is_page_lost && CanRestore(object, source->lost_extents))
         co_return KeepObject(object, *source, std::move(done));
       if (source->is_page_lost && group_->info.CountSyncedMembers() > 1) {
@@ -437,6 +491,10 @@ class CatchUp {
         result = co_await AwaitCallback<void>(
             [&](auto resume) { AppendRecord(std::move(record), std::move(resume)); });
       }
+      if (result && !missing.empty()) {
+        result =
+            co_await AwaitCallback<void>([&](auto resume) { ListHolderRequests(holder, std::move(resume)); });
+      }
       if (result) {
         result = co_await AwaitCallback<void>(
             [&](auto resume) { CopyExtents(holder, object, missing, offset, std::move(resume)); });
@@ -549,9 +607,10 @@ class CatchUp {
     queue = fetch_queue_.lock();
     const auto append = [&](std::vector<Piece> pieces, Buffer payload, Callback<void> appended) {
       WriteRecord record{.object = object, .pieces = std::move(pieces)};
+      const auto& requests = source == source_ ? requests_ : holder_requests_;
       for (const Piece& piece : record.pieces) {
-        const auto request = requests_.find(piece.extent.version);
-        if (request != requests_.end()) record.requests.push_back(request->second);
+        const auto request = requests.find(piece.extent.version);
+        if (request != requests.end()) record.requests.push_back(request->second);
       }
       group_->AppendRecord(GetJob(), std::move(record), std::move(payload), std::move(appended));
     };
@@ -583,6 +642,9 @@ class CatchUp {
   const bool is_backfill_;
   const Epoch first_epoch_;  // A write of an earlier epoch that this disk lacks was never committed.
   std::map<Version, RequestEntry> requests_;
+  std::set<ObjectId> objects_with_lost_page_;  // On the source of a backfill.
+  std::set<DiskId> listed_holders_;
+  std::map<Version, RequestEntry> holder_requests_;  // Of `listed_holders_`.
   std::weak_ptr<FetchQueue> fetch_queue_;
   CatchUpResult result_;
 };

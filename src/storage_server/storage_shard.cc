@@ -211,6 +211,10 @@ void StorageShard::RouteToReplica(Handler handler, bool may_refresh, Request req
     if ((*disk)->replicas()->HasLeftGroup(target.group, target.epoch))
       return ListExtentPage((*disk)->replicas()->context(), request, OmitPayload(std::move(done)));
   }
+  if constexpr (std::is_same_v<Request, ListRequestsRequest>) {
+    if ((*disk)->replicas()->HasLeftGroup(target.group, target.epoch))
+      return done(WithPayload<ListRequestsReply>{{ListRequestPage((*disk)->engine()->GetStore(), request)}});
+  }
   const Result<std::shared_ptr<GroupReplica>> replica =
       (*disk)->replicas()->FindReplica(target.group, target.epoch);
   if (!replica) return done(ForwardError(replica));

@@ -529,6 +529,43 @@ TEST_F(RepairTest, LostPageIsMergedFromTheFormerMemberAndTheReplacement) {
 }
 
 // The write gets its version before the failover, and commits after it.
+// The repair keeps the primary's uncommitted write, in its own copy or in that of a replacement.
+TEST_F(RepairTest, WriteThatSurvivesALostPageIsNotAppliedAgain) {
+  for (const uint32_t host_count : {2, 4}) {
+    for (const Duration outage : {3s, 20s}) {
+      SCOPED_TRACE(fmt::format("{} hosts, outage of {} s", host_count, ConvertToSeconds(outage)));
+      StartCluster({.storage_host_count = host_count});
+      EmptyCaches();
+      CorruptIndexPage(*secondary_);
+      DropMessages(HeartbeatRequest::kType, /*is_reply=*/false, *cluster_->FindLeader());
+      const OperationId retried_write = Submit(0, MakeWrite());
+      RunFor(100ms);
+      primary_->Kill();
+      const auto isolate_only_writer = [&] {
+        HealNetwork();
+        CutLinks(GetClient(0), [](const SimulatedHost& host) { return host.name().starts_with("storage"); });
+      };
+      isolate_only_writer();
+      DropMessages(ListExtentsRequest::kType, /*is_reply=*/false, *secondary_);
+      RunFor(outage);
+      primary_->Start();
+      RunFor(2s);
+      isolate_only_writer();
+      if (host_count == 4 && outage == 20s)  // Only the replacement finishes its backfill.
+        DropMessages(ListObjectsRequest::kType, /*is_reply=*/true, *primary_);
+      RunFor(10s);
+      ExpectData(1, retried_write);
+      const OperationId later_write = Run(1, MakeWrite()).id;
+      ASSERT_TRUE(IsPending(retried_write));
+      HealNetwork();
+      ExpectSuccess(retried_write);
+      ExpectData(1, later_write);
+      ExpectIntactReplicas();
+      EXPECT_THAT(cluster_->ListViolations(), testing::IsEmpty());
+    }
+  }
+}
+
 class RetriedWriteTest : public RepairTest {
  protected:
   OperationId StartWriteDuringFailover() {

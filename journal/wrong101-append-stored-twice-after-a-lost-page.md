@@ -1,0 +1,10 @@
+# WRONG101: an append was stored twice after a lost index page
+
+- **Found by** a model tester. The secondary had a damaged index page, and the primary crashed during an append. The append succeeded, and the file had its record twice.
+  The retry of a plain write could likewise undo a later write.
+- **Cause.** A regression of the fix of [LOSS12](loss12-placeholder-overwrites-copy.md). Beside a lost page, a backfill keeps uncommitted writes, but it still discarded their request entries.
+  So a retry counted as a new write.
+- **Fix.** A backfill keeps the entry of each write that still has an extent in such an object. Data that it merges from another holder brings that holder's entries in the same record.
+- **Tests.** `RepairTest.WriteThatSurvivesALostPageIsNotAppliedAgain`, which fails without either half, and `test_append_is_duplicated_after_lost_page.py`.
+- **Cost.** A backfill that meets a lost page reads that object's extents once more, and lists the requests of each holder that supplies data. Not measured.
+- **Not covered.** A former member that restores a placeholder later brings no entries. That could matter only for an overwrite whose client has sent no retry until then; no test has shown it.
