@@ -174,6 +174,8 @@ Result<FileAttributes> Execute(Operation& operation, const SetAttributesRequest&
   }
   if (request.mode) FAIRFS_RETURN_IF_ERROR(ChangeMode(operation, *inode, *request.mode & ALLPERMS));
   if (changes_times) FAIRFS_RETURN_IF_ERROR(ChangeTimes(operation, *inode, request));
+  // A later audit would undo the change.
+  if (request.modification_time) FAIRFS_RETURN_IF_ERROR(WaitForAudit(operation, *inode));
   attributes.change_time = operation.transaction.time();
   StoreInode(operation.transaction, *inode);
   return inode->GetAttributes();

@@ -111,15 +111,6 @@ Result<void> CheckAttached(const Operation& operation) {
   return MakeError(ErrorCode::kUnavailable, "the restored cluster awaits `fairfs metadata attach`");
 }
 
-Result<void> WaitForAudit(Operation& operation, const Inode& inode) {
-  if (!inode.NeedsAudit()) return {};
-  FAIRFS_RETURN_IF_ERROR(operation.WaitForTruncation(inode));
-  operation.auditor.StartAudit(inode.GetId());
-  operation.blocking_file = inode.GetId();
-  return MakeError(ErrorCode::kUnavailable, "the restored file {} has not been compared with its disks yet",
-                   inode.GetId());
-}
-
 // Performs step 1 of a truncation (docs/architecture.md), unless no data can lie past `size`.
 Result<void> SetSize(Operation& operation, Inode& inode, uint64_t size, uint64_t known_size = 0) {
   Transaction& transaction = operation.transaction;
@@ -253,6 +244,15 @@ bool ApplyReportOfLostHandle(Operation& operation, const CloseRequest& request) 
 }
 
 }  // namespace
+
+Result<void> WaitForAudit(Operation& operation, const Inode& inode) {
+  if (!inode.NeedsAudit()) return {};
+  FAIRFS_RETURN_IF_ERROR(operation.WaitForTruncation(inode));
+  operation.auditor.StartAudit(inode.GetId());
+  operation.blocking_file = inode.GetId();
+  return MakeError(ErrorCode::kUnavailable, "the restored file {} has not been compared with its disks yet",
+                   inode.GetId());
+}
 
 Result<HandleRecord> LoadHandle(Operation& operation, FileId file, HandleId handle) {
   const std::optional<HandleRecord> record =

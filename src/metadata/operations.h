@@ -41,6 +41,8 @@ Result<TruncateReply> Execute(Operation& operation, const TruncateRequest& reque
 Result<FileView> Execute(Operation& operation, const GetSegmentsRequest& request);
 Result<FileView> Execute(Operation& operation, const MoveSegmentRequest& request);
 Result<FileView> Execute(Operation& operation, const GetLastSegmentsRequest& request);
+// Fails, and lets the request wait, until RestoreAuditor has compared a restored file with its disks.
+Result<void> WaitForAudit(Operation& operation, const Inode& inode);
 // Returns kStaleHandle unless the caller's session has this handle for `file`.
 Result<HandleRecord> LoadHandle(Operation& operation, FileId file, HandleId handle);
 // As LoadReachableInode, but the capability of an open handle also makes `file` reachable.

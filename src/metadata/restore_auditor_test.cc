@@ -87,6 +87,18 @@ TEST_F(RestoreAuditorTest, TruncationDoesNotShareARestoredOne) {
   EXPECT_GT(cluster.storage->truncations.back().target.generation, inode.generation);
 }
 
+TEST_F(RestoreAuditorTest, AuditKeepsAnExplicitModificationTime) {
+  RestoreInode();
+  const WallTime time(1000s);
+  const SetAttributesRequest request = client.Prepare(
+      SetAttributesRequest{.path = {.path = "f"}, .modification_time = TimeUpdate{.time = time}});
+  std::ignore = client.CallServer(cluster.addresses[cluster.WaitForLeader()], request);
+  cluster.storage->data_end_reply = {.data_end = 200, .has_audit_fields = true};
+  ASSERT_OK(client.CallServer(cluster.addresses[cluster.WaitForLeader()], request));
+  ASSERT_OK(CountLostRanges());
+  EXPECT_EQ(client.Call(StatRequest{.path = {.path = "f"}}).value().modification_time, time);
+}
+
 // A leader of release 0.2.0 preserves Inode::is_unwritten when it applies a write report.
 TEST_F(RestoreAuditorTest, BackupDigestOverridesIsUnwritten) {
   inode.is_unwritten = true;
