@@ -102,6 +102,13 @@ Result<std::vector<uint64_t>> MeasureGroups(AdminClient& client, ClusterMap map)
   return group_bytes;
 }
 
+// If false, PlanMoves omits a disk or a group.
+bool AreAllDisksAndGroupsUsable(const ClusterMap& map) {
+  return std::ranges::all_of(
+             map.disks, [](const DiskInfo& disk) { return disk.is_up || disk.mode != DiskMode::kActive; }) &&
+         std::ranges::all_of(map.groups, [&](const GroupInfo& group) { return IsMovable(map, group); });
+}
+
 Result<void> Rebalance(AdminClient& client, const MaintenanceArguments& arguments) {
   if (!(arguments.tolerance_percent > 0 && arguments.tolerance_percent <= 100)) {
     return MakeError(ErrorCode::kInvalidArgument, "--tolerance {} is not in (0, 100]",
@@ -113,6 +120,8 @@ Result<void> Rebalance(AdminClient& client, const MaintenanceArguments& argument
   // With fixed sizes, a move is planned again only if the leader has cancelled or undone it.
   constexpr int kMaxAttemptCount = 3;
   std::map<std::pair<GroupId, DiskId>, int> attempt_counts;
+  constexpr Duration kRecoveryTimeout = 30s;  // Longer than the restart of a server.
+  TimePoint recovery_deadline = TimePoint::max();
   while (true) {
     const Result<ClusterMap> map = WaitForMap(client, [](const ClusterStatus& current) {
       return std::ranges::none_of(current.map.groups, [&](const GroupInfo& group) {
@@ -129,7 +138,19 @@ Result<void> Rebalance(AdminClient& client, const MaintenanceArguments& argument
     group_bytes.resize(map->groups.size());
     const std::vector<ChangeGroupRequest> moves =
         PlanMoves(*map, group_bytes, arguments.tolerance_percent / 100);
-    if (moves.empty()) break;
+    if (moves.empty()) {
+      if (AreAllDisksAndGroupsUsable(*map)) break;
+      recovery_deadline = std::min(recovery_deadline, std::chrono::steady_clock::now() + kRecoveryTimeout);
+      if (std::chrono::steady_clock::now() >= recovery_deadline) {
+        fmt::print(
+            "No further move is possible while a disk is down or a group is degraded; run the command again "
+            "afterwards\n");
+        return {};
+      }
+      std::this_thread::sleep_for(kPollInterval);
+      continue;
+    }
+    recovery_deadline = TimePoint::max();
     for (const ChangeGroupRequest& move : moves) {
       int& attempt_count = attempt_counts[{move.group, *move.replacement}];
       if (attempt_count == kMaxAttemptCount) {

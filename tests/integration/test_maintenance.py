@@ -99,6 +99,19 @@ def test_rebalance_continues_after_change_of_epoch(start_cluster, tmp_path):
         assert "No further move" in cluster.run("rebalance").stdout
 
 
+def test_rebalance_waits_for_a_restarting_server(start_cluster, tmp_path):
+    cluster = start_cluster("--servers", 3, "--disk-size", "256MiB")
+    put_random_file(cluster, tmp_path, 60 * MIB)
+    add_server(cluster, "256MiB")
+    cluster.control("kill", "--server", 3)
+    wait_until(lambda: not list_disks(cluster)[3]["is_up"])
+    with ThreadPoolExecutor() as pool:
+        rebalance = pool.submit(cluster.run, "rebalance")
+        time.sleep(2)
+        cluster.control("restart", "--server", 3)
+        assert "to disk 3" in rebalance.result().stdout
+
+
 def test_drain_and_rebalance_wait_for_leader(start_cluster, tmp_path):
     cluster = start_cluster("--servers", 3, "--disk-size", "256MiB")
     put_random_file(cluster, tmp_path, 60 * MIB)
