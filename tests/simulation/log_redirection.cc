@@ -25,11 +25,15 @@ class VirtualTimeSink final : public spdlog::sinks::base_sink<spdlog::details::n
 }  // namespace
 
 LogRedirection::LogRedirection(const EventScheduler& scheduler) : previous_logger_(spdlog::default_logger()) {
+  // The default logger is global, so only simulations without a log can run on several threads.
+  if (previous_logger_->level() == spdlog::level::off) return;
   auto logger = std::make_shared<spdlog::logger>("", std::make_shared<VirtualTimeSink>(scheduler));
   logger->set_level(previous_logger_->level());
   spdlog::set_default_logger(std::move(logger));
 }
 
-LogRedirection::~LogRedirection() { spdlog::set_default_logger(previous_logger_); }
+LogRedirection::~LogRedirection() {
+  if (spdlog::default_logger() != previous_logger_) spdlog::set_default_logger(previous_logger_);
+}
 
 }  // namespace fairfs

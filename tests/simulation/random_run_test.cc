@@ -3,6 +3,10 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
+#include <array>
+#include <atomic>
+#include <thread>
+
 namespace fairfs {
 namespace {
 
@@ -21,9 +25,18 @@ TEST_F(RandomRunTest, FindsPlantedBugs) {
   constexpr uint64_t kLastSeed = 300;
   for (const PlantedBug bug :
        {PlantedBug::kAcknowledgeBeforeFlush, PlantedBug::kAcknowledgeOneCopy, PlantedBug::kApplyRetryTwice}) {
-    uint64_t seed = 1;
-    while (seed <= kLastSeed && RunSimulation(seed, bug).violations.empty()) ++seed;
-    EXPECT_LE(seed, kLastSeed) << kPlantedBugNames.at(static_cast<size_t>(bug));
+    std::atomic<uint64_t> next_seed = 1;
+    std::atomic<bool> is_found = false;
+    // Under ThreadSanitizer, one thread would need most of the test's timeout.
+    std::array<std::thread, 4> threads;
+    for (std::thread& thread : threads) {
+      thread = std::thread([&] {
+        for (uint64_t seed = next_seed++; seed <= kLastSeed && !is_found; seed = next_seed++)
+          if (!RunSimulation(seed, bug).violations.empty()) is_found = true;
+      });
+    }
+    for (std::thread& thread : threads) thread.join();
+    EXPECT_TRUE(is_found) << kPlantedBugNames.at(static_cast<size_t>(bug));
   }
 }
 
