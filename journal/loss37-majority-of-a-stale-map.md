@@ -1,4 +1,4 @@
-# LOSS37: writes under a lost lock after servers were added
+# LOSS37: writes under a lost lock after servers were added (narrowed)
 
 Found by a model tester.
 
@@ -30,7 +30,14 @@ A client now relies on the silence for 60 s only, unless the silent servers incl
 And the leader keeps such a set for 52 s of its term, so that no session expires within 72 s.
 Tests: `ClientDoesNotRelyOnRemovedServersThatStillRun` and `LockedWriteNeedsNoLeaderInALongOutage`, in virtual time.
 
-After 60 s without a leader, a client that reaches no whole group, or one only through a relay, now waits. `disk accept-loss` can still remove a running server, on the operator's word that it is lost.
-The leader that attaches a restore likewise does not wait for drained servers that it has never heard, which would bring back [HANG44](hang44-no-expiry-after-restore.md).
+After 60 s without a leader, a client that reaches no whole group, not even [through a relay](hang72-relayed-witness.md), now waits.
+
+**After a restore.** The leader that attaches a restore does not wait for drained servers that it has never heard, which would bring back [HANG44](hang44-no-expiry-after-restore.md).
+A new client could rely on those until their silence had lasted 60 s. It now counts no server whose map precedes the restore, and a silent server whose map precedes the attachment does not answer.
+Test: `ClientDoesNotRelyOnServersThatHaveMissedARestore`, in virtual time, for the first kind.
+
+**Still open.** An operator can run `disk accept-loss` for most servers and drain them while they keep running behind a partition. After a change of the leader, a client on their side
+and another one then hold the same lock (`KnownIssueClientReliesOnRunningServersWhoseLossWasAccepted`, expected to fail). No message crosses the partition, so no protocol avoids that.
+The client sees what it sees in `LockedWriteNeedsNoLeaderInALongOutage`, where it must go on. The leader sees servers and a client that are lost for good, whose lock must end.
 
 **Failed attempts.** Requiring a whole group from the start of an outage failed five tests, among them `RestartedStorageServerDoesNotHideAnOutage`.

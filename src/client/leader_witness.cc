@@ -33,6 +33,20 @@ bool HoldWholeGroup(const ClusterMap& map, const std::set<ServerId>& servers) {
 
 }  // namespace
 
+struct LeaderWitness::Round {
+  uint64_t map_version = 0;
+  // A server with an earlier map has missed the restore, and the restored leader may not wait for it.
+  uint64_t min_map_version = 0;
+  std::vector<DiskInfo> disks;
+  std::vector<std::pair<ServerId, Relay>> relays;
+
+  std::vector<Duration> silences;
+  std::set<std::string> answering_domains;
+  std::set<ServerId> answering_servers;
+  std::set<ServerId> relayed_servers;  // They are silent, but count toward no quorum.
+  bool is_map_stale = false;
+};
+
 std::optional<LeaderWitness::Outage> LeaderWitness::FindOutage(TimePoint reply_time) {
   const TimePoint now = executor_.GetTime();
   if (now >= answer_time_ + kHeartbeatInterval) AskWitnesses();
@@ -64,47 +78,83 @@ void LeaderWitness::AskWitnesses() {
     if (is_needed && witnesses.emplace(disk.server, disk).second && is_other_domain) ++other_domain_count;
   }
   const size_t quorum_size = servers.size() / 2 + 1;
-  const auto silences = std::make_shared<std::vector<Duration>>();
   const size_t min_domain_count = domains.size() > 1 ? 2 : 1;
-  const auto answering_domains = std::make_shared<std::set<std::string>>();
-  const auto answering_servers = std::make_shared<std::set<ServerId>>();
-  const auto witness_disks = std::make_shared<std::vector<DiskInfo>>();
-  for (auto& [server, disk] : witnesses) witness_disks->push_back(std::move(disk));
-  const uint64_t map_version = map_cache_.map().version;
-  const auto is_map_stale = std::make_shared<bool>(false);
+  const auto round = std::make_shared<Round>();
+  round->map_version = map_cache_.map().version;
+  round->min_map_version = map_cache_.map().GetIdentity().restore_stamp;
+  for (auto& [server, disk] : witnesses) round->disks.push_back(std::move(disk));
+  round->relays.assign(relays_.begin(), relays_.end());
+  const size_t question_count = round->disks.size() + round->relays.size();
   RunConcurrentLoop(
-      witnesses.size(), witnesses.size(),
-      [this, witness_disks, silences, answering_domains, answering_servers, map_version, is_map_stale](
-          size_t index, Callback<void> done) {
-        const DiskInfo& disk = (*witness_disks)[index];
-        SendRequest(transport_, disk.address, GetLeaderSilenceRequest(), kQuestionTimeout,
-                    [this, silences, answering_domains, answering_servers, map_version, is_map_stale,
-                     address = disk.address, server = disk.server, domain = disk.failure_domain,
-                     done = std::move(done)](Result<LeaderSilence> reply) mutable {
-                      if (reply) {
-                        silences->push_back(reply->duration);
-                        answering_domains->insert(domain);
-                        answering_servers->insert(server);
-                        if (reply->map_version > map_version) *is_map_stale = true;
-                        if (reply->map_version > map_cache_.map().version) map_cache_.PollShard(address);
-                      }
-                      done({});
-                    });
+      question_count, question_count,
+      [this, round](size_t index, Callback<void> done) {
+        if (index < round->disks.size()) return AskDirectly(round, round->disks[index], std::move(done));
+        const auto& [server, relay] = round->relays[index - round->disks.size()];
+        AskThroughRelay(round, server, relay, std::move(done));
       },
-      [this, silences, answering_domains, answering_servers, quorum_size, min_domain_count, is_map_stale,
-       send_time = executor_.GetTime()](const Result<void>&) {
+      [this, round, quorum_size, min_domain_count, send_time = executor_.GetTime()](const Result<void>&) {
         is_asking_ = false;
         answer_time_ = send_time;
         is_outage_suspected_ =
-            !silences->empty() && std::ranges::min(*silences) >= kMinSilence - kHeartbeatInterval;
-        const bool has_quorum =
-            silences->size() >= quorum_size && answering_domains->size() >= min_domain_count;
+            !round->silences.empty() && std::ranges::min(round->silences) >= kMinSilence - kHeartbeatInterval;
+        const bool has_quorum = round->answering_servers.size() >= quorum_size &&
+                                round->answering_domains.size() >= min_domain_count;
         // A majority of a stale map can be a minority of the cluster.
-        silence_ = has_quorum && !*is_map_stale ? std::ranges::min(*silences) : 0s;
+        silence_ = has_quorum && !round->is_map_stale ? std::ranges::min(round->silences) : 0s;
+        relays_.clear();
+        if (silence_ < kMaxDrainableSilence / 2 || HoldWholeGroup(map_cache_.map(), round->answering_servers))
+          return;
+        ChooseRelays(*round);
+        round->answering_servers.merge(round->relayed_servers);
         if (silence_ + kAnswerLifetime > kMaxDrainableSilence &&
-            !HoldWholeGroup(map_cache_.map(), *answering_servers))
+            !HoldWholeGroup(map_cache_.map(), round->answering_servers))
           silence_ = 0s;
       });
+}
+
+void LeaderWitness::AskDirectly(const std::shared_ptr<Round>& round, const DiskInfo& disk,
+                                Callback<void> done) {
+  SendRequest(transport_, disk.address, GetLeaderSilenceRequest(), kQuestionTimeout,
+              [this, round, disk, done = std::move(done)](Result<LeaderSilence> reply) mutable {
+                if (!reply) return done({});
+                round->silences.push_back(reply->duration);
+                // Release 0.2.0 sends no version.
+                if (reply->map_version == 0 || reply->map_version >= round->min_map_version) {
+                  round->answering_domains.insert(disk.failure_domain);
+                  round->answering_servers.insert(disk.server);
+                }
+                if (reply->map_version > round->map_version) round->is_map_stale = true;
+                if (reply->map_version > map_cache_.map().version) map_cache_.PollShard(disk.address);
+                done({});
+              });
+}
+
+void LeaderWitness::AskThroughRelay(const std::shared_ptr<Round>& round, ServerId server, const Relay& relay,
+                                    Callback<void> done) {
+  SendRequest(transport_, relay.address, RelayLeaderSilenceRequest{relay.disk}, kQuestionTimeout,
+              [round, server, done = std::move(done)](Result<LeaderSilence> reply) mutable {
+                if (reply && reply->duration >= kMinSilence && reply->map_version >= round->min_map_version &&
+                    reply->map_version <= round->map_version) {
+                  round->relayed_servers.insert(server);
+                }
+                done({});
+              });
+}
+
+void LeaderWitness::ChooseRelays(const Round& round) {
+  const ClusterMap& map = map_cache_.map();
+  const auto has_answered = [&](const GroupMember& member) {
+    return round.answering_servers.contains(map.disks[member.disk.value].server);
+  };
+  for (const GroupInfo& group : map.groups) {
+    const auto partner = std::ranges::find_if(group.members, has_answered);
+    if (partner == group.members.end()) continue;
+    for (const GroupMember& member : group.members) {
+      if (has_answered(member)) continue;
+      relays_.try_emplace(map.disks[member.disk.value].server,
+                          Relay{member.disk, map.disks[partner->disk.value].address});
+    }
+  }
 }
 
 }  // namespace fairfs

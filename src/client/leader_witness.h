@@ -3,6 +3,7 @@
 // metadata/storage_contact.h.
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "client/cluster_map_cache.h"
@@ -24,7 +25,17 @@ class LeaderWitness {
   std::optional<Outage> FindOutage(TimePoint reply_time);
 
  private:
+  struct Relay {
+    DiskId disk;
+    Address address;  // Of another member of one of its groups.
+  };
+  struct Round;
+
   void AskWitnesses();
+  void AskDirectly(const std::shared_ptr<Round>& round, const DiskInfo& disk, Callback<void> done);
+  void AskThroughRelay(const std::shared_ptr<Round>& round, ServerId server, const Relay& relay,
+                       Callback<void> done);
+  void ChooseRelays(const Round& round);
 
   Executor& executor_;
   Transport& transport_;
@@ -33,6 +44,7 @@ class LeaderWitness {
   bool is_outage_suspected_ = false;          // No witness of the last round had heard a leader recently.
   TimePoint answer_time_ = TimePoint::min();  // When the questions of `silence_` were sent.
   Duration silence_{};
+  std::map<ServerId, Relay> relays_;  // For the next round.
 };
 
 }  // namespace fairfs

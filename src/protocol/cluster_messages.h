@@ -159,4 +159,13 @@ struct GetLeaderSilenceRequest {
   using Reply = LeaderSilence;
 };
 
+// Makes a storage shard send a GetLeaderSilenceRequest to the shard of `disk`, which the client cannot reach.
+struct RelayLeaderSilenceRequest {
+  static constexpr MessageType kType = 129;
+  static constexpr Access kAccess = Access::kAnyPeer;
+  using Reply = LeaderSilence;
+
+  DiskId disk;
+};
+
 }  // namespace fairfs

@@ -343,8 +343,20 @@ void StorageShard::RegisterDiskHandlers() {
     // The time since a restart says nothing about when an outage began.
     if (!heartbeats_.has_map())
       return done(MakeError(ErrorCode::kUnavailable, "no leader has answered since the start"));
-    done(heartbeats_.GetLeaderSilence());
+    const LeaderSilence silence = heartbeats_.GetLeaderSilence();
+    // The leader that attaches a restore does not wait for drained servers that it has never heard.
+    if (!map().groups.empty() && IsDetached(map().groups.front()) &&
+        silence.duration > 2 * kHeartbeatInterval)
+      return done(MakeError(ErrorCode::kUnavailable, "no leader has answered since the attachment"));
+    done(silence);
   });
+  dispatcher_.Register<RelayLeaderSilenceRequest>(
+      [this](const Peer&, const RelayLeaderSilenceRequest& request, Callback<LeaderSilence> done) {
+        const DiskInfo* disk = map().FindDisk(request.disk);
+        if (disk == nullptr)
+          return done(MakeError(ErrorCode::kUnavailable, "disk {} is not in the cluster map", request.disk));
+        SendRequest(transport_, disk->address, GetLeaderSilenceRequest(), 1s, std::move(done));
+      });
   dispatcher_.Register<StoreLogMarkRequest>(
       [this](const Peer&, const StoreLogMarkRequest& request, Callback<EmptyReply> done) {
         const Result<ServedDisk*> disk = FindDisk(request.disk);
