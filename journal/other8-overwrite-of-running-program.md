@@ -20,4 +20,8 @@ and repeats the request or fails with `kWouldBlock` (`test_library_cannot_write_
 **Overlapping calls.** The check preceded the open, so an `exec` and an open for writing could both succeed. A mount now repeats it after the open.
 Both calls can fail (`test_start_and_open_for_writing_exclude_each_other`). That costs one more request.
 
-**Limits.** A client without a lease is not asked, as for about a second after an election. The library and a truncation by path check only beforehand.
+The library now opens a writable handle after its check, repeats the check, and keeps that handle until its own request has ended. That costs three more requests.
+Tests: `ProgramTest` and `test_start_and_truncation_exclude_each_other`.
+
+**Still open.** A mount's `truncate` by path checks only beforehand (the `mount` case of that test, expected to fail). The library's fix does not carry over, because a mount
+reports only the kernel's handles as writers. A client without a lease is not asked, as for about a second after an election.

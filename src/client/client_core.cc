@@ -55,19 +55,60 @@ void WaitForAllBufferedWrites(ClientContext& context, FileId first, const Deadli
                         });
 }
 
-// Fails with kWouldBlock if a mount is executing the file at `path`.
-void CheckExecution(ClientContext& context, const RequestContext& caller, const PathReference& path,
+void SendOpenRequest(ClientContext& context, const OpenRequest& request, uint64_t write_behind_bytes,
+                     const Deadline& deadline, Callback<std::shared_ptr<FileHandle>> done);
+
+// Fails with kWouldBlock if a mount is executing `file`. After any other failure, such as a removal of the
+// file, the caller's own request decides.
+void CheckExecution(ClientContext& context, const RequestContext& caller, FileId file,
                     const Deadline& deadline, Callback<void> done) {
+  context.metadata.Call(CheckExecutionRequest{caller, file}, deadline,
+                        [done = std::move(done)](const Result<EmptyReply>& reply) mutable {
+                          if (reply || reply.error().code != ErrorCode::kWouldBlock) return done({});
+                          done(ForwardError(reply));
+                        });
+}
+
+// Returns a callback that closes `handle`, and then passes its result to `done`.
+template <typename T>
+Callback<T> CloseBeforeCompletion(ClientContext& context, std::shared_ptr<FileHandle> handle,
+                                  const Deadline& deadline, Callback<T> done) {
+  return [&context, handle = std::move(handle), deadline, done = std::move(done)](Result<T> result) mutable {
+    handle->Close(
+        {.timeout = deadline.time - context.executor.GetTime(), .cancellation = deadline.cancellation},
+        [result = std::move(result), done = std::move(done)](const Result<void>&) mutable {
+          done(std::move(result));
+        });
+  };
+}
+
+// Runs `change` unless a mount is executing the file at `path`. Meanwhile a writable handle keeps the program
+// from starting. Opening that can clear set-id bits, so a check also precedes it.
+template <typename T, typename Change>
+void RunUnlessExecuting(ClientContext& context, const RequestContext& caller, const PathReference& path,
+                        const Deadline& deadline, Change change, Callback<T> done) {
+  const auto open_and_change = [&context, caller, deadline, change](FileId file, Callback<T> finish) {
+    SendOpenRequest(
+        context, {.context = caller, .path = {file}, .is_readable = false, .is_writable = true},
+        /*write_behind_bytes=*/0, deadline,
+        [=, &context, finish = std::move(finish)](Result<std::shared_ptr<FileHandle>> handle) mutable {
+          if (handle)
+            finish = CloseBeforeCompletion<T>(context, std::move(*handle), deadline, std::move(finish));
+          CheckExecution(context, caller, file, deadline,
+                         [change, finish = std::move(finish)](const Result<void>& allowed) mutable {
+                           allowed ? change(std::move(finish)) : finish(ForwardError(allowed));
+                         });
+        });
+  };
   context.metadata.Call(
       StatRequest{caller, path, /*follow_symlink=*/true}, deadline,
-      [&context, caller, deadline, done = std::move(done)](const Result<FileAttributes>& attributes) mutable {
-        // After any other failure, such as a removal of the file, the caller's repeated request decides.
-        if (!attributes) return done({});
-        context.metadata.Call(CheckExecutionRequest{caller, FileId{attributes->inode}}, deadline,
-                              [done = std::move(done)](const Result<EmptyReply>& reply) mutable {
-                                if (reply || reply.error().code != ErrorCode::kWouldBlock) return done({});
-                                done(ForwardError(reply));
-                              });
+      [=, &context, done = std::move(done)](const Result<FileAttributes>& attributes) mutable {
+        if (!attributes) return change(std::move(done));
+        const FileId file{attributes->inode};
+        CheckExecution(context, caller, file, deadline,
+                       [open_and_change, file, done = std::move(done)](const Result<void>& allowed) mutable {
+                         allowed ? open_and_change(file, std::move(done)) : done(ForwardError(allowed));
+                       });
       });
 }
 
@@ -82,12 +123,12 @@ void CallOpen(ClientContext& context, OpenRequest request, uint64_t write_behind
        done = std::move(done)](Result<OpenReply> reply) mutable {
         if (!reply && reply.error().code == ErrorCode::kWouldBlock &&
             std::exchange(request.checks_execution, false)) {
-          Callback<void> repeat = [&context, request, write_behind_bytes, deadline,
-                                   done = std::move(done)](const Result<void>& allowed) mutable {
-            if (!allowed) return done(ForwardError(allowed));
-            CallOpen(context, request, write_behind_bytes, deadline, std::move(done));
+          const auto repeat = [&context, request, write_behind_bytes,
+                               deadline](Callback<std::shared_ptr<FileHandle>> finish) {
+            CallOpen(context, request, write_behind_bytes, deadline, std::move(finish));
           };
-          return CheckExecution(context, request.context, request.path, deadline, std::move(repeat));
+          return RunUnlessExecuting<std::shared_ptr<FileHandle>>(context, request.context, request.path,
+                                                                 deadline, repeat, std::move(done));
         }
         const Result<void> checked = reply ? ValidateFileView(reply->file) : ForwardError(reply);
         if (checked)
@@ -124,11 +165,11 @@ void SendTruncation(ClientContext& context, TruncateRequest request, const Deadl
   auto finish = [&context, request, deadline, done = std::move(done)](Result<TruncateReply> reply) mutable {
     if (reply) return done(reply->attributes);
     if (reply.error().code == ErrorCode::kWouldBlock && std::exchange(request.checks_execution, false)) {
-      Callback<void> repeat = [&context, request, deadline,
-                               done = std::move(done)](const Result<void>& allowed) mutable {
-        allowed ? SendTruncation(context, request, deadline, std::move(done)) : done(ForwardError(allowed));
+      const auto repeat = [&context, request, deadline](Callback<FileAttributes> repeated) {
+        SendTruncation(context, request, deadline, std::move(repeated));
       };
-      return CheckExecution(context, request.context, request.path, deadline, std::move(repeat));
+      return RunUnlessExecuting<FileAttributes>(context, request.context, request.path, deadline, repeat,
+                                                std::move(done));
     }
     if (!request.MayNeedKnownSize(reply.error())) return done(ForwardError(reply));
     SendStatRequest(

@@ -176,6 +176,85 @@ TEST_F(LeaseTest, ConflictThatIsReportedBeforeTheCommitFailsTheExecutionCheck) {
                ErrorCode::kWouldBlock);
 }
 
+// `second` acts as a mount that has the executable file open for reading.
+class ProgramTest : public LeaseTest {
+ protected:
+  void SetUp() override {
+    LeaseTest::SetUp();
+    cache.is_retaining = true;
+    id = FileId{Call(first, SetAttributesRequest{.path = {.path = "file"}, .mode = 0755}).value().inode};
+    reader = Wait<std::shared_ptr<FileHandle>>([&](auto done) {
+               second.core.Open({.path = {id}}, 0, {}, std::move(done));
+             }).value();
+    leases.SetCloseHandler([this](const LeaseNotice&, NoticeCallback done) {
+      done(std::exchange(is_executing, starts_after_check));
+    });
+  }
+
+  Result<FileAttributes> TruncateByPath() {
+    return Wait<FileAttributes>([&](auto done) {
+      first.core.Truncate({.path = {.path = "file"}, .size = 7, .checks_execution = true}, {},
+                          std::move(done));
+    });
+  }
+
+  void DelayTruncationAfterCheck() {
+    leases.SetCloseHandler([this](const LeaseNotice&, NoticeCallback done) {
+      RefuseCalls(first, TruncateRequest::kType, ErrorCode::kUnavailable);
+      done(false);
+    });
+  }
+
+  Result<EmptyReply> CheckStart() {
+    return Call(second, CheckExecutionRequest{.file = id, .is_for_execution = true});
+  }
+
+  FileId id;
+  std::shared_ptr<FileHandle> reader;
+  bool is_executing = false;
+  bool starts_after_check = false;
+};
+
+TEST_F(ProgramTest, TruncationFailsIfTheProgramStartsAfterTheFirstCheck) {
+  starts_after_check = true;
+  EXPECT_ERROR(TruncateByPath(), ErrorCode::kWouldBlock);
+  EXPECT_OK(CheckStart());
+  EXPECT_EQ(GetSize(first), 0);
+}
+
+TEST_F(ProgramTest, OpenForWritingFailsIfTheProgramStartsAfterTheFirstCheck) {
+  starts_after_check = true;
+  const OpenRequest request{.path = {.path = "file"}, .is_writable = true, .checks_execution = true};
+  EXPECT_ERROR(
+      Wait<std::shared_ptr<FileHandle>>([&](auto done) { first.core.Open(request, 0, {}, std::move(done)); }),
+      ErrorCode::kWouldBlock);
+  EXPECT_OK(CheckStart());
+}
+
+TEST_F(ProgramTest, ProgramCannotStartWhileATruncationIsPending) {
+  DelayTruncationAfterCheck();
+  std::optional<bool> may_start;
+  executor.ScheduleAfter(1s, [&] {
+    second.core.CallMetadata(CheckExecutionRequest{.file = id, .is_for_execution = true}, {},
+                             [&](const Result<EmptyReply>& reply) {
+                               may_start = reply.has_value();
+                               first.transport.interceptor = nullptr;
+                             });
+  });
+  ASSERT_OK(TruncateByPath());
+  EXPECT_EQ(may_start, false);
+  EXPECT_OK(CheckStart());
+  EXPECT_EQ(GetSize(first), 7);
+}
+
+TEST_F(ProgramTest, TruncationThatTimesOutLeavesNoHandle) {
+  DelayTruncationAfterCheck();
+  EXPECT_ERROR(TruncateByPath(), ErrorCode::kDeadlineExceeded);
+  executor.RunFor(1s);
+  EXPECT_TRUE(first.core.IsIdle(/*handle_count=*/0));
+  EXPECT_OK(CheckStart());
+}
+
 // `user` lacks the cluster key, and acknowledges no notice by itself.
 class SlowUserTest : public LeaseTest {
  protected:

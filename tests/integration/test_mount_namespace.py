@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from conftest import REPOSITORY, Cluster, wait_until
+from conftest import BINARY, REPOSITORY, Cluster, wait_until
 from mount_support import mount_cluster, pause_processes, run_shell, start_python
 from test_mount_races import get_outcome, repeat_in_threads
 
@@ -362,6 +362,45 @@ def test_program_that_another_mount_is_writing_cannot_start(mounts: list[Path]) 
         with open_descriptor(mounts[0] / "true", os.O_WRONLY), pytest.raises(OSError, match="Text file busy"):
             subprocess.run([mounts[1] / "true"])
         subprocess.run([mounts[1] / "true"], check=True)
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        "fairfs.Client().open(sys.argv[1], 'r+').truncate(1 << 20)",
+        pytest.param(
+            "os.truncate('cat', 1 << 20)",
+            marks=pytest.mark.xfail(strict=False, reason="OTHER8: a mount checks a path only beforehand"),
+        ),
+    ],
+    ids=["library", "mount"],
+)
+def test_start_and_truncation_exclude_each_other(cluster: Cluster, mounts: list[Path], call: str) -> None:
+    environment = {"FAIRFS_LIBRARY": str(BINARY.parents[1] / "lib/libfairfs.so"), **cluster.environment}
+    environment["PYTHONPATH"] = str(REPOSITORY / "python")
+    options = {"cwd": mounts[0], "env": environment, "stdout": subprocess.PIPE}
+    shutil.copy("/bin/cat", mounts[0] / "cat")
+    with mount_cluster(cluster, cluster.directory / "third") as root, contextlib.ExitStack() as stack:
+        for directory in (mounts[1], root / mounts[0].name):
+            # If this process had the file open, each `exec` of a child would wait for the paused mount.
+            source = "file = open('cat', 'rb'); file.read(); print(flush=True); sys.stdin.read()"
+            reader = start_python(source, cwd=directory, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+            stack.enter_context(reader).stdout.readline()
+        # The check waits for the paused mount, after the other one has answered.
+        with pause_processes(find_mount_process(root)):
+            source = f"import fairfs; print(flush=True); {call}"
+            truncator = stack.enter_context(start_python(source, f"/{mounts[0].name}/cat", **options))
+            truncator.stdout.readline()
+            time.sleep(0.5)
+            try:
+                stack.enter_context(subprocess.Popen([mounts[1] / "cat"], stdin=subprocess.PIPE))
+            except OSError as error:
+                assert error.errno == errno.ETXTBSY
+                return
+            # On a loaded machine, the whole truncation can precede the start.
+            size_at_start = (mounts[1] / "cat").stat().st_size
+        truncator.wait(timeout=60)
+        assert (mounts[1] / "cat").stat().st_size == size_at_start
 
 
 def test_start_and_open_for_writing_exclude_each_other(mounts: list[Path]) -> None:
