@@ -123,6 +123,26 @@ int fairfs_set_attributes(fairfs_client* client, const char* path, const fairfs_
  * access. */
 int fairfs_copy_permissions(fairfs_client* client, const char* source, const char* destination,
                             const fairfs_call_options* call);
+
+/* As the functions without `_at`, but a relative path starts at the directory with the given inode number,
+ * and an empty one names that directory. A directory that has been removed gives the error for ESTALE. */
+int fairfs_stat_at(fairfs_client* client, uint64_t directory, const char* path, int follow_symlink,
+                   fairfs_attributes* attributes, const fairfs_call_options* call);
+int fairfs_list_directory_at(fairfs_client* client, uint64_t directory, const char* path,
+                             fairfs_entry_visitor visit, void* user_data, const fairfs_call_options* call);
+int fairfs_make_directory_at(fairfs_client* client, uint64_t directory, const char* path, uint32_t mode,
+                             uint64_t* inode, const fairfs_call_options* call);
+int fairfs_remove_directory_at(fairfs_client* client, uint64_t directory, const char* path,
+                               const fairfs_call_options* call);
+int fairfs_set_attributes_at(fairfs_client* client, uint64_t directory, const char* path,
+                             const fairfs_attribute_changes* changes, const fairfs_call_options* call);
+int fairfs_rename_at(fairfs_client* client, uint64_t source_directory, const char* source,
+                     uint64_t destination_directory, const char* destination, int may_replace,
+                     const fairfs_call_options* call);
+int fairfs_copy_permissions_at(fairfs_client* client, uint64_t source_directory, const char* source,
+                               uint64_t destination_directory, const char* destination,
+                               const fairfs_call_options* call);
+
 int fairfs_get_layout(fairfs_client* client, const char* path, fairfs_layout* layout,
                       const fairfs_call_options* call);
 int fairfs_set_layout(fairfs_client* client, const char* path, const fairfs_layout* layout,

@@ -17,6 +17,7 @@ Path = str | os.PathLike[str]
 Item = TypeVar("Item")
 _ANY_CONTIGUOUS = 0x98  # PyBUF_ANY_CONTIGUOUS: in C or Fortran order.
 NO_TIMEOUT = 2**63 - 1
+_ROOT_INODE = 1
 _LIBC = ctypes.CDLL(None)
 _Mutex = c_uint64 * 8  # Holds a pthread_mutex_t, for which zeros are PTHREAD_MUTEX_INITIALIZER.
 
@@ -80,18 +81,18 @@ EntryVisitor = ctypes.CFUNCTYPE(c_int, c_void_p, c_char_p, POINTER(RawAttributes
 
 # The parameters between the client or file and the call options.
 _OPERATIONS: dict[str, list[Any]] = {
-    "stat": [c_char_p, c_int, POINTER(RawAttributes)],
-    "list_directory": [c_char_p, EntryVisitor, c_void_p],
-    "make_directory": [c_char_p, c_uint32],
-    "remove_directory": [c_char_p],
     "remove_tree": [c_char_p],
     "unlink": [c_char_p],
-    "rename": [c_char_p, c_char_p, c_int],
     "link": [c_char_p, c_char_p],
-    "copy_permissions": [c_char_p, c_char_p],
     "make_symlink": [c_char_p, c_char_p],
     "read_link": [c_char_p, c_char_p, c_size_t],
-    "set_attributes": [c_char_p, POINTER(AttributeChanges)],
+    "stat_at": [c_uint64, c_char_p, c_int, POINTER(RawAttributes)],
+    "list_directory_at": [c_uint64, c_char_p, EntryVisitor, c_void_p],
+    "make_directory_at": [c_uint64, c_char_p, c_uint32, POINTER(c_uint64)],
+    "remove_directory_at": [c_uint64, c_char_p],
+    "set_attributes_at": [c_uint64, c_char_p, POINTER(AttributeChanges)],
+    "rename_at": [c_uint64, c_char_p, c_uint64, c_char_p, c_int],
+    "copy_permissions_at": [c_uint64, c_char_p, c_uint64, c_char_p],
     "get_layout": [c_char_p, POINTER(RawLayout)],
     "set_layout": [c_char_p, POINTER(RawLayout)],
     "get_usage": [POINTER(RawUsage)],
@@ -126,6 +127,27 @@ def encode_text(text: Path) -> bytes:
     return encoded
 
 
+class ResolvedPath(str):
+    """A path that stands for the entry `name` of a directory, or for that directory if `name` is empty.
+
+    Calls that use `encode_relative_path` do not resolve the text, so no later symlink can redirect them.
+    """
+
+    directory_inode: int
+    name: str
+
+    def __new__(cls, text: str, directory_inode: int, name: str = "") -> "ResolvedPath":
+        path = super().__new__(cls, text)
+        path.directory_inode, path.name = directory_inode, name
+        return path
+
+
+def encode_relative_path(path: Path) -> tuple[int, bytes]:
+    if isinstance(path, ResolvedPath):
+        return path.directory_inode, encode_text(path.name)
+    return _ROOT_INODE, encode_text(path)
+
+
 def check_unsigned(name: str, value: int, bit_count: int = 63) -> int:
     """Return `value`, which ctypes would silently wrap if it were out of range."""
     value = operator.index(value)
@@ -146,6 +168,8 @@ def check_error(error: int, path: Path | None) -> None:
     if error:
         library = load_library()
         message = library.fairfs_get_error_message().decode(errors="replace")
+        if isinstance(path, ResolvedPath):
+            path = str(path)  # The exception may be pickled.
         raise OSError(library.fairfs_convert_to_errno(error), message, path and os.fspath(path))
 
 

@@ -7,7 +7,7 @@ import weakref
 from typing import Any, Self
 
 from fairfs import _library
-from fairfs._library import Path, check_unsigned, encode_text
+from fairfs._library import Path, check_unsigned, encode_relative_path, encode_text
 from fairfs.file import File
 from fairfs.records import Attributes, Layout, Usage
 
@@ -74,7 +74,9 @@ class Client:
                 encode_text(self.config_path), encode_text(self.job), self._thread_count, self._timeout_ms
             )
             connection = self._connection = _Connection(options, self.config_path)
-        path_arguments = [] if path is None else [encode_text(path)]
+        path_arguments: tuple[object, ...] = ()
+        if path is not None:
+            path_arguments = encode_relative_path(path) if operation.endswith("_at") else (encode_text(path),)
         _library.call(operation, path, connection.handle, *path_arguments, *arguments)
 
     def open(
@@ -93,7 +95,7 @@ class Client:
 
     def stat(self, path: Path, *, follow_symlink: bool = True) -> Attributes:
         attributes = _library.RawAttributes()
-        self._call("stat", path, follow_symlink, attributes)
+        self._call("stat_at", path, follow_symlink, attributes)
         return attributes.convert()
 
     def list_directory(self, path: Path) -> dict[str, Attributes]:
@@ -104,11 +106,14 @@ class Client:
             entries[os.fsdecode(name)] = attributes.contents.convert()
             return 0
 
-        self._call("list_directory", path, _library.EntryVisitor(add_entry), None)
+        self._call("list_directory_at", path, _library.EntryVisitor(add_entry), None)
         return entries
 
-    def make_directory(self, path: Path, permissions: int = 0o755) -> None:
-        self._call("make_directory", path, check_unsigned("permissions", permissions, 12))
+    def make_directory(self, path: Path, permissions: int = 0o755) -> int:
+        """Return the inode number of the new directory."""
+        inode = ctypes.c_uint64()
+        self._call("make_directory_at", path, check_unsigned("permissions", permissions, 12), inode)
+        return inode.value
 
     def make_directories(self, path: Path) -> None:
         """Create the directory and its parents, unless they exist."""
@@ -129,7 +134,7 @@ class Client:
                 raise
 
     def remove_directory(self, path: Path) -> None:
-        self._call("remove_directory", path)
+        self._call("remove_directory_at", path)
 
     def remove_tree(self, path: Path) -> None:
         """Remove an entry of any type with its contents, following no symlink."""
@@ -139,7 +144,7 @@ class Client:
         self._call("unlink", path)
 
     def rename(self, source: Path, destination: Path, *, may_replace: bool = True) -> None:
-        self._call("rename", source, encode_text(destination), may_replace)
+        self._call("rename_at", source, *encode_relative_path(destination), may_replace)
 
     def link(self, source: Path, destination: Path) -> None:
         self._call("link", source, encode_text(destination))
@@ -170,11 +175,11 @@ class Client:
         for name, value in times.items():
             if value is not None:
                 setattr(changes, name, ctypes.pointer(ctypes.c_int64(check_unsigned(name, value))))
-        self._call("set_attributes", path, changes)
+        self._call("set_attributes_at", path, changes)
 
     def copy_permissions(self, source: Path, destination: Path) -> None:
         """Give a new directory the owner, group, mode, ACLs and user attributes of the directory `source`."""
-        self._call("copy_permissions", source, encode_text(destination))
+        self._call("copy_permissions_at", source, *encode_relative_path(destination))
 
     def get_layout(self, path: Path) -> Layout:
         layout = _library.RawLayout()

@@ -20,7 +20,7 @@ from fsspec.implementations.local import LocalFileSystem
 from fsspec.utils import other_paths
 
 from fairfs._buffered import BufferedFile, Reader
-from fairfs._library import map_concurrently
+from fairfs._library import ResolvedPath, map_concurrently
 from fairfs.client import Client
 from fairfs.file import File
 from fairfs.records import Attributes
@@ -129,6 +129,10 @@ class _Move(NamedTuple):
     source: str
     destination: str
     depth: int = 0  # The number of components of `destination` below the path that the caller has named.
+
+
+def _make_entry_path(directory: ResolvedPath, name: str) -> ResolvedPath:
+    return ResolvedPath(posixpath.join(directory, name), directory.directory_inode, name)
 
 
 def _check_moves(moves: list[_Move]) -> None:
@@ -413,25 +417,41 @@ class FairfsFileSystem(AbstractFileSystem):
         moves = self._plan_moves(path1, path2)
         _check_moves(moves)
         for move in moves:
-            self._prepare_parents(move)
-            self._move_entry(move.source, move.destination, follows_symlink=move.depth == 0)
+            self._move_entry(move.source, self._prepare_parents(move), follows_symlink=move.depth == 0)
 
-    def _prepare_parents(self, move: _Move) -> None:
-        """Below the named destination, refuse a symlink and copy the permissions of a missing directory."""
-        parents = PurePosixPath(move.destination).parents
+    def _prepare_parents(self, move: _Move) -> str:
+        """Below the named destination, refuse a symlink and copy the permissions of a missing directory.
+
+        Return `move.destination` as an entry of the parent that was checked.
+        """
+        path = PurePosixPath(move.destination)
         source_parents = PurePosixPath(posixpath.normpath(move.source)).parents
-        if self.auto_mkdir and parents:
-            self.client.make_directories(str(parents[max(move.depth - 1, 0)]))
+        if self.auto_mkdir and path.parents:
+            self.client.make_directories(str(path.parents[max(move.depth - 1, 0)]))
+        if move.depth <= 1:
+            return move.destination
+        entry = str(path.parents[move.depth - 2])
         for index in reversed(range(move.depth - 1)):
-            parent = str(parents[index])
-            if self.auto_mkdir and not self.lexists(parent):
+            if self.auto_mkdir and not self._find_attributes(entry, follow_symlink=False):
                 with contextlib.suppress(FileExistsError):
-                    self._create_directory_like(str(source_parents[index]), parent)
+                    directory = self._create_directory_like(str(source_parents[index]), entry)
                     # The source's ancestor may be read-only.
-                    permissions = stat.S_IMODE(self.client.stat(parent).mode) | stat.S_IRWXU
-                    self.client.set_attributes(parent, permissions=permissions)
-            if not self._is_real_directory(parent):
-                raise NotADirectoryError(errno.ENOTDIR, os.strerror(errno.ENOTDIR), parent)
+                    permissions = stat.S_IMODE(self.client.stat(directory).mode) | stat.S_IRWXU
+                    self.client.set_attributes(directory, permissions=permissions)
+            entry = _make_entry_path(self._resolve_directory(entry), path.parts[-1 - index])
+        return entry
+
+    def _find_attributes(self, path: str, follow_symlink: bool) -> Attributes | None:
+        try:
+            return self.client.stat(path, follow_symlink=follow_symlink)
+        except _MISSING_ERRORS:
+            return None
+
+    def _resolve_directory(self, path: str, follow_symlink: bool = False) -> ResolvedPath:
+        attributes = self.client.stat(path, follow_symlink=follow_symlink)
+        if not stat.S_ISDIR(attributes.mode):
+            raise NotADirectoryError(errno.ENOTDIR, os.strerror(errno.ENOTDIR), str(path))
+        return ResolvedPath(path, attributes.inode)
 
     def _plan_moves(self, path1: Any, path2: Any) -> list[_Move]:
         """Return the path and the new path of each entry."""
@@ -471,32 +491,36 @@ class FairfsFileSystem(AbstractFileSystem):
         try:
             return self.client.rename(source, destination)
         except OSError as error:
-            can_merge = error.errno == errno.EXDEV or (
-                error.errno in (errno.ENOTEMPTY, errno.ENOTDIR) and self.isdir(destination)
-            )
-            if not can_merge or not self._is_real_directory(source):
+            if error.errno not in (errno.EXDEV, errno.ENOTEMPTY, errno.ENOTDIR):
                 raise
-        if not self.isdir(destination):
-            self.client.list_directory(source)  # An unreadable `source` would lose its user attributes.
-            self._create_directory_like(source, destination)
-        if not follows_symlink and not self._is_real_directory(destination):
-            raise NotADirectoryError(errno.ENOTDIR, os.strerror(errno.ENOTDIR), destination)
-        if self.client.stat(destination).inode in source_inodes:
-            raise OSError(errno.EINVAL, "the destination is the source directory", source, None, destination)
-        source_inodes += (self.client.stat(source).inode,)
-        for name in self.client.list_directory(source):
-            paths = posixpath.join(source, name), posixpath.join(destination, name)
+            existing = self._find_attributes(destination, follow_symlink=True)
+            is_directory = existing is not None and stat.S_ISDIR(existing.mode)
+            if not (is_directory or error.errno == errno.EXDEV) or not self._is_real_directory(source):
+                raise
+        old_directory = self._resolve_directory(source)
+        if is_directory:
+            new_directory = self._resolve_directory(destination, follows_symlink)
+        else:
+            self.client.list_directory(old_directory)  # If unreadable, it would lose its user attributes.
+            new_directory = self._create_directory_like(old_directory, destination)
+        if new_directory.directory_inode in source_inodes:
+            message = "the destination is the source directory"
+            raise OSError(errno.EINVAL, message, str(source), None, str(destination))
+        source_inodes += (old_directory.directory_inode,)
+        for name in self.client.list_directory(old_directory):
+            paths = _make_entry_path(old_directory, name), _make_entry_path(new_directory, name)
             self._move_entry(*paths, follows_symlink=False, source_inodes=source_inodes)
         self.client.remove_directory(source)
 
-    def _create_directory_like(self, source: str, destination: str) -> None:
+    def _create_directory_like(self, source: str, destination: str) -> ResolvedPath:
         """The permissions precede the entries, because a repeated `mv` merges into `destination` as it is."""
-        self.client.make_directory(destination, 0o700)
+        directory = ResolvedPath(destination, self.client.make_directory(destination, 0o700))
         try:
-            self.client.copy_permissions(source, destination)
+            self.client.copy_permissions(source, directory)
         except BaseException:
             self.client.remove_directory(destination)
             raise
+        return directory
 
     def cp_file(self, path1: str, path2: str, **options: Any) -> None:
         source_info = self.info(path1)

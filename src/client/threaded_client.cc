@@ -8,8 +8,6 @@
 namespace fairfs {
 namespace {
 
-PathReference MakePath(const std::string& path) { return {kRootDirectory, path}; }
-
 LayoutPolicy ConvertToPolicy(const Layout& layout) {
   LayoutPolicy policy{layout.stripe_unit, layout.stripe_count};
   for (const uint32_t server : layout.servers) policy.servers.push_back(ServerId{server});
@@ -27,9 +25,13 @@ Result<void> DropValue(const Result<T>& result) {
 
 class ThreadedClient final : public Client {
  public:
-  explicit ThreadedClient(std::shared_ptr<ClientRuntime> runtime) : runtime_(std::move(runtime)) {}
+  explicit ThreadedClient(std::shared_ptr<ClientRuntime> runtime, FileId directory = kRootDirectory)
+      : runtime_(std::move(runtime)), directory_(directory) {}
 
   ClientRuntime& runtime() { return *runtime_; }
+  std::unique_ptr<Client> CreateRelativeClient(FileId directory) const {
+    return std::make_unique<ThreadedClient>(runtime_, directory);
+  }
 
   Result<std::unique_ptr<File>> Open(const std::string& path, const OpenOptions& open_options,
                                      const CallOptions& options) override {
@@ -210,6 +212,8 @@ class ThreadedClient final : public Client {
   }
 
  private:
+  PathReference MakePath(const std::string& path) const { return {directory_, path}; }
+
   template <typename Request>
   Result<void> Send(Request request, const CallOptions& options) {
     return DropValue(runtime_->CallMetadata(std::move(request), options));
@@ -247,12 +251,17 @@ class ThreadedClient final : public Client {
   }
 
   const std::shared_ptr<ClientRuntime> runtime_;
+  const FileId directory_;
   std::atomic<size_t> next_file_thread_ = 0;
 };
 
 }  // namespace
 
 ClientRuntime& GetRuntime(Client& client) { return static_cast<ThreadedClient&>(client).runtime(); }
+
+std::unique_ptr<Client> CreateRelativeClient(Client& client, FileId directory) {
+  return static_cast<ThreadedClient&>(client).CreateRelativeClient(directory);
+}
 
 Result<std::unique_ptr<File>> OpenFile(Client& client, OpenRequest request, const CallOptions& options) {
   request.context = GetRuntime(client).caller();

@@ -7,6 +7,8 @@ namespace fairfs {
 
 // `client` must come from Client::Connect.
 ClientRuntime& GetRuntime(Client& client);
+// Returns a client that shares the connections of `client`, and whose relative paths start at `directory`.
+std::unique_ptr<Client> CreateRelativeClient(Client& client, FileId directory);
 // As Client::Open and Client::List, for a path that may be relative to an inode.
 Result<std::unique_ptr<File>> OpenFile(Client& client, OpenRequest request, const CallOptions& options);
 Result<std::vector<DirectoryEntry>> ListDirectory(Client& client, PathReference path,

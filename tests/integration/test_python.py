@@ -1,4 +1,5 @@
 """The Python package, alone and under fsspec, xarray and Zarr."""
+import contextlib
 import errno
 import multiprocessing
 import os
@@ -453,7 +454,45 @@ def test_fsspec_mv_follows_no_symlink_below_its_destination(client, filesystem, 
     assert filesystem.cat(f"{directory}/private/file") == b"old/data"
 
 
-@pytest.mark.xfail(strict=True, reason="SEC9: each rename of a merge resolves its whole path again")
+def test_fsspec_mv_follows_no_symlink_that_replaces_its_source(client, filesystem, directory, monkeypatch):
+    def list_directory(path):
+        if path.endswith("/data"):
+            client.rename(f"{directory}/old/data", f"{directory}/replaced")
+            client.make_symlink("../private", f"{directory}/old/data")
+        return client.list_directory(path)
+
+    for name in ("old/data", "new/data", "private"):
+        filesystem.pipe(f"{directory}/{name}/file", name.encode())
+    monkeypatch.setattr(filesystem.client, "list_directory", list_directory)
+    with pytest.raises(NotADirectoryError) as raised:
+        filesystem.mv(f"{directory}/old", f"{directory}/new")
+    assert pickle.loads(pickle.dumps(raised.value)).filename == f"{directory}/old/data"
+    assert filesystem.cat(f"{directory}/new/data/file") == b"old/data"
+
+
+@pytest.mark.parametrize("names", [("old/data", "new/data"), ("old/*/file", "new")])
+def test_fsspec_mv_follows_no_symlink_that_replaces_a_new_directory(
+    cluster, client, filesystem, directory, monkeypatch, names
+):
+    def make_directory(path, *arguments):
+        inode = client.make_directory(path, *arguments)
+        if path.endswith("/data"):
+            client.rename(f"{directory}/new/data", f"{directory}/new/replaced")
+            client.make_symlink("../private", f"{directory}/new/data")
+        return inode
+
+    filesystem.pipe({f"{directory}/{name}/file": name.encode() for name in ("old/data", "old/x", "private")})
+    client.set_attributes(f"{directory}/private", permissions=0o700)
+    client.make_directory(f"{directory}/new")
+    cluster.run("quota", "set", "--project", f"{directory}/new", "--bytes", "1GiB")
+    monkeypatch.setattr(filesystem.client, "make_directory", make_directory)
+    with contextlib.suppress(NotADirectoryError):
+        filesystem.mv(*[f"{directory}/{name}" for name in names])
+    assert filesystem.exists(f"{directory}/new/replaced")
+    assert stat.S_IMODE(client.stat(f"{directory}/private").mode) == 0o700
+    assert filesystem.cat(f"{directory}/private/file") == b"private"
+
+
 def test_fsspec_mv_follows_no_symlink_that_appears_during_it(client, filesystem, directory, monkeypatch):
     def replace_destination_and_list(path):
         client.rename(f"{directory}/new/data", f"{directory}/replaced")

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "client/c_interface/conversions.h"
+#include "client/threaded_client.h"
 #include "protocol/namespace_messages.h"
 
 using namespace fairfs;
@@ -18,16 +19,16 @@ Result<bool> TrySetAttributes(Client& client, const std::string& path, const Att
   return changed.has_value();
 }
 
-Result<void> CopyPermissions(Client& client, const std::string& source, const std::string& destination,
-                             const CallOptions& options) {
-  const Result<FileAttributes> attributes = client.Stat(source, /*follow_symlink=*/true, options);
+Result<void> CopyPermissions(Client& source_client, const std::string& source, Client& client,
+                             const std::string& destination, const CallOptions& options) {
+  const Result<FileAttributes> attributes = source_client.Stat(source, /*follow_symlink=*/true, options);
   if (!attributes) return ForwardError(attributes);
   if (attributes->type != FileType::kDirectory)
     return MakeError(ErrorCode::kNotDirectory, "the source {} is not a directory", source);
-  const Result<std::vector<std::string>> names = client.ListExtendedAttributes(source, options);
+  const Result<std::vector<std::string>> names = source_client.ListExtendedAttributes(source, options);
   if (!names) return ForwardError(names);
   const auto copy_attribute = [&](const std::string& name) -> Result<void> {
-    const Result<std::string> value = client.GetExtendedAttribute(source, name, options);
+    const Result<std::string> value = source_client.GetExtendedAttribute(source, name, options);
     // Unlike an ACL, a user attribute needs read permission.
     if (!value && value.error().code == ErrorCode::kPermissionDenied && name.starts_with("user.")) return {};
     if (!value) return ForwardError(value);
@@ -60,6 +61,16 @@ Result<void> CopyPermissions(Client& client, const std::string& source, const st
 
 int fairfs_copy_permissions(fairfs_client* client, const char* source, const char* destination,
                             const fairfs_call_options* call) {
+  return fairfs_copy_permissions_at(client, kRootDirectory.value, source, kRootDirectory.value, destination,
+                                    call);
+}
+
+int fairfs_copy_permissions_at(fairfs_client* client, uint64_t source_directory, const char* source,
+                               uint64_t destination_directory, const char* destination,
+                               const fairfs_call_options* call) {
   FAIRFS_REQUIRE(client != nullptr && source != nullptr && destination != nullptr);
-  return ReportResult(CopyPermissions(*client->client, source, destination, ConvertCallOptions(call)));
+  return ReportResult(CopyPermissions(*CreateRelativeClient(*client->client, FileId{source_directory}),
+                                      source,
+                                      *CreateRelativeClient(*client->client, FileId{destination_directory}),
+                                      destination, ConvertCallOptions(call)));
 }
