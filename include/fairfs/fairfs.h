@@ -118,9 +118,9 @@ int fairfs_read_link(fairfs_client* client, const char* path, char* target, size
 int fairfs_truncate(fairfs_client* client, const char* path, uint64_t size, const fairfs_call_options* call);
 int fairfs_set_attributes(fairfs_client* client, const char* path, const fairfs_attribute_changes* changes,
                           const fairfs_call_options* call);
-/* Gives a new directory the owner, group, mode, ACLs and readable user attributes of the directory `source`.
- * A caller who may not set the owner stays the owner. One who may not set the group grants nobody else new
- * access. */
+/* Gives a new directory the owner, group, mode, ACLs and readable user attributes of the directory `source`,
+ * and its layout if it has one. A caller who may not set the owner stays the owner. One who may not set the
+ * group grants nobody else new access. */
 int fairfs_copy_permissions(fairfs_client* client, const char* source, const char* destination,
                             const fairfs_call_options* call);
 

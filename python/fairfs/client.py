@@ -178,7 +178,7 @@ class Client:
         self._call("set_attributes_at", path, changes)
 
     def copy_permissions(self, source: Path, destination: Path) -> None:
-        """Give a new directory the owner, group, mode, ACLs and user attributes of the directory `source`."""
+        """Give a new directory the owner, group, mode, ACLs, user attributes and any layout of `source`."""
         self._call("copy_permissions_at", source, *encode_relative_path(destination))
 
     def get_layout(self, path: Path) -> Layout:

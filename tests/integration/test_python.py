@@ -324,6 +324,17 @@ def test_library_cannot_write_running_program(client, mounts):
         client.open(path, "r+").close()
 
 
+@pytest.mark.parametrize("source_count, expected_count", [(1, 1), (0, 2)])
+def test_fsspec_mv_into_project_keeps_layout(cluster, filesystem, directory, source_count, expected_count):
+    filesystem.mkdir(f"{directory}/project")
+    cluster.run("quota", "set", "--project", f"{directory}/project", "--bytes", "1GiB")
+    filesystem.pipe(f"{directory}/run/file", b"data")
+    filesystem.client.set_layout(f"{directory}/project", fairfs.Layout(stripe_count=2))
+    filesystem.client.set_layout(f"{directory}/run", fairfs.Layout(stripe_count=source_count))
+    filesystem.mv(f"{directory}/run", f"{directory}/project/run")
+    assert filesystem.client.get_layout(f"{directory}/project/run").stripe_count == expected_count
+
+
 def test_fsspec_mv_into_project_keeps_permissions(cluster, client, filesystem, directory):
     filesystem.mkdir(f"{directory}/project")
     cluster.run("quota", "set", "--project", f"{directory}/project", "--bytes", "1GiB")

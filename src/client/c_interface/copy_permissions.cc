@@ -37,6 +37,10 @@ Result<void> CopyPermissions(Client& source_client, const std::string& source, C
   for (const std::string& name : *names) {
     if (name.starts_with("user.")) FAIRFS_RETURN_IF_ERROR(copy_attribute(name));
   }
+  const Result<Layout> layout = source_client.GetLayout(source, options);
+  if (!layout) return ForwardError(layout);
+  if (layout->stripe_unit != 0 || layout->stripe_count != 0 || !layout->servers.empty())
+    FAIRFS_RETURN_IF_ERROR(client.SetLayout(destination, *layout, options));
   const Result<bool> has_group = TrySetAttributes(client, destination, {.gid = attributes->gid}, options);
   if (!has_group) return ForwardError(has_group);
   for (const std::string_view name : {kDefaultAclAttribute, kAccessAclAttribute}) {
