@@ -79,12 +79,16 @@ def _has_pattern_characters(path: Any) -> bool:
     return any(glob.has_magic(os.fspath(item)) for item in _list_paths(path))
 
 
+def _is_character_class(token: str) -> bool:
+    return token.startswith("[") and token.endswith("]")
+
+
 def _glob_with_negation(find_matches: Callable[[str], Any], pattern: str) -> Any:
-    """`find_matches` is fsspec's `glob`, which in 2022.11 takes `[!g]` for the characters `!` and `g`."""
+    """`find_matches` is fsspec's `glob`, which in 2022.11 takes `[!g]` for `!` or `g`, and `[?]` for `.`."""
     tokens = _PATTERN_TOKEN.findall(re.sub("/+", "/", pattern))
-    if not any(token.startswith("[!") for token in tokens):
+    if not any(map(_is_character_class, tokens)):
         return find_matches(pattern)
-    matches = find_matches("".join("?" if token.startswith("[!") else token for token in tokens))
+    matches = find_matches("".join("?" if _is_character_class(token) else token for token in tokens))
     expression = "".join(
         _WILDCARD_EXPRESSIONS.get(token) or "(?!/)" + re.sub(r"\\[Zz]$", "", fnmatch.translate(token))
         for token in tokens
@@ -288,7 +292,7 @@ class FairfsFileSystem(AbstractFileSystem):
         def find_matches(pattern: str) -> Any:
             return AbstractFileSystem.glob(self, pattern, *arguments, **options)
 
-        if "[!" not in os.fspath(path):
+        if "[" not in os.fspath(path):
             return find_matches(path)
         return _glob_with_negation(find_matches, self._strip_protocol(path))
 

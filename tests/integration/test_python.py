@@ -273,6 +273,15 @@ def test_fsspec_patterns_negate_character_classes(filesystem, directory, pattern
     assert list(matches) == expected_paths
 
 
+@pytest.mark.parametrize("pattern, name", [("*[?]*", "a?b"), ("*[*]b", "a*b"), ("?[[]b", "a[b")])
+def test_fsspec_pattern_escapes_a_wildcard_with_a_class(filesystem, directory, pattern, name):
+    paths = {f"{directory}/a{character}b" for character in "?*[].^"}
+    filesystem.pipe(dict.fromkeys(paths, b"data"))
+    assert filesystem.glob(f"{directory}/{pattern}") == [f"{directory}/{name}"]
+    filesystem.rm(f"{directory}/{pattern}")
+    assert set(filesystem.find(directory)) == paths - {f"{directory}/{name}"}
+
+
 def test_fsspec_mv_renames_lists_patterns_and_directories(filesystem, directory):
     def list_files():
         return {path[len(directory) + 1 :]: filesystem.cat(path) for path in filesystem.find(directory)}
