@@ -92,9 +92,9 @@ class File(io.RawIOBase):
         self.name, self.mode = os.fspath(path), mode
         self._client = client
         self._flags = _FLAGS_BY_MODE[kind] | (_READ | _WRITE if "+" in mode else 0)
-        self._write_behind_bytes = check_unsigned("write_behind_bytes", write_behind_bytes)
+        check_unsigned("write_behind_bytes", write_behind_bytes)
         check_unsigned("permissions", permissions, 12)
-        self._handles[os.getpid()] = self._open_handle(self._flags, permissions, layout)
+        self._handles[os.getpid()] = self._open_handle(self._flags, permissions, layout, write_behind_bytes)
         attributes = self.stat()
         self._inode = attributes.inode
         self._position = attributes.size if kind == "a" else 0
@@ -107,8 +107,10 @@ class File(io.RawIOBase):
         if self.closed:
             raise ValueError(f"{self.name} is closed")
 
-    def _open_handle(self, flags: int, permissions: int = 0, layout: Layout | None = None) -> _Handle:
-        options = _library.OpenOptions(write_behind_bytes=self._write_behind_bytes)
+    def _open_handle(
+        self, flags: int, permissions: int = 0, layout: Layout | None = None, write_behind_bytes: int = 0
+    ) -> _Handle:
+        options = _library.OpenOptions(write_behind_bytes=write_behind_bytes)
         if layout is not None:
             options.layout = ctypes.pointer(_library.convert_layout(layout))
         pointer = ctypes.c_void_p()
@@ -117,6 +119,7 @@ class File(io.RawIOBase):
         return handle
 
     def _reopen(self) -> _Handle:
+        """Use no write-behind, because a worker process exits without closing its files."""
         handle = self._open_handle(self._flags & (_READ | _WRITE))
         attributes = _library.RawAttributes()
         handle.call("stat_file", attributes)

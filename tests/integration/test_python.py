@@ -282,6 +282,16 @@ def test_fsspec_pattern_escapes_a_wildcard_with_a_class(filesystem, directory, p
     assert set(filesystem.find(directory)) == paths - {f"{directory}/{name}"}
 
 
+def test_write_of_forked_worker_is_stored_although_it_closes_nothing(client, directory):
+    data = b"x" * (8 << 20)
+    with client.open(f"{directory}/file", "w+", write_behind_bytes=64 << 20) as file:
+        worker = multiprocessing.get_context("fork").Process(target=file.write_at, args=(0, data))
+        worker.start()
+        worker.join(60)
+        assert worker.exitcode == 0
+        assert file.read_at(0, len(data)).count(b"x") == len(data)
+
+
 def test_fsspec_mv_renames_lists_patterns_and_directories(filesystem, directory):
     def list_files():
         return {path[len(directory) + 1 :]: filesystem.cat(path) for path in filesystem.find(directory)}
