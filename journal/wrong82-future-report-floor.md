@@ -5,4 +5,5 @@
 - **Fix.** A floor in the leader's future orders nothing, so the report is applied.
 - **Test.** `WriteAfterAClockStepChangesTheModificationTime`.
 - **Cost.** After such a step, the library's report of an earlier write can replace a time that was set explicitly.
-- **What remains.** A report that arrives once the clock has passed the floor looks like that of an earlier write (`KnownIssueLateReportOfAWriteAfterAClockStepIsIgnored`). Applying every such report would date a file with several writers at its last `close`, with correct clocks too.
+- **Late reports.** One that arrives once the clock has passed the floor looks like that of an earlier write. Each handle now records the leader's clock epoch, which changes with the term and with a step of 100 ms. After a change, such a report dates the file at its arrival (`LateReportOfAWriteAfterAClockStepChangesTheModificationTime`). So after a failover, a file with several writers can have the time of a `close`. `HandleRecord` has one more field.
+- **What remains.** That rule replaces no explicit time, or a failover between a write and its `close` would undo a `utimensat` (`KnownIssueExplicitTimeFromAClockThatWasAheadOutlivesALaterWrite`).

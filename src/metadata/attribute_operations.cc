@@ -58,6 +58,7 @@ Result<void> ChangeTimes(Operation& operation, Inode& inode, const SetAttributes
   if (modification) {
     inode.attributes.modification_time = modification->is_now ? now : modification->time;
     inode.report_floor = now;
+    operation.cluster.ObserveClockEpoch();
   }
   return {};
 }

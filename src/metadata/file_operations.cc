@@ -86,6 +86,7 @@ Result<void> RaiseCharge(Transaction& transaction, Inode& inode, uint64_t charge
 }
 
 void MarkModified(Operation& operation, Inode& inode, FileTime time) {
+  operation.cluster.ObserveClockEpoch();  // A step that is undone before the next report counts too.
   inode.attributes.modification_time = inode.report_floor = time;
   inode.attributes.change_time = operation.transaction.time();
   if (operation.credentials().uid != 0) ClearSetIdBits(operation.credentials(), inode);
@@ -296,6 +297,7 @@ Result<OpenReply> Execute(Operation& operation, const OpenRequest& request) {
   StoreInode(transaction, *inode);
   const RequestId& id = operation.context.id;
   HandleRecord handle{inode->GetId(), request.is_readable, request.is_writable};
+  handle.clock_epoch = operation.cluster.ObserveClockEpoch();
   handle.is_indexed = !operation.peer.is_server && id.sequence > kMaxUnindexedHandle;
   if (handle.is_indexed)
     transaction.Put(MakeKey(Table::kFileHandle, id.client, handle.file, id.sequence), id.sequence);
@@ -338,6 +340,11 @@ Result<EmptyReply> Execute(Operation& operation, const CloseRequest& request) {
     if (report.modification_time &&
         (*report.modification_time > inode->report_floor || inode->report_floor > transaction.time())) {
       MarkModified(operation, *inode, std::min(*report.modification_time, transaction.time()));
+    } else if (report.modification_time && inode->attributes.modification_time == inode->report_floor &&
+               handle->clock_epoch != operation.cluster.ObserveClockEpoch()) {
+      // The floor may be from another clock than the report, so the write may follow it. No explicit time is
+      // replaced.
+      MarkModified(operation, *inode, transaction.time());
     }
     inode->has_lost_writer |= report.has_unknown_outcome;
     inode->is_unwritten &= report.data_end == 0 && !report.has_unknown_outcome;

@@ -156,8 +156,33 @@ TEST_F(FileTest, WriteAfterAClockStepChangesTheModificationTime) {
   EXPECT_TRUE(IsWriteAfterClockStepRecorded(cluster, client, 1s));
 }
 
-TEST_F(FileTest, KnownIssueLateReportOfAWriteAfterAClockStepIsIgnored) {
-  EXPECT_FALSE(IsWriteAfterClockStepRecorded(cluster, client, 6s));
+TEST_F(FileTest, LateReportOfAWriteAfterAClockStepChangesTheModificationTime) {
+  EXPECT_TRUE(IsWriteAfterClockStepRecorded(cluster, client, 6s));
+}
+
+TEST_F(FileTest, EarlierWriteChangesNoTimeWithoutAClockStep) {
+  const OpenReply open = client.OpenForWriting("a").value();
+  const WallTime write_time = cluster.executor.GetWallTime();
+  cluster.executor.RunFor(1s);
+  const WallTime expected = cluster.executor.GetWallTime();
+  ASSERT_OK(client.Close(client.OpenForWriting("a").value(), {.modification_time = expected}));
+  cluster.executor.RunFor(1s);
+  ASSERT_OK(client.Close(open, {.modification_time = write_time}));
+  EXPECT_EQ(client.Stat("a")->modification_time, expected);
+}
+
+// WRONG82. The same report follows a write before the step, which must not replace the explicit time.
+TEST_F(FileTest, KnownIssueExplicitTimeFromAClockThatWasAheadOutlivesALaterWrite) {
+  const OpenReply open = client.OpenForWriting("a").value();
+  const FileTime explicit_time(1234s);
+  cluster.executor.StepWallClock(5s);
+  ASSERT_OK(client.Call(
+      SetAttributesRequest{.path = {.path = "a"}, .modification_time = {{.time = explicit_time}}}));
+  cluster.executor.StepWallClock(-5s);
+  const WallTime write_time = cluster.executor.GetWallTime();
+  cluster.executor.RunFor(6s);
+  ASSERT_OK(client.Close(open, {.modification_time = write_time}));
+  EXPECT_EQ(client.Stat("a")->modification_time, explicit_time);
 }
 
 TEST_F(FileTest, ExplicitModificationTimeOutlivesEarlierWrites) {

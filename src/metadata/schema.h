@@ -223,6 +223,7 @@ struct HandleRecord {
   bool is_writable = false;
   bool is_buffering = false;  // It counts in Inode::buffer_grant.
   bool is_indexed = false;    // In Table::kFileHandle. Only a client without the cluster key needs that.
+  uint64_t clock_epoch = 0;   // ClusterState::ObserveClockEpoch at the open.
 };
 
 // The handles up to this id are found by one scan, so they are not indexed.
