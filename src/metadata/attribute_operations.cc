@@ -63,6 +63,10 @@ Result<void> ChangeTimes(Operation& operation, Inode& inode, const SetAttributes
   return {};
 }
 
+Result<void> WaitForAuditOfSetIdBits(Operation& operation, const Inode& inode) {
+  return (inode.attributes.mode & (S_ISUID | S_ISGID)) == 0 ? Result<void>() : WaitForAudit(operation, inode);
+}
+
 // Returns the inode at `path` if the caller has the access `mask` to its extended attribute `name`.
 Result<Inode> ResolveAttributeOwner(Operation& operation, const PathReference& path, std::string_view name,
                                     uint32_t mask) {
@@ -158,6 +162,7 @@ Result<FileAttributes> Execute(Operation& operation, const StatRequest& request)
   if (!inode) return ForwardError(inode);
   FAIRFS_RETURN_IF_ERROR(CheckAccess(operation.credentials(), *inode, request.access_mask));
   FAIRFS_RETURN_IF_ERROR(operation.WaitForTruncation(*inode));
+  FAIRFS_RETURN_IF_ERROR(WaitForAuditOfSetIdBits(operation, *inode));
   return inode->GetAttributes();
 }
 
@@ -177,6 +182,7 @@ Result<FileAttributes> Execute(Operation& operation, const SetAttributesRequest&
   if (changes_times) FAIRFS_RETURN_IF_ERROR(ChangeTimes(operation, *inode, request));
   // A later audit would undo the change.
   if (request.modification_time) FAIRFS_RETURN_IF_ERROR(WaitForAudit(operation, *inode));
+  if (request.mode) FAIRFS_RETURN_IF_ERROR(WaitForAuditOfSetIdBits(operation, *inode));
   attributes.change_time = operation.transaction.time();
   StoreInode(operation.transaction, *inode);
   return inode->GetAttributes();

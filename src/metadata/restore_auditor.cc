@@ -1,5 +1,7 @@
 #include "metadata/restore_auditor.h"
 
+#include <sys/stat.h>
+
 #include "common/concurrent_loop.h"
 #include "metadata/inodes.h"
 
@@ -217,8 +219,14 @@ void RestoreAuditor::ApplyAudit(Transaction& transaction, Inode& inode, Audit au
   FileAttributes& attributes = inode.attributes;
   // The inode's sum includes the objects that an earlier restore has left outside the layout.
   if (inode.backup_id && inode.backup_digest != 0) inode.backup_digest = audit.backup_digest;
-  if (inode.backup_digest.value_or(audit.digest) != audit.digest)
-    attributes.modification_time = attributes.change_time;
+  const bool has_new_digest = inode.backup_digest.value_or(audit.digest) != audit.digest;
+  if (has_new_digest) attributes.modification_time = attributes.change_time;
+  // The data may be that of another user, whose write had cleared these bits.
+  if (has_new_digest || audit.data_end > attributes.size ||
+      (!inode.backup_digest &&
+       (!audit.lost_ranges.empty() || (attributes.mode & (S_IWGRP | S_IWOTH)) != 0))) {
+    attributes.mode &= ~(S_ISUID | ((attributes.mode & S_IXGRP) != 0 ? S_ISGID : 0));
+  }
   inode.ClearBackupFields();
   if (audit.data_end > attributes.size) {
     attributes.size = audit.data_end;

@@ -136,5 +136,37 @@ TEST_F(RestoreAuditorTest, UnwrittenFileHasNoLostRangeWithoutABackupDigest) {
   EXPECT_EQ(CountLostRanges().value(), 0);
 }
 
+struct SetIdCase {
+  uint32_t mode = 0;
+  std::optional<uint64_t> backup_digest;  // The object's digest is 7.
+  uint64_t data_end = 0;                  // The size in the backup is 100.
+  uint32_t expected_mode = 0;
+};
+
+void PrintTo(const SetIdCase& test_case, std::ostream* stream) {
+  *stream << fmt::format("mode_{:o}_digest_{}_end_{}", test_case.mode, test_case.backup_digest.value_or(0),
+                         test_case.data_end);
+}
+
+class SetIdAuditTest : public RestoreAuditorTest, public testing::WithParamInterface<SetIdCase> {};
+
+TEST_P(SetIdAuditTest, ChangedFileLosesItsSetIdBits) {
+  inode.attributes.mode = GetParam().mode;
+  inode.backup_digest = GetParam().backup_digest;
+  RestoreInode();
+  DataEndReply& reply = cluster.storage->data_end_reply.emplace();
+  reply.data_end = GetParam().data_end;
+  reply.digest = 7;
+  reply.has_audit_fields = true;
+  EXPECT_EQ(client.Call(StatRequest{.path = {.path = "f"}}).value().mode, GetParam().expected_mode);
+}
+
+INSTANTIATE_TEST_SUITE_P(RestoreAuditorTest, SetIdAuditTest,
+                         testing::Values(SetIdCase{06775, 7, 100, 06775}, SetIdCase{06755, 8, 100, 0755},
+                                         SetIdCase{02664, 8, 100, 02664},
+                                         SetIdCase{06755, std::nullopt, 100, 06755},
+                                         SetIdCase{06755, std::nullopt, 200, 0755},
+                                         SetIdCase{06775, std::nullopt, 100, 0775}));
+
 }  // namespace
 }  // namespace fairfs
