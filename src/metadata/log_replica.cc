@@ -196,8 +196,10 @@ void LogReplica::HandlePage(LogPage page, const PeerEvidence& evidence) {
   if (IsLossAccepted()) {
     const bool has_latest_state = position_.index != 0 && position_.index >= evidence.max_applied_index;
     if (!evidence.is_complete || !has_latest_state || !IsHeadAbandoned()) return ScheduleRead(kPollInterval);
-    return RestartLog(
-        {.log_id = position_.log_id, .index = restart_index_, .term = executor_.GenerateRandom()});
+    // The restart deletes every entry of the log, so the store must not lose those that it has applied.
+    const LogHead next{
+        .log_id = position_.log_id, .index = restart_index_, .term = executor_.GenerateRandom()};
+    return store_.Flush(RequireSuccess([this, next] { RestartLog(next); }));
   }
   if (state_ == ReplicaState::kNeedsSnapshot) return InstallSnapshot(page.trimmed_index);
   // Servers with empty directories must not start a new file system while those with the old one are down.

@@ -68,6 +68,23 @@ TEST_F(LogReplicaTest, RolledBackLogGetsNoLeaderUntilTheLossIsAccepted) {
   ExpectEqualStores();
 }
 
+TEST_F(LogReplicaTest, CrashAfterTheLogRestartsKeepsTheReplayedChanges) {
+  cluster.executor.RunFor(10s);
+  const std::vector<MemoryStoreImage> old_images = cluster.images;
+  ASSERT_OK(client.MakeFile("unflushed"));
+  KillAll();
+  cluster.images = old_images;
+  StartAll();
+  AcceptLoss();
+  ASSERT_TRUE(cluster.executor.RunUntil([&] { return cluster.log_state.head.index >= kRestartIndex; }));
+  KillAll();
+  StartAll();
+  cluster.executor.RunFor(4s);  // As a second run of the command does.
+  for (const Address& address : cluster.addresses)
+    ASSERT_OK(client.CallServer(address, AcceptMetadataLossRequest{2 * kRestartIndex}));
+  EXPECT_OK(client.Stat("unflushed"));
+}
+
 TEST_F(LogReplicaTest, EmptyLogRestartsFromTheOnlyRemainingState) {
   ASSERT_OK(client.MakeFile("f"));
   cluster.executor.RunFor(10s);
