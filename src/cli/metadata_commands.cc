@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <set>
 #include <thread>
 
 #include "cli/commands.h"
@@ -56,7 +57,26 @@ Result<std::vector<DiskId>> ListConfiguredDisks(const ClusterConfig& config, con
   return ids;
 }
 
-Result<void> TryAttach(AdminClient& client, bool is_forced, const Arguments& arguments) {
+// Adds the disks that are up to `reported_disks`. Fails if one of the others has gone offline since.
+Result<void> UpdateReportedDisks(const ClusterStatus& status, std::set<DiskId>& reported_disks) {
+  Result<void> result;
+  for (const DiskInfo& disk : status.map.disks) {
+    if (disk.mode == DiskMode::kRemoved) continue;
+    if (disk.is_up && status.disks.at(disk.id.value).heartbeat_age) {
+      reported_disks.insert(disk.id);
+    } else if (reported_disks.contains(disk.id)) {
+      result =
+          MakeError(ErrorCode::kUnavailable,
+                    "disk {} on storage server {} has gone offline during this command; start it or confirm "
+                    "that it is lost, and then run `fairfs metadata attach --force`",
+                    disk.id, disk.server);
+    }
+  }
+  return result;
+}
+
+Result<void> TryAttach(AdminClient& client, bool is_forced, const Arguments& arguments,
+                       std::set<DiskId>& reported_disks) {
   for (const std::string& text : arguments.adopted_disks) {
     AdoptDiskRequest adoption;
     if (!absl::SimpleHexAtoi(text, &adoption.uuid))
@@ -65,6 +85,8 @@ Result<void> TryAttach(AdminClient& client, bool is_forced, const Arguments& arg
   }
   const Result<ClusterStatus> status = client.CallLeader(GetClusterStatusRequest{});
   FAIRFS_RETURN_IF_ERROR(status);
+  const Result<void> are_online = UpdateReportedDisks(*status, reported_disks);
+  if (is_forced) FAIRFS_RETURN_IF_ERROR(are_online);
   AttachGroupsRequest request{.keeps_offline_disks = arguments.keeps_offline_disks};
   for (uint32_t server = 0; server < client.config().storage_servers.size(); ++server) {
     if (std::ranges::count(arguments.drained_servers, std::to_string(server)) != 0)
@@ -84,10 +106,13 @@ Result<void> Attach(const GlobalOptions& options, bool is_forced, const Argument
   const auto client = AdminClient::Connect(options.config_path);
   if (!client) return ForwardError(client);
   const auto deadline = std::chrono::steady_clock::now() + kAttachTimeout;
-  // Even with --force, disks that are still starting get until the deadline.
+  // Even with --force, disks that are still starting get until the deadline. One that has been up
+  // meanwhile is never given up, and gets twice as long.
+  std::set<DiskId> reported_disks;
   while (true) {
-    const bool is_last = std::chrono::steady_clock::now() >= deadline;
-    Result<void> attached = TryAttach(**client, is_forced && is_last, arguments);
+    const auto now = std::chrono::steady_clock::now();
+    const bool is_last = now >= (is_forced ? deadline + kAttachTimeout : deadline);
+    Result<void> attached = TryAttach(**client, is_forced && now >= deadline, arguments, reported_disks);
     if (attached || is_last || ClassifyError(attached.error().code) == ErrorClass::kPermanent)
       return attached;
     std::this_thread::sleep_for(kPollInterval);

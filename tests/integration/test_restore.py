@@ -681,6 +681,25 @@ def test_partly_deleted_file_gives_eio_without_a_tombstone(start_cluster, tmp_pa
         expect_read_error(client, "/stored")
 
 
+def test_forced_attachment_waits_for_a_server_that_has_been_up(start_cluster, tmp_path):
+    cluster = start_cluster("--servers", 4, *ONE_METADATA_HOST)
+    cluster.run("layout", "set", "/", "--servers", "2,3")
+    data = put_random_file(cluster, tmp_path, MIB // 2)
+    cluster.run("metadata", "backup", tmp_path / "backup")
+    cluster.control("down")
+    erase_metadata(cluster)
+    cluster.run("metadata", "restore", tmp_path / "backup", "--index", 0)
+    cluster.control("restart", "--metadata=0", "--server=0", "--server=1", "--server=2", "--no-wait")
+    with ThreadPoolExecutor() as executor:
+        attachment = executor.submit(cluster.run, "metadata", "attach", "--force")
+        time.sleep(25)  # Server 2 is down when the command's 30 s end.
+        cluster.control("kill", "--server=2")
+        time.sleep(8)
+        cluster.control("restart", "--server=2", "--no-wait")
+        attachment.result()
+    assert read_stored_file(cluster, tmp_path) == data
+
+
 def test_deleted_file_gives_eio_if_the_backup_has_its_truncation(start_cluster, tmp_path):
     cluster = start_cluster("--servers", 4, *ONE_METADATA_HOST)
     cluster.run("layout", "set", "/", "--servers", "0,1")
