@@ -34,11 +34,12 @@ PrevailingLog FindPrevailingLog(const EtcdObservation& observation) {
     if (const LogMark mark = GetKnownMark(member); mark.index != 0) ++logs[mark.log_id].member_count;
   }
   if (logs.empty()) return {};
+  // Witnesses break a tie, because one that the disks have shown to precede a restore reports no mark.
   const auto rank = [&](const auto& entry) {
     const Counts& counts = entry.second;
     return std::tuple(2 * counts.member_count > observation.members.size(),
                       2 * counts.witness_count > observation.metadata_server_count,
-                      counts.member_count + counts.witness_count);
+                      counts.member_count + counts.witness_count, counts.witness_count);
   };
   const auto best = std::ranges::max_element(logs, {}, rank);
   return {best->first, std::get<0>(rank(*best)) || std::get<1>(rank(*best)), logs.size() > 1};

@@ -64,6 +64,13 @@ TEST(EtcdStartPolicyTest, LogFromBeforeARestoreNeitherStartsNorVotes) {
   EXPECT_EQ(Decide({old_member, MakeStarted(), MakeStarted()}, {5}), kWaitInDoubt);
 }
 
+TEST(EtcdStartPolicyTest, WitnessedLogPrevailsOverAnEqualNumberOfMembers) {
+  for (const uint64_t old_log_id : {kLogId - 1, kLogId + 1}) {
+    EXPECT_EQ(Decide({MakeOriginal(90, old_log_id), MakeStarted(), {}}, {5, 0}, /*is_loss_accepted=*/true),
+              kWait);
+  }
+}
+
 TEST(EtcdStartPolicyTest, AcceptedLossStartsTheBestLogThatIsPresent) {
   EXPECT_EQ(Decide({MakeCopy(30), MakeOriginal(20), {}}, {50}, true), kStart);
   EXPECT_EQ(Decide({MakeOriginal(20), MakeCopy(30), {}}, {50}, true), kWait);
