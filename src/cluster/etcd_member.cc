@@ -33,6 +33,8 @@ constexpr Duration kReportTimeout = 500ms;
 constexpr Duration kPortReleaseTimeout = 1s;  // The trial of a killed launcher may still be exiting.
 constexpr Duration kElectionWait = 3s;        // For running members to elect a leader among themselves.
 constexpr Duration kPeerStartTime = 1s;
+// After an accepted loss, a member starts only once that has been its decision for this long.
+constexpr Duration kForcedStartDelay = 4s;
 constexpr Duration kMinLeaderlessTrialTime = 3s;
 constexpr Duration kMaxLeaderlessTrialTime = 24s;  // Below the election timeout of a voter.
 constexpr Duration kCatchUpTimeout = 30s;
@@ -71,8 +73,10 @@ class EtcdLauncher {
       is_bootstrap |= ConsumeBootstrapFile();
       const std::vector<Address> running_peers = ListRunningPeers();
       // A peer without a quorum delays the next decision by seconds, and may have resolved the doubt.
-      if (std::exchange(running_peer_count_, running_peers.size()) < running_peers.size())
+      if (std::exchange(running_peer_count_, running_peers.size()) < running_peers.size()) {
         WithdrawDoubt("it is checking a member that has started");
+        forced_start_time_ = TimePoint::max();
+      }
       if (running_peers.empty()) peer_start_deadline_ = Clock::now() + kPeerStartTime;
       FAIRFS_RETURN_IF_ERROR(CompleteAddition());
       if (const std::optional<Quorum> quorum =
@@ -237,6 +241,15 @@ class EtcdLauncher {
     if (is_log_foreign) report_.has_log = false;  // Members that are starting reveal no log id.
     if (action != EtcdStartAction::kWaitForLate)
       late_member_deadline_ = Clock::now() + kLateEtcdMemberTimeout;
+    // A metadata server that has just started knows of an accepted loss before it has every member's report.
+    // And a member that has just started may have formed its own cluster, which this one must join.
+    if (!observation.is_loss_accepted ||
+        (action != EtcdStartAction::kStart && action != EtcdStartAction::kStartAlone)) {
+      forced_start_time_ = TimePoint::max();
+    } else {
+      forced_start_time_ = std::min(forced_start_time_, Clock::now() + kForcedStartDelay);
+      if (Clock::now() < forced_start_time_) return {};
+    }
     if (action == EtcdStartAction::kStart || Clock::now() > late_member_deadline_)
       return ExecuteEtcd(programs_.BuildCommand(member_.client_address));
     if (action == EtcdStartAction::kStartAlone) return StartAlone();
@@ -458,6 +471,7 @@ class EtcdLauncher {
   Address addition_endpoint_;  // Of the single peer that has been asked to add this member.
   size_t running_peer_count_ = 0;
   TimePoint peer_start_deadline_;
+  TimePoint forced_start_time_ = TimePoint::max();
   TimePoint late_member_deadline_ = Clock::now() + kLateEtcdMemberTimeout;
   Duration leaderless_trial_time_ = kMinLeaderlessTrialTime;
 };

@@ -14,6 +14,7 @@ from pathlib import Path
 import pytest
 
 from conftest import BINARY, Cluster, find_free_port, wait_until
+from mount_support import pause_processes
 
 StartCluster = Callable[..., Cluster]
 ACCEPT_COMMAND = "`fairfs metadata accept-loss`"
@@ -223,6 +224,19 @@ def test_loss_is_not_accepted_while_a_waiting_member_is_ahead_of_the_quorum(
     cluster.control("restart", "--etcd=1", "--etcd=2", "--no-wait")
     wait_until(lambda: re.search("member 0 waits: no majority.*\n.*waits.*\n.*waits", list_problems(cluster)))
     cluster.run("metadata", "accept-loss")
+    assert get_file(cluster, "new") == data
+
+
+def test_accepted_loss_waits_for_a_late_report(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster = start_cluster("--servers", 2)
+    data = leave_file_only_in_first_etcd_log(cluster, tmp_path)
+    for name in ("etcd-1", "etcd-2", "metadata-1", "metadata-2"):
+        shutil.rmtree(cluster.directory / name)
+    assert ACCEPT_COMMAND in cluster.control("up", check=False).stderr
+    with pause_processes(cluster.get_pid("etcd-0")):
+        command = subprocess.Popen([BINARY, "metadata", "accept-loss"], env=cluster.environment)
+        time.sleep(5)  # The command sends its request after 4 s.
+    assert command.wait(180) == 0
     assert get_file(cluster, "new") == data
 
 

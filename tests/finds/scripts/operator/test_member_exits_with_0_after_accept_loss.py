@@ -1,0 +1,41 @@
+"""A member whose host returns during `metadata accept-loss` exits with 0, so systemd does not restart it.
+
+With --control, the hosts return after the command.
+"""
+import random
+import signal
+import sys
+import time
+
+from cluster_support import create_cluster
+
+
+def run_attempt(cluster):
+    """Return whether the bug has shown."""
+    for _ in range(3):
+        cluster.add_server([128])
+    cluster.bootstrap()
+    cluster.put_files("files", 3, 1000)
+    cluster.stop_all(signal.SIGKILL)
+    cluster.start_all("storage")
+    cluster.start("etcd", 0)
+    cluster.start("metadata", 0)
+    time.sleep(2)
+    process = cluster.spawn("command", "metadata", "accept-loss")
+    if "--control" in sys.argv:
+        process.wait(60)
+    else:
+        time.sleep(4.1 + random.random() / 3)
+    for index in (1, 2):
+        cluster.start("etcd", index)
+        cluster.start("metadata", index)
+    result = cluster.run("status", "--wait", 30, check=False)
+    exit_statuses = [cluster.processes[f"etcd-{index}"].poll() for index in range(3)]
+    print(f"expected: no member exits with 0\ngot: {exit_statuses=}\n{result.stdout}")
+    return 0 in exit_statuses
+
+
+for attempt in range(2 if "--control" in sys.argv else 12):
+    with create_cluster() as cluster:
+        if run_attempt(cluster):
+            sys.exit(1)
