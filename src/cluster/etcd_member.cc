@@ -37,6 +37,7 @@ constexpr Duration kPeerStartTime = 1s;
 constexpr Duration kForcedStartDelay = 4s;
 constexpr Duration kMinLeaderlessTrialTime = 3s;
 constexpr Duration kMaxLeaderlessTrialTime = 24s;  // Below the election timeout of a voter.
+constexpr Duration kMaxAdditionDelayPerMember = 5s;
 constexpr Duration kCatchUpTimeout = 30s;
 constexpr int kMaxMismatchCount = 3;
 // One may have been down, and one rolled back, together with a member's host.
@@ -222,10 +223,25 @@ class EtcdLauncher {
         position.index != 0 && quorum.head.index != 0 && position.log_id != quorum.head.log_id;
     if (!report_.has_log || is_foreign || listed == members->end() ||
         listed->peer_url != programs_.DescribeMember(report_.index).peer_url) {
+      if (members->size() == 1 && ShouldDeferAddition()) return {};
       return ReplaceMember(quorum, *members);
     }
     return 2 * quorum.endpoints.size() > members->size() ? RunTrial(/*may_campaign=*/true)
                                                          : StartWithoutQuorum();
+  }
+
+  // A cluster of one member can accept two additions at once. Both new members then wait for each other's
+  // peer port for ever, so the one with the lower index goes first.
+  bool ShouldDeferAddition() {
+    addition_deadline_ =
+        std::min(addition_deadline_, Clock::now() + report_.index * kMaxAdditionDelayPerMember);
+    if (Clock::now() >= addition_deadline_) return false;
+    const EtcdObservation observation = Report("it is about to join the running member");
+    for (uint32_t index = 0; index < report_.index; ++index) {
+      if (observation.members[index].report && !IsListening(config_.etcd_members[index].client_address))
+        return true;
+    }
+    return false;
   }
 
   Result<void> StartWithoutQuorum() {
@@ -471,6 +487,7 @@ class EtcdLauncher {
   Address addition_endpoint_;  // Of the single peer that has been asked to add this member.
   size_t running_peer_count_ = 0;
   TimePoint peer_start_deadline_;
+  TimePoint addition_deadline_ = TimePoint::max();
   TimePoint forced_start_time_ = TimePoint::max();
   TimePoint late_member_deadline_ = Clock::now() + kLateEtcdMemberTimeout;
   Duration leaderless_trial_time_ = kMinLeaderlessTrialTime;

@@ -344,6 +344,29 @@ def test_second_member_joins_although_the_reply_to_its_addition_is_lost(
     wait_until(lambda: cluster.run("mkdir", "-p", "/later", check=False).returncode == 0)
 
 
+def test_members_join_a_single_one_in_turn(
+    start_cluster: StartCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    cluster = start_cluster("--servers", 2)
+    time.sleep(6)  # The metadata servers flush their directories every 5 s.
+    cluster.control("down")
+    for index in (1, 2):
+        shutil.rmtree(cluster.directory / f"etcd-{index}")
+    # Member 1 is slow, so member 2 adds itself first unless it waits.
+    peer_address = cluster.load_config()["etcd"][1]["peer_address"]
+    log_path = tmp_path / "additions"
+    (tmp_path / "etcdctl").write_text(
+        f'#!/bin/sh\ncase "$*" in *"member add"*{peer_address}*) sleep 1; echo 1 >>{log_path};;\n'
+        f'*"member add"*) echo 2 >>{log_path};; esac\nexec {shutil.which("etcdctl")} "$@"\n'
+    )
+    (tmp_path / "etcdctl").chmod(0o755)
+    monkeypatch.setenv("PATH", f"{tmp_path}{os.pathsep}{os.environ['PATH']}")
+    assert ACCEPT_COMMAND in cluster.control("up", check=False).stderr
+    cluster.run("metadata", "accept-loss")
+    cluster.run("status", "--wait", 120)
+    assert log_path.read_text().split()[0] == "1"
+
+
 def test_second_member_joins_although_the_first_restarts_after_the_addition(
     start_cluster: StartCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

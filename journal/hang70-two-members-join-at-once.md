@@ -1,0 +1,7 @@
+# HANG70: two etcd members that joined a single one at the same moment never started
+
+- **Found by** the fixer. `test_accepted_loss_replaces_a_majority_of_empty_members` failed once, because etcd had no quorum for 120 s.
+- **Cause.** The single member accepted both additions, which were 1 ms apart. Each new member then queried the other's peer port, which accepts connections but answers only once its member has started.
+- **Fix.** Before it joins a single member, a member waits for those with a lower index that are waiting too, for at most 5 s times its own index.
+- **Test.** `test_members_join_a_single_one_in_turn` in tests/integration/test_consensus.py.
+- **Cost.** That wait. The race remains if no metadata server passes the reports on, or if the first member is delayed by exactly that long.
