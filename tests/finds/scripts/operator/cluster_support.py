@@ -95,7 +95,10 @@ class Cluster:
             ]
             if server["shard_count"]:
                 lines.append(f"shard_count = {min(server['shard_count'], len(server['disks']))}")
-        self.config_path.write_text("\n".join(lines) + "\n")
+        # A daemon that is starting must not read a truncated file.
+        temporary_path = self.config_path.with_suffix(".new")
+        temporary_path.write_text("\n".join(lines) + "\n")
+        temporary_path.replace(self.config_path)
 
     def run(self, *arguments, check=True, timeout_s=120, binary=None):
         command = [str(binary or self.binary), "--config", str(self.config_path), *map(str, arguments)]
