@@ -9,3 +9,5 @@
 - **Remaining.** A retried write still reserves nothing on a member that joined after its first attempt. It cannot be refused, because it may have
   taken effect, so it waits while no disk has space for its second copy.
   `FullReplacementTest.KnownIssueRetriedWriteWaitsWhileNoDiskHasSpace` shows it with a write of 32 MiB, and is expected to fail. One of 4 MiB succeeded.
+- **Failed attempt, undone.** A retry reserved space like a new write, and a full replacement refused it with `ENOSPC`. Of 32 writes of 1 MiB, 30 then still waited after 5 minutes, and 22 without the change.
+  Another client could already read 23 of the 30, so `ENOSPC`, which means that the unit is on no disk, would have been a wrong answer for them.

@@ -5,6 +5,6 @@
 - **Cause.** A regression of the fix of [LOSS12](loss12-placeholder-overwrites-copy.md). Beside a lost page, a backfill keeps uncommitted writes, but it still discarded their request entries.
   So a retry counted as a new write.
 - **Fix.** A backfill keeps the entry of each write that still has an extent in such an object. Data that it merges from another holder brings that holder's entries in the same record.
-- **Tests.** `RepairTest.WriteThatSurvivesALostPageIsNotAppliedAgain`, which fails without either half, and `test_append_is_duplicated_after_lost_page.py`.
+- **Tests.** `RepairTest.WriteThatSurvivesALostPageIsNotAppliedAgain`, which fails without either half, `test_append_is_duplicated_after_lost_page.py` and `test_retry_after_lost_page_undoes_later_write.py`.
 - **Cost.** A backfill that meets a lost page reads that object's extents once more, and lists the requests of each holder that supplies data. Not measured.
 - **Not covered.** A former member that restores a placeholder later brings no entries. That could matter only for an overwrite whose client has sent no retry until then; no test has shown it.

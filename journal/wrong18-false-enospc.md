@@ -15,3 +15,5 @@
   Test: `MoveTest.OverwritesOfAnImmovableGroupMoveAnotherOffTheFullDisk`. It costs those copies.
 - **Remaining.** A disk none of whose groups fits on an allowed disk, and a segment with 128 KiB of moves. A group keeps its list when a file's `servers` are widened, because other files
   share it, and moving it would break their constraint. `MoveTest.KnownIssueOverwriteOnFullServersGetsNoSpace` shows that, and is expected to fail.
+- **Failed attempt, undone.** The controller moved such a group to any disk with space. The overwrites then succeeded, but eight files that shared the group had copies outside their `servers` a minute later.
+  The leader has no index from a group to its files, so it cannot limit that move to groups whose files were all widened.
