@@ -107,6 +107,12 @@ Result<void> RemovePath(Client& client, const PathArguments& arguments, const st
   }
   // With a trailing slash, the path of a symlink would name its target.
   const std::string entry_path = path.substr(0, path.find_last_not_of('/') + 1);
+  if (entry_path != path) {
+    const Result<FileAttributes> attributes = client.Stat(entry_path, /*follow_symlink=*/false);
+    if (!attributes && attributes.error().code != ErrorCode::kNotFound) return ForwardError(attributes);
+    if (attributes && attributes->type != FileType::kDirectory && attributes->type != FileType::kSymlink)
+      return MakeError(ErrorCode::kNotDirectory, "it ends with a slash, but is not a directory");
+  }
   Result<void> removed =
       arguments.is_recursive ? RemoveTree(GetRuntime(client), path) : client.Unlink(entry_path);
   if (removed || (arguments.is_forced && removed.error().code == ErrorCode::kNotFound)) return {};

@@ -79,3 +79,11 @@ def test_exit_status_of_an_interrupted_put_tells_whether_it_replaced_the_file(cl
             exit_status = process.wait(timeout=60)
     assert (exit_status, cluster.run("get", path, "-").stdout) in [(0, "new"), (1, "old")]
     assert os.listdir(mounts[0]) == ["file"]
+
+
+@pytest.mark.parametrize("options", [[], ["-r"]], ids=str)
+def test_rm_keeps_a_file_that_is_named_with_a_trailing_slash(cluster, mounts, options):
+    (mounts[0] / "file").write_text("data")
+    result = cluster.run("rm", *options, f"/{mounts[0].name}/file/", check=False)
+    assert result.returncode == 1 and "not a directory" in result.stderr
+    assert (mounts[1] / "file").read_text() == "data"
