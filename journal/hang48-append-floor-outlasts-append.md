@@ -20,3 +20,6 @@ Test: `HoleNeedsNoRoundOnceAnAppendThatYieldedItsLockHasEnded`. `Inode` has one 
 (`KnownIssueHoleNeedsARoundAfterAnAppenderHasDied`, expected to fail). Such a client may return and complete a reserved range.
 
 **Rejected.** Raising the floor at a truncation: that fences only the segments from the new size on, so an append in an earlier segment can still land.
+
+**Failed attempt.** Removing a client from the list when its session expires made the expected failure pass. But a client that returned completed its reserved range after a reader had got
+zeros, where that reader now waits (`ReaderWaitsForAReservedAppendThatHasOutlastedItsSession`). Sparing only clients with a reservation was not tried: a yield of the lock erases that record.

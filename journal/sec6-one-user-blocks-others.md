@@ -20,3 +20,6 @@ Tests: `UserWhoNeverAcknowledgesGetsNoInodeLeaseForSomeTime` and `UserWhoAcknowl
 lease, so the same penalty would stop the programs of a user whose mount was only paused.
 A client with the cluster key gets no penalty, because it serves all users of its node (`KnownIssueKeyHolderThatNeverAcknowledgesDelaysInodeChangesAgain`).
 Connections that have not yet authenticated count for no user.
+
+**Failed attempt.** The penalty was extended to contents leases, and to each client with the cluster key. Both expected failures passed. But after one pause of a real mount during another node's write,
+a load from its mapping took 53 s. The leader cannot tell that pause from a late answer on purpose, and a write that does not wait would leave stale pages.

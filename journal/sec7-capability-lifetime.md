@@ -12,7 +12,7 @@ open files usable without a leader.
 names does. Before, a removed public link kept a private file reachable, and a private link hid a public file. Links of
 earlier releases are not migrated.
 
-No fix was tried for the capabilities. A revocation needs a list at the storage servers or a new generation at each close. Since
+The capabilities are not fixed. A revocation needs a list at the storage servers or a new generation at each close. Since
 handles reopen with their capability, a modified client can also renew one after its close, which gives it what it would
 have by keeping the file open.
 
@@ -20,4 +20,6 @@ have by keeping the file open.
 
 **Cost.** One more record for each directory with a further link of a file.
 
-**Failed attempts.** None.
+**Failed attempt.** The leader refused a reopen by capability in a session that had never expired. The expected failure passed, but the same user reopened the file under a new client id.
+The leader cannot refuse an unknown id, because a session that it has forgotten, or lost in a restore, must reopen its files too. Nor would a revocation at the close take anything from a modified
+client: it can omit the close, and an open file must stay usable after a `chmod` and without a leader.

@@ -26,3 +26,7 @@ Tests: `AppendOfAnExpiredSessionMovesToTheNewEnd` and `HeldAppendTest`, in virtu
 An append that has reserved its range still completes it after an expiry, because it may have written a part.
 
 **Rejected.** A new generation for `fallocate` would drop the other writers' size reports, and would not cover a write past the end.
+
+**Failed attempt.** A `stat` by path waited for a round if its size came from the inode alone and lay above the floor. The expected failure passed. But in virtual time, that `stat` took 21 s
+behind a dead appender, and the whole 4 minutes for which a live one could not write. A mount makes the same query for an open file's size in the kernel, and has 2.64 s to answer a notice.
+That part was not tried, and the change was undone.

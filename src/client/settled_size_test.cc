@@ -167,6 +167,21 @@ TEST_F(DelayedAppendTest, ReaderWaitsForAppendThatHasYieldedItsLockToAnEndedOne)
   EXPECT_EQ(Read(*reader, 0, record.size()), record);
 }
 
+TEST_F(DelayedAppendTest, ReaderWaitsForAReservedAppendThatHasOutlastedItsSession) {
+  const std::string long_record = GenerateBytes(2 * kMiB);
+  DelayWrites([](uint64_t offset) { return offset != 0; });
+  writer->Append(long_record, {kNoTimeout}, [](const Result<uint64_t>&) {});
+  executor.RunFor(100ms);
+  isolated_hosts.insert("first");
+  executor.RunFor(2 * kSessionTimeout);
+  isolated_hosts.clear();
+  executor.RunFor(10s);
+  FillGapAfter(2s);
+  EXPECT_TRUE(Read(*reader, 0, long_record.size()) == long_record);
+  executor.RunFor(10s);
+  EXPECT_TRUE(Read(*reader, 0, long_record.size()) == long_record);
+}
+
 // HANG48, expected to fail.
 TEST_F(DelayedAppendTest, KnownIssueHoleNeedsARoundAfterAnAppenderHasDied) {
   StartDelayedAppend();
