@@ -1,9 +1,11 @@
 #include "cli/copy_session.h"
 
 #include <absl/strings/numbers.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <filesystem>
 #include <map>
@@ -22,6 +24,20 @@ constexpr uint64_t kMaxReservedBytes = 512 * kMiB;
 constexpr Duration kProgressInterval = 200ms;
 
 std::atomic<CancellationToken*> interruption_token = nullptr;
+
+// The stacks must leave most of RLIMIT_AS to the heap.
+uint32_t ChooseFileThreadCount() {
+  constexpr uint64_t kAddressSpaceDivisor = 8;
+  rlimit address_space{};
+  pthread_attr_t attributes;
+  if (getrlimit(RLIMIT_AS, &address_space) != 0 || pthread_getattr_default_np(&attributes) != 0)
+    return kFileThreadCount;
+  size_t stack_size = 0;
+  pthread_attr_getstacksize(&attributes, &stack_size);
+  pthread_attr_destroy(&attributes);
+  return std::clamp<uint64_t>(address_space.rlim_cur / kAddressSpaceDivisor / stack_size, 1,
+                              kFileThreadCount);
+}
 
 void HandleInterruption(int) {
   if (CancellationToken* token = interruption_token) token->Cancel();
@@ -52,7 +68,8 @@ Result<bool> IsSameFile(Client& client, const LocalPath& local, const PathRefere
   const Result<FileAttributes> before = GetRuntime(client).CallMetadata(request, options);
   if (!before) return ignore_path_error(before);
   struct stat status {};
-  if (fstatat(local.directory, local.name.c_str(), &status, 0) != 0 || status.st_ino != before->inode)
+  if (fstatat(local.directory, local.name.c_str(), &status, AT_EMPTY_PATH) != 0 ||
+      status.st_ino != before->inode)
     return false;
   // Another file system may have that inode number. The change time may advance between the calls.
   const Result<FileAttributes> after = GetRuntime(client).CallMetadata(request, options);
@@ -82,7 +99,7 @@ std::optional<int> FindNamedDescriptor(const std::string& path) {
 CopySession::CopySession(Client& client)
     : client_(client),
       options_{.cancellation = std::make_shared<CancellationToken>()},
-      tasks_(kFileThreadCount),
+      tasks_(ChooseFileThreadCount()),
       next_temporary_id_(uint64_t{std::random_device()()} << 32) {
   interruption_token = options_.cancellation.get();
   for (const int signal_number :

@@ -94,7 +94,7 @@ class Downloader {
     for (uint64_t offset = 0; offset < attributes->size || !reads.empty(); reads.pop_front()) {
       for (; offset < attributes->size && reads.size() < CopySession::kChunkThreadCount;
            offset += CopySession::kChunkSize) {
-        reads.push_back(std::async(std::launch::async, read_chunk, offset));
+        reads.push_back(std::async(std::launch::async | std::launch::deferred, read_chunk, offset));
       }
       const Result<Buffer> data = reads.front().get();
       if (!data) return ForwardError(data);
@@ -114,7 +114,7 @@ class Downloader {
     }
     const LocalPath temporary{local.directory, session_.MakeTemporaryPath(local.name), local.text};
     Result<void> copied = attributes.type == FileType::kSymlink ? GetSymlink(remote, temporary, local)
-                                                                : GetFile(remote, temporary);
+                                                                : GetFile(remote, temporary, local);
     if (copied) {
       copied = CheckSystemCall(
           renameat(local.directory, temporary.name.c_str(), local.directory, local.name.c_str()), "replace",
@@ -132,11 +132,8 @@ class Downloader {
                             const LocalPath& local) {
     const FileId id{attributes.inode};
     if (root_ && attributes.inode == root_inode_) {
-      const Result<bool> is_same = IsSameFile(client_, {root_->descriptor.get(), "."}, {id},
-                                              /*follows_remote_symlink=*/false, session_.options());
-      if (!is_same) return ForwardError(is_same);
-      if (*is_same)
-        return MakeError(ErrorCode::kInvalidArgument, "{}: cannot copy a directory into itself", remote);
+      FAIRFS_RETURN_IF_ERROR(AddPathToError(
+          remote, CheckDistinct({root_->descriptor.get()}, {id}, "cannot copy a directory into itself")));
     }
     Result<std::vector<DirectoryEntry>> entries =
         AddPathToError(remote, ListDirectory(client_, {id}, session_.options()));
@@ -182,26 +179,35 @@ class Downloader {
     if (fstatat(local.directory, local.name.c_str(), &replaced, AT_SYMLINK_NOFOLLOW) != 0 ||
         S_ISLNK(replaced.st_mode))
       return {};
+    constexpr std::string_view kProblem = "the source is a symlink to the destination";
     struct stat target {};
-    if (fstatat(temporary.directory, temporary.name.c_str(), &target, 0) != 0 ||
-        target.st_dev != replaced.st_dev || target.st_ino != replaced.st_ino) {
-      const Result<bool> is_same =
-          IsSameFile(client_, local, remote.reference, /*follows_remote_symlink=*/true, session_.options());
-      if (!is_same) return ForwardError(is_same);
-      if (!*is_same) return {};
-    }
-    return MakeError(ErrorCode::kInvalidArgument, "the source is a symlink to the destination");
+    if (fstatat(temporary.directory, temporary.name.c_str(), &target, 0) == 0 &&
+        target.st_dev == replaced.st_dev && target.st_ino == replaced.st_ino)
+      return MakeError(ErrorCode::kInvalidArgument, "{}", kProblem);
+    return CheckDistinct(local, remote.reference, kProblem);
   }
 
-  Result<void> GetFile(const RemotePath& remote, const LocalPath& temporary) {
+  Result<void> CheckDistinct(const LocalPath& local, const PathReference& remote, std::string_view problem) {
+    const Result<bool> is_same =
+        IsSameFile(client_, local, remote, /*follows_remote_symlink=*/true, session_.options());
+    if (!is_same) return ForwardError(is_same);
+    if (*is_same) return MakeError(ErrorCode::kInvalidArgument, "{}", problem);
+    return {};
+  }
+
+  Result<void> GetFile(const RemotePath& remote, const LocalPath& temporary, const LocalPath& destination) {
     const std::string& local = temporary.text;
     const bool is_command_argument = temporary.directory == AT_FDCWD;
     const Result<std::unique_ptr<File>> file = OpenFile(
         client_, {.path = remote.reference, .follow_symlink = is_command_argument}, session_.options());
     if (!file) return ForwardError(file);
-    const auto open_handle = [&] {
-      return OpenFile(client_, {.path = {FileId{(*file)->GetInode()}}}, session_.options());
-    };
+    const FileId id{(*file)->GetInode()};
+    struct stat replaced {};
+    if (fstatat(destination.directory, destination.name.c_str(), &replaced, AT_SYMLINK_NOFOLLOW) == 0 &&
+        replaced.st_ino == id.value) {
+      FAIRFS_RETURN_IF_ERROR(CheckDistinct(destination, {id}, "the source and destination are one file"));
+    }
+    const auto open_handle = [&] { return OpenFile(client_, {.path = {id}}, session_.options()); };
     const Result<FileAttributes> attributes = (*file)->Stat(session_.options());
     if (!attributes) return ForwardError(attributes);
     const FileDescriptor output(openat(temporary.directory, temporary.name.c_str(),

@@ -2,6 +2,7 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
+#include <fcntl.h>
 #include <unistd.h>
 
 #include <cstdlib>
@@ -28,6 +29,16 @@ void RemoveEtcdVariables() {
   }
   for (const std::string& name : names) unsetenv(name.c_str());
 }
+
+// Keeps pipes and sockets from getting the number of a closed standard stream, which still gives EBADF.
+void ReserveStandardDescriptors() {
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(descriptor, F_GETFD) < 0) open("/dev/null", descriptor == STDIN_FILENO ? O_WRONLY : O_RDONLY);
+  }
+}
+
+// gRPC's initializer opens a descriptor before main.
+[[gnu::used, gnu::section(".preinit_array")]] constexpr auto kPreinitializer = &ReserveStandardDescriptors;
 
 }  // namespace
 

@@ -133,6 +133,8 @@ class Uploader {
 
   Result<void> PutSource(const std::shared_ptr<LocalSource>& source, const RemotePath& remote) {
     if (S_ISDIR(source->status.st_mode)) return PutDirectory(source, remote);
+    FAIRFS_RETURN_IF_ERROR(
+        CheckDistinct({source->descriptor.get()}, remote, "the source and destination are one file"));
     const PathReference temporary = MakeTemporaryPath(remote);
     return Publish(temporary, remote, WriteFile(*source, temporary, ChooseMode(*source, remote)));
   }
@@ -294,7 +296,7 @@ class Uploader {
         FAIRFS_RETURN_IF_ERROR(write_chunk(offset, data.Slice(0, *length)));
         break;
       }
-      writes.push_back(std::async(std::launch::async, write_chunk, offset, data));
+      writes.push_back(std::async(std::launch::async | std::launch::deferred, write_chunk, offset, data));
     }
     for (auto& pending_write : writes) FAIRFS_RETURN_IF_ERROR(pending_write.get());
     return file.Close(session_.options());

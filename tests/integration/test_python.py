@@ -573,3 +573,12 @@ def test_get_of_relative_symlink_onto_its_target_is_refused(cluster, mounts):
     assert result.returncode == 1 and "symlink to the destination" in result.stderr
     assert (root / "file").read_text() == "data"
     assert sorted(os.listdir(root)) == ["file", "links"]
+
+
+def test_get_of_file_onto_itself_is_refused(cluster, mounts):
+    path = mounts[0] / "file"
+    path.write_text("data")
+    inode = path.stat().st_ino
+    result = cluster.run("get", f"/{mounts[0].name}/file", path, check=False)
+    assert result.returncode == 1 and "are one file" in result.stderr
+    assert path.stat().st_ino == inode
