@@ -22,11 +22,11 @@ server now repeats the lookup in the background, at a request 5 s after the hand
 The test is `test_connection_regains_groups_after_outage`. The further lookups were not measured.
 
 **Requests during that outage** still got `EACCES`. If a group that the request names and the connection lacks would permit it, the leader now gives a retryable error,
-and `GroupVerifier` repeats the lookup. It trusts `getgrouplist` only if `getgrgid_r` gives no error for those groups before and after it. Other denials do not wait.
+and `GroupVerifier` repeats the lookup. It trusts `getgrouplist` only if `getgrgid_r` gives no error for those groups before and after it. A `chmod` or new ACL that would drop the set-gid bit for such a group waits too. Other denials do not wait.
 The tests are in `test_group_outage.py`. The cost is one retry for a user who has left the group, and a wait until the timeout while the lookup of the group fails.
 
 **Still open.** glibc can hide the outage. `internal_getgrouplist` (grp/initgroups.c) returns only a count, and `getgrgid_r` (nss/getXXbyYY_r.c) returns the status of the last
 service that it has asked. After an unavailable service, a later one's `NSS_STATUS_NOTFOUND` is the same answer as for a group that does not exist
-(`test_outage_of_earlier_service_denies_no_access`, expected to fail). Until the lookup succeeds, a `chmod` also drops the set-gid bit for such a group, and its quota is not listed.
+(`test_outage_of_earlier_service_denies_no_access`, expected to fail). Until the lookup succeeds, a file that is created with the set-gid bit for such a group also loses it, and the group's quota is not listed.
 
 **Failed attempts.** None.

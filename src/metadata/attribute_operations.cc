@@ -29,6 +29,14 @@ Result<void> ChangeOwner(Operation& operation, Inode& inode, uint32_t uid, uint3
   });
 }
 
+// Gives a retryable error if `mode` would lose its set-gid bit for a group that the caller may belong to.
+Result<void> CheckGroupIdVerified(const CallerCredentials& credentials, uint32_t gid, uint32_t mode) {
+  if ((mode & S_ISGID) == 0 || MaySetGroupId(credentials, gid) ||
+      std::ranges::count(credentials.unverified_groups, gid) == 0)
+    return {};
+  return MakeUnverifiedGroupError(credentials.uid);
+}
+
 Result<void> ChangeMode(Operation& operation, Inode& inode, uint32_t mode) {
   const CallerCredentials& credentials = operation.credentials();
   const FileAttributes& attributes = inode.attributes;
@@ -36,6 +44,7 @@ Result<void> ChangeMode(Operation& operation, Inode& inode, uint32_t mode) {
     return MakeError(ErrorCode::kUnsupported, "the mode of symlink inode {} is fixed", attributes.inode);
   }
   FAIRFS_RETURN_IF_ERROR(CheckOwner(credentials, inode));
+  FAIRFS_RETURN_IF_ERROR(CheckGroupIdVerified(credentials, attributes.gid, mode));
   SetMode(inode, MaySetGroupId(credentials, attributes.gid) ? mode : mode & ~S_ISGID);
   if (inode.writer_uid.value_or(credentials.uid) == credentials.uid || inode.writer_count == 0) return {};
   // Another user can write at any moment, which would clear the set-id bits.
@@ -110,6 +119,8 @@ Result<EmptyReply> SetAcl(Operation& operation, const SetExtendedAttributeReques
   }
   FAIRFS_RETURN_IF_ERROR(CheckOwner(operation.credentials(), *inode));
   if (!is_default && !acl->empty() && !MaySetGroupId(operation.credentials(), inode->attributes.gid)) {
+    FAIRFS_RETURN_IF_ERROR(
+        CheckGroupIdVerified(operation.credentials(), inode->attributes.gid, inode->attributes.mode));
     inode->attributes.mode &= ~S_ISGID;
   }
   FAIRFS_RETURN_IF_ERROR(ChangeChargedInode(operation.transaction, *inode, QuotaLimits::kEnforce, [&] {

@@ -31,6 +31,12 @@ def list_directory(path):
     import fairfs
     return fairfs.Client(timeout_s=60).list_directory(path)
 
+def set_group_id_bit(timeout_s):
+    import fairfs
+    client = fairfs.Client(timeout_s=timeout_s)
+    client.set_attributes("/group", permissions=0o2770)
+    return oct(client.stat("/group").mode & 0o7777)
+
 passwd_path, group_path = Path(sys.argv[1], "passwd"), Path(sys.argv[1], "group")
 passwd_path.write_text(f"root:x:0:0::/:/bin/sh\\nalice:x:{ALICE_UID}:{ALICE_UID}::/:/bin/sh\\n")
 group_path.write_text(f"root:x:0:\\nformer:x:{FORMER_GID}:\\n")
@@ -46,6 +52,10 @@ with Site() as site, open(group_path, "a") as group_file:
     os.chown(path, 0, FORMER_GID)
     for gid in (FORMER_GID, UNRESOLVED_GID):
         print(call_as(ALICE_UID, list_directory, "/group", groups=[gid]), flush=True)
+    for gid in (FORMER_GID, UNRESOLVED_GID):
+        os.chown(path, ALICE_UID, gid)
+        timeout_s = 60 if gid == FORMER_GID else 3
+        print(call_as(ALICE_UID, set_group_id_bit, timeout_s, groups=[gid]), flush=True)
 """
 
 
@@ -104,6 +114,11 @@ def test_former_group_is_denied(listing_outcomes: list[str]) -> None:
 
 def test_unresolved_group_delays_no_unrelated_denial(listing_outcomes: list[str]) -> None:
     assert listing_outcomes[3] == "EACCES"
+
+
+def test_chmod_drops_the_set_gid_bit_only_for_a_confirmed_non_member(listing_outcomes: list[str]) -> None:
+    assert listing_outcomes[4] == "0o770"
+    assert listing_outcomes[5] != "0o770"
 
 
 @pytest.mark.xfail(strict=True, reason="WRONG29: glibc reports only the status of the last service")
