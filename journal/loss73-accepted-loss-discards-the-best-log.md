@@ -7,3 +7,5 @@
 - **Tests.** `test_refused_acceptance_does_not_exclude_the_best_log` and `test_loss_is_not_accepted_while_a_waiting_member_is_ahead_of_the_quorum` in tests/integration/test_consensus.py.
   The tester's script now omits its second run if the first succeeds, which it can once the host has returned.
 - **Cost.** In the second case the operator must stop some members first.
+- **The same for the best metadata directory,** from the tester's lead. If its server restarted during the command, another restarted the log from an older state after 2 s.
+  The others now wait 30 s for it. Test: `BestStateTest.AcceptedLossWaitsForARestartingServer`.

@@ -85,6 +85,41 @@ TEST_F(LogReplicaTest, CrashAfterTheLogRestartsKeepsTheReplayedChanges) {
   EXPECT_OK(client.Stat("unflushed"));
 }
 
+class BestStateTest : public LogReplicaTest {
+ protected:
+  // Only server 0 has the file "new", and it is killed just before the loss is accepted for `duration`.
+  void AcceptLossWithoutTheBestState(Duration duration) {
+    ASSERT_OK(client.MakeFile("old"));
+    cluster.executor.RunFor(10s);
+    const std::vector<MemoryStoreImage> old_images = cluster.images;
+    ASSERT_OK(client.MakeFile("new"));
+    cluster.executor.RunFor(10s);
+    KillAll();
+    cluster.log_state = {};
+    for (const size_t index : {1, 2}) cluster.images[index] = old_images[index];
+    StartAll();
+    cluster.executor.RunFor(4s);
+    cluster.Kill(0);
+    for (Duration elapsed{}; elapsed < duration; elapsed += 1s) {
+      for (const size_t index : {1, 2})
+        ASSERT_OK(client.CallServer(cluster.addresses[index], AcceptMetadataLossRequest{kRestartIndex}));
+      cluster.executor.RunFor(1s);
+    }
+  }
+};
+
+TEST_F(BestStateTest, AcceptedLossWaitsForARestartingServer) {
+  AcceptLossWithoutTheBestState(10s);
+  cluster.Start(0);
+  AcceptLoss();
+  EXPECT_OK(client.Stat("new"));
+}
+
+TEST_F(BestStateTest, AcceptedLossGivesUpAServerThatStaysDown) {
+  AcceptLossWithoutTheBestState(35s);
+  EXPECT_OK(client.Stat("old"));
+}
+
 TEST_F(LogReplicaTest, EmptyLogRestartsFromTheOnlyRemainingState) {
   ASSERT_OK(client.MakeFile("f"));
   cluster.executor.RunFor(10s);

@@ -8,6 +8,8 @@ namespace {
 
 constexpr Duration kPollInterval = 250ms;
 constexpr Duration kPollTimeout = 500ms;
+// An accepted loss waits this long for a server that has stopped answering, if its state is the latest.
+constexpr Duration kRestartTimeout = 30s;
 constexpr Duration kDownTimeout = 2s;
 
 }  // namespace
@@ -51,9 +53,9 @@ PeerEvidence ReplicaPoller::CollectEvidence() const {
   size_t up_count = 0;
   for (const Server& server : servers_) {
     evidence.marks.push_back(server.status.witnessed);
-    if (!IsUp(server)) continue;
-    ++up_count;
-    evidence.max_applied_index = std::max(evidence.max_applied_index, server.status.applied_index);
+    if (IsUp(server)) ++up_count;
+    if (server.reply_time && executor_.GetTime() - *server.reply_time < kRestartTimeout)
+      evidence.max_applied_index = std::max(evidence.max_applied_index, server.status.applied_index);
   }
   evidence.has_majority = 2 * up_count > servers_.size();
   return evidence;
