@@ -13,3 +13,4 @@ Suspected by a model developer in [HANG49](hang49-launcher-killed-after-addition
 **Cost.** One more start of etcd in that case.
 
 If no other member with a log is up, the first member waits as after any restart without a majority, and `status` asks for `accept-loss` again.
+`test_only_member_restarts_before_another_has_joined` is the expected failure for that. No fix was tried.

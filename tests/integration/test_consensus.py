@@ -344,6 +344,20 @@ def test_second_member_joins_although_the_reply_to_its_addition_is_lost(
     wait_until(lambda: cluster.run("mkdir", "-p", "/later", check=False).returncode == 0)
 
 
+@pytest.mark.xfail(reason="HANG53: the only member with a log needs a second accepted loss")
+def test_only_member_restarts_before_another_has_joined(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--servers", 2)
+    time.sleep(6)  # The metadata servers flush their directories every 5 s.
+    cluster.control("down")
+    for index in (1, 2):
+        shutil.rmtree(cluster.directory / f"etcd-{index}")
+    control_daemons(cluster, "restart", etcd=[0], metadata=[0], server=[0, 1])
+    wait_until(lambda: ACCEPT_COMMAND in list_problems(cluster))
+    cluster.run("metadata", "accept-loss")
+    cluster.control("down")
+    assert ACCEPT_COMMAND not in cluster.control("up", check=False).stderr
+
+
 def test_members_join_a_single_one_in_turn(
     start_cluster: StartCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
