@@ -9,3 +9,5 @@
 - **Cost.** In the second case the operator must stop some members first.
 - **The same for the best metadata directory,** from the tester's lead. If its server restarted during the command, another restarted the log from an older state after 2 s.
   The others now wait 30 s for it. Test: `BestStateTest.AcceptedLossWaitsForARestartingServer`.
+- **A regression of the first fix,** found by a model tester. A metadata directory from before a restore reports no mark, so empty members formed no cluster for it and the command timed out.
+  Its state now counts. Tests: `EtcdStartPolicyTest.EmptyMemberFormsAClusterForSupersededMetadata` and `test_accept_loss_never_ends_with_superseded_metadata.py`.

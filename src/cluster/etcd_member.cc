@@ -178,6 +178,7 @@ class EtcdLauncher {
          client_.CallMetadataServers(ReportEtcdMemberRequest{report_}, kReportTimeout)) {
       if (!status) continue;
       observation.witnessed_marks.push_back(status->is_superseded ? LogMark() : status->replica.witnessed);
+      observation.has_metadata |= status->replica.applied_index != 0;
       observation.is_loss_accepted |= status->is_loss_accepted;
       removed_servers.insert(status->removed_servers.begin(), status->removed_servers.end());
       has_earlier_release |= !status->disk_evidence;

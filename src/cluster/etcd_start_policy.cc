@@ -72,7 +72,7 @@ class StartPolicy {
     if (!IsMajority([](const EtcdMemberReport& report) { return report.has_log; })) {
       // Without any metadata, an empty cluster would only exclude the log of a member that returns.
       if (observation_.is_loss_accepted && !is_any_running && FindBestMember() == own_index_ &&
-          (own_.has_log || log_.id != 0))
+          (own_.has_log || log_.id != 0 || observation_.has_metadata))
         return {kStartAlone};
       return {kWaitInDoubt, own_.has_log ? "no majority of the members is up with a log"
                                          : "its directory has no usable log"};

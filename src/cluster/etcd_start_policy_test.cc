@@ -83,5 +83,14 @@ TEST(EtcdStartPolicyTest, EmptyMembersFormNoClusterWithoutAnyMetadata) {
   EXPECT_EQ(Decide({MakeEmpty(), MakeEmpty(), {}}, {0, 0}, /*is_loss_accepted=*/true), kWaitInDoubt);
 }
 
+TEST(EtcdStartPolicyTest, EmptyMemberFormsAClusterForSupersededMetadata) {
+  const EtcdObservation observation{.members = {MakeEmpty(), MakeEmpty(), MakeEmpty()},
+                                    .metadata_server_count = 3,
+                                    .witnessed_marks = std::vector<LogMark>(3),
+                                    .is_loss_accepted = true,
+                                    .has_metadata = true};
+  EXPECT_EQ(DecideEtcdStart(observation, 0).action, kStartAlone);
+}
+
 }  // namespace
 }  // namespace fairfs
