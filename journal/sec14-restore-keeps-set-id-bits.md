@@ -7,4 +7,5 @@
 - **Tests.** `SetIdAuditTest.ChangedFileLosesItsSetIdBits` and `test_restore_makes_users_data_set_uid_root.py`.
 - **Cost.** The bits are also cleared if root made the change, or if the file had a writer at the backup.
 - **Remaining.** Without digests, an overwrite in place goes unnoticed ([OTHER11](other11-sizes-after-a-restore.md)) if the user got write permission only after the backup.
-  A listing or a mount's lookup can show the bits until the audit.
+  A listing or a mount's lookup can show the bits until the audit, and `chmod g-w` or `cp -a` then keeps them for good.
+  `test_chmod_restores_set_id_bits_of_changed_file.py`, from a model tester, is the expected failure. No fix was tried.
