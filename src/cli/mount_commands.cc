@@ -36,8 +36,28 @@ void DetachFromCaller() {
   FAIRFS_CHECK(chdir("/") == 0);
 }
 
+// Otherwise a later descriptor would get such a number, and then the log messages or /dev/null.
+void OpenClosedStandardStreams() {
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(descriptor, F_GETFD) < 0) std::ignore = open("/dev/null", O_RDWR);
+  }
+}
+
+// Returns those above the standard streams. This program opens its own with O_CLOEXEC.
+std::vector<FileDescriptor> TakeInheritedDescriptors() {
+  std::vector<FileDescriptor> descriptors;
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd", error)) {
+    const int descriptor = std::stoi(entry.path().filename());
+    if (descriptor > STDERR_FILENO && fcntl(descriptor, F_GETFD) == 0) descriptors.emplace_back(descriptor);
+  }
+  return descriptors;
+}
+
 // The child reports its own errors until it is ready, and then writes one byte to the pipe.
 Result<void> MountInBackground(const MountOptions& options) {
+  // The caller's descriptors can hold its locks and pipes. One may be the cluster file, as /dev/fd/N.
+  std::vector<FileDescriptor> inherited_descriptors = TakeInheritedDescriptors();
   std::array<int, 2> pipe_ends{};
   if (pipe2(pipe_ends.data(), O_CLOEXEC) != 0) return MakeSystemError(errno, "pipe");
   const pid_t child = fork();
@@ -49,6 +69,7 @@ Result<void> MountInBackground(const MountOptions& options) {
     setsid();
     return RunMount(options, /*saved=*/nullptr, [&] {
       DetachFromCaller();
+      inherited_descriptors.clear();
       FAIRFS_CHECK(write(pipe_end.get(), &byte, 1) == 1);
     });
   }
@@ -67,6 +88,7 @@ Result<void> ResumeMount(const std::string& directory, FileDescriptor state) {
 }
 
 Result<void> Mount(MountArguments arguments, const GlobalOptions& options) {
+  OpenClosedStandardStreams();
   MountOptions& mount = arguments.mount;
   if (arguments.state_descriptor)
     return ResumeMount(mount.directory, FileDescriptor(static_cast<int>(*arguments.state_descriptor)));
