@@ -6,6 +6,7 @@
 #include <sys/auxv.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 
 #include <array>
 #include <bit>
@@ -148,7 +149,12 @@ Result<void> MountRestarter::ExecuteSuccessor() const {
   const FileDescriptor state(memfd_create("fairfs-mount-state", MFD_CLOEXEC));
   if (!state) return MakeSystemError(errno, "memfd_create");
   const std::string path = fmt::format("/proc/{}/fd/{}", getpid(), state.get());
-  if (!(std::ofstream(path) << Encode(saved) << std::flush)) return MakeSystemError(errno, "writing " + path);
+  const auto bytes = Encode(saved);
+  // SIGXFSZ would end the mount.
+  if (rlimit limit{}; getrlimit(RLIMIT_FSIZE, &limit) == 0 && bytes.size() > limit.rlim_cur)
+    return MakeSystemError(
+        EFBIG, fmt::format("saving {} bytes of state with RLIMIT_FSIZE {}", bytes.size(), limit.rlim_cur));
+  if (!(std::ofstream(path) << bytes << std::flush)) return MakeSystemError(errno, "writing " + path);
   // After the exec there is no way back, so the new program first shows that it can continue.
   FAIRFS_RETURN_IF_ERROR(RunProgram({program_path_, "mount-check", path}));
   spdlog::info("restarting the mount on {} with {}", options_.directory, program_path_);

@@ -3,6 +3,7 @@ import contextlib
 import fcntl
 import mmap
 import os
+import resource
 import shutil
 import signal
 import subprocess
@@ -36,6 +37,14 @@ def mount_with_program(cluster: Cluster, program: Path, directory: Path) -> Iter
 def install_program(path: Path) -> None:
     path.unlink(missing_ok=True)
     shutil.copy(BINARY, path)
+
+
+def test_mount_continues_if_its_state_exceeds_file_size_limit(cluster: Cluster, tmp_path: Path) -> None:
+    with mount_with_program(cluster, BINARY, tmp_path / "mount") as root:
+        resource.prlimit(find_mount_process(root), resource.RLIMIT_FSIZE, (10, 10))
+        result = run_fairfs("remount", root, check=False)
+        assert result.returncode == 1 and "RLIMIT_FSIZE" in result.stderr
+        assert (root / "limited").write_bytes(bytes(100)) == 100
 
 
 def test_upgrade_keeps_descriptors_and_survives_bad_program(cluster: Cluster, tmp_path: Path) -> None:
