@@ -19,3 +19,6 @@ the lease only once another has succeeded.
 - An append that stalls while it writes a [reserved range](loss7-append-and-truncation.md) keeps the lock. Giving it up would show readers zeros in a live writer's record.
 - Without a leader, an overwrite waits for a page read of its range on the same mount. The kernel locks the page for the read and for the write's invalidation, and the mount can
   neither answer the read correctly nor fail it without `SIGBUS`.
+
+**Failed attempt.** Failing a page read with `EAGAIN` once no leader answered ended `test_overwrite_hangs_without_leader.py` with `SIGBUS`: `filemap_fault` repeats a read only once.
+The write cannot avoid the lock, because `fuse_direct_io` calls `invalidate_inode_pages2_range` before it sends any request (Linux 6.12.124).

@@ -13,4 +13,8 @@ was alive 30 s after `SIGKILL`.
 finishing it in the background loses nothing, but a live process's `munmap` could then return before its data is stored, and the mount does not
 know which processes map a file. All later reads, writes and syncs of the file would also have to wait for it.
 
+**Why no reply is right for it** (Linux 6.12.124). `fuse_vma_close` and `fuse_flush` call `write_inode_now`, and `fuse_fsync` calls `file_write_and_wait_range`. These, and `fuse_set_nowrite`,
+wait uninterruptibly before the process sends any request. Only the write-back's reply ends that wait, and it does so for every waiter. An error marks the pages clean. A success releases a live process's
+`munmap`, which sends no later request, before other nodes can read its stores.
+
 **Test.** `test_waiting_process_can_be_killed`, which is expected to fail.

@@ -15,4 +15,7 @@ the write-back during its own truncation.
 **Cost.** None.
 
 **Undone attempt.** In ba70e09, a mount gave up the file's lease once a notice had waited 0.3 s for its truncation. The test passed, at 0.6 s for each truncation.
-That commit was undone whole for the regressions under [LOSS47](loss47-store-after-read.md) and [WRONG63](wrong63-sigbus-in-growing-file.md); this part may be sound.
+That commit was undone whole for the regressions under [LOSS47](loss47-store-after-read.md) and [WRONG63](wrong63-sigbus-in-growing-file.md).
+
+**Failed attempt.** That part alone still stalled for 2.5 s in 5 of 6 runs of the test; the cause was not traced. From the code, it is also unsound: an open during that expiry releases the
+file's grant, which lets the other node's change return before the pages are gone.

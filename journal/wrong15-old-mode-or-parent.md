@@ -32,7 +32,8 @@ the kernel and gives other callers `EACCES`. Until the path is searchable again,
 `test_former_parent_is_unreachable_after_move_into_private_directory` and `test_parent_follows_mode_of_private_directory`.
 
 **Follow-up.** A model tester found that `ls -l` of many moved directories listed their parent once for each. The
-recorded name is now tried first.
+recorded name is now tried first. Each moved directory still takes 2 to 4 ms, so that script's ratio to a plain listing varies between 3.7 and 12.7 with the load, and can exceed its bound of 5.
+The growth is linear: 500 and 4,000 directories took 0.42 and 2.4 s of metadata server CPU, against 1.2 and 30 s without this fix.
 
 | How it showed | Cause | Fix | Test |
 | --- | --- | --- | --- |

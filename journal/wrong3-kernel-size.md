@@ -22,3 +22,5 @@ Found by three model testers, as a false end of file, a wrong `SEEK_END` and a s
 - **Why the `EIO` stays.** The writer waits for the locked page, so its read must be answered first. After data, the writer and the splice wake together, and the splice
   may see the raised size. After an error, it may be the splice's own read that has failed. A short count for the write would avoid the raise, but deny bytes that others have read.
 - **Failed attempt.** Probing throughout a truncation kept its reply waiting for the probes.
+- **Failed attempt.** Delaying the splice's read for up to 0.5 s before the `EIO` left 10 errors in the test without a mapping, and ended a reader in the one with a mapping.
+  `fuse_direct_io` calls `invalidate_inode_pages2_range`, which waits for that read, before `fuse_direct_write_iter` raises the size (Linux 6.12.124).
