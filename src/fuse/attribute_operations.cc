@@ -22,6 +22,9 @@ void SendAttributes(const KernelRequest& request, const FileAttributes& attribut
   const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(FileId{attributes.inode});
   if (kernel && std::ranges::none_of(kernel->handles(), &MountHandle::is_readable))
     converted.st_blksize = kMaxStripeUnit;
+  // The caller must get the real link count, so the kernel is made to discard the reply.
+  if (request.mount().files.MayDecrementLinkCount(request.GetThreadId(), attributes))
+    InvalidateAttributes(request.mount().agent.device(), attributes.inode);
   fuse_reply_attr(request.get(), &converted, ConvertToSeconds(timeout));
 }
 

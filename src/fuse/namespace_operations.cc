@@ -20,6 +20,7 @@ void ReplyNode(const KernelRequest& request, NodeId node, const FileAttributes& 
   fuse_entry_param entry =
       BuildEntry(node, kernel ? kernel->AdjustAttributes(request.GetThreadId(), attributes) : attributes);
   entry.entry_timeout = ConvertToSeconds(entry_timeout);
+  if (request.mount().files.MayDecrementLinkCount(request.GetThreadId(), attributes)) ++entry.attr.st_nlink;
   if (is_new_entry && attributes.type == FileType::kRegular)
     request.mount().files.RecordSizeReply(FileId{node}, request.GetThreadId());
   request.mount().files.RecordPermissions(attributes);
@@ -299,9 +300,17 @@ void MakeSpecialNode(fuse_req_t request, fuse_ino_t parent, const char* name, mo
            "", device_number);
 }
 
-// The kernel decrements the link count of `node` after the reply.
-void RecordRemovedLink(MountState& mount, NodeId node) {
-  if (MountFile* state = mount.files.Find(FileId{node})) state->may_have_zero_link_count = true;
+// The kernel decrements the link count of the file at `name` after a successful reply. Call the result
+// directly before that reply.
+std::function<void()> BeginLinkRemoval(const KernelRequest& request, const PathReference& name) {
+  OpenFileTable& files = request.mount().files;
+  const FileId file{request.walk().FindLookupNode(name)};
+  const bool has_other_name = file != FileId{} && request.walk().HasFoundSeveralLinks();
+  return [&files, file, thread_id = request.GetThreadId(),
+          replies = has_other_name ? files.BeginLinkRemoval(file) : nullptr] {
+    if (MountFile* state = files.Find(file)) state->may_have_zero_link_count = true;
+    if (replies) replies->RecordReply(thread_id);
+  };
 }
 
 void Remove(fuse_req_t raw_request, const PathReference& name, bool is_directory) {
@@ -313,9 +322,9 @@ void Remove(fuse_req_t raw_request, const PathReference& name, bool is_directory
                     .is_directory = is_directory,
                     .directory_grant = change.grant,
                     .expected_directory = is_directory ? FindKernelDirectory(request, name) : FileId{}},
-      [change, name, node = request.walk().FindLookupNode(name)](const KernelRequest& self,
-                                                                 const RemoveReply& reply) {
-        RecordRemovedLink(self.mount(), node);
+      [change, name, record_removal = BeginLinkRemoval(request, name)](const KernelRequest& self,
+                                                                       const RemoveReply& reply) {
+        record_removal();
         self.mount().metadata.FinishChange(change, name.path, FileId{}, reply.directory);
         self.ReplyError(0);
       });
@@ -336,10 +345,11 @@ void Rename(fuse_req_t raw_request, fuse_ino_t parent, const char* name, fuse_in
   // The kernel marks the replaced directory as removed, which does no harm to an alias.
   if (rename.mode == RenameMode::kReplace && !request.walk().HasAlias(rename.destination))
     rename.expected_directory = FindKernelDirectory(request, rename.destination);
-  const NodeId replaced_node = request.walk().FindLookupNode(rename.destination);
+  const auto record_removal =
+      rename.mode == RenameMode::kReplace ? BeginLinkRemoval(request, rename.destination) : nullptr;
   // The kernel moves its own entries.
-  ChangeEntry(request, rename, [rename, replaced_node](const KernelRequest& self, const EmptyReply&) {
-    if (rename.mode == RenameMode::kReplace) RecordRemovedLink(self.mount(), replaced_node);
+  ChangeEntry(request, rename, [rename, record_removal](const KernelRequest& self, const EmptyReply&) {
+    if (record_removal) record_removal();
     DirectoryTracker& directories = self.mount().directories;
     const FileId moved = directories.RecordName(rename.source, {});
     const FileId replaced = directories.RecordName(rename.destination, moved);

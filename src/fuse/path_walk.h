@@ -75,6 +75,10 @@ class PathWalk {
 
   // Returns the node of the last lookup that has found an inode if that was of `name`, and otherwise zero.
   NodeId FindLookupNode(const PathReference& name) const;
+  // Whether that inode had more than one name.
+  bool HasFoundSeveralLinks() const {
+    return last_attributes_.type != FileType::kDirectory && last_attributes_.link_count > 1;
+  }
 
   // Returns the errno for a request whose inode has been deleted. ESTALE makes the kernel repeat the walk
   // once.
