@@ -799,3 +799,36 @@ def test_store_of_zero_into_bytes_of_running_append_is_kept(mounts: list[Path]) 
             time.sleep(0.3)
         print(file=mapper.stdin, flush=True)
     assert mapper.returncode == 0 and (mounts[1] / "f").read_bytes() == b"oooo\0n"
+
+
+@pytest.mark.xfail(reason="WRONG98: a splice reads a locked page up to the unbounded size", strict=False)
+def test_sendfile_ends_at_size_if_lease_expires_with_dirty_last_page(mounts: list[Path]) -> None:
+    (mounts[0] / "f").write_bytes(b"old")
+    with open(mounts[0] / "f", "r+b", 0) as file, mmap.mmap(file.fileno(), 3) as mapping:
+        mapping[:] = b"new"
+        with open(os.memfd_create("copy"), "wb") as copy, ThreadPoolExecutor(1) as pool:
+            with pause_processes(find_mount_process(mounts[0].parent)):
+                wait_until(lambda: get_cached_size(file.fileno()) != 3)
+                sent_count = pool.submit(os.sendfile, copy.fileno(), file.fileno(), 0, 100)
+                time.sleep(0.3)
+            assert sent_count.result(60) == 3
+
+
+@pytest.mark.parametrize("call", [os.stat, lambda path: os.chmod(path, 0o600)], ids=["lookup", "setattr"])
+def test_reply_during_lease_expiry_exposes_no_zeros_of_last_page(
+    mounts: list[Path], call: Callable[[Path], object]
+) -> None:
+    """The paused agent keeps the page, and makes the notice for another file outlast the leases."""
+    for name in ("f", "other"):
+        (mounts[1] / name).write_bytes(b"old")
+    with open(mounts[0] / "f", "rb", 0) as file, open(mounts[0] / "other", "rb", 0) as other_file:
+        for descriptor in (file.fileno(), other_file.fileno()):
+            assert READ_PATHS["sendfile"](descriptor, 0, 100) == b"old"
+        with ThreadPoolExecutor() as pool, pause_processes(*list_agent_processes(mounts[0].parent)):
+            os.truncate(mounts[1] / "other", 0)
+            pending_call = pool.submit(call, mounts[0] / "f")
+            time.sleep(0.2)
+            pending_data = pool.submit(READ_PATHS["sendfile"], file.fileno(), 0, 100)
+            time.sleep(0.2)
+        pending_call.result()
+        assert pending_data.result() == b"old"
