@@ -2,6 +2,7 @@
 
 - **Found by** the fixer. `test_accepted_loss_replaces_a_majority_of_empty_members` failed once, because etcd had no quorum for 120 s.
 - **Cause.** The single member accepted both additions, which were 1 ms apart. Each new member then queried the other's peer port, which accepts connections but answers only once its member has started.
-- **Fix.** Before it joins a single member, a member waits for those with a lower index that are waiting too, for at most 5 s times its own index.
-- **Test.** `test_members_join_a_single_one_in_turn` in tests/integration/test_consensus.py.
+- **Fix.** Before it joins a single member, a member waits for those with a lower index that are waiting too, and for any that is starting. That takes 0.5 s, and at most 10 s times its index plus one.
+  A model tester showed the same hang beside a quorum of five members, so with more than three it applies to every addition.
+- **Test.** `test_members_join_a_single_one_in_turn` in tests/integration/test_consensus.py. Only `test_two_of_five_etcd_members_join_at_once.py`, a race, covers five members.
 - **Cost.** That wait. The race remains if no metadata server passes the reports on, or if the first member is delayed by exactly that long.

@@ -37,7 +37,7 @@ constexpr Duration kPeerStartTime = 1s;
 constexpr Duration kForcedStartDelay = 4s;
 constexpr Duration kMinLeaderlessTrialTime = 3s;
 constexpr Duration kMaxLeaderlessTrialTime = 24s;  // Below the election timeout of a voter.
-constexpr Duration kMaxAdditionDelayPerMember = 5s;
+constexpr Duration kMaxAdditionDelayPerMember = 10s;
 constexpr Duration kCatchUpTimeout = 30s;
 constexpr int kMaxMismatchCount = 3;
 // One may have been down, and one rolled back, together with a member's host.
@@ -224,25 +224,30 @@ class EtcdLauncher {
         position.index != 0 && quorum.head.index != 0 && position.log_id != quorum.head.log_id;
     if (!report_.has_log || is_foreign || listed == members->end() ||
         listed->peer_url != programs_.DescribeMember(report_.index).peer_url) {
-      if (members->size() == 1 && ShouldDeferAddition()) return {};
+      if (ShouldDeferAddition(quorum, *members)) return {};
       return ReplaceMember(quorum, *members);
     }
     return 2 * quorum.endpoints.size() > members->size() ? RunTrial(/*may_campaign=*/true)
                                                          : StartWithoutQuorum();
   }
 
-  // A cluster of one member can accept two additions at once. Both new members then wait for each other's
-  // peer port for ever, so the one with the lower index goes first.
-  bool ShouldDeferAddition() {
-    addition_deadline_ =
-        std::min(addition_deadline_, Clock::now() + report_.index * kMaxAdditionDelayPerMember);
-    if (Clock::now() >= addition_deadline_) return false;
-    const EtcdObservation observation = Report("it is about to join the running member");
+  // Two members that are added at once wait for each other's peer port for ever, so the one with the lower
+  // index goes first. With three members in all, that can happen only beside a single one.
+  bool ShouldDeferAddition(const Quorum& quorum, const std::vector<ListedEtcdMember>& members) {
+    if (members.size() > 1 && config_.etcd_members.size() <= 3) return false;
+    deferral_start_time_ = std::min(deferral_start_time_, Clock::now());
+    const Duration elapsed = Clock::now() - deferral_start_time_;
+    if (elapsed >= (report_.index + 1) * kMaxAdditionDelayPerMember) return false;
+    const EtcdObservation observation = Report("it is about to join the running members");
+    if (elapsed < kReportTimeout) return true;  // Another member's first report may be on its way.
     for (uint32_t index = 0; index < report_.index; ++index) {
-      if (observation.members[index].report && !IsListening(config_.etcd_members[index].client_address))
+      if (observation.members[index].report &&
+          std::ranges::count(quorum.endpoints, config_.etcd_members[index].client_address) == 0)
         return true;
     }
-    return false;
+    return std::ranges::any_of(members, [](const ListedEtcdMember& member) {
+      return member.name.empty() && IsMemberListening(member);
+    });
   }
 
   Result<void> StartWithoutQuorum() {
@@ -488,7 +493,7 @@ class EtcdLauncher {
   Address addition_endpoint_;  // Of the single peer that has been asked to add this member.
   size_t running_peer_count_ = 0;
   TimePoint peer_start_deadline_;
-  TimePoint addition_deadline_ = TimePoint::max();
+  TimePoint deferral_start_time_ = TimePoint::max();
   TimePoint forced_start_time_ = TimePoint::max();
   TimePoint late_member_deadline_ = Clock::now() + kLateEtcdMemberTimeout;
   Duration leaderless_trial_time_ = kMinLeaderlessTrialTime;
