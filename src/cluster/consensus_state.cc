@@ -7,6 +7,8 @@
 #include <set>
 #include <thread>
 
+#include "cluster/etcd_start_policy.h"
+
 namespace fairfs {
 namespace {
 
@@ -16,7 +18,6 @@ constexpr Duration kStatusTimeout = 2s;
 constexpr Duration kPollInterval = 200ms;
 constexpr Duration kDoubtConfirmationTime = 4s;  // A daemon that is starting resolves a doubt sooner.
 constexpr Duration kRestartTimeout = 2min;       // Until the log has restarted.
-constexpr int kRestartIndexShift = 32;           // Leaves room for lost entries that no server has seen.
 
 constexpr std::array<std::string_view, 5> kStateFailures = {
     "reaches no etcd quorum", "", "is catching up", "needs a copy of another server's metadata",

@@ -187,7 +187,9 @@ class EtcdLauncher {
         storage_servers.insert(evidence->servers.begin(), evidence->servers.end());
       }
       for (const EtcdMemberReport& report : status->waiting_members) {
-        if (report.index < observation.members.size()) observation.members[report.index].report = report;
+        if (report.index >= observation.members.size()) continue;
+        observation.members[report.index].report = report;
+        reported_positions_[report.index] = report.has_log ? report.position : LogMark();
       }
     }
     // A drained server keeps its entry in the cluster file after it has been switched off.
@@ -256,6 +258,7 @@ class EtcdLauncher {
       const Address& endpoint = config_.etcd_members[index].client_address;
       EtcdMemberObservation& member = observation.members[index];
       member.is_running = index != report_.index && IsListening(endpoint);
+      member.reported_position = reported_positions_[index];
       if (!member.is_running || ArePeersStarting()) continue;
       if (const Result<LogHead> head = ReadHead(endpoint, EtcdRead::kLocal)) member.applied = head->GetMark();
     }
@@ -488,6 +491,7 @@ class EtcdLauncher {
   const EtcdPrograms programs_;
   AdminClient client_;
   EtcdMemberReport report_;
+  std::vector<LogMark> reported_positions_ = std::vector<LogMark>(config_.etcd_members.size());
   uint64_t member_id_ = 0;
   std::string token_suffix_;   // The first line of the bootstrap file.
   Address addition_endpoint_;  // Of the single peer that has been asked to add this member.

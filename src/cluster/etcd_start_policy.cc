@@ -53,8 +53,16 @@ class StartPolicy {
         own_index_(own_index),
         own_(members_.at(own_index).report.value_or(EtcdMemberReport())),
         log_(FindPrevailingLog(observation)) {
-    for (const EtcdMemberObservation& member : members_)
+    for (const EtcdMemberObservation& member : members_) {
       required_index_ = std::max(required_index_, GetIndex(GetKnownMark(member)));
+      // A member that is starting may have formed a new cluster at an accepted loss, so Raft does not protect
+      // its log.
+      const uint64_t reported_index = GetIndex(member.reported_position);
+      if (member.is_running && !member.applied &&
+          reported_index >> kRestartIndexShift > GetIndex(own_.position) >> kRestartIndexShift) {
+        required_index_ = std::max(required_index_, reported_index);
+      }
+    }
     if (observation.is_loss_accepted) return;
     for (const std::vector<LogMark>* marks : {&observation.witnessed_marks, &observation.disk_marks}) {
       for (const LogMark& mark : *marks) required_index_ = std::max(required_index_, GetIndex(mark));

@@ -14,12 +14,16 @@ namespace fairfs {
 
 // A rollback of an etcd member and of all witnesses that are up is detected if the last member is this late.
 inline constexpr Duration kLateEtcdMemberTimeout = 10s;
+// An accepted loss restarts the log at a multiple of 2 to this power, above lost entries that no server has
+// seen.
+inline constexpr int kRestartIndexShift = 32;
 
 struct EtcdMemberObservation {
   bool is_running = false;
   // What a running member has applied. It answers only if it has been in a quorum since it started.
   std::optional<LogMark> applied;
   std::optional<EtcdMemberReport> report;  // Of a member that has not started.
+  LogMark reported_position;               // In its last report, however old that is.
 };
 
 struct EtcdObservation {

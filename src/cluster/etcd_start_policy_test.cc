@@ -92,5 +92,12 @@ TEST(EtcdStartPolicyTest, EmptyMemberFormsAClusterForSupersededMetadata) {
   EXPECT_EQ(DecideEtcdStart(observation, 0).action, kStartAlone);
 }
 
+TEST(EtcdStartPolicyTest, LogFromBeforeAnAcceptedLossOnlyVotesBesideAStartingMember) {
+  constexpr uint64_t kRestartIndex = uint64_t{1} << kRestartIndexShift;
+  const Member survivor{.is_running = true, .reported_position = {kLogId, kRestartIndex + 5}};
+  EXPECT_EQ(Decide({MakeOriginal(50), MakeOriginal(50), survivor}, {50, 50}), kStartAsVoter);
+  EXPECT_EQ(Decide({MakeOriginal(kRestartIndex), MakeOriginal(50), survivor}, {50, 50}), kStart);
+}
+
 }  // namespace
 }  // namespace fairfs

@@ -321,6 +321,29 @@ def test_accepted_loss_does_not_hide_a_dead_storage_server(start_cluster: StartC
     assert "storage server 2 does not answer" in list_problems(cluster)
 
 
+def accept_loss_of_two_hosts(cluster: Cluster, server_indexes: list[int]) -> None:
+    """Continue with metadata host 0 and the storage servers in `server_indexes`, create /new, and stop."""
+    put_file(cluster, "old")
+    time.sleep(6)  # The metadata servers flush their directories every 5 s.
+    cluster.control("down")
+    control_daemons(cluster, "restart", etcd=[0], metadata=[0], server=server_indexes)
+    wait_until(lambda: ACCEPT_COMMAND in list_problems(cluster))
+    cluster.run("metadata", "accept-loss")
+    cluster.run("mkdir", "/new")
+    cluster.control("down")
+
+
+def test_hosts_whose_loss_was_accepted_wait_and_join_the_survivor(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--servers", 2)
+    accept_loss_of_two_hosts(cluster, server_indexes=[0, 1])
+    assert "more storage servers" in control_daemons(cluster, "restart", etcd=[1, 2], metadata=[1, 2])
+    control_daemons(cluster, "restart", etcd=[0])
+    wait_until(lambda: len(list_member_ids(cluster, 0)) == 3)
+    control_daemons(cluster, "restart", metadata=[0], server=[0, 1])
+    cluster.run("status", "--wait", 120)
+    assert cluster.run("ls", "/").stdout.split() == ["new", "old"]
+
+
 @pytest.mark.parametrize("kills_launcher", [False, True])
 def test_second_member_joins_although_the_reply_to_its_addition_is_lost(
     start_cluster: StartCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, kills_launcher: bool
