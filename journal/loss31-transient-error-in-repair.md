@@ -4,4 +4,4 @@
 - **Cause.** Only a read or the weekly scrub fetched a lost piece again.
 - **Fix.** A synced member asks the other for its lost pieces within a second, and then at growing intervals of up to 10 minutes.
 - **Test.** `RepairTest.BlockThatTheSourceCouldNotReadIsFetchedLater`.
-- **Cost.** A block that is lost for good is requested every 10 minutes. `status` still does not show lost pieces.
+- **Cost.** A block that is lost for good is requested every 10 minutes. `status` [shows lost pieces](wrong111-healthy-with-lost-pieces.md).

@@ -110,6 +110,13 @@ Json DescribeDisks(const ClusterConfig& config, const ClusterStatus& status,
     if (disk.mode == DiskMode::kRemoved) continue;
     const double used_fraction = 1 - static_cast<double>(health.free_bytes) / disk.capacity_bytes;
     const std::string name = fmt::format("disk {} ({} on storage server {})", disk.id, path, disk.server);
+    if (slot != slots.end() && slot->second.incarnation == disk.incarnation &&
+        slot->second.damaged_object_count != 0) {
+      problems.push_back(
+          fmt::format("{} lacks blocks of {} objects that a repair could not read; `fairfs fsck` restores "
+                      "them or names their inodes",
+                      name, slot->second.damaged_object_count));
+    }
     if (!disk.is_up && slot != slots.end() && slot->second.failure.empty()) {
       problems.push_back(name +
                          " is down although its server answers: it is starting, has been replaced, or cannot "

@@ -58,6 +58,7 @@ struct SlotStatistics {
   uint64_t incarnation = 0;
   std::string failure;  // Also for a disk that could not be opened, which is in no heartbeat.
   uint64_t read_error_count = 0;
+  uint64_t damaged_object_count = 0;  // Those with lost pieces, in the groups of which the disk is a member.
 };
 
 struct ShardStatistics {

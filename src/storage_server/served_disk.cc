@@ -166,4 +166,14 @@ void ServedDisk::GoOffline(Error error) {
   if (replicas_) replicas_->Shutdown();
 }
 
+uint64_t ServedDisk::CountDamagedObjects() const {
+  if (failure_ || !replicas_) return 0;
+  const DiskId disk = replicas_->context().disk;
+  const std::vector<ObjectId> objects = store_->ListDamagedObjects(ObjectDamage::kLostPieces);
+  return std::ranges::count_if(objects, [&](const ObjectId& object) {
+    const GroupInfo* group = map_.FindGroup(object.group);
+    return group != nullptr && std::ranges::count(group->members, disk, &GroupMember::disk) != 0;
+  });
+}
+
 }  // namespace fairfs

@@ -46,6 +46,8 @@ class ServedDisk {
   // changed.
   Result<void> CheckIdentity() const;
   void GoOffline(Error error);
+  // See SlotStatistics::damaged_object_count.
+  uint64_t CountDamagedObjects() const;
 
   uint32_t slot() const { return disk_.slot; }
   uint64_t incarnation() const { return incarnation_; }

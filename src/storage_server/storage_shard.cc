@@ -327,7 +327,8 @@ ShardStatistics StorageShard::BuildStatistics() const {
       failure = checked.error().message;
     statistics.slots.push_back(
         {disk->slot(), disk->incarnation(), std::move(failure),
-         disk->engine() != nullptr ? disk->engine()->GetDiskCounters().read_error_count : 0});
+         disk->engine() != nullptr ? disk->engine()->GetDiskCounters().read_error_count : 0,
+         disk->CountDamagedObjects()});
   }
   for (const auto& [slot, message] : open_failures_) statistics.slots.push_back({slot, 0, message});
   return statistics;

@@ -203,6 +203,27 @@ def test_fsck_repairs_one_damaged_copy_and_reports_two(start_cluster, tmp_path):
     assert "damaged" in cluster.run("get", "/stored", tmp_path / "stored", check=False).stderr
 
 
+def test_block_that_a_repair_could_not_read_degrades_the_cluster(start_cluster, tmp_path):
+    cluster = start_cluster("--servers", 2, "--disk-size", "64MiB")
+    data = put_random_file(cluster, tmp_path, MIB)
+    assert corrupt_disk(get_disk_path(cluster, 0), data[1000:1064])
+    cluster.control("kill", "--server", 1)
+    for size in (0, 64 * MIB):
+        os.truncate(get_disk_path(cluster, 1), size)
+    cluster.control("restart", "--server", 1)
+
+    def is_repaired():
+        status = json.loads(cluster.run("status", "--json").stdout)
+        return len(status["disks"]) == 3 and status["groups"]["healthy"] == sum(status["groups"].values())
+
+    wait_until(is_repaired)
+    output = cluster.run("status").stdout
+    assert ": degraded" in output and "that a repair could not read" in output
+    assert "damaged, and not repaired" in cluster.run("fsck", check=False).stdout
+    cluster.run("rm", "/stored")
+    cluster.run("status", "--wait", 120)
+
+
 def test_one_fsck_repairs_a_nearly_full_disk(start_cluster, tmp_path):
     cluster = start_cluster("--servers", 2, "--disk-size", "128MiB")
     data = put_random_file(cluster, tmp_path, list_disks(cluster)[0]["capacity_bytes"] - 2 * MIB)
