@@ -163,11 +163,14 @@ void JobRegistry::ExpireIdleJobs() {
   std::erase_if(request_times_, [&](const auto& entry) {
     return !jobs_.contains(entry.first) && now - entry.second > kRecentJobTimeout;
   });
+  // A failed epilog leaves a Slurm job behind. Other settings give way only to keep the table from filling.
+  const bool is_over_half_full = std::ssize(jobs_) + std::ssize(accounts_) > kMaxJobTableEntryCount / 2;
   Transaction transaction(state_);
   for (const auto& [name, committed_job] : jobs_) {
     if (transaction.time() - committed_job.active_time < kActiveTimeResolution || IsSystemJob(name)) continue;
     const auto request = request_times_.find(name);
     const bool is_active = request != request_times_.end() && now - request->second < kActiveTimeResolution;
+    if (!is_active && !is_over_half_full && !name.starts_with(kSlurmPrefix)) continue;
     std::string key = MakeKey(Table::kJob, name);
     std::optional<JobRecord> job = transaction.Get<JobRecord>(key);
     if (!job) continue;

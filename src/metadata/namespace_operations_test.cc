@@ -228,6 +228,42 @@ TEST_F(NamespaceTest, JobSettingsAreValidatedPublishedAndOwned) {
   EXPECT_FALSE(job.is_configured);
 }
 
+class IdleJobTest : public testing::Test {
+ protected:
+  // A leader removes no job in its first hour.
+  IdleJobTest() { cluster.executor.RunFor(65min); }
+
+  // Returns whether `name` keeps its settings through eight days without a request.
+  bool KeepsSettings(const std::string& name) {
+    EXPECT_OK(client.Call(SetJobRequest{.name = name, .weight = 8}));
+    cluster.executor.StepWallClock(8 * 24h);
+    cluster.executor.RunFor(2min);
+    const std::vector<JobInfo> jobs = client.Call(ListJobsRequest()).value().jobs;
+    return std::ranges::any_of(
+        jobs, [&](const JobInfo& job) { return job.settings.name == name && job.is_configured; });
+  }
+
+  TestCluster cluster{1};
+  TestClient client{cluster};
+};
+
+TEST_F(IdleJobTest, UserJobKeepsItsSettings) { EXPECT_TRUE(KeepsSettings("user.1001")); }
+
+TEST_F(IdleJobTest, JobsAreRemovedIfTheTableIsOverHalfFull) {
+  for (int index = 0; index < 10'000; ++index) {
+    client.Send(client.Prepare(SetJobRequest{.name = fmt::format("batch.{}", index)}),
+                [](const auto& reply) { EXPECT_OK(reply); });
+    if (index % 200 == 199) cluster.executor.RunFor(1s);
+  }
+  EXPECT_FALSE(KeepsSettings("batch.last"));
+}
+
+// OTHER58, expected to fail.
+TEST_F(IdleJobTest, KnownIssueSlurmJobLosesItsSettings) {
+  const bool has_settings = KeepsSettings("slurm.1.cluster");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_settings), "has_settings");
+}
+
 TEST_F(NamespaceTest, UserCannotClaimGroupsThatItHasNotProved) {
   ASSERT_OK(bob.MakeDirectory("home", 0750));
   alice.context.credentials.groups = {1002};
