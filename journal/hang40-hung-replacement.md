@@ -16,3 +16,4 @@ An older record is still true, so an old image or a lost tail only causes more c
 
 **Limit.** A write that was in progress at the failover, or within a second of the restart, still needs its second copy before a read, so that read waits until the hung disk
 is offline. So does every first read after `disk accept-loss` for a group that had two full copies. Serving them at once would bring back WRONG23.
+`KnownIssueReadOfAWriteInDoubtWaitsForTheReplacement` shows the wait, with a replacement that answers no copy.

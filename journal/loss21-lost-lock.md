@@ -70,7 +70,7 @@ process id, and now matches both kinds.
 **A regression of that fix.** After the `close` of the lost lock's descriptor, the next store gave `SIGBUS`, because the kernel releases a `flock` lock in the background.
 A page read through a handle with a lost or unconfirmed lock now waits for such releases; [other calls](wrong72-call-after-closing-a-lost-lock.md) do not. The test is the tester's `test_store_after_closing_lost_flock_gives_sigbus.py`.
 
-**Not covered.** A lock fences only the descriptor and the process that set it, not a child's own descriptors. A truncation by path under a read lock is checked only at its start.
+**Not covered.** A lock fences only the descriptor and the process that set it, not a child's own descriptors ([LOSS81](loss81-child-writes-under-a-lost-lock.md)). A truncation by path under a read lock is checked only at its start.
 
 **Two leads that are no bugs**, by the code.
 

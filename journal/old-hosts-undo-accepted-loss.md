@@ -12,7 +12,7 @@ etcd log and serves no request. The disks refuse it, and the scan for orphans na
 
 **Cost.** None measured.
 
-**What remains.** Until a storage server reaches them, such hosts serve the old names, and changes to those are lost.
+**What remains.** Beside storage servers that have missed the accepted loss, such hosts still serve the old names: [LOSS80](loss80-old-hosts-with-their-storage-servers.md).
 
 **A regression of this fix.** A model tester found that a restore which was never attached disabled the complete original metadata,
 because disks recorded the stamp when they registered. They now record it, and start to serve, only once the map has groups and none is

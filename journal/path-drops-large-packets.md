@@ -6,4 +6,5 @@
   overload.
 - **Tests.** `DiskFaultTest.PathThatDropsLargePacketsCountsAsABrokenLink`.
 - **Cost.** 80 KiB/s to such a peer.
-- **Remaining.** A path between a client and a server is still probed with small requests.
+- **Remaining.** A path between a client and a server is still probed with small requests, so the client is not relayed (`KnownIssueClientWhosePathDropsLargePacketsIsNotRelayed`).
+  Padding those probes was rejected on paper: thousands of clients probe each overloaded server twice a second, and replies would need padding too.

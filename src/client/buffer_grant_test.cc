@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include "client/test_fixture.h"
 
 namespace fairfs {
@@ -76,6 +77,18 @@ TEST_F(BufferGrantTest, ClosedHandleDelaysNoOpen) {
   const TimePoint start_time = executor.GetTime();
   Open(second);
   EXPECT_LT(executor.GetTime() - start_time, 1s);
+}
+
+// HANG78, expected to fail.
+TEST_F(BufferGrantTest, KnownIssueDeadBufferingClientDelaysAnOpenUntilItsSessionExpires) {
+  const auto file = OpenBuffered();
+  ASSERT_OK(Write(*file, 0, "data"));
+  isolated_hosts = {"mount"};
+  const TimePoint start_time = executor.GetTime();
+  Open(second);
+  const Duration open_delay = executor.GetTime() - start_time;
+  EXPECT_LT(open_delay, kSessionTimeout + 5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(open_delay, 3s), "open_delay");
 }
 
 TEST_F(BufferGrantTest, WriteOfExpiredSessionFailsIfAnotherClientHasWritten) {

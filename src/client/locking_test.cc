@@ -381,5 +381,18 @@ TEST_F(LockingTest, AppenderWithoutStorageServersLetsOthersAppend) {
   }
 }
 
+// HANG13, expected to fail.
+TEST_F(LockingTest, KnownIssueAppenderWithoutStorageServersKeepsTheLockInAReservedRange) {
+  const auto appender = Open(first);
+  const auto other = Open(second);
+  ASSERT_OK(Write(*other, kMiB - 11, "x"));
+  const std::string record = GenerateBytes(100);
+  StartStalledAppend(*appender, record, /*write_count=*/1);
+  const bool has_appended = Append(*other, "next", {.timeout = 1min}).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_appended), "has_appended");
+  EXPECT_EQ(FinishStalledAppend().value_or(1), kMiB - 10);
+  EXPECT_OK(Append(*other, "last"));
+}
+
 }  // namespace
 }  // namespace fairfs

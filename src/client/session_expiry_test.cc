@@ -66,6 +66,20 @@ TEST_F(SessionExpiryTest, WriteOfLostHandleAfterTruncationIsInTheSize) {
   EXPECT_EQ(GetSize(second), 8);
 }
 
+// HANG76, expected to fail.
+TEST_F(SessionExpiryTest, KnownIssueDeadClientKeepsItsLockWhileMostStorageServersAreSilent) {
+  const auto holder = Open(first);
+  const auto waiter = Open(second);
+  ASSERT_OK(SetLock(*holder, kExclusiveLock));
+  isolated_hosts = {"first", "storage1", "storage2", "storage3"};
+  executor.RunFor(kLongPartition);
+  const bool is_lock_free = SetLock(*waiter, kExclusiveLock).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_lock_free), "is_lock_free");
+  isolated_hosts = {"first"};
+  executor.RunFor(2 * kSessionTimeout);
+  EXPECT_OK(SetLock(*waiter, kExclusiveLock));
+}
+
 TEST_F(SessionExpiryTest, CloseOfLostHandleRecordsModificationTime) {
   const auto file = Open(first);
   executor.RunFor(1s);

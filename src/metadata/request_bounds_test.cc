@@ -1,4 +1,5 @@
 // No request, release or election may hold the leader's thread for long.
+#include <gtest/gtest-spi.h>
 #include "metadata/schema.h"
 #include "metadata/test_cluster.h"
 
@@ -36,6 +37,22 @@ TEST_F(RequestBoundsTest, PathWithTooManyComponentsInItsSymlinksIsRefused) {
   EXPECT_OK(client.Call(StatRequest{.path = {.path = "2"}, .follow_symlink = true}));
   EXPECT_ERROR(client.Call(StatRequest{.path = {.path = "3"}, .follow_symlink = true}),
                ErrorCode::kNameTooLong);
+}
+
+// OTHER56, expected to fail.
+TEST_F(RequestBoundsTest, KnownIssuePathWithFortyLongSymlinksIsRefused) {
+  std::string prefix;
+  while (prefix.size() < 220) prefix += "./";
+  ASSERT_OK(client.MakeFile("0"));
+  for (int index = 1; index <= 40; ++index) {
+    ASSERT_OK(client.Call(MakeNodeRequest{.path = {.path = std::to_string(index)},
+                                          .type = FileType::kSymlink,
+                                          .symlink_target = prefix + std::to_string(index - 1)}));
+  }
+  EXPECT_OK(client.Call(StatRequest{.path = {.path = "30"}, .follow_symlink = true}));
+  const bool is_resolved =
+      client.Call(StatRequest{.path = {.path = "40"}, .follow_symlink = true}).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_resolved), "is_resolved");
 }
 
 TEST_F(RequestBoundsTest, PurgeOfLargeAttributesTakesSeveralRequestsAndMissesNoFile) {

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <poll.h>
 
 #include <random>
@@ -299,6 +300,20 @@ TEST_F(TcpTransportTest, OneUserCannotTakeAllConnections) {
   for (uint32_t index = 0; index < kMaxConnectionCount; ++index) connection_count += connect_as(1000) ? 1 : 0;
   EXPECT_EQ(connection_count, 14);
   EXPECT_TRUE(connect_as(1001));
+}
+
+// SEC17, expected to fail.
+TEST_F(TcpTransportTest, KnownIssueUnauthenticatedConnectionsExcludeAUser) {
+  constexpr uint32_t kMaxConnectionCount = 4;
+  TransportOptions options{.authenticator = std::make_shared<UidAuthenticator>(),
+                           .max_connection_count = kMaxConnectionCount};
+  options.connect_timeout = 1h;
+  StartServer(options);
+  std::array<FileDescriptor, kMaxConnectionCount> sockets;
+  for (FileDescriptor& socket : sockets) socket = ConnectAndSend("f");
+  client_ = loop_->CreateTransport({.authenticator = std::make_shared<UidAuthenticator>(1000)});
+  const bool is_connected = Call({kEcho}).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_connected), "is_connected");
 }
 
 TEST_F(TcpTransportTest, PeerThatReadsNoRepliesIsPausedAndDelaysNobody) {

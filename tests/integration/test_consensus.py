@@ -333,6 +333,14 @@ def accept_loss_of_two_hosts(cluster: Cluster, server_indexes: list[int]) -> Non
     cluster.control("down")
 
 
+def test_hosts_whose_loss_was_accepted_acknowledge_no_change(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--servers", 3)
+    accept_loss_of_two_hosts(cluster, server_indexes=[0])
+    control_daemons(cluster, "restart", etcd=[1, 2], metadata=[1, 2], server=[1, 2])
+    if cluster.run("mkdir", "/new", check=False).returncode == 0:
+        pytest.xfail("LOSS80: no server that is up has seen the accepted loss")
+
+
 def test_hosts_whose_loss_was_accepted_wait_and_join_the_survivor(start_cluster: StartCluster) -> None:
     cluster = start_cluster("--servers", 2)
     accept_loss_of_two_hosts(cluster, server_indexes=[0, 1])
@@ -342,6 +350,16 @@ def test_hosts_whose_loss_was_accepted_wait_and_join_the_survivor(start_cluster:
     control_daemons(cluster, "restart", metadata=[0], server=[0, 1])
     cluster.run("status", "--wait", 120)
     assert cluster.run("ls", "/").stdout.split() == ["new", "old"]
+
+
+def test_power_loss_with_a_dead_host_needs_no_storage_server(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--servers", 2)
+    cluster.run("mkdir", "/directory")
+    time.sleep(1)  # A witness flushes its position four times a second.
+    cluster.control("down")
+    if "more storage servers" in control_daemons(cluster, "restart", etcd=[1, 2], metadata=[1, 2]):
+        pytest.xfail("HANG77: the disks are witnesses of the log")
+    assert cluster.run("ls", "/").stdout.split() == ["directory"]
 
 
 @pytest.mark.parametrize("kills_launcher", [False, True])

@@ -118,3 +118,10 @@ def test_user_finds_and_purges_only_what_permissions_allow(site, tmp_path):  # n
 )
 def test_bad_input_names_its_cause(cluster, arguments, expected_error):
     assert_refused(cluster.run(*arguments, check=False), expected_error)
+
+
+@pytest.mark.xfail(strict=True, reason="OTHER55: the kernel opens a FIFO without a request")
+def test_purge_removes_closed_fifo(cluster, mounts):
+    os.mkfifo(mounts[0] / "fifo")
+    cluster.run("purge", f"/{mounts[0].name}", "--user", 0)
+    assert os.listdir(mounts[0]) == []

@@ -489,6 +489,14 @@ def test_read_with_offset_and_size_of_a_continuation_succeeds(mounts: list[Path]
         assert [libc.pread(reader.fileno(), buffer, size, ctypes.c_long(0)) for size in (6, 3)] == [3, 3]
 
 
+@pytest.mark.xfail(strict=False, reason="WRONG112: the kernel takes the position from its own size")
+def test_position_after_append_is_the_end_of_its_record(mounts: list[Path]) -> None:
+    with open(mounts[0] / "f", "ab", 0) as first, open(mounts[1] / "f", "ab", 0) as second:
+        for appender in (first, second, first):
+            appender.write(b"abc")
+        assert first.tell() == 9
+
+
 @pytest.mark.skipif("io_uring" not in READ_PATHS, reason="needs io_uring")
 @pytest.mark.xfail(strict=False, reason="LOSS53: the kernel does not advance the position")
 def test_io_uring_read_advances_file_position(mounts: list[Path]) -> None:

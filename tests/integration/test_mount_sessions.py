@@ -77,7 +77,7 @@ def descriptors_after_lock_loss(cluster):
         )
         descriptors = {}
         lock_calls = dict.fromkeys(("written", "changed", "stored", "shared", "unattributed"), fcntl.lockf)
-        lock_calls["mapped"] = fcntl.flock
+        lock_calls["mapped"] = lock_calls["inherited"] = fcntl.flock
         lock_calls.update({f"closed_{name}": fcntl.flock for name in CALLS_AFTER_CLOSE})
         lock_calls.update(closed_pread=lock_open_file_description, closed_copy=lock_open_file_description)
         lock_calls.update(mapped_twice=fcntl.lockf, preloaded=fcntl.lockf, **DESCRIPTION_LOCK_CALLS)
@@ -117,6 +117,14 @@ def test_lost_description_lock_fails_write_through_second_descriptor(descriptors
     DESCRIPTION_LOCK_CALLS[lock_kind](locked, fcntl.LOCK_UN)
     os.pwrite(second, b"N", 0)
     assert os.pread(second, 3, 0) == b"New"
+
+
+@pytest.mark.xfail(strict=True, reason="LOSS81: a lock fences only its descriptor and its process")
+def test_lost_flock_fails_write_of_child_through_own_descriptor(descriptors_after_lock_loss):
+    locked, second = descriptors_after_lock_loss["inherited"]
+    path = os.readlink(f"/proc/self/fd/{locked}")
+    subprocess.run(["dd", f"of={path}", "conv=notrunc"], input=b"bad", pass_fds=[locked])
+    assert read_in_other_process(second) == b"new"
 
 
 def test_lost_flock_fails_stores_through_mapping_of_second_descriptor(descriptors_after_lock_loss):

@@ -1,4 +1,5 @@
 // Disks that fail their reads or hang, and servers that are paused.
+#include <gtest/gtest-spi.h>
 #include "simulation/scenario.h"
 #include "store/format.h"
 
@@ -89,6 +90,22 @@ TEST_F(DiskFaultTest, PathThatDropsLargePacketsCountsAsABrokenLink) {
         envelope.size > 1500 && is_member(envelope.source) && is_member(envelope.destination);
   });
   Run(0, MakeWrite(), 15s);
+}
+
+// HANG25, expected to fail.
+TEST_F(DiskFaultTest, KnownIssueClientWhosePathDropsLargePacketsIsNotRelayed) {
+  StartCluster();
+  const auto max_size = std::make_shared<size_t>(1500);
+  cluster_->network().AddDeliveryFilter([this, max_size](const Envelope& envelope, Delivery& delivery) {
+    delivery.is_dropped |= envelope.size > *max_size && envelope.source == GetClient(0).name() &&
+                           envelope.destination == primary_->name();
+  });
+  const OperationId write = Submit(0, MakeWrite());
+  RunFor(15s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(IsPending(write)), "IsPending");
+  *max_size = 0;
+  ExpectSuccess(write, 5s);
+  *max_size = SIZE_MAX;
 }
 
 TEST_F(DiskFaultTest, ReadsThatAHungDiskWouldDeferGoToTheOtherMember) {

@@ -260,6 +260,25 @@ TEST_F(RestartTest, RestartedSurvivorServesCommittedWritesWithoutItsReplacement)
   }
 }
 
+// An expected failure; see journal/hang40-hung-replacement.md.
+TEST_F(RestartTest, KnownIssueReadOfAWriteInDoubtWaitsForTheReplacement) {
+  StartCluster({.storage_host_count = 3});
+  cluster_->network().AddDeliveryFilter([this](const Envelope& envelope, Delivery& delivery) {
+    const bool is_copy = envelope.type == FetchRequest::kType || envelope.type == ReplicateRequest::kType;
+    delivery.is_dropped |= is_copy && !secondary_->IsRunning();
+  });
+  secondary_->Kill();
+  Submit(0, MakeWrite());
+  RunFor(20ms);
+  GetClient(0).Kill();
+  RunFor(3s);
+  const OperationId read = Submit(1, MakeRead());
+  RunFor(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(IsPending(read)), "IsPending");
+  secondary_->Start();
+  ExpectSuccess(read);
+}
+
 // An expected failure; see journal/wrong23-read-write-vanishes.md.
 TEST_F(RestartTest, KnownIssueWriteThatWasReadWithoutAReplacementVanishesWithItsCopy) {
   StartCluster({.storage_host_count = 2});
