@@ -88,10 +88,11 @@ void DiskEngine::SubmitWrite(const RequestTag& tag, bool is_replica, Record reco
 
 void DiskEngine::SubmitRead(const RequestTag& tag, ReadPlan plan, uint32_t streaming_unit,
                             Callback<ServedRead> done) {
-  fair_queue_.RecordArrival(tag, /*is_write=*/false, plan.length);
+  const uint64_t length = plan.length;
   JobState& job = GetJob(tag.job);
   const bool is_throttled = recent_device_time_ - job.recent_device_time > job.recent_device_time / 4;
   reader_.SubmitRead(job, tag, std::move(plan), streaming_unit, is_throttled, std::move(done));
+  fair_queue_.RecordArrival(tag, /*is_write=*/false, length);
   if (HasOnlyShortReads(job)) pipeline_.ExpectPreemption();
   UpdateBacklog(job);
   RequestDispatch();

@@ -490,5 +490,49 @@ TEST_F(DiskEngineTest, StallTimeReportsAnOperationThatDoesNotComplete) {
   EXPECT_EQ(engine().GetStallTime(), 5s);
 }
 
+// As on a real clock, no two calls of GetTime return the same time.
+class AdvancingClockExecutor final : public Executor {
+ public:
+  explicit AdvancingClockExecutor(Executor& parent) : parent_(parent) {}
+
+  TimePoint GetTime() const override { return time_ = std::max(time_ + 1ns, parent_.GetTime()); }
+  WallTime GetWallTime() const override { return parent_.GetWallTime(); }
+  uint64_t GenerateRandom() override { return parent_.GenerateRandom(); }
+  void Post(Task task) override { parent_.Post(std::move(task)); }
+  TimerId ScheduleAt(TimePoint time, Task task) override { return parent_.ScheduleAt(time, std::move(task)); }
+  void CancelTimer(TimerId timer) override { parent_.CancelTimer(timer); }
+
+ private:
+  Executor& parent_;
+  mutable TimePoint time_;
+};
+
+TEST(DiskEngineClockTest, ClientWaitOfAReadCountsOnAnAdvancingClock) {
+  ManualExecutor executor;
+  AdvancingClockExecutor advancing_executor(executor);
+  ModelledDevice device(executor, std::make_shared<MemoryDevice>(executor, kGiB), {});
+  const auto store = WaitForResult<std::unique_ptr<Store>>(
+      executor,
+      [&](Callback<std::unique_ptr<Store>> done) { Store::Open(executor, device, {}, std::move(done)); });
+  ASSERT_TRUE(store.has_value());
+  FairQueue queue(advancing_executor);
+  DiskEngine engine(advancing_executor, device, **store, queue, {});
+  const Buffer payload = BuildData(0, kUnit);
+  ASSERT_OK(WaitForResult<ServiceReceipt>(executor, [&](Callback<ServiceReceipt> done) {
+    engine.SubmitWrite({kWriterJob}, /*is_replica=*/false, EngineFixture::BuildRecord(kObject, 0, payload, 1),
+                       payload, std::move(done));
+  }));
+  queue.CloseRound();
+
+  ASSERT_OK(WaitForResult<ServedRead>(executor, [&](Callback<ServedRead> done) {
+    engine.SubmitRead({.job = kReaderJob, .client_wait = 1s}, (*store)->PlanRead(kObject, 0, kUnit).value(),
+                      /*streaming_unit=*/0, std::move(done));
+  }));
+  const UsageList usage = queue.CloseRound();
+  const JobUsage* reader_usage = FindUsage(usage, kReaderJob);
+  ASSERT_NE(reader_usage, nullptr);
+  EXPECT_NEAR(reader_usage->wait_cost_per_s / reader_usage->cost_per_s, 1, 0.05);
+}
+
 }  // namespace
 }  // namespace fairfs
