@@ -27,3 +27,15 @@ After an idle second, a job's first large request can wait for a round or two of
 half the size for old requests left waits of 5.7 s. For the remainder (3.4 s), we tried leads up to six times as large, counting the whole wait in the client, updating the lead
 at each arrival, and a further second of lead between waits of 1.5 and 1.8 s. The last three together left 26 reads over 2 s in 120 s, and 3.0 s at worst.
 Most of the slowest had been admitted and then waited for the deadline of 1.5 s; why was not traced.
+
+## Admitted reads waited for the deadline
+
+**Cause.** A read was admitted by the lead that its wait gave the disk, and then that lead fell. The disk forgot the wait in the client when the read left the backlog to wait for read-ahead,
+and otherwise counted only 1.2 s of it. Real servers [forgot it at once](share11-client-wait-of-reads.md).
+
+**Fix.** For a job with a limit, the disk keeps the wait, and counts up to 60 s of it.
+
+**Tests.** `JobSettingsTest.ReaderWithOneSecondOfItsLimitInFlightHasBoundedLatency` and `FairQueueTest.ReadOfALimitedJobKeepsItsClientWaitDuringReadAhead`.
+
+**Result.** For three seeds of 120 s, the slowest read takes 1.8 to 2.05 s with 1 s of the limit in flight, and 2.6 to 2.8 s with 1.5 s. In the tester's script it took 1.8 s.
+The bug stays open. The disks' copies of the limit's tag differ by up to 0.4 s, which probably causes the remainder. A steeper lead that each arrival updates left 2.0 to 2.2 s.

@@ -35,6 +35,9 @@ constexpr double kMinBlockingFraction = 0.5;
 // counters report a request's service within the maximum.
 constexpr double kLimitDelayFraction = 0.25;
 constexpr Duration kMaxLimitDelay = 2 * kRoundTime;
+// The part of a request's wait in its client that counts towards the disk's lead on the job's limit. With
+// kMaxClientAge, the lead that admitted an old request would fall before that request is served.
+constexpr Duration kMaxLimitedClientAge = 60s;
 
 }  // namespace
 
@@ -75,7 +78,8 @@ void FairQueue::RecordArrival(const RequestTag& tag, bool is_write, uint64_t byt
   RecordRequestSize(flow, is_write, bytes);
   flow.reserved_cost = std::max(0.0, flow.reserved_cost - flow.request_cost);
   if (!flow.head() && !TagQueue::IsAtLimit(flow, now)) flow.exempt_bytes = flow.request_bytes;
-  const Duration client_wait = std::clamp<Duration>(tag.client_wait, 0s, kMaxClientAge);
+  const Duration client_wait = std::clamp<Duration>(
+      tag.client_wait, 0s, flow.share().limit_bytes_per_s > 0 ? kMaxLimitedClientAge : kMaxClientAge);
   if (client_wait >= kRoundTime) {
     auto& delayed = flow.delayed_requests;
     while (!delayed.empty() && delayed.back().second >= now - client_wait) delayed.pop_back();
@@ -101,13 +105,10 @@ double FairQueue::ComputePenaltySeconds(const Flow& flow, uint64_t write_bytes) 
   return queue_seconds < detour_seconds ? kTagToleranceSeconds * (1 - queue_seconds / detour_seconds) : 0;
 }
 
-QueueHead FairQueue::BuildHead(Flow& flow, const Backlog& backlog) const {
+QueueHead FairQueue::BuildHead(const Flow& flow, const Backlog& backlog) const {
   const TimePoint arrival_time = IsBackgroundJob(flow.job())
                                      ? std::max(backlog.oldest_arrival_time, flow.aging_start_time)
                                      : backlog.oldest_arrival_time;
-  auto& delayed = flow.delayed_requests;
-  delayed.erase(delayed.begin(),
-                std::ranges::lower_bound(delayed, std::pair(arrival_time, TimePoint::min())));
   // Each request of a seek-bound job is short, however many there are.
   const bool is_seek_bound = backlog.write_bytes == 0 && flow.queued_cost > 2.0 * backlog.read_bytes;
   // A write pays for no seek, so it may not cause a long one.
@@ -115,7 +116,7 @@ QueueHead FairQueue::BuildHead(Flow& flow, const Backlog& backlog) const {
                             turn_.flow == nullptr || !turn_.flow->is_reading;
   QueueHead head{
       .arrival_time = arrival_time,
-      .client_wait = flow.GetClientWait(arrival_time),
+      .client_wait = std::min(flow.GetClientWait(arrival_time), kMaxClientAge),
       .penalty_seconds = ComputePenaltySeconds(flow, backlog.write_bytes),
 
       .can_preempt = options_.is_burst_enabled && is_seek_paid && (backlog.is_short || is_seek_bound),
@@ -141,13 +142,15 @@ void FairQueue::SetBacklog(JobId job, const std::optional<Backlog>& backlog) {
     if (turn_.flow == &flow && turn_.reason == TurnReason::kOrderingKey && !flow.is_reading &&
         is_operation_done)
       turn_.remaining_time = {};
-  } else if (flow.head()) {
-    flow.delayed_requests.clear();
-    if (flow.average.seconds >= kMinDominantFraction) {
-      anticipated_flow_ = &flow;
-      // Serving another job instead costs it a detour, so waiting any longer gains nothing.
-      anticipation_end_time_ = now + costs_.GetDetourTime();
-    }
+  } else if (flow.head() && flow.average.seconds >= kMinDominantFraction) {
+    anticipated_flow_ = &flow;
+    // Serving another job instead costs it a detour, so waiting any longer gains nothing.
+    anticipation_end_time_ = now + costs_.GetDetourTime();
+  }
+  // Only the lead on a limit counts the client wait of a read that returns to the backlog.
+  if (flow.share().limit_bytes_per_s == 0 && (head || flow.head())) {
+    flow.delayed_requests.erase(flow.delayed_requests.begin(),
+                                flow.FindDelayedRequest(head ? head->arrival_time : TimePoint::max()));
   }
   tags_.SetHead(flow, head, now);
   UpdateQueuedTime(flow);

@@ -72,7 +72,8 @@ class FairQueue {
   void SetWakeCallback(Task wake) { wake_ = std::move(wake); }
   void SetDiskCosts(const DiskCosts& costs);
 
-  // Call for each admitted request, replica writes included.
+  // Call for each admitted request, replica writes included. The call must not precede the time that
+  // Backlog::oldest_arrival_time reports for the request.
   void RecordArrival(const RequestTag& tag, bool is_write, uint64_t bytes);
   // Call whenever the backlog changes; std::nullopt means that the job has nothing to start.
   void SetBacklog(JobId job, const std::optional<Backlog>& backlog);
@@ -123,7 +124,7 @@ class FairQueue {
   void UpdateQueuedTime(Flow& flow);
   Duration ComputeQuantum(const Flow& flow, TurnReason reason) const;
   double ComputePenaltySeconds(const Flow& flow, uint64_t write_bytes) const;
-  QueueHead BuildHead(Flow& flow, const Backlog& backlog) const;
+  QueueHead BuildHead(const Flow& flow, const Backlog& backlog) const;
   double ComputeFloorCostPerSecond(const Flow& flow, double weight, double cost_per_s) const;
   void UpdateEntitlement(Flow& flow, TimePoint now);
   void UpdateAllocation(TimePoint now);

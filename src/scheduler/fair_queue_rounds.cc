@@ -8,6 +8,9 @@ namespace fairfs {
 namespace {
 
 constexpr Duration kFlowTimeout = 60s;
+// A read is absent from its job's backlog while it waits for the device, and may then return as a cache hit.
+// So its entry in Flow::delayed_requests is kept for at least this time.
+constexpr Duration kDelayedRequestLifetime = 2s;
 // A job that waits for more than this part of the time would use more.
 constexpr double kMinBackloggedFraction = 0.5;
 // A job gets at least this fraction of what an even spread of its share puts on this disk.
@@ -97,18 +100,17 @@ void FairQueue::UpdateEntitlement(Flow& flow, TimePoint now) {
   const double fraction = allocation_.ComputeEntitlement(claim, time_weight);
   flow.entitled_fraction = fraction / (1 + fraction * arrived_time_weight_ / time_weight);
   const double cost_per_s = share.weight * flow.entitled_fraction / time_weight;
-  tags_.SetEntitlement(
-      flow,
-      {.share = share,
-       .cost_per_s = cost_per_s,
-       .floor_cost_per_s = ComputeFloorCostPerSecond(flow, share.weight, cost_per_s),
-       .bytes_per_cost = flow.GetBytesPerCost(),
-       .request_cost = flow.request_cost,
-       .disk_phase = flow.disk_phase,
-       .disk_count = flow.estimator.disk_count(),
-       .request_bytes = flow.request_bytes,
-       .wait_seconds = std::max(ConvertToSeconds(flow.max_deferred_wait), flow.GetWaitSeconds(now))},
-      now);
+  tags_.SetEntitlement(flow,
+                       {.share = share,
+                        .cost_per_s = cost_per_s,
+                        .floor_cost_per_s = ComputeFloorCostPerSecond(flow, share.weight, cost_per_s),
+                        .bytes_per_cost = flow.GetBytesPerCost(),
+                        .request_cost = flow.request_cost,
+                        .disk_phase = flow.disk_phase,
+                        .disk_count = flow.estimator.disk_count(),
+                        .request_bytes = flow.request_bytes,
+                        .wait_seconds = flow.GetMaxWaitSeconds(now)},
+                       now);
 }
 
 UsageList FairQueue::CloseRound() {
@@ -127,6 +129,9 @@ UsageList FairQueue::CloseRound() {
     if (is_starting || flow->deferral_end_time > now - closed_round_time_) round.backlog_seconds = seconds;
     flow->average.AddRound(round, seconds, decay);
     if (flow->max_deferred_wait_expiry_time < now) flow->max_deferred_wait = {};
+    const TimePoint min_arrival_time =
+        std::min(now - kDelayedRequestLifetime, flow->head() ? flow->head()->arrival_time : now);
+    flow->delayed_requests.erase(flow->delayed_requests.begin(), flow->FindDelayedRequest(min_arrival_time));
 
     flow->reserved_cost = flow->queued_seconds = 0;
     UpdateQueuedTime(*flow);

@@ -90,6 +90,19 @@ TEST_F(FairQueueTest, DiskWaitsForTheDominantJobForAtMostTwoSeekTimes) {
   EXPECT_EQ(queue_.PickNext().retry_time, executor_.GetTime() + 200us);
 }
 
+TEST_F(FairQueueTest, ReadOfALimitedJobKeepsItsClientWaitDuringReadAhead) {
+  weights_.SetTable({.jobs = {{.name = "first", .limit_bytes_per_s = kGiB}}});
+  const TimePoint arrival_time = executor_.GetTime();
+  queue_.RecordArrival({.job = kFirst, .client_wait = 1s}, /*is_write=*/false, kSliceSize);
+  executor_.RunFor(150ms);
+  queue_.SetBacklog(kFirst, Backlog{executor_.GetTime()});  // Only read-ahead is queued.
+  queue_.SetBacklog(kFirst, std::nullopt);
+  queue_.SetBacklog(kFirst, Backlog{arrival_time});
+  queue_.Charge(kFirst, {.bytes = kSliceSize});
+  const JobUsage usage = queue_.CloseRound().at(0);
+  EXPECT_NEAR(usage.wait_cost_per_s / usage.cost_per_s, 1.15, 0.01);
+}
+
 TEST_F(FairQueueTest, SeekBoundReadCostsItsDiscountedTime) {
   EXPECT_NEAR(queue_.Charge(kFirst, {false, 4 * kKiB, 4ms}), kSliceSize / 2.0, 1);
   EXPECT_EQ(queue_.Charge(kSecond, {false, kSliceSize, 6ms}), kSliceSize);

@@ -43,7 +43,7 @@ struct Flow : JobTags {
   TimePoint max_deferred_wait_expiry_time;
   // The queued requests of a background job count as having arrived no earlier than this.
   TimePoint aging_start_time;
-  // The arrival and start times of the queued requests that waited in their clients. Both increase, because a
+  // The arrival and start times of the recent requests that waited in their clients. Both increase, because a
   // request hides the earlier arrivals that started later.
   std::vector<std::pair<TimePoint, TimePoint>> delayed_requests;
 
@@ -71,13 +71,24 @@ struct Flow : JobTags {
   FlowAverage average;
   double entitled_fraction = 1;  // Of the disk's time, if the job is backlogged.
 
+  // Returns the first entry of `delayed_requests` that arrived at `arrival_time` or later.
+  auto FindDelayedRequest(TimePoint arrival_time) const {
+    return std::ranges::lower_bound(delayed_requests, std::pair(arrival_time, TimePoint::min()));
+  }
   // Returns by how much the start of the oldest queued request precedes `arrival_time`.
   Duration GetClientWait(TimePoint arrival_time) const {
-    return delayed_requests.empty() ? 0s
-                                    : std::max<Duration>(arrival_time - delayed_requests.front().second, 0s);
+    const auto entry = FindDelayedRequest(arrival_time);
+    return entry == delayed_requests.end() ? 0s : std::max<Duration>(arrival_time - entry->second, 0s);
   }
-  double GetWaitSeconds(TimePoint now) const {
-    return head() ? ConvertToSeconds(now - head()->arrival_time + GetClientWait(head()->arrival_time)) : 0;
+  // Returns the wait of the oldest queued request, including at most `max_client_wait` in its client.
+  double GetWaitSeconds(TimePoint now, Duration max_client_wait = kMaxClientAge) const {
+    if (!head()) return 0;
+    const TimePoint arrival_time = head()->arrival_time;
+    return ConvertToSeconds(now - arrival_time + std::min(GetClientWait(arrival_time), max_client_wait));
+  }
+  // Returns the wait of the oldest request that is queued or deferred here.
+  double GetMaxWaitSeconds(TimePoint now) const {
+    return std::max(ConvertToSeconds(max_deferred_wait), GetWaitSeconds(now, Duration::max()));
   }
   double GetMeanWaitSeconds() const { return cluster_wait_cost / (cluster_cost + 1); }
   // Returns the lower of the ratios here and in the cluster. An estimate of service that is too high would

@@ -60,6 +60,12 @@ TEST(JobSettingsTest, LimitedJobServesAllOfItsProcesses) {
   EXPECT_LT(MeasureMaxLatencySeconds(simulation, 0), 6);
 }
 
+TEST(JobSettingsTest, ReaderWithOneSecondOfItsLimitInFlightHasBoundedLatency) {
+  Simulation simulation(MakeLimitedReaderScenario(16, 64 * kKiB, 2 * kMiB));
+  simulation.RunFor(120s);
+  EXPECT_LT(MeasureMaxLatencySeconds(simulation, 0), 2);
+}
+
 TEST(JobSettingsTest, LimitedJobWithLargeRequestsRunsSteadily) {
   for (const size_t disk_count : {2, 16, 64}) {
     SCOPED_TRACE(disk_count);
