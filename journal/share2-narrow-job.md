@@ -17,3 +17,16 @@ a wait over 2 s instead of 15. But 4 had a job below 0.8 of its max-min share in
 
 **Another failed attempt.** For a job with under 1.2 s of its share in flight, the deadline counted the wait in the client, and a request of 1.1 s was always admitted.
 The first test fell to 2.1 s, and the second stayed at 15 s. Of the 160 mixes in [SHARE8](share8-restart-reads.md), 12 had a job below 0.8 instead of 4, and 50 a wait over 2 s instead of 41.
+
+**A bounded floor for stalled jobs.** A job whose oldest request at a disk had waited over 1.2 s, and twice its mean, got a floor there. It was the job's weighted share of that disk, or its whole share
+divided among the disks at which it waited, if that was more. All such floors took at most an eighth of the disk, reached at a wait of 2 s. Reads also kept their wait in the client during read-ahead.
+The second test fell to about 7 s, and that of [SHARE7](share7-segmented-checkpoint.md) to 2.3 s, while the narrow job lost 8%. The first test did not change.
+The change was not adopted, because more jobs missed their share in 320 mixes (`--first-seed 50001 --max-disks 8 --max-jobs 40 --disk-rate 32MiB --duration-s 12`):
+
+| Mixes with | Without | With |
+| --- | --- | --- |
+| A job below 0.8 of both its max-min and its weighted share | 0 | 2, at 0.78 |
+| A job below 0.8 of its max-min share | 8 | 9 |
+| A wait over 2, 5 and 10 s | 87, 17, 14 | 78, 3, 0 |
+
+With the whole floor from 1.2 s on, `RecoveryTest.SharesRecoverAfterServerRestarts` failed. Letting the wait in the client also pay off an admitted request's debt doubled the mixes below 0.8 of the max-min share.

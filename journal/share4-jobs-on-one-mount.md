@@ -17,3 +17,6 @@ and `fairfs remount` cannot raise it. Jobs that map one file share the kernel's 
 **Tests.** `DirectReadLimiterTest`, `test_waiting_asynchronous_reads_leave_room_for_others` and `test_reader_does_not_wait_for_fetch_of_limited_job`.
 
 **Cost.** The mount holds a buffer for each asynchronous write in flight, no longer for at most 1,024. Two jobs that read one uncached file at once may both fetch it. Not measured.
+
+**Since AIO is [synchronous](asynchronous-read-deadlock.md)**, the tester's script gives 0.26, on separate mounts too. Each thread has one read in flight, whatever its queue depth: `fairfs top` shows 1.6 for the
+heavier job, whose reads queue for 2 ms. The disks cannot give it more. It needs more threads, or the library.

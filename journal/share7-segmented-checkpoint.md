@@ -7,3 +7,5 @@
 **Failed attempt.** Keeping no gaps lowered the slowest write only from 9.4 s to 8.7 s in virtual time, so that change was dropped. The begun units probably account for the rest. Moving part of a unit needs another layout format.
 
 **Test.** `OpenBugTest.Share7SegmentedCheckpointCannotLeaveContendedDisks`, which is expected to fail.
+
+**The scheduler's part.** The other ranks' writes on idle disks keep the job at its maximum debt, so it gets 0.5% of the contended disks. [A higher floor](share2-narrow-job.md) gave 2.3 s, but cost other jobs their share.

@@ -15,3 +15,6 @@ Of 160 mixes (`--first-seed 50001 --max-disks 8 --max-jobs 40 --disk-rate 32MiB 
 The unchanged code has 4 and 41, and 3 and 41 with one constant changed by 0.1%. The client's changes alone do not affect those mixes, and leave 2 to 4 s.
 
 **Test.** `OpenBugTest.Share8RestartReadsWaitAfterTheShareFalls`, which is expected to fail.
+
+**Seed 7 of `RandomMixTest`.** Its worst job is owed 31 requests in a window, and they gather at one disk whose level is about 12% lower than the others'. Unrelated changes of the scheduler
+moved its share to either side of 0.8, down to 0.75, with or without the forgiveness. So the forgiveness is not the cause.
