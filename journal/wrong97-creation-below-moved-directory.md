@@ -6,3 +6,5 @@
   A directory that is found or made there gets an alias too.
 - **Tests.** `test_creation_passes_moved_directory_of_the_same_name` and the tester's script failed before.
 - **Cost.** Such a call walks its path twice.
+- **Beside another rename,** the repeated walk could not move the directory's entry, and 22 of 30 calls still failed, as a second model tester showed (`test_refused_alias_uses_up_retry.py`).
+  The fix for WRONG85's repeated names had extended that to `mkdir lib/model/lib/model`. The refusal now waits until the agent has moved the entry.

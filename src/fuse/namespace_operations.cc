@@ -241,9 +241,13 @@ void LookUp(fuse_req_t raw_request, fuse_ino_t parent, const char* name) {
   // creation, which therefore continues in the alias.
   const bool is_in_alias = parent != GetFileId(parent).value;
   if (is_in_alias && name != request.walk().created_name()) {
-    request.walk().RecordRefusedAlias(GetFileId(parent));
-    fuse_reply_err(raw_request, ESTALE);
-    return;
+    const auto refuse = [request, parent] {
+      request.walk().RecordRefusedAlias(GetFileId(parent));
+      fuse_reply_err(request.get(), ESTALE);
+    };
+    if (request.walk().created_name().empty()) return refuse();
+    // The repeated walk is the last, so it must not need a move. A creation holds only the alias's lock.
+    return request.mount().directories.RelocateAfterRenames(GetFileId(parent), request.options(), refuse);
   }
   const FileId moved_directory = request.walk().TakeMovedDirectory();
   const bool is_detached = request.walk().is_moved_directory_detached();
