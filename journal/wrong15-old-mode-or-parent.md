@@ -48,3 +48,5 @@ Random sequences of 80 calls on two mounts had that `ESTALE` in 2 of 68 runs wit
 A model tester found that `..` of `job` took 1 s and was old after another node's `mv current job/previous; mkdir current; mv job current/`. The agent's lookup of
 `current/job` waited for the relocation of the replaced `current`, whose path needs the same entries. The agent's lookups now start that relocation and do not wait for it
 (`test_parent_follows_move_into_replacement_of_nested_sibling`).
+
+A path through two moved directories can still give `ESTALE` beside another rename: a model tester's `mkdir` failed in 2 of 8 calls.

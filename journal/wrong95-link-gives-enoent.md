@@ -5,5 +5,5 @@
 - **Fix.** After the node has removed or replaced a name of an open file that has another, the next `getattr` waits for the agent's `setattr`, [as after a `chmod`](wrong15-old-mode-or-parent.md).
   The kernel always applies that reply. The permission check of a `link` is such a `getattr`.
 - **Test.** `test_written_file_can_be_linked_after_removal_of_remote_link`.
-- **Cost.** That one `getattr` waits for the node's running writes of the file, for at most 1 s.
+- **Cost.** Until the agent has finished, each `getattr` waits for the node's running writes of the file, for at most 1 s. An untraceable caller's first `fsetxattr` takes that whole second.
 - **Limit.** As with an old mode (WRONG15), the count can stay old after that timeout. It also can with `fs.protected_hardlinks=0`, where `may_linkat` makes no permission check.
