@@ -141,6 +141,9 @@ class ResolvedPath(str):
         path.directory_inode, path.name = directory_inode, name
         return path
 
+    def __reduce__(self) -> tuple[type[str], tuple[str]]:
+        return str, (str(self),)  # It can be the filename of an exception that a process pool pickles.
+
 
 def encode_relative_path(path: Path) -> tuple[int, bytes]:
     if isinstance(path, ResolvedPath):

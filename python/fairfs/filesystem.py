@@ -80,7 +80,7 @@ def _has_pattern_characters(path: Any) -> bool:
 
 
 def _is_character_class(token: str) -> bool:
-    return token.startswith("[") and token.endswith("]")
+    return token.startswith("[")  # fsspec takes an unclosed bracket for a class too.
 
 
 def _glob_with_negation(find_matches: Callable[[str], Any], pattern: str) -> Any:

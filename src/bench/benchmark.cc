@@ -3,6 +3,7 @@
 #include <sys/resource.h>
 
 #include <future>
+#include <iostream>
 #include <thread>
 
 #include "admin/monitor.h"
@@ -177,7 +178,7 @@ Result<RunResults> Benchmark::Run(WorkerId worker, std::optional<WallTime> start
                      .worker_index = worker.index,
                      .worker_count = worker.count,
                      .start_unix_us = (now + delay).time_since_epoch() / 1us};
-  fmt::print(stderr, "Running {} for {:g} s\n", workload_.name, ConvertToSeconds(workload_.duration));
+  std::cerr << fmt::format("Running {} for {:g} s\n", workload_.name, ConvertToSeconds(workload_.duration));
   std::optional<History> history;
   FAIRFS_RETURN_IF_ERROR(RunJobs(workload_, runners, run_start_time, local_cluster,
                                  std::move(*monitor_client), results, history));

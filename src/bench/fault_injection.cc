@@ -1,6 +1,7 @@
 #include "bench/fault_injection.h"
 
 #include <csignal>
+#include <iostream>
 #include <thread>
 
 #include "bench/disk_files.h"
@@ -56,7 +57,8 @@ Result<void> InjectFaults(const LocalCluster& cluster, std::span<const FaultSpec
   for (const FaultSpec& fault : faults) {
     std::this_thread::sleep_until(start_time + fault.time);
     const std::string description = DescribeFault(fault);
-    fmt::print(stderr, "{:.2f} s: {}\n", ConvertToSeconds(GetMonotonicTime() - start_time), description);
+    std::cerr << fmt::format("{:.2f} s: {}\n", ConvertToSeconds(GetMonotonicTime() - start_time),
+                             description);
     const Result<void> injected = InjectFault(cluster, fault);
     if (!injected) return MakeError(injected.error().code, "{}: {}", description, injected.error().message);
   }

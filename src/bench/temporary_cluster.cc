@@ -9,6 +9,7 @@
 #include <array>
 #include <csignal>
 #include <filesystem>
+#include <iostream>
 
 #include "bench/disk_files.h"
 #include "common/available_memory.h"
@@ -148,8 +149,8 @@ Result<std::unique_ptr<TemporaryCluster>> TemporaryCluster::Start(const Workload
     disks.insert(disks.end(), server.disks.begin(), server.disks.end());
     total_size += server.disks.size() * server.disks[0].size;
   }
-  fmt::print(stderr, "Starting {} servers with {} disks, {} in {}\n", workload.server_count, disks.size(),
-             FormatSize(total_size), disk_directory);
+  std::cerr << fmt::format("Starting {} servers with {} disks, {} in {}\n", workload.server_count,
+                           disks.size(), FormatSize(total_size), disk_directory);
   FAIRFS_RETURN_IF_ERROR(cluster->Launch(cluster->ListDaemons(DaemonKind::kEtcd)));
   FAIRFS_RETURN_IF_ERROR(CreateBlankDisks(disks));
   FAIRFS_RETURN_IF_ERROR(cluster->Start(cluster->ListDaemons()));

@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include <filesystem>
+#include <iostream>
 
 #include "bench/benchmark.h"
 #include "bench/fault_injection.h"
@@ -139,7 +140,7 @@ Result<RunResults> RunOnTemporaryCluster(const BenchArguments& arguments, const 
   Result<Benchmark> benchmark =
       Benchmark::Connect(workload, cluster.GetConfigPath(), GetSharedDirectory(workload));
   if (!benchmark) return ForwardError(benchmark);
-  fmt::print(stderr, "Preparing input files\n");
+  std::cerr << fmt::format("Preparing input files\n");
   FAIRFS_RETURN_IF_ERROR(benchmark->Prepare());
   Result<RunResults> results = RunBenchmark(arguments, *benchmark, cluster.GetConfigPath(), {}, &cluster);
   if (!results) return results;

@@ -1,6 +1,7 @@
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
+#include <iostream>
 #include <map>
 
 #include "cli/commands.h"
@@ -87,7 +88,7 @@ int RunCommandLine(int argument_count, char** arguments) {
   while (!selected->get_subcommands().empty()) selected = selected->get_subcommands().front();
   const auto action = GetRegistry().actions.find(selected);
   if (action == GetRegistry().actions.end()) {
-    fmt::print(stderr, "{}", app.help());
+    std::cerr << fmt::format("{}", app.help());
     return kUsageExitStatus;
   }
   Result<void> result;
@@ -98,7 +99,7 @@ int RunCommandLine(int argument_count, char** arguments) {
   }
   if (result && (fflush(stdout) != 0 || ferror(stdout) != 0))
     result = MakeSystemError(errno, "cannot write standard output");
-  if (!result) fmt::print(stderr, "fairfs: {}\n", EscapeText(result.error().message));
+  if (!result) std::cerr << fmt::format("fairfs: {}\n", EscapeText(result.error().message));
   return result ? 0 : 1;
 }
 

@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <csignal>
 #include <filesystem>
+#include <iostream>
 #include <map>
 #include <random>
 
@@ -56,6 +57,25 @@ std::optional<std::string> ChooseDestination(const CopyArguments& arguments, boo
 
 uint32_t GetKeptSetIdBits(const FileAttributes& source, const FileAttributes& copy) {
   return source.mode & ((source.uid == copy.uid ? S_ISUID : 0) | (source.gid == copy.gid ? S_ISGID : 0));
+}
+
+Result<std::string> ExpandToAbsoluteSymlink(Client& client, std::string path) {
+  constexpr int kMaxSymlinkCount = 40;
+  int symlink_count = 0;
+  for (size_t begin = path.find_first_not_of('/');
+       begin != std::string::npos && symlink_count < kMaxSymlinkCount;) {
+    const size_t end = std::min(path.find('/', begin), path.size());
+    const Result<std::string> target = client.ReadLink(path.substr(0, end));
+    if (!target) {
+      if (target.error().code != ErrorCode::kInvalidArgument) return ForwardError(target);
+      begin = path.find_first_not_of('/', end);
+      continue;
+    }
+    if (target->starts_with('/')) return *target + path.substr(end);
+    path.replace(begin, end - begin, *target);
+    ++symlink_count;
+  }
+  return MakeError(ErrorCode::kNotFound, "{} has no absolute symlink", path);
 }
 
 Result<bool> IsSameFile(Client& client, const LocalPath& local, const PathReference& remote,
@@ -207,8 +227,8 @@ void CopySession::ShowProgress(const std::stop_token& stop) {
   for (bool is_last = false; !is_last;) {
     is_last = stopped.wait_for(lock, stop, kProgressInterval, [&] { return stop.stop_requested(); });
     const double seconds = ConvertToSeconds(std::chrono::steady_clock::now() - start_time);
-    fmt::print(stderr, "\r{} files, {}, {}/s\033[K{}", file_count_.load(), FormatSize(byte_count_),
-               FormatSize(static_cast<uint64_t>(byte_count_ / seconds)), is_last ? "\n" : "");
+    std::cerr << fmt::format("\r{} files, {}, {}/s\033[K{}", file_count_.load(), FormatSize(byte_count_),
+                             FormatSize(static_cast<uint64_t>(byte_count_ / seconds)), is_last ? "\n" : "");
   }
 }
 

@@ -150,26 +150,6 @@ CommandAction MakeCopyAction(std::shared_ptr<CopyArguments> arguments,
   };
 }
 
-// Returns the local path at which the kernel continues to resolve `path` after its first absolute symlink.
-Result<std::string> ExpandToAbsoluteSymlink(Client& client, std::string path) {
-  constexpr int kMaxSymlinkCount = 40;
-  int symlink_count = 0;
-  for (size_t begin = path.find_first_not_of('/');
-       begin != std::string::npos && symlink_count < kMaxSymlinkCount;) {
-    const size_t end = std::min(path.find('/', begin), path.size());
-    const Result<std::string> target = client.ReadLink(path.substr(0, end));
-    if (!target) {
-      if (target.error().code != ErrorCode::kInvalidArgument) return ForwardError(target);
-      begin = path.find_first_not_of('/', end);
-      continue;
-    }
-    if (target->starts_with('/')) return *target + path.substr(end);
-    path.replace(begin, end - begin, *target);
-    ++symlink_count;
-  }
-  return MakeError(ErrorCode::kNotFound, "{} has no absolute symlink", path);
-}
-
 // The rename would replace the file with a symlink to itself.
 Result<void> CheckNotSymlinkTo(Client& client, const std::string& source, const std::string& destination) {
   // An error of a path is left to the rename, which also moves a dangling symlink.

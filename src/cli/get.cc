@@ -8,6 +8,7 @@
 #include <deque>
 #include <filesystem>
 #include <future>
+#include <iostream>
 
 #include "cli/copy_session.h"
 #include "client/threaded_client.h"
@@ -109,7 +110,8 @@ class Downloader {
     FAIRFS_RETURN_IF_ERROR(session_.CheckInterruption());
     if (attributes.type == FileType::kDirectory) return GetDirectory(remote.text, attributes, local);
     if (attributes.type != FileType::kRegular && attributes.type != FileType::kSymlink) {
-      fmt::print(stderr, "skipped {}, which is not a file, directory or symlink\n", EscapeText(remote.text));
+      std::cerr << fmt::format("skipped {}, which is not a file, directory or symlink\n",
+                               EscapeText(remote.text));
       return {};
     }
     const LocalPath temporary{local.directory, session_.MakeTemporaryPath(local.name), local.text};
@@ -180,9 +182,12 @@ class Downloader {
         S_ISLNK(replaced.st_mode))
       return {};
     constexpr std::string_view kProblem = "the source is a symlink to the destination";
+    const Result<std::string> target_path = ExpandToAbsoluteSymlink(client_, remote.text);
+    if (!target_path && ClassifyError(target_path.error().code) != ErrorClass::kPermanent)
+      return ForwardError(target_path);
     struct stat target {};
-    if (fstatat(temporary.directory, temporary.name.c_str(), &target, 0) == 0 &&
-        target.st_dev == replaced.st_dev && target.st_ino == replaced.st_ino)
+    if (target_path && stat(target_path->c_str(), &target) == 0 && target.st_dev == replaced.st_dev &&
+        target.st_ino == replaced.st_ino)
       return MakeError(ErrorCode::kInvalidArgument, "{}", kProblem);
     return CheckDistinct(local, remote.reference, kProblem);
   }

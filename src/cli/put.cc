@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <deque>
 #include <future>
+#include <iostream>
 
 #include "cli/copy_session.h"
 #include "client/threaded_client.h"
@@ -194,7 +195,8 @@ class Uploader {
       return MakeSystemError(errno, local.text);
     if (S_ISLNK(status.st_mode)) return PutSymlink(local, remote);
     if (!S_ISDIR(status.st_mode) && !S_ISREG(status.st_mode)) {
-      fmt::print(stderr, "skipped {}, which is not a file, directory or symlink\n", EscapeText(local.text));
+      std::cerr << fmt::format("skipped {}, which is not a file, directory or symlink\n",
+                               EscapeText(local.text));
       return {};
     }
     const Result<std::shared_ptr<LocalSource>> source =

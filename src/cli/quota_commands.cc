@@ -1,6 +1,7 @@
 // fairfs quota set | remove | list
 #include <grp.h>
 
+#include <iostream>
 #include <map>
 
 #include "cli/client_connection.h"
@@ -146,7 +147,7 @@ Result<void> PrintQuotas(Client& client, const QuotaArguments& arguments) {
   if (arguments.lists_groups) print_table(QuotaKind::kGroup, "GID", "GROUP");
   if (arguments.lists_projects) print_table(QuotaKind::kProject, "INODE", "PROJECT");
   if (reply->is_recounting)
-    fmt::print(stderr, "The files from before the upgrade are still being counted.\n");
+    std::cerr << fmt::format("The files from before the upgrade are still being counted.\n");
   return {};
 }
 

@@ -1,4 +1,6 @@
 // The commands find and purge.
+#include <iostream>
+
 #include "cli/attribute_text.h"
 #include "cli/client_connection.h"
 #include "cli/option_values.h"
@@ -111,9 +113,9 @@ Result<void> PurgeEntries(ClientRuntime& runtime, const ScanArguments& arguments
       ScanTree(runtime, {arguments.path, *filter, ScanAction::kRemove, arguments.is_dry_run, print_matches});
   if (!totals) return ForwardError(totals);
   Result<void> checked = CheckTotals(*totals);
-  fmt::print(stderr, "{} {} of {} entries, {}; skipped {} that are open or of unknown size\n",
-             arguments.is_dry_run ? "Would remove" : "Removed", totals->match_count, totals->entry_count,
-             FormatSize(totals->removed_bytes), totals->skipped_count);
+  std::cerr << fmt::format("{} {} of {} entries, {}; skipped {} that are open or of unknown size\n",
+                           arguments.is_dry_run ? "Would remove" : "Removed", totals->match_count,
+                           totals->entry_count, FormatSize(totals->removed_bytes), totals->skipped_count);
   return checked;
 }
 

@@ -1,5 +1,7 @@
 #include "cli/tree_scanner.h"
 
+#include <iostream>
+
 #include "cli/path_text.h"
 #include "common/parallel_tasks.h"
 
@@ -96,8 +98,8 @@ class TreeScanner {
       totals_.match_count += result.matches.size();
       totals_.failure_count += result.failures.size();
       for (const auto& [name, error] : result.failures) {
-        fmt::print(stderr, "{}: {}\n", EscapeText(name.empty() ? path : JoinPath(path, name)),
-                   EscapeText(error.message));
+        std::cerr << fmt::format("{}: {}\n", EscapeText(name.empty() ? path : JoinPath(path, name)),
+                                 EscapeText(error.message));
       }
       if (!result.matches.empty()) FAIRFS_RETURN_IF_ERROR(scan_.handle_matches(path, result.matches));
     }

@@ -343,8 +343,9 @@ Result<EmptyReply> Execute(Operation& operation, const CloseRequest& request) {
     } else if (report.modification_time && inode->attributes.modification_time == inode->report_floor &&
                handle->clock_epoch != operation.cluster.ObserveClockEpoch()) {
       // The floor may be from another clock than the report, so the write may follow it. No explicit time is
-      // replaced.
-      MarkModified(operation, *inode, transaction.time());
+      // replaced, and no set-id bit that was set after the write.
+      inode->attributes.modification_time = inode->attributes.change_time = inode->report_floor =
+          transaction.time();
     }
     inode->has_lost_writer |= report.has_unknown_outcome;
     inode->is_unwritten &= report.data_end == 0 && !report.has_unknown_outcome;
