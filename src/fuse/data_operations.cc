@@ -639,10 +639,10 @@ void Write(fuse_req_t raw_request, fuse_ino_t, const char* bytes, size_t size, o
   KernelRequest request(raw_request);
   const std::shared_ptr<MountHandle> handle = request.GetHandle(info).shared_from_this();
   if (info->writepage == 0 && size != 0) {
-    if (MountFile& state = *request.mount().files.Find(handle->id);
-        request.GetThreadId() == 0 && state.kernel->MayExtend(offset + size)) {
-      request.RecordExtendedFile(handle->id);
-      if (request.mount().loop.GetTime() - state.capability_check_time > kMaxCapabilityCheckAge)
+    if (MountFile& state = *request.mount().files.Find(handle->id); request.GetThreadId() == 0) {
+      request.RecordExtendedFile(handle->id);  // Another request of the same call may extend it.
+      if (state.kernel->MayExtend(offset + size) &&
+          request.mount().loop.GetTime() - state.capability_check_time > kMaxCapabilityCheckAge)
         state.capability_check_count = 0;
     }
     size = ApplyCopyLimit(*handle, request.GetThreadId(), offset, size);

@@ -30,7 +30,7 @@ namespace {
 
 constexpr std::string_view kMagicPrefix = "fairfs metadata backup ";
 constexpr size_t kMaxFrameSize = 2 * kMaxMessageBodySize;
-constexpr int kAttemptCount = 76;  // The delays between them add up to 15 s.
+constexpr Duration kRetryTimeout = 15s;  // From the first failure.
 constexpr Duration kRetryDelay = 200ms;
 constexpr Duration kGroupRetryTimeout = 5s;  // Longer than a failover.
 
@@ -57,9 +57,9 @@ Result<void> CheckReplaceable(const std::string& path) {
 template <typename T, typename Start>
 Result<T> RunWithRetries(EventLoop& loop, Start start) {
   Result<T> result = RunUntilComplete<T>(loop, start);
-  for (int attempt = 1;
-       attempt < kAttemptCount && !result && ClassifyError(result.error().code) != ErrorClass::kPermanent;
-       ++attempt) {
+  const TimePoint deadline = std::chrono::steady_clock::now() + kRetryTimeout;
+  while (!result && ClassifyError(result.error().code) != ErrorClass::kPermanent &&
+         std::chrono::steady_clock::now() < deadline) {
     result = RunUntilComplete<T>(loop, [&](Callback<T> done) {
       loop.ScheduleAfter(kRetryDelay, [&, done = std::move(done)]() mutable { start(std::move(done)); });
     });

@@ -5,7 +5,9 @@ import signal
 import subprocess
 import sys
 import textwrap
+import time
 from collections.abc import Iterator
+from pathlib import Path
 
 import pytest
 
@@ -35,11 +37,22 @@ def mounts(mount_roots, tmp_path):
     return [root / tmp_path.name for root in mount_roots]
 
 
+def has_stopped_thread(pid: int) -> bool:
+    try:
+        return any("State:\tT" in path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/status"))
+    except (FileNotFoundError, ProcessLookupError):  # A thread has ended.
+        return False
+
+
 @contextlib.contextmanager
 def pause_processes(*pids: int) -> Iterator[None]:
     for pid in pids:
         os.kill(pid, signal.SIGSTOP)
     try:
+        # The other threads run until one has received the signal, which a thread in a FUSE call may never do.
+        deadline = time.monotonic() + 2
+        while not all(map(has_stopped_thread, pids)) and time.monotonic() < deadline:
+            time.sleep(0.001)
         yield
     finally:
         for pid in pids:

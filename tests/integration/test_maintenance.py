@@ -4,12 +4,13 @@ import json
 import os
 import shutil
 import signal
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from conftest import find_free_port, wait_until
+from conftest import BINARY, find_free_port, wait_until
 from load_support import run_verified_load
 from mount_support import mount_cluster, pause_processes
 
@@ -142,6 +143,13 @@ def test_commands_wait_15_s_for_a_leader(start_cluster, tmp_path):
     with ThreadPoolExecutor() as pool:
         failure_times_s = list(pool.map(measure_failure_time_s, commands))
     assert min(failure_times_s) >= 15, failure_times_s
+
+
+def test_backup_gives_up_on_a_paused_leader(start_cluster, tmp_path):
+    cluster = start_cluster("--servers", 2, "--metadata-servers", 1, "--etcd-members", 1)
+    with pause_processes(cluster.get_pid("metadata-0")):
+        command = [BINARY, "metadata", "backup", tmp_path / "backup"]
+        assert subprocess.call(command, env=cluster.environment, timeout=60) == 1
 
 
 def test_drain_and_remove_server(start_cluster, tmp_path):
