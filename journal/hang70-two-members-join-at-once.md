@@ -6,3 +6,5 @@
   A model tester showed the same hang beside a quorum of five members, so with more than three it applies to every addition.
 - **Test.** `test_members_join_a_single_one_in_turn` in tests/integration/test_consensus.py. Only `test_two_of_five_etcd_members_join_at_once.py`, a race, covers five members.
 - **Cost.** That wait. The race remains if no metadata server passes the reports on, or if the first member is delayed by exactly that long.
+- **Not shown.** That race would break the promise that an empty member is replaced. In five runs, a wrapper of `etcdctl` held the first addition until the second began, and released both together.
+  The cluster became healthy within seconds each time, so there is no expected failure and no row in the README. That does not exclude the race.

@@ -8,3 +8,4 @@
 - **Tests.** `RepairTest.WriteThatSurvivesALostPageIsNotAppliedAgain`, which fails without either half, `test_append_is_duplicated_after_lost_page.py` and `test_retry_after_lost_page_undoes_later_write.py`.
 - **Cost.** A backfill that meets a lost page reads that object's extents once more, and lists the requests of each holder that supplies data. Not measured.
 - **Not covered.** A former member that restores a placeholder later brings no entries. That could matter only for an overwrite whose client has sent no retry until then; no test has shown it.
+  It would break the promise that a write takes effect at most once, but it is only inferred from the code, so it has no expected failure and no row in the README.

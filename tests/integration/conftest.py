@@ -41,6 +41,16 @@ def run_fairfs(*arguments: object, check: bool = True, **options: Any) -> subpro
     return result
 
 
+class KnownBugError(AssertionError):
+    """The symptom of an open bug. As `raises` of an xfail mark, it lets any other error fail the test."""
+
+
+def check_result(actual: object, expected: object, is_known_bug: bool) -> None:
+    """Assert that `actual` equals `expected`. A mismatch raises KnownBugError if `is_known_bug` is set."""
+    if actual != expected:
+        raise (KnownBugError if is_known_bug else AssertionError)(f"expected {expected!r}, got {actual!r}")
+
+
 def wait_until(condition: Callable[[], object], timeout_s: float = 60) -> None:
     deadline = time.monotonic() + timeout_s
     while not condition():

@@ -13,7 +13,7 @@ from pathlib import Path
 
 import pytest
 
-from conftest import BINARY, Cluster, find_free_port, wait_until
+from conftest import BINARY, Cluster, KnownBugError, find_free_port, wait_until
 from mount_support import pause_processes
 
 StartCluster = Callable[..., Cluster]
@@ -337,8 +337,10 @@ def test_hosts_whose_loss_was_accepted_acknowledge_no_change(start_cluster: Star
     cluster = start_cluster("--servers", 3)
     accept_loss_of_two_hosts(cluster, server_indexes=[0])
     control_daemons(cluster, "restart", etcd=[1, 2], metadata=[1, 2], server=[1, 2])
-    if cluster.run("mkdir", "/new", check=False).returncode == 0:
+    result = cluster.run("mkdir", "/new", check=False)
+    if result.returncode == 0:
         pytest.xfail("LOSS80: no server that is up has seen the accepted loss")
+    assert result.returncode == 1 and "metadata servers: " in result.stderr
 
 
 def test_hosts_whose_loss_was_accepted_wait_and_join_the_survivor(start_cluster: StartCluster) -> None:
@@ -385,7 +387,9 @@ def test_second_member_joins_although_the_reply_to_its_addition_is_lost(
     wait_until(lambda: cluster.run("mkdir", "-p", "/later", check=False).returncode == 0)
 
 
-@pytest.mark.xfail(reason="HANG53: the only member with a log needs a second accepted loss")
+@pytest.mark.xfail(
+    raises=KnownBugError, reason="HANG53: the only member with a log needs a second accepted loss"
+)
 def test_only_member_restarts_before_another_has_joined(start_cluster: StartCluster) -> None:
     cluster = start_cluster("--servers", 2)
     time.sleep(6)  # The metadata servers flush their directories every 5 s.
@@ -396,7 +400,10 @@ def test_only_member_restarts_before_another_has_joined(start_cluster: StartClus
     wait_until(lambda: ACCEPT_COMMAND in list_problems(cluster))
     cluster.run("metadata", "accept-loss")
     cluster.control("down")
-    assert ACCEPT_COMMAND not in cluster.control("up", check=False).stderr
+    result = cluster.control("up", check=False)
+    if ACCEPT_COMMAND in result.stderr:
+        raise KnownBugError(result.stderr)
+    assert result.returncode == 0, result.stderr
 
 
 def test_members_join_a_single_one_in_turn(

@@ -8,7 +8,7 @@ from functools import partial
 from pathlib import Path
 
 import pytest
-from conftest import Cluster, wait_until
+from conftest import Cluster, KnownBugError, check_result, wait_until
 from mount_support import mount_cluster, run_shell
 from test_security import USER_ID, assert_refused, site  # noqa: F401 (fixture)
 
@@ -120,8 +120,11 @@ def test_bad_input_names_its_cause(cluster, arguments, expected_error):
     assert_refused(cluster.run(*arguments, check=False), expected_error)
 
 
-@pytest.mark.xfail(strict=True, reason="OTHER55: the kernel opens a FIFO without a request")
+@pytest.mark.xfail(
+    raises=KnownBugError, strict=True, reason="OTHER55: the kernel opens a FIFO without a request"
+)
 def test_purge_removes_closed_fifo(cluster, mounts):
     os.mkfifo(mounts[0] / "fifo")
     cluster.run("purge", f"/{mounts[0].name}", "--user", 0)
-    assert os.listdir(mounts[0]) == []
+    names = os.listdir(mounts[0])
+    check_result(names, [], is_known_bug=names == ["fifo"])

@@ -54,8 +54,10 @@ with Site() as site, open(group_path, "a") as group_file:
         print(call_as(ALICE_UID, list_directory, "/group", groups=[gid]), flush=True)
     for gid in (FORMER_GID, UNRESOLVED_GID):
         os.chown(path, ALICE_UID, gid)
+        path.chmod(0o700)
         timeout_s = 60 if gid == FORMER_GID else 3
         print(call_as(ALICE_UID, set_group_id_bit, timeout_s, groups=[gid]), flush=True)
+    print(oct(path.stat().st_mode & 0o7777))
 """
 
 
@@ -118,7 +120,9 @@ def test_unresolved_group_delays_no_unrelated_denial(listing_outcomes: list[str]
 
 def test_chmod_drops_the_set_gid_bit_only_for_a_confirmed_non_member(listing_outcomes: list[str]) -> None:
     assert listing_outcomes[4] == "0o770"
-    assert listing_outcomes[5] != "0o770"
+    # A timeout during one of the attempts has an unknown outcome, which is EIO.
+    assert listing_outcomes[5] in ("EAGAIN", "ETIMEDOUT", "EIO")
+    assert listing_outcomes[6] == "0o700"
 
 
 @pytest.mark.xfail(strict=True, reason="WRONG29: glibc reports only the status of the last service")

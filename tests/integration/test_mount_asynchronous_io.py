@@ -14,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from conftest import REPOSITORY, Cluster
+from conftest import REPOSITORY, Cluster, KnownBugError, check_result
 from mount_support import pause_processes
 from test_mount_data_races import map_locally, pause_storage
 
@@ -162,7 +162,8 @@ def test_aio_overwrites_what_another_mount_has_just_appended(
         (IOSQE_ASYNC, False, 0),
         (IOSQE_ASYNC, True, os.O_DIRECT),
         pytest.param(
-            IOSQE_ASYNC, True, 0, marks=pytest.mark.xfail(reason="WRONG20: unknown flags", strict=False)
+            IOSQE_ASYNC, True, 0,
+            marks=pytest.mark.xfail(raises=KnownBugError, reason="WRONG20: unknown flags", strict=False)
         ),
     ],
 )
@@ -187,7 +188,8 @@ def test_ring_overwrites_what_another_mount_has_just_appended(
         ring.erase_entries()
     os.pwrite(shared_descriptors[1], b"aaaa", 4)
     os.eventfd_write(event_descriptor, 1)
-    assert ring.complete_requests() == 2
+    result = ring.complete_requests()
+    check_result(result, 2, is_known_bug=result == -errno.EAGAIN)
     assert (mounts[1] / "f").read_bytes() == b"oooonnaa"
 
 

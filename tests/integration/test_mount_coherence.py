@@ -17,7 +17,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from conftest import REPOSITORY, Cluster, list_processes, wait_until
+from conftest import REPOSITORY, Cluster, KnownBugError, check_result, list_processes, wait_until
 from mount_support import mount_cluster, pause_processes, run_shell, start_python
 
 sys.path.insert(0, str(REPOSITORY / "tests/audit"))
@@ -489,12 +489,16 @@ def test_read_with_offset_and_size_of_a_continuation_succeeds(mounts: list[Path]
         assert [libc.pread(reader.fileno(), buffer, size, ctypes.c_long(0)) for size in (6, 3)] == [3, 3]
 
 
-@pytest.mark.xfail(strict=False, reason="WRONG112: the kernel takes the position from its own size")
+@pytest.mark.xfail(
+    raises=KnownBugError, strict=False, reason="WRONG112: the kernel takes the position from its own size"
+)
 def test_position_after_append_is_the_end_of_its_record(mounts: list[Path]) -> None:
     with open(mounts[0] / "f", "ab", 0) as first, open(mounts[1] / "f", "ab", 0) as second:
         for appender in (first, second, first):
             appender.write(b"abc")
-        assert first.tell() == 9
+        position = first.tell()
+    assert (mounts[1] / "f").read_bytes() == b"abc" * 3
+    check_result(position, 9, is_known_bug=position < 9 or position > 1 << 60)
 
 
 @pytest.mark.skipif("io_uring" not in READ_PATHS, reason="needs io_uring")

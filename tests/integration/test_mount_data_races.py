@@ -14,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from conftest import REPOSITORY, Cluster, wait_until
+from conftest import REPOSITORY, Cluster, KnownBugError, check_result, wait_until
 from mount_support import mount_cluster, pause_processes, run_shell, start_python
 from test_mount_kernel_size import get_cached_size
 
@@ -640,7 +640,7 @@ def test_killed_truncation_leaves_real_size(
 
 
 @pytest.mark.xfail(
-    reason="WRONG20: the kernel shows its unbounded size without a request"
+    raises=KnownBugError, reason="WRONG20: the kernel shows its unbounded size without a request"
 )
 def test_cached_size_is_real_after_lease_has_expired(mounts: list[Path]) -> None:
     (mounts[0] / "f").write_bytes(b"old")
@@ -648,7 +648,9 @@ def test_cached_size_is_real_after_lease_has_expired(mounts: list[Path]) -> None
         find_mount_process(mounts[0].parent)
     ):
         (mounts[1] / "f").write_bytes(b"newer")
-        assert get_cached_size(file.fileno()) == 5
+        size = get_cached_size(file.fileno())
+    # On a loaded machine, the agent may not yet have replaced the old size.
+    check_result(size, 5, is_known_bug=size == 3 or size > 1 << 60)
 
 
 @pytest.mark.xfail(reason="WRONG3: the kernel raises its size to the end of each write", strict=False)
@@ -801,7 +803,11 @@ def test_store_of_zero_into_bytes_of_running_append_is_kept(mounts: list[Path]) 
     assert mapper.returncode == 0 and (mounts[1] / "f").read_bytes() == b"oooo\0n"
 
 
-@pytest.mark.xfail(reason="WRONG98: a splice reads a locked page up to the unbounded size", strict=False)
+@pytest.mark.xfail(
+    raises=KnownBugError,
+    reason="WRONG98: a splice reads a locked page up to the unbounded size",
+    strict=False,
+)
 def test_sendfile_ends_at_size_if_lease_expires_with_dirty_last_page(mounts: list[Path]) -> None:
     (mounts[0] / "f").write_bytes(b"old")
     with open(mounts[0] / "f", "r+b", 0) as file, mmap.mmap(file.fileno(), 3) as mapping:
@@ -811,7 +817,13 @@ def test_sendfile_ends_at_size_if_lease_expires_with_dirty_last_page(mounts: lis
                 wait_until(lambda: get_cached_size(file.fileno()) != 3)
                 sent_count = pool.submit(os.sendfile, copy.fileno(), file.fileno(), 0, 100)
                 time.sleep(0.3)
-            assert sent_count.result(60) == 3
+            try:
+                outcome = sent_count.result(60)
+            except OSError as error:
+                if error.errno != errno.EIO:
+                    raise
+                raise KnownBugError("WRONG63: EIO on an overloaded node") from error
+    check_result(outcome, 3, is_known_bug=outcome > 3)
 
 
 @pytest.mark.parametrize("call", [os.stat, lambda path: os.chmod(path, 0o600)], ids=["lookup", "setattr"])

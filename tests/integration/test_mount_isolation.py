@@ -2,6 +2,7 @@
 import contextlib
 import os
 import select
+import signal
 import subprocess
 import sys
 import time
@@ -9,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from conftest import REPOSITORY, Cluster, list_processes, wait_until
+from conftest import REPOSITORY, Cluster, KnownBugError, check_result, list_processes, wait_until
 from mount_support import mount_cluster, pause_processes, start_python
 from test_mount_coherence import get_parent_pid
 from test_mount_write_behind import pause_storage
@@ -71,18 +72,28 @@ def test_exported_variable_applies_to_redirection(
         assert writer.wait() == 0
 
 
-@pytest.mark.xfail(strict=True, reason="WRONG16: the buffer grant comes with the shell's open")
+@pytest.mark.xfail(
+    raises=KnownBugError, strict=True, reason="WRONG16: the buffer grant comes with the shell's open"
+)
 def test_exported_variable_enables_write_behind_for_redirection(cluster: Cluster, mounts: list[Path]) -> None:
     source = "import os; os.write(2, b'r'); os.read(0, 1); os.write(1, b'data'); os.write(2, b'w')"
     script = 'export FAIRFS_WRITE_BEHIND=1MiB\n"$0" -c "$1" > "$2"\n'
     command = ["bash", "-c", script, sys.executable, source, mounts[0] / "f"]
-    with subprocess.Popen(command, stdin=subprocess.PIPE, stderr=subprocess.PIPE, bufsize=0) as writer:
-        writer.stderr.read(1)
+    writer = subprocess.Popen(
+        command, stdin=subprocess.PIPE, stderr=subprocess.PIPE, bufsize=0, start_new_session=True
+    )
+    try:
+        assert select.select([writer.stderr], [], [], 120)[0], "the writer has not started after 120 s"
+        assert writer.stderr.read(1) == b"r"
         with pause_storage(cluster):
             writer.stdin.write(b"g")
             is_buffered = bool(select.select([writer.stderr], [], [], 1)[0])
-        writer.wait()
-    assert is_buffered
+        assert (writer.communicate(timeout=120)[1], writer.returncode) == (b"w", 0)
+    finally:
+        if writer.poll() is None:
+            os.killpg(writer.pid, signal.SIGKILL)
+    if not is_buffered:
+        raise KnownBugError("the write waited for the paused storage servers")
 
 
 def test_blocked_memory_map_hides_no_settings_of_others(
@@ -257,6 +268,7 @@ def test_waiting_process_can_be_killed(
 
 
 @pytest.mark.xfail(
+    raises=KnownBugError,
     strict=True,
     reason="WRONG16: the shell opens the file, and /proc lacks its exported variables",
 )
@@ -275,7 +287,7 @@ def test_exported_job_applies_to_redirection(
         ).returncode
         for command in ("touch argument", "/bin/echo data > redirected")
     ]
-    assert statuses == [1, 1]
+    check_result(statuses, [1, 1], is_known_bug=statuses == [1, 0])
 
 
 @pytest.mark.xfail(

@@ -15,7 +15,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import pytest
-from conftest import BINARY, REPOSITORY, Cluster, wait_until, wait_until_repeatable
+from conftest import BINARY, REPOSITORY, Cluster, KnownBugError, wait_until, wait_until_repeatable
 from mount_support import pause_processes, start_python
 from test_mount_caches import count_requests
 
@@ -219,10 +219,15 @@ def get_position_after_append(descriptor: int) -> int:
 def append_without_retry(descriptor: int) -> int:
     data = ctypes.create_string_buffer(1)
     vector = (ctypes.c_size_t * 2)(ctypes.addressof(data), 1)
-    return int(ctypes.CDLL(None).pwritev2(descriptor, vector, 1, ctypes.c_long(-1), os.RWF_APPEND))
+    libc = ctypes.CDLL(None, use_errno=True)
+    count = int(libc.pwritev2(descriptor, vector, 1, ctypes.c_long(-1), os.RWF_APPEND))
+    assert count == 1 or ctypes.get_errno() == errno.EINTR
+    return count
 
 
-@pytest.mark.xfail(reason="WRONG20: the kernel uses its unbounded size without a request", strict=False)
+@pytest.mark.xfail(
+    raises=KnownBugError, reason="WRONG20: the kernel uses its unbounded size without a request", strict=False
+)
 @pytest.mark.parametrize(
     "call, expected", [(get_size_from_fionread, 4), (get_position_after_append, 5), (append_without_retry, 1)]
 )
@@ -232,7 +237,9 @@ def test_call_beside_crowd_uses_real_size(
     with open(mounts[0] / "f", "w+b", 0) as file, contextlib.ExitStack() as stack:
         writers = [stack.enter_context(open(mounts[0] / "f", "r+b", 0)) for _ in range(CROWD_SIZE)]
         writers[0].write(b"data")
-        assert call(file.fileno()) == expected
+        result = call(file.fileno())
+    if result != expected:  # FIONREAD truncates the size to 32 bits, so the bug can give any value.
+        raise KnownBugError(f"expected {expected}, got {result}")
 
 
 def test_size_is_real_again_after_lease_has_expired(mounts: list[Path]) -> None:

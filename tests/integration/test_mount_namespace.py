@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from conftest import BINARY, REPOSITORY, Cluster, wait_until
+from conftest import BINARY, REPOSITORY, Cluster, KnownBugError, check_result, wait_until
 from mount_support import mount_cluster, pause_processes, run_shell, start_python
 from test_mount_races import get_outcome, repeat_in_threads
 
@@ -370,7 +370,9 @@ def test_program_that_another_mount_is_writing_cannot_start(mounts: list[Path]) 
         "fairfs.Client().open(sys.argv[1], 'r+').truncate(1 << 20)",
         pytest.param(
             "os.truncate('cat', 1 << 20)",
-            marks=pytest.mark.xfail(strict=False, reason="OTHER8: a mount checks a path only beforehand"),
+            marks=pytest.mark.xfail(
+                raises=KnownBugError, strict=False, reason="OTHER8: a mount checks a path only beforehand"
+            ),
         ),
     ],
     ids=["library", "mount"],
@@ -400,7 +402,8 @@ def test_start_and_truncation_exclude_each_other(cluster: Cluster, mounts: list[
             # On a loaded machine, the whole truncation can precede the start.
             size_at_start = (mounts[1] / "cat").stat().st_size
         truncator.wait(timeout=60)
-        assert (mounts[1] / "cat").stat().st_size == size_at_start
+        size = (mounts[1] / "cat").stat().st_size
+        check_result(size, size_at_start, is_known_bug=size == 1 << 20)
 
 
 def test_start_and_open_for_writing_exclude_each_other(mounts: list[Path]) -> None:
@@ -482,7 +485,9 @@ def test_racing_moves_of_directory_give_no_estale(mounts: list[Path]) -> None:
 
 
 @pytest.mark.skipif(os.geteuid() != 0 or not os.path.exists("/proc/self/stack"), reason="reads kernel stacks")
-@pytest.mark.xfail(strict=False, reason="WRONG15: the agent's lookup waits over 1 s for the new parent")
+@pytest.mark.xfail(
+    raises=KnownBugError, strict=False, reason="WRONG15: the agent's lookup waits over 1 s for the new parent"
+)
 def test_parent_follows_move_into_locked_directory(
     cluster: Cluster, mounts: list[Path], tmp_path: Path
 ) -> None:
@@ -493,10 +498,15 @@ def test_parent_follows_move_into_locked_directory(
             creator = start_python("os.mkdir('done/new')", cwd=mounts[1])
             wait_for_kernel_function(creator, "filename_create")
             os.rename(mounts[0] / "running/job", mounts[0] / "done/job")
-            caller = start_python(f"os.stat('../marker', dir_fd={descriptor})", pass_fds=[descriptor])
+            source = f"os.stat('../marker', dir_fd={descriptor})"
+            caller = start_python(source, pass_fds=[descriptor], stderr=subprocess.PIPE)
             with contextlib.suppress(subprocess.TimeoutExpired):
                 caller.wait(timeout=10)
-        assert (creator.wait(), caller.wait()) == (0, 0)
+        assert creator.wait(timeout=120) == 0
+        error_output = caller.communicate(timeout=120)[1]
+        if "FileNotFoundError" in error_output:
+            raise KnownBugError(error_output)
+        assert caller.returncode == 0, error_output
 
 
 @pytest.mark.skipif(os.geteuid() != 0 or not os.path.exists("/proc/self/stack"), reason="reads kernel stacks")

@@ -1,5 +1,6 @@
 """A mount whose mount point is mounted again, moved, covered or lazily unmounted."""
 import contextlib
+import errno
 import os
 import shutil
 import socket
@@ -10,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from conftest import BINARY, REPOSITORY, Cluster, list_processes, wait_until
+from conftest import BINARY, REPOSITORY, Cluster, KnownBugError, list_processes, wait_until
 from mount_support import mount_cluster, pause_processes
 
 sys.path.insert(0, str(REPOSITORY / "tests/audit"))
@@ -192,7 +193,12 @@ def count_sent_bytes_after_opener_has_left(root: Path, mounts: list[Path]) -> in
             subprocess.run([sys.executable, "-c", source], stdout=sender, check=True)
         with open(socket.recv_fds(receiver, 1, 1)[1][0], "rb", 0) as file:
             (mounts[0] / "f").write_bytes(b"a" * 1000)
-            return len(READ_PATHS["sendfile"](file.fileno(), 0, MIB))
+            try:
+                return len(READ_PATHS["sendfile"](file.fileno(), 0, MIB))
+            except OSError as error:
+                if error.errno != errno.EIO:
+                    raise
+                raise KnownBugError("sendfile gave EIO") from error
 
 
 def test_file_grows_after_its_opener_has_left_the_unmounted_mount(
@@ -202,15 +208,20 @@ def test_file_grows_after_its_opener_has_left_the_unmounted_mount(
         assert count_sent_bytes_after_opener_has_left(root, mounts) == 1000
 
 
-@pytest.mark.xfail(strict=False, reason="WRONG27: the agent may not open the caller's descriptor")
+@pytest.mark.xfail(
+    raises=KnownBugError, strict=False, reason="WRONG27: the agent may not open the caller's descriptor"
+)
 def test_untraceable_sendfile_succeeds_in_unmounted_mount(
     cluster: Cluster, mounts: list[Path], tmp_path: Path
 ) -> None:
     root = tmp_path / "mount"
     root.mkdir()
     command = ["setpriv", "--bounding-set", "-sys_ptrace", BINARY, "mount", root]
-    subprocess.run(command, env=cluster.environment, check=True)
-    assert count_sent_bytes_after_opener_has_left(root, mounts) == 1000
+    try:
+        subprocess.run(command, env=cluster.environment, check=True, timeout=120)
+        assert count_sent_bytes_after_opener_has_left(root, mounts) == 1000
+    finally:
+        cluster.run("umount", "--force", root, check=False)
 
 
 @pytest.mark.parametrize("open_flags", [os.O_WRONLY | os.O_APPEND, os.O_RDONLY])

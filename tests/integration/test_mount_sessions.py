@@ -10,7 +10,7 @@ import sys
 
 import pytest
 
-from conftest import list_processes, wait_until
+from conftest import KnownBugError, check_result, list_processes, wait_until
 from mount_support import mount_cluster, pause_processes, start_python
 
 
@@ -119,12 +119,16 @@ def test_lost_description_lock_fails_write_through_second_descriptor(descriptors
     assert os.pread(second, 3, 0) == b"New"
 
 
-@pytest.mark.xfail(strict=True, reason="LOSS81: a lock fences only its descriptor and its process")
+@pytest.mark.xfail(
+    raises=KnownBugError, strict=True, reason="LOSS81: a lock fences only its descriptor and its process"
+)
 def test_lost_flock_fails_write_of_child_through_own_descriptor(descriptors_after_lock_loss):
     locked, second = descriptors_after_lock_loss["inherited"]
     path = os.readlink(f"/proc/self/fd/{locked}")
-    subprocess.run(["dd", f"of={path}", "conv=notrunc"], input=b"bad", pass_fds=[locked])
-    assert read_in_other_process(second) == b"new"
+    command = ["dd", f"of={path}", "conv=notrunc"]
+    exit_status = subprocess.run(command, input=b"bad", pass_fds=[locked], timeout=120).returncode
+    outcome = exit_status, read_in_other_process(second)
+    check_result(outcome, (1, b"new"), is_known_bug=outcome == (0, b"bad"))
 
 
 def test_lost_flock_fails_stores_through_mapping_of_second_descriptor(descriptors_after_lock_loss):

@@ -6,7 +6,7 @@ import textwrap
 from pathlib import Path
 
 import pytest
-from conftest import BINARY, REPOSITORY
+from conftest import BINARY, REPOSITORY, KnownBugError, check_result
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="creates a mount namespace")
 
@@ -79,7 +79,9 @@ def test_link_does_not_wait_for_agent(tmp_path: Path, is_traceable: bool) -> Non
     assert run_as_mount_owner(body, tmp_path).strip("[]()") == "2, 4096"
 
 
-@pytest.mark.xfail(strict=False, reason="WRONG15: the mount cannot read the paths of the rename")
+@pytest.mark.xfail(
+    raises=KnownBugError, strict=False, reason="WRONG15: the mount cannot read the paths of the rename"
+)
 def test_untraceable_rename_of_two_moved_directories(tmp_path: Path) -> None:
     body = """
         import ctypes
@@ -90,7 +92,8 @@ def test_untraceable_rename_of_two_moved_directories(tmp_path: Path) -> None:
         ctypes.CDLL(None).prctl(4, 0, 0, 0, 0)  # PR_SET_DUMPABLE
         os.rename(own_home / "first/source", own_home / "second/target")
         return os.listdir(own_home / "second/target")"""
-    assert run_as_mount_owner(body, tmp_path) == "['entry']"
+    outcome = run_as_mount_owner(body, tmp_path)
+    check_result(outcome, "['entry']", is_known_bug=outcome == "ESTALE")
 
 
 def test_open_directory_is_listed_after_chmod(tmp_path: Path) -> None:

@@ -6,8 +6,8 @@ import sys
 import time
 
 import pytest
-from conftest import BINARY, REPOSITORY, wait_until
-from mount_support import pause_processes
+from conftest import BINARY, REPOSITORY, KnownBugError, check_result, wait_until
+from mount_support import mount_cluster, pause_processes
 
 sys.path.insert(0, str(REPOSITORY / "tests/audit"))
 from read_paths import find_mount_process  # noqa: E402
@@ -79,6 +79,34 @@ def test_exit_status_of_an_interrupted_put_tells_whether_it_replaced_the_file(cl
             exit_status = process.wait(timeout=60)
     assert (exit_status, cluster.run("get", path, "-").stdout) in [(0, "new"), (1, "old")]
     assert os.listdir(mounts[0]) == ["file"]
+
+
+@pytest.mark.xfail(
+    raises=KnownBugError, strict=False, reason="WRONG105: no leader reports the rename's outcome"
+)
+def test_put_that_is_interrupted_without_a_leader_leaves_the_old_file(start_cluster):
+    cluster = start_cluster("--servers", 2)
+    command = [BINARY, "put", "/dev/stdin", "/file"]
+    with mount_cluster(cluster, cluster.directory / "mount") as root:
+        (root / "file").write_text("old")
+        process = subprocess.Popen(command, env=cluster.environment, stdin=subprocess.PIPE)
+        try:
+            wait_until(lambda: ".part" in cluster.run("ls", "/").stdout)
+            time.sleep(1.5)  # The leader grants no lease on an inode that has just changed.
+            (root / "file").stat()
+            # The reply to the rename waits for the paused mount's lease.
+            with pause_processes(find_mount_process(root)):
+                process.stdin.write(b"new")
+                process.stdin.close()
+                time.sleep(1)
+                with pause_processes(*(cluster.get_pid(f"metadata-{index}") for index in range(3))):
+                    process.send_signal(signal.SIGTERM)
+                    exit_status = process.wait(timeout=120)
+        finally:
+            process.kill()
+    wait_until(lambda: cluster.run("ls", "/", check=False).returncode == 0, timeout_s=120)
+    outcome = exit_status, cluster.run("get", "/file", "-").stdout
+    check_result(outcome, (0, "new") if exit_status == 0 else (1, "old"), is_known_bug=outcome == (1, "new"))
 
 
 @pytest.mark.parametrize("options", [[], ["-r"]], ids=str)

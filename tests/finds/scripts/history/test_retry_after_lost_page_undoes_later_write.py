@@ -45,6 +45,7 @@ def main():
         for future in futures:
             future.result(90)
         lost_count = sum(file.read_at(0, 3, 30000) != b"new" for file in overwritten_files)
+    assert overwritten_files, "no verdict: no file had the interrupted write, so none was overwritten"
     print(f"expected: b'new' in all {len(overwritten_files)} files in which it has replaced b'old'")
     print(f"got: b'old' again in {lost_count}")
     return int(lost_count != 0)

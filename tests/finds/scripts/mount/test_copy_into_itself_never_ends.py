@@ -8,7 +8,7 @@ from mount_cluster import FAIRFS, IS_CONTROL, Cluster, exit_with_verdict
 
 with Cluster() as cluster:
     mount = cluster.start_mount("mount")
-    copy_counts = []
+    copy_counts, exit_statuses = [], set()
     for command in ("put", "get"):
         source = f"/{command}/run"
         destination = f"/{command}/backup" if IS_CONTROL else f"{source}/backup"
@@ -17,6 +17,7 @@ with Cluster() as cluster:
         paths = [f"{mount}{source}", destination] if command == "put" else [source, f"{mount}{destination}"]
         result = subprocess.run(["timeout", "10", FAIRFS, command, "-r", *paths], env=cluster.environment,
                                 capture_output=True)
+        exit_statuses.add(result.returncode)
         copy_counts.append(cluster.run_command("find", f"/{command}").stdout.count("/run\n") - 1)
         print(f"{command} -r: expected at most 1 copy, got {copy_counts[-1]}; status {result.returncode}")
-exit_with_verdict(max(copy_counts) > 1)
+exit_with_verdict(max(copy_counts) > 1 or exit_statuses != {0 if IS_CONTROL else 1})

@@ -10,7 +10,7 @@ LINK_NAME = "link.nc" if IS_CONTROL else "input.nc"
 
 
 def check_copy(label, source, destination, copy):
-    """Returns whether `copy` loses a file of `destination` to which `source` has a symlink."""
+    """Returns whether `copy` loses the target of the symlink in `source`, or has a wrong exit status."""
     source.mkdir()
     destination.mkdir()
     (destination / "input.nc").write_text("only copy")
@@ -22,7 +22,7 @@ def check_copy(label, source, destination, copy):
     except OSError as error:
         found = error.strerror
     print(f"{label}: exit status {status}; input.nc: expected 'only copy', got {found!r}")
-    return found != "only copy"
+    return found != "only copy" or status != (0 if IS_CONTROL else 1)
 
 
 with Cluster() as cluster:

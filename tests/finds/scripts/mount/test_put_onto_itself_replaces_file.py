@@ -17,4 +17,4 @@ with Cluster() as cluster:
         log.write(b"second")
     expected, found = (b"first second", 61001), ((directory / "log").read_bytes(), os.stat(log.name).st_uid)
     print(f"exit status {status}; contents and owner: expected {expected}, got {found}")
-exit_with_verdict(found != expected)
+exit_with_verdict(found != expected or status != (0 if IS_CONTROL else 1))

@@ -5,7 +5,6 @@ With --one-server, only one metadata server is up during the command. --control 
 import random
 import shutil
 import signal
-import subprocess
 import sys
 import time
 
@@ -16,7 +15,7 @@ metadata_indexes = [0] if "--one-server" in sys.argv else [0, 1, 2]
 
 
 def run_attempt(cluster, restart_delay_s):
-    """Return whether the bug has shown."""
+    """Return whether the bug has shown, or None if the command failed and no member formed a cluster."""
     for _ in range(3):
         cluster.add_server([128])
     cluster.bootstrap()
@@ -39,16 +38,13 @@ def run_attempt(cluster, restart_delay_s):
             cluster.stop("metadata", index, signal.SIGKILL)
         for index in metadata_indexes:
             cluster.start("metadata", index)
-    try:
-        process.wait(45)
-    except subprocess.TimeoutExpired:
-        print("accept-loss is still running after 45 s")
+    process.wait(45)
     for index in {0, 1, 2} - set(metadata_indexes):
         cluster.start("metadata", index)
     founders = [index for index in range(3) if "forms a new cluster" in cluster.read_log(f"etcd-{index}")]
     print(f"accept-loss exited with {process.returncode}; members {founders} formed a cluster")
-    if not founders:
-        return False
+    if not founders and process.returncode == 1:
+        return None
     result = cluster.run("status", "--wait", 30, check=False)
     print(f"expected: one cluster, which is healthy\ngot: {result.stdout}")
     if result.returncode != 0:
@@ -58,10 +54,13 @@ def run_attempt(cluster, restart_delay_s):
             cluster.start_all(kind)
         print("after a full restart:", cluster.run("status", "--wait", 30, check=False).stdout)
         print("differences:", cluster.compare_files(contents))
-    return result.returncode != 0
+    return result.returncode != 0 or len(founders) != 1
 
 
+verdicts = []
 for attempt in range(2 if "--control" in sys.argv else 12):
     with create_cluster() as cluster:
-        if run_attempt(cluster, DOUBT_CONFIRMATION_S + random.random() / 10):
+        verdicts.append(run_attempt(cluster, DOUBT_CONFIRMATION_S + random.random() / 10))
+        if verdicts[-1]:
             sys.exit(1)
+assert False in verdicts, "no verdict: accept-loss failed in every attempt"

@@ -31,8 +31,14 @@ def run_attempt(cluster):
         cluster.start("metadata", index)
     result = cluster.run("status", "--wait", 30, check=False)
     exit_statuses = [cluster.processes[f"etcd-{index}"].poll() for index in range(3)]
-    print(f"expected: no member exits with 0\ngot: {exit_statuses=}\n{result.stdout}")
-    return 0 in exit_statuses
+    print(f"expected: no member exits with 0, and a healthy cluster\ngot: {exit_statuses=}\n{result.stdout}")
+    if any(exit_statuses):
+        for index, exit_status in enumerate(exit_statuses):
+            if exit_status:
+                cluster.start("etcd", index)  # As systemd does.
+        result = cluster.run("status", "--wait", 30, check=False)
+        print(f"after the restart of the failed members: {result.stdout}")
+    return 0 in exit_statuses or result.returncode != 0
 
 
 for attempt in range(2 if "--control" in sys.argv else 12):
