@@ -74,6 +74,21 @@ void InspectWaitingLogs(const std::vector<Result<ConsensusStatus>>& statuses, Co
   }
 }
 
+// With `log_id`, sends `request` only while a server with that log is up, and to none with another log.
+Result<void> SendAcceptance(AdminClient& client, const ConsensusState& state,
+                            const AcceptMetadataLossRequest& request, std::optional<uint64_t> log_id) {
+  if (log_id && std::ranges::count(state.log_ids, log_id) == 0) return {};
+  std::vector<std::pair<Address, AcceptMetadataLossRequest>> calls;
+  for (size_t index = 0; index < state.log_ids.size(); ++index) {
+    if (!log_id || state.log_ids[index] == log_id || state.log_ids[index] == 0U)
+      calls.emplace_back(client.config().metadata_servers[index].address, request);
+  }
+  for (const Result<EmptyReply>& accepted : client.CallShards(calls, kStatusTimeout)) {
+    if (!accepted && accepted.error().code == ErrorCode::kNotPermitted) return ForwardError(accepted);
+  }
+  return {};
+}
+
 }  // namespace
 
 std::vector<std::string> ConsensusState::ListProblems() const {
@@ -105,7 +120,10 @@ ConsensusState ObserveConsensus(AdminClient& client) {
   for (size_t index = 0; index < statuses.size(); ++index) {
     const Result<ConsensusStatus>& status = statuses[index];
     std::string failure = status ? "" : "does not answer: " + status.error().message;
+    state.log_ids.emplace_back();
     if (status) {
+      state.log_ids.back() = status->replica.applied_index == 0 ? 0 : status->replica.witnessed.log_id;
+      if (status->is_superseded) state.superseded_log_ids.insert(status->replica.witnessed.log_id);
       failure =
           kStateFailures[std::min(static_cast<size_t>(status->replica.state), kStateFailures.size() - 1)];
       if (status->is_superseded)
@@ -138,9 +156,13 @@ ConsensusState ObserveConsensus(AdminClient& client) {
 
 Result<void> RestartMetadataLog(AdminClient& client) {
   ConsensusState state;
+  std::set<uint64_t> log_ids;
+  std::set<uint64_t> superseded_log_ids;
   for (const TimePoint end_time = Clock::now() + kDoubtConfirmationTime; Clock::now() < end_time;
        std::this_thread::sleep_for(kPollInterval)) {
     state = ObserveConsensus(client);
+    for (const std::optional<uint64_t>& log_id : state.log_ids) log_ids.insert(log_id.value_or(0));
+    superseded_log_ids.merge(state.superseded_log_ids);
     if (state.is_in_doubt) continue;
     return MakeError(ErrorCode::kInvalidArgument,
                      "no metadata change is in doubt; if etcd has lost its quorum for good, first restart "
@@ -158,6 +180,18 @@ Result<void> RestartMetadataLog(AdminClient& client) {
                      "then repeat this command",
                      *state.member_ahead_of_quorum);
   }
+  // A restore starts a new log, and the indexes of two logs do not tell which is later.
+  log_ids.erase(0);
+  std::optional<uint64_t> latest_log_id;
+  if (log_ids.size() > 1) {
+    for (const uint64_t log_id : superseded_log_ids) log_ids.erase(log_id);
+    if (log_ids.size() != 1) {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "the metadata directories hold different logs; stop the metadata servers that missed "
+                       "the last restore, and repeat this command");
+    }
+    latest_log_id = *log_ids.begin();
+  }
   const auto no_metadata_error =
       MakeError(ErrorCode::kNotFound, "no metadata server that answers has any metadata; restore a backup");
   if (!state.may_have_metadata && !state.has_waiting_log) return no_metadata_error;
@@ -166,9 +200,7 @@ Result<void> RestartMetadataLog(AdminClient& client) {
   const TimePoint deadline = Clock::now() + kRestartTimeout;
   while (state.witnessed_index < request.restart_index || state.is_in_doubt ||
          !client.CallLeader(GetUsageRequest(), kStatusTimeout)) {
-    for (const Result<EmptyReply>& accepted : client.CallMetadataServers(request, kStatusTimeout)) {
-      if (!accepted && accepted.error().code == ErrorCode::kNotPermitted) return ForwardError(accepted);
-    }
+    FAIRFS_RETURN_IF_ERROR(SendAcceptance(client, state, request, latest_log_id));
     std::this_thread::sleep_for(kPollInterval);
     state = ObserveConsensus(client);
     const bool has_restarted = state.witnessed_index >= request.restart_index;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -23,6 +24,9 @@ struct ConsensusState {
   // An etcd member that waits beside a quorum, with entries that no metadata server has applied.
   std::optional<uint32_t> member_ahead_of_quorum;
   uint64_t witnessed_index = 0;
+  // Of each metadata server's directory: 0 if that is empty, and nothing if the server does not answer.
+  std::vector<std::optional<uint64_t>> log_ids;
+  std::set<uint64_t> superseded_log_ids;
   std::vector<uint32_t> map_holders;  // As in ConsensusStatus.
   std::vector<std::string> releases;  // Of each metadata server; empty if it does not answer.
   std::vector<std::string> user_verification_failures;  // Likewise.

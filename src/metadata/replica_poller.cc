@@ -54,6 +54,7 @@ PeerEvidence ReplicaPoller::CollectEvidence() const {
   for (const Server& server : servers_) {
     evidence.marks.push_back(server.status.witnessed);
     if (IsUp(server)) ++up_count;
+    if (server.status.witnessed.log_id != servers_[own_index_].status.witnessed.log_id) continue;
     if (server.reply_time && executor_.GetTime() - *server.reply_time < kRestartTimeout)
       evidence.max_applied_index = std::max(evidence.max_applied_index, server.status.applied_index);
   }
