@@ -1,5 +1,6 @@
 #include "cluster/etcd_start_policy.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace fairfs {
@@ -77,6 +78,17 @@ TEST(EtcdStartPolicyTest, AcceptedLossStartsTheBestLogThatIsPresent) {
   EXPECT_EQ(Decide({MakeOriginal(20), MakeEmpty(), {}}, {50}, true), kStartAlone);
   EXPECT_EQ(Decide({MakeEmpty(), MakeOriginal(20), {}}, {50}, true), kWaitInDoubt);
   EXPECT_EQ(Decide({MakeEmpty(), MakeEmpty(), MakeEmpty()}, {50}, true), kStartAlone);
+}
+
+// HANG86: the survivor's cluster has no member id from before the accepted loss, so it reaches no quorum.
+TEST(EtcdStartPolicyTest, KnownIssueLogFromBeforeAnAcceptedLossCountsTowardsTheMajority) {
+  const Member survivor = MakeOriginal((uint64_t{1} << kRestartIndexShift) + 5);
+  const uint64_t last_index = survivor.report->position.index;
+  EtcdStartAction action =
+      Decide({survivor, {}, MakeOriginal(50)}, {last_index, 0}, /*is_loss_accepted=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(action, kStartAlone), "kStartAlone");
+  action = Decide({survivor, MakeCopy(50), MakeCopy(50)}, {last_index, 0, 0});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(action, kWaitInDoubt), "kWaitInDoubt");
 }
 
 TEST(EtcdStartPolicyTest, EmptyMembersFormNoClusterWithoutAnyMetadata) {

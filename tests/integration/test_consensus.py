@@ -429,6 +429,32 @@ def test_members_join_a_single_one_in_turn(
     assert log_path.read_text().split()[0] == "1"
 
 
+@pytest.mark.xfail(reason="HANG70: members see each other's reports only through a metadata server")
+def test_members_join_in_turn_without_a_metadata_server(
+    start_cluster: StartCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    cluster = start_cluster("--servers", 2, "--etcd-members", 5)
+    control_daemons(cluster, "kill", etcd=[3, 4], metadata=[0, 1, 2])
+    # Every addition fails, so member 3 keeps waiting, and member 4 should defer its own for 50 s.
+    log_path = tmp_path / "additions"
+    log_path.touch()
+    (tmp_path / "etcdctl").write_text(
+        f'#!/bin/sh\ncase "$*" in *"member add"*) echo "$*" >>{log_path}; exit 1;; esac\n'
+        f'exec {shutil.which("etcdctl")} "$@"\n'
+    )
+    (tmp_path / "etcdctl").chmod(0o755)
+    monkeypatch.setenv("PATH", f"{tmp_path}{os.pathsep}{os.environ['PATH']}")
+    peer_addresses = [member["peer_address"] for member in cluster.load_config()["etcd"]]
+    with contextlib.ExitStack() as stack:
+        for index in (3, 4):
+            shutil.rmtree(cluster.directory / f"etcd-{index}")
+            command = [str(BINARY), f"--config={cluster.config_path}", "daemon", "etcd", f"--index={index}"]
+            stack.callback(stack.enter_context(subprocess.Popen(command)).kill)
+            wait_until(lambda: peer_addresses[3] in log_path.read_text(), timeout_s=20)
+        time.sleep(4)
+    assert peer_addresses[4] not in log_path.read_text()
+
+
 def test_second_member_joins_although_the_first_restarts_after_the_addition(
     start_cluster: StartCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
