@@ -228,9 +228,7 @@ void ReplyChangedAttributes(const KernelRequest& request, FileId file, bool is_t
     send(kernel->AdjustAttributes(request.GetThreadId(), *attributes));
   };
   const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(file);
-  kernel&& attributes
-      ? kernel->PrepareSizeReply(request.mount().loop.GetTime() + kMaxReplyDelay, std::move(reply))
-      : reply();
+  kernel&& attributes ? kernel->WaitForProbes(std::move(reply)) : reply();
 }
 
 // Times outside the years 1678 to 2262 are clamped, as on other file systems.

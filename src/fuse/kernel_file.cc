@@ -682,15 +682,6 @@ void KernelFile::WaitForProbes(Task done) {
                                   });
 }
 
-void KernelFile::PrepareSizeReply(TimePoint expiry_deadline, Task send_reply) {
-  if (context_.running_expiry_count == 0 || !has_pages_ || context_.executor.GetTime() >= expiry_deadline)
-    return WaitForProbes(std::move(send_reply));
-  context_.executor.ScheduleAfter(kTruncationPollInterval, [self = shared_from_this(), expiry_deadline,
-                                                            send_reply = std::move(send_reply)]() mutable {
-    self->PrepareSizeReply(expiry_deadline, std::move(send_reply));
-  });
-}
-
 void KernelFile::WaitForSizeAccesses(Task done) {
   size_accesses_->WaitUntilApplied([self = shared_from_this(), done = std::move(done)]() mutable { done(); });
 }
@@ -700,9 +691,6 @@ FileAttributes KernelFile::AdjustAttributes(uint32_t thread_id, FileAttributes a
     RecordSizeAccess(thread_id);  // Its reply may do the work of a probe.
     if (state_ == State::kExact) lowest_probed_size_ = std::min(lowest_probed_size_, size_);
   }
-  // The kernel then discards the reply to a lookup. The agent sets this size once it has dropped the pages.
-  if (IsUnbounded() && has_pages_ && context_.running_expiry_count != 0)
-    InvalidateAttributes(context_.agent.device(), file_.value);
   attributes_ = attributes;
   if (state_ != State::kUnchecked) attributes.size = IsUnbounded() ? kUnboundedSize : size_;
   return attributes;

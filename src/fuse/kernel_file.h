@@ -144,9 +144,6 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   // A lookup that applies a size goes on to zero and drop the cached bytes past it, at any later time. This
   // runs `done` once such lookups have ended, so that the file may grow.
   void WaitForProbes(Task done);
-  // As WaitForProbes, for a reply that applies AdjustAttributes. In an expiry, it also waits until the agent
-  // has dropped the last page, whose zeros a splice would return with the unbounded size.
-  void PrepareSizeReply(TimePoint expiry_deadline, Task send_reply);
   // For a truncation whose reply no other change can have overtaken.
   void RecordTruncation(uint64_t size);
   // Increases whenever a queried size replaces `size`.
