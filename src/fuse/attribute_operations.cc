@@ -225,7 +225,7 @@ void ReplyChangedAttributes(const KernelRequest& request, FileId file, bool is_t
     request.mount().files.RecordPermissions(*attributes);
     // The agent's own change counts only when its call has returned.
     if (!IsFromAgent(request)) request.mount().files.Find(file)->permissions->is_applied = true;
-    send(kernel->AdjustAttributes(request.GetThreadId(), *attributes));
+    send(kernel->AdjustAttributes(request.GetThreadId(), *attributes, is_truncation));
   };
   const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(file);
   kernel&& attributes ? kernel->WaitForProbes(std::move(reply)) : reply();

@@ -19,6 +19,9 @@ using NodeId = uint64_t;
 
 // The kernel's size of an open file whose real size may change without notice. No file is this large.
 inline constexpr uint64_t kUnboundedSize = uint64_t{1} << 62;
+// The same in the reply to a truncation. Only if that changes its size does the kernel write back and drop
+// the file's pages before the call returns. A later write-back could restore truncated bytes.
+inline constexpr uint64_t kUnboundedSizeAfterTruncation = kUnboundedSize + (uint64_t{1} << 42);
 
 // The descriptors with which the agent process starts.
 inline constexpr int kAgentSocketDescriptor = 3;

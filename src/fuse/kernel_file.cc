@@ -686,13 +686,15 @@ void KernelFile::WaitForSizeAccesses(Task done) {
   size_accesses_->WaitUntilApplied([self = shared_from_this(), done = std::move(done)]() mutable { done(); });
 }
 
-FileAttributes KernelFile::AdjustAttributes(uint32_t thread_id, FileAttributes attributes) {
+FileAttributes KernelFile::AdjustAttributes(uint32_t thread_id, FileAttributes attributes,
+                                            bool is_truncation) {
   if (running_probe_count_ != 0) {
     RecordSizeAccess(thread_id);  // Its reply may do the work of a probe.
     if (state_ == State::kExact) lowest_probed_size_ = std::min(lowest_probed_size_, size_);
   }
   attributes_ = attributes;
   if (state_ != State::kUnchecked) attributes.size = IsUnbounded() ? kUnboundedSize : size_;
+  if (is_truncation && IsUnbounded() && has_pages_) attributes.size = kUnboundedSizeAfterTruncation;
   return attributes;
 }
 

@@ -129,7 +129,7 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   void WaitUntilExact(uint32_t thread_id, const CallOptions& options, Task done);
 
   // Returns `attributes` with the size for a reply that the kernel applies and no caller sees.
-  FileAttributes AdjustAttributes(uint32_t thread_id, FileAttributes attributes);
+  FileAttributes AdjustAttributes(uint32_t thread_id, FileAttributes attributes, bool is_truncation = false);
   const FileAttributes& attributes() const { return attributes_; }
   bool HasRunningProbe() const { return running_probe_count_ != 0; }
   // Runs `send_reply` when a reply with the real `size` cannot disturb the kernel's. For lseek, which

@@ -77,9 +77,11 @@ void ResolveRange(const KernelRequest& request, const MountHandle& handle, const
   const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(handle.id);
   if (lock.kind != LockKind::kRange || kernel->IsExact()) return done(lock);
   if (!kernel->IsUnbounded()) return ResolveRangeFromCaller(request, handle, lock, std::move(done));
-  if (lock.begin < kUnboundedSize - kMaxEndDistance || lock.begin > kUnboundedSize + kMaxEndDistance)
-    return done(lock);
-  MoveRangeToEnd(request, handle, lock, static_cast<int64_t>(lock.begin - kUnboundedSize), std::move(done));
+  for (const uint64_t size : {kUnboundedSize, kUnboundedSizeAfterTruncation}) {
+    if (lock.begin >= size - kMaxEndDistance && lock.begin <= size + kMaxEndDistance)
+      return MoveRangeToEnd(request, handle, lock, static_cast<int64_t>(lock.begin - size), std::move(done));
+  }
+  done(lock);
 }
 
 // Runs `done` once the locks that were closed through this mount are free, unless the request is interrupted.

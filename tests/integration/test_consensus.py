@@ -429,7 +429,7 @@ def test_members_join_a_single_one_in_turn(
     assert log_path.read_text().split()[0] == "1"
 
 
-@pytest.mark.xfail(reason="HANG70: members see each other's reports only through a metadata server")
+@pytest.mark.xfail(raises=KnownBugError, reason="HANG70: reports pass only through a metadata server")
 def test_members_join_in_turn_without_a_metadata_server(
     start_cluster: StartCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -450,9 +450,10 @@ def test_members_join_in_turn_without_a_metadata_server(
             shutil.rmtree(cluster.directory / f"etcd-{index}")
             command = [str(BINARY), f"--config={cluster.config_path}", "daemon", "etcd", f"--index={index}"]
             stack.callback(stack.enter_context(subprocess.Popen(command)).kill)
-            wait_until(lambda: peer_addresses[3] in log_path.read_text(), timeout_s=20)
+            wait_until(lambda: peer_addresses[3] in log_path.read_text())
         time.sleep(4)
-    assert peer_addresses[4] not in log_path.read_text()
+    if peer_addresses[4] in log_path.read_text():
+        raise KnownBugError("member 4 did not wait for member 3")
 
 
 def test_second_member_joins_although_the_first_restarts_after_the_addition(

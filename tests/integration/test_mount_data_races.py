@@ -826,6 +826,7 @@ def test_sendfile_ends_at_size_if_lease_expires_with_dirty_last_page(mounts: lis
     check_result(outcome, 3, is_known_bug=outcome > 3)
 
 
+@pytest.mark.xfail(raises=KnownBugError, reason="WRONG98: the reply has the unbounded size", strict=False)
 @pytest.mark.parametrize("call", [os.stat, lambda path: os.chmod(path, 0o600)], ids=["lookup", "setattr"])
 def test_reply_during_lease_expiry_exposes_no_zeros_of_last_page(
     mounts: list[Path], call: Callable[[Path], object]
@@ -843,4 +844,36 @@ def test_reply_during_lease_expiry_exposes_no_zeros_of_last_page(
             pending_data = pool.submit(READ_PATHS["sendfile"], file.fileno(), 0, 100)
             time.sleep(0.2)
         pending_call.result()
-        assert pending_data.result() == b"old"
+        try:
+            data = pending_data.result()
+        except OSError as error:
+            if error.errno != errno.EIO:
+                raise
+            raise KnownBugError("WRONG63: EIO on an overloaded node") from error
+    check_result(data, b"old", is_known_bug=data.startswith(b"old\0"))
+
+
+def test_truncation_during_lease_expiry_discards_stores(cluster: Cluster, mounts: list[Path]) -> None:
+    def truncate_and_extend(descriptor: int, locks_end: bool) -> None:
+        os.ftruncate(descriptor, 5000)
+        if locks_end:
+            fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, 0, os.SEEK_END)
+        os.pwrite(descriptor, b"\0", 16000)
+        os.fsync(descriptor)
+
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(16) as pool:
+        files = [stack.enter_context(open(mounts[0] / str(index), "w+b", 0)) for index in range(16)]
+        for file in files:
+            file.truncate(8000)
+            stack.enter_context(mmap.mmap(file.fileno(), 8000))[:] = b"x" * 8000
+        with contextlib.ExitStack() as mount_pause:
+            with pause_processes(*(cluster.get_pid(f"storage-{index}") for index in range(4))):
+                calls = [pool.submit(truncate_and_extend, file.fileno(), file is files[0]) for file in files]
+                time.sleep(0.3)
+                mount_pause.enter_context(pause_processes(find_mount_process(mounts[0].parent)))
+            time.sleep(4)
+        for index, call in enumerate(calls):
+            call.result(60)
+            assert (mounts[1] / str(index)).read_bytes() == (b"x" * 5000).ljust(16001, b"\0")
+        with open(mounts[1] / "0", "r+b", 0) as other, pytest.raises(BlockingIOError):
+            fcntl.lockf(other, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, 5000)

@@ -272,6 +272,7 @@ def test_waiting_process_can_be_killed(
     strict=True,
     reason="WRONG16: the shell opens the file, and /proc lacks its exported variables",
 )
+@pytest.mark.skipif(os.geteuid() != 0, reason="acts as another uid")
 def test_exported_job_applies_to_redirection(
     cluster: Cluster, mounts: list[Path]
 ) -> None:

@@ -211,6 +211,7 @@ def test_file_grows_after_its_opener_has_left_the_unmounted_mount(
 @pytest.mark.xfail(
     raises=KnownBugError, strict=False, reason="WRONG27: the agent may not open the caller's descriptor"
 )
+@pytest.mark.skipif(os.geteuid() != 0, reason="drops a capability")
 def test_untraceable_sendfile_succeeds_in_unmounted_mount(
     cluster: Cluster, mounts: list[Path], tmp_path: Path
 ) -> None:
