@@ -86,7 +86,7 @@ def _is_character_class(token: str) -> bool:
 def _glob_with_negation(find_matches: Callable[[str], Any], pattern: str) -> Any:
     """`find_matches` is fsspec's `glob`, which in 2022.11 takes `[!g]` for `!` or `g`, and `[?]` for `.`."""
     tokens = _PATTERN_TOKEN.findall(re.sub("/+", "/", pattern))
-    if not any(map(_is_character_class, tokens)):
+    if "?" not in tokens and not any(map(_is_character_class, tokens)):  # Its `?` also matches a slash.
         return find_matches(pattern)
     matches = find_matches("".join("?" if _is_character_class(token) else token for token in tokens))
     expression = "".join(

@@ -189,6 +189,14 @@ class Downloader {
     if (target_path && stat(target_path->c_str(), &target) == 0 && target.st_dev == replaced.st_dev &&
         target.st_ino == replaced.st_ino)
       return MakeError(ErrorCode::kInvalidArgument, "{}", kProblem);
+    // A relative target can also leave the mount. Only one inside the tree is replaced by the copy too.
+    const bool is_target_copied =
+        !target_path && reply->target.find("..") == std::string::npos &&
+        GetRuntime(client_).CallMetadata(StatRequest{.path = remote.reference, .follow_symlink = true},
+                                         session_.options());
+    if (!is_target_copied && fstatat(temporary.directory, temporary.name.c_str(), &target, 0) == 0 &&
+        target.st_dev == replaced.st_dev && target.st_ino == replaced.st_ino)
+      return MakeError(ErrorCode::kInvalidArgument, "{}", kProblem);
     return CheckDistinct(local, remote.reference, kProblem);
   }
 

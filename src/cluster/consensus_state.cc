@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 #include <set>
 #include <thread>
 
@@ -123,7 +124,7 @@ ConsensusState ObserveConsensus(AdminClient& client) {
     state.log_ids.emplace_back();
     if (status) {
       state.log_ids.back() = status->replica.applied_index == 0 ? 0 : status->replica.witnessed.log_id;
-      if (status->is_superseded) state.superseded_log_ids.insert(status->replica.witnessed.log_id);
+      if (status->is_superseded) state.superseded_servers.insert(index);
       failure =
           kStateFailures[std::min(static_cast<size_t>(status->replica.state), kStateFailures.size() - 1)];
       if (status->is_superseded)
@@ -156,13 +157,16 @@ ConsensusState ObserveConsensus(AdminClient& client) {
 
 Result<void> RestartMetadataLog(AdminClient& client) {
   ConsensusState state;
-  std::set<uint64_t> log_ids;
-  std::set<uint64_t> superseded_log_ids;
+  std::map<size_t, uint64_t> log_ids_by_server;
+  std::set<size_t> superseded_servers;
   for (const TimePoint end_time = Clock::now() + kDoubtConfirmationTime; Clock::now() < end_time;
        std::this_thread::sleep_for(kPollInterval)) {
     state = ObserveConsensus(client);
-    for (const std::optional<uint64_t>& log_id : state.log_ids) log_ids.insert(log_id.value_or(0));
-    superseded_log_ids.merge(state.superseded_log_ids);
+    for (size_t index = 0; index < state.log_ids.size(); ++index) {
+      if (const uint64_t log_id = state.log_ids[index].value_or(0); log_id != 0)
+        log_ids_by_server[index] = log_id;
+    }
+    superseded_servers.merge(state.superseded_servers);
     if (state.is_in_doubt) continue;
     return MakeError(ErrorCode::kInvalidArgument,
                      "no metadata change is in doubt; if etcd has lost its quorum for good, first restart "
@@ -181,16 +185,18 @@ Result<void> RestartMetadataLog(AdminClient& client) {
                      *state.member_ahead_of_quorum);
   }
   // A restore starts a new log, and the indexes of two logs do not tell which is later.
-  log_ids.erase(0);
+  std::set<uint64_t> log_ids;
+  std::set<uint64_t> current_log_ids;
+  for (const auto& [index, log_id] : log_ids_by_server) {
+    log_ids.insert(log_id);
+    if (!superseded_servers.contains(index)) current_log_ids.insert(log_id);
+  }
   std::optional<uint64_t> latest_log_id;
-  if (log_ids.size() > 1) {
-    for (const uint64_t log_id : superseded_log_ids) log_ids.erase(log_id);
-    if (log_ids.size() != 1) {
-      return MakeError(ErrorCode::kInvalidArgument,
-                       "the metadata directories hold different logs; stop the metadata servers that missed "
-                       "the last restore, and repeat this command");
-    }
-    latest_log_id = *log_ids.begin();
+  if (current_log_ids.size() == 1) latest_log_id = *current_log_ids.begin();
+  if (!latest_log_id && log_ids.size() > 1) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "the metadata directories hold different logs; stop the metadata servers that missed "
+                     "the last restore, and repeat this command");
   }
   const auto no_metadata_error =
       MakeError(ErrorCode::kNotFound, "no metadata server that answers has any metadata; restore a backup");

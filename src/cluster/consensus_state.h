@@ -26,7 +26,7 @@ struct ConsensusState {
   uint64_t witnessed_index = 0;
   // Of each metadata server's directory: 0 if that is empty, and nothing if the server does not answer.
   std::vector<std::optional<uint64_t>> log_ids;
-  std::set<uint64_t> superseded_log_ids;
+  std::set<size_t> superseded_servers;
   std::vector<uint32_t> map_holders;  // As in ConsensusStatus.
   std::vector<std::string> releases;  // Of each metadata server; empty if it does not answer.
   std::vector<std::string> user_verification_failures;  // Likewise.

@@ -326,7 +326,8 @@ void RecordCapabilityCheck(const KernelRequest& request, FileId file) {
 bool TakeCapabilityCheck(const KernelRequest& request, FileId file) {
   if (request.GetThreadId() != 0) return request.walk().FollowsCapabilityCheck();
   MountFile* state = request.mount().files.Find(file);
-  if (state == nullptr || state->capability_check_count == 0) return false;
+  if (state == nullptr || std::exchange(state->has_failed_write, false) || state->capability_check_count == 0)
+    return false;
   --state->capability_check_count;
   return true;
 }

@@ -56,10 +56,10 @@ class KernelRequest {
     return {[this] { return BuildContext(); }, options_};
   }
 
-  // The kernel may truncate `file` if this write fails, and no earlier capability check must admit that.
+  // The kernel may truncate `file` if this write fails, and no capability check must admit that.
   void RecordExtendedFile(FileId file) { extended_file_ = file; }
   void ReplyError(int error_number) const {
-    if (MountFile* state = mount_.files.Find(extended_file_)) state->capability_check_count = 0;
+    if (MountFile* state = mount_.files.Find(extended_file_)) state->has_failed_write = true;
     fuse_reply_err(request_, error_number == ESTALE ? walk_->HandleStaleInode() : error_number);
   }
 

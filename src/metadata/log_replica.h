@@ -29,7 +29,7 @@ struct PeerEvidence {
   bool is_complete = false;   // Each has been polled.
   bool has_majority = false;  // Of servers that are up.
   std::vector<LogMark> marks;
-  uint64_t max_applied_index = 0;  // Of those with this server's log that are up or may be restarting.
+  uint64_t max_applied_index = 0;  // Of those that are up or may be restarting.
 };
 
 class LogReplica {

@@ -95,6 +95,7 @@ void MetadataService::CompareWithDisks() {
   const auto stamp = disk ? disk_restore_stamps_.find(disk->uuid) : disk_restore_stamps_.end();
   is_superseded_ = stamp != disk_restore_stamps_.end() && stamp->second > disk->restore_stamp;
   // Metadata from after a restore begins with a snapshot, so a store without disks may precede it too.
+  if (is_superseded_) poller_.MarkSuperseded();
   reporter_.set_superseded(is_superseded_ || (!disk && replica_.GetStatus().state == ReplicaState::kNoLog));
 }
 

@@ -54,9 +54,12 @@ PeerEvidence ReplicaPoller::CollectEvidence() const {
   for (const Server& server : servers_) {
     evidence.marks.push_back(server.status.witnessed);
     if (IsUp(server)) ++up_count;
-    if (server.status.witnessed.log_id != servers_[own_index_].status.witnessed.log_id) continue;
-    if (server.reply_time && executor_.GetTime() - *server.reply_time < kRestartTimeout)
+    if (!server.reply_time || executor_.GetTime() - *server.reply_time >= kRestartTimeout) continue;
+    if (server.status.witnessed.log_id == servers_[own_index_].status.witnessed.log_id) {
       evidence.max_applied_index = std::max(evidence.max_applied_index, server.status.applied_index);
+    } else if (was_superseded_ && server.status.applied_index != 0) {
+      evidence.max_applied_index = UINT64_MAX;
+    }
   }
   evidence.has_majority = 2 * up_count > servers_.size();
   return evidence;

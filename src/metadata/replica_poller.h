@@ -22,6 +22,8 @@ class ReplicaPoller {
                 const std::vector<Address>& addresses, size_t own_index);
 
   void Start();
+  // From then on, the state of a server with another log counts as later than this server's.
+  void MarkSuperseded() { was_superseded_ = true; }
 
   const std::vector<Server>& servers() const { return servers_; }
   bool IsUp(const Server& server) const;
@@ -42,6 +44,7 @@ class ReplicaPoller {
   LogReplica& replica_;
   const size_t own_index_;
   std::vector<Server> servers_;
+  bool was_superseded_ = false;
 };
 
 }  // namespace fairfs

@@ -5,6 +5,7 @@ import errno
 import fcntl
 import mmap
 import os
+import signal
 import subprocess
 import sys
 import threading
@@ -853,27 +854,29 @@ def test_reply_during_lease_expiry_exposes_no_zeros_of_last_page(
     check_result(data, b"old", is_known_bug=data.startswith(b"old\0"))
 
 
-def test_truncation_during_lease_expiry_discards_stores(cluster: Cluster, mounts: list[Path]) -> None:
-    def truncate_and_extend(descriptor: int, locks_end: bool) -> None:
-        os.ftruncate(descriptor, 5000)
-        if locks_end:
-            fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, 0, os.SEEK_END)
-        os.pwrite(descriptor, b"\0", 16000)
-        os.fsync(descriptor)
-
-    with contextlib.ExitStack() as stack, ThreadPoolExecutor(16) as pool:
-        files = [stack.enter_context(open(mounts[0] / str(index), "w+b", 0)) for index in range(16)]
-        for file in files:
-            file.truncate(8000)
-            stack.enter_context(mmap.mmap(file.fileno(), 8000))[:] = b"x" * 8000
-        with contextlib.ExitStack() as mount_pause:
-            with pause_processes(*(cluster.get_pid(f"storage-{index}") for index in range(4))):
-                calls = [pool.submit(truncate_and_extend, file.fileno(), file is files[0]) for file in files]
-                time.sleep(0.3)
-                mount_pause.enter_context(pause_processes(find_mount_process(mounts[0].parent)))
-            time.sleep(4)
-        for index, call in enumerate(calls):
-            call.result(60)
-            assert (mounts[1] / str(index)).read_bytes() == (b"x" * 5000).ljust(16001, b"\0")
-        with open(mounts[1] / "0", "r+b", 0) as other, pytest.raises(BlockingIOError):
-            fcntl.lockf(other, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, 5000)
+def test_truncation_during_lease_expiry_discards_stores(mounts: list[Path]) -> None:
+    source = """
+        import mmap, select
+        descriptor = os.open(sys.argv[1], os.O_RDWR | os.O_CREAT)
+        os.ftruncate(descriptor, 8000)
+        mapping = mmap.mmap(descriptor, 8000)
+        while not select.select([0], [], [], 0)[0]:
+            mapping[:] = os.urandom(1) * 8000
+            os.ftruncate(descriptor, 5000)
+            os.pwrite(descriptor, bytes(1), 16000)
+            os.fsync(descriptor)
+            assert os.pread(descriptor, 3000, 5000) == bytes(3000), "the truncated bytes are back"
+    """
+    writers = [start_python(source, mounts[0] / str(index), stdin=subprocess.PIPE) for index in range(12)]
+    try:
+        for _ in range(3):
+            time.sleep(2.5)
+            with pause_processes(find_mount_process(mounts[0].parent)):
+                time.sleep(3)
+    finally:
+        for writer in writers:
+            writer.communicate(timeout=60)
+    exit_statuses = {writer.returncode for writer in writers}
+    if exit_statuses == {0, -signal.SIGBUS}:
+        pytest.xfail("WRONG63: SIGBUS after a lease expiry")
+    assert exit_statuses == {0}

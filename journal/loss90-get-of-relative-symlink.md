@@ -1,0 +1,7 @@
+# LOSS90: `get -r` again replaced a file with a symlink to it
+
+- **Found by** a model tester, as a regression of [WRONG119](wrong119-get-refuses-symlink.md), with a relative symlink that leaves the mount.
+- **Cause.** That fix resolved the source inside fairfs, where `..` stops at the root.
+- **Fix.** `get` also resolves the new symlink locally, unless its target is inside the copied tree. A target with `..` can therefore still be refused, as in WRONG119.
+- **Test.** The tester's `mount/get_of_symlink_destroys_its_target`.
+- **Cost.** One more metadata request if a symlink replaces a file.

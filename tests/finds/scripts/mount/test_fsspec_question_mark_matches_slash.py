@@ -1,0 +1,15 @@
+"""After `**`, a `?` in fsspec's `rm` matches `/`, so other files are removed.
+
+With --control, the pattern has `[!x]` in place of `?`.
+"""
+from mount_cluster import IS_CONTROL, Cluster, exit_with_verdict
+
+with Cluster() as cluster:
+    cluster.connect_client()
+    from fairfs.filesystem import FairfsFileSystem
+    filesystem = FairfsFileSystem(cluster.environment["FAIRFS_CONFIG"])
+    filesystem.pipe({f"/data/ocean/{name}": b"x" for name in ["run_1.nc", "run-2.nc", "run/final.nc"]})
+    filesystem.rm("/data/**/run[!x]*.nc" if IS_CONTROL else "/data/**/run?*.nc")
+    expected, found = ["/data/ocean/run/final.nc"], filesystem.find("/data")
+    print(f"expected {expected} to remain, got {found}")
+exit_with_verdict(found != expected)
