@@ -5,3 +5,5 @@
 - **Fix.** `get` also resolves the new symlink locally, unless its target is inside the copied tree. A target with `..` can therefore still be refused, as in WRONG119.
 - **Test.** The tester's `mount/get_of_symlink_destroys_its_target`.
 - **Cost.** One more metadata request if a symlink replaces a file.
+- **Another depth,** found by a model tester: the file became a dangling symlink. `get` does not know the mount point, so it also refuses a target that leaves the root
+  and continues with the end of the destination's path (`mount/get_of_relative_symlink_at_other_depth`).

@@ -292,7 +292,7 @@ class FairfsFileSystem(AbstractFileSystem):
         def find_matches(pattern: str) -> Any:
             return AbstractFileSystem.glob(self, pattern, *arguments, **options)
 
-        if "[" not in os.fspath(path):
+        if not re.search(r"[\[?]", os.fspath(path)):
             return find_matches(path)
         return _glob_with_negation(find_matches, self._strip_protocol(path))
 

@@ -50,6 +50,16 @@ Result<void> FlushOutput(const FileDescriptor& output, const std::string& path) 
   return CheckSystemCall(close(dup(output.get())), "write", path);
 }
 
+// Returns whether `target` of the symlink `remote` leaves the root, and continues with the end of `local`.
+bool MayLeadOutOfMountTo(const std::string& target, const std::string& remote, const std::string& local) {
+  namespace fs = std::filesystem;
+  std::string path = (fs::path(remote).relative_path().parent_path() / target).lexically_normal();
+  if (!path.starts_with("../")) return false;
+  while (path.starts_with("../")) path.erase(0, std::strlen("../"));
+  std::error_code error;
+  return fs::canonical(local, error).native().ends_with("/" + path);
+}
+
 struct LocalDirectory {
   FileDescriptor descriptor;
   std::string path;
@@ -196,6 +206,8 @@ class Downloader {
                                          session_.options());
     if (!is_target_copied && fstatat(temporary.directory, temporary.name.c_str(), &target, 0) == 0 &&
         target.st_dev == replaced.st_dev && target.st_ino == replaced.st_ino)
+      return MakeError(ErrorCode::kInvalidArgument, "{}", kProblem);
+    if (MayLeadOutOfMountTo(reply->target, remote.text, local.text))
       return MakeError(ErrorCode::kInvalidArgument, "{}", kProblem);
     return CheckDistinct(local, remote.reference, kProblem);
   }

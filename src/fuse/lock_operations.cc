@@ -75,10 +75,12 @@ void ResolveRangeFromCaller(const KernelRequest& request, const MountHandle& han
 void ResolveRange(const KernelRequest& request, const MountHandle& handle, const FileLock& lock,
                   RangeCallback done) {
   const std::shared_ptr<KernelFile> kernel = request.mount().files.FindKernelFile(handle.id);
-  if (lock.kind != LockKind::kRange || kernel->IsExact()) return done(lock);
-  if (!kernel->IsUnbounded()) return ResolveRangeFromCaller(request, handle, lock, std::move(done));
+  if (lock.kind != LockKind::kRange) return done(lock);
+  if (!kernel->IsExact() && !kernel->IsUnbounded())
+    return ResolveRangeFromCaller(request, handle, lock, std::move(done));
   for (const uint64_t size : {kUnboundedSize, kUnboundedSizeAfterTruncation}) {
-    if (lock.begin >= size - kMaxEndDistance && lock.begin <= size + kMaxEndDistance)
+    if (kernel->MayBeKernelSize(size) && lock.begin >= size - kMaxEndDistance &&
+        lock.begin <= size + kMaxEndDistance)
       return MoveRangeToEnd(request, handle, lock, static_cast<int64_t>(lock.begin - size), std::move(done));
   }
   done(lock);

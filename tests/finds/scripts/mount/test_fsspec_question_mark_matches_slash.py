@@ -9,7 +9,9 @@ with Cluster() as cluster:
     from fairfs.filesystem import FairfsFileSystem
     filesystem = FairfsFileSystem(cluster.environment["FAIRFS_CONFIG"])
     filesystem.pipe({f"/data/ocean/{name}": b"x" for name in ["run_1.nc", "run-2.nc", "run/final.nc"]})
-    filesystem.rm("/data/**/run[!x]*.nc" if IS_CONTROL else "/data/**/run?*.nc")
+    pattern = "/data/**/run[!x]*.nc" if IS_CONTROL else "/data/**/run?*.nc"
+    match_count = len(filesystem.glob(pattern))
+    filesystem.rm(pattern)
     expected, found = ["/data/ocean/run/final.nc"], filesystem.find("/data")
-    print(f"expected {expected} to remain, got {found}")
-exit_with_verdict(found != expected)
+    print(f"expected {expected} to remain, got {found}; expected 2 matches, got {match_count}")
+exit_with_verdict(found != expected or match_count != 2)
