@@ -44,4 +44,4 @@ Moving half a unit would need no accounting, but a write within one unit would n
 ## Not covered
 
 A retried write that reaches a member which joined after its first attempt is not
-reserved, and the growth of the index only [for small writes](hang15-index-growth.md). They use the store's reserve of 1/64 of the disk.
+reserved, and the growth of the index only [for small writes](bugs/hang15-index-growth.md). They use the store's reserve of 1/64 of the disk.

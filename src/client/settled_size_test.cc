@@ -324,7 +324,7 @@ TEST_F(SettledSizeTest, HoleOfDeadWriterIsReadOnceItsSessionHasExpired) {
   EXPECT_LT(executor.GetTime() - start_time, kSessionTimeout + 3s);
 }
 
-// Expected to fail; see journal/hang16-dead-writers-holes.md.
+// Expected to fail; see journal/bugs/hang16-dead-writers-holes.md.
 TEST_F(SettledSizeTest, HoleOfDeadWriterIsReadWithinThreeSeconds) {
   CreateGap();
   isolated_hosts.insert("first");

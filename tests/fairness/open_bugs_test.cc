@@ -104,7 +104,7 @@ TEST(OpenBugTest, Share9RequestOfARandomMixWaitsForSeconds) {
   ExpectExcessiveLatency(MeasureRandomMix(50035).max_latency);
 }
 
-// The writer has 0.65 s of the disks' bandwidth in flight. See journal/hang17-stall-at-peak-load.md.
+// The writer has 0.65 s of the disks' bandwidth in flight. See journal/bugs/hang17-stall-at-peak-load.md.
 TEST(OpenBugTest, Hang17PartitionOfOneServerStallsWritesAtPeakLoad) {
   FairnessScenario scenario = MakeScenario(8, {MakeWriter("checkpoint", 8, 248)});
   scenario.disks.assign(8, {.bandwidth_bytes_per_s = 24 * kMiB});

@@ -49,7 +49,7 @@ def test_table_names_existing_tests():
         assert test_name in (REPOSITORY / path if test_name else get_script_path(name)).read_text()
 
 
-def test_readme_lists_exactly_the_open_bugs():
-    section = (REPOSITORY / "README.md").read_text().partition("## Known issues")[2].partition("\n## ")[0]
+def test_known_issues_list_exactly_the_open_bugs():
+    section = (REPOSITORY / "docs/known-issues.md").read_text()
     listed_ids = set(re.findall(r"\b(?:LOSS|WRONG|SEC|HANG|SHARE|OTHER)\d+\b", section))
     assert listed_ids == {bug_id for bug_id, state, *_ in ROWS if state == "open"}

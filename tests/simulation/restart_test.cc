@@ -260,7 +260,7 @@ TEST_F(RestartTest, RestartedSurvivorServesCommittedWritesWithoutItsReplacement)
   }
 }
 
-// An expected failure; see journal/hang40-hung-replacement.md.
+// An expected failure; see journal/bugs/hang40-hung-replacement.md.
 TEST_F(RestartTest, KnownIssueReadOfAWriteInDoubtWaitsForTheReplacement) {
   StartCluster({.storage_host_count = 3});
   cluster_->network().AddDeliveryFilter([this](const Envelope& envelope, Delivery& delivery) {
@@ -279,7 +279,7 @@ TEST_F(RestartTest, KnownIssueReadOfAWriteInDoubtWaitsForTheReplacement) {
   ExpectSuccess(read);
 }
 
-// An expected failure; see journal/wrong23-read-write-vanishes.md.
+// An expected failure; see journal/bugs/wrong23-read-write-vanishes.md.
 TEST_F(RestartTest, KnownIssueWriteThatWasReadWithoutAReplacementVanishesWithItsCopy) {
   StartCluster({.storage_host_count = 2});
   secondary_->Kill();

@@ -8,4 +8,4 @@
 
 **Test.** `AppendThatOutlastsItsTimeoutIsAnnounced`.
 
-**Cost.** The file is treated as after any [interrupted write](../docs/caching.md#interrupted-writes).
+**Cost.** The file is treated as after any [interrupted write](../../docs/caching.md#interrupted-writes).

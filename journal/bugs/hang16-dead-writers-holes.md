@@ -1,6 +1,6 @@
 # HANG16: a hole in a dead writer's last writes is read only after its session expires (open)
 
-**Found by** a model reviewer, in [settled-holes.md](settled-holes.md). Such a read waits 20 to 148 s.
+**Found by** a model reviewer, in [settled-holes.md](../settled-holes.md). Such a read waits 20 to 148 s.
 
 **Cause.** A reader must not return zeros that a write in flight is about to fill, and nothing tells a dead writer from a paused or cut-off one before its session expires.
 

@@ -1,6 +1,6 @@
 # WRONG22: pieces of an abandoned write could land with no notice
 
-**Found by** a model reviewer, in [settled-holes.md](settled-holes.md): the leader's notices for a lost writer end after an assumed 2 minutes.
+**Found by** a model reviewer, in [settled-holes.md](../settled-holes.md): the leader's notices for a lost writer end after an assumed 2 minutes.
 
 **Cause.** A client that was cut off from the leader kept sending and retrying pieces for any length of time.
 

@@ -4,7 +4,7 @@ Found by a model tester.
 
 **How it showed.** After another mount had extended the file with `fallocate` and read the range as zeros, a delayed append landed there. It overwrote no data.
 
-**Cause.** A reader waits for the writes in flight only at a hole that is not [settled](settled-holes.md). The inode's size and another writer's prefix counted as
+**Cause.** A reader waits for the writes in flight only at a hole that is not [settled](../settled-holes.md). The inode's size and another writer's prefix counted as
 settled, although an append had already chosen a lower offset.
 
 **Fix.** An append lock records the inode's size as `append_floor`, until [that append has ended](hang48-append-floor-outlasts-append.md). Above it, only a round settles a hole, and a round waits

@@ -1,6 +1,6 @@
 # HANG17: the loss of one server at peak load stalls writes for over 3 s (open)
 
-- **Found by** the benchmark on 64 separate machines ([docs/scaling.md](../docs/scaling.md)). The slowest checkpoint write took 12.0 s after a partition of 5 s, and 8.7 s
+- **Found by** the benchmark on 64 separate machines ([docs/scaling.md](../../docs/scaling.md)). The slowest checkpoint write took 12.0 s after a partition of 5 s, and 8.7 s
   after a server was destroyed. The target is 3 s.
 - **Cause.** Not traced on real machines. In virtual time, the failover takes 1.5 s, during which the job's writes gather at one group. Its new primary then admits
   them in order of arrival and not of age, and completes them at about half its rate for 0.5 s.
