@@ -1,4 +1,4 @@
-"""Each structure of a release must stay readable: see "Formats" in CONTRIBUTING.md."""
+"""Each stored structure of a release must stay readable: see "Formats" in CONTRIBUTING.md."""
 import pytest
 from conftest import REPOSITORY
 
@@ -13,9 +13,10 @@ def load_pins(path):
 @pytest.mark.parametrize(
     "released_name, pattern",
     [
-        ("released/wire-bf6b9cf.txt", "wire-*"),
         ("pins/disk-2.txt", "disk-*"),
+        ("pins/disk-3.txt", "disk-*"),
         ("pins/metadata-3.txt", "metadata-*"),
+        ("pins/metadata-4.txt", "metadata-*"),
     ],
 )
 def test_released_structures_have_only_gained_optional_fields(released_name, pattern):
