@@ -11,45 +11,72 @@ DIRECTORY = Path(__file__).resolve().parent
 REPOSITORY = DIRECTORY.parents[1]
 TIMEOUT_S = 420
 BUG_EXIT_STATUS = 1
+OPEN_STATES = ("open", "race")
 ROWS = [line.split() for line in (DIRECTORY / "bugs.txt").read_text().splitlines() if line[:1].isalpha()]
-SCRIPT_ROWS = [
-    row for row in ROWS if "::" not in row[2] and (row[1] != "manual" or "FAIRFS_MANUAL_FINDS" in os.environ)
-]
+
+
+class BugShownError(AssertionError):
+    """A script has run to its end, and its verdict is that the bug shows."""
 
 
 def get_script_path(name):
     return DIRECTORY / "scripts" / (name.replace("/", "/test_") + ".py")
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="the scripts use mounts, namespaces and other uids")
-@pytest.mark.parametrize("row", SCRIPT_ROWS, ids=lambda row: "-".join([row[0], *row[2:]]))
-def test_script(row, tmp_path):
-    bug_id, state, name, *arguments = row
-    script = get_script_path(name)
+def make_parameter(bug_id, state, name, *arguments):
+    marks = [pytest.mark.manual] if state == "manual" else []
+    if state in OPEN_STATES:
+        reason = f"{bug_id} is open"
+        marks.append(pytest.mark.xfail(raises=BugShownError, strict=state == "open", reason=reason))
+    return pytest.param(name, arguments, marks=marks, id="-".join([bug_id, name, *arguments]))
+
+
+def run_script(script, arguments, output_path):
+    """Raise BugShownError if `script` shows its bug, and AssertionError if it crashes or times out."""
     environment = {"FAIRFS_BUILD": str(REPOSITORY / "build"), **os.environ, "FAIRFS_SOURCE": str(REPOSITORY)}
     # SIGINT lets the script stop its cluster. A file instead of a pipe, because daemons inherit it.
     command = ["timeout", "--signal=INT", "--kill-after=30", str(TIMEOUT_S), sys.executable, "-B", script]
-    with open(tmp_path / "output", "w+", errors="replace") as log:
+    with open(output_path, "w") as log:
         exit_status = subprocess.call(
-            command + arguments, env=environment, stdin=subprocess.DEVNULL, stdout=log, stderr=log
+            [*command, *arguments], env=environment, stdin=subprocess.DEVNULL, stdout=log, stderr=log
         )
-        log.seek(0)
-        output = log.read()
-    if state == "open" and exit_status != 0:
-        if exit_status == BUG_EXIT_STATUS and f'File "{script}"' not in output:
-            pytest.xfail(f"{bug_id} is open")
-        pytest.skip(f"the script gave no verdict on {bug_id}: exit status {exit_status}, {output[-300:]}")
-    assert exit_status == 0, output
+    output = output_path.read_text(errors="replace")
+    # The interpreter also exits with 1 after an uncaught exception.
+    if exit_status == BUG_EXIT_STATUS and f'File "{script}"' not in output:
+        raise BugShownError(output)
+    assert exit_status == 0, f"the script gave no verdict, and exited with {exit_status}:\n{output}"
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="the scripts use mounts, namespaces and other uids")
+@pytest.mark.parametrize("name, arguments", [make_parameter(*row) for row in ROWS if "::" not in row[2]])
+def test_script(name, arguments, tmp_path):
+    run_script(get_script_path(name), arguments, tmp_path / "output")
+
+
+@pytest.mark.parametrize(
+    "source, error_type",
+    [("exit(1)", BugShownError), ("exit(2)", AssertionError), ("import missing_module", AssertionError)],
+)
+def test_crash_is_no_verdict(source, error_type, tmp_path):
+    (tmp_path / "script.py").write_text(source)
+    with pytest.raises(AssertionError) as failure:
+        run_script(tmp_path / "script.py", [], tmp_path / "output")
+    assert failure.type is error_type
 
 
 def test_table_names_existing_tests():
     for _, state, name, *_ in ROWS:
-        assert state in ("open", "fixed", "manual")
+        assert state in (*OPEN_STATES, "fixed", "manual")
         path, _, test_name = name.partition("::")
         assert test_name in (REPOSITORY / path if test_name else get_script_path(name)).read_text()
+
+
+def test_table_names_every_script():
+    scripts = {get_script_path(name) for _, _, name, *_ in ROWS}
+    assert set(DIRECTORY.glob("scripts/*/test_*.py")) - scripts == set()
 
 
 def test_known_issues_list_exactly_the_open_bugs():
     section = (REPOSITORY / "docs/known-issues.md").read_text()
     listed_ids = set(re.findall(r"\b(?:LOSS|WRONG|SEC|HANG|SHARE|OTHER)\d+\b", section))
-    assert listed_ids == {bug_id for bug_id, state, *_ in ROWS if state == "open"}
+    assert listed_ids == {bug_id for bug_id, state, *_ in ROWS if state in OPEN_STATES}

@@ -1,7 +1,7 @@
 """`disk drain --server` must finish on a server with 60 disks.
 
 The bug needs the command's 60 mode changes to span three of the leader's 50 ms planning rounds, so it may not
-show with a very fast etcd; test_overlapping_drains_never_finish.py does not depend on that. The control
+show with a very fast etcd; MembershipControllerTest does not depend on that. The control
 drains one disk at a time.
 """
 import sys
