@@ -1,7 +1,7 @@
 // Runs a workload file on the production client, metadata and storage code in virtual time:
 //   workload_model WORKLOAD.toml OUTPUT_DIRECTORY [KEY=VALUE ...]
-// The result is deterministic and independent of the machine's load, and has no CPU cost. Barriers, activity
-// schedules other than start_s and stop_s are ignored. A fault that stops a server only disconnects it.
+// The result is deterministic and independent of the machine's load, and has no CPU cost. The keys on_s
+// and off_s are ignored. A fault that stops a server only disconnects it.
 // Clients write zeros. The extra key round_trip_ms sets the network's delay, and late_timers=true delays the
 // servers' timers as a busy machine does.
 #include <absl/strings/numbers.h>
@@ -12,6 +12,7 @@
 #include <filesystem>
 
 #include "bench/disk_files.h"
+#include "bench/job_context.h"
 #include "bench/physical_limit.h"
 #include "bench/report.h"
 #include "fakes/manual_executor.h"
@@ -56,7 +57,9 @@ class ModelJob {
         spec_(std::move(spec)),
         index_(index),
         random_(seed),
-        zeros_(spec_.request_size) {
+        zeros_(spec_.request_size),
+        barrier_([&executor](Task task) { executor.Post(std::move(task)); }, spec_.barrier_every,
+                 spec_.process_count) {
     for (uint32_t rank = 0; rank < spec_.process_count; ++rank) {
       ClientCore& client =
           rank % spec_.processes_per_client == 0 ? cluster.AddClient() : cluster.GetLastClient();
@@ -101,8 +104,12 @@ class ModelJob {
   }
 
   void PlanRequest(Process& process) {
-    PlannedRequest request = process.generator.GenerateRequest();
-    while (request.length == 0) request = process.generator.GenerateRequest();
+    PlannedRequest request;
+    while ((request = process.generator.GenerateRequest()).length == 0) barrier_.CompleteStep(request.step);
+    barrier_.RunWhenReleased(request.step, [this, &process, request] { ScheduleRequest(process, request); });
+  }
+
+  void ScheduleRequest(Process& process, const PlannedRequest& request) {
     const TimePoint time = spec_.rate_per_s > 0 ? arrival_time_ += DrawDelay(1 / spec_.rate_per_s)
                                                 : std::max(executor_.GetTime(), arrival_time_) +
                                                       DrawDelay(spec_.think_ms / 1000);
@@ -165,6 +172,7 @@ class ModelJob {
                         static_cast<uint32_t>(request.length), process.rank, index_, request.is_write,
                         result ? TraceStatus::kOk : TraceStatus::kError});
       --pending_count_;
+      barrier_.CompleteStep(request.step);
       PlanRequest(process);
     };
     const std::span data(zeros_.data(), request.length);
@@ -180,6 +188,7 @@ class ModelJob {
   const uint16_t index_;
   SplitMixRandom random_;
   std::vector<char> zeros_;
+  StepBarrier barrier_;
   std::vector<Process> processes_;
   std::map<uint32_t, uint32_t> close_counts_;
   uint32_t completed_file_count_ = 0;

@@ -33,14 +33,15 @@ void StepBarrier::CompleteStep(uint64_t step) {
     completed_counts_.erase(current_round_++);
   }
   while (!waiters_.empty() && waiters_.begin()->first <= current_round_) {
-    pool_.Post(std::move(waiters_.extract(waiters_.begin()).mapped()));
+    post_(std::move(waiters_.extract(waiters_.begin()).mapped()));
   }
 }
 
 JobContext::JobContext(JobSpec job_spec, JobAssignment job_assignment)
     : spec(std::move(job_spec)),
       assignment(std::move(job_assignment)),
-      barrier(timers, spec.barrier_every, assignment.process_count),
+      barrier([this](Task task) { timers.Post(std::move(task)); }, spec.barrier_every,
+              assignment.process_count),
       random_(~assignment.seed + assignment.first_process),
       last_arrival_(spec.schedule.start) {}
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <map>
 #include <mutex>
 
@@ -43,16 +44,16 @@ struct JobAssignment {
 // Releases the steps of each round once all processes have completed the previous round. Thread-safe.
 class StepBarrier {
  public:
-  // A zero `steps_per_round` disables the barrier.
-  StepBarrier(ThreadPool& pool, uint64_t steps_per_round, uint64_t process_count)
-      : pool_(pool), steps_per_round_(steps_per_round), process_count_(process_count) {}
+  // A zero `steps_per_round` disables the barrier. `post` must run its task later.
+  StepBarrier(std::function<void(Task)> post, uint64_t steps_per_round, uint64_t process_count)
+      : post_(std::move(post)), steps_per_round_(steps_per_round), process_count_(process_count) {}
 
-  // Runs `task` at once or, later, on the pool.
+  // Runs `task` at once or, later, through `post`.
   void RunWhenReleased(uint64_t step, Task task);
   void CompleteStep(uint64_t step);
 
  private:
-  ThreadPool& pool_;
+  const std::function<void(Task)> post_;
   const uint64_t steps_per_round_;
   const uint64_t process_count_;
   std::mutex mutex_;
