@@ -2,11 +2,8 @@
 import contextlib
 import datetime
 import errno
-import fnmatch
-import glob
 import os
 import posixpath
-import re
 import shutil
 import stat
 from collections import Counter
@@ -21,6 +18,14 @@ from fsspec.utils import other_paths
 
 from fairfs._buffered import BufferedFile, Reader
 from fairfs._library import ResolvedPath, map_concurrently
+from fairfs._patterns import (
+    expand_patterns,
+    glob_with_negation,
+    has_pattern_characters,
+    has_trailing_slash,
+    list_paths,
+    select_directories,
+)
 from fairfs.client import Client
 from fairfs.file import File
 from fairfs.records import Attributes
@@ -31,8 +36,6 @@ _TYPE_NAMES = {stat.S_IFREG: "file", stat.S_IFDIR: "directory", stat.S_IFLNK: "l
 _MAX_CONCURRENT_FILE_COUNT = 32
 _MAX_SYMLINK_COUNT = 40
 _BUFFER_SIZE = 1 << 20
-_PATTERN_TOKEN = re.compile(r"\[(?:![^/]|[^!/])[^\]/]*\]|\*\*/?|.", re.DOTALL)
-_WILDCARD_EXPRESSIONS = {"**/": "(?:.*/)?", "**": ".*", "*": "[^/]*", "/": "/"}
 
 
 class ReadError(RuntimeError):
@@ -69,64 +72,6 @@ def _describe_entry(path: str, attributes: Attributes) -> dict[str, Any]:
         "ino": attributes.inode,
         "mtime": attributes.modification_time_ns / 1e9,
     }
-
-
-def _list_paths(path: Any) -> list[Any]:
-    return list(path) if isinstance(path, (list, tuple, set)) else [path]
-
-
-def _has_pattern_characters(path: Any) -> bool:
-    return any(glob.has_magic(os.fspath(item)) for item in _list_paths(path))
-
-
-def _is_character_class(token: str) -> bool:
-    return token.startswith("[")  # fsspec takes an unclosed bracket for a class too.
-
-
-def _glob_with_negation(find_matches: Callable[[str], Any], pattern: str) -> Any:
-    """`find_matches` is fsspec's `glob`, which in 2022.11 takes `[!g]` for `!` or `g`, and `[?]` for `.`."""
-    tokens = _PATTERN_TOKEN.findall(re.sub("/+", "/", pattern))
-    if "?" not in tokens and not any(map(_is_character_class, tokens)):  # Its `?` also matches a slash.
-        return find_matches(pattern)
-    matches = find_matches("".join("?" if _is_character_class(token) else token for token in tokens))
-    expression = "".join(
-        _WILDCARD_EXPRESSIONS.get(token) or "(?!/)" + re.sub(r"\\[Zz]$", "", fnmatch.translate(token))
-        for token in tokens
-    )
-    paths = [path for path in matches if re.fullmatch(expression, path, re.DOTALL)]
-    return {path: matches[path] for path in paths} if isinstance(matches, dict) else paths
-
-
-def _match_pattern(filesystem: AbstractFileSystem, path: str) -> list[str]:
-    """The longest prefix of `path` that exists is literal. The rest is a pattern if it has a `*` or `?`."""
-    has_entry = os.path.lexists if isinstance(filesystem, LocalFileSystem) else filesystem.lexists
-    if not re.search("[*?]", path):
-        return [path]
-    prefix = path
-    while glob.has_magic(prefix) and not has_entry(prefix):
-        prefix = posixpath.dirname(prefix)
-    suffix = path.removeprefix(prefix)
-    if not re.search("[*?]", suffix):
-        return [path]
-    # fsspec's patterns have no escape character.
-    matches = _glob_with_negation(filesystem.glob, re.sub(r"[*\[]", "?", prefix) + suffix)
-    return [match for match in matches if match.startswith(prefix)]
-
-
-def _expand_patterns(
-    filesystem: AbstractFileSystem, path: Any, recursive: bool = False, max_depth: int | None = None
-) -> list[str]:
-    """Unlike fsspec's `expand_path`, this does not take the Zarr store `run[1]` for a pattern of `run1`."""
-    paths: set[str] = set()
-    for item in _list_paths(path):
-        for match in _match_pattern(filesystem, filesystem._strip_protocol(item)):
-            if recursive:
-                paths.update(filesystem.find(match, maxdepth=max_depth, withdirs=True))
-            if not recursive or filesystem.exists(match):
-                paths.add(match)
-    if not paths:
-        raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), path)
-    return sorted(paths)
 
 
 class _Move(NamedTuple):
@@ -168,10 +113,10 @@ def _transfer_pairs(
     """fsspec 2022.11 sorts the sources but not the destinations, which swaps the files' contents."""
     callback = Callback.as_callback(options.pop("callback", None))
     max_depth = options.pop("maxdepth", None)
-    paths = [path for source in sources for path in _expand_patterns(source_filesystem, source)]
+    paths = [path for source in sources for path in expand_patterns(source_filesystem, source)]
     if len(paths) != len(destinations):
         raise ValueError(f"there are {len(paths)} sources but {len(destinations)} destinations")
-    if recursive and not set(paths).issuperset(_expand_patterns(source_filesystem, paths, True, max_depth)):
+    if recursive and not set(paths).issuperset(expand_patterns(source_filesystem, paths, True, max_depth)):
         raise ValueError("the list of destinations does not cover the entries of a source directory")
     callback.set_size(len(paths))
     for source, destination in callback.wrap(list(zip(paths, destinations))):
@@ -244,6 +189,16 @@ class FairfsFileSystem(AbstractFileSystem):
             return False
         return True
 
+    def islink(self, path: str) -> bool:
+        attributes = self._find_attributes(self._strip_protocol(path), follow_symlink=False)
+        return attributes is not None and stat.S_ISLNK(attributes.mode)
+
+    def _check_trailing_slashes(self, paths: Any) -> None:
+        """fsspec drops a trailing slash, and would then remove or replace a file of that name."""
+        for path in filter(has_trailing_slash, list_paths(paths)):
+            if self._get_type(path) not in (None, "directory"):
+                raise NotADirectoryError(errno.ENOTDIR, os.strerror(errno.ENOTDIR), os.fspath(path))
+
     def isfile(self, path: str) -> bool:
         return self._get_type(path) == "file"
 
@@ -268,6 +223,7 @@ class FairfsFileSystem(AbstractFileSystem):
         self.client.remove_directory(self._strip_protocol(path))
 
     def rm_file(self, path: str) -> None:
+        self._check_trailing_slashes(path)
         try:
             self.client.unlink(self._strip_protocol(path))
         except IsADirectoryError:
@@ -275,7 +231,8 @@ class FairfsFileSystem(AbstractFileSystem):
 
     def rm(self, path: Any, recursive: bool = False, maxdepth: int | None = None) -> None:
         """Unlike fsspec's default, this removes a symlink itself, and nothing in its target."""
-        paths = _expand_patterns(self, path)
+        self._check_trailing_slashes(path)
+        paths = expand_patterns(self, path)
         missing_count = 0
         for entry_path in sorted(paths, reverse=True):
             try:
@@ -292,17 +249,18 @@ class FairfsFileSystem(AbstractFileSystem):
         def find_matches(pattern: str) -> Any:
             return AbstractFileSystem.glob(self, pattern, *arguments, **options)
 
-        if not re.search(r"[\[?]", os.fspath(path)):
+        if not has_pattern_characters(path):
             return find_matches(path)
-        return _glob_with_negation(find_matches, self._strip_protocol(path))
+        matches = glob_with_negation(find_matches, self._strip_protocol(path))
+        return select_directories(self, matches) if has_trailing_slash(path) else matches
 
     def expand_path(
         self, path: Any, recursive: bool = False, maxdepth: int | None = None, **options: Any
     ) -> Any:
         """fsspec's `copy` and `get` find their sources with this."""
-        if not _has_pattern_characters(path):
+        if not has_pattern_characters(path):
             return super().expand_path(path, recursive, maxdepth, **options)
-        return _expand_patterns(self, path, recursive, maxdepth)
+        return expand_patterns(self, path, recursive, maxdepth)
 
     def copy(
         self, path1: Any, path2: Any, recursive: bool = False, *arguments: Any, **options: Any
@@ -334,10 +292,10 @@ class FairfsFileSystem(AbstractFileSystem):
         if _are_paired(lpath, rpath):
             options["callback"] = callback
             return _transfer_pairs(self.put_file, local_filesystem, lpath, rpath, recursive, options)
-        absolute_paths = [local_filesystem._strip_protocol(item) for item in _list_paths(lpath)]
-        if not _has_pattern_characters(absolute_paths):
+        absolute_paths = [local_filesystem._strip_protocol(item) for item in list_paths(lpath)]
+        if not has_pattern_characters(absolute_paths):
             return super().put(lpath, rpath, recursive=recursive, callback=callback, **options)
-        sources = _expand_patterns(local_filesystem, absolute_paths, recursive, options.pop("maxdepth", None))
+        sources = expand_patterns(local_filesystem, lpath, recursive, options.pop("maxdepth", None))
         if isinstance(rpath, list):
             destinations = rpath
         else:
@@ -346,7 +304,7 @@ class FairfsFileSystem(AbstractFileSystem):
             if len(sources) > 1:
                 is_nested = is_directory and sources[0] == os.path.commonpath(sources)
                 destinations = other_paths(sources, destinations[0], exists=is_nested)
-            elif is_directory or os.fspath(rpath).endswith("/"):
+            elif is_directory or has_trailing_slash(rpath):
                 destinations = [posixpath.join(destinations[0], os.path.basename(sources[0]))]
         callback.set_size(len(sources))
         for source, destination in callback.wrap(list(zip(sources, destinations, strict=True))):
@@ -375,31 +333,55 @@ class FairfsFileSystem(AbstractFileSystem):
             attributes.change_time_ns <= status.st_ctime_ns <= self.client.stat(path).change_time_ns
         )
 
-    def _is_symlink_to(self, path: str, target: str) -> bool:
+    def _check_symlink_may_replace(self, source: str, destination: str) -> None:
+        """A symlink replaces a file only if it is known to lead elsewhere, also through any mount."""
         with _suppress_path_errors():
-            attributes = self.client.stat(target, follow_symlink=False)
-            if stat.S_ISLNK(attributes.mode) or not self._is_symlink(path):
-                return False
+            replaced = self.client.stat(destination, follow_symlink=False)
+            if not stat.S_ISREG(replaced.mode) or not self._is_symlink(source):
+                return
+            target = None
             with _suppress_path_errors():
-                if self.client.stat(path).inode == attributes.inode:
-                    return True
-            local_path = self._expand_to_absolute_symlink(path)
-            return local_path is not None and self._is_mounted_at(local_path, target)
-        return False
+                target = self.client.stat(source)
+            outside_path = self._find_outside_path(source)
+            is_local = outside_path is not None and outside_path[0] == "/" and os.path.exists(outside_path)
+            if (target and target.inode == replaced.inode) or (
+                is_local and self._is_mounted_at(outside_path, destination)
+            ):
+                raise shutil.SameFileError(errno.EINVAL, "the source is a symlink to the destination", source)
+            if outside_path is not None and not is_local and not (target and outside_path[0] == "/"):
+                message = "the source may be a symlink to the destination; remove the destination first"
+                raise shutil.SameFileError(errno.EINVAL, message, source)
 
-    def _expand_to_absolute_symlink(self, path: str) -> str | None:
-        """Return the local path at which the kernel continues after the first absolute symlink in `path`."""
-        parent, names, symlink_count = "/", path.split("/"), 0
-        while names and symlink_count < _MAX_SYMLINK_COUNT:
-            entry = posixpath.join(parent, names.pop(0))
-            if not self._is_symlink(entry):
-                parent = entry
-                continue
-            target = self.client.read_link(entry)
-            if target.startswith("/"):
-                return posixpath.join(target, *names)
-            names[:0] = target.split("/")
-            symlink_count += 1
+    def _find_outside_path(self, path: str) -> str | None:
+        """Return the rest of the path at which the kernel leaves a mount when it follows the symlink `path`.
+
+        It is absolute, or begins with `..` and is relative to the mount point.
+        """
+        parents: list[str] = []
+        *names, last_name = path.split("/")
+        is_in_target, symlink_count = False, 0  # The client resolves the directory inside the file system.
+        with _suppress_path_errors():
+            while (names or not is_in_target) and symlink_count <= _MAX_SYMLINK_COUNT:
+                if not names:
+                    names, is_in_target = [last_name], True
+                name = names.pop(0)
+                entry = "/".join(["", *parents, name])
+                if name == "..":
+                    if is_in_target and not parents:
+                        return "/".join([name, *names])
+                    del parents[-1:]
+                elif name in ("", "."):
+                    continue
+                elif not self._is_symlink(entry):
+                    parents.append(name)
+                else:
+                    target = self.client.read_link(entry)
+                    if target.startswith("/"):
+                        if is_in_target:
+                            return "/".join([target, *names])
+                        parents = []
+                    names[:0] = target.split("/")
+                    symlink_count += 1
         return None
 
     def _is_symlink(self, path: str) -> bool:
@@ -418,6 +400,7 @@ class FairfsFileSystem(AbstractFileSystem):
 
     def mv(self, path1: Any, path2: Any, recursive: bool = False, **options: Any) -> None:
         """Move by atomic renames only. fsspec's default copies, and then removes whatever the source has."""
+        self._check_trailing_slashes(list_paths(path1) + list_paths(path2))
         moves = self._plan_moves(path1, path2)
         _check_moves(moves)
         for move in moves:
@@ -464,9 +447,9 @@ class FairfsFileSystem(AbstractFileSystem):
             return [_Move(*paths) for paths in zip(sources, self._strip_protocol(list(path2)), strict=True)]
         destination = self._strip_protocol(path2)
         if len(sources) == 1:
-            is_into_directory = os.fspath(path2).endswith("/")
+            is_into_directory = has_trailing_slash(path2)
             if sources[0] == self._strip_protocol(path1) and self._is_real_directory(sources[0]):
-                is_into_directory &= self.isdir(destination) and not os.fspath(path1).endswith("/")
+                is_into_directory &= self.isdir(destination) and not has_trailing_slash(path1)
             else:
                 is_into_directory |= self.isdir(destination)
             if not is_into_directory:
@@ -484,14 +467,13 @@ class FairfsFileSystem(AbstractFileSystem):
     def _find_move_sources(self, path: Any) -> list[str]:
         if isinstance(path, (list, tuple)):
             return [source for item in path for source in self._find_move_sources(item)]
-        return _expand_patterns(self, path)
+        return expand_patterns(self, path)
 
     def _move_entry(
         self, source: str, destination: str, follows_symlink: bool, source_inodes: tuple[int, ...] = ()
     ) -> None:
         """Rename, or merge a directory into an existing one, as fsspec's `copy` does."""
-        if self._is_symlink_to(source, destination):
-            raise shutil.SameFileError(errno.EINVAL, "the source is a symlink to the destination", source)
+        self._check_symlink_may_replace(source, destination)
         try:
             return self.client.rename(source, destination)
         except OSError as error:
@@ -536,7 +518,12 @@ class FairfsFileSystem(AbstractFileSystem):
             while data := source.read(self.blocksize):
                 destination.write(data)
 
+    def open(self, path: str, *arguments: Any, **options: Any) -> Any:
+        self._check_trailing_slashes(path)
+        return super().open(path, *arguments, **options)
+
     def _open_raw(self, path: str, mode: str) -> File:
+        self._check_trailing_slashes(path)
         try:
             return self.client.open(self._strip_protocol(path), mode)
         except FileNotFoundError:
@@ -568,7 +555,7 @@ class FairfsFileSystem(AbstractFileSystem):
 
     def cat(self, path: Any, recursive: bool = False, on_error: str = "raise", **options: Any) -> Any:
         """`on_error` covers only missing files: Zarr would fill in a chunk that failed for another reason."""
-        paths = _expand_patterns(self, path, recursive)
+        paths = expand_patterns(self, path, recursive)
         if not isinstance(path, list) and paths == [self._strip_protocol(path)]:
             with _convert_to_read_error(IsADirectoryError):
                 return self.cat_file(path, **options)
