@@ -5,5 +5,5 @@
 - **Fix.** If the temporary file is gone and the destination has its inode, the copy counts as complete. The signal handlers stay until the exit.
 - **Test.** `test_exit_status_of_an_interrupted_put_tells_whether_it_replaced_the_file`. The second cause has no test.
 - **Cost.** One more request after such a failure.
-- **Still open.** If no leader answers for 5 s after the signal, `put` exits with 1 and an unknown outcome. It may have replaced the file or left a `.part` file, although the manual promises the old file
-  (`test_put_that_is_interrupted_without_a_leader_leaves_the_old_file`, expected to fail). Only a leader knows the outcome, so a fix would have to ignore the signal until one answers. That was not tried.
+- **Without a leader,** `put` exited with 1 after 5 s although the rename may have taken effect. Only a leader knows that, so `put` now says so and waits for one, if it has sent the rename.
+  A further signal then kills it, which gives no exit status of 1. A failure that may leave a `.part` file names it (`test_put_that_is_interrupted_without_a_leader_waits_for_the_outcome`).

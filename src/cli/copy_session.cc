@@ -59,25 +59,6 @@ uint32_t GetKeptSetIdBits(const FileAttributes& source, const FileAttributes& co
   return source.mode & ((source.uid == copy.uid ? S_ISUID : 0) | (source.gid == copy.gid ? S_ISGID : 0));
 }
 
-Result<std::string> ExpandToAbsoluteSymlink(Client& client, std::string path) {
-  constexpr int kMaxSymlinkCount = 40;
-  int symlink_count = 0;
-  for (size_t begin = path.find_first_not_of('/');
-       begin != std::string::npos && symlink_count < kMaxSymlinkCount;) {
-    const size_t end = std::min(path.find('/', begin), path.size());
-    const Result<std::string> target = client.ReadLink(path.substr(0, end));
-    if (!target) {
-      if (target.error().code != ErrorCode::kInvalidArgument) return ForwardError(target);
-      begin = path.find_first_not_of('/', end);
-      continue;
-    }
-    if (target->starts_with('/')) return *target + path.substr(end);
-    path.replace(begin, end - begin, *target);
-    ++symlink_count;
-  }
-  return MakeError(ErrorCode::kNotFound, "{} has no absolute symlink", path);
-}
-
 Result<bool> IsSameFile(Client& client, const LocalPath& local, const PathReference& remote,
                         bool follows_remote_symlink, const CallOptions& options) {
   const StatRequest request{.path = remote, .follow_symlink = follows_remote_symlink};

@@ -99,9 +99,6 @@ uint32_t GetKeptSetIdBits(const FileAttributes& source, const FileAttributes& co
 // would lose the position and the flags of the descriptor.
 std::optional<int> FindNamedDescriptor(const std::string& path);
 
-// Returns the local path at which the kernel continues to resolve `path` after its first absolute symlink.
-Result<std::string> ExpandToAbsoluteSymlink(Client& client, std::string path);
-
 // Returns whether `local` resolves, through a mount, to the file `remote`. An invalid path names no file.
 Result<bool> IsSameFile(Client& client, const LocalPath& local, const PathReference& remote,
                         bool follows_remote_symlink, const CallOptions& options);

@@ -5,6 +5,7 @@
 
 #include "cli/attribute_text.h"
 #include "cli/copy_session.h"
+#include "cli/symlink_check.h"
 #include "client/threaded_client.h"
 #include "client/tree_remover.h"
 
@@ -161,18 +162,15 @@ Result<void> CheckNotSymlinkTo(Client& client, const std::string& source, const 
   if (!replaced) return ignore_path_error(replaced);
   const Result<FileAttributes> moved = client.Stat(source, /*follow_symlink=*/false);
   if (!moved) return ignore_path_error(moved);
-  if (moved->type != FileType::kSymlink) return {};
-  const Result<FileAttributes> target = client.Stat(source);
-  if (!target) FAIRFS_RETURN_IF_ERROR(ignore_path_error(target));
-  if (!target || target->inode != replaced->inode) {
-    const Result<std::string> local_path = ExpandToAbsoluteSymlink(client, source);
-    if (!local_path) return ignore_path_error(local_path);
-    const Result<bool> is_same = IsSameFile(client, {.name = *local_path}, {.path = destination},
-                                            /*follows_remote_symlink=*/false, {});
-    if (!is_same) return ForwardError(is_same);
-    if (!*is_same) return {};
-  }
-  return MakeError(ErrorCode::kInvalidArgument, "the source is a symlink to the destination");
+  if (moved->type != FileType::kSymlink || replaced->type != FileType::kRegular) return {};
+  const FileId replaced_id{replaced->inode};
+  return CheckSymlinkMayReplace(client, source,
+                                {.matches_inode = [&](FileId id) { return id == replaced_id; },
+                                 .matches_local_path =
+                                     [&](const std::string& path) {
+                                       return IsSameFile(client, {.name = path}, {replaced_id},
+                                                         /*follows_remote_symlink=*/false, {});
+                                     }});
 }
 
 Result<void> MovePath(Client& client, const CopyArguments& arguments) {

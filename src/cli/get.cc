@@ -11,6 +11,7 @@
 #include <iostream>
 
 #include "cli/copy_session.h"
+#include "cli/symlink_check.h"
 #include "client/threaded_client.h"
 #include "common/buffer.h"
 #include "common/file_descriptor.h"
@@ -48,16 +49,6 @@ Result<void> CheckSystemCall(int status, std::string_view action, const std::str
 // Closing any duplicate reports the delayed write errors of a network file system.
 Result<void> FlushOutput(const FileDescriptor& output, const std::string& path) {
   return CheckSystemCall(close(dup(output.get())), "write", path);
-}
-
-// Returns whether `target` of the symlink `remote` leaves the root, and continues with the end of `local`.
-bool MayLeadOutOfMountTo(const std::string& target, const std::string& remote, const std::string& local) {
-  namespace fs = std::filesystem;
-  std::string path = (fs::path(remote).relative_path().parent_path() / target).lexically_normal();
-  if (!path.starts_with("../")) return false;
-  while (path.starts_with("../")) path.erase(0, std::strlen("../"));
-  std::error_code error;
-  return fs::canonical(local, error).native().ends_with("/" + path);
 }
 
 struct LocalDirectory {
@@ -189,27 +180,28 @@ class Downloader {
         symlinkat(reply->target.c_str(), temporary.directory, temporary.name.c_str()), "create", local.text));
     struct stat replaced {};
     if (fstatat(local.directory, local.name.c_str(), &replaced, AT_SYMLINK_NOFOLLOW) != 0 ||
-        S_ISLNK(replaced.st_mode))
+        !S_ISREG(replaced.st_mode))
       return {};
-    constexpr std::string_view kProblem = "the source is a symlink to the destination";
-    const Result<std::string> target_path = ExpandToAbsoluteSymlink(client_, remote.text);
-    if (!target_path && ClassifyError(target_path.error().code) != ErrorClass::kPermanent)
-      return ForwardError(target_path);
-    struct stat target {};
-    if (target_path && stat(target_path->c_str(), &target) == 0 && target.st_dev == replaced.st_dev &&
-        target.st_ino == replaced.st_ino)
-      return MakeError(ErrorCode::kInvalidArgument, "{}", kProblem);
-    // A relative target can also leave the mount. Only one inside the tree is replaced by the copy too.
+    const auto is_replaced = [&](int directory, const std::string& path) {
+      struct stat status {};
+      return fstatat(directory, path.c_str(), &status, 0) == 0 && status.st_dev == replaced.st_dev &&
+             status.st_ino == replaced.st_ino;
+    };
+    FAIRFS_RETURN_IF_ERROR(CheckSymlinkMayReplace(
+        client_, remote.text,
+        {.matches_inode =
+             [&](FileId id) {
+               return IsSameFile(client_, local, {id}, /*follows_remote_symlink=*/false, session_.options());
+             },
+         .matches_local_path = [&](const std::string& path) { return is_replaced(AT_FDCWD, path); }}));
+    // The copy of the symlink can also lead to the file, unless this command replaces its target too.
     const bool is_target_copied =
-        !target_path && reply->target.find("..") == std::string::npos &&
+        !reply->target.starts_with('/') && reply->target.find("..") == std::string::npos &&
         GetRuntime(client_).CallMetadata(StatRequest{.path = remote.reference, .follow_symlink = true},
                                          session_.options());
-    if (!is_target_copied && fstatat(temporary.directory, temporary.name.c_str(), &target, 0) == 0 &&
-        target.st_dev == replaced.st_dev && target.st_ino == replaced.st_ino)
-      return MakeError(ErrorCode::kInvalidArgument, "{}", kProblem);
-    if (MayLeadOutOfMountTo(reply->target, remote.text, local.text))
-      return MakeError(ErrorCode::kInvalidArgument, "{}", kProblem);
-    return CheckDistinct(local, remote.reference, kProblem);
+    if (!is_target_copied && is_replaced(temporary.directory, temporary.name))
+      return tl::unexpected(MakeSymlinkToDestinationError());
+    return {};
   }
 
   Result<void> CheckDistinct(const LocalPath& local, const PathReference& remote, std::string_view problem) {

@@ -10,6 +10,7 @@
 #include <iostream>
 
 #include "cli/copy_session.h"
+#include "cli/symlink_check.h"
 #include "client/threaded_client.h"
 #include "common/buffer.h"
 #include "common/file_descriptor.h"
@@ -210,7 +211,14 @@ class Uploader {
   }
 
   Result<void> PutSymlink(const LocalPath& local, const RemotePath& remote) {
-    FAIRFS_RETURN_IF_ERROR(CheckDistinct(local, remote, "the source is a symlink to the destination"));
+    FAIRFS_RETURN_IF_ERROR(CheckDistinct(local, remote, MakeSymlinkToDestinationError().message));
+    if (faccessat(local.directory, local.name.c_str(), F_OK, 0) != 0) {
+      const Result<FileAttributes> replaced = runtime_.CallMetadata(
+          StatRequest{.path = remote.reference, .follow_symlink = false}, session_.options());
+      if (!replaced && replaced.error().code != ErrorCode::kNotFound) return ForwardError(replaced);
+      if (replaced && replaced->type == FileType::kRegular)
+        return AddPathToError(remote.text, Result<void>(tl::unexpected(MakeUnknownSymlinkTargetError())));
+    }
     std::string target(kMaxPathLength + 1, '\0');
     const ssize_t length = readlinkat(local.directory, local.name.c_str(), target.data(), target.size());
     if (length < 0) return MakeSystemError(errno, "cannot read the symlink " + local.text);
@@ -307,14 +315,17 @@ class Uploader {
   // Renames `temporary` to `remote` if it has been written, and otherwise removes it.
   Result<void> Publish(const PathReference& temporary, const RemotePath& remote,
                        const Result<FileId>& written) {
-    Result<void> renamed = written ? Send(RenameRequest{{}, temporary, remote.reference}, session_.options())
-                                   : ForwardError(written);
+    Result<void> renamed = written ? session_.CheckInterruption() : ForwardError(written);
+    const bool is_rename_sent = renamed.has_value();
+    if (is_rename_sent) renamed = Send(RenameRequest{{}, temporary, remote.reference}, session_.options());
     if (!renamed) {
+      const bool waits_for_leader = is_rename_sent && !session_.CheckInterruption();
       // Once `temporary` is gone, an abandoned rename has either taken effect or never will.
-      const Result<void> removed = Send(RemoveRequest{.path = temporary}, kCleanupOptions);
-      if (written && !removed && removed.error().code == ErrorCode::kNotFound) {
-        const Result<FileAttributes> current =
-            runtime_.CallMetadata(StatRequest{.path = remote.reference}, kCleanupOptions);
+      const auto removed = CallForCleanup(RemoveRequest{.path = temporary}, waits_for_leader);
+      if (!removed && ClassifyError(removed.error().code) != ErrorClass::kPermanent) {
+        renamed.error().message += fmt::format("; {} may remain", GetBaseName(temporary.path));
+      } else if (is_rename_sent && !removed && removed.error().code == ErrorCode::kNotFound) {
+        const auto current = CallForCleanup(StatRequest{.path = remote.reference}, waits_for_leader);
         if (current && FileId{current->inode} == *written) renamed = {};
       }
     }
@@ -322,10 +333,25 @@ class Uploader {
     return AddPathToError(remote.text, std::move(renamed));
   }
 
+  // Only a leader knows the outcome of an interrupted rename, and the exit status must tell it.
+  template <typename Request>
+  Result<typename Request::Reply> CallForCleanup(const Request& request, bool waits_for_leader) {
+    Result<typename Request::Reply> reply = runtime_.CallMetadata(request, kCleanupOptions);
+    if (reply || !waits_for_leader || ClassifyError(reply.error().code) == ErrorClass::kPermanent)
+      return reply;
+    std::call_once(leader_wait_flag_, [&] {
+      session_.RestoreSignalActions();
+      std::cerr << "waiting for a metadata leader to tell whether the destination was replaced; another "
+                   "signal ends the command\n";
+    });
+    return runtime_.CallMetadata(request);
+  }
+
   CopySession session_;
   Client& client_;
   ClientRuntime& runtime_;
   std::optional<RemotePath> root_;  // Of the copy. It is set before a second task exists.
+  std::once_flag leader_wait_flag_;
   std::mutex mutex_;
   // Of the new directories that deny their owner access or have set-id bits. Parents come first.
   std::vector<std::pair<RemotePath, uint32_t>> final_modes_;

@@ -6,7 +6,7 @@ import sys
 import time
 
 import pytest
-from conftest import BINARY, REPOSITORY, KnownBugError, check_result, wait_until
+from conftest import BINARY, REPOSITORY, wait_until
 from mount_support import mount_cluster, pause_processes
 
 sys.path.insert(0, str(REPOSITORY / "tests/audit"))
@@ -81,15 +81,14 @@ def test_exit_status_of_an_interrupted_put_tells_whether_it_replaced_the_file(cl
     assert os.listdir(mounts[0]) == ["file"]
 
 
-@pytest.mark.xfail(
-    raises=KnownBugError, strict=False, reason="WRONG105: no leader reports the rename's outcome"
-)
-def test_put_that_is_interrupted_without_a_leader_leaves_the_old_file(start_cluster):
+def test_put_that_is_interrupted_without_a_leader_waits_for_the_outcome(start_cluster):
     cluster = start_cluster("--servers", 2)
     command = [BINARY, "put", "/dev/stdin", "/file"]
     with mount_cluster(cluster, cluster.directory / "mount") as root:
         (root / "file").write_text("old")
-        process = subprocess.Popen(command, env=cluster.environment, stdin=subprocess.PIPE)
+        process = subprocess.Popen(
+            command, env=cluster.environment, stdin=subprocess.PIPE, stderr=subprocess.PIPE
+        )
         try:
             wait_until(lambda: ".part" in cluster.run("ls", "/").stdout)
             time.sleep(1.5)  # The leader grants no lease on an inode that has just changed.
@@ -101,12 +100,13 @@ def test_put_that_is_interrupted_without_a_leader_leaves_the_old_file(start_clus
                 time.sleep(1)
                 with pause_processes(*(cluster.get_pid(f"metadata-{index}") for index in range(3))):
                     process.send_signal(signal.SIGTERM)
-                    exit_status = process.wait(timeout=120)
+                    assert b"waiting for a metadata leader" in process.stderr.readline()
+            exit_status = process.wait(timeout=120)
         finally:
             process.kill()
     wait_until(lambda: cluster.run("ls", "/", check=False).returncode == 0, timeout_s=120)
-    outcome = exit_status, cluster.run("get", "/file", "-").stdout
-    check_result(outcome, (0, "new") if exit_status == 0 else (1, "old"), is_known_bug=outcome == (1, "new"))
+    assert (exit_status, cluster.run("get", "/file", "-").stdout) in [(0, "new"), (1, "old")]
+    assert cluster.run("ls", "/").stdout.split() == ["file"]
 
 
 @pytest.mark.parametrize("options", [[], ["-r"]], ids=str)

@@ -1,0 +1,114 @@
+"""Trailing slashes and symlinks that must not make the commands or fsspec destroy a file."""
+import os
+import shutil
+
+import pytest
+from mount_support import mount_cluster
+from test_python import client, directory, filesystem  # noqa: F401
+
+DATA = "the only copy"
+
+
+@pytest.fixture
+def runs(client, filesystem, directory):  # noqa: F811
+    """The file system and a directory with two subdirectories, a file and a symlink to a subdirectory."""
+    for name in "run1/output", "run2/output", "run3":
+        filesystem.pipe_file(f"{directory}/runs/{name}", DATA.encode())
+    client.make_symlink("run1", f"{directory}/runs/run4")
+    return filesystem, f"{directory}/runs"
+
+
+def list_names(paths):
+    return sorted(os.path.basename(path) for path in paths)
+
+
+@pytest.mark.parametrize("pattern", ["*/", "run?/", "run[1-4]*/", "**/", "*//"])
+def test_pattern_with_trailing_slash_removes_only_directories(runs, pattern):
+    remote, root = runs
+    assert list_names(remote.glob(f"{root}/{pattern}")) == ["run1", "run2"]
+    assert list_names(remote.glob(f"{root}/{pattern}", detail=True)) == ["run1", "run2"]
+    remote.rm(f"{root}/{pattern}", recursive=True)
+    assert list_names(remote.ls(root)) == ["run3", "run4"]
+
+
+def test_pattern_with_trailing_slash_transfers_only_directories(runs, tmp_path):
+    remote, root = runs
+    remote.copy(f"{root}/*/", f"{root}-copied", recursive=True)
+    remote.get(f"{root}/*/", str(tmp_path / "local"), recursive=True)
+    assert list_names(os.listdir(tmp_path / "local")) == ["run1", "run2"]
+    (tmp_path / "local/notes").write_text(DATA)
+    remote.put(f"{tmp_path}/local/*/", f"{root}-uploaded", recursive=True)
+    remote.mv(f"{root}/*/", f"{root}-moved/", recursive=True)
+    for suffix in "copied", "uploaded", "moved":
+        assert list_names(remote.ls(f"{root}-{suffix}")) == ["run1", "run2"]
+    assert list_names(remote.ls(root)) == ["run3", "run4"]
+
+
+FILE_OPERATIONS = {
+    "rm": lambda remote, path, other: remote.rm(path, recursive=True),
+    "rm_file": lambda remote, path, other: remote.rm_file(path),
+    "mv-from": lambda remote, path, other: remote.mv(path, other),
+    "mv-to": lambda remote, path, other: remote.mv([other], [path]),
+    "cp_file": lambda remote, path, other: remote.cp_file(other, path),
+    "open": lambda remote, path, other: remote.open(path, "wb"),
+    "pipe": lambda remote, path, other: remote.pipe(path, b"new"),
+}
+
+
+@pytest.mark.parametrize("operation", FILE_OPERATIONS)
+def test_file_with_trailing_slash_is_refused(runs, operation):
+    remote, root = runs
+    remote.pipe_file(f"{root}/other", b"other")
+    with pytest.raises(NotADirectoryError):
+        FILE_OPERATIONS[operation](remote, f"{root}/run3/", f"{root}/other")
+    assert remote.cat_file(f"{root}/run3") == DATA.encode()
+
+
+@pytest.mark.parametrize("is_chained", [False, True])
+def test_get_keeps_a_file_that_a_symlink_reaches_through_another(cluster, tmp_path, is_chained):
+    local_file = tmp_path / "export/users/run/input"
+    local_file.parent.mkdir(parents=True)
+    local_file.write_text(DATA)
+    (tmp_path / "home").symlink_to("export/users")
+    with mount_cluster(cluster, tmp_path / "scratch") as root:
+        run = root / tmp_path.name / "run"
+        run.mkdir(parents=True)
+        (run.parent / "home").symlink_to("../../home")
+        (run / "input").symlink_to("../home/run/input" if is_chained else "../../../home/run/input")
+        assert (run / "input").read_text() == DATA
+    result = cluster.run("get", "-r", f"/{tmp_path.name}/run", tmp_path / "home", check=False)
+    assert result.returncode == 1 and "symlink to the destination" in result.stderr
+    assert not local_file.is_symlink() and local_file.read_text() == DATA
+
+
+@pytest.mark.parametrize("mount_point", ["/unmounted", "../../unmounted"])
+def test_symlink_through_a_mount_of_another_host_replaces_no_file(cluster, runs, tmp_path, mount_point):
+    remote, root = runs
+    target = f"{mount_point}{root}/run3"
+    link_path = f"{os.path.dirname(root)}/link"
+    remote.client.make_symlink(target, link_path)
+    (tmp_path / "runs").mkdir()
+    (tmp_path / "runs/run3").symlink_to(target)
+    with pytest.raises(shutil.SameFileError):
+        remote.mv(link_path, f"{root}/run3")
+    for command in ["mv", link_path, f"{root}/run3"], ["put", "-r", tmp_path / "runs", os.path.dirname(root)]:
+        result = cluster.run(*command, check=False)
+        assert result.returncode == 1 and "remove the destination first" in result.stderr
+    assert remote.cat_file(f"{root}/run3") == DATA.encode()
+
+
+@pytest.mark.parametrize(
+    "target", ["run1/output", "../runs/run1/output", "missing", "{root}/run1/output", "/dev/null"]
+)
+def test_symlink_to_another_file_replaces_a_file(cluster, runs, tmp_path, target):
+    remote, root = runs
+    target = target.format(root=root)
+    for name in "link", "second-link":
+        remote.client.make_symlink(target, f"{root}/{name}")
+    (tmp_path / "runs").mkdir()
+    (tmp_path / "runs/link").write_text("old")
+    cluster.run("get", "-r", root, tmp_path)
+    assert os.readlink(tmp_path / "runs/link") == target
+    cluster.run("mv", f"{root}/link", f"{root}/run3")
+    remote.mv(f"{root}/second-link", f"{root}/run2/output")
+    assert remote.client.read_link(f"{root}/run3") == remote.client.read_link(f"{root}/run2/output") == target
