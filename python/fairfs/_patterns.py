@@ -61,7 +61,7 @@ def glob_with_negation(find_matches: Callable[[str], Any], pattern: str) -> Any:
 
 
 def _match_pattern(filesystem: AbstractFileSystem, pattern: Any) -> list[str]:
-    """The longest prefix of `pattern` that exists is literal. The rest is a pattern if it has a `*` or `?`."""
+    """The longest existing prefix of `pattern` is literal, and so is a rest without `*` or `?`."""
     path = filesystem._strip_protocol(pattern)
     has_entry = os.path.lexists if isinstance(filesystem, LocalFileSystem) else filesystem.lexists
     if not re.search("[*?]", path):
