@@ -1,4 +1,6 @@
-# HANG60: io_uring reads from outside the mount's PID namespace are slow (open)
+# HANG60: io_uring reads from outside the mount's PID namespace are slow
+
+**Fixed** by [a test of the kernel and its generic path](../kernel-traits.md). The guard that the rest of this file describes is deleted.
 
 - **Found by** a model tester, in the unreleased third fix of [WRONG69](wrong69-io-uring-short-read.md). On a heavily loaded machine, 300 reads took 2.7 s in place of 6 ms.
 - **Cause.** The mount answers their polls with no events until io_uring leaves the read to a worker.

@@ -1,5 +1,7 @@
 # LOSS53: io_uring does not advance the file position
 
+**Fixed** by [a test of the kernel and its generic path](../kernel-traits.md). The guard that the rest of this file describes is deleted.
+
 - **Found by** a model developer, on Linux 7.3. Writes of `aaa` and `bbb` with offset -1 left `bbb` and position 0; a local file had `aaabbb`. Two such reads returned the same bytes.
 - **Cause.** For a `FOPEN_DIRECT_IO` file, `fuse_direct_read_iter` and `fuse_direct_write_iter` pass an asynchronous call to `fuse_direct_IO`, which advances only a local copy
   of `ki_pos`. io_uring then stores the unchanged `ki_pos` as the file position. Linux 6.8 takes that path only with `O_DIRECT`. This is from upstream sources and patches of

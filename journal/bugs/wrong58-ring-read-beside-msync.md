@@ -14,3 +14,4 @@
 - **Why no reply is right in the open case.** `fuse_read_args_fill` in fs/fuse/file.c sends the handle, offset, size and flags, and no address. `__io_prep_rw` in io_uring/rw.c copies the address
   into the kernel at the submission, so a reused entry leaves no other copy. A success would lose the data if the dropped page was the buffer, and an error is false if it was not.
 - **Failed attempt.** Ignoring dropped pages if the buffer is unknown lost the read's data in `test_ring_read_into_dropped_mapping_is_repeated` and `test_ring_read_into_written_back_mapping_reaches_file`.
+- **Not ended by [the generic path](../kernel-traits.md).** That `EAGAIN` protects a read into a mapping (LOSS8), whatever the descriptor's mode.

@@ -1,5 +1,7 @@
 # WRONG69: an io_uring read past the end of a file returned its bytes repeatedly
 
+**Fixed** by [a test of the kernel and its generic path](../kernel-traits.md). The guard that the rest of this file describes is deleted.
+
 - **Found by** a model developer, as a failure of `test_open_descriptor_sees_each_change_of_other_mount` on Linux 7.3. A read of 100 bytes from a file with `old` returned
   100 bytes, `oldoldold...`.
 - **Cause** (inferred from the results; that kernel's source was not read). Since the mount [declines `FUSE_ASYNC_DIO`](asynchronous-read-deadlock.md), the kernel completes such a read

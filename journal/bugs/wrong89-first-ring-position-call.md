@@ -1,5 +1,7 @@
 # WRONG89: the first io_uring call with offset -1 was refused
 
+**Fixed** by [a test of the kernel and its generic path](../kernel-traits.md). The guard that the rest of this file describes is deleted.
+
 - **Found by** a model tester, in the unreleased fix of [LOSS53](loss53-io-uring-file-position.md). A read at offset 0 and then one at the file position gave `EOPNOTSUPP`.
 - **Cause.** The mount counted every earlier io_uring transfer of the range as a call with offset -1.
 - **Failed attempt.** The first fix searched the queues for the entry with the explicit offset, which can have been reused.

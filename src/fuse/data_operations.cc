@@ -1,6 +1,7 @@
 // Reading and writing open files.
 #include <fcntl.h>
 #include <poll.h>
+#include <spdlog/spdlog.h>
 
 #include <map>
 #include <tuple>
@@ -143,10 +144,8 @@ void WriteMappedRange(const KernelRequest& request, const MappedRange& range, co
 // is EAGAIN: io_uring then repeats the read, which pins the present pages.
 class RingReadReply : public std::enable_shared_from_this<RingReadReply> {
  public:
-  RingReadReply(KernelRequest request, std::vector<MappedRange> ranges, TimePoint pin_time, Buffer data,
-                std::function<void()> refuse)
+  RingReadReply(KernelRequest request, std::vector<MappedRange> ranges, TimePoint pin_time, Buffer data)
       : request_(std::move(request)),
-        refuse_(std::move(refuse)),
         ranges_(std::move(ranges)),
         pin_time_(pin_time),
         dirty_time_(pin_time),
@@ -199,11 +198,10 @@ class RingReadReply : public std::enable_shared_from_this<RingReadReply> {
   }
 
   void Refuse() {
-    if (!std::exchange(is_answered_, true)) refuse_();
+    if (!std::exchange(is_answered_, true)) request_.ReplyError(EAGAIN);
   }
 
   const KernelRequest request_;
-  const std::function<void()> refuse_;  // Replies EAGAIN.
   const std::vector<MappedRange> ranges_;
   const TimePoint pin_time_;
   TimePoint dirty_time_;  // The pages of earlier write-backs have been made dirty again.
@@ -215,8 +213,7 @@ class RingReadReply : public std::enable_shared_from_this<RingReadReply> {
 
 // The kernel has pinned the pages of the caller's buffer. If those belong to a mapping and have been dropped
 // since, the reply would not reach the mapped file, so the mount writes `data` there itself.
-void ReplyDirectRead(const KernelRequest& request, MountHandle& handle, const ShortReadTracker::Read& read,
-                     const Buffer& data) {
+void ReplyDirectRead(const KernelRequest& request, FileId source, uint64_t offset, const Buffer& data) {
   MountState& mount = request.mount();
   if (data.empty()) return ReplyData(request, data);
   const std::optional<TimePoint> pin_time = mount.files.CheckForDroppedBuffer(request.GetThreadId());
@@ -225,19 +222,15 @@ void ReplyDirectRead(const KernelRequest& request, MountHandle& handle, const Sh
   const auto is_cancelled = [cancellation = request.options().cancellation] {
     return cancellation->IsCancelled();
   };
-  const auto refuse = [request, &handle, read] {
-    handle.short_reads.RecordRefusal(read);
-    request.ReplyError(EAGAIN);
-  };
   mount.inspector.Inspect(
       request.GetThreadId(), is_cancelled,
-      [request, data, buffer, is_cancelled, refuse, pin_time = *pin_time](const ProcessSettings&) {
+      [request, data, buffer, is_cancelled, pin_time = *pin_time](const ProcessSettings&) {
         if (is_cancelled()) return request.ReplyError(EINTR);
-        if (!*buffer) return refuse();
+        if (!*buffer) return request.ReplyError(EAGAIN);
         const std::vector<MappedRange>& ranges = (*buffer)->ranges;
         if (ranges.empty()) return ReplyData(request, data);
         if (!(*buffer)->is_exact)
-          return std::make_shared<RingReadReply>(request, ranges, pin_time, data, refuse)->Start();
+          return std::make_shared<RingReadReply>(request, ranges, pin_time, data)->Start();
         RunConcurrentLoop(
             ranges.size(), /*concurrency=*/1,
             [request, data, buffer](size_t index, Callback<void> done) {
@@ -245,8 +238,8 @@ void ReplyDirectRead(const KernelRequest& request, MountHandle& handle, const Sh
             },
             request.MakeContinuation<void>([data](const KernelRequest& self) { ReplyData(self, data); }));
       },
-      [buffer, thread_id = request.GetThreadId(), device_number = mount.agent.device_number(),
-       source = handle.id, offset = read.offset, length = data.size()] {
+      [buffer, thread_id = request.GetThreadId(), device_number = mount.agent.device_number(), source, offset,
+       length = data.size()] {
         *buffer = FindMappedReadBuffer(thread_id, device_number, source.value, offset, length);
       });
 }
@@ -264,45 +257,35 @@ Callback<Buffer> VerifyOwnerLocksAfterRead(const KernelRequest& request, const M
   };
 }
 
-void ServeDirectRead(const KernelRequest& request, MountHandle& handle, const ShortReadTracker::Read& read,
+void ServeDirectRead(const KernelRequest& request, MountHandle& handle, uint64_t offset, size_t size,
                      const fuse_file_info& info) {
-  Callback<Buffer> reply =
-      request.MakeContinuation<Buffer>([&handle, read](const KernelRequest& self, const Buffer& data) {
-        handle.read_range.RecordTransfer(read.offset, data.size());
-        handle.short_reads.RecordReply(read, data.size());
-        self.mount().files.FindKernelFile(handle.id)->PrepareReadReply(
-            read.thread_id, read.offset, data,
-            [self, &handle, read, data] { ReplyDirectRead(self, handle, read, data); });
+  Callback<Buffer> reply = request.MakeContinuation<Buffer>(
+      [file = handle.id, offset](const KernelRequest& self, const Buffer& data) {
+        self.mount().files.FindKernelFile(file)->PrepareReadReply(
+            self.GetThreadId(), offset, data, [=] { ReplyDirectRead(self, file, offset, data); });
       });
-  reply = [&handle, read, reply = std::move(reply)](Result<Buffer> data) mutable {
-    if (!data) handle.short_reads.RecordRefusal(read);
-    reply(std::move(data));
-  };
-  reply = VerifyOwnerLocksAfterRead(request, handle, SelectLocksOfReader(read.thread_id, info.lock_owner),
-                                    std::move(reply));
+  reply = VerifyOwnerLocksAfterRead(
+      request, handle, SelectLocksOfReader(request.GetThreadId(), info.lock_owner), std::move(reply));
   if ((info.flags & O_DIRECT) != 0 || !handle.file->AreLocksCurrent())
-    return ReadDirectly(request, handle.file, read.offset, read.size, std::move(reply));
+    return ReadDirectly(request, handle.file, offset, size, std::move(reply));
   CacheForReadAhead(request, handle);
-  request.mount().read_cache.Read(*handle.file, read.offset, read.size, &handle.read_sequence,
-                                  request.options(), std::move(reply));
+  request.mount().read_cache.Read(*handle.file, offset, size, &handle.read_sequence, request.options(),
+                                  std::move(reply));
 }
 
-void StartDirectRead(const KernelRequest& request, MountHandle& handle, const ShortReadTracker::Read& read,
-                     const fuse_file_info& info) {
-  const TransferSample sample{handle.id.value, info.flags, read.offset, read.size};
-  handle.read_range.RecordRequest();
-  // Unlike a count of 0, this is no false end of file if `read` is a new call.
-  if (handle.short_reads.RecordRead(read.thread_id, sample)) return request.ReplyError(EINTR);
-  const auto serve = [&handle, read, info](const KernelRequest& self) {
-    WaitForClosedLostLocks(self, handle, [=, &handle] { ServeDirectRead(self, handle, read, info); });
-  };
-  VerifyRingPosition(
-      request, handle.read_range, sample,
-      [=, &handle] {
-        WaitForOwnClosedLocks(request, handle.id, SelectLocksOfReader(read.thread_id, info.lock_owner),
-                              request.MakeContinuation<void>(serve));
-      },
-      [read, &handle] { handle.short_reads.RecordRefusal(read); });
+// Returns true, having replied, for a request of io_uring after which the kernel would use a wrong offset.
+// io_uring would repeat the request after EOPNOTSUPP.
+bool RefuseRingRequest(const KernelRequest& request, const MountHandle& handle, int open_flags) {
+  const KernelTraits& traits = request.mount().agent.traits();
+  if (handle.uses_generic_io ||
+      ((open_flags & O_DIRECT) != 0 ? traits.advances_direct_ring_offset : traits.advances_ring_offset) ||
+      !IsInRingCall(request.GetThreadId()).value_or(handle.has_ring_poll))
+    return false;
+  spdlog::error(
+      "process {}: with this kernel, io_uring needs a descriptor of inode {} that was opened with O_DIRECT",
+      request.GetThreadId(), handle.id);
+  request.ReplyError(EINVAL);
+  return true;
 }
 
 void Read(fuse_req_t raw_request, fuse_ino_t, size_t size, off_t offset, fuse_file_info* info) {
@@ -312,22 +295,27 @@ void Read(fuse_req_t raw_request, fuse_ino_t, size_t size, off_t offset, fuse_fi
   if (info->lock_owner == 0)
     return WaitForClosedLostLocks(request, handle,
                                   [=, &handle] { ReadPages(request, handle, offset, size); });
-  StartDirectRead(request, handle, {request.GetThreadId(), static_cast<uint64_t>(offset), size}, *info);
+  if (RefuseRingRequest(request, handle, info->flags)) return;
+  const auto serve = [=, &handle, info = *info](const KernelRequest& self) {
+    WaitForClosedLostLocks(self, handle, [=, &handle] {
+      handle.kernel.lock()->WriteBackRange(
+          handle, offset, size, [=, &handle] { ServeDirectRead(self, handle, offset, size, info); });
+    });
+  };
+  WaitForOwnClosedLocks(request, handle.id, SelectLocksOfReader(request.GetThreadId(), info->lock_owner),
+                        request.MakeContinuation<void>(serve));
 }
 
-// A regular file is always ready. The mount answers polls only because they identify io_uring's retries.
+// A regular file is always ready. A poll shows RefuseRingRequest that an untraceable caller uses io_uring.
 void Poll(fuse_req_t raw_request, fuse_ino_t, fuse_file_info* info, fuse_pollhandle* poll_handle) {
-  MountHandle& handle = static_cast<MountState*>(fuse_req_userdata(raw_request))->files.GetHandle(info->fh);
-  // poll, select and epoll add POLLHUP, or POLLWRBAND in a select for writing.
-  if ((info->poll_events & (POLLHUP | POLLWRBAND)) == 0) {
-    if ((info->poll_events & POLLIN) != 0) handle.read_range.RecordRingPoll();
-    if ((info->poll_events & POLLOUT) != 0) handle.written_range.RecordRingPoll();
-  }
-  const PollAnswer answer = handle.short_reads.RecordPoll(fuse_req_ctx(raw_request)->pid, info->poll_events);
-  if (answer == PollAnswer::kWakeUp && poll_handle != nullptr) fuse_lowlevel_notify_poll(poll_handle);
+  const KernelRequest request(raw_request);
   if (poll_handle != nullptr) fuse_pollhandle_destroy(poll_handle);
-  fuse_reply_poll(raw_request,
-                  answer == PollAnswer::kNotReady ? 0 : POLLIN | POLLOUT | POLLRDNORM | POLLWRNORM);
+  const KernelTraits& traits = request.mount().agent.traits();
+  // The kernel then sends no more polls.
+  if (traits.advances_ring_offset && traits.advances_direct_ring_offset) return request.ReplyError(ENOSYS);
+  // poll, select and epoll add POLLHUP, or POLLWRBAND in a select for writing.
+  request.GetHandle(info).has_ring_poll |= (info->poll_events & (POLLHUP | POLLWRBAND)) == 0;
+  fuse_reply_poll(raw_request, POLLIN | POLLOUT | POLLRDNORM | POLLWRNORM);
 }
 
 // Whether one store to a mapping may have made two of the sorted `changes`.
@@ -465,7 +453,8 @@ struct KernelWrite {
   uint64_t offset = 0;
   int open_flags = 0;
   Buffer data;
-  bool is_at_end = false;  // At its arrival.
+  bool is_at_end = false;    // At its arrival.
+  bool fills_pages = false;  // See KernelFile::Write.
 };
 
 enum class WritePosition : uint8_t {
@@ -476,7 +465,7 @@ enum class WritePosition : uint8_t {
 };
 
 void StartWrite(const KernelWrite& write, KernelFile& kernel, WritePosition position) {
-  const auto& [request, handle, offset, open_flags, data, is_at_end] = write;
+  const auto& [request, handle, offset, open_flags, data, is_at_end, fills_pages] = write;
   if ((open_flags & O_APPEND) != 0) handle->is_appending = true;  // It may have been set by fcntl.
   handle->writing_thread_id = request.GetThreadId();
   if (position == WritePosition::kEnd) handle->append_end = offset + data.size();
@@ -485,12 +474,12 @@ void StartWrite(const KernelWrite& write, KernelFile& kernel, WritePosition posi
                           full_record = kernel.BeginWrite(request.GetThreadId(), offset, data.size())](
                              Result<uint64_t> real_offset) {
     KernelFile::Write record = full_record;
+    record.fills_pages = write.fills_pages;
     if (!real_offset && prefix && prefix->end > prefix->begin) {
       kernel->ShortenWrite(record, prefix->end - prefix->begin);
       real_offset = prefix->begin;
     }
     RecordWrite(write.request.mount(), write.handle);
-    if (real_offset) write.handle->written_range.RecordTransfer(record.offset, record.end - record.offset);
     const int error_number = real_offset ? 0 : ConvertToErrno(real_offset.error().code);
     Task reply = [request = write.request, error_number, size = record.end - record.offset] {
       if (error_number != 0) return request.ReplyError(error_number == EEXIST ? EAGAIN : error_number);
@@ -650,21 +639,27 @@ void Write(fuse_req_t raw_request, fuse_ino_t, const char* bytes, size_t size, o
   }
   const Buffer data = request.mount().channel.RetainBytes({bytes, size});
   if (info->writepage != 0) return std::make_shared<WriteBack>(request, handle, offset, data)->Start();
+  if (RefuseRingRequest(request, *handle, info->flags)) return;
+  const std::shared_ptr<KernelFile> kernel = handle->kernel.lock();
+  const bool fills_pages = handle->uses_generic_io && info->lock_owner == 0;
+  if (fills_pages) {
+    // The kernel ends such a request after a partly filled page, so the call may not be atomic.
+    if (const size_t page_size = getpagesize(); offset % page_size != 0 && (offset + size) % page_size == 0)
+      return request.ReplyError(EINVAL);
+    kernel->original_pages().RecordWriteBack(offset, data.view());
+  }
   request.DelayCancellation(kWriteCancellationDelay);
   AdoptWriterJob(request, handle);
-  const KernelWrite write{
-      request,     handle, static_cast<uint64_t>(offset),
-      info->flags, data,   request.mount().files.FindKernelFile(handle->id)->IsKernelEnd(offset)};
-  handle->written_range.RecordRequest();
-  VerifyRingPosition(
-      request, handle->written_range, {handle->id.value, info->flags, write.offset, size, /*is_write=*/true},
-      [write, owner = info->lock_owner] {
-        VerifyOwnerLocks(
-            write.request, *write.handle, SelectLocksOfThread(write.request.GetThreadId(), owner), [write] {
-              ClearSetIdBitsForWriter(write.request, write.handle,
-                                      [write] { ResolveWritePosition(write, /*attempt_number=*/1); });
-            });
-      });
+  const KernelWrite write{request,     handle, static_cast<uint64_t>(offset),
+                          info->flags, data,   kernel->IsKernelEnd(offset),
+                          fills_pages};
+  kernel->WriteBackRange(*handle, offset, size, [write, owner = info->lock_owner] {
+    VerifyOwnerLocks(
+        write.request, *write.handle, SelectLocksOfThread(write.request.GetThreadId(), owner), [write] {
+          ClearSetIdBitsForWriter(write.request, write.handle,
+                                  [write] { ResolveWritePosition(write, /*attempt_number=*/1); });
+        });
+  });
 }
 
 // The kernel's own copy makes one durable write of 64 KiB at a time.

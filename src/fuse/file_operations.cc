@@ -16,9 +16,14 @@ constexpr Duration kWriterInspectionTimeout = 1s;
 
 // libfuse 3.14 cannot set FOPEN_PARALLEL_DIRECT_WRITES, so the replies to open and create are built here.
 fuse_open_out BuildOpenReply(const MountHandle& handle) {
-  // Dropping the pages would lose the data of a read whose buffer is a mapping of them.
-  const uint32_t cache_flag = handle.kernel.lock()->HasReadPages() ? FOPEN_KEEP_CACHE : 0;
-  return {.fh = handle.number, .open_flags = FOPEN_DIRECT_IO | FOPEN_PARALLEL_DIRECT_WRITES | cache_flag};
+  const std::shared_ptr<KernelFile> kernel = handle.kernel.lock();
+  // Dropping the pages would lose the data of a read whose buffer is a mapping of them. But the first
+  // writable mapping must have no earlier pages, which lack originals, and with generic I/O an mmap drops
+  // none.
+  const bool keeps_pages =
+      kernel->HasReadPages() && (!handle.uses_generic_io || kernel->FindMappableHandle().get() != &handle);
+  const uint32_t direct_flags = handle.uses_generic_io ? 0 : FOPEN_DIRECT_IO | FOPEN_PARALLEL_DIRECT_WRITES;
+  return {.fh = handle.number, .open_flags = direct_flags | (keeps_pages ? FOPEN_KEEP_CACHE : 0)};
 }
 
 void CloseHandle(MountState& mount, const MountHandle& handle) {
@@ -75,6 +80,10 @@ std::shared_ptr<MountHandle> BuildHandle(const KernelRequest& request, std::shar
   if (handle->is_writable) handle->opener_process_id = ReadProcessStatus(request.GetThreadId()).process_id;
   handle->is_appending = handle->is_writable && (flags & O_APPEND) != 0;
   handle->is_executing = (flags & kExecutionFlag) != 0;
+  // The kernel's generic path advances io_uring's offset, but runs the writes of a file one at a time.
+  handle->uses_generic_io =
+      (flags & O_DIRECT) != 0 && !request.mount().agent.traits().advances_direct_ring_offset;
+  handle->may_share_pages = handle->uses_generic_io && handle->is_readable;
   handle->may_lock_untraced =
       handle->is_appending && !handle->is_readable && !MayTraceThread(request.GetThreadId());
   return handle;

@@ -17,8 +17,8 @@
 namespace fairfs {
 
 Result<void> KernelAgent::Start(int device, dev_t device_number, std::string mount_directory,
-                                std::string probe_directory, std::function<bool()> has_open_files,
-                                Task on_ready) {
+                                std::string probe_directory, std::optional<KernelTraits> traits,
+                                std::function<bool()> has_open_files, Task on_ready) {
   device_ = device;
   device_number_ = device_number;
   has_open_files_ = std::move(has_open_files);
@@ -49,8 +49,22 @@ Result<void> KernelAgent::Start(int device, dev_t device_number, std::string mou
   if (error_number != 0) return MakeSystemError(error_number, "starting fairfs mount-agent");
   process_id_ = process_id;
   loop_.WatchDescriptor(socket_.get(), [this] { ReceiveReplies(); });
-  Send({.kind = AgentCommand::Kind::kSetMount, .node = device_number, .path = std::move(probe_directory)},
-       [on_ready = std::move(on_ready)](int64_t) mutable { on_ready(); });
+  traits_ = traits.value_or(traits_);
+  Send({.kind = AgentCommand::Kind::kSetMount, .node = device_number, .path = probe_directory},
+       [this, probe_directory, traits, on_ready = std::move(on_ready)](int64_t) mutable {
+         if (traits || probe_directory.empty()) return on_ready();
+         Send({.kind = AgentCommand::Kind::kTestKernel,
+               .path = fmt::format("{}/{}", probe_directory, kSelfTestName)},
+              [this, on_ready = std::move(on_ready)](int64_t bits) mutable {
+                traits_ = KernelTraits::ParseBits(bits);
+                spdlog::info(
+                    "kernel: advances_ring_offset={} advances_direct_ring_offset={} "
+                    "syncs_pages_for_direct_io={} can_wait_for_inode_lock={}",
+                    traits_.advances_ring_offset, traits_.advances_direct_ring_offset,
+                    traits_.syncs_pages_for_direct_io, traits_.can_wait_for_inode_lock);
+                on_ready();
+              });
+       });
   return {};
 }
 

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "common/file_descriptor.h"
+#include "fuse/kernel_traits.h"
 #include "rpc/event_loop.h"
 
 namespace fairfs {
@@ -51,6 +52,8 @@ struct AgentCommand {
                   // page.
     kDirtyPages,  // DirtyProcessPages for the first of `thread_ids` and the address `offset`. Returns 0 or an
                   // error.
+    kTestKernel,  // Returns the bits of TestKernel for `path` below the mount point.
+    kWaitForInodeLock,  // Returns WaitForInodeLock for `node`.
   };
 
   Kind kind = Kind::kWatch;
@@ -87,9 +90,12 @@ class KernelAgent {
 
   // Runs `fairfs mount-agent`. `device` is the mount's descriptor. Stops `loop` if the agent exits.
   // `on_ready` runs once the agent has found the mount and looked up `probe_directory`, which may be empty.
+  // It also tests the kernel, unless `traits` are known.
   Result<void> Start(int device, dev_t device_number, std::string mount_directory,
-                     std::string probe_directory, std::function<bool()> has_open_files, Task on_ready);
+                     std::string probe_directory, std::optional<KernelTraits> traits,
+                     std::function<bool()> has_open_files, Task on_ready);
   dev_t device_number() const { return device_number_; }
+  const KernelTraits& traits() const { return traits_; }
   int device() const { return device_; }
   uint32_t process_id() const { return process_id_; }
   int socket() const { return socket_.get(); }
@@ -117,6 +123,7 @@ class KernelAgent {
   int device_ = -1;
   uint32_t process_id_ = 0;
   dev_t device_number_ = 0;
+  KernelTraits traits_;
   std::string mount_directory_;
   std::function<bool()> has_open_files_;
   FileDescriptor socket_;

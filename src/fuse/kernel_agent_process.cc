@@ -298,6 +298,19 @@ class AgentProcess {
             command.node,
             [root = root_, device = device_number_, command] { return LookUpSize(*root, device, command); },
             MakeReplier(command));
+      case AgentCommand::Kind::kTestKernel:
+        return lookups_.Push(
+            /*key=*/0,
+            [root = root_, path = command.path] {
+              return CallInMount(*root, path, [](int directory, const std::string& name) {
+                return TestKernel(kAgentDeviceDescriptor, directory, name).ConvertToBits();
+              });
+            },
+            MakeReplier(command));
+      case AgentCommand::Kind::kWaitForInodeLock:
+        return lookups_.Push(
+            /*key=*/0, [node = command.node] { return WaitForInodeLock(kAgentDeviceDescriptor, node); },
+            MakeReplier(command));
       case AgentCommand::Kind::kRefuseRequests:
         return StartRefusingThread();
       case AgentCommand::Kind::kRecordOpener:

@@ -50,7 +50,11 @@ bool KernelChannel::ReceiveRequest() {
   }
   const std::string_view request(buffer_.data(), size);
   if (init_request_.empty()) init_request_ = request;
-  if (!interceptor_(request) && gate_.AdmitRequest(request, agent_.IsWaiting())) ProcessRequest(size);
+  if (const auto replies = self_test_file_.HandleRequest(request)) {
+    for (const std::string& reply : *replies) std::ignore = write(GetDevice(), reply.data(), reply.size());
+  } else if (!interceptor_(request) && gate_.AdmitRequest(request, agent_.IsWaiting())) {
+    ProcessRequest(size);
+  }
   ++received_count_;
   RunQueueWaiters();
   return true;

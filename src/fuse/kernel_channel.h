@@ -38,6 +38,7 @@ class KernelChannel {
   // Replies ENOTCONN to the running and the held requests. The kernel refuses their later replies.
   void FailPendingRequests() const;
 
+  bool IsTestingKernel() const { return self_test_file_.HasHeldRequest(); }
   const RequestGate& gate() const { return gate_; }
   void CloseGate();
   void OpenGate();
@@ -54,6 +55,7 @@ class KernelChannel {
   const KernelAgent& agent_;
   fuse_session* session_ = nullptr;
   Interceptor interceptor_;
+  SelfTestFile self_test_file_;
   RequestGate gate_;
   uint64_t received_count_ = 0;
   std::deque<std::pair<uint64_t, Task>> queue_waiters_;  // With `received_count_` at the start of each wait.

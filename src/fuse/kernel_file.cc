@@ -1087,6 +1087,16 @@ void KernelFile::EndHold() {
   ContinuePageReads();
 }
 
+// Without KernelTraits::syncs_pages_for_direct_io, only a handle with generic I/O can have a shared mapping.
+void KernelFile::WriteBackRange(const MountHandle& handle, uint64_t offset, uint64_t length, Task done) {
+  if (context_.agent.traits().syncs_pages_for_direct_io || handle.uses_generic_io || !IsExact() ||
+      !has_pages_ || !HasHandle([](const MountHandle& other) {
+        return other.uses_generic_io && other.is_readable && other.is_writable;
+      }))
+    return done();
+  SendInvalidation(offset, length, [done = std::move(done)](bool) mutable { done(); });
+}
+
 KernelFile::Write KernelFile::BeginWrite(uint32_t thread_id, uint64_t offset, uint64_t length) {
   size_accesses_->RecordRequest(thread_id);
   const uint64_t end = offset + length;
@@ -1139,6 +1149,11 @@ bool KernelFile::MayBeAppend(uint64_t offset) const {
 
 void KernelFile::EndWrite(const Write& write, std::optional<uint64_t> offset, Task done) {
   write_time_ = context_.executor.GetTime();
+  if (write.fills_pages) {
+    done = [self = shared_from_this(), write, done = std::move(done)]() mutable {
+      self->DropFilledPages(write, std::move(done));
+    };
+  }
   if (write.is_extending && !has_parallel_writers_ && HasBlockedWriter(write.thread_id))
     AllowParallelWrites();
   if (!offset) {
@@ -1183,9 +1198,23 @@ void KernelFile::EndWrite(const Write& write, std::optional<uint64_t> offset, Ta
     });
     Advance();
   };
-  if (state_ != State::kExact || (write.page_read_count == page_read_count_ && running_probe_count_ == 0))
+  if (state_ != State::kExact || write.fills_pages ||
+      (context_.agent.traits().syncs_pages_for_direct_io && write.page_read_count == page_read_count_ &&
+       running_probe_count_ == 0))
     return finish();
   DropWrittenPages(write, std::move(finish));
+}
+
+// No lease covers these pages, and those of an append may have the wrong offset.
+void KernelFile::DropFilledPages(const Write& write, Task send_reply) {
+  const uint64_t last_page_offset = write.end - write.end % getpagesize();
+  auto finish = [self = shared_from_this(), last_page_offset, end = write.end,
+                 send_reply = std::move(send_reply)](bool) mutable {
+    send_reply();
+    if (end != last_page_offset) self->SendInvalidation(last_page_offset, 1, [](bool) {});
+  };
+  if (write.offset >= last_page_offset) return finish(true);
+  SendInvalidation(write.offset, last_page_offset - write.offset, std::move(finish));
 }
 
 // A page that was read during the write may lack it, as does one that ends at the old size.

@@ -17,9 +17,7 @@
 #include "fuse/original_pages.h"
 #include "fuse/read_cache.h"
 #include "fuse/reply_tracker.h"
-#include "fuse/ring_position_guard.h"
 #include "fuse/saved_mount.h"
-#include "fuse/short_read_tracker.h"
 
 namespace fairfs {
 
@@ -37,6 +35,9 @@ struct MountHandle : std::enable_shared_from_this<MountHandle> {
   bool is_writable = false;
   bool is_appending = false;
   bool is_executing = false;
+  // It has O_DIRECT and lacks FOPEN_DIRECT_IO. If fcntl clears O_DIRECT, its calls use the kernel's pages.
+  bool uses_generic_io = false;
+  bool has_ring_poll = false;            // io_uring has used it.
   bool has_cleared_set_id_bits = false;  // See ClearSetIdBitsForWriter.
   bool may_lock_untraced =
       false;  // The mount cannot read l_whence from its opener, so the size must be current.
@@ -53,9 +54,6 @@ struct MountHandle : std::enable_shared_from_this<MountHandle> {
   bool has_read_pages = false;
   bool may_share_pages = false;  // A mapping of it may contain pages that another process has read.
   ReadSequence read_sequence;
-  ShortReadTracker short_reads;
-  TransferredRange read_range;
-  TransferredRange written_range;
   std::vector<CopyLimit> copy_limits;
   bool has_tried_to_cache = false;  // An attempt to get the lease for read-ahead is running or has failed.
   bool is_dirty = false;            // Written since the last Sync began.
@@ -158,6 +156,10 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   // Whether the kernel may have pages, and the agent has watched the file since they were read.
   bool HasReadPages() const { return has_watched_pages_; }
 
+  // Precedes a read or write through `handle` that bypasses the pages. Runs `done` once the stores to the
+  // range's pages are written back.
+  void WriteBackRange(const MountHandle& handle, uint64_t offset, uint64_t length, Task done);
+
   // A write other than a write-back, at the kernel's offsets. `done` runs when it may be answered.
   struct Write {
     uint32_t thread_id = 0;
@@ -168,6 +170,9 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
     uint64_t remote_change_count = 0;
     bool may_miss_size = false;
     bool is_extending = false;  // The kernel's other writes of the file wait for it.
+    // The kernel has copied the data to its pages, and may keep a partly filled last one locked until the
+    // reply.
+    bool fills_pages = false;
   };
   Write BeginWrite(uint32_t thread_id, uint64_t offset, uint64_t length);
   // Call before EndWrite if the reply will have a short count.
@@ -338,6 +343,7 @@ class KernelFile : public std::enable_shared_from_this<KernelFile> {
   void DropOutgrownPages(Task done);
   // Continues ConfirmSize once the kernel no longer ignores sizes.
   void WaitForTruncation(Task done);
+  void DropFilledPages(const Write& write, Task send_reply);
   void DropWrittenPages(const Write& write, Task done);
   // The kernel raises its size to the end of `write` after `send_reply`.
   void RaiseSize(const Write& write, Task send_reply);

@@ -244,7 +244,8 @@ Result<void> RunMount(MountOptions options, std::unique_ptr<SavedMount> saved, T
   if (is_resumed) probe_directory = geteuid() == 0 ? saved->probe_directory : "";
   if (Result<void> started = state.agent.Start(
           fuse_session_fd(session), device_number, options.directory, std::move(probe_directory),
-          has_open_files, [&] { client.GetLeaseClient().WaitForRegistration(std::move(on_ready)); });
+          is_resumed ? saved->kernel_traits : std::nullopt, has_open_files,
+          [&] { client.GetLeaseClient().WaitForRegistration(std::move(on_ready)); });
       !started) {
     UnmountSession(session, options.directory, device_number, is_resumed);
     return started;

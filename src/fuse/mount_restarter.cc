@@ -118,6 +118,7 @@ std::string MountRestarter::DescribeRunningWork() const {
     return fmt::format("{} of the kernel's requests", count);
   // The next program would execute the setattr of this agent.
   if (mount_.files.IsApplyingPermissions()) return "a change of the kernel's permissions";
+  if (mount_.channel.IsTestingKernel()) return "the test of the kernel";
   absl::flat_hash_set<const FileHandle*> files;
   for (const std::shared_ptr<MountHandle>& handle : mount_.files.ListHandles()) {
     if (handle->is_dirty || handle->running_sync_count != 0 || handle->is_released)
@@ -139,7 +140,8 @@ SavedMount MountRestarter::SaveMount() const {
                    .directory_names = mount_.directories.ListNames(),
                    .kernel_request_count = mount_.kernel_request_count,
                    .is_detached = options_.is_detached,
-                   .device_number = mount_.agent.device_number()};
+                   .device_number = mount_.agent.device_number(),
+                   .kernel_traits = mount_.agent.traits()};
   mount_.files.Save(saved);
   return saved;
 }

@@ -20,9 +20,6 @@ inline constexpr NodeId kRenameAliasBit = NodeId{1} << 63;
 // A file id has 48 bits. The bits above them distinguish the aliases of one directory.
 inline constexpr int kAliasNumberShift = 48;
 
-// The node id of KernelFileContext::probe_directory.
-inline constexpr NodeId kProbeDirectoryNode = NodeId{1} << 62;
-
 constexpr FileId GetFileId(NodeId node) {
   return FileId{(node & kRenameAliasBit) != 0 ? node % (NodeId{1} << kAliasNumberShift) : node};
 }

@@ -15,7 +15,6 @@
 #include <climits>
 #include <csignal>
 #include <fstream>
-#include <map>
 #include <sstream>
 #include <thread>
 
@@ -93,6 +92,13 @@ uint64_t ReadStatField(uint32_t thread_id, int number) {
   uint64_t value = 0;
   fields >> value;
   return value;
+}
+
+// This needs no permission to trace the thread.
+bool IsRingWorker(uint32_t thread_id) {
+  constexpr int kFlagsField = 9;
+  constexpr uint64_t kWorkerFlag = 0x10;  // The kernel's PF_IO_WORKER.
+  return (ReadStatField(thread_id, kFlagsField) & kWorkerFlag) != 0;
 }
 
 Result<SystemCall> ReadSystemCall(uint32_t thread_id) {
@@ -274,19 +280,6 @@ std::vector<BufferPart> FindBufferParts(uint32_t thread_id, const Transfer& tran
   }
   if (data_offset != length) return {};
   return parts;
-}
-
-struct DescriptorState {
-  uint64_t inode = 0;  // Zero if it is closed or unreadable.
-  uint64_t position = 0;
-};
-
-DescriptorState ReadDescriptorState(uint32_t thread_id, int descriptor) {
-  const std::string text = ReadProcessFile(std::to_string(thread_id), fmt::format("fdinfo/{}", descriptor));
-  DescriptorState state;
-  GetField(text, "\nino:") >> state.inode;
-  GetField(text, "pos:") >> state.position;
-  return state;
 }
 
 struct SharedMapping {
@@ -555,71 +548,11 @@ Result<bool> IsInPageFault(uint32_t thread_id) {
   return text.starts_with("-1 ");
 }
 
-bool IsRingWorker(uint32_t thread_id) {
-  constexpr int kFlagsField = 9;
-  constexpr uint64_t kWorkerFlag = 0x10;  // The kernel's PF_IO_WORKER.
-  return (ReadStatField(thread_id, kFlagsField) & kWorkerFlag) != 0;
-}
-
-bool IsBlockingRingWorker(uint32_t thread_id) {
-  return IsRingWorker(thread_id) &&
-         !ReadProcessFile(std::to_string(thread_id), "comm").starts_with("iou-sqp-");
-}
-
-bool MayBeInRingCall(uint32_t thread_id) {
+Result<bool> IsInRingCall(uint32_t thread_id) {
   const Result<SystemCall> call = ReadSystemCall(thread_id);
   if (call) return call->number == SYS_io_uring_enter;
-  return call.error().code == ErrorCode::kWouldBlock || IsRingWorker(thread_id);
-}
-
-RingCallKind ClassifyRingCall(uint32_t thread_id, const TransferSample& sample) {
-  const Result<SystemCall> call = WaitForSystemCall(thread_id);
-  if (call ? call->number != SYS_io_uring_enter : !IsRingWorker(thread_id)) return RingCallKind::kOther;
-  std::map<int, DescriptorState> descriptors;
-  const auto get_state = [&](int descriptor) {
-    const auto [entry, is_new] = descriptors.try_emplace(descriptor);
-    if (is_new) entry->second = ReadDescriptorState(thread_id, descriptor);
-    return entry->second;
-  };
-  const auto is_other_file = [&](int descriptor) { return get_state(descriptor).inode != sample.inode; };
-  // ListRingTransfers omits these, although they can have an explicit offset.
-  const auto may_be_unlisted_transfer = [&](const io_uring_sqe& entry) {
-    constexpr int kFirstUnknownOpcode = 49;  // IORING_OP_READ_MULTISHOT. IORING_OP_WRITEV_FIXED is later.
-    return entry.opcode == IORING_OP_SPLICE ||
-           ((entry.opcode >= kFirstUnknownOpcode ||
-             (!sample.is_write && (entry.flags & IOSQE_BUFFER_SELECT) != 0)) &&
-            ((entry.flags & IOSQE_FIXED_FILE) != 0 || !is_other_file(entry.fd)));
-  };
-  const SubmissionQueues queues = ReadSubmissionQueues(thread_id);
-  if (std::ranges::any_of(queues.entries, may_be_unlisted_transfer)) return RingCallKind::kOther;
-  // If the request's own entry has been reused, these are later calls that overlap its range.
-  RingCallKind kind = RingCallKind::kOther;
-  std::map<int, size_t> entry_counts;  // Of those with offset -1, by descriptor.
-  for (const Transfer& transfer : ListRingTransfers(queues, sample.is_write)) {
-    if (transfer.descriptor && is_other_file(*transfer.descriptor)) continue;
-    if (sample.is_write && IsAppend(sample.open_flags, transfer.flags)) return RingCallKind::kOther;
-    // Iovecs can have changed since the submission, and so exclude no entry.
-    if (transfer.offset && *transfer.offset <= sample.offset &&
-        (transfer.is_vectored || sample.offset - *transfer.offset + sample.length <= transfer.count))
-      return RingCallKind::kOther;
-    // A registered file is unknown, but a complete queue has the request's own entry.
-    if (transfer.offset || (transfer.descriptor ? get_state(*transfer.descriptor).position != sample.offset
-                                                : !queues.is_complete))
-      continue;
-    kind = std::max(kind, RingCallKind::kPosition);
-    if (queues.is_complete && transfer.descriptor && ++entry_counts[*transfer.descriptor] > 1)
-      kind = RingCallKind::kRepeatedPosition;
-  }
-  return kind;
-}
-
-bool IsInReadCall(uint32_t thread_id, const TransferSample& sample) {
-  const Result<SystemCall> call = ReadSystemCall(thread_id);
-  if (!call || (call->number != SYS_read && call->number != SYS_pread64)) return false;
-  const Transfer read = ListCallTransfers(thread_id, *call, /*is_write=*/false).front();
-  const DescriptorState state = ReadDescriptorState(thread_id, read.descriptor.value_or(-1));
-  return state.inode == sample.inode && read.offset.value_or(state.position) == sample.offset &&
-         read.count == sample.length;
+  if (IsRingWorker(thread_id)) return true;
+  return ForwardError(call);
 }
 
 Result<bool> IsInSpliceCall(uint32_t thread_id) {

@@ -86,10 +86,6 @@ Result<bool> IsInPageFault(uint32_t thread_id);
 Result<bool> IsInSpliceCall(uint32_t thread_id);
 // Returns false if the thread is known to wait in a call other than copy_file_range.
 bool MayBeCopying(uint32_t thread_id);
-// Returns whether io_uring has started the thread. This needs no permission to trace it.
-bool IsRingWorker(uint32_t thread_id);
-// The same, but false for the thread of IORING_SETUP_SQPOLL.
-bool IsBlockingRingWorker(uint32_t thread_id);
 // Returns false if the thread is known to wait in a call that does not rename.
 bool MayBeRenaming(uint32_t thread_id);
 
@@ -118,28 +114,8 @@ bool IsThreadOfProcess(uint32_t thread_id, uint32_t process_id);
 // which the thread waits. Fails as ReadWriteCall does. Waits for the memory map of the process.
 Result<std::optional<int64_t>> ReadLockOffsetFromEnd(uint32_t thread_id);
 
-// A direct read or write request of the kernel.
-struct TransferSample {
-  uint64_t inode = 0;
-  int open_flags = 0;
-  uint64_t offset = 0;
-  uint64_t length = 0;
-  bool is_write = false;
-};
-
-// Returns whether the thread belongs to io_uring, waits in io_uring_enter, or is running.
-bool MayBeInRingCall(uint32_t thread_id);
-
-enum class RingCallKind : uint8_t {
-  kOther,             // Or unknown.
-  kPosition,          // An io_uring call with offset -1 that does not append.
-  kRepeatedPosition,  // The same, and queues that have not wrapped have two such entries for its descriptor.
-};
-
-// Returns the kind of call that `sample` starts. Waits for the memory map of the process.
-RingCallKind ClassifyRingCall(uint32_t thread_id, const TransferSample& sample);
-// Returns whether the thread is known to wait in a read or pread with exactly the range of `sample`.
-bool IsInReadCall(uint32_t thread_id, const TransferSample& sample);
+// Returns whether the thread belongs to io_uring or waits in io_uring_enter. Fails as ReadWriteCall does.
+Result<bool> IsInRingCall(uint32_t thread_id);
 
 // A part of a read's data whose destination is a shared mapping.
 struct MappedRange {

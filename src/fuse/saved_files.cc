@@ -27,8 +27,8 @@ void OpenFileTable::Save(SavedMount& saved) const {
           .opener_process_id = handle->opener_process_id,
           .has_saved_locks = true,
           .may_share_pages = handle->may_share_pages,
-          .ring_retries = handle->short_reads.SaveRetries(),
-          .copy_limits = handle->copy_limits};
+          .copy_limits = handle->copy_limits,
+          .uses_generic_io = handle->uses_generic_io};
       for (const auto& [owner, setter] : file.lock_owners) {
         if (setter == handle.get()) descriptor.lock_owners.push_back({owner.first, owner.second});
       }
@@ -66,7 +66,7 @@ void OpenFileTable::Restore(const SavedMount& saved) {
       handle->may_lock_untraced = descriptor.may_lock_untraced;
       handle->has_read_pages = descriptor.has_read_pages;
       handle->may_share_pages = descriptor.may_share_pages;
-      handle->short_reads.RestoreRetries(descriptor.ring_retries);
+      handle->uses_generic_io = descriptor.uses_generic_io;
       handle->copy_limits = descriptor.copy_limits;
       handle->sync_error = descriptor.sync_error;
       handle->opener_process_id = descriptor.opener_process_id;

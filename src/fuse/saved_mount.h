@@ -8,20 +8,13 @@
 #include <vector>
 
 #include "client/saved_session.h"
+#include "fuse/kernel_traits.h"
 
 namespace fairfs {
 
 struct SavedLockOwner {
   LockKind kind = LockKind::kRange;
   uint64_t owner = 0;
-};
-
-// The last poll that a thread has sent for a retry of io_uring. See ShortReadTracker.
-enum class RingRetryState : uint8_t { kArmed, kWoken, kPolled };
-
-struct SavedRingRetry {
-  uint32_t thread_id = 0;
-  RingRetryState state = RingRetryState::kArmed;
 };
 
 // The kernel's own copy within a file, in that thread, reaches the old end of its source at `end_offset`.
@@ -47,8 +40,8 @@ struct SavedDescriptor {
   uint32_t opener_process_id = 0;
   bool has_saved_locks = false;  // Release 0.2.0 saves only their owners.
   bool may_share_pages = false;
-  std::vector<SavedRingRetry> ring_retries;
   std::vector<CopyLimit> copy_limits;
+  bool uses_generic_io = false;
 };
 
 struct SavedFile {
@@ -101,6 +94,7 @@ struct SavedMount {
   bool is_detached = false;
   uint64_t device_number = 0;  // Of the mount, or zero.
   std::vector<UnreportedError> unreported_errors;
+  std::optional<KernelTraits> kernel_traits;
 };
 
 }  // namespace fairfs

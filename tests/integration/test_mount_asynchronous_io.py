@@ -16,68 +16,14 @@ from pathlib import Path
 import pytest
 from conftest import REPOSITORY, Cluster, KnownBugError, check_result
 from mount_support import pause_processes
+from ring_support import (
+    ADDRESS_OFFSET, ENTRY_COUNT, ENTRY_SIZE, IORING_OP_FTRUNCATE, IORING_OP_NOP, IORING_OP_POLL_ADD,
+    IORING_OP_READ, IORING_OP_WRITE, IOSQE_ASYNC, IOSQE_FIXED_FILE, IOSQE_IO_LINK, POSITION_OFFSET, Ring
+)
 from test_mount_data_races import map_locally, pause_storage
 
 sys.path.insert(0, str(REPOSITORY / "tests/audit"))
-from read_paths import _IO_GETEVENTS, READ_PATHS, _call_kernel, call_aio  # noqa: E402
-
-SYS_IO_URING_SETUP, SYS_IO_URING_ENTER, IORING_OFF_SQES = 425, 426, 0x10000000
-IORING_OP_POLL_ADD, IORING_OP_READ, IORING_OP_WRITE, IORING_OP_FTRUNCATE = 6, 22, 23, 55
-IOSQE_FIXED_FILE, IOSQE_IO_LINK, IOSQE_ASYNC = 1, 4, 16
-SYS_IO_URING_REGISTER, IORING_REGISTER_FILES, IORING_OP_NOP = 427, 2, 0
-ENTRY_COUNT, ENTRY_SIZE, ADDRESS_OFFSET = 4, 64, 16
-POSITION_OFFSET = 2**64 - 1
-
-
-class Ring:
-    """An io_uring for at most ENTRY_COUNT requests in total, with its own thread."""
-
-    def __init__(self, stack: contextlib.ExitStack) -> None:
-        self.thread = stack.enter_context(ThreadPoolExecutor(1))
-        parameters = (ctypes.c_uint32 * 30)()
-        self.descriptor = self.thread.submit(
-            _call_kernel, SYS_IO_URING_SETUP, ENTRY_COUNT, ctypes.addressof(parameters)
-        ).result()
-        stack.callback(os.close, self.descriptor)
-        self.queues = stack.enter_context(mmap.mmap(self.descriptor, 4096))
-        self.entries = stack.enter_context(
-            mmap.mmap(self.descriptor, ENTRY_COUNT * ENTRY_SIZE, offset=IORING_OFF_SQES)
-        )
-        struct.pack_into(f"{ENTRY_COUNT}I", self.queues, parameters[16], *range(ENTRY_COUNT))
-        self.tail_offset, self.completion_tail_offset = parameters[11], parameters[21]
-        self.completion_offset, self.request_count = parameters[25], 0
-
-    def add_request(self, opcode, descriptor, buffer=b"", offset=0, entry_flags=0, call_flags=0) -> None:
-        address = ctypes.addressof(ctypes.c_char.from_buffer(buffer)) if len(buffer) else 0
-        fields = (opcode, entry_flags, descriptor, offset, address, len(buffer), call_flags)
-        struct.pack_into("BB2xiQQII", self.entries, self.request_count * ENTRY_SIZE, *fields)
-        self.request_count += 1
-        struct.pack_into("I", self.queues, self.tail_offset, self.request_count)
-
-    def register_files(self, *descriptors: int) -> None:
-        table = (ctypes.c_int * len(descriptors))(*descriptors)
-        _call_kernel(
-            SYS_IO_URING_REGISTER, self.descriptor, IORING_REGISTER_FILES, ctypes.addressof(table), len(table)
-        )
-
-    def submit_requests(self) -> None:
-        self.thread.submit(
-            _call_kernel, SYS_IO_URING_ENTER, self.descriptor, ENTRY_COUNT, 0, 0, 0, 0
-        ).result()
-
-    def erase_entries(self) -> None:
-        """A program may reuse the entries that it has submitted."""
-        self.entries[:] = bytes(len(self.entries))
-
-    def wait_for_result(self) -> int:
-        """Submit all requests, and return the result of the last. Must run on `thread`."""
-        while self.queues[self.completion_tail_offset] != self.request_count:
-            _call_kernel(SYS_IO_URING_ENTER, self.descriptor, ENTRY_COUNT, 0, 0, 0, 0)
-            _call_kernel(SYS_IO_URING_ENTER, self.descriptor, 0, self.request_count, 1, 0, 0)
-        return struct.unpack_from("i", self.queues, self.completion_offset + 16 * self.request_count - 8)[0]
-
-    def complete_requests(self) -> int:
-        return self.thread.submit(self.wait_for_result).result()
+from read_paths import _IO_GETEVENTS, READ_PATHS, call_aio  # noqa: E402
 
 
 @pytest.fixture
@@ -459,7 +405,7 @@ def test_ring_read_with_reused_entry_succeeds_beside_write_backs(
 @pytest.mark.parametrize("opcode", [IORING_OP_READ, IORING_OP_WRITE], ids=["read", "write"])
 @pytest.mark.parametrize("entry_flags", [0, IOSQE_ASYNC])
 @pytest.mark.parametrize("open_flags, length", [(0, 3), (os.O_DIRECT, 3), (0, 33 << 20)])
-def test_ring_call_at_file_position_advances_or_fails(
+def test_ring_call_at_file_position_advances_it(
     mounts: list[Path], ring: Ring, opcode: int, entry_flags: int, open_flags: int, length: int
 ) -> None:
     expected = [letter * length for letter in (b"a", b"b", b"c")]
@@ -471,16 +417,15 @@ def test_ring_call_at_file_position_advances_or_fails(
         for buffer in buffers:
             ring.add_request(opcode, file.fileno(), buffer, POSITION_OFFSET, entry_flags)
             results.append(ring.complete_requests())
-    assert results in ([length] * 3, [length, -errno.EOPNOTSUPP, -errno.EOPNOTSUPP])
-    success_count = results.count(length)
-    actual = b"".join(buffers[:success_count]) if is_read else (mounts[1] / "f").read_bytes()
-    has_expected_data = actual == b"".join(expected[:success_count])
+    assert results == [length] * 3
+    actual = b"".join(buffers) if is_read else (mounts[1] / "f").read_bytes()
+    has_expected_data = actual == b"".join(expected)
     assert has_expected_data, (results, actual[:9])
 
 
 @pytest.mark.parametrize("opcode", [IORING_OP_READ, IORING_OP_WRITE], ids=["read", "write"])
 @pytest.mark.parametrize("queue_state", ["wrapped", "registered", "new"])
-def test_second_ring_call_at_file_position_advances_or_fails_in_any_queue(
+def test_second_ring_call_at_file_position_advances_it_in_any_queue(
     mounts: list[Path], ring: Ring, opcode: int, queue_state: str
 ) -> None:
     is_read = opcode == IORING_OP_READ
@@ -498,7 +443,7 @@ def test_second_ring_call_at_file_position_advances_or_fails_in_any_queue(
                 call_ring.add_request(opcode, descriptor, buffer, POSITION_OFFSET, entry_flags)
                 results.append(call_ring.complete_requests())
     actual = b"".join(buffers).rstrip(b"\0") if is_read else (mounts[1] / "f").read_bytes()
-    assert (results, actual) in [([2, 2], b"aabb"), ([2, -errno.EOPNOTSUPP], b"aa")]
+    assert (results, actual) == ([2, 2], b"aabb")
 
 
 @pytest.mark.parametrize("opcode", [IORING_OP_READ, IORING_OP_WRITE], ids=["read", "write"])
@@ -512,7 +457,7 @@ def test_first_ring_call_at_file_position_succeeds_after_reused_entry_with_expli
         results.append(ring.complete_requests())
         ring.erase_entries()
     position = os.lseek(shared_descriptors[0], 0, os.SEEK_CUR)
-    assert (results, position) in [([2, 2, 2], 4), ([2, 2, -errno.EOPNOTSUPP], 0)]
+    assert (results, position) == ([2, 2, 2], 4)
 
 
 @pytest.mark.parametrize("size", [0, 4, 6, 8])
@@ -531,20 +476,16 @@ def test_ring_truncation_succeeds_at_present_and_earlier_sizes(
     assert (mounts[1] / "f").read_bytes() == b"ooooaaaa"[:size]
 
 
-def test_refused_ring_write_at_file_position_keeps_append_of_other_mount(
+def test_ring_write_after_lseek_overwrites_append_of_other_mount(
     mounts: list[Path], shared_descriptors: list[int], ring: Ring
 ) -> None:
-    """The kernel sends a truncation after the failure of a write past its size."""
     first_data, second_data = bytearray(b"aa"), bytearray(b"b" * 100)
     ring.add_request(IORING_OP_WRITE, shared_descriptors[0], first_data, POSITION_OFFSET)
     assert ring.complete_requests() == 2
     os.pwrite(shared_descriptors[1], b"++", 6)
     os.lseek(shared_descriptors[0], 4, os.SEEK_SET)
     ring.add_request(IORING_OP_WRITE, shared_descriptors[0], second_data, POSITION_OFFSET)
-    assert (ring.complete_requests(), (mounts[1] / "f").read_bytes()) in [
-        (-errno.EOPNOTSUPP, b"ooooaa++"),
-        (100, b"oooo" + second_data),
-    ]
+    assert (ring.complete_requests(), (mounts[1] / "f").read_bytes()) == (100, b"oooo" + second_data)
 
 
 @pytest.mark.parametrize(

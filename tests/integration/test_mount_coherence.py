@@ -502,7 +502,6 @@ def test_position_after_append_is_the_end_of_its_record(mounts: list[Path]) -> N
 
 
 @pytest.mark.skipif("io_uring" not in READ_PATHS, reason="needs io_uring")
-@pytest.mark.xfail(strict=False, reason="LOSS53: the kernel does not advance the position")
 def test_io_uring_read_advances_file_position(mounts: list[Path]) -> None:
     position_offset = (1 << 64) - 1
     (mounts[0] / "f").write_bytes(b"012345")
