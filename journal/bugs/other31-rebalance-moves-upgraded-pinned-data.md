@@ -3,5 +3,5 @@
 - **Found by** a model tester, after an upgrade.
 - **Cause.** A pinned group of 0.2.0 has no list of servers, and an empty list allowed all.
 - **Fix.** A rebalance moves such a group only between the disks of one server.
-- **Tests.** `RebalancerTest.PinnedGroupWithoutAListStaysOnItsServers` and `test_rebalance_ignores_servers_of_upgraded_data.py`.
+- **Tests.** `RebalancerTest.PinnedGroupWithoutAListStaysOnItsServers`.
 - **Cost.** Such data is not evened out between its servers.

@@ -116,7 +116,6 @@ void CallOpen(ClientContext& context, OpenRequest request, uint64_t write_behind
               const Deadline& deadline, Callback<std::shared_ptr<FileHandle>> done) {
   const LeaseTicket ticket = context.leases.CreateTicket();
   request.lease_epoch = ticket.epoch;
-  request.checks_lost_ranges = true;
   context.metadata.Call(
       request, deadline,
       [&context, request, ticket, write_behind_bytes, deadline, handle = context.metadata.GetNextSequence(),

@@ -187,7 +187,6 @@ void HandleState::Reopen(HandleId lost_id, const Deadline& deadline, Callback<vo
   reopen_waiters_.push_back(context_.deadlines.Guard(deadline, false, "reopening the file", std::move(done)));
   if (reopen_waiters_.size() > 1) return;
   open_request_.reopen_capability = capability_;
-  open_request_.checks_lost_ranges = true;
   context_.metadata.Call(
       open_request_, {},
       [self = shared_from_this(), send_time = context_.executor.GetTime()](Result<OpenReply> reply) {
@@ -241,8 +240,7 @@ void HandleState::ReportUnknownOutcome() {
   if (unreported_outcome_count_++ != 0) return;
   CallWithHandle(CloseRequest{.file = file(),
                               .report = {.has_unknown_outcome = true},
-                              .keep_open = true,
-                              .reopens_lost_handle = true},
+                              .keep_open = true},
                  {}, [self = shared_from_this()](const Result<EmptyReply>&) {
                    if (std::exchange(self->unreported_outcome_count_, 0) > 1) self->ReportUnknownOutcome();
                  });
@@ -253,7 +251,7 @@ void HandleState::SendReport(bool has_writes_in_flight, const Deadline& deadline
   const WriteReport report{report_.generation, has_writes_in_flight ? 0 : report_.data_end,
                            report_.modification_time};
   CallWithHandle(
-      CloseRequest{.file = file(), .report = report, .keep_open = true, .reopens_lost_handle = true},
+      CloseRequest{.file = file(), .report = report, .keep_open = true},
       deadline,
       [self = shared_from_this(), write_count = write_count_,
        done = std::move(done)](Result<EmptyReply> reply) mutable {
@@ -276,7 +274,7 @@ void HandleState::SendClose(Callback<void> done) {
     return;
   }
   CloseRequest request{
-      .context = caller(), .file = file(), .handle = id_, .report = report_, .reopens_lost_handle = true};
+      .context = caller(), .file = file(), .handle = id_, .report = report_};
   request.context.is_background = !is_writable() || context_.options.closes_in_background;
   context_.metadata.Call(
       std::move(request), {},

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "client/test_fixture.h"
 
 namespace fairfs {
@@ -73,7 +71,7 @@ class LateWriteTest : public ClientTest {
     isolated_hosts.insert("first");
     executor.RunFor(3min);
     WriteRequest write = Decode<WriteRequest>(held_request.second.body).value();
-    write.send_time = write.send_time.value() + clock_lead;
+    write.send_time += clock_lead;
     held_request.second.body = Encode(write);
     EXPECT_OK(Wait<Message>([&](auto done) {
       second.transport.Call(held_request.first, Lane::kData, held_request.second, 1s, std::move(done));
@@ -247,19 +245,17 @@ TEST_F(LateWriteTest, LateWriteIsRefusedIfTheServerRestartedWithAnEarlierClock) 
   EXPECT_FALSE(DeliverWriteAfterPause(/*clock_lead=*/3min));
 }
 
-// A client of 0.2.0 sends no time, and must keep working during an upgrade.
-TEST_F(LateWriteTest, KnownIssueLateWriteWithoutSendTimeIsAdmitted) {
+TEST_F(LateWriteTest, LateWriteWithoutSendTimeIsRefused) {
   writer->Write(0, std::string_view("late"), {kNoTimeout}, [](const Result<void>&) {});
   isolated_hosts.insert("first");
   executor.RunFor(3min);
   WriteRequest write = Decode<WriteRequest>(held_request.second.body).value();
-  write.send_time.reset();
+  write.send_time = {};
   held_request.second.body = Encode(write);
   ASSERT_OK(Wait<Message>([&](auto done) {
     second.transport.Call(held_request.first, Lane::kData, held_request.second, 1s, std::move(done));
   }));
-  const bool is_refused = Read(*reader, 0, 10).empty();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
+  EXPECT_EQ(Read(*reader, 0, 10), "");
 }
 
 TEST_F(LateWriteTest, WriterWithAWrongClockAdoptsThatOfTheServer) {
@@ -268,7 +264,7 @@ TEST_F(LateWriteTest, WriterWithAWrongClockAdoptsThatOfTheServer) {
                                                Callback<Message>& done) {
       if (request.type != WriteRequest::kType) return false;
       WriteRequest write = Decode<WriteRequest>(request.body).value();
-      write.send_time = write.send_time.value() + skew;
+      write.send_time += skew;
       second.transport.Call(address, Lane::kData, {request.type, Encode(write), request.payload}, 1s,
                             [skew, done = std::move(done)](Result<Message> reply) mutable {
                               WriteReply body = Decode<WriteReply>(reply.value().body).value();

@@ -118,8 +118,7 @@ void LeaderWitness::AskDirectly(const std::shared_ptr<Round>& round, const DiskI
               [this, round, disk, done = std::move(done)](Result<LeaderSilence> reply) mutable {
                 if (!reply) return done({});
                 round->silences.push_back(reply->duration);
-                // Release 0.2.0 sends no version.
-                if (reply->map_version == 0 || reply->map_version >= round->min_map_version) {
+                if (reply->map_version >= round->min_map_version) {
                   round->answering_domains.insert(disk.failure_domain);
                   round->answering_servers.insert(disk.server);
                 }

@@ -225,11 +225,6 @@ class LockCall : public std::enable_shared_from_this<LockCall> {
   std::optional<bool> has_append_ended_;  // See SetLockRequest.
 };
 
-bool IsUnknownRequestError(const Error& error) {
-  return error.code == ErrorCode::kProtocolError &&
-         error.message.find("unknown message type") != std::string::npos;
-}
-
 void StartQueuedAppend(SharedFile& file) {
   file.is_appending = !file.append_queue.empty();
   if (!file.is_appending) return;
@@ -332,8 +327,6 @@ class Append : public std::enable_shared_from_this<Append> {
                              offset_ + data_.size()},
         {}, [this, self = shared_from_this(), generation](Result<AppendReservation> reservation) {
           if (reservation) return reservation->is_held ? WriteHead(generation) : AcquireLock();
-          // Under a leader of an earlier release, only the append lock protects the tail.
-          if (IsUnknownRequestError(reservation.error())) return WriteHead(generation);
           ReleaseLock(ForwardError(reservation));
         });
   }
@@ -408,8 +401,6 @@ class Append : public std::enable_shared_from_this<Append> {
     context_.metadata.Call(
         ReserveAppendRequest{access_.handle->caller(), access_.handle->file()}, {},
         [this, self = shared_from_this(), begin, length](Result<AppendReservation> reservation) {
-          if (!reservation && IsUnknownRequestError(reservation.error()))
-            return FailAfterHead({ErrorCode::kOutcomeUnknown, "the file was truncated during the append"});
           if (!reservation) return FailAfterHead(std::move(reservation.error()));
           if (!reservation->is_held)
             return FailAfterHead(

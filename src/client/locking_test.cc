@@ -194,21 +194,6 @@ TEST_F(LockingTest, AppendThatLosesItsLockDoesNotOverwriteLaterAppend) {
   EXPECT_EQ(Read(*other, 0, 100), "nextslow");
 }
 
-TEST_F(LockingTest, AppendSucceedsUnderALeaderWithoutReservations) {
-  first.transport.interceptor = [this](const Address&, const Message& request, Callback<Message>& done) {
-    if (request.type != ReserveAppendRequest::kType) return false;
-    executor.Post([done = std::move(done)]() mutable {
-      done(MakeError(ErrorCode::kProtocolError, "unknown message type {}", ReserveAppendRequest::kType));
-    });
-    return true;
-  };
-  const auto appender = Open(first);
-  const std::string record = GenerateBytes(kMinStripeUnit + 100);
-  EXPECT_EQ(Append(*appender, record).value_or(1), 0);
-  EXPECT_EQ(Append(*appender, record).value_or(1), record.size());
-  EXPECT_TRUE(Read(*appender, 0, kMiB) == record + record);
-}
-
 TEST_F(LockingTest, AppendDoesNotStartInsideAPossibleAppend) {
   const auto writer = Open(first);
   const auto other = Open(second);

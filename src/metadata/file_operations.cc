@@ -219,29 +219,7 @@ Result<Inode> OpenExistingFile(Operation& operation, Inode inode, const OpenRequ
   FAIRFS_RETURN_IF_ERROR(request.truncate ? SetSize(operation, inode, 0)
                                           : operation.WaitForTruncation(inode));
   FAIRFS_RETURN_IF_ERROR(WaitForAudit(operation, inode));
-  if (!inode.lost_ranges.empty() && !request.checks_lost_ranges) {
-    return MakeError(ErrorCode::kCorrupt,
-                     "file {} has lost data in a restore, which this client's release would read as zeros",
-                     inode.GetId());
-  }
   return inode;
-}
-
-// Returns false unless every reader finds the reported writes. The loss of a writable handle has made the
-// size inexact, but only until the next truncation, and a restore may have undone the layout of the data.
-bool ApplyReportOfLostHandle(Operation& operation, const CloseRequest& request) {
-  const WriteReport& report = request.report;
-  Result<Inode> inode = LoadReachableInode(operation, request.file);
-  if (!inode || !CheckAccess(operation.credentials(), *inode, W_OK) || !inode->has_lost_writer ||
-      report.generation != inode->generation || report.has_unknown_outcome) {
-    return false;
-  }
-  if (report.modification_time &&
-      *report.modification_time > std::max(inode->report_floor, inode->attributes.modification_time)) {
-    MarkModified(operation, *inode, std::min(*report.modification_time, operation.transaction.time()));
-    StoreInode(operation.transaction, *inode);
-  }
-  return true;
 }
 
 }  // namespace
@@ -325,7 +303,6 @@ Result<EmptyReply> Execute(Operation& operation, const CloseRequest& request) {
   const WriteReport& report = request.report;
   if (!handle || (request.file != FileId{} && request.file != handle->file)) {
     if (report.data_end == 0 && !report.modification_time && !report.has_unknown_outcome) return EmptyReply();
-    if (!request.reopens_lost_handle && ApplyReportOfLostHandle(operation, request)) return EmptyReply();
     return ForwardError(LoadHandle(operation, request.file, request.handle));
   }
   Result<Inode> inode = LoadInode(transaction, handle->file);

@@ -85,11 +85,7 @@ void RequireInodes(Transaction& transaction, const std::vector<FileId>& files) {
 }
 
 void StoreInode(Transaction& transaction, const Inode& inode) {
-  std::string key = MakeKey(Table::kInode, inode.GetId());
-  if (!inode.is_unwritten) return transaction.Put(std::move(key), inode);
-  Inode record = inode;
-  record.SetUnwrittenChecksum();
-  transaction.Put(std::move(key), record);
+  transaction.Put(MakeKey(Table::kInode, inode.GetId()), inode);
 }
 
 void StoreOrDeleteInode(Transaction& transaction, const Inode& inode) {

@@ -73,7 +73,7 @@ Result<std::string> SkipIssuedNumbers(std::string_view key, std::string_view val
         inode.has_restored_truncation =
             inode.is_truncating || (is_unaudited && inode.has_restored_truncation);
         inode.is_unwritten &= is_unaudited || (inode.writer_count == 0 && !inode.has_lost_writer);
-        inode.is_unwritten &= inode.backup_digest.value_or(0) == 0;  // Release 0.2.0 does not clear it.
+        inode.is_unwritten &= inode.backup_digest.value_or(0) == 0;  // It can be stale in format 4.
         inode.is_unwritten |= std::exchange(inode.has_no_data_in_backup, false);
         inode.has_lost_writer = inode.first_segment || inode.has_later_segments;  // It may have grown.
         inode.needs_audit = inode.has_lost_writer;
@@ -91,7 +91,6 @@ Result<std::string> SkipIssuedNumbers(std::string_view key, std::string_view val
               {inode.writer_count == 0 ? inode.GetNextGeneration() : inode.generation + 1,
                ComputeFloor(now, kGenerationsPerSecond)});
         }
-        inode.SetUnwrittenChecksum();
         return RaiseNumber(inode.generation, now, kGenerationsPerSecond);
       });
     case Table::kGroup:

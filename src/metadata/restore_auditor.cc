@@ -109,7 +109,7 @@ void RestoreAuditor::ContinueAudit(FileId file) {
   audit.generation = inode->generation;
   std::vector<SegmentLayout> segments = LoadSegments(transaction, *inode, audit.next_index, uint64_t{1} << 32,
                                                      kSegmentsPerStep, ScanOrder::kAscending);
-  // A leader of release 0.2.0 does not clear `is_unwritten`, so only a backup's digest confirms it.
+  // A stored `is_unwritten` can be stale (Inode::unwritten_checksum), so only a backup's digest confirms it.
   const bool is_unwritten = inode->is_unwritten && (inode->backup_digest.has_value() || !audit.has_tombstone);
   // Only a deletion removes an object, and its tombstone may have expired.
   const bool may_have_had_data = audit.data_end != 0 || (!is_unwritten && inode->attributes.size != 0);
@@ -153,8 +153,6 @@ void RestoreAuditor::ContinueAudit(FileId file) {
     auto record = [this, file, shared, &layout, backup,
                    done = std::move(done)](Result<DataEndReply> reply) mutable {
       if (!reply) return done(ForwardError(reply));
-      if (!reply->has_audit_fields)
-        return done(MakeError(ErrorCode::kUnavailable, "a storage server of file {} needs an upgrade", file));
       RecordObject(shared->first, layout, *reply, backup, audits_.at(file));
       done({});
     };

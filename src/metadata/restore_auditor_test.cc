@@ -31,7 +31,7 @@ class RestoreAuditorTest : public testing::Test {
   Result<size_t> CountLostRanges() {
     const Result<OpenReply> open =
         client.CallServer(cluster.addresses[cluster.WaitForLeader()],
-                          client.Prepare(OpenRequest{.path = {.path = "f"}, .checks_lost_ranges = true}));
+                          client.Prepare(OpenRequest{.path = {.path = "f"}}));
     if (!open) return ForwardError(open);
     return open->file.lost_ranges.size();
   }
@@ -43,11 +43,10 @@ class RestoreAuditorTest : public testing::Test {
   Inode inode;
 };
 
-TEST_F(RestoreAuditorTest, AuditWaitsForTheUpgradeOfAStorageServer) {
-  cluster.storage->data_end_reply = DataEndReply();
+TEST_F(RestoreAuditorTest, AuditWaitsForTheStorageServer) {
   RestoreInode();
   EXPECT_FALSE(CountLostRanges().has_value());
-  cluster.storage->data_end_reply = {.generation = inode.GetNextGeneration(), .has_audit_fields = true};
+  cluster.storage->data_end_reply = {.generation = inode.GetNextGeneration()};
   EXPECT_EQ(CountLostRanges().value(), 1);
 }
 
@@ -58,10 +57,9 @@ TEST_F(RestoreAuditorTest, ModificationAgeMatchesOnlyAfterTheAudit) {
                                                     .filter = {.min_modification_age = 5s}}};
     return client.Call(request).value().ranges.at(0).matches.size();
   };
-  cluster.storage->data_end_reply = DataEndReply();
   RestoreInode();
   EXPECT_EQ(count_matches(), 0);
-  cluster.storage->data_end_reply = {.has_audit_fields = true};
+  cluster.storage->data_end_reply = DataEndReply();
   ASSERT_OK(CountLostRanges());
   cluster.executor.RunFor(6s);
   EXPECT_EQ(count_matches(), 1);
@@ -93,26 +91,24 @@ TEST_F(RestoreAuditorTest, AuditKeepsAnExplicitModificationTime) {
   const SetAttributesRequest request = client.Prepare(
       SetAttributesRequest{.path = {.path = "f"}, .modification_time = TimeUpdate{.time = time}});
   std::ignore = client.CallServer(cluster.addresses[cluster.WaitForLeader()], request);
-  cluster.storage->data_end_reply = {.data_end = 200, .has_audit_fields = true};
+  cluster.storage->data_end_reply = {.data_end = 200};
   ASSERT_OK(client.CallServer(cluster.addresses[cluster.WaitForLeader()], request));
   ASSERT_OK(CountLostRanges());
   EXPECT_EQ(client.Call(StatRequest{.path = {.path = "f"}}).value().modification_time, time);
 }
 
-// A leader of release 0.2.0 preserves Inode::is_unwritten when it applies a write report.
+// Stored metadata can have a stale Inode::is_unwritten.
 TEST_F(RestoreAuditorTest, BackupDigestOverridesIsUnwritten) {
   inode.is_unwritten = true;
-  inode.SetUnwrittenChecksum();
   inode.backup_digest = 7;
-  cluster.storage->data_end_reply = {.is_absent = true, .has_audit_fields = true};
+  cluster.storage->data_end_reply = {.is_absent = true};
   RestoreInode();
   EXPECT_EQ(CountLostRanges().value(), 1);
 }
 
 TEST_F(RestoreAuditorTest, TombstoneOverridesIsUnwrittenWithoutABackupDigest) {
   inode.is_unwritten = true;
-  inode.SetUnwrittenChecksum();
-  cluster.storage->data_end_reply = {.is_absent = true, .undeletion_stamp = 1, .has_audit_fields = true};
+  cluster.storage->data_end_reply = {.is_absent = true, .undeletion_stamp = 1};
   RestoreInode();
   EXPECT_EQ(CountLostRanges().value(), 1);
 }
@@ -120,8 +116,8 @@ TEST_F(RestoreAuditorTest, TombstoneOverridesIsUnwrittenWithoutABackupDigest) {
 TEST_F(RestoreAuditorTest, StaleIsUnwrittenHidesNoDeletionWithoutDigestAndTombstone) {
   ASSERT_TRUE(open_inode.is_unwritten);
   inode.is_unwritten = true;
-  inode.unwritten_checksum = open_inode.unwritten_checksum;
-  cluster.storage->data_end_reply = {.is_absent = true, .has_audit_fields = true};
+  inode.unwritten_checksum = open_inode.ComputeUnwrittenChecksum();
+  cluster.storage->data_end_reply = {.is_absent = true};
   RestoreInode();
   EXPECT_EQ(CountLostRanges().value(), 1);
 }
@@ -131,7 +127,7 @@ TEST_F(RestoreAuditorTest, UnwrittenFileHasNoLostRangeWithoutABackupDigest) {
   ASSERT_OK(client.Call(TruncateRequest{.path = {.path = "f"}, .size = 100}));
   cluster.executor.RunFor(20s);
   inode = Decode<Inode>(cluster.images[0].at(key)).value();
-  cluster.storage->data_end_reply = {.is_absent = true, .has_audit_fields = true};
+  cluster.storage->data_end_reply = {.is_absent = true};
   RestoreInode();
   EXPECT_EQ(CountLostRanges().value(), 0);
 }
@@ -157,7 +153,6 @@ TEST_P(SetIdAuditTest, ChangedFileLosesItsSetIdBits) {
   DataEndReply& reply = cluster.storage->data_end_reply.emplace();
   reply.data_end = GetParam().data_end;
   reply.digest = 7;
-  reply.has_audit_fields = true;
   EXPECT_EQ(client.Call(StatRequest{.path = {.path = "f"}}).value().mode, GetParam().expected_mode);
 }
 

@@ -125,7 +125,7 @@ struct Inode {
   std::optional<uint64_t> backup_id;      // In a backup and until the audit; selects its BackupObjectRecords.
   // See FileView. Set by an append lock, until that append has ended or the file has no writer.
   std::optional<uint64_t> append_floor;
-  // Present with `is_unwritten`. A leader of release 0.2.0 preserves both, but changes what this covers.
+  // Only in records of format 4, where `is_unwritten` is stale unless this matches.
   std::optional<uint32_t> unwritten_checksum;
   // An append outside `appending_clients` may still land, so no later append clears `append_floor`.
   bool has_unlocked_append = false;
@@ -142,13 +142,10 @@ struct Inode {
     const uint64_t time_hash = MixBits(attributes.change_time.time_since_epoch().count());
     return MixBits(MixBits(time_hash + attributes.size) + uint64_t{2} * writer_count + has_lost_writer);
   }
-  // Call this after decoding an inode that will be stored again, and the next before encoding it.
+  // Call this after decoding an inode that will be stored again.
   void VerifyUnwrittenChecksum() {
-    if (is_unwritten && unwritten_checksum != ComputeUnwrittenChecksum()) is_unwritten = false;
+    if (unwritten_checksum && *unwritten_checksum != ComputeUnwrittenChecksum()) is_unwritten = false;
     unwritten_checksum.reset();
-  }
-  void SetUnwrittenChecksum() {
-    if (is_unwritten) unwritten_checksum = ComputeUnwrittenChecksum();
   }
   bool NeedsAudit() const { return needs_audit.value_or(!lost_generations.empty()); }
   void ClearBackupFields() {

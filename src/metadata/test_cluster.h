@@ -172,8 +172,7 @@ class TestClient : public RetryingClient {
   Result<EmptyReply> Close(const OpenReply& open, WriteReport report = {}) {
     return Call(CloseRequest{.file = open.file.capability.file,
                              .handle = open.handle,
-                             .report = report,
-                             .reopens_lost_handle = true});
+                             .report = report});
   }
   Result<FileView> Allocate(const OpenReply& open, uint32_t first_index, uint32_t count) {
     return Call(GetSegmentsRequest{.file = open.file.capability.file,

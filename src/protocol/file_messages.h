@@ -38,7 +38,7 @@ struct FileView {
   std::vector<SegmentLayout> segments;
   Capability capability;
   std::vector<GenerationRange> lost_generations;  // Each ends at the stamp of a restore of the file.
-  std::optional<uint64_t> zero_truncation_count;  // Absent from a leader of an earlier release.
+  std::optional<uint64_t> zero_truncation_count;  // Of the truncations to size 0.
   // Sorted. A hole in these may stand for data that was moved, truncated or deleted after a restored backup.
   std::vector<ByteRange> lost_ranges;
   // An append in flight may have chosen any offset from this one on, whatever has extended the file since.
@@ -88,7 +88,6 @@ struct OpenRequest {
   bool obeys_write_behind_attribute = false;
   // That of a handle of `path.base` that the session has lost. While valid, it replaces the permission check.
   std::optional<Capability> reopen_capability;
-  bool checks_lost_ranges = false;  // Otherwise a file with FileView::lost_ranges gives kCorrupt.
   // For a reopen: the handle writes nothing before a RecordAccessRequest that it has yet to send.
   bool will_prepare_write = false;
   // An executable file with a reader gives kWouldBlock, so that the client sends a CheckExecutionRequest.
@@ -166,8 +165,6 @@ struct CloseRequest {
   HandleId handle = 0;
   WriteReport report;
   bool keep_open = false;  // Only record `report`, as for fsync.
-  // False in release 0.2.0. Its report for a lost handle succeeds if the file's size covers the writes.
-  bool reopens_lost_handle = false;
 };
 
 struct TruncateReply {

@@ -58,7 +58,7 @@ enum class NoticeKind : uint8_t {
   kRevokeBuffer,
 };
 
-// What a kDrainWrites notice waits for. A holder of an earlier release waits for its writes in each case.
+// What a kDrainWrites notice waits for.
 enum class DrainPurpose : uint8_t {
   kWrites,
   kClosedLocks,  // The unlocks of the descriptors that have been closed.

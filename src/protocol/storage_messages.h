@@ -74,7 +74,7 @@ struct WriteRequest {
   std::optional<Version> version_limit;
   SettledPrefix settled_prefix;
   // Of this attempt, on the client's estimate of the wall clock of the server of `target.disk`.
-  std::optional<WallTime> send_time;
+  WallTime send_time;
   std::optional<Duration> max_age;  // Lowers kMaxWriteAge for this attempt.
   // Unless an earlier attempt has taken effect, this one and all others fail with kAlreadyExists.
   bool is_withdrawn = false;
@@ -121,7 +121,6 @@ struct DataEndReply {
   // Unless zero, the stamp of the restore that has undone a deletion of the file, but not of its data.
   uint64_t undeletion_stamp = 0;
   uint64_t digest = 0;            // See ObjectSummary.
-  bool has_audit_fields = false;  // False from release 0.2.0, which sends only the required fields.
 };
 
 // Sent to the primary.
@@ -196,7 +195,7 @@ struct DeleteFilesRequest {
 
   DiskId disk;
   std::vector<FileId> files;
-  // Of the sender's map; zero from release 0.2.0. A shard with another refuses the request.
+  // Of the sender's map. A shard with another refuses the request.
   FileSystemIdentity file_system;
 };
 

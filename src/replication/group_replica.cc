@@ -267,8 +267,7 @@ Result<DataEndReply> GroupReplica::GetDataEnd(const ObjectTarget& target) const 
       /*is_absent=*/!summary,
       GetObjectGeneration(target.object),
       IsFromBeforeRestore(target.object) ? group_->disk.GetStore().GetUndeletionStamp(target.object.file) : 0,
-      summary ? summary->digest : 0,
-      /*has_audit_fields=*/true};
+      summary ? summary->digest : 0};
 }
 
 bool GroupReplica::ShouldRedirect(const ReadRequest& request) const {

@@ -106,7 +106,7 @@ class ServerHandshake final : public Handshake {
     const Result<ClientHello> hello = DecodeMessage<ClientHello>(input);
     if (!hello) return ForwardError(hello);
     // Retryable: another cluster with the same key may use a former address of the client's servers.
-    if (!hello->cluster_name.empty() && hello->cluster_name != identity_->options.cluster_name) {
+    if (hello->cluster_name != identity_->options.cluster_name) {
       return MakeError(
           ErrorCode::kUnavailable,
           "server {} belongs to cluster '{}', which is not the `name` in the client's cluster file",

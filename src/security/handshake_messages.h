@@ -19,7 +19,7 @@ struct ClientHello {
   uint32_t uid = 0;
   uint32_t gid = 0;
   HandshakeNonce nonce{};
-  std::string cluster_name;  // Empty in release 0.2.0.
+  std::string cluster_name;
 };
 
 struct ServerChallenge {

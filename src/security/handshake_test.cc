@@ -73,7 +73,7 @@ TEST_F(HandshakeTest, ClientOfAnotherClusterWithTheSameKeyIsRefused) {
                ErrorCode::kUnavailable);
   EXPECT_TRUE(peers_.empty());
   EXPECT_OK(Call(CreateKeyAuthenticator(key_, {.cluster_name = "first"}), *loop_));
-  EXPECT_OK(Call(key_holder_, *loop_));
+  EXPECT_ERROR(Call(key_holder_, *loop_), ErrorCode::kUnavailable);
 }
 
 TEST_F(HandshakeTest, KeyHolderNeedsNoMunge) {

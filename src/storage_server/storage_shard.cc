@@ -62,8 +62,7 @@ Result<void> CheckNotStalled(ServedDisk& disk, const GroupReplica& replica) {
 // Metadata servers from before a restore, or of another file system, may still know this shard's address.
 Result<void> CheckSenderIdentity(const ClusterMap& map, const FileSystemIdentity& sender) {
   const FileSystemIdentity own = map.GetIdentity();
-  // Release 0.2.0 sends no identity, and cannot open metadata that has a restore stamp.
-  if (sender.id == 0 ? own.restore_stamp == 0 : sender == own) return {};
+  if (sender == own) return {};
   return MakeError(ErrorCode::kUnavailable,
                    "the sender has file system {:x} with restore_stamp {}, and this shard {:x} with {}",
                    sender.id, sender.restore_stamp, own.id, own.restore_stamp);
@@ -122,7 +121,7 @@ std::vector<DiskReport> StorageShard::BuildDiskReports() {
     disk->RetainTombstonesIfIsolated(heartbeats_.GetLeaderSilence().duration);
     std::optional<DiskReport> report = disk->BuildReport();
     if (!report) continue;
-    // An earlier release would register a foreign disk. Metadata from before a restore must learn of it.
+    // A foreign disk is not reported, but metadata from before a restore must learn of it.
     if (!heartbeats_.has_map() || disk->CheckIdentity() ||
         (map().GetIdentity().restore_stamp != 0 && MayAdoptDisk(map(), report->file_system)) ||
         report->file_system.restore_stamp > map().GetIdentity().restore_stamp)
@@ -193,9 +192,8 @@ void StorageShard::RouteToReplica(Handler handler, bool may_refresh, Request req
   }
   if constexpr (std::is_same_v<Request, TruncateObjectRequest> ||
                 std::is_same_v<Request, SealObjectRequest>) {
-    // A relay of release 0.2.0 drops the identity. A restore also changes every epoch.
     if (const Result<void> checked = CheckSenderIdentity(map(), request.file_system);
-        !checked && request.file_system.id != 0)
+        !checked)
       return done(ForwardError(checked));
   }
   if constexpr (std::is_same_v<Request, FenceRequest>) {
@@ -228,10 +226,9 @@ void StorageShard::RegisterClientHandlers() {
         write_clock_origin_ =
             std::max({write_clock_origin_, ReadClockOrigin(executor_), heartbeats_.leader_clock_origin()});
         if (const WallTime now = write_clock_origin_ + executor_.GetTime().time_since_epoch();
-            request.send_time &&
-            (*request.send_time <
+            request.send_time <
                  now - std::clamp<Duration>(request.max_age.value_or(kMaxWriteAge), 0s, kMaxWriteAge) ||
-             *request.send_time > now + kMaxWriteClockLead)) {
+             request.send_time > now + kMaxWriteClockLead) {
           return done(WithPayload<WriteReply>{{.receipt = {.is_admitted = false}, .server_time = now}});
         }
         done = [this, client = request.id.client,

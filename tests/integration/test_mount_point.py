@@ -2,7 +2,6 @@
 import contextlib
 import errno
 import os
-import shutil
 import socket
 import subprocess
 import sys
@@ -287,23 +286,3 @@ def test_parent_follows_move_in_unmounted_working_directory(
             with open("f", "wb"):
                 os.rename(mounts[0] / "old/run", mounts[0] / "new/run")
                 assert os.access("../marker", os.F_OK)
-
-
-@pytest.mark.skipif("FAIRFS_PREVIOUS_BUILD" not in os.environ, reason="needs a build of release 0.2.0")
-@pytest.mark.parametrize("target", ["mount/", "mount/../mount/."])
-def test_remount_from_release_that_kept_an_unresolved_path(
-    cluster: Cluster, tmp_path: Path, target: str
-) -> None:
-    root, program = tmp_path / "mount", tmp_path / "fairfs"
-    root.mkdir()
-    os.symlink(target, tmp_path / "link")
-    shutil.copy(Path(os.environ["FAIRFS_PREVIOUS_BUILD"]) / "bin/fairfs", program)
-    subprocess.run([program, "mount", tmp_path / "link"], env=cluster.environment, check=True)
-    try:
-        program.unlink()
-        shutil.copy(BINARY, program)
-        assert subprocess.Popen([program, "remount", root]).wait(timeout=30) == 0
-        time.sleep(0.5)  # A mount that its agent has not found would end.
-        os.listdir(root)
-    finally:
-        cluster.run("umount", "--force", root, check=False)

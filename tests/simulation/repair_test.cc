@@ -345,7 +345,7 @@ TEST_F(RepairTest, MergePassesOnADeletionThatOneMemberLacks) {
     const ClusterMap map = cluster_->WaitUntilSettled().value().map;
     const DiskInfo& disk = *map.FindDisk(map.FindGroup(group_)->members[member_index].disk);
     const FileId file = Decode<WriteRequest>(last_write_request_.body).value().target.object.file;
-    ASSERT_OK(cluster_->CallServer(disk.address, DeleteFilesRequest{disk.id, {file}}));
+    ASSERT_OK(cluster_->CallServer(disk.address, DeleteFilesRequest{disk.id, {file}, map.GetIdentity()}));
     RestartServersAfterPowerLoss(PowerLossMode::kDropAll);
     RunFor(10s);
     ExpectIntactReplicas();
