@@ -11,7 +11,7 @@ AccessRecorder::AccessRecorder(ClientContext& context, const OpenRequest& reques
       unchecked_end_(reply.is_over_quota ? reply.file.attributes.size : UINT64_MAX) {
   const FileAttributes& attributes = reply.file.attributes;
   if (request.keeps_access_time) return;
-  if (reply.leader_time) leader_clock_.RecordReply(*reply.leader_time);
+  if (reply.leader_time) leader_clock_.RecordReply(*reply.leader_time, /*round_trip=*/0s);
   const WallTime now = leader_clock_.GetTime();
   next_update_time_ = context_.executor.GetTime();
   if (!IsAccessTimeStale(attributes, now)) {

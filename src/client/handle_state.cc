@@ -28,7 +28,8 @@ HandleState::HandleState(ClientContext& context, const OpenRequest& request, con
       source_{NoteTracker(ClientId{context.executor.GenerateRandom()}, context.executor.GetTime())},
       report_(report) {
   SetCapability(reply.file.capability);
-  if (reply.leader_time) leader_clock_.RecordReply(*reply.leader_time);
+  if (reply.leader_time)
+    leader_clock_.RecordReply(*reply.leader_time, context.executor.GetTime() - send_time);
   if (reply.leader_time) context.storage.RecordLeaderTime(*reply.leader_time);
   // A retry may have got the recorded reply of a session that has expired since.
   may_be_lost_ = true;
@@ -45,7 +46,8 @@ SavedHandle HandleState::Save() const {
           .view = {.capability = capability_},
           .report = report_,
           .locks = locks_,
-          .has_lost_lock = has_lost_lock_};
+          .has_lost_lock = has_lost_lock_,
+          .leader_clock_offset = leader_clock_.GetOffset()};
 }
 
 void HandleState::SetCapability(const Capability& capability) {
@@ -167,9 +169,10 @@ void HandleState::VerifyLocks(uint64_t loss_count, const Deadline& deadline, Cal
       });
 }
 
-void HandleState::RestoreLocks(const SavedHandle& saved) {
+void HandleState::RestoreState(const SavedHandle& saved) {
   locks_ = saved.locks;
   has_lost_lock_ = saved.has_lost_lock;
+  leader_clock_.SetOffset(saved.leader_clock_offset);
 }
 
 void HandleState::Reopen(HandleId lost_id, const Deadline& deadline, Callback<void> done) {
@@ -204,7 +207,8 @@ void HandleState::HandleReopenReply(TimePoint send_time, Result<OpenReply> reply
           {ErrorCode::kIoError,
            "a restore or an accepted loss of the metadata may have undone the layout of the data"});
     }
-    if (reply->leader_time) leader_clock_.RecordReply(*reply->leader_time);
+    if (reply->leader_time)
+      leader_clock_.RecordReply(*reply->leader_time, context_.executor.GetTime() - send_time);
     SetCapability(reply->file.capability);
     RecordConfirmation(send_time, reply->file.generation);
     if (!is_closed_ && is_writable()) context_.open_files.at(file())->write_lease->Reclaim();
@@ -238,10 +242,8 @@ Result<void> HandleState::TakeDeferredError() {
 void HandleState::ReportUnknownOutcome() {
   report_.has_unknown_outcome = true;
   if (unreported_outcome_count_++ != 0) return;
-  CallWithHandle(CloseRequest{.file = file(),
-                              .report = {.has_unknown_outcome = true},
-                              .keep_open = true},
-                 {}, [self = shared_from_this()](const Result<EmptyReply>&) {
+  CallWithHandle(CloseRequest{.file = file(), .report = {.has_unknown_outcome = true}, .keep_open = true}, {},
+                 [self = shared_from_this()](const Result<EmptyReply>&) {
                    if (std::exchange(self->unreported_outcome_count_, 0) > 1) self->ReportUnknownOutcome();
                  });
 }
@@ -250,15 +252,13 @@ void HandleState::SendReport(bool has_writes_in_flight, const Deadline& deadline
   if (reported_write_count_ == write_count_) return context_.PostResult(std::move(done), {});
   const WriteReport report{report_.generation, has_writes_in_flight ? 0 : report_.data_end,
                            report_.modification_time};
-  CallWithHandle(
-      CloseRequest{.file = file(), .report = report, .keep_open = true},
-      deadline,
-      [self = shared_from_this(), write_count = write_count_,
-       done = std::move(done)](Result<EmptyReply> reply) mutable {
-        if (!reply) return done(ForwardError(reply));
-        self->reported_write_count_ = std::max(self->reported_write_count_, write_count);
-        done({});
-      });
+  CallWithHandle(CloseRequest{.file = file(), .report = report, .keep_open = true}, deadline,
+                 [self = shared_from_this(), write_count = write_count_,
+                  done = std::move(done)](Result<EmptyReply> reply) mutable {
+                   if (!reply) return done(ForwardError(reply));
+                   self->reported_write_count_ = std::max(self->reported_write_count_, write_count);
+                   done({});
+                 });
 }
 
 void HandleState::Close(Callback<void> done) {
@@ -273,8 +273,7 @@ void HandleState::SendClose(Callback<void> done) {
                                      const Result<void>&) mutable { self->SendClose(std::move(done)); });
     return;
   }
-  CloseRequest request{
-      .context = caller(), .file = file(), .handle = id_, .report = report_};
+  CloseRequest request{.context = caller(), .file = file(), .handle = id_, .report = report_};
   request.context.is_background = !is_writable() || context_.options.closes_in_background;
   context_.metadata.Call(
       std::move(request), {},

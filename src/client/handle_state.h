@@ -96,7 +96,7 @@ class HandleState : public std::enable_shared_from_this<HandleState> {
   Result<void> CheckLocks(uint64_t loss_count) const;
   // As CheckLocks, once the handle is confirmed.
   void VerifyLocks(uint64_t loss_count, const Deadline& deadline, Callback<void> done);
-  void RestoreLocks(const SavedHandle& saved);
+  void RestoreState(const SavedHandle& saved);
 
   // See OpenRequest::will_prepare_write.
   void SetWillPrepareWrite(bool will_prepare_write) { open_request_.will_prepare_write = will_prepare_write; }

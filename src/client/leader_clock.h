@@ -1,37 +1,30 @@
-// The metadata leader's wall clock as a client estimates it, so that the times of writes can be compared with
-// the leader's own, also if the client's clock is behind.
+// The metadata leader's wall clock as it was at a handle's open, continued without the steps of either host.
+// The leader converts such a time to its ReportClock.
 #pragma once
 
-#include <algorithm>
-
-#include "common/executor.h"
+#include "common/stepless_clock.h"
 
 namespace fairfs {
 
 class LeaderClock {
  public:
-  explicit LeaderClock(const Executor& executor) : executor_(executor) {}
+  explicit LeaderClock(const Executor& executor) : executor_(executor), clock_(executor) {}
 
-  // For a reply that has just arrived. The estimate is never behind the local clock: the leader's may be the
-  // wrong one, and it replaces a time from its future with its own.
-  void RecordReply(WallTime leader_time) {
+  // For a reply that has just arrived, `round_trip` after its request was sent. Within those bounds the local
+  // clock is the best estimate.
+  void RecordReply(WallTime leader_time, Duration round_trip) {
     const WallTime local_time = executor_.GetWallTime();
-    receive_time_ = executor_.GetTime();
-    time_at_receipt_ = std::max(local_time, leader_time);
-    correction_ = time_at_receipt_ - local_time;
+    clock_.SetOffset(std::clamp(local_time, leader_time, leader_time + round_trip) - local_time);
   }
 
-  // The wall clock may step back, and the monotonic one may stand still while the machine is suspended.
-  WallTime GetTime() const {
-    return std::max(executor_.GetWallTime() + correction_,
-                    time_at_receipt_ + (executor_.GetTime() - receive_time_));
-  }
+  WallTime GetTime() const { return clock_.GetTime(); }
+  // From the local wall clock.
+  Duration GetOffset() const { return clock_.GetOffset(); }
+  void SetOffset(Duration offset) { clock_.SetOffset(offset); }
 
  private:
   const Executor& executor_;
-  TimePoint receive_time_ = executor_.GetTime();
-  WallTime time_at_receipt_ = executor_.GetWallTime();
-  Duration correction_{};
+  mutable SteplessClock clock_;
 };
 
 }  // namespace fairfs

@@ -565,7 +565,7 @@ std::shared_ptr<FileHandle> CreateFileHandle(ClientContext& context, const OpenR
                                                     saved != nullptr ? saved->report : WriteReport());
   std::shared_ptr<SharedFile>& file = context.open_files[handle->file()];
   if (!file) file = std::make_shared<SharedFile>(context, handle->file(), reply.file.segment_size);
-  if (saved != nullptr) handle->RestoreLocks(*saved);
+  if (saved != nullptr) handle->RestoreState(*saved);
   if (handle->HasLocks()) file->lock_holders.push_back(handle);
   // A parallel job starts its I/O in a burst, which should not also have to set up every connection.
   const bool is_parallel = ++file->handle_count >= kMinParallelHandleCount;

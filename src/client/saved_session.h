@@ -30,6 +30,7 @@ struct SavedHandle {
   uint64_t buffer_grant_number = 0;
   std::vector<FileLock> locks;  // Set through this handle.
   bool has_lost_lock = false;
+  Duration leader_clock_offset{};
 };
 
 }  // namespace fairfs

@@ -66,8 +66,7 @@ Result<void> ChangeTimes(Operation& operation, Inode& inode, const SetAttributes
   if (access) inode.attributes.access_time = access->is_now ? now : access->time;
   if (modification) {
     inode.attributes.modification_time = modification->is_now ? now : modification->time;
-    inode.report_floor = now;
-    operation.cluster.ObserveClockEpoch();
+    inode.report_floor = now + operation.clock_offset;
   }
   return {};
 }

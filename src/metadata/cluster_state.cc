@@ -4,7 +4,6 @@
 #include <bit>
 #include <set>
 
-#include "common/clock_origin.h"
 #include "metadata/storage_contact.h"
 #include "replication/attachment.h"
 #include "replication/rebalancer.h"
@@ -188,14 +187,6 @@ Result<void> ClusterState::AttachGroups(const AttachGroupsRequest& request) {
     SubmitChanges({.disks = {disk}});
   }
   return {};
-}
-
-uint64_t ClusterState::ObserveClockEpoch() {
-  constexpr Duration kMinClockStep = 100ms;
-  const WallTime origin = ReadClockOrigin(state_.executor());
-  if (std::chrono::abs(origin - std::exchange(clock_origin_, origin)) >= kMinClockStep)
-    clock_epoch_ = state_.executor().GetWallTime().time_since_epoch().count();
-  return clock_epoch_;
 }
 
 Result<void> ClusterState::ValidatePolicy(const LayoutPolicy& policy) const {

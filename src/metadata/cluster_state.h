@@ -28,10 +28,6 @@ class ClusterState {
   void AdoptDisk(uint64_t uuid) { controller_.AdoptDisk(uuid); }
   bool is_awaiting_attachment() const { return is_awaiting_attachment_; }
 
-  // Returns a number that changes with the term, and if the wall clock has stepped since the last call. Times
-  // of different epochs cannot be compared.
-  uint64_t ObserveClockEpoch();
-
   Result<void> ValidatePolicy(const LayoutPolicy& policy) const;
   uint64_t GetSegmentSize(const LayoutPolicy& policy) const;
   // Creates the groups that the layout needs.
@@ -87,8 +83,6 @@ class ClusterState {
   // the controller runs again.
   size_t recent_file_count_ = 0;
   std::optional<StripeMap> burst_placement_;
-  WallTime clock_origin_;
-  uint64_t clock_epoch_ = 0;
   Lifetime lifetime_;
 };
 

@@ -86,10 +86,20 @@ Result<void> RaiseCharge(Transaction& transaction, Inode& inode, uint64_t charge
 }
 
 void MarkModified(Operation& operation, Inode& inode, FileTime time) {
-  operation.cluster.ObserveClockEpoch();  // A step that is undone before the next report counts too.
-  inode.attributes.modification_time = inode.report_floor = time;
+  inode.attributes.modification_time = time;
+  inode.report_floor = time + operation.clock_offset;
   inode.attributes.change_time = operation.transaction.time();
   if (operation.credentials().uid != 0) ClearSetIdBits(operation.credentials(), inode);
+}
+
+// `write_time` is from the LeaderClock of `handle`.
+void ApplyWriteTime(Operation& operation, Inode& inode, const HandleRecord& handle, FileTime write_time) {
+  const FileTime now = operation.transaction.time() + operation.clock_offset;
+  const FileTime time =
+      std::min(std::max(write_time, FileTime()), now - handle.clock_offset) + handle.clock_offset;
+  // A floor in the future is from a leader whose clock this one could not continue, so it orders nothing.
+  if (time > inode.report_floor || write_time > now - handle.clock_offset || inode.report_floor > now)
+    MarkModified(operation, inode, time - operation.clock_offset);
 }
 
 // The leader does not see writes, so it must know who could change a set-id program.
@@ -275,7 +285,7 @@ Result<OpenReply> Execute(Operation& operation, const OpenRequest& request) {
   StoreInode(transaction, *inode);
   const RequestId& id = operation.context.id;
   HandleRecord handle{inode->GetId(), request.is_readable, request.is_writable};
-  handle.clock_epoch = operation.cluster.ObserveClockEpoch();
+  handle.clock_offset = operation.clock_offset;
   handle.is_indexed = !operation.peer.is_server && id.sequence > kMaxUnindexedHandle;
   if (handle.is_indexed)
     transaction.Put(MakeKey(Table::kFileHandle, id.client, handle.file, id.sequence), id.sequence);
@@ -289,7 +299,7 @@ Result<OpenReply> Execute(Operation& operation, const OpenRequest& request) {
       .file = BuildView(operation, *inode, handle,
                         LoadSegments(transaction, *inode, 0, count, count, ScanOrder::kAscending)),
       .write_behind_bytes = request.is_writable ? LoadWriteBehindBytes(transaction, *inode) : std::nullopt,
-      .leader_time = std::max(transaction.time(), inode->report_floor + 1ns),
+      .leader_time = std::max(transaction.time(), inode->report_floor - operation.clock_offset + 1ns),
       .is_over_quota = request.is_writable && !CheckQuota(transaction, *inode, 1)};
 }
 
@@ -313,17 +323,7 @@ Result<EmptyReply> Execute(Operation& operation, const CloseRequest& request) {
           std::max(inode->attributes.size, std::min(report.data_end, GetMaxSize(*inode)));
       SetChargedBytes(transaction, *inode, std::max(inode->charged_bytes, inode->attributes.size));
     }
-    // A `report_floor` in the future came from a wrong clock, so it does not order the write.
-    if (report.modification_time &&
-        (*report.modification_time > inode->report_floor || inode->report_floor > transaction.time())) {
-      MarkModified(operation, *inode, std::min(*report.modification_time, transaction.time()));
-    } else if (report.modification_time && inode->attributes.modification_time == inode->report_floor &&
-               handle->clock_epoch != operation.cluster.ObserveClockEpoch()) {
-      // The floor may be from another clock than the report, so the write may follow it. No explicit time is
-      // replaced, and no set-id bit that was set after the write.
-      inode->attributes.modification_time = inode->attributes.change_time = inode->report_floor =
-          transaction.time();
-    }
+    if (report.modification_time) ApplyWriteTime(operation, *inode, *handle, *report.modification_time);
     inode->has_lost_writer |= report.has_unknown_outcome;
     inode->is_unwritten &= report.data_end == 0 && !report.has_unknown_outcome;
     if (report.has_unknown_outcome) inode->writer_loss_time = transaction.time();

@@ -171,18 +171,70 @@ TEST_F(FileTest, EarlierWriteChangesNoTimeWithoutAClockStep) {
   EXPECT_EQ(client.Stat("a")->modification_time, expected);
 }
 
-// WRONG82. The same report follows a write before the step, which must not replace the explicit time.
-TEST_F(FileTest, KnownIssueExplicitTimeFromAClockThatWasAheadOutlivesALaterWrite) {
+enum class ClockFault : uint8_t { kStep, kStepAndElection, kStepAndRestart, kElectionOfAWrongClock };
+
+// The parameters are the fault, the error of the clock that sets an explicit time, and whether the write is
+// the later of the two.
+class ClockFaultTest : public FileTest,
+                       public testing::WithParamInterface<std::tuple<ClockFault, Duration, bool>> {
+ protected:
+  void ReplaceLeader() {
+    const size_t leader = cluster.WaitForLeader();
+    cluster.Kill(leader);
+    cluster.WaitForLeader();
+    cluster.Start(leader);
+  }
+
+  void StepClocks(Duration step, bool includes_leader) {
+    for (const auto& server : cluster.servers) {
+      if (includes_leader || !server->service.IsLeader()) server->executor.StepWallClock(step);
+    }
+  }
+};
+
+TEST_P(ClockFaultTest, LaterOfAWriteAndAnExplicitTimePrevails) {
+  const auto [fault, error, is_write_later] = GetParam();
   const OpenReply open = client.OpenForWriting("a").value();
+  cluster.executor.RunFor(1s);
+  WallTime write_time = cluster.executor.GetWallTime();
+  StepClocks(error, /*includes_leader=*/fault != ClockFault::kElectionOfAWrongClock);
+  if (fault == ClockFault::kElectionOfAWrongClock) ReplaceLeader();
+  cluster.executor.RunFor(1s);
   const FileTime explicit_time(1234s);
-  cluster.executor.StepWallClock(5s);
   ASSERT_OK(client.Call(
       SetAttributesRequest{.path = {.path = "a"}, .modification_time = {{.time = explicit_time}}}));
-  cluster.executor.StepWallClock(-5s);
-  const WallTime write_time = cluster.executor.GetWallTime();
+  if (is_write_later) write_time = cluster.executor.GetWallTime();
+  cluster.servers[cluster.WaitForLeader()]->executor.StepWallClock(-error);
+  cluster.executor.RunFor(1s);
+  if (fault == ClockFault::kStepAndElection) ReplaceLeader();
+  if (fault == ClockFault::kStepAndRestart) {
+    for (size_t index = 0; index < cluster.servers.size(); ++index) cluster.Kill(index);
+    for (size_t index = 0; index < cluster.servers.size(); ++index) cluster.Start(index);
+  }
   cluster.executor.RunFor(6s);
   ASSERT_OK(client.Close(open, {.modification_time = write_time}));
-  EXPECT_EQ(client.Stat("a")->modification_time, explicit_time);
+  // After that election, the leader's clock is still wrong.
+  if (fault == ClockFault::kStepAndElection) write_time += error;
+  const Duration difference =
+      client.Stat("a")->modification_time - (is_write_later ? write_time : explicit_time);
+  EXPECT_LT(std::chrono::abs(difference), 100ms);
+}
+
+INSTANTIATE_TEST_SUITE_P(FileTest, ClockFaultTest,
+                         testing::Combine(testing::Values(ClockFault::kStep, ClockFault::kStepAndElection,
+                                                          ClockFault::kStepAndRestart,
+                                                          ClockFault::kElectionOfAWrongClock),
+                                          testing::Values(Duration(5s), Duration(-5s)), testing::Bool()));
+
+TEST_F(FileTest, ReportAfterAnElectionKeepsTheTimeOfTheLastWrite) {
+  const OpenReply open = client.OpenForWriting("a").value();
+  const WallTime write_time = cluster.executor.GetWallTime();
+  cluster.executor.RunFor(1s);
+  const WallTime expected = cluster.executor.GetWallTime();
+  ASSERT_OK(client.Close(client.OpenForWriting("a").value(), {.modification_time = expected}));
+  cluster.Kill(cluster.WaitForLeader());
+  ASSERT_OK(client.Close(open, {.modification_time = write_time}));
+  EXPECT_EQ(client.Stat("a")->modification_time, expected);
 }
 
 TEST_F(FileTest, ExplicitModificationTimeOutlivesEarlierWrites) {

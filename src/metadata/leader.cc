@@ -254,6 +254,7 @@ void Leader::ExecuteRequest(std::unique_ptr<ClientRequest> request) {
   Transaction transaction(state_, /*may_block=*/request->prefetch_count >= kMaxPrefetchesPerRequest);
   Operation operation{transaction, request->peer, request->context,         cluster_,
                       mover_,      auditor_,      options_.sign_capability, request->credentials};
+  operation.clock_offset = report_clock_.GetOffset();
   operation.may_wait = executor_.GetTime() - request->arrival_time < kMaxBlockedTime;
   leases_.BeginRequest(request->message.type, request->context.id);
   Result<std::string> body = route.is_mutation ? ExecuteMutation(operation, route, request->message)

@@ -11,6 +11,7 @@
 #include "metadata/object_reclaimer.h"
 #include "metadata/operation.h"
 #include "metadata/quota_recounter.h"
+#include "metadata/report_clock.h"
 #include "metadata/request_queue.h"
 #include "metadata/restore_auditor.h"
 #include "metadata/segment_mover.h"
@@ -31,6 +32,7 @@ class Leader {
   HeartbeatReply HandleHeartbeat(const HeartbeatRequest& request);
   size_t CountStorageServers() const { return cluster_.CountStorageServers(); }
   bool IsAwaitingAttachment() const { return cluster_.is_awaiting_attachment(); }
+  WallTime GetReportTime() { return report_clock_.GetTime(); }
   MapUpdateCache& map_updates() { return cluster_.committed_updates(); }
 
   void FindDeletedFiles(const FindDeletedFilesRequest& request, Callback<FindDeletedFilesReply> done);
@@ -85,6 +87,7 @@ class Leader {
   const LogTrimmer& trimmer_;
   RestoreAuditor auditor_;
   DiskWitness disk_witness_;
+  ReportClock report_clock_{state_, poller_.EstimateReportTime()};
 
   RequestQueue queue_;
   bool is_execution_scheduled_ = false;

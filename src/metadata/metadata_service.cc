@@ -77,6 +77,7 @@ Result<Message> MetadataService::ServeClusterMap(const Message& message) {
 ReplicaStatus MetadataService::GetStatus() const {
   ReplicaStatus status = replica_.GetStatus();
   status.reporting_server_count = isolation_detector_.CountReportingServers(executor_.GetTime());
+  if (leader_) status.report_time = leader_->GetReportTime();
   return status;
 }
 

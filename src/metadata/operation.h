@@ -22,6 +22,7 @@ struct Operation {
   RestoreAuditor& auditor;
   const CapabilitySigner& sign_capability;
   const CallerCredentials& caller;
+  Duration clock_offset{};  // Added to a wall time, it gives the time on the ReportClock.
 
   // Set with a failure: the request is executed again once this file's truncation or move is complete.
   std::optional<FileId> blocking_file;

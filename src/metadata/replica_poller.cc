@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <span>
 
+#include "common/stepless_clock.h"
+
 namespace fairfs {
 namespace {
 
@@ -11,6 +13,7 @@ constexpr Duration kPollTimeout = 500ms;
 // An accepted loss waits this long for a server that has stopped answering, if its state is the latest.
 constexpr Duration kRestartTimeout = 30s;
 constexpr Duration kDownTimeout = 2s;
+constexpr Duration kMaxReportTimeAge = 1min;
 
 }  // namespace
 
@@ -31,7 +34,14 @@ void ReplicaPoller::PollServers() {
       RecordStatus(server, replica_.GetStatus());
     } else {
       SendRequest(transport_, server.address, GetReplicaStatusRequest{}, kPollTimeout,
-                  [this, &server](const Result<ReplicaStatus>& status) { RecordStatus(server, status); });
+                  [this, &server, send_time = executor_.GetTime()](const Result<ReplicaStatus>& status) {
+                    const TimePoint now = executor_.GetTime();
+                    if (status && status->report_time && now - send_time < SteplessClock::kMinStep) {
+                      report_time_ = status->report_time;
+                      report_receive_time_ = now;
+                    }
+                    RecordStatus(server, status);
+                  });
     }
   }
 }
@@ -63,6 +73,12 @@ PeerEvidence ReplicaPoller::CollectEvidence() const {
   }
   evidence.has_majority = 2 * up_count > servers_.size();
   return evidence;
+}
+
+std::optional<WallTime> ReplicaPoller::EstimateReportTime() const {
+  const Duration age = executor_.GetTime() - report_receive_time_;
+  if (!report_time_ || age > kMaxReportTimeAge) return std::nullopt;
+  return *report_time_ + age;
 }
 
 bool ReplicaPoller::IsUp(const Server& server) const {

@@ -33,6 +33,8 @@ class ReplicaPoller {
   bool IsFirstServerUp() const;
   // The result names this server as the leader.
   std::vector<MetadataServerStatus> GetServerStatuses() const;
+  // Returns the time on the ReportClock of another server, if that has recently been the leader.
+  std::optional<WallTime> EstimateReportTime() const;
 
  private:
   void PollServers();
@@ -45,6 +47,8 @@ class ReplicaPoller {
   const size_t own_index_;
   std::vector<Server> servers_;
   bool was_superseded_ = false;
+  std::optional<WallTime> report_time_;
+  TimePoint report_receive_time_;
 };
 
 }  // namespace fairfs

@@ -99,7 +99,7 @@ struct Inode {
   bool has_lost_writer = false;  // Data may extend past the size although no writable handle exists.
   bool is_truncating = false;
   uint64_t charged_bytes = 0;             // The data that its quotas count.
-  FileTime report_floor;                  // A WriteReport with an earlier modification time is out of date.
+  FileTime report_floor;                  // On the ReportClock. An earlier WriteReport is out of date.
   uint64_t move_generation = 0;           // The highest SegmentLayout::generation that the file has had.
   uint64_t extended_attribute_bytes = 0;  // Of the names and values.
   FileId project;                         // The top directory of its project, or zero.
@@ -197,6 +197,7 @@ struct Counters {
   uint64_t recount_end = UINT64_MAX;
   uint64_t unassigned_move_count = 0;  // See ScanReply.
   bool needs_audit = false;            // An inode may have Inode::needs_audit.
+  Duration report_clock_offset{};      // See ReportClock.
 };
 
 struct QuotaRecord {
@@ -220,7 +221,8 @@ struct HandleRecord {
   bool is_writable = false;
   bool is_buffering = false;  // It counts in Inode::buffer_grant.
   bool is_indexed = false;    // In Table::kFileHandle. Only a client without the cluster key needs that.
-  uint64_t clock_epoch = 0;   // ClusterState::ObserveClockEpoch at the open.
+  uint64_t clock_epoch = 0;   // Not used since format 5.
+  Duration clock_offset{};    // ReportClock::GetOffset at the open.
 };
 
 // The handles up to this id are found by one scan, so they are not indexed.

@@ -21,7 +21,7 @@ class PausableExecutor final : public Executor {
   explicit PausableExecutor(Executor& parent) : parent_(parent) {}
 
   TimePoint GetTime() const override { return parent_.GetTime(); }
-  WallTime GetWallTime() const override { return parent_.GetWallTime(); }
+  WallTime GetWallTime() const override { return parent_.GetWallTime() + clock_lead_; }
   uint64_t GenerateRandom() override { return parent_.GenerateRandom(); }
   void Post(Task task) override { ScheduleAt(GetTime(), std::move(task)); }
   void CancelTimer(TimerId timer) override { parent_.CancelTimer(timer); }
@@ -33,6 +33,7 @@ class PausableExecutor final : public Executor {
     });
   }
 
+  void StepWallClock(Duration step) { clock_lead_ += step; }
   void Kill() { is_killed_ = true; }
   void Pause() { is_paused_ = true; }
   void Resume() {
@@ -44,6 +45,7 @@ class PausableExecutor final : public Executor {
 
  private:
   Executor& parent_;
+  Duration clock_lead_{};
   bool is_killed_ = false;
   bool is_paused_ = false;
   std::vector<Task> held_tasks_;
@@ -170,9 +172,7 @@ class TestClient : public RetryingClient {
     return Call(OpenRequest{.path = {.path = path}, .is_writable = true, .create = true});
   }
   Result<EmptyReply> Close(const OpenReply& open, WriteReport report = {}) {
-    return Call(CloseRequest{.file = open.file.capability.file,
-                             .handle = open.handle,
-                             .report = report});
+    return Call(CloseRequest{.file = open.file.capability.file, .handle = open.handle, .report = report});
   }
   Result<FileView> Allocate(const OpenReply& open, uint32_t first_index, uint32_t count) {
     return Call(GetSegmentsRequest{.file = open.file.capability.file,

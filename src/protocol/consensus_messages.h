@@ -34,6 +34,7 @@ struct ReplicaStatus {
   uint64_t durable_index = 0;
   LogMark witnessed;                    // The latest entry that it has ever seen.
   uint32_t reporting_server_count = 0;  // As in MetadataServerStatus.
+  std::optional<WallTime> report_time;  // Of the leader; see ReportClock.
 };
 
 // Describes an etcd member that is not serving yet.
