@@ -73,6 +73,13 @@ struct FetchQueue {
   Result<void> result;  // After a failure, the waiting batches fail too.
 };
 
+// The outcome of CatchUp::MergeHolders.
+struct HolderMerge {
+  std::optional<Version> lost_version;  // Of the writes that have no intact copy online, if there are any.
+  std::optional<DiskId> awaited_disk;   // Has some of those writes, and may return.
+  bool has_restorer = false;  // One such disk has all of them, and can prove that to an epoch-bounded piece.
+};
+
 // Outlives its coroutines, because its owner waits for Run.
 class CatchUp {
  public:
@@ -99,6 +106,7 @@ class CatchUp {
     }
     if (result)
       result = co_await AwaitCallback<void>([&](auto resume) { ImportRequests(std::move(resume)); });
+    if (result) result = deferral_;
     if (!result) co_return done(ForwardError(result));
     done(result_);
   }
@@ -297,7 +305,8 @@ class CatchUp {
     const Epoch first_epoch = GetFirstEpoch(object);
     bool has_offered = false;
     std::vector<Extent> missing;
-    std::optional<Version> lost_version;  // Present once MergeHolders has found writes without a copy.
+    HolderMerge merge;
+    const std::optional<Version>& lost_version = merge.lost_version;
     if (is_backfill_) GetHistory().RecordAddition(GetStore().FindObject(object));
     for (uint64_t offset = 0; offset < kMaxFileSize;) {
       Result<ListExtentsReply> source = co_await AwaitCallback<ListExtentsReply>([&](auto resume) {
@@ -317,13 +326,15 @@ class CatchUp {
       }
       if (source->is_page_lost && !source->lost_extents.empty()) {
         if (!lost_version) {
-          const Result<std::optional<Version>> merged = co_await AwaitCallback<std::optional<Version>>(
+          const Result<HolderMerge> merged = co_await AwaitCallback<HolderMerge>(
               [&](auto resume) { MergeHolders(object, *source, std::move(resume)); });
           if (!merged && merged.error().code == ErrorCode::kCorrupt)
             co_return DropObject(object, std::move(done));
           if (!merged) co_return done(ForwardError(merged));
-          if (!*merged) co_return done({});
-          lost_version = *merged;
+          merge = *merged;
+          if (!lost_version) co_return done({});
+          if (merge.awaited_disk && !merge.has_restorer)
+            co_return DeferObject(object, *merge.awaited_disk, std::move(done));
         }
       }
       // The first page's generation is the oldest, so the extents include its truncation.
@@ -357,6 +368,9 @@ class CatchUp {
             ClipExtents(FindLatestExtents(*plan, lost_version->epoch), page.end());
         source->extents = source->lost_extents =
             SubtractExtents(SplitLostPage(page, *lost_version, local, source->committed_bounds), kept);
+        if (merge.awaited_disk &&
+            !std::ranges::all_of(source->lost_extents, IsEpochBounded, &Extent::version))
+          co_return DeferObject(object, *merge.awaited_disk, std::move(done));
         source->extents.insert(source->extents.end(), kept.begin(), kept.end());
         std::ranges::sort(source->extents, {}, &Extent::offset);
       }
@@ -398,6 +412,16 @@ class CatchUp {
     done({});
   }
 
+  // A lost piece that `awaited_disk` could not restore would outlast the map's past memberships, and so make
+  // the loss permanent. The pass copies the other objects, and then fails.
+  void DeferObject(const ObjectId& object, DiskId awaited_disk, Callback<void> done) {
+    deferral_ = MakeError(ErrorCode::kUnavailable,
+                          "disk {} has lost an index page of file {}, whose repair needs disk {}; start that "
+                          "disk, or drain it to give up its copy",
+                          source_, object.file, awaited_disk);
+    done({});
+  }
+
   // Returns the readable extents of `plan` up to `lost_epoch` that no write up to that epoch has overwritten.
   // This disk knows that only if it joined later without old data, and so got them from the primary.
   std::vector<Extent> FindLatestExtents(const ReadPlan& plan, Epoch lost_epoch) const {
@@ -411,9 +435,8 @@ class CatchUp {
 
   // Adds what the present and past members have of an object whose page the only synced member has lost.
   // Each committed write is on every member of its epoch, so the result is complete if each membership has an
-  // intact copy online. Otherwise returns the version under which the remaining writes are lost. Fails with
-  // kCorrupt if this disk's page is lost too.
-  Coroutine MergeHolders(ObjectId object, ListExtentsReply source, Callback<std::optional<Version>> done) {
+  // intact copy online. Fails with kCorrupt if this disk's page is lost too.
+  Coroutine MergeHolders(ObjectId object, ListExtentsReply source, Callback<HolderMerge> done) {
     const Result<ReadPlan> loaded = co_await AwaitCallback<ReadPlan>(
         [&](auto resume) { PlanRange(group_->disk, object, /*offset=*/0, /*length=*/0, std::move(resume)); });
     if (!loaded) co_return done(ForwardError(loaded));
@@ -441,14 +464,25 @@ class CatchUp {
     };
     const Version version = source.lost_extents.front().version;
     if (info.past_memberships.empty() || !has_intact_copy({info.epoch, info.members}))
-      co_return done(version);
-    std::optional<Version> lost_version;
+      co_return done(HolderMerge{version});
+    HolderMerge merge;
+    const std::vector<DiskInfo>& disks = group_->disk.map.disks;
     for (const PastMembership& membership : info.past_memberships) {
-      if (!has_intact_copy(membership))
-        lost_version = std::max(lost_version,
-                                std::optional(MarkAsEpochBounded({membership.last_epoch, version.sequence})));
+      if (has_intact_copy(membership)) continue;
+      bool has_restorer = false;
+      for (const GroupMember& member : membership.members) {
+        const DiskInfo& disk = disks[member.disk.value];
+        if (!MayDiskReturn(disks, disk)) continue;
+        merge.awaited_disk = disk.id;
+        has_restorer |= member.is_synced && !disk.has_lost_records;
+      }
+      const Version lost_version = MarkAsEpochBounded({membership.last_epoch, version.sequence});
+      if (merge.lost_version < lost_version) {
+        merge.lost_version = lost_version;
+        merge.has_restorer = has_restorer;
+      }
     }
-    done(lost_version);
+    done(merge);
   }
 
   // Adds the newer extents of `holder`, except epoch-bounded lost pages. Returns the epoch from which on
@@ -647,6 +681,7 @@ class CatchUp {
   std::map<Version, RequestEntry> holder_requests_;  // Of `listed_holders_`.
   std::weak_ptr<FetchQueue> fetch_queue_;
   CatchUpResult result_;
+  Result<void> deferral_;  // See DeferObject.
 };
 
 }  // namespace

@@ -113,6 +113,13 @@ std::vector<DiskId> ListOfflineHolders(std::span<const DiskInfo> disks, const Gr
   return holders;
 }
 
+bool MayDiskReturn(std::span<const DiskInfo> disks, const DiskInfo& disk) {
+  return !disk.is_up && disk.mode == DiskMode::kActive &&
+         std::ranges::none_of(disks, [&](const DiskInfo& other) {
+           return other.is_up && other.server == disk.server && other.slot == disk.slot;
+         });
+}
+
 void RecordPastMembership(const GroupInfo& previous, GroupInfo& next) {
   next.past_memberships.clear();
   for (PastMembership& membership : ListMemberships(previous)) {

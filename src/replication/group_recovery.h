@@ -33,6 +33,9 @@ std::vector<DiskId> ListHolders(const GroupInfo& group);
 // Returns the holders that are down, sorted.
 std::vector<DiskId> ListOfflineHolders(std::span<const DiskInfo> disks, const GroupInfo& group);
 
+// True if `disk` is down, and is neither being drained nor replaced by a newer disk in its slot.
+bool MayDiskReturn(std::span<const DiskInfo> disks, const DiskInfo& disk);
+
 // Adds the membership of `previous`, whose epoch ends, to `next.past_memberships`.
 void RecordPastMembership(const GroupInfo& previous, GroupInfo& next);
 

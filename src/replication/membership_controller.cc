@@ -301,13 +301,28 @@ class MapPlanner {
     bool is_changed = RecordIncompleteDisks(group);
     if (!IsDetached(group)) {
       is_changed |= RecordProgress(group);
-      if (std::optional<GroupInfo> next = PlanNextEpoch(group)) return next;
+      if (std::optional<GroupInfo> next = PlanNextEpoch(group)) {
+        MarkCompletePastMembers(group, *next);
+        return next;
+      }
       if (!group.deferred_disks.empty() && !ShouldDeferBackfill(group)) {
         group.deferred_disks.clear();
         is_changed = true;
       }
     }
     return is_changed ? std::optional(group) : std::nullopt;
+  }
+
+  // A past member counts as synced only if it has logged the membership's last epoch as complete, because
+  // only then can it restore a lost page by itself.
+  void MarkCompletePastMembers(const GroupInfo& previous, GroupInfo& next) const {
+    for (PastMembership& membership : next.past_memberships) {
+      if (membership.last_epoch < previous.epoch && !previous.past_memberships.empty()) continue;
+      for (GroupMember& member : membership.members) {
+        member.is_synced =
+            monitor_.GetStoredGroup(GetDisk(member), next.id).complete_epoch >= membership.last_epoch;
+      }
+    }
   }
 
   bool RecordIncompleteDisks(GroupInfo& group) const {

@@ -1,6 +1,5 @@
 // Every repair ends: with tiny extents, damaged blocks and damaged index pages.
-#include <gtest/gtest-spi.h>
-
+#include "replication/group_recovery.h"
 #include "replication/peer_messages.h"
 #include "simulation/scenario.h"
 
@@ -598,15 +597,6 @@ class RetriedWriteTest : public RepairTest {
     RunFor(10s);
     ExpectRange(0, kLength, first_write_);
   }
-
-  // Returns false if the read fails.
-  bool ExpectRangeOrError(uint64_t offset, uint64_t length, OperationId source) {
-    const Operation read = cluster_->WaitForOperation(GetClient(1).Submit(MakeRead(offset, length), 30s));
-    if (read.IsSuccessful()) {
-      EXPECT_THAT(read.runs, ElementsAre(DataRun{offset, offset + length, source}));
-    }
-    return read.IsSuccessful();
-  }
 };
 
 TEST_F(RetriedWriteTest, SurvivesALostPage) {
@@ -701,22 +691,41 @@ TEST_F(RetriedWriteTest, FormerMemberRestoresALostPageIfTheReplacementHasAnOldCo
   ExpectIntactReplicas();
 }
 
-// LOSS12, expected to fail. Only the first replacement has the write, and it cannot prove that it is the
-// latest.
-TEST_F(RetriedWriteTest, KnownIssueWriteOnAFailedReplacementStaysUnreadableAfterALostPage) {
-  const OperationId write = StartWriteDuringFailover();
-  ExpectSuccess(write);
-  StorageHost& replacement = GetMemberHost(cluster_->GetStatus().value().map, 1);
-  replacement.Kill();
+// Only the former member has the first write, and only the first replacement the second.
+TEST_F(RetriedWriteTest, RepairOfALostPageWaitsForAFailedReplacement) {
+  for (const bool is_replacement_first : {true, false}) {
+    SCOPED_TRACE(fmt::format("is_replacement_first = {}", is_replacement_first));
+    const OperationId write = StartWriteDuringFailover();
+    ExpectSuccess(write);
+    StorageHost& replacement = GetMemberHost(cluster_->GetStatus().value().map, 1);
+    replacement.Kill();
+    RestartWithLostPage(/*extent_count=*/2);
+    HealNetwork();
+    RunFor(60s);
+    (is_replacement_first ? replacement : *secondary_).Start();
+    RunFor(30s);
+    (is_replacement_first ? *secondary_ : replacement).Start();
+    RunFor(10s);
+    ExpectRange(0, kLength, first_write_);
+    ExpectRange(2 * kLength, kLength, write);
+    ExpectIntactReplicas();
+    TearDown();
+  }
+}
+
+TEST_F(RetriedWriteTest, DrainOfTheFailedDisksEndsTheWaitForALostPage) {
+  ExpectSuccess(StartWriteDuringFailover());
+  GetMemberHost(cluster_->GetStatus().value().map, 1).Kill();
   RestartWithLostPage(/*extent_count=*/2);
   HealNetwork();
-  RunFor(60s);
-  secondary_->Start();
-  replacement.Start();
-  RunFor(10s);
-  const bool is_readable = ExpectRangeOrError(2 * kLength, kLength, write);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable), "is_readable");
-  cluster_.reset();
+  RunFor(30s);
+  const ClusterMap map = cluster_->GetStatus().value().map;
+  ASSERT_EQ(map.FindGroup(group_)->CountSyncedMembers(), 1);
+  for (const DiskId disk : ListOfflineHolders(map.disks, *map.FindGroup(group_)))
+    ASSERT_OK(cluster_->SetDiskMode(disk, DiskMode::kDraining));
+  RunFor(30s);
+  EXPECT_EQ(cluster_->GetStatus().value().map.FindGroup(group_)->CountSyncedMembers(), 2);
+  ExpectUnreadable(0, kLength);
 }
 
 TEST_F(RepairTest, OldImageDoesNotRestoreALostPage) {
