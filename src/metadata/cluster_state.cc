@@ -4,6 +4,7 @@
 #include <bit>
 #include <set>
 
+#include "metadata/deletion_witnesses.h"
 #include "metadata/storage_contact.h"
 #include "replication/attachment.h"
 #include "replication/rebalancer.h"
@@ -175,7 +176,13 @@ Result<void> ClusterState::AttachGroups(const AttachGroupsRequest& request) {
       PlanAttachment(map_, controller_, first_epoch_, request.required_disks);
   if (!groups) return ForwardError(groups);
   if (groups->empty()) return {};
+  Transaction witnesses(state_);
+  StoreDeletionWitnesses(witnesses, map_, controller_, *groups);
+  witnesses.Submit();
   SubmitChanges({.groups = std::move(*groups)});
+  Transaction attachment(state_);
+  RecordAttachment(attachment, map_);
+  attachment.Submit();
   if (!request.keeps_offline_disks) SubmitChanges({.disks = RemoveAbandonedDisks(map_)});
   // Only a removed disk tells that its server may be switched off.
   for (const ServerId server : request.drained_servers) {

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "common/concurrent_loop.h"
+#include "metadata/deletion_witnesses.h"
 #include "metadata/inodes.h"
 
 namespace fairfs {
@@ -32,6 +33,17 @@ BackupObjects LoadBackupObjects(Transaction& transaction, const Inode& inode, ui
   for (const auto& row : transaction.Scan<BackupObjectRecord>({make_key(first_index), make_key(end_index)}))
     objects[{GetKeyInteger(row.key, 2), GetKeyInteger(row.key, 3)}] = row.record;
   return objects;
+}
+
+// Whether a stripe unit of `layout` that begins below the size of the file lies on `group`.
+bool HasUnitBelowSize(const Inode& inode, const SegmentLayout& layout, GroupId group) {
+  const StripeMap stripes(layout);
+  const ByteRange range = GetSegmentRange(layout.index, inode.segment_size);
+  for (uint64_t offset = range.begin; offset < std::min(range.end, inode.attributes.size);
+       offset += layout.stripe_unit) {
+    if (stripes.GetGroup(offset) == group) return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -127,20 +139,25 @@ void RestoreAuditor::ContinueAudit(FileId file) {
   audit.next_index = uint64_t{segments.back().index} + 1;
   BackupObjects backup_objects =
       LoadBackupObjects(transaction, *inode, segments.front().index, audit.next_index);
-  if (transaction.IsAborted()) return EndAudit(file);
   std::vector<std::pair<size_t, GroupId>> objects;  // The first is an index into `segments`.
   for (size_t index = 0; index < segments.size(); ++index) {
     audit.allocated_ranges.push_back(GetSegmentRange(segments[index].index, inode->segment_size));
     for (const GroupId group : ListLayoutGroups(segments[index])) objects.emplace_back(index, group);
   }
+  std::map<GroupId, std::vector<DiskId>> witnesses;  // Empty unless an absent object needs one.
+  for (const auto& [index, group] : objects) {
+    if (!inode->backup_digest && !inode->is_unwritten && !witnesses.contains(group))
+      witnesses[group] = LoadDeletionWitnesses(transaction, group);
+  }
+  if (transaction.IsAborted()) return EndAudit(file);
   for (std::vector<ByteRange>* ranges : {&audit.allocated_ranges, &audit.lost_ranges})
     *ranges = MergeRanges(std::move(*ranges), 0, kMaxLostRangeCount);
 
   const size_t object_count = objects.size();
   const auto shared =
       std::make_shared<std::pair<Inode, std::vector<SegmentLayout>>>(std::move(*inode), std::move(segments));
-  auto query = [this, file, shared, objects = std::move(objects), backup_objects = std::move(backup_objects)](
-                   size_t index, Callback<void> done) {
+  auto query = [this, file, shared, objects = std::move(objects), backup_objects = std::move(backup_objects),
+                witnesses = std::move(witnesses)](size_t index, Callback<void> done) {
     const SegmentLayout& layout = shared->second[objects[index].first];
     const ObjectId object{objects[index].second, file, layout.index};
     if (audits_.at(file).was_deleted) {
@@ -150,9 +167,15 @@ void RestoreAuditor::ContinueAudit(FileId file) {
     }
     const auto entry = backup_objects.find({layout.index, object.group.value});
     const BackupObjectRecord backup = entry == backup_objects.end() ? BackupObjectRecord() : entry->second;
-    auto record = [this, file, shared, &layout, backup,
+    const GroupInfo* group = cluster_.committed_map().FindGroup(object.group);
+    const bool lacks_witness =
+        !witnesses.empty() && group != nullptr &&
+        std::ranges::count(witnesses.at(object.group), group->members.front().disk) == 0;
+    auto record = [this, file, shared, &layout, backup, object, lacks_witness,
                    done = std::move(done)](Result<DataEndReply> reply) mutable {
       if (!reply) return done(ForwardError(reply));
+      if (lacks_witness && reply->is_absent && HasUnitBelowSize(shared->first, layout, object.group))
+        audits_.at(file).lost_ranges.push_back(GetSegmentRange(layout.index, shared->first.segment_size));
       RecordObject(shared->first, layout, *reply, backup, audits_.at(file));
       done({});
     };

@@ -8,32 +8,33 @@ namespace fairfs {
 
 // The first byte of a key. The comments give the rest of the key and the record.
 enum class Table : char {
-  kAccount = 'A',         // name: AccountSettings
-  kDisk = 'D',            // disk: DiskInfo
-  kGroup = 'G',           // group: GroupInfo
-  kJob = 'J',             // name: JobRecord
-  kLeaseHolder = 'L',     // client: LeaseHolderRecord
-  kPastMembership = 'M',  // the map version that replaced it: MembershipRecord
-  kJobTableHeader = 'V',  // JobTableHeader
-  kAppend = 'a',          // file: AppendRecord
-  kCounters = 'c',        // Counters
-  kDeletion = 'd',        // file: DeletionRecord
-  kEntry = 'e',           // directory, cookie, name: FileId
-  kFileHandle = 'f',      // client, file, handle: HandleId, if HandleRecord::is_indexed
-  kFileGroups = 'g',      // file: sorted vector<GroupId> of all segments after 0 that were ever allocated
-  kHandle = 'h',          // client, handle: HandleRecord
-  kInode = 'i',           // file: Inode
-  kLockHolder = 'k',      // client, file: FileId
-  kLocks = 'l',           // file: vector<HeldLock>
-  kSession = 'n',         // client: SessionRecord
-  kOtherLinks = 'o',      // file, directory: uint32_t, the file's names there besides that of Inode::parent
-  kQuota = 'q',           // uid: QuotaRecord
-  kGroupQuota = 'Q',      // gid: QuotaRecord
-  kProjectQuota = 'P',    // directory: QuotaRecord
-  kReply = 'r',           // client, sequence: ReplyRecord
-  kSegment = 's',         // file, index: SegmentLayout; for segment 0 only after a move
-  kTruncation = 't',      // file: TruncationRecord
-  kBackupObject = 'u',    // file, backup id, segment, group: BackupObjectRecord
+  kAccount = 'A',            // name: AccountSettings
+  kDisk = 'D',               // disk: DiskInfo
+  kGroup = 'G',              // group: GroupInfo
+  kJob = 'J',                // name: JobRecord
+  kLeaseHolder = 'L',        // client: LeaseHolderRecord
+  kPastMembership = 'M',     // the map version that replaced it: MembershipRecord
+  kJobTableHeader = 'V',     // JobTableHeader
+  kDeletionWitnesses = 'W',  // group: vector<DiskId>; see deletion_witnesses.h
+  kAppend = 'a',             // file: AppendRecord
+  kCounters = 'c',           // Counters
+  kDeletion = 'd',           // file: DeletionRecord
+  kEntry = 'e',              // directory, cookie, name: FileId
+  kFileHandle = 'f',         // client, file, handle: HandleId, if HandleRecord::is_indexed
+  kFileGroups = 'g',         // file: sorted vector<GroupId> of all segments after 0 that were ever allocated
+  kHandle = 'h',             // client, handle: HandleRecord
+  kInode = 'i',              // file: Inode
+  kLockHolder = 'k',         // client, file: FileId
+  kLocks = 'l',              // file: vector<HeldLock>
+  kSession = 'n',            // client: SessionRecord
+  kOtherLinks = 'o',    // file, directory: uint32_t, the file's names there besides that of Inode::parent
+  kQuota = 'q',         // uid: QuotaRecord
+  kGroupQuota = 'Q',    // gid: QuotaRecord
+  kProjectQuota = 'P',  // directory: QuotaRecord
+  kReply = 'r',         // client, sequence: ReplyRecord
+  kSegment = 's',       // file, index: SegmentLayout; for segment 0 only after a move
+  kTruncation = 't',    // file: TruncationRecord
+  kBackupObject = 'u',  // file, backup id, segment, group: BackupObjectRecord
   kExtendedAttribute = 'x',  // file, name: string
 };
 
@@ -195,9 +196,10 @@ struct Counters {
   // this range, which QuotaRecounter empties.
   uint64_t recount_begin = 0;
   uint64_t recount_end = UINT64_MAX;
-  uint64_t unassigned_move_count = 0;  // See ScanReply.
-  bool needs_audit = false;            // An inode may have Inode::needs_audit.
-  Duration report_clock_offset{};      // See ReportClock.
+  uint64_t unassigned_move_count = 0;   // See ScanReply.
+  bool needs_audit = false;             // An inode may have Inode::needs_audit.
+  Duration report_clock_offset{};       // See ReportClock.
+  uint64_t attached_restore_stamp = 0;  // Of the last restore that was attached.
 };
 
 struct QuotaRecord {

@@ -36,6 +36,7 @@ TEST(FormatPinsTest, MetadataFormatIsUnchanged) {
   pins.AddTypes<AppliedPosition, LogHead, LogEntryKind, StoredEntry, WitnessRecord, BackupFrameHeader>();
   pins.AddBytes("value of a directory entry", Encode(FileId{0x0102}));
   pins.AddBytes("value of a file's groups", Encode(std::vector{GroupId{1}, GroupId{2}}));
+  pins.AddBytes("value of deletion witnesses", Encode(std::vector{DiskId{1}, DiskId{2}}));
   pins.AddBytes("value of an extended attribute", Encode(std::string("value")));
   AddKeys(pins);
 

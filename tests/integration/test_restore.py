@@ -645,12 +645,7 @@ def test_deleted_file_gives_eio_after_a_write_between_restores_of_two_backups(
         assert failure.value.errno == errno.EIO
 
 
-WITHOUT_DIGESTS = pytest.param(
-    False, marks=pytest.mark.xfail(reason="LOSS22: without digests, an absent object may be a hole")
-)
-
-
-@pytest.mark.parametrize("has_digests", [True, WITHOUT_DIGESTS])
+@pytest.mark.parametrize("has_digests", [True, False])
 def test_partly_deleted_file_gives_eio_without_a_tombstone(start_cluster, tmp_path, has_digests):
     cluster = start_cluster("--servers", 6, "--disk-size", "128MiB", *ONE_METADATA_HOST)
     with fairfs.Client(cluster.config_path) as client:
@@ -679,6 +674,28 @@ def test_partly_deleted_file_gives_eio_without_a_tombstone(start_cluster, tmp_pa
     restore_backup(cluster, tmp_path / "backup")
     with fairfs.Client(cluster.config_path) as client:
         expect_read_error(client, "/stored")
+
+
+@pytest.mark.parametrize("has_missed_restore", [False, True])
+def test_absent_object_is_a_hole_only_with_a_witness(start_cluster, tmp_path, has_missed_restore):
+    cluster = start_cluster("--servers", 2, *ONE_METADATA_HOST)
+    data = os.urandom(1000)
+    with fairfs.Client(cluster.config_path) as client:
+        for path, offset in (("/stored", MIB), ("/dense", 0)):
+            with client.open(path, "w") as file:
+                file.write_at(offset, data)
+    back_up_without_digests(cluster, tmp_path / "backup")
+    if has_missed_restore:
+        restore_backup(cluster, tmp_path / "backup")
+        time.sleep(3)  # A restore assumes at most two epochs for each second since the last one.
+    restore_backup(cluster, tmp_path / "backup")
+    with fairfs.Client(cluster.config_path) as client:
+        with client.open("/dense", "r") as dense, client.open("/stored", "r") as sparse:
+            assert dense.read() == sparse.read_at(MIB, 1000) == data
+            if has_missed_restore:
+                expect_read_error(client, "/stored")
+            else:
+                assert sparse.read() == bytes(MIB) + data
 
 
 def test_forced_attachment_waits_for_a_server_that_has_been_up(start_cluster, tmp_path):
