@@ -94,7 +94,7 @@ TEST_F(SessionExpiryTest, CloseOfLostHandleRecordsModificationTime) {
   EXPECT_GE(Call(second, StatRequest{.path = {.path = "file"}}).value().modification_time, write_time);
 }
 
-TEST_F(SessionExpiryTest, ReportOfAClientThatCannotReopenSucceedsIfTheSizeCoversItsWrites) {
+TEST_F(SessionExpiryTest, ReportForALostHandleIsRefused) {
   const auto file = Open(first);
   const SavedHandle saved = file->Save();
   ASSERT_OK(Write(*file, 0, "data"));
@@ -103,10 +103,8 @@ TEST_F(SessionExpiryTest, ReportOfAClientThatCannotReopenSucceedsIfTheSizeCovers
                             .handle = saved.id,
                             .report = {saved.view.generation, /*data_end=*/4, executor.GetWallTime()},
                             .keep_open = true};
-  EXPECT_OK(Call(first, report));
-  EXPECT_EQ(GetSize(second), 4);
-  ASSERT_OK(Truncate(*Open(second), 0));
   EXPECT_ERROR(Call(first, report), ErrorCode::kStaleHandle);
+  EXPECT_EQ(GetSize(second), 4);
 }
 
 TEST_F(SessionExpiryTest, SetIdBitsLastUntilTheFirstWrite) {

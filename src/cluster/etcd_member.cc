@@ -173,7 +173,6 @@ class EtcdLauncher {
                                 .metadata_server_count = config_.metadata_servers.size()};
     std::set<uint32_t> storage_servers;
     std::set<uint32_t> removed_servers;
-    bool has_earlier_release = false;  // Its metadata server reports no disks.
     for (const Result<ConsensusStatus>& status :
          client_.CallMetadataServers(ReportEtcdMemberRequest{report_}, kReportTimeout)) {
       if (!status) continue;
@@ -181,7 +180,6 @@ class EtcdLauncher {
       observation.has_metadata |= status->replica.applied_index != 0;
       observation.is_loss_accepted |= status->is_loss_accepted;
       removed_servers.insert(status->removed_servers.begin(), status->removed_servers.end());
-      has_earlier_release |= !status->disk_evidence;
       if (const std::optional<DiskEvidence>& evidence = status->disk_evidence) {
         observation.disk_marks.push_back(evidence->mark);
         storage_servers.insert(evidence->servers.begin(), evidence->servers.end());
@@ -198,7 +196,7 @@ class EtcdLauncher {
       if (storage_servers.contains(server) || !removed_servers.contains(server)) ++server_count;
     }
     const size_t required_count = std::min(kMaxStorageWitnessCount, (server_count + 1) / 2);
-    if (!has_earlier_release && storage_servers.size() < required_count)
+    if (storage_servers.size() < required_count)
       observation.missing_storage_server_count = required_count - storage_servers.size();
     observation.members[report_.index].report = report_;
     return observation;
