@@ -42,5 +42,16 @@
   primary copies its aligned 1 MiB to the replacement (`CheckWholeWindow`), so the retry changes nothing there and the object does not become stale.
 - **Tests.** `RetriedWriteTest.FormerMemberRestoresTheWriteThatOverwroteIt`, `OverwriteDuringTheFailoverSurvivesALostPage` and `FormerMemberRestoresALostPageIfTheReplacementHasAnOldCopy`.
 - **Cost.** A field in `ListExtentsReply`. An overwritten retry waits for that copy and one more attempt.
-- **Remaining.** A write in doubt on a replacement with an old copy or after a merge of holders, and any segment whose first replacement is offline too:
-  `KnownIssueWriteOnAFailedReplacementStaysUnreadableAfterALostPage`. No single disk then has all writes, and the map forgets the past memberships once two copies are synced.
+- **Left at that time.** A write in doubt on a replacement with an old copy or after a merge of holders, and any segment whose first replacement is offline too.
+  No single disk then has all writes, and the map forgets the past memberships once two copies are synced.
+
+## Waiting for the offline holders
+
+- **Cause of the rest.** The placeholder made the replacement synced, so the map forgot the memberships that `MergeHolders` needs, although all their disks came back.
+- **Fix.** If a membership has no intact copy online and one of its disks may return, the backfill skips the object and fails its pass, which repeats. It still copies the placeholder
+  if that is epoch-bounded throughout and one offline disk is known to restore it: the controller marks a past member as synced only if it has reported that epoch as complete. A drain of
+  the offline disks, or new disks in their slots, end the wait.
+- **Tests.** `RetriedWriteTest.RepairOfALostPageWaitsForAFailedReplacement` and `DrainOfTheFailedDisksEndsTheWaitForALostPage`.
+- **Cost.** Meanwhile the group counts as having one full copy, although the replacement has every other object, and writes to that object wait.
+- **Rejected.** Always waiting is simpler, but makes the replacement's own writes unreadable while the former member is down, which `LostPageIsMergedFromTheFormerMemberAndTheReplacement` forbids.
+- **What is not recoverable.** If the page is lost while the replacement is rewriting that very object, after it has dropped extents, no disk is known to have its latest writes. The segment gives `EIO`, as for any damage to an only copy.

@@ -46,7 +46,7 @@ No tombstone now expires while its disk has no leader or is down, nor in the 10 
 Tests: `DeletionTest.TombstoneStaysWithoutALeader` and `StoreTest.RetainedTombstoneSurvivesTheCheckpointOfARestart`; `DeletionTest.TombstoneStaysUntilItsDeletionIsComplete` guards the renewal and the expiry.
 Each retained tombstone takes 17 bytes of the index.
 
-**What remains.** The interrupted deletion, where no digests exist and the tombstones are gone for another reason. The groups may move after the leader's last attempt and before the audit, because catch-up copies no tombstones;
+**What remained.** The interrupted deletion, where no digests exist and the tombstones are gone for another reason. The groups may move after the leader's last attempt and before the audit, because catch-up copies no tombstones;
 the second test of the fourth fix is expected to fail there. Or the deletion was each disk's scan for orphans after the restore of an older backup, which no leader repeats.
 Nothing then tells an absent object from a hole, and `EIO` for all of them would make every sparse file unreadable.
 
@@ -56,3 +56,12 @@ Nothing then tells an absent object from a hole, and `EIO` for all of them would
   to zero now removes it. A file that was overwritten without one keeps it. Test: `test_rewritten_deleted_file_keeps_its_holes_through_a_second_restore`.
 - Every object that had ever been truncated refused its seal after a restore, which gave a false `ENOSPC`. The leader now sends the lost generations with the
   seal, and only those refuse it. Test: `test_file_truncated_before_the_backup_moves_off_full_disks`.
+
+**Seventh fix.** Without digests, an absent object is now a hole only if the disk that answers would have its tombstone (`deletion_witnesses.h`): it was a member in the restored metadata and at the attachment,
+and no disk has seen a restore that the metadata has missed. Otherwise the segment is a lost range, if that object has a stripe unit below the size. So dense files are unaffected, and the holes
+of a sparse file give `EIO` only in those cases, which OTHER11 now lists.
+Tests: `test_partly_deleted_file_gives_eio_without_a_tombstone` and `test_absent_object_is_a_hole_only_with_a_witness`. It costs one record for each group at an attachment.
+
+It assumes that a disk which leaves a group and is synced in it again gets a repeated deletion, every 2 s, before the metadata is lost.
+Rejected, on paper: copying tombstones in a catch-up is exact, but they are per disk, so each group's backfill would copy all of them, and those of orphans would still expire.
+Marking all objects before deleting any doubles the writes of every deletion.

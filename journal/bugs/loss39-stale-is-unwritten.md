@@ -15,3 +15,5 @@ So the flag now comes with a checksum of the change time, the size and the write
 Tests: `StaleIsUnwrittenHidesNoDeletionWithoutDigestAndTombstone`, `UnwrittenFileHasNoLostRangeWithoutABackupDigest`.
 
 It costs 1 byte in each inode, and 4 more in an unwritten one. Any change by a leader of 0.2.0 clears the flag, so such a file can give `EIO` after a restore without digests (OTHER11).
+
+Since wire format 4 no such program can connect, so the code that served it and the tests that needed it are deleted. A stored checksum is still verified.

@@ -9,3 +9,5 @@
 **Test.** `RestoreAuditorTest.AuditWaitsForTheUpgradeOfAStorageServer`.
 
 **Cost.** One byte in the reply. A restored file cannot be opened until the storage servers of its primaries are upgraded.
+
+Since wire format 4 no such program can connect, so the code that served it and the tests that needed it are deleted.

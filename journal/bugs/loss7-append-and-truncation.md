@@ -16,4 +16,4 @@ table `kAppend` are new.
 **Rejected.** A truncation that waits for the append lock would wait for every paused appender.
 
 **A regression of this fix.** A model tester found that a new client's appends across a 64 KiB boundary failed with `EPROTO` under a leader of the previous release,
-which does not know the reservation. The client now appends without one there, with that release's guarantees. Test: `AppendSucceedsUnderALeaderWithoutReservations`.
+which does not know the reservation. The client now appends without one there, with that release's guarantees. Wire format 4 has made that unnecessary.

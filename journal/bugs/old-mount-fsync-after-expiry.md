@@ -15,3 +15,5 @@ stays, because the size may omit it.
 **Cost.** None expected; not measured.
 
 **Failed attempts.** None.
+
+Since wire format 4 no such program can connect, so the code that served it and the tests that needed it are deleted.

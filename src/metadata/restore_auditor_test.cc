@@ -29,9 +29,8 @@ class RestoreAuditorTest : public testing::Test {
   }
 
   Result<size_t> CountLostRanges() {
-    const Result<OpenReply> open =
-        client.CallServer(cluster.addresses[cluster.WaitForLeader()],
-                          client.Prepare(OpenRequest{.path = {.path = "f"}}));
+    const Result<OpenReply> open = client.CallServer(cluster.addresses[cluster.WaitForLeader()],
+                                                     client.Prepare(OpenRequest{.path = {.path = "f"}}));
     if (!open) return ForwardError(open);
     return open->file.lost_ranges.size();
   }

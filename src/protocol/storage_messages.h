@@ -120,7 +120,7 @@ struct DataEndReply {
   uint64_t generation = 0;  // Of the object.
   // Unless zero, the stamp of the restore that has undone a deletion of the file, but not of its data.
   uint64_t undeletion_stamp = 0;
-  uint64_t digest = 0;            // See ObjectSummary.
+  uint64_t digest = 0;  // See ObjectSummary.
 };
 
 // Sent to the primary.

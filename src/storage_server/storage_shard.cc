@@ -192,8 +192,7 @@ void StorageShard::RouteToReplica(Handler handler, bool may_refresh, Request req
   }
   if constexpr (std::is_same_v<Request, TruncateObjectRequest> ||
                 std::is_same_v<Request, SealObjectRequest>) {
-    if (const Result<void> checked = CheckSenderIdentity(map(), request.file_system);
-        !checked)
+    if (const Result<void> checked = CheckSenderIdentity(map(), request.file_system); !checked)
       return done(ForwardError(checked));
   }
   if constexpr (std::is_same_v<Request, FenceRequest>) {
@@ -227,8 +226,8 @@ void StorageShard::RegisterClientHandlers() {
             std::max({write_clock_origin_, ReadClockOrigin(executor_), heartbeats_.leader_clock_origin()});
         if (const WallTime now = write_clock_origin_ + executor_.GetTime().time_since_epoch();
             request.send_time <
-                 now - std::clamp<Duration>(request.max_age.value_or(kMaxWriteAge), 0s, kMaxWriteAge) ||
-             request.send_time > now + kMaxWriteClockLead) {
+                now - std::clamp<Duration>(request.max_age.value_or(kMaxWriteAge), 0s, kMaxWriteAge) ||
+            request.send_time > now + kMaxWriteClockLead) {
           return done(WithPayload<WriteReply>{{.receipt = {.is_admitted = false}, .server_time = now}});
         }
         done = [this, client = request.id.client,
